@@ -1,0 +1,17 @@
+package io.meridel.core;
+
+import io.meridel.wire.ServerInfo;
+import io.meridel.wire.peer.Lane;
+import io.meridel.wire.peer.PeerFrame;
+
+/** Sends frames to other servers. Implementations never block and never call back synchronously. */
+public interface Network {
+  /**
+   * Sends {@code frame}, connecting first if needed. Frames of one connection arrive in order. Any
+   * frame may be lost with its connection, or because the connection's queue is over its bound.
+   */
+  void send(ServerInfo peer, Lane lane, PeerFrame frame);
+
+  /** Closes every connection to {@code peer} and discards the frames that are queued for it. */
+  void disconnect(ServerInfo peer);
+}

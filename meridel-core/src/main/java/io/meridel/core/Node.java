@@ -1,0 +1,72 @@
+package io.meridel.core;
+
+import io.meridel.wire.Batch;
+import io.meridel.wire.CausalOrder;
+import io.meridel.wire.Frontier;
+import io.meridel.wire.ProducerId;
+import io.meridel.wire.ServerInfo;
+import io.meridel.wire.peer.PeerFrame;
+import java.util.List;
+import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * One server's protocol state machine. It has no threads, sockets, files or clocks.
+ *
+ * <p>One thread makes all calls, including the completion callbacks of the log and the encoder. It
+ * repeats: {@link #setTime}, any number of events, {@link #runCycle}. Callbacks into the caller
+ * must not re-enter the node. Frontier arguments are causally closed tokens or cursors.
+ */
+public interface Node {
+  /** Sets the monotonic time that all timeouts use, and the wall time that only labels batches. */
+  void setTime(long monotonicMicros, long wallMillis);
+
+  /** Runs due timers, sends coalesced frames and commits the log. Returns the next deadline. */
+  long runCycle();
+
+  /** Returns the random id of this start of the server, which the transport tells each peer. */
+  long getIncarnation();
+
+  /** Handles a frame from {@code peer} as it introduced itself. The attachment is borrowed. */
+  void onFrame(ServerInfo peer, long incarnation, PeerFrame frame);
+
+  /** Reports that an established connection with {@code peer} ended, so frames may be lost. */
+  void onConnectionLost(ServerInfo peer);
+
+  /** Opens a session in which {@code producer} publishes consecutive runs. */
+  Publisher openPublisher(ProducerId producer, Publisher.Listener listener);
+
+  /** Opens a reader of all delivered messages and, if {@code withViews}, of view changes. */
+  Subscription openSubscription(Subscription.Start start, boolean withViews);
+
+  /**
+   * Reads the batch that contains {@code sequence}. {@code callback} runs at once or later and
+   * borrows the batch. It gets null if the batch was freed or is being repaired.
+   */
+  void readBatch(long stream, long sequence, Consumer<@Nullable Batch> callback);
+
+  /** Returns the compact frontier of what this server has durably delivered. */
+  Frontier getDelivered();
+
+  boolean hasDelivered(Frontier token);
+
+  /** Returns whether every server of the roster has durably delivered {@code token}. */
+  boolean isStable(Frontier token);
+
+  /** Returns the order of two tokens, or null until this server has received their streams. */
+  @Nullable CausalOrder compareTokens(Frontier first, Frontier second);
+
+  /** Returns {@code token} without the entries that its other entries are known to imply. */
+  Frontier compactToken(Frontier token);
+
+  /**
+   * Joins {@code group} under {@code name}. {@code listener} gets the group's members in this
+   * server's view, sorted, at first and after each change. Running the result leaves the group.
+   */
+  Runnable joinGroup(String group, String name, Consumer<List<GroupMember>> listener);
+
+  NodeStatus getStatus();
+
+  /** An app in a group, and the name of its server. */
+  record GroupMember(String name, String server) {}
+}

@@ -1,0 +1,33 @@
+package io.meridel.core;
+
+import io.meridel.wire.ServerInfo;
+import java.util.List;
+import java.util.Set;
+
+/**
+ * The settings of one node.
+ *
+ * @param name this server, which {@code servers} must contain
+ * @param servers the servers of the cluster file; roster records in the log amend them
+ * @param bootstrap whether an empty log may found the cluster before all servers are present
+ * @param streamPerServer whether each server sequences its own clients' messages
+ * @param relayFanout the children of each server in a site's relay tree; 1 is a chain
+ * @param pacedMerges whether backlog delivery waits for the view's minimum grant
+ * @param disabledRules rules that a test switches off to show that they are needed
+ */
+public record NodeConfig(
+    String name,
+    List<ServerInfo> servers,
+    boolean bootstrap,
+    boolean streamPerServer,
+    int relayFanout,
+    boolean pacedMerges,
+    Set<Rule> disabledRules) {
+  public static NodeConfig createDefault(String name, List<ServerInfo> servers) {
+    return new NodeConfig(name, servers, false, false, 2, true, Set.of());
+  }
+
+  public boolean isEnabled(Rule rule) {
+    return !disabledRules.contains(rule);
+  }
+}

@@ -1,0 +1,72 @@
+package io.meridel.core;
+
+import io.meridel.wire.ServerInfo;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * A server's state for operators. The component names are the field names of the JSON status, and
+ * counts are of application messages.
+ *
+ * @param ready whether the server has caught up since its start
+ * @param refusalReason the code with which sends are refused, or null
+ * @param roles the roles of this server, such as {@code leader} and {@code sequencer}
+ */
+public record NodeStatus(
+    String id,
+    String site,
+    ViewStatus view,
+    long deliveredCount,
+    long heldCount,
+    long stableCount,
+    boolean ready,
+    boolean acceptingSends,
+    @Nullable String refusalReason,
+    List<String> roles,
+    LogStatus log,
+    List<SiteStatus> sites,
+    List<HeldStatus> held,
+    List<String> stabilityBlockers,
+    List<ServerInfo> roster) {
+  /** The installed regular view. */
+  public record ViewStatus(String id, List<String> members) {}
+
+  /**
+   * The use of the log budget.
+   *
+   * @param pinnedBy what prevents the oldest data from being freed
+   * @param secondsUntilFull null if the pinned bytes are not growing
+   */
+  public record LogStatus(
+      long usedBytes,
+      long budgetBytes,
+      long pinnedBytes,
+      List<String> pinnedBy,
+      @Nullable Double secondsUntilFull) {}
+
+  /**
+   * Another site, or this one.
+   *
+   * @param backlogCount messages from the site that are known to exist and not delivered here
+   * @param catchUpSeconds null if the backlog is not shrinking
+   */
+  public record SiteStatus(
+      String site, boolean reachable, long backlogCount, @Nullable Double catchUpSeconds) {}
+
+  /**
+   * The received, undelivered messages of one stream.
+   *
+   * @param reason {@code partition}, {@code backlog}, {@code pacing}, {@code lost}, {@code
+   *     second_copy} or {@code producer_gap}
+   * @param waitingFor the missing predecessor, as {@code stream:sequence} or {@code
+   *     producer:sequence}
+   * @param holders servers or sites that are known to have the predecessor
+   */
+  public record HeldStatus(
+      String stream,
+      String site,
+      long count,
+      String reason,
+      String waitingFor,
+      List<String> holders) {}
+}

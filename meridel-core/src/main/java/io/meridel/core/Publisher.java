@@ -1,0 +1,52 @@
+package io.meridel.core;
+
+import io.meridel.wire.Frontier;
+import io.meridel.wire.RefusalReason;
+import io.meridel.wire.SharedBuffer;
+import java.util.List;
+
+/**
+ * One producer's session at its accepting server. The first run may start at any sequence number,
+ * and each later run continues the previous one. Outcomes arrive in the same order.
+ */
+public interface Publisher {
+  /**
+   * Publishes {@code count} messages. The caller bounds the bytes that have no outcome yet.
+   *
+   * @param token the messages' causal predecessors. In a session's first run it includes the token
+   *     of the producer's last acknowledged message.
+   * @param block a validated, uncompressed message block, which is opaque to the node
+   */
+  void publish(long firstSequence, int count, Frontier token, SharedBuffer block);
+
+  /** Ends the session. Runs without an outcome may still be delivered. */
+  void close();
+
+  /** Receives outcomes. */
+  interface Listener {
+    void onStored(Stored stored);
+
+    /**
+     * This session appended nothing from {@code firstSequence} on and ignores further runs. It is
+     * reported at once; earlier runs still get their outcomes. Only the client knows whether
+     * another session has transmitted the same messages, which makes their outcome unknown.
+     */
+    void onRefused(long firstSequence, RefusalReason reason);
+  }
+
+  /**
+   * One run is on two disks. Its message at index {@code i} has the token {@code
+   * dependencies.advance(stream, streamSequence + i)}.
+   *
+   * @param storedOn the names of the two servers
+   * @param held whether the run waits for predecessors that are unreachable
+   */
+  record Stored(
+      long firstSequence,
+      int count,
+      long stream,
+      long streamSequence,
+      Frontier dependencies,
+      List<String> storedOn,
+      boolean held) {}
+}

@@ -1,0 +1,65 @@
+package io.meridel.core;
+
+import io.meridel.wire.Frontier;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
+/** Reads what a server has delivered, once and in causal order. The caller filters by subject. */
+public interface Subscription {
+  /** Returns the next event, or null until {@link NodeListener#onDelivered} is next called. */
+  @Nullable Event poll();
+
+  /** Returns whether the events so far amount to exactly what the server has delivered. */
+  boolean isAtHead();
+
+  /** Returns the cursor after the events so far. */
+  Frontier getCursor();
+
+  void close();
+
+  /** Where a subscription starts. */
+  sealed interface Start {
+    /** At the oldest retained message. */
+    record Earliest() implements Start {}
+
+    /** After what the server has delivered. */
+    record Latest() implements Start {}
+
+    /** After a cursor from any server. No event comes until this server has delivered all of it. */
+    record After(Frontier cursor) implements Start {}
+  }
+
+  /** One step of a subscription. */
+  sealed interface Event {}
+
+  /**
+   * Consecutive messages of the batch that {@link Node#readBatch} returns for {@code
+   * firstSequence}. The cursor after the message at stream sequence {@code s} is {@code
+   * cursorBefore.advance(stream, s)}.
+   *
+   * @param viewId the view in which they are delivered. If the batch's view differs from both this
+   *     and {@code nextViewId}, the messages are recovered.
+   * @param nextViewId the view that the server was changing to, or {@code viewId}
+   */
+  record Messages(
+      long stream,
+      long firstSequence,
+      int count,
+      Frontier cursorBefore,
+      long viewId,
+      long nextViewId)
+      implements Event {}
+
+  /**
+   * A view. A transitional view has the id of the regular view that follows it.
+   *
+   * @param members sorted server names
+   * @param partial whether the subscription started after some message of this regular view
+   */
+  record ViewChange(
+      boolean transitional, long viewId, List<String> members, boolean partial, Frontier cursor)
+      implements Event {}
+
+  /** The last event: messages after the cursor are no longer on this server. */
+  record Trimmed(Frontier earliestCursor) implements Event {}
+}

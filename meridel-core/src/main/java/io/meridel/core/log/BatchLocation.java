@@ -1,0 +1,16 @@
+package io.meridel.core.log;
+
+/**
+ * The index entry of one batch.
+ *
+ * @param length the size of the batch's bytes
+ * @param custodian whether the header names this server as a custodian
+ */
+public record BatchLocation(
+    long stream,
+    long firstSequence,
+    long lastSequence,
+    long segment,
+    long offset,
+    int length,
+    boolean custodian) {}

@@ -1,0 +1,64 @@
+package io.meridel.wire;
+
+import java.util.List;
+
+/**
+ * All that the protocol knows about a batch.
+ *
+ * @param firstSequence the stream sequence number of the first message, counted from 1
+ * @param sequencer the server that writes the stream
+ * @param site the sequencer's site
+ * @param sideStream whether the stream holds one producer's messages with unreachable predecessors
+ * @param viewId the sequencer's view when it sealed the batch
+ * @param viewMembers the members of that view in the stream's first batch of the view, else empty
+ * @param timestampMillis a hybrid timestamp, for scheduling and display only
+ * @param dependencies the causal predecessors in other streams. In a stream's first batch this is
+ *     the opening frontier, and later batches omit the entries that it implies.
+ * @param custodians the two servers asked to keep the batch until it is stable
+ * @param acknowledgedSequence the prefix of the stream that two custodians each have confirmed
+ * @param runs the names of the messages, in stream order
+ * @param controlRecords empty for application messages. Otherwise the batch has no body and each of
+ *     its messages is the control record at the same index.
+ */
+public record BatchHeader(
+    long stream,
+    long firstSequence,
+    long sequencer,
+    String site,
+    boolean sideStream,
+    long viewId,
+    List<Long> viewMembers,
+    long timestampMillis,
+    Frontier dependencies,
+    List<Long> custodians,
+    long acknowledgedSequence,
+    List<ProducerRun> runs,
+    List<ControlRecord> controlRecords) {
+  public static final Codec<BatchHeader> CODEC = Codec.derive(BatchHeader.class);
+
+  public BatchHeader {
+    if (firstSequence < 1 || firstSequence > Frontier.MAX_SEQUENCE || runs.isEmpty()) {
+      throw new IllegalArgumentException(
+          "firstSequence " + firstSequence + " must be in 1..2^61 and runs must not be empty");
+    }
+  }
+
+  /** Counts the messages, in time linear in the number of runs. */
+  public int countMessages() {
+    int count = 0;
+    for (ProducerRun run : runs) {
+      count += run.count();
+    }
+    return count;
+  }
+
+  /** Computes the stream sequence number of the last message. */
+  public long computeLastSequence() {
+    return firstSequence + countMessages() - 1;
+  }
+
+  /** Returns the token of the message at {@code sequence}: that message and its causal past. */
+  public Frontier getToken(long sequence) {
+    return dependencies.advance(stream, sequence);
+  }
+}

@@ -1,0 +1,140 @@
+package io.meridel.wire;
+
+import java.lang.reflect.ParameterizedType;
+import java.lang.reflect.Type;
+import java.util.Arrays;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.function.BiConsumer;
+import java.util.function.Function;
+
+/** Builds the codecs that {@link Codec#derive} specifies. */
+final class DerivedCodecs {
+  private static final Map<Type, Codec<Object>> BASIC_CODECS =
+      Map.of(
+          long.class, create(Long.class, WireWriter::writeVarint, WireReader::readVarint),
+          Long.class, create(Long.class, WireWriter::writeVarint, WireReader::readVarint),
+          int.class,
+              create(
+                  Integer.class, (writer, value) -> writer.writeVarint(value), WireReader::readInt),
+          boolean.class,
+              create(
+                  Boolean.class,
+                  (writer, value) -> writer.writeVarint(value ? 1 : 0),
+                  reader -> reader.readVarint() != 0),
+          String.class, create(String.class, WireWriter::writeString, WireReader::readString),
+          byte[].class, create(byte[].class, WireWriter::writeBytes, WireReader::readBytes),
+          Frontier.class,
+              create(Frontier.class, (writer, value) -> value.write(writer), Frontier::read),
+          ProducerId.class,
+              create(ProducerId.class, (writer, value) -> value.write(writer), ProducerId::read),
+          SharedBuffer.class,
+              create(SharedBuffer.class, WireWriter::setAttachment, WireReader::readAttachment),
+          Batch.class,
+              create(
+                  Batch.class,
+                  (writer, value) -> writer.setAttachment(value.bytes()),
+                  reader -> Batch.parse(reader.readAttachment())));
+
+  private DerivedCodecs() {}
+
+  static Codec<Object> derive(Type type) {
+    Codec<Object> basic = BASIC_CODECS.get(type);
+    if (basic != null) {
+      return basic;
+    }
+    if (type instanceof ParameterizedType generic && generic.getRawType().equals(List.class)) {
+      return deriveList(derive(generic.getActualTypeArguments()[0]));
+    }
+    if (type instanceof Class<?> plain) {
+      if (plain.isEnum()) {
+        return deriveEnum(plain);
+      }
+      if (plain.isRecord()) {
+        return new RecordCodec(plain);
+      }
+      if (plain.isSealed()) {
+        return deriveSealed(plain);
+      }
+    }
+    throw new IllegalArgumentException("no codec for type " + type);
+  }
+
+  private static Codec<Object> deriveList(Codec<Object> elementCodec) {
+    return create(
+        List.class,
+        (writer, list) -> {
+          writer.writeVarint(list.size());
+          for (Object element : list) {
+            elementCodec.write(writer, element);
+          }
+        },
+        reader -> {
+          Object[] elements = new Object[reader.readCount(1)];
+          Arrays.setAll(elements, index -> elementCodec.read(reader));
+          return List.of(elements);
+        });
+  }
+
+  private static Codec<Object> deriveEnum(Class<?> type) {
+    List<Object> constants = List.of((Object[]) type.getEnumConstants());
+    return create(
+        Object.class,
+        (writer, value) -> writer.writeVarint(constants.indexOf(value)),
+        reader -> {
+          int ordinal = reader.readInt();
+          if (ordinal >= constants.size()) {
+            throw new MalformedDataException(
+                "unknown " + type.getSimpleName() + " value " + ordinal);
+          }
+          return constants.get(ordinal);
+        });
+  }
+
+  private static Codec<Object> deriveSealed(Class<?> type) {
+    record Subtype(int tag, Codec<Object> codec) {}
+    Map<Integer, Subtype> byTag = new HashMap<>();
+    Map<Class<?>, Subtype> byClass = new HashMap<>();
+    for (Class<?> permitted : type.getPermittedSubclasses()) {
+      Tag tag =
+          Objects.requireNonNull(permitted.getAnnotation(Tag.class), permitted + " has no @Tag");
+      Subtype subtype = new Subtype(tag.value(), derive(permitted));
+      if (byTag.put(tag.value(), subtype) != null) {
+        throw new IllegalArgumentException(type + " uses tag " + tag.value() + " twice");
+      }
+      byClass.put(permitted, subtype);
+    }
+    return create(
+        Object.class,
+        (writer, value) -> {
+          Subtype subtype = Objects.requireNonNull(byClass.get(value.getClass()));
+          writer.writeVarint(subtype.tag());
+          subtype.codec().write(writer, value);
+        },
+        reader -> {
+          int tag = reader.readInt();
+          Subtype subtype = byTag.get(tag);
+          if (subtype == null) {
+            throw new MalformedDataException("unknown " + type.getSimpleName() + " tag " + tag);
+          }
+          return subtype.codec().read(reader);
+        });
+  }
+
+  private static <T> Codec<Object> create(
+      Class<T> type, BiConsumer<WireWriter, T> encoder, Function<WireReader, T> decoder) {
+    return new Codec<>() {
+      @Override
+      public void write(WireWriter writer, Object value) {
+        encoder.accept(writer, type.cast(value));
+      }
+
+      @Override
+      public Object read(WireReader reader) {
+        return decoder.apply(reader);
+      }
+    };
+  }
+}

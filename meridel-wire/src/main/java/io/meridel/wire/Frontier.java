@@ -1,0 +1,215 @@
+package io.meridel.wire;
+
+import java.util.Arrays;
+import java.util.Map;
+import java.util.function.LongBinaryOperator;
+import java.util.stream.Collectors;
+import java.util.stream.IntStream;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * An immutable map from stream ids to sequence numbers. An entry names the prefix of its stream up
+ * to and including that number; an absent stream has sequence 0.
+ *
+ * <p>The methods here compare entries literally. A causally closed frontier may omit entries that
+ * the opening frontier of another of its streams implies, and only a server can expand those.
+ */
+public final class Frontier {
+  public static final Frontier EMPTY = new Frontier(new long[0], new long[0]);
+
+  /** The highest valid sequence number, low enough that sums of two cannot overflow. */
+  public static final long MAX_SEQUENCE = 1L << 61;
+
+  private final long[] streams;
+  private final long[] sequences;
+
+  private Frontier(long[] streams, long[] sequences) {
+    this.streams = streams;
+    this.sequences = sequences;
+  }
+
+  public static Frontier of(long stream, long sequence) {
+    return EMPTY.advance(stream, sequence);
+  }
+
+  /** Copies the positive entries of {@code entries}. */
+  public static Frontier copyOf(Map<Long, Long> entries) {
+    long[] streams = new long[entries.size()];
+    int count = 0;
+    for (Map.Entry<Long, Long> entry : entries.entrySet()) {
+      if (entry.getValue() > 0) {
+        streams[count++] = entry.getKey();
+      }
+    }
+    Arrays.sort(streams, 0, count);
+    long[] sequences = new long[count];
+    Arrays.setAll(sequences, index -> entries.getOrDefault(streams[index], 0L));
+    return truncate(streams, sequences, count);
+  }
+
+  public int size() {
+    return streams.length;
+  }
+
+  public boolean isEmpty() {
+    return streams.length == 0;
+  }
+
+  /** Returns the stream of the entry at {@code index}. Entries ascend by stream id. */
+  public long getStreamAt(int index) {
+    return streams[index];
+  }
+
+  public long getSequenceAt(int index) {
+    return sequences[index];
+  }
+
+  /** Returns the sequence number of {@code stream}, or 0. */
+  public long get(long stream) {
+    int index = Arrays.binarySearch(streams, stream);
+    return index < 0 ? 0 : sequences[index];
+  }
+
+  /** Returns this frontier with {@code stream} at {@code sequence} or higher. */
+  public Frontier advance(long stream, long sequence) {
+    if (sequence <= get(stream)) {
+      return this;
+    }
+    int index = Arrays.binarySearch(streams, stream);
+    if (index < 0) {
+      return join(new Frontier(new long[] {stream}, new long[] {sequence}));
+    }
+    long[] advanced = sequences.clone();
+    advanced[index] = sequence;
+    return new Frontier(streams, advanced);
+  }
+
+  /** Returns whether no entry of {@code other} is above this frontier. */
+  public boolean covers(Frontier other) {
+    return other.allMatch((stream, sequence) -> get(stream) >= sequence);
+  }
+
+  /** Returns the maximum for each stream. */
+  public Frontier join(Frontier other) {
+    if (covers(other)) {
+      return this;
+    }
+    long[] joinedStreams = new long[size() + other.size()];
+    long[] joinedSequences = new long[joinedStreams.length];
+    int count = 0;
+    int left = 0;
+    int right = 0;
+    while (left < size() || right < other.size()) {
+      boolean takeLeft =
+          right == other.size() || (left < size() && streams[left] <= other.streams[right]);
+      long stream = takeLeft ? streams[left] : other.streams[right];
+      long sequence = takeLeft ? sequences[left++] : 0;
+      if (right < other.size() && other.streams[right] == stream) {
+        sequence = Math.max(sequence, other.sequences[right++]);
+      }
+      joinedStreams[count] = stream;
+      joinedSequences[count++] = sequence;
+    }
+    return truncate(joinedStreams, joinedSequences, count);
+  }
+
+  /** Returns the minimum for each stream. */
+  public Frontier meet(Frontier other) {
+    return map((stream, sequence) -> Math.min(sequence, other.get(stream)));
+  }
+
+  /** Returns the entries that are above {@code other}. */
+  public Frontier subtract(Frontier other) {
+    return map((stream, sequence) -> sequence > other.get(stream) ? sequence : 0);
+  }
+
+  /** Replaces each sequence number by {@code mapper(stream, sequence)}; 0 removes the entry. */
+  public Frontier map(LongBinaryOperator mapper) {
+    long[] mappedStreams = new long[size()];
+    long[] mappedSequences = new long[size()];
+    int count = 0;
+    for (int index = 0; index < size(); index++) {
+      long sequence = mapper.applyAsLong(streams[index], sequences[index]);
+      if (sequence > 0) {
+        mappedStreams[count] = streams[index];
+        mappedSequences[count++] = sequence;
+      }
+    }
+    return truncate(mappedStreams, mappedSequences, count);
+  }
+
+  public boolean allMatch(EntryPredicate predicate) {
+    for (int index = 0; index < size(); index++) {
+      if (!predicate.test(streams[index], sequences[index])) {
+        return false;
+      }
+    }
+    return true;
+  }
+
+  public void forEach(EntryConsumer consumer) {
+    for (int index = 0; index < size(); index++) {
+      consumer.accept(streams[index], sequences[index]);
+    }
+  }
+
+  void write(WireWriter writer) {
+    writer.writeVarint(size());
+    for (int index = 0; index < size(); index++) {
+      writer.writeFixedLong(streams[index]);
+      writer.writeVarint(sequences[index]);
+    }
+  }
+
+  static Frontier read(WireReader reader) {
+    long[] streams = new long[reader.readCount(Long.BYTES + 1)];
+    long[] sequences = new long[streams.length];
+    for (int index = 0; index < streams.length; index++) {
+      streams[index] = reader.readFixedLong();
+      sequences[index] = reader.readVarint();
+      if (index > 0 && streams[index] <= streams[index - 1]) {
+        throw new MalformedDataException("frontier streams do not ascend at index " + index);
+      }
+      if (sequences[index] < 1 || sequences[index] > MAX_SEQUENCE) {
+        throw new MalformedDataException(
+            "frontier sequence " + sequences[index] + " is out of range");
+      }
+    }
+    return new Frontier(streams, sequences);
+  }
+
+  private static Frontier truncate(long[] streams, long[] sequences, int count) {
+    return count == streams.length
+        ? new Frontier(streams, sequences)
+        : new Frontier(Arrays.copyOf(streams, count), Arrays.copyOf(sequences, count));
+  }
+
+  @Override
+  public boolean equals(@Nullable Object other) {
+    return other instanceof Frontier frontier
+        && Arrays.equals(streams, frontier.streams)
+        && Arrays.equals(sequences, frontier.sequences);
+  }
+
+  @Override
+  public int hashCode() {
+    return 31 * Arrays.hashCode(streams) + Arrays.hashCode(sequences);
+  }
+
+  @Override
+  public String toString() {
+    return IntStream.range(0, size())
+        .mapToObj(index -> Ids.format(streams[index]) + ":" + sequences[index])
+        .collect(Collectors.joining(", ", "{", "}"));
+  }
+
+  /** Tests one entry. */
+  public interface EntryPredicate {
+    boolean test(long stream, long sequence);
+  }
+
+  /** Receives one entry. */
+  public interface EntryConsumer {
+    void accept(long stream, long sequence);
+  }
+}

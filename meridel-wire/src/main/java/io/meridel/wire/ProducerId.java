@@ -1,0 +1,35 @@
+package io.meridel.wire;
+
+import java.nio.ByteBuffer;
+import java.util.random.RandomGenerator;
+
+/** The 128-bit id of a producer. With a sequence number, counted from 1, it names a message. */
+public record ProducerId(long high, long low) implements Comparable<ProducerId> {
+  public static ProducerId generate(RandomGenerator random) {
+    return new ProducerId(random.nextLong(), random.nextLong());
+  }
+
+  public static ProducerId hashName(String name) {
+    ByteBuffer digest = Ids.computeDigest(name);
+    return new ProducerId(digest.getLong(), digest.getLong());
+  }
+
+  void write(WireWriter writer) {
+    writer.writeFixedLong(high);
+    writer.writeFixedLong(low);
+  }
+
+  static ProducerId read(WireReader reader) {
+    return new ProducerId(reader.readFixedLong(), reader.readFixedLong());
+  }
+
+  @Override
+  public int compareTo(ProducerId other) {
+    return high != other.high ? Long.compare(high, other.high) : Long.compare(low, other.low);
+  }
+
+  @Override
+  public String toString() {
+    return Ids.format(high) + Ids.format(low);
+  }
+}

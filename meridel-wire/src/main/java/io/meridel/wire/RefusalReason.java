@@ -1,0 +1,23 @@
+package io.meridel.wire;
+
+import java.util.Locale;
+
+/** Why a server did not accept a message. The ordinal is the wire value: append only. */
+public enum RefusalReason {
+  BUDGET_FULL,
+  DISK_FULL,
+  NO_SECOND_SERVER,
+  CATCHING_UP,
+  TOO_LARGE,
+  TOO_MANY_SIDE_STREAMS,
+  SEQUENCE_GAP,
+  DRAINING,
+  RETIRED,
+  NOT_AUTHORIZED,
+  INVALID_MESSAGE;
+
+  /** Returns the code that users see, such as {@code budget_full}. */
+  public String getCode() {
+    return name().toLowerCase(Locale.ROOT);
+  }
+}
