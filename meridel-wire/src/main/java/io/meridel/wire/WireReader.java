@@ -68,6 +68,10 @@ public final class WireReader {
     return attachment;
   }
 
+  public boolean hasRemaining() {
+    return buffer.hasRemaining();
+  }
+
   /** Fails unless the whole input has been read. */
   public void requireEnd() {
     if (buffer.hasRemaining()) {

@@ -1,0 +1,151 @@
+package io.meridel.wire.client;
+
+import io.meridel.wire.Codec;
+import io.meridel.wire.Frontier;
+import io.meridel.wire.ProducerId;
+import io.meridel.wire.SharedBuffer;
+import io.meridel.wire.Tag;
+import java.util.List;
+
+/**
+ * A frame from a client to a server; see {@link ClientProtocol} for the framing.
+ *
+ * <p>An {@code id} is positive and unique in the connection among requests, subscriptions and group
+ * memberships. Any of them may be answered, and is then ended, by a {@link ServerFrame.Failure}
+ * with that id. Replies to different ids come in any order. Frames that name an ended id are
+ * ignored on both sides. Closing the connection ends everything in it.
+ */
+public sealed interface ClientFrame {
+  Codec<ClientFrame> CODEC = Codec.derive(ClientFrame.class);
+
+  /**
+   * The first frame. The client sends nothing more until {@link ServerFrame.Welcome}.
+   *
+   * @param clusterId the expected cluster, or 0 for any. A mismatch is {@code WRONG_CLUSTER}.
+   * @param producer the producer of all runs in this connection
+   * @param user empty, like {@code password}, without credentials
+   */
+  @Tag(1)
+  record Hello(int version, long clusterId, ProducerId producer, String user, String password)
+      implements ClientFrame {
+    @Override
+    public String toString() {
+      return "Hello[version=" + version + ", producer=" + producer + ", user=" + user + "]";
+    }
+  }
+
+  /**
+   * Asks for a {@link ServerFrame.Pong}. Clients probe when they hear nothing; servers never do.
+   */
+  @Tag(2)
+  record Ping() implements ClientFrame {}
+
+  /**
+   * One run, answered by {@link ServerFrame.Stored} or covered by a {@link ServerFrame.Refused}.
+   *
+   * <p>The client sends a run only if no other run of the session lacks an outcome, or if the
+   * blocks of all such runs and this one total at most {@code Welcome.publishWindowBytes}. So an
+   * outcome returns credit, and the server can always keep reading the connection.
+   *
+   * @param session positive, and never decreasing in a connection. A higher value ends the previous
+   *     session, whose outcomes are no longer needed, and opens a new one at any sequence number.
+   *     Within a session each run continues the previous one.
+   * @param block an unvalidated message block. The server refuses an invalid subject or size, and
+   *     closes the connection with {@code MALFORMED_FRAME} for a malformed block.
+   */
+  @Tag(3)
+  record Publish(long session, long firstSequence, int count, Frontier token, SharedBuffer block)
+      implements ClientFrame {
+    public Publish {
+      if (session < 1
+          || firstSequence < 1
+          || count < 1
+          || firstSequence > Frontier.MAX_SEQUENCE - count) {
+        throw new IllegalArgumentException(
+            "session "
+                + session
+                + ", firstSequence "
+                + firstSequence
+                + " and count "
+                + count
+                + " must be in 1..2^61");
+      }
+    }
+  }
+
+  /**
+   * Opens a subscription. The server answers at once with {@link ServerFrame.Subscribed}, and then
+   * sends {@link ServerFrame.SubscriptionEvent}s in order while the credit is positive. Each event
+   * lowers the credit by its cost, possibly below zero.
+   *
+   * @param filters a message is sent once if any filter matches; empty matches everything
+   * @param cursor used only with {@link StartPosition#AFTER_CURSOR}
+   * @param durableName empty, or the durable subscription to attach to. If it does not exist, it is
+   *     created at {@code start}. If it does, its acknowledged cursor replaces {@code EARLIEST} and
+   *     {@code LATEST}. A new attachment ends an older one with {@code CONFLICT}.
+   * @param creditBytes the initial credit, which may be zero or negative
+   */
+  @Tag(4)
+  record Subscribe(
+      long id,
+      List<String> filters,
+      StartPosition start,
+      Frontier cursor,
+      boolean withViews,
+      String durableName,
+      long creditBytes)
+      implements ClientFrame {}
+
+  /** Adds to the credit of subscription {@code id}. */
+  @Tag(5)
+  record Credit(long id, int bytes) implements ClientFrame {}
+
+  /** Ends subscription {@code id}, leaves a group or drops a pending request. There is no reply. */
+  @Tag(6)
+  record Cancel(long id) implements ClientFrame {}
+
+  /**
+   * Joins {@code cursor} into a durable subscription's cursor. {@code Done} follows once that is
+   * durable.
+   */
+  @Tag(7)
+  record Acknowledge(long id, String durableName, Frontier cursor) implements ClientFrame {}
+
+  /** Deletes a durable subscription: {@code Done} or {@code NOT_FOUND}. */
+  @Tag(8)
+  record DeleteDurable(long id, String durableName) implements ClientFrame {}
+
+  /** Joins a group. {@link ServerFrame.Members} follows at first and after each change. */
+  @Tag(9)
+  record JoinGroup(long id, String group, String name) implements ClientFrame {}
+
+  /** {@code Done} follows when {@code token} is stable, however long that takes. */
+  @Tag(10)
+  record AwaitStable(long id, Frontier token) implements ClientFrame {}
+
+  /** {@link ServerFrame.Compared} follows as soon as the server can decide. */
+  @Tag(11)
+  record Compare(long id, Frontier first, Frontier second) implements ClientFrame {}
+
+  /** {@link ServerFrame.Compacted} follows at once. */
+  @Tag(12)
+  record Compact(long id, Frontier token) implements ClientFrame {}
+
+  /** {@link ServerFrame.Json} follows, with the server's status. */
+  @Tag(13)
+  record GetStatus(long id) implements ClientFrame {}
+
+  /**
+   * An administrative command, which needs administrator credentials. {@link ServerFrame.Json}
+   * follows.
+   */
+  @Tag(14)
+  record Admin(long id, String requestJson) implements ClientFrame {}
+
+  /** Where a subscription starts. The ordinal is the wire value. */
+  enum StartPosition {
+    EARLIEST,
+    LATEST,
+    AFTER_CURSOR
+  }
+}

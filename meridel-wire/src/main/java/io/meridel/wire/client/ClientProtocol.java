@@ -1,0 +1,37 @@
+package io.meridel.wire.client;
+
+import io.meridel.wire.message.MessageLimits;
+
+/**
+ * Constants of the native client protocol.
+ *
+ * <p>Each frame on the connection is a big-endian 32-bit length and then that many bytes: the
+ * {@link ClientFrame} or {@link ServerFrame} in its codec's encoding, followed by its attachment.
+ */
+public final class ClientProtocol {
+  public static final int VERSION = 1;
+  public static final int LENGTH_PREFIX_BYTES = Integer.BYTES;
+
+  /** The bound on the first frame, which comes before authentication. */
+  public static final int MAX_HELLO_BYTES = 16 << 10;
+
+  /** The bound on a client frame's encoded fields, without its attachment. */
+  public static final int MAX_FIELDS_BYTES = 256 << 10;
+
+  public static final int MAX_SERVER_FRAME_BYTES = MessageLimits.MAX_BATCH_BYTES + MAX_FIELDS_BYTES;
+
+  /** A client sends some frame at least this often. */
+  public static final int MAX_PING_INTERVAL_MILLIS = 5_000;
+
+  /** A server closes a connection on which nothing has arrived for this long. */
+  public static final int IDLE_TIMEOUT_MILLIS = 30_000;
+
+  /** The id in a {@link ServerFrame.Failure} that ends the connection. */
+  public static final long CONNECTION_ID = 0;
+
+  private ClientProtocol() {}
+
+  public static int computeMaxClientFrameBytes(MessageLimits limits) {
+    return MAX_FIELDS_BYTES + limits.computeMaxBlockBytes();
+  }
+}

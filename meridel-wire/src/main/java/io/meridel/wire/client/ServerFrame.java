@@ -1,0 +1,217 @@
+package io.meridel.wire.client;
+
+import io.meridel.wire.CausalOrder;
+import io.meridel.wire.Codec;
+import io.meridel.wire.Frontier;
+import io.meridel.wire.ProducerId;
+import io.meridel.wire.RefusalReason;
+import io.meridel.wire.SharedBuffer;
+import io.meridel.wire.Tag;
+import io.meridel.wire.message.MessageLimits;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
+/** A frame from a server to a client; see {@link ClientFrame} for the rules about ids. */
+public sealed interface ServerFrame {
+  Codec<ServerFrame> CODEC = Codec.derive(ServerFrame.class);
+
+  /** Returns the bytes that follow the encoded fields, which a queue must retain, or null. */
+  default @Nullable SharedBuffer getAttachment() {
+    return null;
+  }
+
+  /** A frame that concerns one request, subscription or membership. */
+  interface Reply {
+    long id();
+  }
+
+  /** A frame that consumes a subscription's credit. */
+  interface SubscriptionEvent extends Reply {
+    /** The cost of an event apart from its attachment. */
+    int BASE_COST_BYTES = 512;
+
+    @Nullable SharedBuffer getAttachment();
+
+    /** Returns the subscription's cursor after this event. */
+    Frontier computeCursorAfter();
+
+    default int computeCostBytes() {
+      SharedBuffer attachment = getAttachment();
+      return BASE_COST_BYTES + (attachment == null ? 0 : attachment.size());
+    }
+  }
+
+  /** Accepts a {@link ClientFrame.Hello}. A server that is still catching up accepts too. */
+  @Tag(1)
+  record Welcome(
+      int version,
+      long clusterId,
+      String server,
+      String site,
+      MessageLimits limits,
+      int publishWindowBytes)
+      implements ServerFrame {}
+
+  /** Answers a ping. It passes through the protocol thread, so it proves that thread is live. */
+  @Tag(2)
+  record Pong() implements ServerFrame {}
+
+  /**
+   * Ends {@code id}. With {@link ClientProtocol#CONNECTION_ID}, the server then closes the
+   * connection.
+   */
+  @Tag(3)
+  record Failure(long id, ErrorCode code, String message) implements ServerFrame, Reply {}
+
+  /**
+   * The oldest run of {@code session} that had no outcome is on two disks. Its message at index
+   * {@code i} has the token {@code dependencies.advance(stream, streamSequence + i)}, which implies
+   * the token that the run was sent with.
+   */
+  @Tag(4)
+  record Stored(
+      long session,
+      long firstSequence,
+      int count,
+      long stream,
+      long streamSequence,
+      Frontier dependencies,
+      List<String> storedOn,
+      boolean held)
+      implements ServerFrame {}
+
+  /**
+   * {@code session} appended nothing from the run at {@code firstSequence} on, and ignores further
+   * runs. Earlier runs still get their outcomes, and one of them may be refused too.
+   */
+  @Tag(5)
+  record Refused(long session, long firstSequence, RefusalReason reason) implements ServerFrame {}
+
+  /** Accepts a subscription, which starts after {@code cursor}. */
+  @Tag(6)
+  record Subscribed(long id, Frontier cursor) implements ServerFrame, Reply {}
+
+  /**
+   * Consecutive messages, all of which match, with the whole batch that holds them as it is stored.
+   * The cursor after stream sequence {@code s} is {@code cursorBefore.advance(stream, s)}.
+   *
+   * @param viewId the view in which they are delivered. They are recovered if the batch's view is
+   *     neither this nor {@code nextViewId}.
+   */
+  @Tag(7)
+  record BatchDelivery(
+      long id,
+      long stream,
+      long firstSequence,
+      int count,
+      Frontier cursorBefore,
+      long viewId,
+      long nextViewId,
+      SharedBuffer batch)
+      implements ServerFrame, SubscriptionEvent {
+    @Override
+    public SharedBuffer getAttachment() {
+      return batch;
+    }
+
+    @Override
+    public Frontier computeCursorAfter() {
+      return cursorBefore.advance(stream, firstSequence + count - 1);
+    }
+  }
+
+  /**
+   * The matching messages among consecutive messages of one batch. Tokens and cursors follow as for
+   * {@link BatchDelivery}; {@code site} and {@code dependencies} are from the batch's header.
+   *
+   * @param lastSequence the stream sequence of the last message examined, matching or not
+   * @param messages one or more, ascending
+   * @param block an uncompressed message block of exactly those messages
+   */
+  @Tag(8)
+  record FilteredDelivery(
+      long id,
+      long stream,
+      long lastSequence,
+      Frontier cursorBefore,
+      long viewId,
+      boolean recovered,
+      String site,
+      Frontier dependencies,
+      List<SelectedMessage> messages,
+      SharedBuffer block)
+      implements ServerFrame, SubscriptionEvent {
+    @Override
+    public SharedBuffer getAttachment() {
+      return block;
+    }
+
+    @Override
+    public Frontier computeCursorAfter() {
+      return cursorBefore.advance(stream, lastSequence);
+    }
+  }
+
+  /**
+   * A view, for a subscription that asked for views. {@code partial}: it started within the view.
+   */
+  @Tag(9)
+  record ViewChange(
+      long id,
+      boolean transitional,
+      long viewId,
+      List<String> members,
+      boolean partial,
+      Frontier cursor)
+      implements ServerFrame, SubscriptionEvent {
+    @Override
+    public @Nullable SharedBuffer getAttachment() {
+      return null;
+    }
+
+    @Override
+    public Frontier computeCursorAfter() {
+      return cursor;
+    }
+  }
+
+  /**
+   * The cursor passed messages that do not match. Sent about once a second while that is all that
+   * happens, so that the client does not later resume from a trimmed cursor.
+   */
+  @Tag(10)
+  record Progress(long id, Frontier cursor) implements ServerFrame, SubscriptionEvent {
+    @Override
+    public @Nullable SharedBuffer getAttachment() {
+      return null;
+    }
+
+    @Override
+    public Frontier computeCursorAfter() {
+      return cursor;
+    }
+  }
+
+  /** The sorted members of a group that are in the server's view. */
+  @Tag(11)
+  record Members(long id, List<GroupMember> members) implements ServerFrame, Reply {}
+
+  /** Completes a request that has no result. */
+  @Tag(12)
+  record Done(long id) implements ServerFrame, Reply {}
+
+  /** How the first token relates to the second. */
+  @Tag(13)
+  record Compared(long id, CausalOrder order) implements ServerFrame, Reply {}
+
+  /** A token with the same meaning and no more entries. */
+  @Tag(14)
+  record Compacted(long id, Frontier token) implements ServerFrame, Reply {}
+
+  /** Completes a status or administrative request. */
+  @Tag(15)
+  record Json(long id, String text) implements ServerFrame, Reply {}
+
+  /** The position and name of one message in a {@link FilteredDelivery}. */
+  record SelectedMessage(long streamSequence, ProducerId producer, long producerSequence) {}
+}

@@ -1,0 +1,169 @@
+package io.meridel.wire.message;
+
+import io.meridel.wire.MalformedDataException;
+import io.meridel.wire.SharedBuffer;
+import java.nio.ByteBuffer;
+import java.util.function.IntFunction;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * A sequence of messages, as an index section and a payload section. It borrows the bytes that it
+ * was parsed from, and is thread-safe.
+ *
+ * <p>An index entry is the subject's length (16 bits), the header section's length (16 bits), the
+ * payload's length (32 bits) and the subject. The payload section holds each message's headers and
+ * then its payload. A <em>block</em> is the index's length (32 bits) and the two sections. A
+ * <em>batch body</em> is a {@link Compression} byte, the uncompressed lengths of both sections (32
+ * bits each), the index, and the compressed payload section. Integers are big-endian.
+ */
+public final class MessageBlock {
+  /** The bytes of a block before its index. */
+  public static final int PREFIX_BYTES = Integer.BYTES;
+
+  static final int ENTRY_PREFIX_BYTES = 8;
+  static final int BODY_PREFIX_BYTES = 9;
+
+  private static final Compression[] COMPRESSIONS = Compression.values();
+
+  private final ByteBuffer index;
+  private final ByteBuffer encodedPayloads;
+  private final Compression compression;
+  private final int payloadBytes;
+  private final IntFunction<byte[]> allocator;
+  private @Nullable ByteBuffer decompressedPayloads;
+
+  private MessageBlock(
+      ByteBuffer bytes,
+      int indexOffset,
+      int indexBytes,
+      Compression compression,
+      int payloadBytes,
+      IntFunction<byte[]> allocator) {
+    if (indexBytes < 0 || indexBytes > bytes.limit() - indexOffset) {
+      throw new MalformedDataException(
+          "index length " + indexBytes + " does not fit a block of " + bytes.limit() + " bytes");
+    }
+    int payloadOffset = indexOffset + indexBytes;
+    this.index = bytes.slice(indexOffset, indexBytes);
+    this.encodedPayloads = bytes.slice(payloadOffset, bytes.limit() - payloadOffset);
+    this.compression = compression;
+    this.payloadBytes = compression == Compression.NONE ? encodedPayloads.limit() : payloadBytes;
+    this.allocator = allocator;
+  }
+
+  /** Returns the bytes that one message adds to a block. */
+  public static int computeMessageBytes(int subjectBytes, int headersBytes, int payloadBytes) {
+    return ENTRY_PREFIX_BYTES + subjectBytes + headersBytes + payloadBytes;
+  }
+
+  /** Parses a block in constant time. A reader checks each entry's bounds as it reaches it. */
+  public static MessageBlock parse(SharedBuffer block) {
+    ByteBuffer bytes = requirePrefix(block, PREFIX_BYTES);
+    return new MessageBlock(bytes, PREFIX_BYTES, bytes.getInt(0), Compression.NONE, 0, byte[]::new);
+  }
+
+  /**
+   * Parses the body of a batch of application messages. The payload section is decompressed once,
+   * when a reader first asks for headers or a payload.
+   */
+  public static MessageBlock parseBody(SharedBuffer body) {
+    return parseBody(body, byte[]::new);
+  }
+
+  /**
+   * Parses a body; {@code allocator} returns an array of at least the given length to decompress
+   * into.
+   */
+  public static MessageBlock parseBody(SharedBuffer body, IntFunction<byte[]> allocator) {
+    ByteBuffer bytes = requirePrefix(body, BODY_PREFIX_BYTES);
+    int compression = Byte.toUnsignedInt(bytes.get(0));
+    int payloadBytes = bytes.getInt(5);
+    if (compression >= COMPRESSIONS.length) {
+      throw new MalformedDataException("unknown compression " + compression);
+    }
+    if (payloadBytes < 0 || payloadBytes > MessageLimits.MAX_BATCH_BYTES) {
+      throw new MalformedDataException(
+          "payload section length "
+              + payloadBytes
+              + " is outside 0.."
+              + MessageLimits.MAX_BATCH_BYTES);
+    }
+    return new MessageBlock(
+        bytes,
+        BODY_PREFIX_BYTES,
+        bytes.getInt(1),
+        COMPRESSIONS[compression],
+        payloadBytes,
+        allocator);
+  }
+
+  /**
+   * Checks a block from an untrusted source.
+   *
+   * @throws MalformedDataException if it is not exactly {@code count} well-formed messages
+   * @throws InvalidMessageException if a subject is invalid or a size is over its limit
+   */
+  public static void validate(SharedBuffer block, int count, MessageLimits limits) {
+    MessageBlock parsed = parse(block);
+    MessageReader reader = parsed.createReader();
+    while (reader.advance()) {
+      reader.validate(limits);
+    }
+    if (reader.getIndex() + 1 != count || reader.getPayloadEnd() != parsed.payloadBytes) {
+      throw new MalformedDataException(
+          "block has "
+              + (reader.getIndex() + 1)
+              + " messages and "
+              + (parsed.payloadBytes - reader.getPayloadEnd())
+              + " trailing bytes, expected "
+              + count
+              + " messages");
+    }
+    if (count > 1) {
+      MessageLimits.checkLength("run", block.size(), MessageLimits.MAX_RUN_BYTES);
+    }
+  }
+
+  /** Returns a reader that is positioned before the first message. */
+  public MessageReader createReader() {
+    return new MessageReader(this);
+  }
+
+  public Compression getCompression() {
+    return compression;
+  }
+
+  /** Returns the uncompressed length of the payload section. */
+  public int getPayloadBytes() {
+    return payloadBytes;
+  }
+
+  ByteBuffer getIndex() {
+    return index;
+  }
+
+  ByteBuffer getPayloads() {
+    return compression == Compression.NONE ? encodedPayloads : decompressPayloads();
+  }
+
+  private synchronized ByteBuffer decompressPayloads() {
+    if (decompressedPayloads == null) {
+      byte[] target = allocator.apply(payloadBytes);
+      compression.decompress(encodedPayloads, target, payloadBytes);
+      decompressedPayloads = ByteBuffer.wrap(target, 0, payloadBytes);
+    }
+    return decompressedPayloads;
+  }
+
+  private static ByteBuffer requirePrefix(SharedBuffer buffer, int prefixBytes) {
+    if (buffer.size() < prefixBytes) {
+      throw new MalformedDataException(
+          "message block of "
+              + buffer.size()
+              + " bytes is shorter than its "
+              + prefixBytes
+              + "-byte prefix");
+    }
+    return buffer.getView();
+  }
+}

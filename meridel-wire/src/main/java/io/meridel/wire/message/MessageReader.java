@@ -1,0 +1,142 @@
+package io.meridel.wire.message;
+
+import io.meridel.wire.MalformedDataException;
+import java.nio.ByteBuffer;
+import java.nio.charset.StandardCharsets;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * A flyweight over the messages of a block, for one thread. The getters describe the message that
+ * the last {@link #advance} reached. Only those for headers and payloads cause decompression.
+ */
+public final class MessageReader {
+  private final MessageBlock block;
+  private final ByteBuffer index;
+  private @Nullable ByteBuffer payloads;
+  private int messageIndex = -1;
+  private int subjectOffset;
+  private int subjectLength;
+  private int headersOffset;
+  private int headersLength;
+  private int payloadLength;
+
+  MessageReader(MessageBlock block) {
+    this.block = block;
+    this.index = block.getIndex();
+  }
+
+  /** Moves to the next message. Returns false after the last one. */
+  public boolean advance() {
+    int entryOffset = subjectOffset + subjectLength;
+    if (entryOffset == index.limit()) {
+      return false;
+    }
+    messageIndex++;
+    subjectOffset = entryOffset + MessageBlock.ENTRY_PREFIX_BYTES;
+    if (subjectOffset > index.limit()) {
+      throw createBoundsError();
+    }
+    headersOffset = getPayloadEnd();
+    subjectLength = index.getChar(entryOffset);
+    headersLength = index.getChar(entryOffset + 2);
+    payloadLength = index.getInt(entryOffset + 4);
+    if (subjectLength > index.limit() - subjectOffset
+        || payloadLength < 0
+        || payloadLength > block.getPayloadBytes() - headersOffset - headersLength) {
+      throw createBoundsError();
+    }
+    return true;
+  }
+
+  /** Moves forward to the message at {@code targetIndex}, which must exist. */
+  public void advanceTo(int targetIndex) {
+    while (messageIndex < targetIndex && advance()) {
+      // Entries have variable length, so each one is visited.
+    }
+    if (messageIndex != targetIndex) {
+      throw new MalformedDataException(
+          "cannot advance from message " + messageIndex + " to message " + targetIndex);
+    }
+  }
+
+  /** Returns the zero-based index of the message in its block. */
+  public int getIndex() {
+    return messageIndex;
+  }
+
+  public boolean matches(SubjectFilter filter) {
+    return filter.matches(index, subjectOffset, subjectLength);
+  }
+
+  public ByteBuffer getSubjectView() {
+    return index.slice(subjectOffset, subjectLength);
+  }
+
+  public byte[] copySubject() {
+    return copyRange(index, subjectOffset, subjectLength);
+  }
+
+  public String getSubject() {
+    return new String(copySubject(), StandardCharsets.UTF_8);
+  }
+
+  public int getSubjectLength() {
+    return subjectLength;
+  }
+
+  public int getHeadersLength() {
+    return headersLength;
+  }
+
+  public ByteBuffer getHeadersView() {
+    return getPayloads().slice(headersOffset, headersLength);
+  }
+
+  public List<Header> getHeaders() {
+    return headersLength == 0 ? List.of() : Header.decodeAll(getHeadersView());
+  }
+
+  public int getPayloadLength() {
+    return payloadLength;
+  }
+
+  /** Returns the payload, borrowed from the block. */
+  public ByteBuffer getPayloadView() {
+    return getPayloads().slice(headersOffset + headersLength, payloadLength);
+  }
+
+  public byte[] copyPayload() {
+    return copyRange(getPayloads(), headersOffset + headersLength, payloadLength);
+  }
+
+  int getPayloadEnd() {
+    return headersOffset + headersLength + payloadLength;
+  }
+
+  void validate(MessageLimits limits) {
+    limits.checkLengths(subjectLength, headersLength, payloadLength);
+    Subjects.validate(index, subjectOffset, subjectLength);
+    if (headersLength > 0) {
+      Header.decodeAll(getHeadersView());
+    }
+  }
+
+  private ByteBuffer getPayloads() {
+    if (payloads == null) {
+      payloads = block.getPayloads();
+    }
+    return payloads;
+  }
+
+  private MalformedDataException createBoundsError() {
+    return new MalformedDataException(
+        "message " + messageIndex + " extends past the end of its block");
+  }
+
+  private static byte[] copyRange(ByteBuffer source, int offset, int length) {
+    byte[] bytes = new byte[length];
+    source.get(offset, bytes);
+    return bytes;
+  }
+}
