@@ -1,0 +1,77 @@
+package io.meridel.server.config;
+
+import io.meridel.core.NodeConfig;
+import java.util.List;
+import java.util.Map;
+
+/**
+ * The effective settings of one server: {@link #DEFAULTS}, overridden by the cluster's {@code
+ * settings} and then by the server's own.
+ *
+ * @param logBudget the bound on the bytes in the data directory
+ * @param cores the cores that size thread pools and buffers
+ * @param compression {@code zstd}, {@code lz4} or {@code none}
+ * @param directIo whether log writes bypass the page cache
+ * @param streamPerServer see {@link NodeConfig}
+ * @param relayFanout see {@link NodeConfig}
+ * @param pacedMerges see {@link NodeConfig}
+ * @param maxPayload the largest payload of a message
+ * @param maxConnections the bound on client connections, for each of the native and MQTT listeners
+ */
+public record Settings(
+    ByteSize logBudget,
+    int cores,
+    String compression,
+    boolean directIo,
+    boolean streamPerServer,
+    int relayFanout,
+    boolean pacedMerges,
+    ByteSize maxPayload,
+    int maxConnections) {
+  private static final NodeConfig NODE_DEFAULTS = NodeConfig.createDefault("", List.of());
+
+  public static final Settings DEFAULTS =
+      new Settings(
+          new ByteSize(64L << 30),
+          Math.min(8, Runtime.getRuntime().availableProcessors()),
+          "zstd",
+          false,
+          NODE_DEFAULTS.streamPerServer(),
+          NODE_DEFAULTS.relayFanout(),
+          NODE_DEFAULTS.pacedMerges(),
+          new ByteSize(1 << 20),
+          20_000);
+
+  public Settings {
+    requireRange("logBudget", logBudget, "64MiB", "1024PiB");
+    requireRange("maxPayload", maxPayload, "1KiB", "8MiB");
+    requireRange("cores", cores, 1, 256);
+    requireRange("relayFanout", relayFanout, 1, 64);
+    requireRange("maxConnections", maxConnections, 1, 1_000_000);
+    if (!List.of("zstd", "lz4", "none").contains(compression)) {
+      throw new ConfigException("compression \"" + compression + "\" must be zstd, lz4 or none");
+    }
+    if (maxPayload.bytes() > logBudget.bytes() / 64) {
+      throw new ConfigException(
+          "maxPayload " + maxPayload + " must be at most 1/64 of logBudget " + logBudget);
+    }
+  }
+
+  /** Returns these settings with the values of {@code overrides}, as a cluster file spells them. */
+  public Settings override(Map<String, Object> overrides) {
+    return overrides.isEmpty() ? this : JsonFiles.override(this, overrides, Settings.class);
+  }
+
+  private static void requireRange(String key, int value, int min, int max) {
+    if (value < min || value > max) {
+      throw new ConfigException(key + " " + value + " must be in " + min + ".." + max);
+    }
+  }
+
+  private static void requireRange(String key, ByteSize value, String min, String max) {
+    if (value.bytes() < ByteSize.parse(min).bytes()
+        || value.bytes() > ByteSize.parse(max).bytes()) {
+      throw new ConfigException(key + " " + value + " must be in " + min + ".." + max);
+    }
+  }
+}

@@ -1,0 +1,189 @@
+package io.meridel.server.loop;
+
+import io.meridel.core.Node;
+import io.meridel.core.NodeListener;
+import io.netty.util.concurrent.FastThreadLocalThread;
+import java.time.Duration;
+import java.util.List;
+import java.util.Queue;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.CopyOnWriteArrayList;
+import java.util.concurrent.Executor;
+import java.util.concurrent.atomic.AtomicBoolean;
+import java.util.concurrent.locks.LockSupport;
+import java.util.function.Consumer;
+import java.util.function.Function;
+import org.jctools.queues.atomic.MpscUnboundedAtomicArrayQueue;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/**
+ * The node's thread. Each cycle sets the time, runs queued tasks, runs the node's own cycle and
+ * then the cycle hooks. The thread parks until the next task or deadline.
+ *
+ * <p>The queue has no bound of its own, because a completion must never be rejected. Each producer
+ * bounds what it has queued by pausing its reads.
+ */
+public final class NodeLoop implements Executor, AutoCloseable {
+  private static final Logger LOG = LoggerFactory.getLogger("node");
+  private static final int MAX_TASKS_PER_CYCLE = 1024;
+  private static final long MAX_PARK_MICROS = 1_000_000;
+
+  private final Queue<Runnable> tasks = new MpscUnboundedAtomicArrayQueue<>(1024);
+  private final List<NodeListener> listeners = new CopyOnWriteArrayList<>();
+  private final List<Runnable> cycleHooks = new CopyOnWriteArrayList<>();
+  private final AtomicBoolean parked = new AtomicBoolean();
+  private final long originNanos = System.nanoTime();
+  private final Consumer<Throwable> failureHandler;
+  private final Thread thread;
+  private final CompletableFuture<NodeFactory> factory = new CompletableFuture<>();
+  private final CompletableFuture<Node> started = new CompletableFuture<>();
+  private volatile boolean closed;
+  private volatile long lastCycleMicros;
+  private volatile long cycleCount;
+
+  /** Creates the node on the loop's thread. */
+  public interface NodeFactory {
+    Node create(NodeListener listener, long monotonicMicros);
+  }
+
+  /**
+   * @param failureHandler gets an error that ended the thread. The node's state is then undefined,
+   *     so a server stops its process.
+   */
+  public NodeLoop(String threadName, Consumer<Throwable> failureHandler) {
+    this.failureHandler = failureHandler;
+    this.thread = new FastThreadLocalThread(this::run, threadName);
+  }
+
+  /** Starts the thread and waits until the node exists. Tasks queued earlier run after that. */
+  public void start(NodeFactory nodeFactory) {
+    factory.complete(nodeFactory);
+    thread.start();
+    started.join();
+  }
+
+  /** Returns the node, whose methods only this loop's thread may call. */
+  public Node getNode() {
+    return started.resultNow();
+  }
+
+  public boolean isLoopThread() {
+    return Thread.currentThread().equals(thread);
+  }
+
+  /** Queues {@code task}, also when called on the loop's thread. A cycle follows it. */
+  @Override
+  public void execute(Runnable task) {
+    tasks.add(task);
+    if (parked.get() && parked.getAndSet(false)) {
+      LockSupport.unpark(thread);
+    }
+  }
+
+  /** Runs {@code query} as a task. An exception that it throws only fails the result. */
+  public <T> CompletableFuture<T> call(Function<Node, T> query) {
+    return CompletableFuture.supplyAsync(() -> query.apply(getNode()), this);
+  }
+
+  /** Adds a listener, which is called inside the node and must not call it. */
+  public void addListener(NodeListener listener) {
+    listeners.add(listener);
+  }
+
+  /**
+   * Adds a hook that runs after each of the node's cycles, in the order of addition. A hook may
+   * read from the node. To publish, or to get another cycle at once, it queues a task.
+   */
+  public void addCycleHook(Runnable hook) {
+    cycleHooks.add(hook);
+  }
+
+  public long getMonotonicMicros() {
+    return (System.nanoTime() - originNanos) / 1000;
+  }
+
+  public int getQueuedTaskCount() {
+    return tasks.size();
+  }
+
+  public long getCycleCount() {
+    return cycleCount;
+  }
+
+  /** Returns the time since a cycle last started, which is at most 1 s for an idle loop. */
+  public Duration getTimeSinceCycle() {
+    return Duration.ofNanos(1000 * (getMonotonicMicros() - lastCycleMicros));
+  }
+
+  /** Runs the tasks that are already queued and one more cycle, and then ends the thread. */
+  @Override
+  public void close() {
+    execute(() -> closed = true);
+    try {
+      thread.join();
+    } catch (InterruptedException e) {
+      Thread.currentThread().interrupt();
+    }
+  }
+
+  private void run() {
+    try {
+      Node node = factory.resultNow().create(new FanOutListener(), getMonotonicMicros());
+      started.complete(node);
+      while (!closed) {
+        parkUntil(runCycle(node));
+      }
+    } catch (Throwable error) {
+      if (!started.completeExceptionally(error)) {
+        failureHandler.accept(error);
+      }
+    }
+  }
+
+  @SuppressWarnings("NonAtomicVolatileUpdate") // Only the loop's thread writes cycleCount.
+  private long runCycle(Node node) {
+    lastCycleMicros = getMonotonicMicros();
+    cycleCount++;
+    node.setTime(lastCycleMicros, System.currentTimeMillis());
+    Runnable task;
+    for (int count = 0; count < MAX_TASKS_PER_CYCLE && (task = tasks.poll()) != null; count++) {
+      task.run();
+    }
+    long deadlineMicros = node.runCycle();
+    cycleHooks.forEach(Runnable::run);
+    return deadlineMicros;
+  }
+
+  private void parkUntil(long deadlineMicros) {
+    // The flag is set before the queue is checked, so a concurrent execute sees one or the other.
+    parked.set(true);
+    long now = getMonotonicMicros();
+    if (deadlineMicros > now && !closed && tasks.isEmpty()) {
+      LockSupport.parkNanos(1000 * Math.min(deadlineMicros - now, MAX_PARK_MICROS));
+    }
+    parked.set(false);
+  }
+
+  private final class FanOutListener implements NodeListener {
+    @Override
+    public void onDelivered() {
+      listeners.forEach(NodeListener::onDelivered);
+    }
+
+    @Override
+    public void onStable() {
+      listeners.forEach(NodeListener::onStable);
+    }
+
+    @Override
+    public void onNotice(Severity severity, String message) {
+      switch (severity) {
+        case DEBUG -> LOG.debug(message);
+        case INFO -> LOG.info(message);
+        case WARNING -> LOG.warn(message);
+      }
+      listeners.forEach(listener -> listener.onNotice(severity, message));
+    }
+  }
+}

@@ -1,0 +1,102 @@
+package io.meridel.server.net;
+
+import io.netty.bootstrap.Bootstrap;
+import io.netty.bootstrap.ServerBootstrap;
+import io.netty.buffer.PooledByteBufAllocator;
+import io.netty.channel.Channel;
+import io.netty.channel.ChannelFuture;
+import io.netty.channel.ChannelInitializer;
+import io.netty.channel.ChannelOption;
+import io.netty.channel.EventLoop;
+import io.netty.channel.EventLoopGroup;
+import io.netty.channel.MultiThreadIoEventLoopGroup;
+import io.netty.channel.epoll.EpollIoHandler;
+import io.netty.channel.epoll.EpollServerSocketChannel;
+import io.netty.channel.epoll.EpollSocketChannel;
+import io.netty.util.concurrent.DefaultThreadFactory;
+import java.io.IOException;
+import java.net.InetSocketAddress;
+import java.util.concurrent.TimeUnit;
+import java.util.function.Consumer;
+
+/** A server's epoll threads and buffer pool, which all its listeners and connections share. */
+public final class IoThreads implements AutoCloseable {
+  private static final int PAGE_BYTES = 8192;
+  private static final int ACCEPT_BACKLOG = 4096;
+
+  private final EventLoopGroup group;
+  private final PooledByteBufAllocator allocator;
+
+  public IoThreads(int cores) {
+    int threadCount = Math.max(1, cores * 3 / 4);
+    group =
+        new MultiThreadIoEventLoopGroup(
+            threadCount, new DefaultThreadFactory("io"), EpollIoHandler.newFactory());
+    // Chunks are 4 MiB on a small server, for its idle footprint, and otherwise 16 MiB.
+    int maxOrder = cores <= 2 ? 9 : 11;
+    allocator =
+        new PooledByteBufAllocator(true, 0, threadCount, PAGE_BYTES, maxOrder, 256, 64, false);
+  }
+
+  public EventLoopGroup getGroup() {
+    return group;
+  }
+
+  public PooledByteBufAllocator getAllocator() {
+    return allocator;
+  }
+
+  /** Binds a listener. {@code initializer} builds the pipeline of each accepted connection. */
+  public Channel listen(InetSocketAddress address, Consumer<Channel> initializer)
+      throws IOException {
+    ChannelFuture bound =
+        new ServerBootstrap()
+            .group(group)
+            .channel(EpollServerSocketChannel.class)
+            .option(ChannelOption.SO_REUSEADDR, true)
+            .option(ChannelOption.SO_BACKLOG, ACCEPT_BACKLOG)
+            .childOption(ChannelOption.ALLOCATOR, allocator)
+            .childOption(ChannelOption.TCP_NODELAY, true)
+            .childOption(ChannelOption.SO_KEEPALIVE, true)
+            .childHandler(createInitializer(initializer))
+            .bind(address)
+            .awaitUninterruptibly();
+    if (!bound.isSuccess()) {
+      throw new IOException(
+          "cannot listen on "
+              + address.getHostString()
+              + ":"
+              + address.getPort()
+              + ": "
+              + bound.cause(),
+          bound.cause());
+    }
+    return bound.channel();
+  }
+
+  /** Returns a bootstrap for one outbound connection on {@code eventLoop}. */
+  public Bootstrap createBootstrap(EventLoop eventLoop, Consumer<Channel> initializer) {
+    return new Bootstrap()
+        .group(eventLoop)
+        .channel(EpollSocketChannel.class)
+        .option(ChannelOption.ALLOCATOR, allocator)
+        .option(ChannelOption.TCP_NODELAY, true)
+        .option(ChannelOption.SO_KEEPALIVE, true)
+        .handler(createInitializer(initializer));
+  }
+
+  /** Closes all listeners and connections and ends the threads. */
+  @Override
+  public void close() {
+    group.shutdownGracefully(0, 2, TimeUnit.SECONDS).awaitUninterruptibly();
+  }
+
+  private static ChannelInitializer<Channel> createInitializer(Consumer<Channel> initializer) {
+    return new ChannelInitializer<>() {
+      @Override
+      protected void initChannel(Channel channel) {
+        initializer.accept(channel);
+      }
+    };
+  }
+}
