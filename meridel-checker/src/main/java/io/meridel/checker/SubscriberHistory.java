@@ -47,6 +47,16 @@ public final class SubscriberHistory {
     return new SubscriberHistory(name, clientCount, false, violations);
   }
 
+  /** Continues a complete history from its entry in {@link #toRecord}, after a restart. */
+  public static SubscriberHistory restore(
+      HistoryRecord.DeliveredSet set, Consumer<Violation> violations) {
+    SubscriberHistory history = createComplete(set.subscriber(), set.counters().size(), violations);
+    Arrays.setAll(history.deliveredCounters, set::getCounter);
+    history.messageCount = set.messageCount();
+    history.digest = set.digest();
+    return history;
+  }
+
   /**
    * Checks P3, P4 and P9 for one message.
    *

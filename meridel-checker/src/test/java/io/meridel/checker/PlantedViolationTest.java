@@ -83,7 +83,9 @@ class PlantedViolationTest {
   @Test
   void detectsDuplicateAndRewind() {
     Stamp hold = send(holder);
-    deliver(first, hold, hold);
+    deliver(first, hold);
+    deliver(
+        SubscriberHistory.restore(first.toRecord().deliveredSets().getFirst(), violations), hold);
     checks.checkNoRewind("a", 5, 5);
     checks.checkNoRewind("a", 5, 4);
     assertBroken(Promise.P4, Promise.P4);
