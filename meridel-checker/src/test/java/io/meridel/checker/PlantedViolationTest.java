@@ -123,7 +123,7 @@ class PlantedViolationTest {
     first.recordDelivery(hold, 1);
     second.recordDelivery(hold, 2);
     checks.checkFinalRecord(mergeRecords());
-    checks.checkConvergenceTime(Duration.ofSeconds(600));
+    checks.checkConvergenceTime(Duration.ofMinutes(10));
     checks.checkConvergenceTime(Duration.ofSeconds(601));
     assertBroken(Promise.P7, Promise.P7);
   }
