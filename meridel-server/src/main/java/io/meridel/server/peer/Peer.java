@@ -1,0 +1,62 @@
+package io.meridel.server.peer;
+
+import io.meridel.wire.ServerInfo;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+
+/** The routes to one other server. Used on the node's thread only. */
+final class Peer {
+  private final PeerContext context;
+  private final PeerConnector connector;
+  private final Map<Route.Key, Route> routes = new HashMap<>();
+  private ServerInfo info;
+  private long epoch;
+
+  Peer(PeerContext context, PeerConnector connector, ServerInfo info) {
+    this.context = context;
+    this.connector = connector;
+    this.info = info;
+  }
+
+  ServerInfo getInfo() {
+    return info;
+  }
+
+  /** Sets the address for later connections, which a roster change can move. */
+  void setInfo(ServerInfo info) {
+    this.info = info;
+  }
+
+  long getEpoch() {
+    return epoch;
+  }
+
+  Route getRoute(Route.Key key) {
+    return routes.computeIfAbsent(key, _ -> new Route(context, connector, this, key));
+  }
+
+  void disconnect() {
+    epoch++;
+    routes.values().forEach(Route::reset);
+  }
+
+  /**
+   * Closes the connections that {@code hello} shows the peer to have dropped. Their resets may have
+   * been lost in a cut, and this side would otherwise hear the peer on the new connection while it
+   * sends into the old ones. Returns false if {@code hello} is itself from a dropped connection.
+   */
+  boolean admit(PeerHello hello) {
+    for (Route route : List.copyOf(routes.values())) {
+      for (PeerConnection connection : route.getEstablished()) {
+        PeerHello known = connection.getRemoteHello();
+        if (known.incarnation() != hello.incarnation() || known.epoch() < hello.epoch()) {
+          route.onClosed(connection);
+        } else if (known.epoch() > hello.epoch()) {
+          return false;
+        }
+      }
+    }
+    return true;
+  }
+}

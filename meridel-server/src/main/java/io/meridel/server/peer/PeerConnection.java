@@ -1,0 +1,268 @@
+package io.meridel.server.peer;
+
+import io.meridel.server.net.FrameDecoder;
+import io.meridel.server.net.NettyBuffer;
+import io.meridel.server.security.Tls;
+import io.meridel.wire.MalformedDataException;
+import io.meridel.wire.SharedBuffer;
+import io.meridel.wire.message.MessageLimits;
+import io.meridel.wire.peer.PeerFrame;
+import io.netty.buffer.ByteBuf;
+import io.netty.channel.Channel;
+import io.netty.channel.ChannelHandlerContext;
+import io.netty.channel.ChannelInboundHandlerAdapter;
+import io.netty.channel.ChannelOption;
+import io.netty.channel.EventLoop;
+import io.netty.handler.codec.DecoderException;
+import io.netty.handler.ssl.SslHandler;
+import java.io.IOException;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Objects;
+import java.util.concurrent.TimeUnit;
+import java.util.concurrent.atomic.AtomicLong;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * One connection to a server. Its I/O thread checks the hello and decodes frames, and passes every
+ * event to the node's thread in order.
+ */
+@SuppressWarnings("FutureReturnValueIgnored") // The result of a close arrives as onClosed.
+final class PeerConnection extends ChannelInboundHandlerAdapter {
+  private static final int MAX_FRAME_BYTES = 2 * MessageLimits.MAX_BATCH_BYTES;
+  private static final long HELLO_TIMEOUT_MILLIS = 3000;
+  private static final int DISPATCH_BYTES = 256 << 10;
+  private static final int MAX_UNHANDLED_BYTES = 4 << 20;
+
+  /** Counted for each frame towards the unhandled bytes, for its decoded objects. */
+  private static final int FRAME_OVERHEAD_BYTES = 256;
+
+  private final PeerContext context;
+  private final Listener listener;
+  private final EventLoop eventLoop;
+  private final FrameDecoder decoder = new FrameDecoder(PeerHello.MAX_BYTES);
+  private final AtomicLong unwrittenBytes = new AtomicLong();
+  private final AtomicLong unhandledBytes = new AtomicLong();
+
+  /** Set on the node's thread when it has no more use for this connection or its events. */
+  private volatile boolean abandoned;
+
+  // Written on the I/O thread, before the task that lets the node's thread read them.
+  private @Nullable Channel channel;
+  private @Nullable PeerHello remoteHello;
+  private TrafficCounters.@Nullable Counters counters;
+
+  // Used on the I/O thread only.
+  private List<Received> received = new ArrayList<>();
+  private long receivedBytes;
+  private boolean failed;
+
+  /** Receives a connection's events on the node's thread, until the connection is abandoned. */
+  interface Listener {
+    void onHello(PeerConnection connection, PeerHello hello);
+
+    void onFrame(PeerHello hello, PeerFrame frame);
+
+    void onClosed(PeerConnection connection);
+  }
+
+  private record Received(PeerFrame frame, ByteBuf buffer) {}
+
+  PeerConnection(PeerContext context, Listener listener, EventLoop eventLoop) {
+    this.context = context;
+    this.listener = listener;
+    this.eventLoop = eventLoop;
+  }
+
+  /** Completes the pipeline of this connection's channel. */
+  void attach(Channel newChannel) {
+    channel = newChannel;
+    newChannel.pipeline().addLast(decoder, this);
+    var timeout =
+        eventLoop.schedule(
+            this::closeUnlessEstablished, HELLO_TIMEOUT_MILLIS, TimeUnit.MILLISECONDS);
+    newChannel.closeFuture().addListener(_ -> timeout.cancel(false));
+  }
+
+  EventLoop getEventLoop() {
+    return eventLoop;
+  }
+
+  boolean isAbandoned() {
+    return abandoned;
+  }
+
+  PeerHello getRemoteHello() {
+    return Objects.requireNonNull(remoteHello);
+  }
+
+  long getUnwrittenBytes() {
+    return unwrittenBytes.get();
+  }
+
+  /** Writes and flushes {@code frames} on the I/O thread. */
+  void write(OutboundFrames frames) {
+    Channel target = Objects.requireNonNull(channel);
+    if (counters != null) {
+      counters.sentBytes().add(frames.getByteCount());
+      counters.sentFrames().add(frames.getFrameCount());
+    }
+    unwrittenBytes.addAndGet(frames.getByteCount());
+    eventLoop.execute(
+        () ->
+            frames
+                .writeTo(target)
+                .addListener(
+                    result -> {
+                      unwrittenBytes.addAndGet(-frames.getByteCount());
+                      if (!result.isSuccess()) {
+                        reset();
+                      }
+                    }));
+  }
+
+  /** Closes the connection. The listener gets no further event. */
+  void abandon() {
+    abandoned = true;
+    eventLoop.execute(this::reset);
+  }
+
+  /** Reports the end of a connection, or of an attempt that never got a channel. */
+  void reportClosed() {
+    runOnNodeThread(() -> listener.onClosed(this));
+  }
+
+  @Override
+  public void channelRead(ChannelHandlerContext handlerContext, Object message) {
+    ByteBuf buffer = (ByteBuf) message;
+    try {
+      if (failed) {
+        return;
+      }
+      if (counters == null) {
+        handleHello(handlerContext, NettyBuffer.wrap(buffer));
+        return;
+      }
+      received.add(new Received(PeerFrame.CODEC.decode(NettyBuffer.wrap(buffer)), buffer.retain()));
+      counters.receivedBytes().add((long) Integer.BYTES + buffer.readableBytes());
+      counters.receivedFrames().increment();
+      receivedBytes += FRAME_OVERHEAD_BYTES + buffer.readableBytes();
+      if (receivedBytes >= DISPATCH_BYTES) {
+        dispatchReceived();
+      }
+    } finally {
+      buffer.release();
+    }
+  }
+
+  @Override
+  public void channelReadComplete(ChannelHandlerContext handlerContext) {
+    dispatchReceived();
+  }
+
+  @Override
+  public void channelInactive(ChannelHandlerContext handlerContext) {
+    dispatchReceived();
+    reportClosed();
+  }
+
+  @Override
+  public void exceptionCaught(ChannelHandlerContext handlerContext, Throwable error) {
+    // A reset is routine on a failing link, and the node reports links itself.
+    if (!failed && !(error instanceof IOException)) {
+      Throwable cause =
+          error instanceof DecoderException && error.getCause() != null ? error.getCause() : error;
+      String remote =
+          remoteHello == null
+              ? String.valueOf(handlerContext.channel().remoteAddress())
+              : remoteHello.sender().name();
+      context
+          .warnings()
+          .logWarning(
+              "closed the peer connection with "
+                  + remote
+                  + ": "
+                  + (cause instanceof MalformedDataException ? cause.getMessage() : cause));
+    }
+    reset();
+  }
+
+  private void handleHello(ChannelHandlerContext handlerContext, SharedBuffer bytes) {
+    PeerHello hello = PeerHello.parse(bytes, context.clusterId(), context.self().name());
+    SslHandler sslHandler = handlerContext.pipeline().get(SslHandler.class);
+    if (sslHandler != null) {
+      String certifiedName = Tls.getCertifiedName(sslHandler);
+      if (!certifiedName.equals(hello.sender().name())) {
+        throw new MalformedDataException(
+            "server " + hello.sender().name() + " presented the certificate of " + certifiedName);
+      }
+    }
+    remoteHello = hello;
+    counters = context.traffic().getCounters(hello.sender().site(), hello.lane());
+    decoder.setMaxFrameBytes(MAX_FRAME_BYTES);
+    runOnNodeThread(() -> listener.onHello(this, hello));
+  }
+
+  private void dispatchReceived() {
+    if (received.isEmpty()) {
+      return;
+    }
+    List<Received> frames = received;
+    long byteCount = receivedBytes;
+    received = new ArrayList<>();
+    receivedBytes = 0;
+    if (unhandledBytes.addAndGet(byteCount) > MAX_UNHANDLED_BYTES) {
+      updateAutoRead();
+    }
+    context.loop().execute(() -> handleFrames(frames, byteCount));
+  }
+
+  private void handleFrames(List<Received> frames, long byteCount) {
+    for (Received next : frames) {
+      if (!abandoned) {
+        listener.onFrame(getRemoteHello(), next.frame());
+      }
+      next.buffer().release();
+    }
+    if (unhandledBytes.getAndAdd(-byteCount) > MAX_UNHANDLED_BYTES) {
+      eventLoop.execute(this::updateAutoRead);
+    }
+  }
+
+  private void updateAutoRead() {
+    Objects.requireNonNull(channel)
+        .config()
+        .setAutoRead(unhandledBytes.get() <= MAX_UNHANDLED_BYTES);
+  }
+
+  private void closeUnlessEstablished() {
+    if (remoteHello == null) {
+      reset();
+    }
+  }
+
+  /** Closes below TLS and without lingering, so stale bytes never reach a link after it heals. */
+  private void reset() {
+    failed = true;
+    if (channel != null && channel.isOpen()) {
+      channel.config().setOption(ChannelOption.SO_LINGER, 0);
+      ChannelHandlerContext tlsContext = channel.pipeline().context(SslHandler.class);
+      if (tlsContext == null) {
+        channel.close();
+      } else {
+        tlsContext.close();
+      }
+    }
+  }
+
+  private void runOnNodeThread(Runnable event) {
+    context
+        .loop()
+        .execute(
+            () -> {
+              if (!abandoned) {
+                event.run();
+              }
+            });
+  }
+}

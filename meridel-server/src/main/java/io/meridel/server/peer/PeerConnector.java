@@ -1,0 +1,122 @@
+package io.meridel.server.peer;
+
+import io.meridel.server.config.Address;
+import io.meridel.server.net.IoThreads;
+import io.meridel.server.security.Tls;
+import io.meridel.wire.ServerInfo;
+import io.netty.buffer.Unpooled;
+import io.netty.channel.Channel;
+import io.netty.channel.ChannelFuture;
+import io.netty.channel.ChannelHandlerContext;
+import io.netty.channel.ChannelInboundHandlerAdapter;
+import io.netty.channel.ChannelOption;
+import io.netty.channel.EventLoop;
+import io.netty.channel.epoll.EpollChannelOption;
+import java.net.InetSocketAddress;
+import java.nio.charset.StandardCharsets;
+import java.util.Map;
+import java.util.concurrent.TimeUnit;
+import org.jspecify.annotations.Nullable;
+
+/** Opens and accepts the sockets of peer connections, with their proxy line and TLS. */
+@SuppressWarnings("FutureReturnValueIgnored") // Every outcome reaches the connection's listener.
+final class PeerConnector {
+  /** Below TCP's first SYN retransmission, after which its backoff would delay a heal. */
+  private static final int CONNECT_TIMEOUT_MILLIS = 950;
+
+  /** Ends a connection with unacknowledged bytes that the node's own timeouts have missed. */
+  private static final int TCP_USER_TIMEOUT_MILLIS = 15_000;
+
+  private final PeerContext context;
+  private final IoThreads io;
+  private final @Nullable Tls tls;
+  private final Map<String, Address> proxies;
+  private final AddressResolver resolver = new AddressResolver();
+
+  PeerConnector(
+      PeerContext context, IoThreads io, @Nullable Tls tls, Map<String, Address> proxies) {
+    this.context = context;
+    this.io = io;
+    this.tls = tls;
+    this.proxies = proxies;
+  }
+
+  void accept(Channel channel, PeerConnection.Listener listener) {
+    channel.config().setOption(EpollChannelOption.TCP_USER_TIMEOUT, TCP_USER_TIMEOUT_MILLIS);
+    if (tls != null) {
+      channel.pipeline().addLast(tls.createPeerAcceptorHandler(channel.alloc()));
+    }
+    new PeerConnection(context, listener, channel.eventLoop()).attach(channel);
+  }
+
+  /** Connects after {@code delayMicros} and sends {@code hello}. Called on the node's thread. */
+  PeerConnection connect(
+      ServerInfo peer, OutboundFrames hello, long delayMicros, PeerConnection.Listener listener) {
+    EventLoop eventLoop = io.getGroup().next();
+    PeerConnection connection = new PeerConnection(context, listener, eventLoop);
+    Address proxy = proxies.get(peer.site());
+    String proxyLine = proxy == null ? "" : context.self().name() + " " + peer.name() + "\n";
+    resolver
+        .resolve(proxy == null ? Address.parse(peer.address()) : proxy)
+        .thenAccept(
+            address ->
+                eventLoop.schedule(
+                    () -> openSocket(connection, address, proxyLine, hello),
+                    delayMicros,
+                    TimeUnit.MICROSECONDS));
+    return connection;
+  }
+
+  private void openSocket(
+      PeerConnection connection,
+      InetSocketAddress address,
+      String proxyLine,
+      OutboundFrames hello) {
+    if (address.isUnresolved()) {
+      context.warnings().logWarning("cannot resolve the peer host " + address.getHostString());
+    }
+    if (address.isUnresolved() || connection.isAbandoned()) {
+      hello.release();
+      connection.reportClosed();
+      return;
+    }
+    ChannelFuture connected =
+        io.createBootstrap(
+                connection.getEventLoop(),
+                channel -> initializeOutbound(channel, connection, proxyLine))
+            .option(ChannelOption.CONNECT_TIMEOUT_MILLIS, CONNECT_TIMEOUT_MILLIS)
+            .option(EpollChannelOption.TCP_USER_TIMEOUT, TCP_USER_TIMEOUT_MILLIS)
+            .connect(address);
+    connected.addListener(
+        result -> {
+          if (result.isSuccess()) {
+            // Netty completes this future before channelActive, which must write the proxy line
+            // first.
+            connection.getEventLoop().execute(() -> hello.writeTo(connected.channel()));
+          } else {
+            hello.release();
+            connection.reportClosed();
+          }
+        });
+  }
+
+  private void initializeOutbound(Channel channel, PeerConnection connection, String proxyLine) {
+    if (!proxyLine.isEmpty()) {
+      channel
+          .pipeline()
+          .addLast(
+              new ChannelInboundHandlerAdapter() {
+                @Override
+                public void channelActive(ChannelHandlerContext handlerContext) {
+                  handlerContext.writeAndFlush(
+                      Unpooled.wrappedBuffer(proxyLine.getBytes(StandardCharsets.US_ASCII)));
+                  handlerContext.fireChannelActive().pipeline().remove(this);
+                }
+              });
+    }
+    if (tls != null) {
+      channel.pipeline().addLast(tls.createPeerConnectorHandler(channel.alloc()));
+    }
+    connection.attach(channel);
+  }
+}

@@ -1,0 +1,38 @@
+package io.meridel.server.peer;
+
+import io.meridel.server.loop.NodeLoop;
+import io.meridel.server.net.FrameEncoder;
+import io.meridel.server.net.ThrottledLog;
+import io.meridel.wire.ServerInfo;
+
+/**
+ * What all parts of one server's transport share.
+ *
+ * @param encoder for the node's thread only
+ */
+record PeerContext(
+    ServerInfo self,
+    long clusterId,
+    NodeLoop loop,
+    FrameEncoder encoder,
+    TrafficCounters traffic,
+    ThrottledLog warnings) {
+  /** Encodes this server's hello, on the node's thread. */
+  OutboundFrames encodeHello(String destination, long epoch, Route.Key key) {
+    OutboundFrames frames = new OutboundFrames();
+    long incarnation = loop.getNode().getIncarnation();
+    frames.add(
+        encoder,
+        PeerHello.CODEC,
+        new PeerHello(
+            PeerHello.VERSION,
+            clusterId,
+            self,
+            incarnation,
+            destination,
+            epoch,
+            key.lane(),
+            key.index()));
+    return frames;
+  }
+}

@@ -1,0 +1,125 @@
+package io.meridel.server.peer;
+
+import io.meridel.core.Network;
+import io.meridel.server.config.LocalConfig;
+import io.meridel.server.loop.NodeLoop;
+import io.meridel.server.net.FrameEncoder;
+import io.meridel.server.net.IoThreads;
+import io.meridel.server.net.ThrottledLog;
+import io.meridel.server.security.Tls;
+import io.meridel.wire.ServerInfo;
+import io.meridel.wire.peer.Lane;
+import io.meridel.wire.peer.PeerFrame;
+import io.netty.channel.Channel;
+import java.util.HashMap;
+import java.util.LinkedHashSet;
+import java.util.Map;
+import java.util.Objects;
+import java.util.Set;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The node's {@link Network} over TCP. Connections open on first use, carry frames in both
+ * directions, and are flushed once in each cycle of the node's loop.
+ */
+public final class PeerTransport implements Network {
+  private static final int MAX_PEER_COUNT = 10_000;
+
+  /** Spreads streams over I/O threads, and over TCP windows on a link with a long round trip. */
+  private static final int CONNECTIONS_PER_DATA_LANE = 4;
+
+  private final PeerContext context;
+  private final PeerConnector connector;
+  private final int dataConnectionCount;
+  private final Map<String, Peer> peers = new HashMap<>();
+  private final Set<Route> unflushed = new LinkedHashSet<>();
+
+  public PeerTransport(LocalConfig config, NodeLoop loop, IoThreads io, @Nullable Tls tls) {
+    context =
+        new PeerContext(
+            config.getServerInfo(),
+            config.cluster().computeClusterId(),
+            loop,
+            new FrameEncoder(io.getAllocator()),
+            new TrafficCounters(),
+            new ThrottledLog("peer"));
+    connector = new PeerConnector(context, io, tls, config.site().peerProxies());
+    dataConnectionCount = config.settings().cores() == 1 ? 1 : CONNECTIONS_PER_DATA_LANE;
+    loop.addCycleHook(this::flush);
+  }
+
+  /** Builds the pipeline of a connection that the peer listener has accepted. */
+  public void initializeChannel(Channel channel) {
+    connector.accept(channel, new InboundListener());
+  }
+
+  public TrafficCounters getTraffic() {
+    return context.traffic();
+  }
+
+  @Override
+  public void send(ServerInfo destination, Lane lane, PeerFrame frame) {
+    int index =
+        lane == Lane.CONTROL ? 0 : Math.floorMod(frame.getOrderingKey(), dataConnectionCount);
+    Peer peer = getPeer(destination);
+    peer.setInfo(destination);
+    Route route = peer.getRoute(new Route.Key(lane, index));
+    route.enqueue(frame);
+    unflushed.add(route);
+  }
+
+  @Override
+  public void disconnect(ServerInfo peer) {
+    getPeer(peer).disconnect();
+  }
+
+  /** Hands the frames of this cycle to the I/O threads. */
+  public void flush() {
+    unflushed.forEach(Route::flush);
+    unflushed.clear();
+  }
+
+  private Peer getPeer(ServerInfo info) {
+    return peers.computeIfAbsent(info.name(), _ -> new Peer(context, connector, info));
+  }
+
+  /** Finds the route of an accepted connection. The sender need not be in the cluster file. */
+  private final class InboundListener implements PeerConnection.Listener {
+    private @Nullable Route route;
+
+    @Override
+    public void onHello(PeerConnection connection, PeerHello hello) {
+      if (peers.size() >= MAX_PEER_COUNT && !peers.containsKey(hello.sender().name())) {
+        context
+            .warnings()
+            .logWarning(
+                "refused server "
+                    + hello.sender().name()
+                    + ": the limit of "
+                    + MAX_PEER_COUNT
+                    + " peers is reached");
+        connection.abandon();
+        return;
+      }
+      Peer peer = getPeer(hello.sender());
+      if (peer.admit(hello)) {
+        route = peer.getRoute(new Route.Key(hello.lane(), hello.index()));
+        route.accept(connection);
+      } else {
+        connection.abandon();
+      }
+    }
+
+    @Override
+    public void onFrame(PeerHello hello, PeerFrame frame) {
+      Objects.requireNonNull(route).onFrame(hello, frame);
+    }
+
+    @Override
+    public void onClosed(PeerConnection connection) {
+      if (route != null) {
+        route.onClosed(connection);
+      }
+    }
+  }
+}

@@ -1,0 +1,158 @@
+package io.meridel.server.peer;
+
+import io.meridel.wire.ServerInfo;
+import io.meridel.wire.peer.Lane;
+import io.meridel.wire.peer.PeerFrame;
+import java.util.ArrayList;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The frames for one peer that must stay in order, and the connections that can carry them. Frames
+ * wait here until a connection is established, from either side, and then keep to that connection
+ * for as long as it lasts. Used on the node's thread only.
+ */
+final class Route implements PeerConnection.Listener {
+  private static final long MAX_QUEUED_CONTROL_BYTES = 32L << 20;
+  private static final long MAX_QUEUED_DATA_BYTES = 256L << 20;
+  private static final long MIN_RECONNECT_DELAY_MICROS = 25_000;
+  private static final long MAX_RECONNECT_DELAY_MICROS = 400_000;
+
+  private final PeerContext context;
+  private final PeerConnector connector;
+  private final Peer peer;
+  private final Key key;
+
+  /** Oldest first. Two exist when both servers connected at the same time. */
+  private final List<PeerConnection> established = new ArrayList<>(2);
+
+  private @Nullable PeerConnection connecting;
+  private OutboundFrames queued = new OutboundFrames();
+  private long reconnectDelayMicros = MIN_RECONNECT_DELAY_MICROS;
+  private long nextConnectMicros;
+
+  /** A lane, and the index of one of its parallel connections. */
+  record Key(Lane lane, int index) {}
+
+  Route(PeerContext context, PeerConnector connector, Peer peer, Key key) {
+    this.context = context;
+    this.connector = connector;
+    this.peer = peer;
+    this.key = key;
+  }
+
+  /** Queues a frame until {@link #flush}. */
+  void enqueue(PeerFrame frame) {
+    queued.add(context.encoder(), PeerFrame.CODEC, frame);
+  }
+
+  void flush() {
+    if (queued.getFrameCount() == 0) {
+      return;
+    }
+    PeerConnection connection = established.isEmpty() ? null : established.getFirst();
+    long backlogBytes =
+        queued.getByteCount() + (connection == null ? 0 : connection.getUnwrittenBytes());
+    if (backlogBytes
+        > (key.lane() == Lane.CONTROL ? MAX_QUEUED_CONTROL_BYTES : MAX_QUEUED_DATA_BYTES)) {
+      context
+          .warnings()
+          .logWarning(
+              "discarded "
+                  + backlogBytes
+                  + " bytes queued for "
+                  + peer.getInfo().name()
+                  + " on lane "
+                  + key.lane());
+      discardQueued();
+      if (connection != null) {
+        // Closing tells both nodes of the loss, so that no connection has a silent gap.
+        connection.abandon();
+        established.remove(connection);
+        context.loop().execute(() -> reportLoss(connection));
+      }
+    } else if (connection != null) {
+      connection.write(queued);
+      queued = new OutboundFrames();
+    } else if (connecting == null) {
+      connect();
+    }
+  }
+
+  /** Registers an accepted connection and replies to its hello. */
+  void accept(PeerConnection connection) {
+    connection.write(context.encodeHello(peer.getInfo().name(), peer.getEpoch(), key));
+    addEstablished(connection);
+  }
+
+  List<PeerConnection> getEstablished() {
+    return List.copyOf(established);
+  }
+
+  /** Closes all connections and discards the queue, without telling the node. */
+  void reset() {
+    established.forEach(PeerConnection::abandon);
+    established.clear();
+    if (connecting != null) {
+      connecting.abandon();
+      connecting = null;
+    }
+    discardQueued();
+  }
+
+  @Override
+  public void onHello(PeerConnection connection, PeerHello hello) {
+    if (!hello.sender().name().equals(peer.getInfo().name())
+        || !peer.admit(hello)
+        || connection.isAbandoned()) {
+      onClosed(connection);
+      return;
+    }
+    connecting = null;
+    addEstablished(connection);
+  }
+
+  @Override
+  public void onFrame(PeerHello hello, PeerFrame frame) {
+    context.loop().getNode().onFrame(hello.sender(), hello.incarnation(), frame);
+  }
+
+  @Override
+  public void onClosed(PeerConnection connection) {
+    connection.abandon();
+    if (established.remove(connection)) {
+      reportLoss(connection);
+    } else if (connection.equals(connecting)) {
+      connecting = null;
+      reconnectDelayMicros = Math.min(2 * reconnectDelayMicros, MAX_RECONNECT_DELAY_MICROS);
+      if (established.isEmpty()) {
+        discardQueued();
+      }
+    }
+  }
+
+  private void reportLoss(PeerConnection connection) {
+    ServerInfo sender = connection.getRemoteHello().sender();
+    context.traffic().getCounters(sender.site(), key.lane()).lostConnections().increment();
+    context.loop().getNode().onConnectionLost(sender);
+  }
+
+  private void addEstablished(PeerConnection connection) {
+    established.add(connection);
+    reconnectDelayMicros = MIN_RECONNECT_DELAY_MICROS;
+    flush();
+  }
+
+  private void connect() {
+    long now = context.loop().getMonotonicMicros();
+    long startMicros = Math.clamp(nextConnectMicros, now, now + reconnectDelayMicros);
+    nextConnectMicros = startMicros + reconnectDelayMicros;
+    OutboundFrames hello = context.encodeHello(peer.getInfo().name(), peer.getEpoch(), key);
+    connecting = connector.connect(peer.getInfo(), hello, startMicros - now, this);
+  }
+
+  private void discardQueued() {
+    queued.release();
+    queued = new OutboundFrames();
+  }
+}
