@@ -3,8 +3,11 @@ package io.meridel.core.log;
 import io.meridel.wire.Batch;
 import io.meridel.wire.BatchHeader;
 import io.meridel.wire.ProducerId;
+import java.util.List;
+import java.util.Set;
 import java.util.function.Consumer;
 import java.util.function.LongConsumer;
+import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -85,6 +88,54 @@ public interface Log {
   /** Returns the bytes that can still be appended within the budget and the file system. */
   long getAppendableBytes();
 
+  /** Changes the budget until the next start. Lowering it frees nothing by itself. */
+  void setBudgetBytes(long budgetBytes);
+
+  /** Returns the random id that the data directory got when it was created. */
+  long getDiskId();
+
+  /** Returns all segments, oldest first, in time linear in their number. */
+  List<SegmentInfo> listSegments();
+
+  /** Reads the index of {@code segment} synchronously. Returns its batches in append order. */
+  List<BatchLocation> listBatches(long segment);
+
+  /**
+   * Atomically rewrites a checkpointed segment with no journal records and only the batches that
+   * {@code keep} accepts, or frees it if there are none. {@link #getJournalStart} moves past it.
+   *
+   * <p>{@code keep} is evaluated later on the node's thread, and the batches stay readable until
+   * {@code callback} runs, when the change is durable. Calls for different segments run
+   * concurrently, and each needs free space for its kept batches. Locations obtained earlier remain
+   * valid arguments of the read methods.
+   */
+  void compactSegment(long segment, Predicate<BatchLocation> keep, Runnable callback);
+
+  /** Returns the ids of the retained checkpoints and the newest one, ascending. */
+  List<Long> listCheckpoints();
+
+  /**
+   * Keeps exactly the checkpoints {@code ids} and the newest one, also across restarts. {@code
+   * callback} runs when that is durable. To keep a checkpoint, name it before writing the next one.
+   */
+  void retainCheckpoints(Set<Long> ids, Runnable callback);
+
+  /** Reads the state of a checkpoint in {@link #listCheckpoints} synchronously. */
+  byte[] readCheckpoint(long id);
+
+  /**
+   * Reads up to {@code limit} of a listed checkpoint's marks synchronously, ascending by producer,
+   * from the first producer above {@code after}, or from the start if that is null.
+   */
+  List<ProducerMark> readProducerMarks(long checkpoint, @Nullable ProducerId after, int limit);
+
+  /**
+   * Verifies about {@code maxBytes} of checkpointed segments in the background, continuing after
+   * the previous call and wrapping around, and then runs {@code callback}. The caller sets the pace
+   * and has one call in progress at most. Findings go to {@link Listener#onDamage}.
+   */
+  void scrub(long maxBytes, Runnable callback);
+
   /** Receives the log's content at start. */
   interface Replay {
     /** Called first, unless the log has no checkpoint. */
@@ -103,5 +154,12 @@ public interface Log {
 
     /** Synced batches are unreadable, and {@link Log#findBatch} no longer returns them. */
     void onDamage(long stream, long firstSequence, long lastSequence, String description);
+
+    /**
+     * Synced records are unreadable and the log cannot tell which they were. Replay may have
+     * skipped batches, or ended early so that the disk resembles an old backup. At start, both
+     * kinds of damage are reported after the replay.
+     */
+    default void onUnidentifiedDamage(String description) {}
   }
 }

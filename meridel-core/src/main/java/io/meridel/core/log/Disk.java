@@ -1,0 +1,89 @@
+package io.meridel.core.log;
+
+import java.nio.ByteBuffer;
+import java.util.List;
+import java.util.function.Consumer;
+import java.util.function.Supplier;
+
+/**
+ * One flat data directory and the threads that do its blocking work.
+ *
+ * <p>The file methods block, may be called from the node's thread or from a submitted task, and
+ * raise {@link DiskException}. File contents are durable only after {@link Output#sync}, and
+ * creations, renames and deletions only after {@link #syncDirectory}.
+ */
+public interface Disk extends DiskReader {
+  /** Opens a file for writing, and creates it if it is missing. */
+  Output open(String name);
+
+  /** Renames atomically, replacing any file named {@code target}. */
+  void rename(String source, String target);
+
+  /** Deletes a file if it exists. */
+  void delete(String name);
+
+  void syncDirectory();
+
+  /** Returns the total size of all files without blocking. */
+  long getUsedBytes();
+
+  /** Returns the bytes that the file system can still allocate. */
+  long getFreeBytes();
+
+  /**
+   * Runs {@code task} on a thread of {@code queue} and then {@code callback} on the node's thread,
+   * never within this call. An exception from the task stops the server.
+   */
+  <T> void submit(Queue queue, Supplier<T> task, Consumer<T> callback);
+
+  /** Submits a task that has no result. */
+  default void execute(Queue queue, Runnable task, Runnable callback) {
+    submit(
+        queue,
+        () -> {
+          task.run();
+          return true;
+        },
+        _ -> callback.run());
+  }
+
+  /** Runs {@code callback} on the node's thread after {@code delayMillis}. */
+  void schedule(long delayMillis, Runnable callback);
+
+  /** Queues run independently. All except {@link #READ} run and complete their tasks in order. */
+  enum Queue {
+    WRITE,
+    SYNC,
+    READ,
+    /** Preallocation, reuse and deletion of files. */
+    ALLOCATE,
+    CHECKPOINT,
+    /** Compaction, merging and scrubbing. */
+    BULK
+  }
+
+  /** A file that is open for writing. One thread may sync it while another writes. */
+  interface Output extends AutoCloseable {
+    /**
+     * Reserves space and extends the file to at least {@code size} bytes.
+     *
+     * @throws DiskFullException if the file system has no room
+     */
+    void allocate(long size);
+
+    /** Writes the remaining bytes of {@code bytes} into allocated space. */
+    void write(long offset, ByteBuffer bytes);
+
+    /**
+     * Writes consecutive buffers at the end of the file's useful content. Up to 4 KiB of allocated
+     * space after them may be zeroed.
+     */
+    void append(long offset, List<ByteBuffer> buffers);
+
+    /** Makes the size and all completed writes durable. */
+    void sync();
+
+    @Override
+    void close();
+  }
+}

@@ -1,0 +1,22 @@
+package io.meridel.core.log;
+
+import java.util.List;
+
+/**
+ * A summary of one segment.
+ *
+ * @param id ascends in append order and survives compaction
+ * @param sizeBytes the size of the segment's files
+ * @param journalStart the index of the first journal record, equal to {@code journalEnd} if none
+ * @param checkpointed whether the segment is sealed and a checkpoint has passed its end, which
+ *     {@link Log#compactSegment} requires
+ * @param compacted whether {@link Log#compactSegment} has rewritten the segment
+ */
+public record SegmentInfo(
+    long id,
+    long sizeBytes,
+    List<StreamRange> streams,
+    long journalStart,
+    long journalEnd,
+    boolean checkpointed,
+    boolean compacted) {}

@@ -1,0 +1,181 @@
+package io.meridel.server.disk;
+
+import io.meridel.core.log.Disk;
+import io.meridel.core.log.DiskException;
+import io.meridel.core.log.DiskFullException;
+import io.meridel.wire.SharedBuffer;
+import java.io.IOException;
+import java.nio.channels.FileChannel;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.nio.file.StandardCopyOption;
+import java.nio.file.StandardOpenOption;
+import java.util.NavigableMap;
+import java.util.Set;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.Executor;
+import java.util.concurrent.atomic.AtomicLong;
+import java.util.function.Consumer;
+import java.util.function.Supplier;
+
+/** A data directory on a local file system, locked against other processes. */
+public final class FileDisk implements Disk, AutoCloseable {
+  private static final String LOCK_FILE = "lock";
+  private static final long MIN_FREE_BYTES_TO_CREATE = 64 * 1024;
+
+  /** Closing a second descriptor of the lock file would release this process's POSIX lock. */
+  private static final Set<Path> LOCKED_DIRECTORIES = ConcurrentHashMap.newKeySet();
+
+  private final Path directory;
+  private final FileChannel lockChannel;
+  private final Appender appender;
+  private final DiskThreads threads;
+  private final Set<FileOutput> outputs = ConcurrentHashMap.newKeySet();
+  private final AtomicLong usedBytes = new AtomicLong();
+
+  /**
+   * Creates {@code directory} if needed and locks it.
+   *
+   * @param directIo whether appends bypass the page cache
+   * @param nodeThread runs the callbacks
+   * @param failureHandler gets the first failure of a task, on that task's thread, and must stop
+   *     the server. It must not wait for {@link #close}. No task starts or completes afterwards.
+   * @throws DiskException if the directory is in use or not writable
+   */
+  public FileDisk(
+      Path directory, boolean directIo, Executor nodeThread, Consumer<Throwable> failureHandler) {
+    try {
+      createDirectories(directory.toAbsolutePath());
+      this.directory = directory.toRealPath();
+      lockChannel = lock(this.directory);
+    } catch (IOException e) {
+      throw FileOperation.describeFailure("open data directory", directory, e);
+    }
+    appender = directIo ? new DirectAppender() : new BufferedAppender();
+    threads = new DiskThreads(nodeThread, failureHandler);
+    listFiles().values().forEach(usedBytes::addAndGet);
+  }
+
+  @Override
+  public String getLocation() {
+    return directory.toString();
+  }
+
+  @Override
+  public NavigableMap<String, Long> listFiles() {
+    return new DirectoryReader(directory).listFiles();
+  }
+
+  @Override
+  public SharedBuffer read(String name, long offset, int length) {
+    return new DirectoryReader(directory).read(name, offset, length);
+  }
+
+  @Override
+  public Output open(String name) {
+    Path path = directory.resolve(name);
+    try {
+      FileChannel channel =
+          FileChannel.open(path, StandardOpenOption.CREATE, StandardOpenOption.WRITE);
+      FileOutput output =
+          new FileOutput(path, channel, appender, usedBytes::addAndGet, outputs::remove);
+      outputs.add(output);
+      return output;
+    } catch (IOException e) {
+      // The JDK reports ENOSPC only as localized text.
+      if (getFreeBytes() < MIN_FREE_BYTES_TO_CREATE) {
+        throw new DiskFullException(path.toString(), MIN_FREE_BYTES_TO_CREATE);
+      }
+      throw FileOperation.describeFailure("open", path, e);
+    }
+  }
+
+  @Override
+  public void rename(String source, String target) {
+    Path from = directory.resolve(source);
+    Path to = directory.resolve(target);
+    long replacedBytes = to.toFile().length();
+    FileOperation.run("rename", from, () -> Files.move(from, to, StandardCopyOption.ATOMIC_MOVE));
+    usedBytes.addAndGet(-replacedBytes);
+  }
+
+  @Override
+  public void delete(String name) {
+    Path path = directory.resolve(name);
+    long deletedBytes = path.toFile().length();
+    FileOperation.run("delete", path, () -> Files.deleteIfExists(path));
+    usedBytes.addAndGet(-deletedBytes);
+  }
+
+  @Override
+  public void syncDirectory() {
+    FileOperation.run("sync", directory, () -> syncEntries(directory));
+  }
+
+  @Override
+  public long getUsedBytes() {
+    return usedBytes.get();
+  }
+
+  @Override
+  public long getFreeBytes() {
+    return directory.toFile().getUsableSpace();
+  }
+
+  @Override
+  public <T> void submit(Queue queue, Supplier<T> task, Consumer<T> callback) {
+    threads.submit(queue, task, callback);
+  }
+
+  @Override
+  public void schedule(long delayMillis, Runnable callback) {
+    threads.schedule(delayMillis, callback);
+  }
+
+  /** Waits for running tasks, drops queued ones and unlocks. To the log this is a process kill. */
+  @Override
+  public void close() {
+    threads.close();
+    outputs.forEach(FileOutput::close);
+    if (lockChannel.isOpen()) {
+      FileOperation.run("unlock", directory, lockChannel::close);
+      LOCKED_DIRECTORIES.remove(directory);
+    }
+  }
+
+  private static void createDirectories(Path path) throws IOException {
+    Path parent = path.getParent();
+    if (parent != null && !Files.isDirectory(path)) {
+      createDirectories(parent);
+      Files.createDirectories(path);
+      syncEntries(parent);
+    }
+  }
+
+  private static void syncEntries(Path directory) throws IOException {
+    try (FileChannel channel = FileChannel.open(directory, StandardOpenOption.READ)) {
+      channel.force(true);
+    }
+  }
+
+  private static FileChannel lock(Path directory) throws IOException {
+    if (LOCKED_DIRECTORIES.add(directory)) {
+      boolean locked = false;
+      try {
+        FileChannel channel =
+            FileChannel.open(
+                directory.resolve(LOCK_FILE), StandardOpenOption.CREATE, StandardOpenOption.WRITE);
+        locked = channel.tryLock() != null;
+        if (locked) {
+          return channel;
+        }
+        channel.close();
+      } finally {
+        if (!locked) {
+          LOCKED_DIRECTORIES.remove(directory);
+        }
+      }
+    }
+    throw new DiskException("data directory " + directory + " is in use by another server");
+  }
+}
