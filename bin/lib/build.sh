@@ -26,19 +26,21 @@ delete_unused_builds() {
 
 # Builds the checkout $1 into the directory $2. Concurrent callers wait for one build.
 build_checkout() (
-  local root="$1" build="$2" workspace="$1/.build/workspace"
+  local checkout="$1" build="$2" workspace="$1/.build/workspace"
   find_build_tools
-  mkdir -p "$root/.build"
-  exec 9>"$root/.build/lock"
+  mkdir -p "$checkout/.build"
+  exec 9>"$checkout/.build/lock"
   flock 9
   [[ -d "$build" ]] && return
   echo "meridel: building (the first build also downloads dependencies)" >&2
-  delete_unused_builds "$root/.build"
+  delete_unused_builds "$checkout/.build"
   rm -rf "$workspace"
   mkdir -p "$workspace"
-  (cd "$root" && cp -a --parents .mvn pom.xml ./*/pom.xml meridel-*/src/main "$workspace")
-  (cd "$workspace" && mvn -q -B -T1C -Dmaven.test.skip -pl meridel-cli -am package </dev/null >&2) ||
+  (cd "$checkout" && cp -a --parents .mvn pom.xml ./*/pom.xml meridel-*/src/main "$workspace")
+  if ! (cd "$workspace" && mvn -q -B -T1C -Dmaven.test.skip -pl meridel-cli -am package </dev/null &>maven.log); then
+    cat "$workspace/maven.log" >&2
     exit_with_error "the build failed; the output of Maven is above."
+  fi
   mv "$workspace/meridel-cli/target/meridel-cli-"*.jar "$workspace/meridel-cli/target/lib/"
   mv "$workspace/meridel-cli/target/lib" "$build"
   rm -rf "$workspace"
