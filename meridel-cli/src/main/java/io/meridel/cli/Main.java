@@ -1,6 +1,10 @@
 package io.meridel.cli;
 
+import io.meridel.cli.dev.DevCommand;
+import io.meridel.server.config.ByteSize;
+import java.time.Duration;
 import java.util.Objects;
+import java.util.function.Function;
 import picocli.CommandLine;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.IVersionProvider;
@@ -13,9 +17,9 @@ import picocli.CommandLine.ScopeType;
     mixinStandardHelpOptions = true,
     scope = ScopeType.INHERIT,
     usageHelpWidth = 100,
-    showDefaultValues = true,
     versionProvider = Main.VersionProvider.class,
     subcommands = {
+      DevCommand.class,
       CommandLine.HelpCommand.class,
     })
 public final class Main {
@@ -31,9 +35,20 @@ public final class Main {
     return new CommandLine(new Main())
         // A subject or payload that starts with '@' is text, not the name of an argument file.
         .setExpandAtFiles(false)
+        .registerConverter(Duration.class, Units::parseDuration)
+        .registerConverter(ByteSize.class, text -> convertText(text, ByteSize::parse))
         .setCaseInsensitiveEnumValuesAllowed(true)
         .setParameterExceptionHandler(errorReporter)
         .setExecutionExceptionHandler(errorReporter);
+  }
+
+  /** Without this, picocli would put the class name of the exception into the error message. */
+  private static <T> T convertText(String text, Function<String, T> parser) {
+    try {
+      return parser.apply(text);
+    } catch (IllegalArgumentException e) {
+      throw new CommandLine.TypeConversionException(e.getMessage());
+    }
   }
 
   static final class VersionProvider implements IVersionProvider {

@@ -1,0 +1,89 @@
+package io.meridel.cli.dev;
+
+import com.sun.management.OperatingSystemMXBean;
+import io.meridel.cli.Main;
+import io.meridel.cli.dev.proxy.ProxyMain;
+import java.io.File;
+import java.lang.management.ManagementFactory;
+import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.stream.Collectors;
+import java.util.stream.Stream;
+
+/** Builds the command lines of servers and proxies, sized for their share of this machine. */
+final class JavaCommands {
+  private static final long MIN_HEAP_MIB = 192;
+  private static final long MAX_HEAP_MIB = 2_048;
+  private static final int MAX_CORES = 8;
+
+  private JavaCommands() {}
+
+  static List<String> createServerCommand(ClusterDirectory directory, ClusterSpec spec, String id) {
+    List<String> options =
+        new ArrayList<>(computeServerOptions(spec.siteCount() * spec.serversPerSite()));
+    if (spec.jvmOptions().stream().anyMatch(option -> option.matches("-XX:\\+Use\\w+GC"))) {
+      // The JVM refuses to start with two collectors.
+      options.remove("-XX:+UseSerialGC");
+    }
+    options.addAll(spec.jvmOptions());
+    String configFile = directory.getConfigFile().toString();
+    return createCommand(
+        options, Main.class, List.of("server", "--config", configFile, "--id", id));
+  }
+
+  static List<String> createProxyCommand(ClusterDirectory directory, int index) {
+    int cores = Math.min(MAX_CORES, Runtime.getRuntime().availableProcessors());
+    List<String> options =
+        List.of(
+            "-XX:+UseSerialGC",
+            "-Xms64m",
+            "-Xmx1g",
+            "-XX:MaxDirectMemorySize=8g",
+            "-XX:ActiveProcessorCount=" + cores,
+            "-Dio.netty.leakDetection.level=disabled");
+    return createCommand(
+        options, ProxyMain.class, List.of(directory.root().toString(), String.valueOf(index)));
+  }
+
+  /** Returns the command that runs {@code mainClass} with this process's JDK and class path. */
+  static List<String> createCommand(
+      List<String> options, Class<?> mainClass, List<String> arguments) {
+    List<String> command = new ArrayList<>();
+    command.add(Path.of(System.getProperty("java.home"), "bin", "java").toString());
+    command.add("--enable-native-access=ALL-UNNAMED");
+    command.add("--sun-misc-unsafe-memory-access=allow");
+    command.add("-XX:+ExitOnOutOfMemoryError");
+    command.addAll(options);
+    command.add("-cp");
+    command.add(
+        Stream.of(System.getProperty("java.class.path").split(File.pathSeparator, -1))
+            .map(entry -> Path.of(entry).toAbsolutePath().toString())
+            .collect(Collectors.joining(File.pathSeparator)));
+    command.add(mainClass.getName());
+    command.addAll(arguments);
+    return command;
+  }
+
+  private static List<String> computeServerOptions(int serverCount) {
+    int machineCores = Runtime.getRuntime().availableProcessors();
+    long machineMib =
+        ManagementFactory.getPlatformMXBean(OperatingSystemMXBean.class).getTotalMemorySize() >> 20;
+    long heapMib = Math.clamp(machineMib / (2L * serverCount), MIN_HEAP_MIB, MAX_HEAP_MIB);
+    int cores = Math.clamp(machineCores / serverCount, 1, MAX_CORES);
+    List<String> options = new ArrayList<>();
+    // The server sizes its thread pools and buffers from the processor count.
+    options.add("-XX:ActiveProcessorCount=" + cores);
+    options.add("-Xmx" + heapMib + "m");
+    options.add("-XX:MaxDirectMemorySize=" + Math.max(512, heapMib) + "m");
+    if (cores < 4) {
+      // G1's threads and tables cost more than they gain on so few cores.
+      options.addAll(List.of("-XX:+UseSerialGC", "-Xms48m"));
+    }
+    if (serverCount > machineCores) {
+      // Every server would compile the same methods with C2, on cores that the servers need.
+      options.add("-XX:TieredStopAtLevel=1");
+    }
+    return options;
+  }
+}
