@@ -1,0 +1,163 @@
+package io.meridel.client;
+
+import io.meridel.wire.Frontier;
+import java.net.InetSocketAddress;
+import java.net.URI;
+import java.net.URISyntaxException;
+import java.time.Duration;
+import java.util.List;
+import java.util.concurrent.ThreadFactory;
+import javax.net.ssl.SSLContext;
+import org.jspecify.annotations.Nullable;
+
+/** The settings of a client. {@link MeridelClient#connect(ClientOptions)} takes a copy. */
+public final class ClientOptions {
+  final List<InetSocketAddress> servers;
+  @Nullable SSLContext sslContext;
+  String user = "";
+  String password = "";
+  @Nullable String producerName;
+  long firstSequence = 1;
+  long firstNewSequence = 1;
+  Duration connectTimeout = Duration.ofSeconds(10);
+  Duration publishTimeout = Duration.ofSeconds(30);
+  Duration failoverTimeout = Duration.ofMillis(400);
+  long maxBufferedBytes = 64 << 20;
+  ThreadFactory threadFactory = ClientOptions::createDaemonThread;
+
+  /** Takes {@code HOST:PORT[,HOST:PORT...]}, in order of preference. */
+  public ClientOptions(String servers) {
+    this(List.of(servers.split(",", -1)));
+  }
+
+  /** Takes {@code HOST:PORT} addresses of one cluster, in order of preference. */
+  public ClientOptions(List<String> servers) {
+    if (servers.isEmpty()) {
+      throw new IllegalArgumentException("servers is empty");
+    }
+    this.servers = servers.stream().map(ClientOptions::parseAddress).distinct().toList();
+  }
+
+  ClientOptions(ClientOptions source) {
+    servers = source.servers;
+    sslContext = source.sslContext;
+    user = source.user;
+    password = source.password;
+    producerName = source.producerName;
+    firstSequence = source.firstSequence;
+    firstNewSequence = source.firstNewSequence;
+    connectTimeout = source.connectTimeout;
+    publishTimeout = source.publishTimeout;
+    failoverTimeout = source.failoverTimeout;
+    maxBufferedBytes = source.maxBufferedBytes;
+    threadFactory = source.threadFactory;
+  }
+
+  /** Enables TLS. Each server's certificate must match the host in its address. */
+  public ClientOptions setSslContext(SSLContext sslContext) {
+    this.sslContext = sslContext;
+    return this;
+  }
+
+  public ClientOptions setCredentials(String user, String password) {
+    this.user = user;
+    this.password = password;
+    return this;
+  }
+
+  /**
+   * Names the producer and numbers its messages consecutively from {@code firstSequence}, so that
+   * what the app resends after a crash is delivered once. Any message may be such a resend, so a
+   * server's refusal leaves it unknown.
+   */
+  public ClientOptions setProducer(String name, long firstSequence) {
+    return setProducer(name, firstSequence, Long.MAX_VALUE);
+  }
+
+  /**
+   * Also declares that no process has ever published {@code firstNewSequence} or a later number.
+   */
+  public ClientOptions setProducer(String name, long firstSequence, long firstNewSequence) {
+    if (name.isEmpty()) {
+      throw new IllegalArgumentException("producer name is empty");
+    }
+    if (firstSequence < 1 || firstSequence > Frontier.MAX_SEQUENCE / 2) {
+      throw new IllegalArgumentException("firstSequence " + firstSequence + " is outside 1..2^60");
+    }
+    if (firstNewSequence < firstSequence) {
+      throw new IllegalArgumentException(
+          "firstNewSequence " + firstNewSequence + " is below firstSequence " + firstSequence);
+    }
+    this.producerName = name;
+    this.firstSequence = firstSequence;
+    this.firstNewSequence = firstNewSequence;
+    return this;
+  }
+
+  /** Bounds the first connection, {@code subscribe} and {@code getStatus}. Default 10 s. */
+  public ClientOptions setConnectTimeout(Duration timeout) {
+    connectTimeout = requirePositive("connectTimeout", timeout);
+    return this;
+  }
+
+  /** Bounds the wait for buffer space, and then for an outcome other than unknown. Default 30 s. */
+  public ClientOptions setPublishTimeout(Duration timeout) {
+    publishTimeout = requirePositive("publishTimeout", timeout);
+    return this;
+  }
+
+  /** Sets how long a server may be silent before the client uses another. Default 400 ms. */
+  public ClientOptions setFailoverTimeout(Duration timeout) {
+    failoverTimeout = requirePositive("failoverTimeout", timeout);
+    return this;
+  }
+
+  /** Bounds the memory of messages that have no final outcome. Default 64 MiB, allocated on use. */
+  public ClientOptions setMaxBufferedBytes(long bytes) {
+    if (bytes < 1) {
+      throw new IllegalArgumentException("maxBufferedBytes " + bytes + " must be positive");
+    }
+    maxBufferedBytes = bytes;
+    return this;
+  }
+
+  /**
+   * Creates the I/O and callback threads. Pass a virtual thread factory for many clients in a JVM.
+   */
+  public ClientOptions setThreadFactory(ThreadFactory threadFactory) {
+    this.threadFactory = threadFactory;
+    return this;
+  }
+
+  static Thread createDaemonThread(Runnable task) {
+    Thread thread = new Thread(task, "meridel-client");
+    thread.setDaemon(true);
+    return thread;
+  }
+
+  private static Duration requirePositive(String name, Duration timeout) {
+    if (timeout.compareTo(Duration.ofMillis(1)) < 0
+        || timeout.compareTo(Duration.ofDays(3650)) > 0) {
+      throw new IllegalArgumentException(name + " " + timeout + " is outside 1 ms..3650 days");
+    }
+    return timeout;
+  }
+
+  private static InetSocketAddress parseAddress(String address) {
+    String expectation =
+        "server address '" + address + "' must be HOST:PORT with a port in 1..65535";
+    URI uri;
+    try {
+      uri = new URI("tcp://" + address.strip());
+    } catch (URISyntaxException e) {
+      throw new IllegalArgumentException(expectation, e);
+    }
+    if (uri.getHost() == null
+        || uri.getPort() < 1
+        || uri.getPort() > 0xFFFF
+        || !address.strip().equals(uri.getHost() + ":" + uri.getPort())) {
+      throw new IllegalArgumentException(expectation);
+    }
+    return InetSocketAddress.createUnresolved(uri.getHost(), uri.getPort());
+  }
+}

@@ -1,0 +1,242 @@
+package io.meridel.client;
+
+import io.meridel.client.protocol.CausalContext;
+import io.meridel.wire.Frontier;
+import io.meridel.wire.Ids;
+import io.meridel.wire.MalformedDataException;
+import io.meridel.wire.client.ClientFrame;
+import io.meridel.wire.client.ErrorCode;
+import io.meridel.wire.client.ServerFrame;
+import io.meridel.wire.client.Token;
+import java.nio.ByteBuffer;
+import java.time.Duration;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.Executor;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * A subscription. After a connection is lost it resumes, at any server, after the last frame that
+ * it received; frames that are still queued for the listener stay queued.
+ */
+public final class ClientSubscription implements AutoCloseable {
+  private final ExchangeTable table;
+  private final Executor threads;
+  private final SerialExecutor executor;
+  private final SubscriptionListener listener;
+  private final DeliveryDecoder decoder;
+  private final long clusterId;
+  private final boolean borrowMessages;
+  private final String durableName;
+  private final Receiver receiver;
+  private final CompletableFuture<Frontier> started = new CompletableFuture<>();
+  private volatile long id;
+  private volatile boolean closed;
+  private volatile Frontier processedCursor = Frontier.EMPTY;
+  private long lastRegularViewId = Ids.NONE;
+
+  ClientSubscription(
+      ExchangeTable table,
+      Executor threads,
+      CausalContext context,
+      long clusterId,
+      SubscriptionOptions options,
+      SubscriptionListener listener) {
+    this.table = table;
+    this.threads = threads;
+    this.executor = new SerialExecutor(threads);
+    this.listener = listener;
+    this.clusterId = clusterId;
+    this.borrowMessages = options.borrowMessages;
+    this.durableName = options.durableName;
+    this.receiver = new Receiver(options);
+    this.decoder = new DeliveryDecoder(clusterId, context, this::dispatchMessage);
+  }
+
+  /**
+   * Returns a cursor that covers only events whose callbacks have returned. It advances by frames,
+   * so it may trail {@link Message#getCursor}, and it also passes messages that do not match.
+   */
+  public Token getCursor() {
+    return new Token(clusterId, processedCursor);
+  }
+
+  /**
+   * Stores a durable subscription's cursor. The future completes once that is on the server's disk.
+   */
+  public CompletableFuture<@Nullable Void> acknowledge(Token cursor) {
+    if (durableName.isEmpty()) {
+      throw new IllegalStateException("acknowledge requires a subscription with a durable name");
+    }
+    Frontier frontier = cursor.requireCluster(clusterId);
+    return Request.sendWithoutResult(
+        table, threads, requestId -> new ClientFrame.Acknowledge(requestId, durableName, frontier));
+  }
+
+  /** Ends the subscription. A callback that is running completes. A durable cursor stays. */
+  @Override
+  public void close() {
+    closed = true;
+    table.cancel(id);
+  }
+
+  void start(Duration timeout) {
+    synchronized (table) {
+      // Inside the monitor, so that the id is set before the first event is dispatched.
+      id = table.open(receiver);
+    }
+    try {
+      MeridelException.awaitResult(
+          started,
+          timeout,
+          () -> "no server accepted the subscription within " + timeout.toMillis() + " ms");
+    } catch (MeridelException e) {
+      close();
+      throw e;
+    }
+  }
+
+  private void dispatchEvent(ServerFrame.SubscriptionEvent event, ByteBuffer frameBuffer) {
+    try {
+      if (closed) {
+        return;
+      }
+      if (event instanceof ServerFrame.BatchDelivery delivery) {
+        decoder.decode(delivery);
+      } else if (event instanceof ServerFrame.FilteredDelivery delivery) {
+        decoder.decode(delivery);
+      } else if (event instanceof ServerFrame.ViewChange change) {
+        dispatchView(change);
+      }
+      if (!closed) {
+        processedCursor = event.computeCursorAfter();
+        receiver.returnCredit(event.computeCostBytes());
+        if (!executor.hasQueuedTasks()) {
+          listener.onDrained();
+        }
+      }
+    } catch (RuntimeException | Error e) {
+      ErrorCode code =
+          e instanceof MalformedDataException
+              ? ErrorCode.MALFORMED_FRAME
+              : ErrorCode.INTERNAL_ERROR;
+      dispatchError(new MeridelException(code, "processing a delivery failed: " + e, e));
+    } finally {
+      if (event.getAttachment() != null) {
+        BufferPool.recycle(frameBuffer);
+      }
+    }
+  }
+
+  private boolean dispatchMessage(Message message) {
+    if (!borrowMessages) {
+      message.copyContent();
+    }
+    try {
+      listener.onMessage(message);
+    } finally {
+      message.detach();
+    }
+    return !closed;
+  }
+
+  private void dispatchView(ServerFrame.ViewChange change) {
+    if (change.viewId() == lastRegularViewId) {
+      // A resumed subscription starts with its server's view, which the listener may already have.
+      return;
+    }
+    if (!change.transitional()) {
+      lastRegularViewId = change.viewId();
+    }
+    listener.onView(
+        new View(
+            change.transitional(),
+            Ids.format(change.viewId()),
+            change.members(),
+            change.partial(),
+            new Token(clusterId, change.cursor())));
+  }
+
+  private void dispatchError(MeridelException error) {
+    if (!closed) {
+      close();
+      listener.onError(error);
+    }
+  }
+
+  /** The receiving side, which the table's monitor guards. */
+  private final class Receiver implements Exchange {
+    private final List<String> filters;
+    private final boolean withViews;
+    private final int windowBytes;
+    private ClientFrame.StartPosition start;
+    private Frontier receivedCursor;
+    private long queuedBytes;
+    private int unreturnedBytes;
+
+    Receiver(SubscriptionOptions options) {
+      filters = List.copyOf(options.filters);
+      withViews = options.withViews;
+      windowBytes = options.windowBytes;
+      start = options.start;
+      receivedCursor =
+          options.cursor == null ? Frontier.EMPTY : options.cursor.requireCluster(clusterId);
+    }
+
+    @Override
+    public ClientFrame createOpeningFrame(long exchangeId) {
+      unreturnedBytes = 0;
+      return new ClientFrame.Subscribe(
+          exchangeId,
+          filters,
+          start,
+          receivedCursor,
+          withViews,
+          durableName,
+          windowBytes - queuedBytes);
+    }
+
+    @Override
+    public boolean onReply(ServerFrame.Reply reply, ByteBuffer frameBuffer) {
+      if (reply instanceof ServerFrame.Subscribed subscribed) {
+        if (!started.isDone()) {
+          start = ClientFrame.StartPosition.AFTER_CURSOR;
+          receivedCursor = subscribed.cursor();
+          processedCursor = receivedCursor;
+          started.complete(receivedCursor);
+        }
+        return false;
+      }
+      ServerFrame.SubscriptionEvent event =
+          Exchange.requireType(reply, ServerFrame.SubscriptionEvent.class);
+      receivedCursor = event.computeCursorAfter();
+      queuedBytes += event.computeCostBytes();
+      executor.execute(() -> dispatchEvent(event, frameBuffer));
+      return false;
+    }
+
+    @Override
+    public void onFailure(MeridelException error) {
+      if (!started.completeExceptionally(error)) {
+        executor.execute(() -> dispatchError(error));
+      }
+    }
+
+    @Override
+    public void onClientClosed() {
+      closed = true;
+      started.completeExceptionally(MeridelException.createClosed());
+    }
+
+    void returnCredit(int bytes) {
+      synchronized (table) {
+        queuedBytes -= bytes;
+        unreturnedBytes += bytes;
+        if (unreturnedBytes >= windowBytes / 8) {
+          table.send(new ClientFrame.Credit(id, unreturnedBytes));
+          unreturnedBytes = 0;
+        }
+      }
+    }
+  }
+}

@@ -1,0 +1,181 @@
+package io.meridel.client;
+
+import io.meridel.client.protocol.ProducerState;
+import io.meridel.wire.MalformedDataException;
+import io.meridel.wire.SharedBuffer;
+import io.meridel.wire.WireWriter;
+import io.meridel.wire.client.ClientFrame;
+import io.meridel.wire.client.ClientProtocol;
+import io.meridel.wire.client.ServerFrame;
+import java.io.IOException;
+import java.net.InetSocketAddress;
+import java.nio.ByteBuffer;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.concurrent.ConcurrentLinkedQueue;
+import java.util.concurrent.atomic.AtomicBoolean;
+import java.util.concurrent.atomic.AtomicReference;
+import java.util.concurrent.locks.LockSupport;
+import javax.net.ssl.SSLContext;
+import org.jspecify.annotations.Nullable;
+
+/** The frames of one connection. One thread reads, one writes, and any thread may send or close. */
+final class Connection {
+  private static final int READ_BUFFER_BYTES = 4 << 10;
+  private static final SharedBuffer NO_BLOCK = SharedBuffer.wrap(ByteBuffer.allocate(0));
+
+  private final Transport transport = new Transport();
+  private final ByteBuffer readBuffer = BufferPool.acquire(READ_BUFFER_BYTES).flip();
+  private final ConcurrentLinkedQueue<ClientFrame> controlFrames = new ConcurrentLinkedQueue<>();
+  private final AtomicBoolean receivedInput = new AtomicBoolean();
+  private final AtomicBoolean writerSignalled = new AtomicBoolean();
+  private final AtomicReference<@Nullable String> closeReason = new AtomicReference<>();
+  private final WireWriter encoder = new WireWriter();
+  private volatile @Nullable Thread writerThread;
+
+  Connection() throws IOException {}
+
+  /** Connects and exchanges greetings. Throws {@link MeridelException} if the server declines. */
+  ServerFrame.Welcome open(
+      InetSocketAddress address, @Nullable SSLContext sslContext, ClientFrame.Hello hello)
+      throws IOException {
+    transport.connect(address, sslContext);
+    transport.write(List.of(encodeFrame(hello, 0)));
+    ServerFrame frame = decodeFrame(readFrame(ClientProtocol.MAX_HELLO_BYTES));
+    if (frame instanceof ServerFrame.Welcome welcome) {
+      return welcome;
+    }
+    throw new MalformedDataException(
+        "expected Welcome, received " + frame.getClass().getSimpleName());
+  }
+
+  /** Returns the next frame's bytes in a buffer from the {@link BufferPool}. */
+  ByteBuffer readFrame(int maxLength) throws IOException {
+    while (readBuffer.remaining() < ClientProtocol.LENGTH_PREFIX_BYTES) {
+      readSome(readBuffer.compact());
+      readBuffer.flip();
+    }
+    int length = readBuffer.getInt();
+    if (length < 1 || length > maxLength) {
+      throw new MalformedDataException(
+          "frame length "
+              + length
+              + " is outside 1.."
+              + maxLength
+              + "; check the port and the TLS setting");
+    }
+    ByteBuffer frame = BufferPool.acquire(length).limit(length);
+    int bufferedBytes = Math.min(length, readBuffer.remaining());
+    frame.put(readBuffer.slice(readBuffer.position(), bufferedBytes));
+    readBuffer.position(readBuffer.position() + bufferedBytes);
+    while (frame.hasRemaining()) {
+      readSome(frame);
+    }
+    return frame.flip();
+  }
+
+  /** Decodes a frame, and throws {@link MeridelException} for one that ends the connection. */
+  static ServerFrame decodeFrame(ByteBuffer bytes) {
+    ServerFrame frame = ServerFrame.CODEC.decode(SharedBuffer.wrap(bytes));
+    if (frame instanceof ServerFrame.Failure failure
+        && failure.id() == ClientProtocol.CONNECTION_ID) {
+      throw new MeridelException(failure.code(), failure.message());
+    }
+    return frame;
+  }
+
+  /** Returns whether any bytes arrived since the last call. */
+  boolean pollReceivedInput() {
+    return receivedInput.getAndSet(false);
+  }
+
+  void send(ClientFrame frame) {
+    controlFrames.add(frame);
+    signalWriter();
+  }
+
+  void signalWriter() {
+    if (!writerSignalled.getAndSet(true)) {
+      LockSupport.unpark(writerThread);
+    }
+  }
+
+  /** Writes control frames and the pipeline's runs until the connection closes. */
+  void runWriter(PublishPipeline pipeline, int windowBytes) {
+    writerThread = Thread.currentThread();
+    List<ByteBuffer> buffers = new ArrayList<>();
+    try {
+      while (true) {
+        // Cleared before the checks, so that a later close or frame prevents the park.
+        writerSignalled.set(false);
+        if (closeReason.get() != null) {
+          return;
+        }
+        for (ClientFrame frame = controlFrames.poll();
+            frame != null;
+            frame = controlFrames.poll()) {
+          buffers.add(encodeFrame(frame, 0));
+        }
+        List<ProducerState.Transmission<PendingRun>> transmissions = new ArrayList<>();
+        long waitNanos = pipeline.pollTransmissions(windowBytes, transmissions);
+        transmissions.forEach(transmission -> encodeRun(transmission, buffers));
+        if (!buffers.isEmpty()) {
+          transport.write(buffers);
+          buffers.clear();
+        } else if (!writerSignalled.get()) {
+          LockSupport.parkNanos(this, waitNanos);
+        }
+      }
+    } catch (IOException e) {
+      close("write failed: " + e.getMessage());
+    } finally {
+      close("the writer thread failed");
+    }
+  }
+
+  /** Closes the connection, and returns the reason of the first call. */
+  String close(String reason) {
+    String earlierReason = closeReason.compareAndExchange(null, reason);
+    try {
+      transport.close();
+    } catch (IOException e) {
+      System.getLogger(Connection.class.getName())
+          .log(System.Logger.Level.DEBUG, "close failed", e);
+    }
+    signalWriter();
+    return earlierReason != null ? earlierReason : reason;
+  }
+
+  /** Called last, by the reading thread. */
+  void recycleReadBuffer() {
+    BufferPool.recycle(readBuffer);
+  }
+
+  private void readSome(ByteBuffer target) throws IOException {
+    transport.read(target);
+    receivedInput.set(true);
+  }
+
+  private void encodeRun(
+      ProducerState.Transmission<PendingRun> transmission, List<ByteBuffer> buffers) {
+    ProducerState.Run<PendingRun> run = transmission.run();
+    ClientFrame fields =
+        new ClientFrame.Publish(
+            transmission.session(),
+            run.firstSequence(),
+            run.count(),
+            transmission.token(),
+            NO_BLOCK);
+    buffers.add(encodeFrame(fields, run.blockBytes()));
+    buffers.addAll(run.messages().getSections());
+  }
+
+  private ByteBuffer encodeFrame(ClientFrame frame, int attachmentBytes) {
+    encoder.clear();
+    ClientFrame.CODEC.write(encoder, frame);
+    return ByteBuffer.allocate(ClientProtocol.LENGTH_PREFIX_BYTES + encoder.size())
+        .putInt(encoder.size() + attachmentBytes)
+        .put(encoder.getView())
+        .flip();
+  }
+}

@@ -1,0 +1,243 @@
+package io.meridel.client;
+
+import io.meridel.client.protocol.FailureDetector;
+import io.meridel.wire.Ids;
+import io.meridel.wire.MalformedDataException;
+import io.meridel.wire.ProducerId;
+import io.meridel.wire.client.ClientFrame;
+import io.meridel.wire.client.ClientProtocol;
+import io.meridel.wire.client.ErrorCode;
+import io.meridel.wire.client.ServerFrame;
+import java.io.IOException;
+import java.net.InetSocketAddress;
+import java.nio.ByteBuffer;
+import java.security.cert.CertificateException;
+import java.util.EnumSet;
+import java.util.Map;
+import java.util.Objects;
+import java.util.Set;
+import java.util.SplittableRandom;
+import java.util.TreeMap;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.CountDownLatch;
+import java.util.concurrent.TimeUnit;
+import javax.net.ssl.SSLHandshakeException;
+import org.jspecify.annotations.Nullable;
+
+/** Keeps a client connected to one of its servers. Its thread connects, reads, and fails over. */
+final class ConnectionManager {
+  private static final System.Logger LOGGER = System.getLogger(ConnectionManager.class.getName());
+  private static final long MIN_RECONNECT_MILLIS = 20;
+  private static final long MAX_RECONNECT_MILLIS = 500;
+  private static final long STABLE_CONNECTION_NANOS = TimeUnit.SECONDS.toNanos(1);
+  private static final Set<ErrorCode> CONFIGURATION_ERRORS =
+      EnumSet.of(
+          ErrorCode.AUTHENTICATION_FAILED,
+          ErrorCode.NOT_AUTHORIZED,
+          ErrorCode.UNSUPPORTED_VERSION,
+          ErrorCode.MALFORMED_FRAME);
+
+  private final ClientOptions options;
+  private final ProducerId producer;
+  private final PublishPipeline pipeline;
+  private final ExchangeTable exchanges;
+  private final FailureDetector detector;
+  private final CompletableFuture<ServerFrame.Welcome> firstWelcome = new CompletableFuture<>();
+  private final CountDownLatch closed = new CountDownLatch(1);
+  private final Map<String, String> lastErrors = new ConcurrentHashMap<>();
+  private volatile ServerFrame.@Nullable Welcome welcome;
+  private @Nullable Connection connection;
+  private boolean established;
+
+  ConnectionManager(
+      ClientOptions options,
+      ProducerId producer,
+      PublishPipeline pipeline,
+      ExchangeTable exchanges) {
+    this.options = options;
+    this.producer = producer;
+    this.pipeline = pipeline;
+    this.exchanges = exchanges;
+    this.detector = new FailureDetector(options.failoverTimeout.toMillis(), options.servers.size());
+  }
+
+  /** Starts the thread and waits for the first connection. */
+  void start() {
+    options.threadFactory.newThread(this::runConnections).start();
+    MeridelException.awaitResult(
+        firstWelcome,
+        options.connectTimeout,
+        () ->
+            "no server accepted a connection within "
+                + options.connectTimeout.toMillis()
+                + " ms"
+                + (lastErrors.isEmpty() ? "" : ": " + new TreeMap<>(lastErrors)));
+  }
+
+  /** Returns the greeting of the present or last server. */
+  ServerFrame.Welcome getWelcome() {
+    return Objects.requireNonNull(welcome);
+  }
+
+  synchronized boolean isConnected() {
+    return established;
+  }
+
+  void advanceTime(long elapsedMillis) {
+    boolean stalled = pipeline.advanceTime();
+    boolean active = stalled || !exchanges.isEmpty();
+    synchronized (this) {
+      if (connection == null) {
+        return;
+      }
+      FailureDetector.Action action =
+          established
+              ? detector.advance(elapsedMillis, connection.pollReceivedInput(), stalled, active)
+              : detector.advanceHandshake(elapsedMillis);
+      if (action == FailureDetector.Action.PING) {
+        connection.send(new ClientFrame.Ping());
+      } else if (action == FailureDetector.Action.DISCONNECT) {
+        connection.close(
+            stalled && established
+                ? "timeout waiting for an acknowledgement"
+                : "timeout waiting for a response");
+      }
+    }
+  }
+
+  synchronized void close() {
+    closed.countDown();
+    if (connection != null) {
+      connection.close("the client was closed");
+    }
+  }
+
+  private void runConnections() {
+    int serverCount = options.servers.size();
+    int shortConnectionCount = 0;
+    long delayMillis = MIN_RECONNECT_MILLIS;
+    try {
+      for (int index = 0; closed.getCount() > 0; index = (index + 1) % serverCount) {
+        long startNanos = System.nanoTime();
+        runConnection(options.servers.get(index));
+        if (System.nanoTime() - startNanos >= STABLE_CONNECTION_NANOS) {
+          shortConnectionCount = 0;
+          delayMillis = MIN_RECONNECT_MILLIS;
+        } else if (++shortConnectionCount % serverCount == 0) {
+          // Jitter keeps the clients of a restarted server from arriving together.
+          long jitteredMillis = new SplittableRandom().nextLong(delayMillis / 2, delayMillis);
+          if (closed.await(jitteredMillis, TimeUnit.MILLISECONDS)) {
+            return;
+          }
+          delayMillis = Math.min(MAX_RECONNECT_MILLIS, 2 * delayMillis);
+        }
+      }
+    } catch (InterruptedException e) {
+      LOGGER.log(
+          System.Logger.Level.ERROR,
+          "the connection thread was interrupted; the client stays disconnected",
+          e);
+    }
+  }
+
+  private void runConnection(InetSocketAddress address) throws InterruptedException {
+    String server = address.getHostString() + ":" + address.getPort();
+    Connection attempt = null;
+    Thread writer = null;
+    try {
+      attempt = new Connection();
+      setConnection(attempt, false);
+      writer = establish(attempt, address);
+      readFrames(attempt);
+    } catch (IOException | RuntimeException | OutOfMemoryError e) {
+      String message = Objects.requireNonNullElse(e.getMessage(), e.toString());
+      String reason = attempt == null ? message : attempt.close(message);
+      ErrorCode code = classifyError(e);
+      if (CONFIGURATION_ERRORS.contains(code)) {
+        firstWelcome.completeExceptionally(new MeridelException(code, server + ": " + reason, e));
+      }
+      boolean repeated = reason.equals(lastErrors.put(server, reason));
+      boolean needsOperator = code != ErrorCode.UNAVAILABLE && welcome != null && !repeated;
+      LOGGER.log(
+          needsOperator ? System.Logger.Level.WARNING : System.Logger.Level.DEBUG,
+          "connection to {0} ended: {1}",
+          server,
+          reason);
+    }
+    setConnection(null, false);
+    if (writer != null) {
+      // A later session's outcome recycles buffers that this writer may still be reading.
+      writer.join();
+      pipeline.onDisconnected();
+      exchanges.onDisconnected();
+    }
+    if (attempt != null) {
+      attempt.recycleReadBuffer();
+    }
+  }
+
+  private Thread establish(Connection attempt, InetSocketAddress address) throws IOException {
+    ServerFrame.Welcome previous = welcome;
+    ClientFrame.Hello hello =
+        new ClientFrame.Hello(
+            ClientProtocol.VERSION,
+            previous == null ? Ids.NONE : previous.clusterId(),
+            producer,
+            options.user,
+            options.password);
+    ServerFrame.Welcome greeting = attempt.open(address, options.sslContext, hello);
+    welcome = greeting;
+    setConnection(attempt, true);
+    Thread writer =
+        options.threadFactory.newThread(
+            () -> attempt.runWriter(pipeline, greeting.publishWindowBytes()));
+    writer.start();
+    exchanges.onConnected(attempt);
+    pipeline.onConnected(attempt, greeting.clusterId());
+    firstWelcome.complete(greeting);
+    return writer;
+  }
+
+  /** Returns only by an exception. */
+  private void readFrames(Connection source) throws IOException {
+    while (true) {
+      ByteBuffer buffer = source.readFrame(ClientProtocol.MAX_SERVER_FRAME_BYTES);
+      ServerFrame frame = Connection.decodeFrame(buffer);
+      if (frame.getAttachment() == null) {
+        BufferPool.recycle(buffer);
+      }
+      if (frame instanceof ServerFrame.Stored stored) {
+        pipeline.onStored(stored);
+      } else if (frame instanceof ServerFrame.Refused refused) {
+        pipeline.onRefused(refused);
+      } else if (frame instanceof ServerFrame.Reply reply) {
+        exchanges.onReply(reply, buffer);
+      }
+    }
+  }
+
+  private synchronized void setConnection(
+      @Nullable Connection newConnection, boolean nowEstablished) {
+    connection = newConnection;
+    established = nowEstablished;
+    detector.restart();
+    if (closed.getCount() == 0) {
+      close();
+    }
+  }
+
+  private static ErrorCode classifyError(Throwable error) {
+    if (error instanceof MeridelException failure) {
+      return failure.getCode();
+    }
+    if (error instanceof SSLHandshakeException
+        && error.getCause() instanceof CertificateException) {
+      return ErrorCode.AUTHENTICATION_FAILED;
+    }
+    if (error instanceof MalformedDataException) {
+      return ErrorCode.MALFORMED_FRAME;
+    }
+    return error instanceof IOException ? ErrorCode.UNAVAILABLE : ErrorCode.INTERNAL_ERROR;
+  }
+}

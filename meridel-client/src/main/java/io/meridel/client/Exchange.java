@@ -1,0 +1,50 @@
+package io.meridel.client;
+
+import io.meridel.wire.MalformedDataException;
+import io.meridel.wire.client.ClientFrame;
+import io.meridel.wire.client.ServerFrame;
+import java.nio.ByteBuffer;
+
+/**
+ * A request, subscription or group membership. The {@link ExchangeTable}'s monitor is held in each
+ * call.
+ */
+interface Exchange {
+  /** Returns the frame that opens the exchange in a connection, from its present state. */
+  ClientFrame createOpeningFrame(long id);
+
+  /** Returns whether it is safe to open the exchange again after a connection is lost. */
+  default boolean isRepeatable() {
+    return true;
+  }
+
+  /**
+   * Handles a reply, and returns whether the exchange is complete.
+   *
+   * @param frameBuffer the pooled bytes of a reply that has an attachment, now owned by the
+   *     exchange
+   */
+  boolean onReply(ServerFrame.Reply reply, ByteBuffer frameBuffer);
+
+  /** The exchange has ended with an error. */
+  void onFailure(MeridelException error);
+
+  /** The app closed the client. */
+  default void onClientClosed() {
+    onFailure(MeridelException.createClosed());
+  }
+
+  /** Casts a reply, or throws {@link MalformedDataException}. */
+  static <T> T requireType(ServerFrame.Reply reply, Class<T> type) {
+    if (!type.isInstance(reply)) {
+      throw new MalformedDataException(
+          "expected "
+              + type.getSimpleName()
+              + " for id "
+              + reply.id()
+              + ", received "
+              + reply.getClass().getSimpleName());
+    }
+    return type.cast(reply);
+  }
+}

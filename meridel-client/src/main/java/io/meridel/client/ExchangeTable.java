@@ -1,0 +1,108 @@
+package io.meridel.client;
+
+import io.meridel.wire.client.ClientFrame;
+import io.meridel.wire.client.ClientProtocol;
+import io.meridel.wire.client.ErrorCode;
+import io.meridel.wire.client.ServerFrame;
+import java.nio.ByteBuffer;
+import java.util.Iterator;
+import java.util.LinkedHashMap;
+import java.util.Map;
+import org.jspecify.annotations.Nullable;
+
+/** The open exchanges of a client, which it opens again, in order, in each new connection. */
+final class ExchangeTable {
+  private static final int MAX_EXCHANGES = 65_536;
+
+  private final Map<Long, Exchange> exchanges = new LinkedHashMap<>();
+  private @Nullable Connection connection;
+  private long lastId;
+  private boolean closed;
+
+  /** Opens an exchange and returns its id. */
+  synchronized long open(Exchange exchange) {
+    long id = ++lastId;
+    if (closed) {
+      exchange.onFailure(MeridelException.createClosed());
+    } else if (exchanges.size() >= MAX_EXCHANGES) {
+      exchange.onFailure(
+          new MeridelException(
+              ErrorCode.LIMIT_EXCEEDED,
+              "the client has " + MAX_EXCHANGES + " open requests and subscriptions"));
+    } else if (ClientFrame.CODEC.encode(exchange.createOpeningFrame(id)).length
+        > ClientProtocol.MAX_FIELDS_BYTES / 2) {
+      // The server would close the connection, and each reconnection would repeat the frame.
+      exchange.onFailure(
+          new MeridelException(
+              ErrorCode.LIMIT_EXCEEDED,
+              "the request exceeds " + ClientProtocol.MAX_FIELDS_BYTES / 2 + " bytes"));
+    } else {
+      exchanges.put(id, exchange);
+      if (connection != null) {
+        connection.send(exchange.createOpeningFrame(id));
+      }
+    }
+    return id;
+  }
+
+  synchronized void cancel(long id) {
+    if (exchanges.remove(id) != null) {
+      send(new ClientFrame.Cancel(id));
+    }
+  }
+
+  /** Sends a frame that has a meaning only in the present connection. */
+  synchronized void send(ClientFrame frame) {
+    if (connection != null) {
+      connection.send(frame);
+    }
+  }
+
+  synchronized boolean isEmpty() {
+    return exchanges.isEmpty();
+  }
+
+  synchronized void onConnected(Connection newConnection) {
+    connection = newConnection;
+    exchanges.forEach((id, exchange) -> newConnection.send(exchange.createOpeningFrame(id)));
+  }
+
+  synchronized void onDisconnected() {
+    connection = null;
+    for (Iterator<Exchange> open = exchanges.values().iterator(); open.hasNext(); ) {
+      Exchange exchange = open.next();
+      if (!exchange.isRepeatable()) {
+        open.remove();
+        exchange.onFailure(
+            new MeridelException(
+                ErrorCode.UNAVAILABLE,
+                "the connection was lost; the request may have taken effect"));
+      }
+    }
+  }
+
+  synchronized void onReply(ServerFrame.Reply reply, ByteBuffer frameBuffer) {
+    Exchange exchange = exchanges.get(reply.id());
+    if (exchange == null) {
+      return;
+    }
+    if (reply instanceof ServerFrame.Failure failure) {
+      if (failure.code() == ErrorCode.UNAVAILABLE
+          && exchange.isRepeatable()
+          && connection != null) {
+        connection.close(failure.message());
+        return;
+      }
+      exchanges.remove(reply.id());
+      exchange.onFailure(new MeridelException(failure.code(), failure.message()));
+    } else if (exchange.onReply(reply, frameBuffer)) {
+      exchanges.remove(reply.id());
+    }
+  }
+
+  synchronized void close() {
+    closed = true;
+    exchanges.values().forEach(Exchange::onClientClosed);
+    exchanges.clear();
+  }
+}

@@ -1,0 +1,279 @@
+package io.meridel.client;
+
+import io.meridel.client.protocol.CausalContext;
+import io.meridel.wire.CausalOrder;
+import io.meridel.wire.Frontier;
+import io.meridel.wire.ProducerId;
+import io.meridel.wire.client.ClientFrame;
+import io.meridel.wire.client.GroupMember;
+import io.meridel.wire.client.ServerFrame;
+import io.meridel.wire.client.Token;
+import io.meridel.wire.message.MessageLimits;
+import java.security.SecureRandom;
+import java.time.Duration;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.Executor;
+import java.util.concurrent.SynchronousQueue;
+import java.util.concurrent.ThreadPoolExecutor;
+import java.util.concurrent.TimeUnit;
+import java.util.function.Consumer;
+import java.util.function.LongConsumer;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * A thread-safe client with one causal context: whatever it has received or had acknowledged
+ * precedes what it publishes next. It reconnects, resends and resumes by itself.
+ *
+ * <p>Publish outcomes are reported in order on one callback thread, so a continuation there must
+ * not wait for another publish. Each subscription has its own callback thread. No app code runs on
+ * an I/O thread.
+ */
+public final class MeridelClient implements AutoCloseable {
+  private static final Duration DEFAULT_CLOSE_TIMEOUT = Duration.ofSeconds(5);
+  private static final int MIN_COMPACTED_ENTRY_COUNT = 16;
+  private static final long IDLE_THREAD_SECONDS = 2;
+
+  private final ClientOptions options;
+  private final ProducerId producer;
+  private final CausalContext context = new CausalContext();
+  private final ExchangeTable exchanges = new ExchangeTable();
+  private final Executor threads;
+  private final PublishPipeline pipeline;
+  private final ConnectionManager connections;
+  private final LongConsumer tickListener = this::advanceTime;
+  private volatile int compactionThreshold = 2 * MIN_COMPACTED_ENTRY_COUNT;
+
+  private MeridelClient(ClientOptions options) {
+    this.options = options;
+    producer =
+        options.producerName == null
+            ? ProducerId.generate(new SecureRandom())
+            : ProducerId.hashName(options.producerName);
+    // Never shut down: its threads end when idle, and outcomes are still reported after close.
+    threads =
+        new ThreadPoolExecutor(
+            0,
+            Integer.MAX_VALUE,
+            IDLE_THREAD_SECONDS,
+            TimeUnit.SECONDS,
+            new SynchronousQueue<>(),
+            options.threadFactory);
+    pipeline = new PublishPipeline(options, producer, context, new SerialExecutor(threads));
+    connections = new ConnectionManager(options, producer, pipeline, exchanges);
+  }
+
+  /** Connects to {@code HOST:PORT[,HOST:PORT...]} with the default options. */
+  public static MeridelClient connect(String servers) {
+    return connect(new ClientOptions(servers));
+  }
+
+  /**
+   * Returns a client once some server has accepted it.
+   *
+   * @throws MeridelException after the connect timeout, or at once for rejected credentials
+   */
+  public static MeridelClient connect(ClientOptions options) {
+    MeridelClient client = new MeridelClient(new ClientOptions(options));
+    Ticker.register(client.tickListener);
+    try {
+      client.connections.start();
+    } catch (MeridelException e) {
+      client.close();
+      throw e;
+    }
+    return client;
+  }
+
+  public CompletableFuture<PublishOutcome> publish(String subject, byte[] payload) {
+    return publish(OutgoingMessage.of(subject, payload));
+  }
+
+  /** Publishes a message, and blocks while the buffer is full. The future never fails. */
+  public CompletableFuture<PublishOutcome> publish(OutgoingMessage message) {
+    CompletableFuture<PublishOutcome> outcome = new CompletableFuture<>();
+    publish(message, outcome::complete);
+    return outcome;
+  }
+
+  /**
+   * Publishes with no future. {@code callback} runs once: in the calling thread if the message is
+   * refused without being queued, and otherwise on the callback thread.
+   */
+  public void publish(OutgoingMessage message, Consumer<PublishOutcome> callback) {
+    pipeline.publish(message, connections.getWelcome(), callback);
+  }
+
+  /**
+   * Accepts messages again after a refusal. The next one takes the first refused sequence number.
+   */
+  public void resumePublishing() {
+    pipeline.resume();
+  }
+
+  /** Waits until no message lacks a final outcome. Returns false after {@code timeout}. */
+  public boolean awaitOutcomes(Duration timeout) throws InterruptedException {
+    return pipeline.awaitOutcomes(timeout);
+  }
+
+  /**
+   * Opens a subscription, and returns once a server has fixed its start.
+   *
+   * @throws MeridelException if the server declines it, or none answers within the connect timeout
+   */
+  public ClientSubscription subscribe(
+      SubscriptionOptions subscriptionOptions, SubscriptionListener listener) {
+    ClientSubscription subscription =
+        new ClientSubscription(
+            exchanges, threads, context, getClusterId(), subscriptionOptions, listener);
+    subscription.start(options.connectTimeout);
+    return subscription;
+  }
+
+  /** Deletes a durable subscription at the present server. */
+  public CompletableFuture<@Nullable Void> deleteDurableSubscription(String name) {
+    return Request.sendWithoutResult(
+        exchanges, threads, id -> new ClientFrame.DeleteDurable(id, name));
+  }
+
+  /**
+   * Joins a group. {@code listener} gets the members in this client's component at first and after
+   * changes, and an empty list if a server ends the membership.
+   */
+  public GroupMembership joinGroup(
+      String group, String name, Consumer<List<GroupMember>> listener) {
+    GroupMembership membership =
+        new GroupMembership(exchanges, new SerialExecutor(threads), group, name, listener);
+    membership.awaitJoined(options.connectTimeout);
+    return membership;
+  }
+
+  /** Returns the causal context, to pass to another app. */
+  public Token getToken() {
+    return new Token(getClusterId(), context.getFrontier());
+  }
+
+  /** Makes every later message depend on {@code token}. */
+  public void includeToken(Token token) {
+    pipeline.includeToken(token.requireCluster(getClusterId()));
+  }
+
+  /** Compares two tokens. It may wait until the server has received the streams that they name. */
+  public CompletableFuture<CausalOrder> compareTokens(Token first, Token second) {
+    Frontier firstFrontier = first.requireCluster(getClusterId());
+    Frontier secondFrontier = second.requireCluster(getClusterId());
+    CausalOrder order = CausalContext.compareLiterally(firstFrontier, secondFrontier);
+    if (order != null) {
+      return CompletableFuture.completedFuture(order);
+    }
+    return Request.send(
+        exchanges,
+        threads,
+        id -> new ClientFrame.Compare(id, firstFrontier, secondFrontier),
+        ServerFrame.Compared.class,
+        ServerFrame.Compared::order);
+  }
+
+  /** Completes when every server holds the token's messages. It has no timeout of its own. */
+  public CompletableFuture<@Nullable Void> awaitStable(Token token) {
+    Frontier frontier = token.requireCluster(getClusterId());
+    return Request.sendWithoutResult(
+        exchanges, threads, id -> new ClientFrame.AwaitStable(id, frontier));
+  }
+
+  /** Returns the present server's status as JSON, or fails after the connect timeout. */
+  public CompletableFuture<String> getStatus() {
+    return Request.send(
+            exchanges,
+            threads,
+            ClientFrame.GetStatus::new,
+            ServerFrame.Json.class,
+            ServerFrame.Json::text)
+        .orTimeout(options.connectTimeout.toMillis(), TimeUnit.MILLISECONDS);
+  }
+
+  /** Sends an administrative command as JSON. It is not repeated after a lost connection. */
+  public CompletableFuture<String> sendAdminRequest(String requestJson) {
+    return Request.send(
+        exchanges,
+        threads,
+        id -> new ClientFrame.Admin(id, requestJson),
+        ServerFrame.Json.class,
+        ServerFrame.Json::text);
+  }
+
+  public boolean isConnected() {
+    return connections.isConnected();
+  }
+
+  /** Returns the name of the present server, or of the last one while disconnected. */
+  public String getServerName() {
+    return connections.getWelcome().server();
+  }
+
+  public long getClusterId() {
+    return connections.getWelcome().clusterId();
+  }
+
+  public MessageLimits getLimits() {
+    return connections.getWelcome().limits();
+  }
+
+  public ProducerId getProducerId() {
+    return producer;
+  }
+
+  /** Returns the producer sequence number that the next message gets. */
+  public long getNextSequence() {
+    return pipeline.getNextSequence();
+  }
+
+  /** Waits up to 5 s for outstanding outcomes, and closes. */
+  @Override
+  public void close() {
+    close(DEFAULT_CLOSE_TIMEOUT);
+  }
+
+  /**
+   * Waits for outstanding outcomes. Then what was never sent is refused and the rest is unknown.
+   */
+  public void close(Duration timeout) {
+    try {
+      pipeline.awaitOutcomes(timeout);
+    } catch (InterruptedException e) {
+      Thread.currentThread().interrupt();
+    }
+    Ticker.unregister(tickListener);
+    exchanges.close();
+    connections.close();
+    pipeline.close();
+  }
+
+  private void advanceTime(long elapsedMillis) {
+    connections.advanceTime(elapsedMillis);
+    Frontier frontier = context.getFrontier();
+    if (frontier.size() >= compactionThreshold) {
+      compactContext(frontier);
+    }
+  }
+
+  /** A client that only subscribes gets no acknowledgements that would shrink its context. */
+  @SuppressWarnings("FutureReturnValueIgnored") // After a failure the context is merely larger.
+  private void compactContext(Frontier frontier) {
+    compactionThreshold = Integer.MAX_VALUE;
+    Request.send(
+            exchanges,
+            threads,
+            id -> new ClientFrame.Compact(id, frontier),
+            ServerFrame.Compacted.class,
+            ServerFrame.Compacted::token)
+        .whenComplete(
+            (compacted, error) -> {
+              if (compacted != null) {
+                context.replace(frontier, compacted);
+              }
+              compactionThreshold =
+                  2 * Math.max(MIN_COMPACTED_ENTRY_COUNT, context.getFrontier().size());
+            });
+  }
+}

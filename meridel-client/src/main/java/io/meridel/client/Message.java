@@ -1,0 +1,116 @@
+package io.meridel.client;
+
+import io.meridel.wire.Frontier;
+import io.meridel.wire.Ids;
+import io.meridel.wire.client.Token;
+import io.meridel.wire.message.Header;
+import io.meridel.wire.message.MessageId;
+import io.meridel.wire.message.MessageReader;
+import java.nio.ByteBuffer;
+import java.nio.charset.StandardCharsets;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
+/** A delivered message. Its subject, token and cursor are built on request. */
+public final class Message {
+  private final Origin origin;
+  private final MessageId id;
+  private final long streamSequence;
+  private @Nullable MessageReader reader;
+  private byte @Nullable [] subject;
+  private byte @Nullable [] payload;
+  private @Nullable List<Header> headers;
+
+  Message(Origin origin, MessageId id, long streamSequence, MessageReader reader) {
+    this.origin = origin;
+    this.id = id;
+    this.streamSequence = streamSequence;
+    this.reader = reader;
+  }
+
+  public MessageId getId() {
+    return id;
+  }
+
+  public String getSubject() {
+    return new String(
+        subject != null ? subject : requireReader().copySubject(), StandardCharsets.UTF_8);
+  }
+
+  public List<Header> getHeaders() {
+    return headers != null ? headers : requireReader().getHeaders();
+  }
+
+  /** Returns the payload in an array that the caller may keep. */
+  public byte[] getPayload() {
+    return payload != null ? payload : requireReader().copyPayload();
+  }
+
+  /** Returns the payload with no copy. A borrowed message's view is valid only in its callback. */
+  public ByteBuffer getPayloadView() {
+    return payload != null ? ByteBuffer.wrap(payload) : requireReader().getPayloadView();
+  }
+
+  /** Returns the site at which the message was sequenced. */
+  public String getSite() {
+    return origin.site();
+  }
+
+  /** Returns the id of the view in which the message is delivered. */
+  public String getViewId() {
+    return Ids.format(origin.viewId());
+  }
+
+  /** Returns whether the message was sent in another view than the one that delivers it. */
+  public boolean isRecovered() {
+    return origin.recovered();
+  }
+
+  /** Returns the token of this message and its causal past. */
+  public Token getToken() {
+    return new Token(
+        origin.clusterId(), origin.dependencies().advance(origin.stream(), streamSequence));
+  }
+
+  /** Returns the cursor from which a subscription at any server resumes after this message. */
+  public Token getCursor() {
+    return new Token(
+        origin.clusterId(), origin.cursorBefore().advance(origin.stream(), streamSequence));
+  }
+
+  @Override
+  public String toString() {
+    return "Message[id=" + id + "]";
+  }
+
+  /** Copies the content out of the receive buffer. */
+  void copyContent() {
+    MessageReader source = requireReader();
+    subject = source.copySubject();
+    headers = source.getHeaders();
+    payload = source.copyPayload();
+    detach();
+  }
+
+  void detach() {
+    reader = null;
+  }
+
+  private MessageReader requireReader() {
+    if (reader == null) {
+      throw new IllegalStateException(
+          "the content of borrowed message " + id + " is readable only during its callback");
+    }
+    return reader;
+  }
+
+  /** What the messages of one delivery frame share. */
+  record Origin(
+      long clusterId,
+      long stream,
+      String site,
+      Frontier dependencies,
+      Frontier cursorBefore,
+      long viewId,
+      boolean recovered) {}
+}

@@ -1,0 +1,105 @@
+package io.meridel.client;
+
+import io.meridel.wire.message.MessageBlock;
+import io.meridel.wire.message.MessageBlockBuilder;
+import io.meridel.wire.message.MessageLimits;
+import java.nio.ByteBuffer;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.Consumer;
+import java.util.function.IntFunction;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The block and the callbacks of a run that has no final outcome. The pipeline's lock guards it
+ * while it is open. After that its block is immutable and its callbacks belong to the callback
+ * thread.
+ */
+final class PendingRun {
+  /** An estimate of one message's callback and index entry, for the buffer bound. */
+  static final int MESSAGE_OVERHEAD_BYTES = 96;
+
+  private final ByteBuffer payloads;
+  private final MessageBlockBuilder block;
+  private final List<Consumer<PublishOutcome>> callbacks = new ArrayList<>();
+  private final long startNanos = System.nanoTime();
+  private long chargedBytes;
+  private @Nullable List<CompletableFuture<PublishOutcome>> finalOutcomes;
+
+  PendingRun(int capacity) {
+    payloads = BufferPool.acquire(capacity);
+    block = new MessageBlockBuilder(payloads);
+    chargedBytes = payloads.capacity();
+  }
+
+  boolean hasRoom(int subjectBytes, int contentBytes) {
+    return contentBytes <= payloads.remaining()
+        && block.size() + MessageBlock.computeMessageBytes(subjectBytes, 0, contentBytes)
+            <= MessageLimits.MAX_RUN_BYTES;
+  }
+
+  void add(byte[] subject, byte[] headers, ByteBuffer payload, Consumer<PublishOutcome> callback) {
+    block.add(subject, headers, payload);
+    callbacks.add(callback);
+    chargedBytes += subject.length + MESSAGE_OVERHEAD_BYTES;
+  }
+
+  int getCount() {
+    return block.getCount();
+  }
+
+  int getBlockBytes() {
+    return block.size();
+  }
+
+  /** Returns the memory that the run occupies. */
+  long getChargedBytes() {
+    return chargedBytes;
+  }
+
+  long getStartNanos() {
+    return startNanos;
+  }
+
+  List<ByteBuffer> getSections() {
+    return block.getSections();
+  }
+
+  /** Requires that the writer has finished with the block, which only a stored outcome proves. */
+  void recycleBuffer() {
+    BufferPool.recycle(payloads);
+  }
+
+  /** Reports the final outcome of the message at each index. */
+  void complete(IntFunction<PublishOutcome> outcomes) {
+    for (int index = 0; index < callbacks.size(); index++) {
+      if (finalOutcomes != null) {
+        finalOutcomes.get(index).complete(outcomes.apply(index));
+      } else {
+        invokeCallback(callbacks.get(index), outcomes.apply(index));
+      }
+    }
+  }
+
+  /** Reports unknown, once, and directs the final outcomes to the futures that it carries. */
+  List<CompletableFuture<PublishOutcome>> reportUnknown(String reason) {
+    if (finalOutcomes == null) {
+      finalOutcomes = new ArrayList<>();
+      for (Consumer<PublishOutcome> callback : callbacks) {
+        CompletableFuture<PublishOutcome> finalOutcome = new CompletableFuture<>();
+        finalOutcomes.add(finalOutcome);
+        invokeCallback(callback, new PublishOutcome.Unknown(reason, finalOutcome));
+      }
+    }
+    return finalOutcomes;
+  }
+
+  static void invokeCallback(Consumer<PublishOutcome> callback, PublishOutcome outcome) {
+    try {
+      callback.accept(outcome);
+    } catch (RuntimeException | Error e) {
+      SerialExecutor.logFailure(e);
+    }
+  }
+}

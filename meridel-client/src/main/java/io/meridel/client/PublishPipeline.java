@@ -1,0 +1,464 @@
+package io.meridel.client;
+
+import io.meridel.client.protocol.CausalContext;
+import io.meridel.client.protocol.ProducerState;
+import io.meridel.client.protocol.ProducerState.Refusal;
+import io.meridel.client.protocol.ProducerState.Run;
+import io.meridel.wire.Frontier;
+import io.meridel.wire.ProducerId;
+import io.meridel.wire.client.ErrorCode;
+import io.meridel.wire.client.ServerFrame;
+import io.meridel.wire.client.Token;
+import io.meridel.wire.message.Header;
+import io.meridel.wire.message.InvalidMessageException;
+import io.meridel.wire.message.MessageLimits;
+import io.meridel.wire.message.Subjects;
+import java.nio.ByteBuffer;
+import java.time.Duration;
+import java.util.Iterator;
+import java.util.LinkedHashSet;
+import java.util.List;
+import java.util.Set;
+import java.util.concurrent.TimeUnit;
+import java.util.concurrent.locks.Condition;
+import java.util.concurrent.locks.ReentrantLock;
+import java.util.function.Consumer;
+import java.util.function.IntFunction;
+import java.util.function.Supplier;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Batches the app's messages into runs, bounds their memory and reports their outcomes.
+ *
+ * <p>The open run is sent at once while few runs are in flight. Otherwise it collects messages
+ * until it is full or 1 ms old, so batches grow with the load and an idle client adds no delay.
+ */
+final class PublishPipeline {
+  private static final int MAX_EAGER_RUNS = 2;
+  private static final long MAX_LINGER_NANOS = TimeUnit.MILLISECONDS.toNanos(1);
+  private static final long MIN_RETRY_NANOS = TimeUnit.MILLISECONDS.toNanos(100);
+  private static final long MAX_RETRY_NANOS = TimeUnit.SECONDS.toNanos(2);
+  private static final Refusal CLOSED = new Refusal("client_closed", "the client was closed");
+
+  private final ClientOptions options;
+  private final ProducerId producer;
+  private final CausalContext context;
+  private final SerialExecutor callbackExecutor;
+  private final ReentrantLock lock = new ReentrantLock();
+  private final Condition bufferReleased = lock.newCondition();
+  private final ProducerState<PendingRun> state;
+
+  /** The sealed runs that have no final outcome, oldest first, before and after their timeout. */
+  private final Set<PendingRun> waitingRuns = new LinkedHashSet<>();
+
+  private final Set<PendingRun> timedOutRuns = new LinkedHashSet<>();
+
+  private @Nullable Connection connection;
+  private long clusterId;
+  private @Nullable PendingRun openRun;
+  private int nextRunCapacity;
+  private long bufferedBytes;
+  private long refusalCount;
+  private boolean closed;
+  private String unknownReason = "timeout";
+  private boolean retryPending;
+  private long retryAtNanos;
+  private long retryDelayNanos = MIN_RETRY_NANOS;
+  private boolean progressed;
+
+  PublishPipeline(
+      ClientOptions options,
+      ProducerId producer,
+      CausalContext context,
+      SerialExecutor callbackExecutor) {
+    this.options = options;
+    this.producer = producer;
+    this.context = context;
+    this.callbackExecutor = callbackExecutor;
+    this.state =
+        new ProducerState<>(
+            options.firstSequence,
+            options.firstNewSequence,
+            options.servers.size(),
+            context,
+            new OutcomeListener());
+  }
+
+  /** Validates and enqueues a message, and blocks while the buffer is full. */
+  void publish(
+      OutgoingMessage message, ServerFrame.Welcome welcome, Consumer<PublishOutcome> callback) {
+    Refusal refusal;
+    try {
+      byte[] subject = Subjects.encode(message.subject());
+      byte[] headers = Header.encodeAll(message.headers());
+      welcome.limits().checkLengths(subject.length, headers.length, message.payload().remaining());
+      Token after = message.after();
+      refusal =
+          enqueue(
+              subject,
+              headers,
+              message.payload(),
+              after == null ? Frontier.EMPTY : after.requireCluster(welcome.clusterId()),
+              callback);
+    } catch (IllegalArgumentException e) {
+      String reason =
+          e instanceof InvalidMessageException invalid
+              ? invalid.getReason().getCode()
+              : ErrorCode.WRONG_CLUSTER.getCode();
+      refusal = callLocked(() -> refuseNext(new Refusal(reason, String.valueOf(e.getMessage()))));
+    }
+    if (refusal != null) {
+      PendingRun.invokeCallback(
+          callback, new PublishOutcome.Refused(refusal.reason(), refusal.detail()));
+    }
+  }
+
+  /**
+   * Adds a token to the context, without making messages that are already published wait for it.
+   */
+  void includeToken(Frontier token) {
+    runLocked(() -> includeTokenLocked(token));
+  }
+
+  void resume() {
+    runLocked(
+        () -> {
+          if (state.getRefusal() != null && !closed) {
+            state.resume();
+            if (connection != null && !state.isSessionOpen()) {
+              startSession();
+            }
+          }
+        });
+  }
+
+  long getNextSequence() {
+    return callLocked(() -> state.getNextSequence() + (openRun == null ? 0 : openRun.getCount()));
+  }
+
+  /** Waits until every message has a final outcome that its callback has seen. */
+  boolean awaitOutcomes(Duration timeout) throws InterruptedException {
+    lock.lock();
+    try {
+      long remainingNanos = callbackExecutor.isCurrentThread() ? 0 : timeout.toNanos();
+      while (bufferedBytes > 0 && remainingNanos > 0) {
+        remainingNanos = bufferReleased.awaitNanos(remainingNanos);
+      }
+      return bufferedBytes == 0;
+    } finally {
+      lock.unlock();
+    }
+  }
+
+  void onConnected(Connection newConnection, long newClusterId) {
+    runLocked(
+        () -> {
+          connection = newConnection;
+          clusterId = newClusterId;
+          if (!closed) {
+            startSession();
+          }
+        });
+  }
+
+  void onDisconnected() {
+    runLocked(
+        () -> {
+          connection = null;
+          retryPending = false;
+          state.endSession();
+        });
+  }
+
+  /** Adds the runs to write now to {@code output}, and returns the nanoseconds until the next. */
+  long pollTransmissions(int windowBytes, List<ProducerState.Transmission<PendingRun>> output) {
+    return callLocked(
+        () -> {
+          while (true) {
+            ProducerState.Transmission<PendingRun> transmission =
+                state.pollTransmission(windowBytes);
+            if (transmission != null) {
+              output.add(transmission);
+              continue;
+            }
+            if (openRun == null || !state.canTransmit(openRun.getBlockBytes(), windowBytes)) {
+              return Long.MAX_VALUE;
+            }
+            long lingerNanos = openRun.getStartNanos() + MAX_LINGER_NANOS - System.nanoTime();
+            if (state.getInFlightRunCount() >= MAX_EAGER_RUNS && lingerNanos > 0) {
+              return lingerNanos;
+            }
+            sealOpenRun();
+          }
+        });
+  }
+
+  void onStored(ServerFrame.Stored stored) {
+    runLocked(
+        () -> {
+          state.onStored(stored);
+          if (openRun != null
+              || waitingRuns.size() + timedOutRuns.size() > state.getInFlightRunCount()) {
+            signalWriter();
+          }
+        });
+  }
+
+  void onRefused(ServerFrame.Refused refused) {
+    runLocked(
+        () -> {
+          sealOpenRun();
+          ProducerState.Retry retry = state.onRefused(refused);
+          if (retry != ProducerState.Retry.NONE) {
+            unknownReason = refused.reason().getCode();
+          }
+          if (retry == ProducerState.Retry.AT_NEXT_SERVER) {
+            leaveServer();
+          } else if (retry == ProducerState.Retry.AFTER_DELAY) {
+            retryPending = true;
+            retryAtNanos = System.nanoTime() + retryDelayNanos;
+            retryDelayNanos = Math.min(MAX_RETRY_NANOS, 2 * retryDelayNanos);
+          }
+        });
+  }
+
+  /**
+   * Runs timeouts and retries. Returns whether runs were in flight with no outcome since the last
+   * call.
+   */
+  boolean advanceTime() {
+    return callLocked(
+        () -> {
+          if (bufferedBytes > 0) {
+            long nowNanos = System.nanoTime();
+            reportTimeouts(nowNanos - options.publishTimeout.toNanos());
+            if (retryPending && nowNanos - retryAtNanos >= 0) {
+              retry();
+            }
+          }
+          boolean stalled = state.getInFlightRunCount() > 0 && !progressed;
+          progressed = false;
+          return stalled;
+        });
+  }
+
+  /** Refuses what was never transmitted, and reports the rest as unknown. */
+  void close() {
+    runLocked(
+        () -> {
+          closed = true;
+          retryPending = false;
+          sealOpenRun();
+          state.endSession();
+          state.refuseUnsent(CLOSED);
+          refuseNext(CLOSED);
+          for (PendingRun run :
+              Stream.concat(timedOutRuns.stream(), waitingRuns.stream()).toList()) {
+            finishRun(
+                run,
+                () ->
+                    run.reportUnknown(CLOSED.reason())
+                        .forEach(
+                            future ->
+                                future.completeExceptionally(MeridelException.createClosed())));
+          }
+        });
+  }
+
+  private @Nullable Refusal enqueue(
+      byte[] subject,
+      byte[] headers,
+      ByteBuffer payload,
+      Frontier after,
+      Consumer<PublishOutcome> callback) {
+    lock.lock();
+    try {
+      Refusal refusal =
+          bufferedBytes >= options.maxBufferedBytes ? awaitBufferSpace() : state.getRefusal();
+      if (refusal != null) {
+        return refusal;
+      }
+      includeTokenLocked(after);
+      int contentBytes = headers.length + payload.remaining();
+      if (openRun != null && !openRun.hasRoom(subject.length, contentBytes)) {
+        sealOpenRun();
+      }
+      PendingRun run = openRun;
+      if (run == null) {
+        run = new PendingRun(Math.max(contentBytes, nextRunCapacity));
+        openRun = run;
+        bufferedBytes += run.getChargedBytes();
+        signalWriter();
+      }
+      bufferedBytes -= run.getChargedBytes();
+      run.add(subject, headers, payload, callback);
+      bufferedBytes += run.getChargedBytes();
+      return null;
+    } finally {
+      lock.unlock();
+    }
+  }
+
+  private @Nullable Refusal awaitBufferSpace() {
+    long refusalCountBefore = refusalCount;
+    long remainingNanos = options.publishTimeout.toNanos();
+    // The callback thread releases the space, so it must not wait for it.
+    while (bufferedBytes >= options.maxBufferedBytes
+        && state.getRefusal() == null
+        && !callbackExecutor.isCurrentThread()) {
+      if (remainingNanos <= 0) {
+        return refuseNext(
+            new Refusal(
+                "buffer_full",
+                "messages with no outcome filled maxBufferedBytes "
+                    + options.maxBufferedBytes
+                    + " for "
+                    + options.publishTimeout.toMillis()
+                    + " ms"));
+      }
+      try {
+        remainingNanos = bufferReleased.awaitNanos(remainingNanos);
+      } catch (InterruptedException e) {
+        Thread.currentThread().interrupt();
+        return refuseNext(new Refusal("interrupted", "interrupted while waiting for buffer space"));
+      }
+    }
+    if (state.getRefusal() == null && refusalCount != refusalCountBefore) {
+      // The app resumed during the wait, but this message was queued behind the refused one.
+      return refuseNext(
+          new Refusal(
+              "buffer_full",
+              "an earlier message was refused while this one waited for buffer space"));
+    }
+    return state.getRefusal();
+  }
+
+  private Refusal refuseNext(Refusal cause) {
+    sealOpenRun();
+    state.refuseNext(cause);
+    refusalCount++;
+    bufferReleased.signalAll();
+    return cause;
+  }
+
+  private void includeTokenLocked(Frontier token) {
+    if (!token.isEmpty() && !context.getFrontier().covers(token)) {
+      sealOpenRun();
+      context.include(token);
+    }
+  }
+
+  private void sealOpenRun() {
+    PendingRun run = openRun;
+    if (run != null) {
+      openRun = null;
+      state.enqueue(run.getCount(), run.getBlockBytes(), run);
+      waitingRuns.add(run);
+      nextRunCapacity = Math.min(MessageLimits.MAX_RUN_BYTES, 2 * run.getBlockBytes());
+      signalWriter();
+    }
+  }
+
+  private void reportTimeouts(long expiredStartNanos) {
+    if (openRun != null && openRun.getStartNanos() - expiredStartNanos <= 0) {
+      sealOpenRun();
+    }
+    String reason = connection == null ? "disconnected" : unknownReason;
+    for (Iterator<PendingRun> runs = waitingRuns.iterator(); runs.hasNext(); ) {
+      PendingRun run = runs.next();
+      if (run.getStartNanos() - expiredStartNanos > 0) {
+        return;
+      }
+      runs.remove();
+      timedOutRuns.add(run);
+      callbackExecutor.execute(() -> run.reportUnknown(reason));
+    }
+  }
+
+  private void retry() {
+    if (options.servers.size() > 1) {
+      leaveServer();
+    } else {
+      startSession();
+    }
+  }
+
+  private void leaveServer() {
+    retryPending = false;
+    if (connection != null) {
+      connection.close("the server refused messages: " + unknownReason);
+    }
+  }
+
+  private void startSession() {
+    retryPending = false;
+    state.startSession();
+    signalWriter();
+  }
+
+  private void signalWriter() {
+    if (connection != null) {
+      connection.signalWriter();
+    }
+  }
+
+  private void completeRun(PendingRun run, IntFunction<PublishOutcome> outcomes) {
+    progressed = true;
+    finishRun(run, () -> run.complete(outcomes));
+  }
+
+  /** Releases the run's space after its callbacks, so that slow callbacks cannot fill the heap. */
+  private void finishRun(PendingRun run, Runnable callbacks) {
+    if (!waitingRuns.remove(run)) {
+      timedOutRuns.remove(run);
+    }
+    callbackExecutor.execute(
+        () -> {
+          callbacks.run();
+          runLocked(
+              () -> {
+                bufferedBytes -= run.getChargedBytes();
+                bufferReleased.signalAll();
+              });
+        });
+  }
+
+  private void runLocked(Runnable action) {
+    lock.lock();
+    try {
+      action.run();
+    } finally {
+      lock.unlock();
+    }
+  }
+
+  private <T> T callLocked(Supplier<T> action) {
+    lock.lock();
+    try {
+      return action.get();
+    } finally {
+      lock.unlock();
+    }
+  }
+
+  private final class OutcomeListener implements ProducerState.Listener<PendingRun> {
+    @Override
+    public void onStored(Run<PendingRun> run, ServerFrame.Stored stored) {
+      unknownReason = "timeout";
+      retryDelayNanos = MIN_RETRY_NANOS;
+      run.messages().recycleBuffer();
+      long storedClusterId = clusterId;
+      completeRun(
+          run.messages(),
+          index -> new PublishOutcome.Stored(storedClusterId, producer, stored, index));
+    }
+
+    @Override
+    public void onRefused(Run<PendingRun> run, Refusal refusal) {
+      refusalCount++;
+      PublishOutcome outcome = new PublishOutcome.Refused(refusal.reason(), refusal.detail());
+      completeRun(run.messages(), index -> outcome);
+    }
+  }
+}

@@ -1,0 +1,22 @@
+package io.meridel.client;
+
+/**
+ * Receives a subscription's events, one at a time and in order. A callback may block, which slows
+ * only its own subscription. One that throws ends the subscription.
+ */
+@FunctionalInterface
+public interface SubscriptionListener {
+  /** The message is already in the client's causal context. */
+  void onMessage(Message message);
+
+  default void onView(View view) {}
+
+  /** Every event received so far has been passed on: the time to flush or to commit a cursor. */
+  default void onDrained() {}
+
+  /** The last callback of a subscription that failed. The default logs the error. */
+  default void onError(MeridelException error) {
+    System.getLogger(SubscriptionListener.class.getName())
+        .log(System.Logger.Level.ERROR, "subscription ended", error);
+  }
+}

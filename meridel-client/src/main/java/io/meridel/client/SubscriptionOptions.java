@@ -1,0 +1,73 @@
+package io.meridel.client;
+
+import io.meridel.wire.client.ClientFrame;
+import io.meridel.wire.client.Token;
+import io.meridel.wire.message.SubjectFilter;
+import java.util.ArrayList;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
+/** The settings of a subscription. By default it gets every retained message and no views. */
+public final class SubscriptionOptions {
+  final List<String> filters = new ArrayList<>();
+  ClientFrame.StartPosition start = ClientFrame.StartPosition.EARLIEST;
+  @Nullable Token cursor;
+  boolean withViews;
+  String durableName = "";
+  int windowBytes = 16 << 20;
+  boolean borrowMessages;
+
+  /** Adds an MQTT topic filter. A message that matches several filters arrives once. */
+  public SubscriptionOptions addFilter(String filter) {
+    filters.add(SubjectFilter.parse(filter).toString());
+    return this;
+  }
+
+  /** Starts after what the server has delivered. */
+  public SubscriptionOptions startAtLatest() {
+    start = ClientFrame.StartPosition.LATEST;
+    cursor = null;
+    return this;
+  }
+
+  /** Starts after a cursor from any server of the cluster. */
+  public SubscriptionOptions startAfter(Token cursor) {
+    start = ClientFrame.StartPosition.AFTER_CURSOR;
+    this.cursor = cursor;
+    return this;
+  }
+
+  /** Requests transitional and regular views, in order with the messages. */
+  public SubscriptionOptions setWithViews(boolean withViews) {
+    this.withViews = withViews;
+    return this;
+  }
+
+  /** Attaches to a durable subscription, or creates it. It pins the log until it is deleted. */
+  public SubscriptionOptions setDurableName(String name) {
+    if (name.isEmpty()) {
+      throw new IllegalArgumentException("durable name is empty");
+    }
+    durableName = name;
+    return this;
+  }
+
+  /** Bounds the bytes that are received and not yet passed to the listener. Default 16 MiB. */
+  public SubscriptionOptions setWindowBytes(int bytes) {
+    if (bytes < 1) {
+      throw new IllegalArgumentException("windowBytes " + bytes + " must be positive");
+    }
+    windowBytes = bytes;
+    return this;
+  }
+
+  /**
+   * Makes a message's subject, headers and payload readable only during its callback. This saves
+   * their copy and allocation. It is off because a retained message then has no content; turn it on
+   * above a few hundred thousand messages a second. See journal/client-data-path.md.
+   */
+  public SubscriptionOptions setBorrowMessages(boolean borrowMessages) {
+    this.borrowMessages = borrowMessages;
+    return this;
+  }
+}

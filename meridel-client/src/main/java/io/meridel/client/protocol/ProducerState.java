@@ -1,0 +1,258 @@
+package io.meridel.client.protocol;
+
+import io.meridel.wire.Frontier;
+import io.meridel.wire.MalformedDataException;
+import io.meridel.wire.RefusalReason;
+import io.meridel.wire.client.ServerFrame;
+import java.util.ArrayDeque;
+import java.util.Deque;
+import java.util.EnumSet;
+import java.util.Set;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The resend and refusal rules of one producer. It has no threads, sockets or clocks.
+ *
+ * <p>The caller enqueues runs, calls {@link #startSession} for each connection and each retry,
+ * transmits what {@link #pollTransmission} returns, and passes in the server's outcomes.
+ *
+ * <p>A run is refused only if no session can have appended it. Its sequence numbers are then free,
+ * and are reused after {@link #resume}, so that the producer never skips a number.
+ *
+ * @param <T> the caller's representation of a run's messages
+ */
+public final class ProducerState<T> {
+  /** The window of a session until its first outcome, which bounds the cost of a failed retry. */
+  static final int INITIAL_WINDOW_BYTES = 1 << 20;
+
+  /** Reasons that say nothing about other servers. */
+  private static final Set<RefusalReason> SERVER_LOCAL_REASONS =
+      EnumSet.of(
+          RefusalReason.CATCHING_UP,
+          RefusalReason.DRAINING,
+          RefusalReason.RETIRED,
+          RefusalReason.DISK_FULL,
+          RefusalReason.NO_SECOND_SERVER);
+
+  private final CausalContext context;
+  private final int serverCount;
+  private final Listener<T> listener;
+  private final Deque<Transmission<T>> inFlight = new ArrayDeque<>();
+  private final Deque<Run<T>> unsent = new ArrayDeque<>();
+
+  private long nextSequence;
+  private Frontier lastAcknowledgedToken = Frontier.EMPTY;
+  private @Nullable Refusal refusal;
+  private int refusingServerCount;
+
+  /** The highest sequence that an earlier session, or an earlier process, may have appended. */
+  private long possiblyAppendedSequence;
+
+  private long session;
+  private boolean sessionOpen;
+  private boolean sessionAcknowledged;
+  private long inFlightBytes;
+
+  /**
+   * Creates a producer with no session.
+   *
+   * @param firstNewSequence messages below it may have been transmitted by an earlier process
+   */
+  public ProducerState(
+      long firstSequence,
+      long firstNewSequence,
+      int serverCount,
+      CausalContext context,
+      Listener<T> listener) {
+    this.nextSequence = firstSequence;
+    this.possiblyAppendedSequence = firstNewSequence - 1;
+    this.serverCount = serverCount;
+    this.context = context;
+    this.listener = listener;
+  }
+
+  /** Appends a run that depends on the current context. Requires that there is no refusal. */
+  public Run<T> enqueue(int count, int blockBytes, T messages) {
+    if (refusal != null) {
+      throw new IllegalStateException("enqueue before resume, after refusal " + refusal.reason());
+    }
+    Run<T> run = new Run<>(nextSequence, count, blockBytes, context.getFrontier(), messages);
+    nextSequence += count;
+    unsent.addLast(run);
+    return run;
+  }
+
+  /** Ends the current session, if any, and starts one that resends every run with no outcome. */
+  public void startSession() {
+    endSession();
+    sessionOpen = true;
+  }
+
+  /** Ends the session. The server may have appended any of its runs that have no outcome. */
+  public void endSession() {
+    if (!inFlight.isEmpty()) {
+      possiblyAppendedSequence =
+          Math.max(possiblyAppendedSequence, inFlight.getLast().run().getLastSequence());
+    }
+    requeueFrom(0);
+    session++;
+    sessionOpen = false;
+    sessionAcknowledged = false;
+  }
+
+  /** Returns the next run to transmit, or null if there is none or it does not fit the window. */
+  public @Nullable Transmission<T> pollTransmission(int windowBytes) {
+    Run<T> run = unsent.peekFirst();
+    if (run == null || !hasWindow(run.blockBytes(), windowBytes)) {
+      return null;
+    }
+    Transmission<T> transmission =
+        new Transmission<>(session, unsent.removeFirst(), run.token().join(lastAcknowledgedToken));
+    inFlight.addLast(transmission);
+    inFlightBytes += run.blockBytes();
+    return transmission;
+  }
+
+  /** Returns whether a run of {@code blockBytes} would be transmitted at once if enqueued now. */
+  public boolean canTransmit(int blockBytes, int windowBytes) {
+    return unsent.isEmpty() && hasWindow(blockBytes, windowBytes);
+  }
+
+  /** Completes the oldest run. Throws {@link MalformedDataException} if the frame names another. */
+  public void onStored(ServerFrame.Stored stored) {
+    if (stored.session() != session) {
+      return;
+    }
+    Transmission<T> oldest = inFlight.peekFirst();
+    if (oldest == null
+        || oldest.run().firstSequence() != stored.firstSequence()
+        || oldest.run().count() != stored.count()) {
+      throw new MalformedDataException(
+          "outcome for "
+              + stored.count()
+              + " messages from sequence "
+              + stored.firstSequence()
+              + " is not for the oldest run");
+    }
+    inFlight.removeFirst();
+    inFlightBytes -= oldest.run().blockBytes();
+    sessionAcknowledged = true;
+    refusingServerCount = 0;
+    lastAcknowledgedToken =
+        stored
+            .dependencies()
+            .advance(stored.stream(), stored.streamSequence() + stored.count() - 1);
+    context.replace(oldest.token(), lastAcknowledgedToken);
+    listener.onStored(oldest.run(), stored);
+  }
+
+  /** Applies a refusal, and returns what the caller must do for the runs that remain. */
+  public Retry onRefused(ServerFrame.Refused refused) {
+    if (refused.session() != session) {
+      return Retry.NONE;
+    }
+    sessionOpen = false;
+    requeueFrom(refused.firstSequence());
+    RefusalReason reason = refused.reason();
+    if (unsent.isEmpty()) {
+      return Retry.NONE;
+    }
+    if (SERVER_LOCAL_REASONS.contains(reason) && refusingServerCount < serverCount - 1) {
+      refusingServerCount++;
+      return Retry.AT_NEXT_SERVER;
+    }
+    // A resend to a server that has just restarted is routine, and must not fail its successors.
+    if (reason != RefusalReason.CATCHING_UP || !isPossiblyAppended(unsent.getFirst())) {
+      refuseUnsent(
+          new Refusal(reason.getCode(), "the server refused the message or an earlier one"));
+    }
+    return unsent.isEmpty() ? Retry.NONE : Retry.AFTER_DELAY;
+  }
+
+  /** Records that the message after all enqueued runs was refused without transmission. */
+  public void refuseNext(Refusal cause) {
+    if (refusal == null) {
+      refusal = cause;
+    }
+  }
+
+  /** Refuses, in order, every run that is not in flight and cannot have been appended. */
+  public void refuseUnsent(Refusal cause) {
+    Deque<Run<T>> refusedRuns = new ArrayDeque<>();
+    while (!unsent.isEmpty() && !isPossiblyAppended(unsent.getLast())) {
+      refusedRuns.addFirst(unsent.removeLast());
+    }
+    if (!refusedRuns.isEmpty()) {
+      refusal = cause;
+      nextSequence = refusedRuns.getFirst().firstSequence();
+      refusedRuns.forEach(run -> listener.onRefused(run, cause));
+    }
+  }
+
+  /** Clears the refusal. If the server refused, the caller must also start a session. */
+  public void resume() {
+    refusal = null;
+    refusingServerCount = 0;
+  }
+
+  /** Returns the refusal that blocks publishing, or null. */
+  public @Nullable Refusal getRefusal() {
+    return refusal;
+  }
+
+  public boolean isSessionOpen() {
+    return sessionOpen;
+  }
+
+  public long getNextSequence() {
+    return nextSequence;
+  }
+
+  public int getInFlightRunCount() {
+    return inFlight.size();
+  }
+
+  private boolean isPossiblyAppended(Run<T> run) {
+    return run.firstSequence() <= possiblyAppendedSequence;
+  }
+
+  private boolean hasWindow(int blockBytes, int windowBytes) {
+    int limit = sessionAcknowledged ? windowBytes : Math.min(windowBytes, INITIAL_WINDOW_BYTES);
+    return sessionOpen && (inFlight.isEmpty() || inFlightBytes + blockBytes <= limit);
+  }
+
+  private void requeueFrom(long firstSequence) {
+    while (!inFlight.isEmpty() && inFlight.getLast().run().firstSequence() >= firstSequence) {
+      Run<T> run = inFlight.removeLast().run();
+      inFlightBytes -= run.blockBytes();
+      unsent.addFirst(run);
+    }
+  }
+
+  /** Consecutive messages, with the context at the time they were enqueued. */
+  public record Run<T>(long firstSequence, int count, int blockBytes, Frontier token, T messages) {
+    public long getLastSequence() {
+      return firstSequence + count - 1;
+    }
+  }
+
+  /** The fields of one {@link ClientFrame.Publish}. */
+  public record Transmission<T>(long session, Run<T> run, Frontier token) {}
+
+  /** A reason code such as {@code budget_full}, and a description. */
+  public record Refusal(String reason, String detail) {}
+
+  /** When to start the next session after a server's refusal. */
+  public enum Retry {
+    NONE,
+    AT_NEXT_SERVER,
+    AFTER_DELAY
+  }
+
+  /** Receives each run's final outcome. It must not call the producer. */
+  public interface Listener<T> {
+    void onStored(Run<T> run, ServerFrame.Stored stored);
+
+    void onRefused(Run<T> run, Refusal refusal);
+  }
+}
