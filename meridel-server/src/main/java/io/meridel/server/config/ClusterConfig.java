@@ -1,5 +1,6 @@
 package io.meridel.server.config;
 
+import com.fasterxml.jackson.annotation.JsonIgnore;
 import io.meridel.wire.Ids;
 import io.meridel.wire.ServerInfo;
 import java.io.IOException;
@@ -52,10 +53,12 @@ public record ClusterConfig(
     return Ids.hashName(clusterId);
   }
 
+  @JsonIgnore
   public List<ServerConfig> getServers() {
     return sites.stream().flatMap(site -> site.servers().stream()).toList();
   }
 
+  @JsonIgnore
   public List<ServerInfo> getRoster() {
     return sites.stream()
         .flatMap(

@@ -1,5 +1,6 @@
 package io.meridel.server.config;
 
+import com.fasterxml.jackson.annotation.JsonIgnore;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
@@ -44,6 +45,7 @@ public record ServerConfig(
   }
 
   /** Returns the public addresses of the listeners that are on. */
+  @JsonIgnore
   public List<Address> getListeners() {
     return Stream.of(peer, client, mqtt, http).filter(Objects::nonNull).toList();
   }

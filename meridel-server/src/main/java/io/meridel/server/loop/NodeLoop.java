@@ -111,9 +111,9 @@ public final class NodeLoop implements Executor, AutoCloseable {
     return cycleCount;
   }
 
-  /** Returns the time since a cycle last started, which is at most 1 s for an idle loop. */
+  /** Returns the time since a cycle last started, at most 1 s when idle and 0 before the first. */
   public Duration getTimeSinceCycle() {
-    return Duration.ofNanos(1000 * (getMonotonicMicros() - lastCycleMicros));
+    return Duration.ofNanos(cycleCount == 0 ? 0 : 1000 * (getMonotonicMicros() - lastCycleMicros));
   }
 
   /** Runs the tasks that are already queued and one more cycle, and then ends the thread. */

@@ -1,6 +1,7 @@
 package io.meridel.server.peer;
 
 import io.meridel.server.config.Address;
+import io.meridel.server.config.ConfigException;
 import io.netty.util.NetUtil;
 import java.net.InetSocketAddress;
 import java.util.HashMap;
@@ -17,7 +18,13 @@ final class AddressResolver {
   private final Map<Address, CompletableFuture<InetSocketAddress>> lookups = new HashMap<>();
 
   /** Called by one thread. The result is an unresolved address if no lookup has ever succeeded. */
-  CompletableFuture<InetSocketAddress> resolve(Address address) {
+  CompletableFuture<InetSocketAddress> resolve(String text) {
+    Address address;
+    try {
+      address = Address.parse(text);
+    } catch (ConfigException invalidRosterEntry) {
+      return CompletableFuture.completedFuture(InetSocketAddress.createUnresolved(text, 0));
+    }
     if (NetUtil.createByteArrayFromIpAddressString(address.host()) != null) {
       return CompletableFuture.completedFuture(address.resolve());
     }

@@ -57,7 +57,7 @@ final class PeerConnector {
     Address proxy = proxies.get(peer.site());
     String proxyLine = proxy == null ? "" : context.self().name() + " " + peer.name() + "\n";
     resolver
-        .resolve(proxy == null ? Address.parse(peer.address()) : proxy)
+        .resolve(proxy == null ? peer.address() : proxy.toString())
         .thenAccept(
             address ->
                 eventLoop.schedule(
@@ -73,7 +73,7 @@ final class PeerConnector {
       String proxyLine,
       OutboundFrames hello) {
     if (address.isUnresolved()) {
-      context.warnings().logWarning("cannot resolve the peer host " + address.getHostString());
+      context.warnings().logWarning("cannot resolve the peer address " + address.getHostString());
     }
     if (address.isUnresolved() || connection.isAbandoned()) {
       hello.release();

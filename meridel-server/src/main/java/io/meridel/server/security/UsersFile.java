@@ -1,5 +1,6 @@
 package io.meridel.server.security;
 
+import com.fasterxml.jackson.annotation.JsonIgnore;
 import io.meridel.server.config.ClusterConfig;
 import io.meridel.server.config.ConfigException;
 import io.meridel.server.config.JsonFiles;
@@ -53,6 +54,7 @@ public record UsersFile(List<User> users) implements Authenticator {
       subscribe.forEach(SubjectFilter::parse);
     }
 
+    @JsonIgnore
     public Permissions getPermissions() {
       return new Permissions(Boolean.TRUE.equals(admin), publish, subscribe);
     }

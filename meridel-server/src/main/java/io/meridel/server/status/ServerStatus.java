@@ -1,0 +1,56 @@
+package io.meridel.server.status;
+
+import com.fasterxml.jackson.annotation.JsonUnwrapped;
+import io.meridel.core.NodeStatus;
+import java.util.List;
+import java.util.Map;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The JSON status: the node's fields and, beside them, those of the process around it.
+ *
+ * @param clients the gauges of the client listeners, by name
+ * @param clientAddresses the native listener of each server in this server's cluster file
+ */
+public record ServerStatus(
+    @JsonUnwrapped NodeStatus node,
+    String clusterId,
+    ProcessStatus process,
+    TrafficStatus traffic,
+    Map<String, Long> clients,
+    Map<String, String> clientAddresses) {
+
+  /**
+   * The server's process.
+   *
+   * @param certificateExpirySeconds the Unix time at which TLS stops working, or null without TLS
+   */
+  public record ProcessStatus(
+      long pid,
+      long uptimeMillis,
+      long cpuMicros,
+      long heapUsedBytes,
+      long heapMaxBytes,
+      long bufferPoolBytes,
+      long cycleCount,
+      int queuedTaskCount,
+      @Nullable Long certificateExpirySeconds) {}
+
+  /** Bytes exchanged with other servers since the start. Wide-area peers are in other sites. */
+  public record TrafficStatus(
+      long sentBytes,
+      long receivedBytes,
+      long wideAreaSentBytes,
+      long wideAreaReceivedBytes,
+      List<LinkTraffic> links) {}
+
+  /** The totals of one lane with all servers of one site. */
+  public record LinkTraffic(
+      String site,
+      String lane,
+      long sentBytes,
+      long receivedBytes,
+      long sentFrames,
+      long receivedFrames,
+      long lostConnections) {}
+}

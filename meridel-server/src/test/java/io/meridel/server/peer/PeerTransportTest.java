@@ -1,0 +1,218 @@
+package io.meridel.server.peer;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.meridel.core.Node;
+import io.meridel.server.config.Address;
+import io.meridel.server.net.FrameEncoder;
+import io.meridel.server.security.CertificateAuthority;
+import io.meridel.server.security.SecurityDirectory;
+import io.meridel.server.security.Tls;
+import io.meridel.wire.Batch;
+import io.meridel.wire.Ids;
+import io.meridel.wire.ServerInfo;
+import io.meridel.wire.peer.Lane;
+import io.meridel.wire.peer.PeerFrame;
+import io.netty.buffer.ByteBuf;
+import io.netty.buffer.ByteBufAllocator;
+import io.netty.buffer.Unpooled;
+import java.net.InetAddress;
+import java.net.Socket;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.List;
+import java.util.Map;
+import java.util.Random;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.Consumer;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.Timeout;
+import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
+@Timeout(120)
+class PeerTransportTest {
+  @TempDir Path directory;
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void deliversFramesOfEverySizeInOrderAndRepliesOnTheSameConnection(boolean secure)
+      throws Exception {
+    try (var receiver =
+            new TransportFixture("rail", "b", secure ? createTls("rail", "b") : null, Map.of());
+        var proxy = new RecordingProxy(receiver.info);
+        var sender =
+            new TransportFixture(
+                "rail", "a", secure ? createTls("rail", "a") : null, proxy.getProxies())) {
+      Random random = new Random(1);
+      for (int index = 0; index < 300; index++) {
+        sender.send(
+            receiver.info,
+            Lane.LIVE,
+            index,
+            TransportFixture.createBatch(1, random.nextInt(1 << random.nextInt(22))));
+      }
+      for (int index = 0; index < 300; index++) {
+        assertThat(receiver.takeEvent()).isEqualTo("a:" + index);
+      }
+      // Only the inbound connection can carry the reply, because the address is invalid.
+      receiver.send(
+          new ServerInfo("a", "site", "invalid"),
+          Lane.LIVE,
+          7,
+          TransportFixture.createBatch(1, 100));
+      assertThat(sender.takeEvent()).isEqualTo("b:7");
+      assertThat(proxy.events).containsExactly("a b");
+    }
+  }
+
+  @Test
+  void keepsOrderWhenBothSidesConnectAtOnce() throws Exception {
+    try (var first = new TransportFixture("a");
+        var second = new TransportFixture("b")) {
+      for (int index = 0; index < 500; index++) {
+        first.send(second.info, index);
+        second.send(first.info, index);
+      }
+      for (int index = 0; index < 500; index++) {
+        assertThat(first.takeEvent()).isEqualTo("b:" + index);
+        assertThat(second.takeEvent()).isEqualTo("a:" + index);
+      }
+    }
+  }
+
+  @Test
+  void replacesConnectionsWhoseCloseWasLostInACut() throws Exception {
+    try (var receiver = new TransportFixture("b");
+        var proxy = new RecordingProxy(receiver.info);
+        var sender = new TransportFixture("rail", "a", null, proxy.getProxies())) {
+      sender.send(receiver.info, 1);
+      assertThat(receiver.takeEvent()).isEqualTo("a:1");
+      sender.loop.execute(() -> sender.transport.disconnect(receiver.info));
+      sender.send(receiver.info, 2);
+      assertThat(List.of(receiver.takeEvent(), receiver.takeEvent()))
+          .containsExactly("lost a", "a:2");
+      receiver.send(sender.info, 3);
+      assertThat(sender.takeEvent()).isEqualTo("b:3");
+    }
+  }
+
+  @Test
+  void reportsAPeerThatStops() throws Exception {
+    try (var survivor = new TransportFixture("a")) {
+      try (var stopping = new TransportFixture("b")) {
+        stopping.send(survivor.info, 1);
+        assertThat(survivor.takeEvent()).isEqualTo("b:1");
+      }
+      assertThat(survivor.takeEvent()).isEqualTo("lost b");
+    }
+  }
+
+  @Test
+  void closesAConnectionWhoseReceiverStallsPastTheQueueBound() throws Exception {
+    CompletableFuture<Void> resumed = new CompletableFuture<>();
+    try (var sender = new TransportFixture("a");
+        var receiver = new TransportFixture("b")) {
+      sender.send(receiver.info, 0);
+      assertThat(receiver.takeEvent()).isEqualTo("a:0");
+      receiver.loop.execute(resumed::join);
+      Batch batch = TransportFixture.createBatch(1, 1 << 20);
+      try {
+        for (int index = 1; sender.events.isEmpty(); index++) {
+          sender.send(receiver.info, Lane.CONTROL, index, batch);
+          sender.loop.call(Node::getIncarnation).join();
+        }
+        assertThat(sender.takeEvent()).isEqualTo("lost b");
+        long readBytes =
+            receiver.transport.getTraffic().getCounters("site", Lane.CONTROL).receivedBytes().sum();
+        assertThat(readBytes).isLessThan(8 << 20);
+      } finally {
+        resumed.complete(null);
+      }
+    }
+  }
+
+  @ParameterizedTest
+  @ValueSource(
+      strings = {"other cluster id", "no certificate", "other CA", "other server's certificate"})
+  void refusesAServerWithWrongCredentials(String fault) throws Exception {
+    Tls senderTls =
+        switch (fault) {
+          case "no certificate" -> null;
+          case "other CA" -> createTls("bus", "a");
+          case "other server's certificate" -> createTls("rail", "c");
+          default -> createTls("rail", "a");
+        };
+    try (var receiver = new TransportFixture("rail", "b", createTls("rail", "b"), Map.of());
+        var proxy = new RecordingProxy(receiver.info);
+        var refused =
+            new TransportFixture(
+                fault.equals("other cluster id") ? "bus" : "rail",
+                "a",
+                senderTls,
+                proxy.getProxies());
+        var valid = new TransportFixture("rail", "d", createTls("rail", "d"), Map.of())) {
+      refused.send(receiver.info, 1);
+      assertThat(List.of(proxy.takeEvent(), proxy.takeEvent())).containsExactly("a b", "closed");
+      valid.send(receiver.info, 2);
+      assertThat(receiver.takeEvent()).isEqualTo("d:2");
+      assertThat(refused.events).isEmpty();
+    }
+  }
+
+  @Test
+  void survivesMutatedHellosAndFrames() throws Exception {
+    try (var receiver = new TransportFixture("b");
+        var valid = new TransportFixture("d")) {
+      ByteBuf stream = Unpooled.buffer();
+      FrameEncoder encoder = new FrameEncoder(ByteBufAllocator.DEFAULT);
+      Consumer<ByteBuf> output =
+          buffer -> {
+            stream.writeBytes(buffer);
+            buffer.release();
+          };
+      encoder.encode(
+          PeerHello.CODEC,
+          new PeerHello(
+              1,
+              Ids.hashName("rail"),
+              new ServerInfo("a", "site", "localhost:1"),
+              1,
+              "b",
+              0,
+              Lane.LIVE,
+              0),
+          output);
+      encoder.encode(
+          PeerFrame.CODEC,
+          new PeerFrame.Transfer(1, false, TransportFixture.createBatch(1, 20)),
+          output);
+      Random random = new Random(1);
+      for (int round = 0; round < 500; round++) {
+        byte[] bytes = io.netty.buffer.ByteBufUtil.getBytes(stream);
+        bytes[random.nextInt(bytes.length)] = (byte) random.nextInt();
+        try (Socket socket =
+            new Socket(
+                InetAddress.getLoopbackAddress(), Address.parse(receiver.info.address()).port())) {
+          socket.getOutputStream().write(bytes);
+        }
+      }
+      valid.send(receiver.info, 2);
+      for (String event = ""; !event.equals("d:2"); event = receiver.takeEvent()) {
+        assertThat(event).doesNotStartWith("failure");
+      }
+    }
+  }
+
+  private Tls createTls(String clusterId, String serverId) throws Exception {
+    SecurityDirectory security = new SecurityDirectory(directory.resolve(clusterId));
+    CertificateAuthority authority =
+        Files.exists(security.getCaKey())
+            ? new CertificateAuthority(security)
+            : CertificateAuthority.create(security, clusterId);
+    authority.issue(serverId, List.of("localhost"), Duration.ofDays(1));
+    return new Tls(security, serverId);
+  }
+}
