@@ -65,6 +65,12 @@ public interface Node {
    */
   Runnable joinGroup(String group, String name, Consumer<List<GroupMember>> listener);
 
+  /**
+   * Runs {@code action} once this server has delivered what its component has acknowledged by now,
+   * or after 3 s if that takes longer.
+   */
+  void awaitComponent(Runnable action);
+
   NodeStatus getStatus();
 
   /** An app in a group, and the name of its server. */

@@ -9,5 +9,29 @@ public enum Rule {
   /** Subscribers and reports see a delivery only when its record is durable. */
   EXPOSE_AFTER_SYNC,
   /** Only the first copy of a message is delivered. */
-  DEDUPLICATE
+  DEDUPLICATE,
+  /** A message depends on its client's token, which carries its causes across a failover. */
+  DEPEND_ON_CLIENT_TOKEN,
+  /**
+   * Only causally closed frontiers omit implied entries; a frontier of received data is literal.
+   */
+  EXPAND_ONLY_CLOSED_FRONTIERS,
+  /** A batch that another server has delivered needs no further proof of a second copy. */
+  DELIVERY_ELSEWHERE_PROVES_COPY,
+  /** A batch that was synced before a restart still counts as a copy. */
+  RECOVERED_BATCH_IS_COPY,
+  /** Producer marks survive a restart. */
+  PERSIST_PRODUCER_MARKS,
+  /** A cursor skips a message if it covers any copy of it. */
+  CURSOR_COVERS_ANY_COPY,
+  /** The cut is the maximum over all members of the new view. */
+  CUT_COVERS_ALL_MEMBERS,
+  /** A view shows each message that has any copy in its cut. */
+  CUT_COVERS_ANY_COPY,
+  /** An abandoned round is never installed. */
+  ABANDONMENT_IS_FINAL,
+  /** A stability report counts only if its authors have delivered the same roster. */
+  REPORT_NEEDS_SAME_ROSTER,
+  /** The replication reserve admits only batches whose dependencies are delivered. */
+  RESERVE_ADMITS_ONLY_DELIVERABLE
 }

@@ -2,8 +2,12 @@ package io.meridel.wire.peer;
 
 import io.meridel.wire.Batch;
 import io.meridel.wire.Codec;
+import io.meridel.wire.ControlRecord;
+import io.meridel.wire.Frontier;
+import io.meridel.wire.ProducerRun;
 import io.meridel.wire.SharedBuffer;
 import io.meridel.wire.Tag;
+import java.util.List;
 import org.jspecify.annotations.Nullable;
 
 /** A message between two servers. The protocol tolerates the loss of any frame. */
@@ -20,7 +24,7 @@ public sealed interface PeerFrame {
     return 0;
   }
 
-  /** One batch of a stream. */
+  /** One batch of a stream, in answer to a {@link Fetch}. */
   @Tag(1)
   record Transfer(long requestId, boolean backlog, Batch batch) implements PeerFrame {
     @Override
@@ -33,4 +37,166 @@ public sealed interface PeerFrame {
       return batch.header().stream();
     }
   }
+
+  /**
+   * A heartbeat.
+   *
+   * @param echoMicros the receiver's last {@code sentMicros} plus the time since it arrived, or 0
+   * @param required whether the sender needs this link, so that the receiver must keep answering
+   * @param hearing whether the sender gets the receiver's pings
+   */
+  @Tag(2)
+  record Ping(
+      long sentMicros,
+      long echoMicros,
+      int intervalMillis,
+      boolean required,
+      boolean hearing,
+      ServerState state)
+      implements PeerFrame {}
+
+  /** Asks for a stream from {@code firstSequence} on, replacing any earlier request for it. */
+  @Tag(3)
+  record Fetch(long stream, long requestId, long firstSequence, int windowBytes)
+      implements PeerFrame {}
+
+  /** The child's progress. The parent may send {@code windowBytes} beyond {@code durable}. */
+  @Tag(4)
+  record Credit(long stream, long requestId, long durable, int windowBytes) implements PeerFrame {}
+
+  /**
+   * The parent's progress.
+   *
+   * @param rooted whether its chain of preferred parents reaches the sequencer or another site
+   */
+  @Tag(5)
+  record Offer(long stream, long requestId, long received, long durable, boolean rooted)
+      implements PeerFrame {}
+
+  /** The child ends a request. */
+  @Tag(6)
+  record Cancel(long stream, long requestId) implements PeerFrame {}
+
+  /** The parent ends a request, because it lacks the next batch or no longer knows the request. */
+  @Tag(7)
+  record FeedEnded(long stream, long requestId, boolean missing) implements PeerFrame {}
+
+  /** Asks who has {@code sequence}. With {@code relay} the receiver also asks its site. */
+  @Tag(8)
+  record Locate(long stream, long sequence, long requester, boolean relay) implements PeerFrame {}
+
+  /**
+   * Answers a {@link Locate}, or with {@code sequence} 0 announces a stream that became active.
+   *
+   * @param available whether the sender can serve from {@code sequence}, now or when that arrives
+   */
+  @Tag(9)
+  record Holding(
+      long stream,
+      long sequencer,
+      String site,
+      long sequence,
+      boolean available,
+      long received,
+      long durable,
+      boolean rooted)
+      implements PeerFrame {}
+
+  /** A custodian that batch headers name tells the sequencer what it has synced. */
+  @Tag(10)
+  record Synced(long stream, long durable) implements PeerFrame {}
+
+  /** Asks the receiver to keep a range until it is stable. */
+  @Tag(11)
+  record CustodyRequest(long stream, long firstSequence, long lastSequence) implements PeerFrame {}
+
+  /** The sender has synced the range and a custody record for it. */
+  @Tag(12)
+  record CustodyGrant(long stream, long firstSequence, long lastSequence) implements PeerFrame {}
+
+  /**
+   * One run from an accepting server to a sequencer. Indexes are consecutive from 0 in an epoch.
+   *
+   * @param dependencies those of this run and the epoch's later runs; empty if unchanged
+   */
+  @Tag(13)
+  record Forward(
+      long epoch,
+      long index,
+      Frontier dependencies,
+      ProducerRun run,
+      List<ControlRecord> controlRecords,
+      SharedBuffer block)
+      implements PeerFrame {
+    @Override
+    public SharedBuffer getAttachment() {
+      return block;
+    }
+  }
+
+  /** The runs from {@code firstIndex} on are on two disks, at the given stream sequence numbers. */
+  @Tag(14)
+  record ForwardStored(
+      long epoch,
+      long firstIndex,
+      long stream,
+      Frontier dependencies,
+      List<Long> storedOn,
+      List<Long> streamSequences)
+      implements PeerFrame {}
+
+  /** The sequencer appends no more runs of this epoch. */
+  @Tag(15)
+  record ForwardRejected(long epoch) implements PeerFrame {}
+
+  /**
+   * A server's progress, for the leaders of its site and for neighbours that are catching up.
+   *
+   * @param level whether the sender is level with the receiver
+   * @param pending the entries above {@code delivered} that are durable at the sender
+   * @param grant the entries above {@code delivered} that the sender allows to be delivered
+   */
+  @Tag(16)
+  record Summary(
+      boolean level,
+      long viewId,
+      long viewDigest,
+      long rosterDigest,
+      Frontier delivered,
+      Frontier pending,
+      Frontier grant)
+      implements PeerFrame {}
+
+  /**
+   * A leader's knowledge, for the servers of its site.
+   *
+   * @param available the entries above the summary's that some reachable server holds durably
+   * @param grant the entries above the summary's that every member of the view allows
+   */
+  @Tag(17)
+  record Briefing(Summary summary, Frontier available, Frontier grant) implements PeerFrame {}
+
+  /** A leader tells its site which cells and sites it can reach, directly or by relay. */
+  @Tag(18)
+  record Reachability(List<Long> cells, List<String> sites) implements PeerFrame {}
+
+  /** A leader tells its site the stable frontier, and the servers that hold it back. */
+  @Tag(19)
+  record Stable(Frontier stable, List<Long> blockers) implements PeerFrame {}
+
+  /** An announcement. A higher {@code version} of the same cell and kind supersedes it. */
+  @Tag(20)
+  record Flood(long cell, long version, Announcement announcement) implements PeerFrame {}
+
+  /** A leader asks a member to flush. */
+  @Tag(21)
+  record FlushRequest(long viewId, long timeoutMicros) implements PeerFrame {}
+
+  /** A member's flush record is durable. */
+  @Tag(22)
+  record FlushReply(FlushResult result) implements PeerFrame {}
+
+  /** A leader passes on a round's decision. */
+  @Tag(23)
+  record FlushDecision(FlushResult result) implements PeerFrame {}
 }

@@ -1,0 +1,242 @@
+package io.meridel.core;
+
+import io.meridel.core.link.Links;
+import io.meridel.core.link.Peer;
+import io.meridel.core.log.BatchLocation;
+import io.meridel.core.log.Log;
+import io.meridel.core.node.NodeParts;
+import io.meridel.core.node.NodeSnapshot;
+import io.meridel.core.node.Recovery;
+import io.meridel.core.node.StatusReporter;
+import io.meridel.core.runtime.Context;
+import io.meridel.core.stream.StreamState;
+import io.meridel.wire.Batch;
+import io.meridel.wire.CausalOrder;
+import io.meridel.wire.Frontier;
+import io.meridel.wire.Ids;
+import io.meridel.wire.ProducerId;
+import io.meridel.wire.ServerInfo;
+import io.meridel.wire.peer.PeerFrame;
+import io.meridel.wire.peer.ServerState;
+import java.util.List;
+import java.util.function.Consumer;
+import java.util.random.RandomGenerator;
+import org.jspecify.annotations.Nullable;
+
+/** The node: it dispatches events to its parts and runs them in the order that they depend on. */
+public final class ProtocolNode implements Node {
+  private final Context context;
+  private final NodeParts parts;
+  private final StatusReporter statusReporter;
+  private final long incarnation;
+  private long nextTickAt;
+
+  /** Recovers from {@code log}. {@code monotonicMicros} is the clock of {@link #setTime}. */
+  public ProtocolNode(
+      NodeConfig config,
+      Log log,
+      Network network,
+      BatchEncoder encoder,
+      RandomGenerator random,
+      NodeListener listener,
+      long monotonicMicros) {
+    context = new Context(config, log, random, listener, monotonicMicros);
+    incarnation = context.generateId();
+    parts = new NodeParts(context, network, encoder);
+    statusReporter = new StatusReporter(parts);
+    Recovery.recover(parts, new LogEvents());
+  }
+
+  @Override
+  public void setTime(long monotonicMicros, long wallMillis) {
+    context.setTime(monotonicMicros, wallMillis);
+    parts.links.detectOwnPause();
+  }
+
+  @Override
+  public long runCycle() {
+    context.resetDeadline(Long.MAX_VALUE);
+    parts.syncQueue.runDue();
+    if (context.getNow() >= nextTickAt) {
+      nextTickAt = context.getNow() + Links.TICK_INTERVAL;
+      tick();
+    }
+    context.wakeAt(nextTickAt);
+    parts.custody.runCycle();
+    parts.deliverer.runCycle();
+    parts.installer.runCycle();
+    parts.replicator.runCycle();
+    parts.publishing.runCycle();
+    parts.sequencer.runCycle();
+    Log log = context.getLog();
+    if (log.isCheckpointDue()) {
+      log.writeCheckpoint(NodeSnapshot.CODEC.encode(NodeSnapshot.capture(parts)), id -> {});
+    }
+    log.commit();
+    return context.getExternalDeadline();
+  }
+
+  /** Election follows the summaries, since later parts rely on each follower having one. */
+  private void tick() {
+    parts.links.tick(describeState());
+    parts.summaries.tick();
+    parts.election.tick();
+    parts.readiness.tick();
+    parts.grantPolicy.tick();
+    parts.exchange.tick();
+    parts.flusher.tick();
+    parts.coordinator.tick();
+    parts.stability.tick();
+    parts.replicator.tick();
+    parts.sequencer.tick();
+    parts.publishing.tick();
+    parts.groups.tick(parts.publishing);
+    parts.barrier.tick();
+    statusReporter.tick();
+  }
+
+  private ServerState describeState() {
+    int syncDelayMillis =
+        (int)
+            Math.min(Integer.MAX_VALUE / 4, parts.syncQueue.getRecentDelay() / Context.MILLISECOND);
+    return new ServerState(
+        parts.readiness.isReady(),
+        parts.readiness.isEstablished(),
+        parts.budget.getFreePermille(),
+        syncDelayMillis,
+        parts.publishing.getPublishRate(),
+        parts.election.getLeaderId(),
+        parts.election.getCell(),
+        parts.election.isSolitary());
+  }
+
+  @Override
+  public long getIncarnation() {
+    return incarnation;
+  }
+
+  @Override
+  public void onFrame(ServerInfo sender, long senderIncarnation, PeerFrame frame) {
+    Peer peer = parts.links.acceptFrame(sender, senderIncarnation);
+    if (peer == null) {
+      return;
+    }
+    switch (frame) {
+      case PeerFrame.Ping ping -> parts.links.onPing(peer, ping);
+      case PeerFrame.Transfer transfer -> parts.replicator.onTransfer(peer, transfer);
+      case PeerFrame.Fetch fetch -> parts.replicator.onFetch(peer, fetch);
+      case PeerFrame.Credit credit -> parts.replicator.onCredit(peer, credit);
+      case PeerFrame.Offer offer -> parts.replicator.onOffer(peer, offer);
+      case PeerFrame.Cancel cancel -> parts.replicator.onCancel(peer, cancel);
+      case PeerFrame.FeedEnded ended -> parts.replicator.onFeedEnded(peer, ended);
+      case PeerFrame.Locate locate -> parts.replicator.onLocate(peer, locate);
+      case PeerFrame.Holding holding -> parts.replicator.onHolding(peer, holding);
+      case PeerFrame.Synced synced -> parts.replicator.onSynced(peer, synced);
+      case PeerFrame.CustodyRequest request -> parts.sequencer.onCustodyRequest(peer, request);
+      case PeerFrame.CustodyGrant grant -> parts.sequencer.onCustodyGrant(peer, grant);
+      case PeerFrame.Forward forward -> parts.sequencer.onForward(peer, forward);
+      case PeerFrame.ForwardStored stored -> parts.publishing.onStored(stored);
+      case PeerFrame.ForwardRejected rejected -> parts.publishing.onRejected(rejected);
+      case PeerFrame.Summary summary -> parts.exchange.onSummary(peer, summary);
+      case PeerFrame.Briefing briefing -> parts.exchange.onBriefing(peer, briefing);
+      case PeerFrame.Reachability reachability -> parts.exchange.onReachability(peer, reachability);
+      case PeerFrame.Stable stable -> parts.stability.onStable(peer, stable);
+      case PeerFrame.Flood flood -> parts.backbone.onFlood(peer, flood);
+      case PeerFrame.FlushRequest request ->
+          parts.installer.flush(
+              request.viewId(),
+              request.timeoutMicros(),
+              report -> peer.send(new PeerFrame.FlushReply(report)));
+      case PeerFrame.FlushReply reply -> parts.flusher.onReport(peer.getId(), reply.result());
+      case PeerFrame.FlushDecision decision -> parts.installer.onDecision(decision.result());
+    }
+  }
+
+  @Override
+  public void onConnectionLost(ServerInfo server) {
+    Peer peer = parts.links.find(server.computeId());
+    if (peer != null && peer.isUsable()) {
+      parts.replicator.onConnectionLost(peer);
+      parts.publishing.onConnectionLost(peer);
+    }
+  }
+
+  @Override
+  public Publisher openPublisher(ProducerId producer, Publisher.Listener listener) {
+    return parts.publishing.open(producer, listener);
+  }
+
+  @Override
+  public Subscription openSubscription(Subscription.Start start, boolean withViews) {
+    return parts.subscriptions.open(start, withViews);
+  }
+
+  @Override
+  public void readBatch(long stream, long sequence, Consumer<@Nullable Batch> callback) {
+    BatchLocation location = context.getLog().findBatch(stream, sequence);
+    if (location == null) {
+      callback.accept(null);
+    } else {
+      context.getLog().readBatch(location, callback);
+    }
+  }
+
+  @Override
+  public Frontier getDelivered() {
+    return parts.journal.getDurableHead().delivered();
+  }
+
+  @Override
+  public boolean hasDelivered(Frontier token) {
+    return parts.streams.covers(StreamState::getDelivered, token);
+  }
+
+  @Override
+  public boolean isStable(Frontier token) {
+    return parts.streams.covers(StreamState::getStable, token);
+  }
+
+  @Override
+  public @Nullable CausalOrder compareTokens(Frontier first, Frontier second) {
+    return parts.streams.compare(first, second);
+  }
+
+  @Override
+  public Frontier compactToken(Frontier token) {
+    return parts.streams.compact(token);
+  }
+
+  @Override
+  public void awaitComponent(Runnable action) {
+    parts.barrier.add(action);
+  }
+
+  @Override
+  public Runnable joinGroup(String group, String name, Consumer<List<GroupMember>> listener) {
+    return parts.groups.join(group, name, listener);
+  }
+
+  @Override
+  public NodeStatus getStatus() {
+    return statusReporter.createStatus();
+  }
+
+  private final class LogEvents implements Log.Listener {
+    /** The cycle that follows every event serves the sync queue. */
+    @Override
+    public void onDurable() {}
+
+    @Override
+    public void onDamage(long stream, long firstSequence, long lastSequence, String description) {
+      context.logWarning(
+          "messages "
+              + firstSequence
+              + ".."
+              + lastSequence
+              + " of stream "
+              + Ids.format(stream)
+              + " are damaged: "
+              + description);
+    }
+  }
+}

@@ -1,0 +1,117 @@
+package io.meridel.core.delivery;
+
+import static io.meridel.core.runtime.Context.MILLISECOND;
+
+import io.meridel.core.Rule;
+import io.meridel.core.link.Links;
+import io.meridel.core.membership.CurrentView;
+import io.meridel.core.retention.Budget;
+import io.meridel.core.runtime.Context;
+import io.meridel.core.stream.StreamState;
+import io.meridel.core.stream.StreamTable;
+import io.meridel.wire.BatchHeader;
+import io.meridel.wire.Frontier;
+import io.meridel.wire.ProducerId;
+import io.meridel.wire.ProducerRun;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Decides whether the next batch of a stream may be delivered.
+ *
+ * <p>Its delivery record follows the batch in the log, so the batch is durable here by the time
+ * anybody sees the delivery. Only pacing depends on the view, and safety does not rest on it.
+ */
+public final class DeliveryRule {
+  private static final long SITE_COPY_TIMEOUT = 200 * MILLISECOND;
+
+  /** Why a batch waits. */
+  public sealed interface Obstacle {}
+
+  /** A message of another stream is not delivered. */
+  public record MissingDependency(long stream, long sequence) implements Obstacle {}
+
+  /** The producer's previous message is not delivered, and no token names it. */
+  public record ProducerGap(ProducerId producer, long sequence) implements Obstacle {}
+
+  /** No other server is known to have synced the batch. */
+  public record NoSecondCopy() implements Obstacle {}
+
+  /** Some member of the view has not granted this backlog. */
+  public record Paced() implements Obstacle {}
+
+  private final Context context;
+  private final StreamTable streams;
+  private final Links links;
+  private final CurrentView view;
+  private final Budget budget;
+  private Frontier viewGrant = Frontier.EMPTY;
+
+  public DeliveryRule(
+      Context context, StreamTable streams, Links links, CurrentView view, Budget budget) {
+    this.context = context;
+    this.streams = streams;
+    this.links = links;
+    this.view = view;
+    this.budget = budget;
+  }
+
+  /** Sets the literal frontier that every member of the view has granted. */
+  public void setViewGrant(Frontier grant) {
+    viewGrant = grant;
+  }
+
+  @Nullable Obstacle findObstacle(HeldQueue queue, HeldQueue.Entry entry) {
+    BatchHeader header = entry.header();
+    Frontier dependencies =
+        context.isEnabled(Rule.DELIVER_AFTER_DEPENDENCIES) ? header.dependencies() : Frontier.EMPTY;
+    for (int index = 0; index < dependencies.size(); index++) {
+      if (streams.get(dependencies.getStreamAt(index)).getLogged()
+          < dependencies.getSequenceAt(index)) {
+        return new MissingDependency(
+            dependencies.getStreamAt(index), dependencies.getSequenceAt(index));
+      }
+    }
+    // Admission to a shared stream already ensures that dependencies cover the producer's order.
+    ProducerRun firstRun = header.runs().getFirst();
+    if (header.sideStream()
+        && context.getLog().getProducerMark(firstRun.producer()) < firstRun.firstSequence() - 1) {
+      return new ProducerGap(firstRun.producer(), firstRun.firstSequence() - 1);
+    }
+    if (!hasSecondCopy(queue.getStream(), entry)) {
+      return new NoSecondCopy();
+    }
+    boolean paced =
+        entry.backlog()
+            && context.getConfig().pacedMerges()
+            && !isUrgent(queue, entry)
+            && budget.hasRoom();
+    // A stable batch is at every member already, and grants do not list stable streams.
+    return paced
+            && header.firstSequence()
+                > Math.max(viewGrant.get(header.stream()), queue.getStream().getStable())
+        ? new Paced()
+        : null;
+  }
+
+  /** Returns whether this view's own traffic or a cut waits for the batch. */
+  boolean isUrgent(HeldQueue queue, HeldQueue.Entry entry) {
+    BatchHeader header = entry.header();
+    return header.firstSequence() <= queue.getUrgentSequence()
+        || (!header.sideStream() && view.contains(header.sequencer()));
+  }
+
+  /** Prefers a copy in this site, so that a client that saw the batch can fail over locally. */
+  private boolean hasSecondCopy(StreamState stream, HeldQueue.Entry entry) {
+    if (stream.getCopiedInSite() >= entry.lastSequence()) {
+      return true;
+    }
+    return stream.getCopied() >= entry.lastSequence()
+        && (context.getAge(entry.receivedAt()) > SITE_COPY_TIMEOUT || !hasServingSitePeer());
+  }
+
+  private boolean hasServingSitePeer() {
+    List<Long> serving = links.getServingSiteMembers();
+    return serving.size() > 1 || (serving.size() == 1 && serving.getFirst() != context.getSelfId());
+  }
+}

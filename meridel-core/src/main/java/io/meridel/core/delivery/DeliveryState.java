@@ -1,0 +1,100 @@
+package io.meridel.core.delivery;
+
+import io.meridel.core.Rule;
+import io.meridel.core.journal.DeliveredBatch;
+import io.meridel.core.log.Log;
+import io.meridel.core.runtime.Context;
+import io.meridel.core.stream.MessageCounts;
+import io.meridel.core.stream.StreamState;
+import io.meridel.core.stream.StreamTable;
+import io.meridel.wire.BatchHeader;
+import io.meridel.wire.ControlRecord;
+import io.meridel.wire.Frontier;
+import io.meridel.wire.ProducerRun;
+import java.util.ArrayList;
+import java.util.Collections;
+import java.util.List;
+import java.util.function.Consumer;
+
+/** Applies deliveries to the node's state, in the same way while running and during recovery. */
+public final class DeliveryState {
+  private final Context context;
+  private final StreamTable streams;
+  private final MessageCounts counts;
+  private final Consumer<ControlRecord> controlHandler;
+
+  public DeliveryState(
+      Context context,
+      StreamTable streams,
+      MessageCounts counts,
+      Consumer<ControlRecord> controlHandler) {
+    this.context = context;
+    this.streams = streams;
+    this.counts = counts;
+    this.controlHandler = controlHandler;
+  }
+
+  /** Decides which messages of the next batch are duplicates, and applies its delivery. */
+  DeliveredBatch deliver(BatchHeader header, long lastSequence) {
+    Log log = context.getLog();
+    List<Integer> duplicateCounts = new ArrayList<>();
+    for (int index = 0; index < header.runs().size(); index++) {
+      ProducerRun run = header.runs().get(index);
+      long mark = log.getProducerMark(run.producer());
+      if (mark >= run.firstSequence() && context.isEnabled(Rule.DEDUPLICATE)) {
+        if (duplicateCounts.isEmpty()) {
+          duplicateCounts.addAll(Collections.nCopies(header.runs().size(), 0));
+        }
+        duplicateCounts.set(index, (int) Math.min(run.count(), mark - run.firstSequence() + 1));
+      }
+      if (run.getLastSequence() > mark) {
+        log.setProducerMark(run.producer(), run.getLastSequence());
+      }
+    }
+    Frontier opening = header.firstSequence() == 1 ? header.dependencies() : Frontier.EMPTY;
+    DeliveredBatch batch =
+        new DeliveredBatch(
+            header.stream(),
+            header.firstSequence(),
+            lastSequence,
+            opening,
+            header.runs(),
+            duplicateCounts,
+            header.controlRecords());
+    apply(batch, log.getJournalEnd());
+    return batch;
+  }
+
+  /** Applies a delivery from the journal record at {@code journalIndex} again. */
+  public void replay(DeliveredBatch batch, long journalIndex) {
+    Log log = context.getLog();
+    for (ProducerRun run : batch.runs()) {
+      if (context.isEnabled(Rule.PERSIST_PRODUCER_MARKS)
+          && run.getLastSequence() > log.getProducerMark(run.producer())) {
+        log.setProducerMark(run.producer(), run.getLastSequence());
+      }
+    }
+    apply(batch, journalIndex);
+  }
+
+  private void apply(DeliveredBatch batch, long journalIndex) {
+    StreamState stream = streams.get(batch.stream());
+    if (batch.firstSequence() == 1) {
+      streams.markFirstDelivery(stream, batch.opening(), journalIndex);
+    }
+    streams.advanceLogged(stream, batch.lastSequence());
+    boolean control = !batch.controlRecords().isEmpty();
+    batch.forEachRun(
+        (run, sequence, duplicateCount) -> {
+          counts.addRun(
+              batch.stream(), sequence, run.count(), control ? run.count() : duplicateCount);
+          if (control) {
+            int offset = (int) (sequence - batch.firstSequence());
+            batch
+                .controlRecords()
+                .subList(offset + duplicateCount, offset + run.count())
+                .forEach(controlHandler);
+          }
+        });
+  }
+}

@@ -1,0 +1,139 @@
+package io.meridel.core.journal;
+
+import io.meridel.core.Rule;
+import io.meridel.core.runtime.Context;
+import io.meridel.core.runtime.SyncQueue;
+import io.meridel.core.stream.StreamTable;
+import io.meridel.wire.Frontier;
+import io.meridel.wire.Ids;
+import org.jspecify.annotations.Nullable;
+
+/** Appends journal records, and tracks the position after the appended and the durable ones. */
+public final class Journal {
+  private static final int CACHE_SIZE = 64;
+
+  private record CachedRecord(long index, JournalRecord record) {}
+
+  private final Context context;
+  private final SyncQueue syncQueue;
+  private final StreamTable streams;
+  private final @Nullable CachedRecord[] cache = new CachedRecord[CACHE_SIZE];
+  private JournalPosition head = JournalPosition.INITIAL;
+  private JournalPosition durableHead = JournalPosition.INITIAL;
+  private long durableEnd;
+  private long historyStart;
+
+  public Journal(Context context, SyncQueue syncQueue, StreamTable streams) {
+    this.context = context;
+    this.syncQueue = syncQueue;
+    this.streams = streams;
+  }
+
+  /** Returns the position after the last appended record. */
+  public JournalPosition getHead() {
+    return head;
+  }
+
+  /** Returns the position at {@link #getDurableEnd}. */
+  public JournalPosition getDurableHead() {
+    return durableHead;
+  }
+
+  /** Returns the index after the last durable record. Subscriptions read no further. */
+  public long getDurableEnd() {
+    return durableEnd;
+  }
+
+  /** Returns the first index that subscriptions may read. */
+  public long getStart() {
+    return Math.max(historyStart, context.getLog().getJournalStart());
+  }
+
+  /** Withdraws the records before {@code index} from subscriptions. */
+  public void advanceStart(long index) {
+    historyStart = Math.max(historyStart, index);
+  }
+
+  public void append(JournalRecord.Event event) {
+    append(event, () -> {});
+  }
+
+  /** Appends a record, and runs {@code onDurable} when subscriptions can see it. */
+  public void append(JournalRecord.Event event, Runnable onDurable) {
+    long index = context.getLog().getJournalEnd();
+    JournalRecord record = new JournalRecord(head, event);
+    context.getLog().appendJournal(JournalRecord.CODEC.encode(record));
+    cache[(int) (index % CACHE_SIZE)] = new CachedRecord(index, record);
+    advanceHead(index, event);
+    JournalPosition position = head;
+    Runnable expose =
+        () -> {
+          durableHead = position;
+          durableEnd = index + 1;
+          onDurable.run();
+          context.getListener().onDelivered();
+        };
+    if (context.isEnabled(Rule.EXPOSE_AFTER_SYNC)) {
+      syncQueue.runWhenDurable(expose);
+    } else {
+      expose.run();
+    }
+  }
+
+  /** Returns a record, or null if it is freed or damaged. */
+  public @Nullable JournalRecord read(long index) {
+    CachedRecord cached = cache[(int) (index % CACHE_SIZE)];
+    if (cached != null && cached.index() == index) {
+      return cached.record();
+    }
+    byte[] bytes = context.getLog().readJournal(index);
+    return bytes == null ? null : JournalRecord.CODEC.decode(bytes);
+  }
+
+  /** Returns the position before {@code index}, at most the durable end, or null if unreadable. */
+  public @Nullable JournalPosition readPosition(long index) {
+    if (index == durableEnd) {
+      return durableHead;
+    }
+    JournalRecord record = read(index);
+    return record == null ? null : record.before();
+  }
+
+  /** Moves the head past the record at {@code index}, during recovery too. */
+  public void advanceHead(long index, JournalRecord.Event event) {
+    Frontier delivered = head.delivered();
+    long viewId = head.viewId();
+    long viewIndex = head.viewIndex();
+    long flushingViewId = head.flushingViewId();
+    long duplicateEnd = head.duplicateEnd();
+    switch (event) {
+      case JournalRecord.Delivered delivery -> {
+        for (DeliveredBatch batch : delivery.batches()) {
+          delivered =
+              streams.extend(
+                  delivered, batch.stream(), batch.firstSequence(), batch.lastSequence());
+          duplicateEnd = batch.duplicateCounts().isEmpty() ? duplicateEnd : index + 1;
+        }
+      }
+      case JournalRecord.Flushed flush -> flushingViewId = flush.viewId();
+      case JournalRecord.Installed install -> {
+        viewId = install.viewId();
+        viewIndex = index;
+        flushingViewId = Ids.NONE;
+      }
+      case JournalRecord.Abandoned _ -> flushingViewId = Ids.NONE;
+      default -> {}
+    }
+    head = new JournalPosition(delivered, viewId, viewIndex, flushingViewId, duplicateEnd);
+  }
+
+  public void restore(JournalPosition position, long start) {
+    head = position;
+    historyStart = start;
+  }
+
+  public void completeRecovery() {
+    durableHead = head;
+    durableEnd = context.getLog().getJournalEnd();
+  }
+}

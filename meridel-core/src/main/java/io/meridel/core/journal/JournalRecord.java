@@ -1,0 +1,41 @@
+package io.meridel.core.journal;
+
+import io.meridel.core.stream.StreamRange;
+import io.meridel.wire.Codec;
+import io.meridel.wire.Frontier;
+import io.meridel.wire.Tag;
+import java.util.List;
+
+/** What a server decided, in the order of its log. */
+public record JournalRecord(JournalPosition before, Event event) {
+  public static final Codec<JournalRecord> CODEC = Codec.derive(JournalRecord.class);
+
+  /** The content of a record. */
+  public sealed interface Event {}
+
+  /** Batches are delivered in this order. */
+  @Tag(1)
+  public record Delivered(List<DeliveredBatch> batches) implements Event {}
+
+  /** A flush round opens. */
+  @Tag(2)
+  public record Flushed(long viewId) implements Event {}
+
+  /** A view is installed, and any open round closes. All of {@code cut} is delivered. */
+  @Tag(3)
+  public record Installed(
+      long viewId, List<Long> members, List<Long> transitionalMembers, Frontier cut)
+      implements Event {}
+
+  /** The open round closes without a view change. */
+  @Tag(4)
+  public record Abandoned() implements Event {}
+
+  /** This server keeps {@code range} until it is stable. */
+  @Tag(5)
+  public record CustodyAccepted(StreamRange range) implements Event {}
+
+  /** This log belongs to a founded cluster. */
+  @Tag(6)
+  public record Established() implements Event {}
+}

@@ -1,0 +1,263 @@
+package io.meridel.core.link;
+
+import static io.meridel.core.runtime.Context.MILLISECOND;
+import static io.meridel.core.runtime.Context.SECOND;
+
+import io.meridel.core.Network;
+import io.meridel.core.roster.Roster;
+import io.meridel.core.runtime.Context;
+import io.meridel.wire.ServerInfo;
+import io.meridel.wire.peer.PeerFrame;
+import io.meridel.wire.peer.ServerState;
+import java.util.ArrayList;
+import java.util.Collection;
+import java.util.HashMap;
+import java.util.Iterator;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.TreeMap;
+import java.util.function.Predicate;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * This server's neighbours: every server of its site, one server of each other site, and any server
+ * that some role needs. Servers of equal rank in two sites are each other's counterparts, which
+ * spreads wide-area traffic over all servers.
+ */
+public final class Links {
+  /** The period of all protocol timers. */
+  public static final long TICK_INTERVAL = 20 * MILLISECOND;
+
+  private static final long PAUSE_THRESHOLD = 100 * MILLISECOND;
+  private static final long ALTERNATE_PROBE_DURATION = 3 * SECOND / 2;
+  private static final int SLOW_SYNC_MILLIS = 250;
+  private static final int LARGE_SITE_SIZE = 32;
+
+  private record Alternate(long server, int offset, long since) {}
+
+  private final Context context;
+  private final Network network;
+  private final Roster roster;
+  private final Map<Long, Peer> peers = new LinkedHashMap<>();
+  private final Map<String, Peer> peersByName = new HashMap<>();
+  private final Map<String, Alternate> alternates = new HashMap<>();
+  private final Map<String, Peer> siteLinks = new TreeMap<>();
+  private List<Peer> livePeers = List.of();
+  private List<Peer> liveSitePeers = List.of();
+  private List<Long> servingSiteMembers = List.of();
+  private ServerState ownState = ServerState.UNKNOWN;
+  private long observedAt;
+  private long connectedAt;
+  private long cloneWarnedAt;
+
+  public Links(Context context, Network network, Roster roster) {
+    this.context = context;
+    this.network = network;
+    this.roster = roster;
+    this.observedAt = context.getNow();
+  }
+
+  /** Returns the sender of a frame, or null if the frame must be ignored. */
+  public @Nullable Peer acceptFrame(ServerInfo sender, long incarnation) {
+    Peer peer = getOrCreate(sender);
+    if (peer.getId() != context.getSelfId() && peer.acceptFrame(incarnation)) {
+      return peer;
+    }
+    if (context.getAge(cloneWarnedAt) > 10 * SECOND) {
+      cloneWarnedAt = context.getNow();
+      context.logWarning(
+          "a second process claims to be server " + sender.name() + " and is ignored");
+    }
+    return null;
+  }
+
+  public void onPing(Peer peer, PeerFrame.Ping ping) {
+    peer.onPing(ping);
+  }
+
+  /** Must precede the events that queued up while this process was paused. */
+  public void detectOwnPause() {
+    long gap = context.getAge(observedAt);
+    observedAt = context.getNow();
+    if (gap > PAUSE_THRESHOLD) {
+      peers.values().forEach(peer -> peer.discountPause(gap));
+      connectedAt += gap;
+    }
+  }
+
+  public void tick(ServerState state) {
+    if (state.cell() != ownState.cell()
+        || state.ready() != ownState.ready()
+        || (state.freePermille() == 0) != (ownState.freePermille() == 0)) {
+      peers.values().forEach(Peer::schedulePing);
+    }
+    ownState = state;
+    List<Long> siteMembers = roster.getSiteMembers(context.getSelf().site());
+    siteMembers.forEach(this::require);
+    siteLinks.clear();
+    int rank = getRank();
+    for (String site : roster.getSites()) {
+      if (!site.equals(context.getSelf().site())) {
+        maintainSiteLink(site, rank);
+      }
+    }
+    long pingInterval = (siteMembers.size() > LARGE_SITE_SIZE ? 240 : 100) * MILLISECOND;
+    List<Peer> live = new ArrayList<>();
+    List<Peer> liveInSite = new ArrayList<>();
+    for (Iterator<Peer> iterator = peers.values().iterator(); iterator.hasNext(); ) {
+      Peer peer = iterator.next();
+      if (!peer.tick(pingInterval, state)) {
+        iterator.remove();
+        peersByName.remove(peer.getInfo().name());
+      } else if (peer.isLive()) {
+        live.add(peer);
+        if (peer.isLocal()) {
+          liveInSite.add(peer);
+        } else {
+          siteLinks.putIfAbsent(peer.getInfo().site(), peer);
+        }
+      }
+    }
+    livePeers = live;
+    liveSitePeers = liveInSite;
+    if (!live.isEmpty()) {
+      connectedAt = context.getNow();
+    }
+    List<Long> serving = selectServingSiteMembers();
+    if (!serving.equals(servingSiteMembers)) {
+      servingSiteMembers = serving;
+    }
+  }
+
+  /** Opens or keeps a link to a known server. Returns null for this server or an unknown id. */
+  public @Nullable Peer require(long server) {
+    Peer peer = peers.get(server);
+    if (peer == null) {
+      ServerInfo info = roster.find(server);
+      if (info == null || server == context.getSelfId()) {
+        return null;
+      }
+      peer = getOrCreate(info);
+    }
+    peer.require();
+    return peer;
+  }
+
+  public @Nullable Peer find(long server) {
+    return peers.get(server);
+  }
+
+  public List<Peer> getLivePeers() {
+    return livePeers;
+  }
+
+  public List<Peer> getLiveSitePeers() {
+    return liveSitePeers;
+  }
+
+  /** Returns one live link to each other site that has one. */
+  public Collection<Peer> getSiteLinks() {
+    return siteLinks.values();
+  }
+
+  public @Nullable Peer findSiteLink(String site) {
+    return siteLinks.get(site);
+  }
+
+  /**
+   * Returns the servers of this site, possibly with this one, that are fit for roles, in ascending
+   * order. Connected servers compute the same list.
+   */
+  public List<Long> getServingSiteMembers() {
+    return servingSiteMembers;
+  }
+
+  /** Returns the state of this server or of a neighbour. */
+  public ServerState getState(long server) {
+    Peer peer = peers.get(server);
+    return server == context.getSelfId()
+        ? ownState
+        : peer == null ? ServerState.UNKNOWN : peer.getState();
+  }
+
+  /** Returns this server's index among the roster's servers of its site. */
+  public int getRank() {
+    return Math.max(
+        0, roster.getSiteMembers(context.getSelf().site()).indexOf(context.getSelfId()));
+  }
+
+  /** Returns for how long this server has had no live link. */
+  public long getIsolationDuration() {
+    return context.getAge(connectedAt);
+  }
+
+  public long getMaxRoundTrip() {
+    return livePeers.stream().mapToLong(Peer::getRoundTrip).max().orElse(0);
+  }
+
+  private Peer getOrCreate(ServerInfo info) {
+    Peer peer = peersByName.get(info.name());
+    if (peer == null) {
+      peer = new Peer(context, network, info);
+      peersByName.put(info.name(), peer);
+      peers.put(peer.getId(), peer);
+    }
+    return peer;
+  }
+
+  /** Prefers the counterpart. While that is unfit, probes the site's other servers in turn. */
+  private void maintainSiteLink(String site, int rank) {
+    List<Long> members = roster.getSiteMembers(site);
+    Peer counterpart = require(members.get(rank % members.size()));
+    if (counterpart != null && counterpart.isLive()) {
+      siteLinks.put(site, counterpart);
+    }
+    if (members.size() == 1 || (counterpart != null && isFit(counterpart))) {
+      alternates.remove(site);
+      return;
+    }
+    Alternate alternate = alternates.get(site);
+    Peer peer = alternate == null ? null : require(alternate.server());
+    if (peer != null && peer.isLive() && (isFit(peer) || !siteLinks.containsKey(site))) {
+      siteLinks.put(site, peer);
+    } else if (alternate == null || context.getAge(alternate.since()) > ALTERNATE_PROBE_DURATION) {
+      int offset = alternate == null ? 1 : alternate.offset() % (members.size() - 1) + 1;
+      alternates.put(
+          site,
+          new Alternate(members.get((rank + offset) % members.size()), offset, context.getNow()));
+    }
+  }
+
+  private static boolean isFit(Peer peer) {
+    ServerState state = peer.getState();
+    return peer.isLive() && state.ready() && state.syncDelayMillis() < 4 * SLOW_SYNC_MILLIS;
+  }
+
+  /** Applies each preference in turn, unless it would leave nobody. */
+  private List<Long> selectServingSiteMembers() {
+    List<Long> members = new ArrayList<>();
+    members.add(context.getSelfId());
+    for (Peer peer : liveSitePeers) {
+      if (peer.isResponsive() && peer.isSteady()) {
+        members.add(peer.getId());
+      }
+    }
+    members.sort(null);
+    retainIfAny(members, roster::contains);
+    retainIfAny(members, server -> getState(server).ready());
+    retainIfAny(members, server -> !getState(server).solitary());
+    // A disk is slow only relative to the others, so that a busy site keeps its roles.
+    int[] delays =
+        members.stream().mapToInt(server -> getState(server).syncDelayMillis()).sorted().toArray();
+    int slowMillis = Math.max(SLOW_SYNC_MILLIS, 3 * delays[(delays.length - 1) / 2]);
+    retainIfAny(members, server -> getState(server).syncDelayMillis() < slowMillis);
+    return members;
+  }
+
+  private static void retainIfAny(List<Long> servers, Predicate<Long> preference) {
+    if (servers.stream().anyMatch(preference)) {
+      servers.removeIf(preference.negate());
+    }
+  }
+}

@@ -1,0 +1,270 @@
+package io.meridel.core.link;
+
+import static io.meridel.core.runtime.Context.MILLISECOND;
+import static io.meridel.core.runtime.Context.SECOND;
+
+import io.meridel.core.Network;
+import io.meridel.core.runtime.Context;
+import io.meridel.wire.ServerInfo;
+import io.meridel.wire.peer.Lane;
+import io.meridel.wire.peer.PeerFrame;
+import io.meridel.wire.peer.ServerState;
+
+/** The link to one other server, with its failure detector. */
+public final class Peer {
+  private static final long FAST_PING_INTERVAL = 40 * MILLISECOND;
+  private static final long MIN_FAILURE_TIMEOUT = 400 * MILLISECOND;
+  private static final long LEASE = 2 * SECOND;
+  private static final long MIN_READMISSION_DELAY = 250 * MILLISECOND;
+  private static final long MAX_READMISSION_DELAY = 2 * SECOND;
+  private static final long FLAP_MEMORY = 10 * SECOND;
+  private static final long MIN_ROUND_TRIP_WINDOW = 60 * SECOND;
+
+  private final Context context;
+  private final Network network;
+  private final ServerInfo info;
+  private final long id;
+  private final boolean local;
+  private long incarnation;
+  private ServerState state = ServerState.UNKNOWN;
+  private boolean live;
+  private boolean heardByPeer;
+  private long epoch;
+  private long frameReceivedAt;
+  private long pingReceivedAt;
+  private long peerSentMicros;
+  private long peerPingInterval = 100 * MILLISECOND;
+  private long pingSentAt;
+  private long requiredUntil;
+  private long requiredByPeerUntil;
+  private long fastUntil;
+  private long failedAt;
+  private long readmissionDelay;
+  private long steadyAt;
+  private long liveSince;
+  private long cellSince;
+  private long reconnectAt;
+  private int reconnectCount;
+  private long lastRoundTrip;
+  private long roundTrip;
+  private long minRoundTrip = Long.MAX_VALUE;
+  private long nextMinRoundTrip = Long.MAX_VALUE;
+  private long minRoundTripWindowStart;
+
+  Peer(Context context, Network network, ServerInfo info) {
+    this.context = context;
+    this.network = network;
+    this.info = info;
+    this.id = info.computeId();
+    this.local = info.site().equals(context.getSelf().site());
+    this.reconnectAt = context.getNow() + LEASE;
+  }
+
+  public long getId() {
+    return id;
+  }
+
+  public ServerInfo getInfo() {
+    return info;
+  }
+
+  /** Returns whether the peer is in this server's site. */
+  public boolean isLocal() {
+    return local;
+  }
+
+  public ServerState getState() {
+    return state;
+  }
+
+  public boolean isLeader() {
+    return state.leader() == id;
+  }
+
+  /** Returns whether pings pass in both directions. */
+  public boolean isLive() {
+    return live;
+  }
+
+  /** Returns whether the link is live and has served the delay that its recent failures earned. */
+  public boolean isSteady() {
+    return live && context.getNow() >= steadyAt;
+  }
+
+  /**
+   * Returns whether the link is live and has not missed two pings, the earliest sign of failure.
+   */
+  public boolean isResponsive() {
+    return live && context.getAge(frameReceivedAt) < 2 * peerPingInterval + 30 * MILLISECOND;
+  }
+
+  /** Returns whether the link is live, or is new and has carried a frame just now. */
+  public boolean isUsable() {
+    return live || (context.getAge(frameReceivedAt) < SECOND && context.getAge(failedAt) > LEASE);
+  }
+
+  public long getLiveSince() {
+    return liveSince;
+  }
+
+  /** Returns when the peer joined its current cell. */
+  public long getCellSince() {
+    return cellSince;
+  }
+
+  /** Returns a number that changes when the link fails or the peer restarts. */
+  public long getEpoch() {
+    return epoch;
+  }
+
+  /** Returns the lower of the last two round trip times. */
+  public long getRoundTrip() {
+    return roundTrip;
+  }
+
+  /** Returns the part of the round trip time that is spent in queues. */
+  public long getQueueingDelay() {
+    return Math.max(0, roundTrip - minRoundTrip);
+  }
+
+  public void send(PeerFrame frame) {
+    network.send(info, Lane.CONTROL, frame);
+  }
+
+  public void send(Lane lane, PeerFrame frame) {
+    network.send(info, lane, frame);
+  }
+
+  /** Keeps the link open for two more seconds. */
+  public void require() {
+    requiredUntil = context.getNow() + LEASE;
+  }
+
+  /** Also pings faster, for a wide-area link whose failure or queueing delay must show quickly. */
+  public void requireFastPings() {
+    require();
+    fastUntil = local ? 0 : requiredUntil;
+  }
+
+  /** Replaces the connections, rather than leaving them to TCP's retransmission backoff. */
+  public void reconnect() {
+    network.disconnect(info);
+    // Every fourth attempt gets longer, for a handshake over a slow link or on a starved machine.
+    reconnectAt = context.getNow() + (++reconnectCount % 4 == 0 ? 5 * SECOND / 2 : SECOND);
+  }
+
+  /** Notes a frame. Returns false if it is from a second process that claims this peer's name. */
+  boolean acceptFrame(long senderIncarnation) {
+    if (senderIncarnation != incarnation) {
+      if (isResponsive()) {
+        return false;
+      }
+      fail();
+      incarnation = senderIncarnation;
+      state = ServerState.UNKNOWN;
+      pingReceivedAt = 0;
+    }
+    frameReceivedAt = context.getNow();
+    return true;
+  }
+
+  void onPing(PeerFrame.Ping ping) {
+    long now = context.getNow();
+    if (!isHearing() || (ping.hearing() && !heardByPeer)) {
+      pingSentAt = 0;
+      reconnectAt = Math.max(reconnectAt, now + SECOND);
+    }
+    pingReceivedAt = now;
+    peerSentMicros = ping.sentMicros();
+    peerPingInterval = ping.intervalMillis() * MILLISECOND;
+    heardByPeer = ping.hearing();
+    cellSince = ping.state().cell() == state.cell() ? cellSince : now;
+    state = ping.state();
+    if (ping.required()) {
+      requiredByPeerUntil = now + LEASE;
+    }
+    if (ping.hearing() && ping.echoMicros() > 0 && ping.echoMicros() <= now) {
+      recordRoundTrip(now - ping.echoMicros());
+    }
+    if (heardByPeer && !live) {
+      live = true;
+      liveSince = now;
+      reconnectCount = 0;
+      steadyAt = context.getAge(failedAt) < FLAP_MEMORY ? now + readmissionDelay : now;
+    }
+  }
+
+  /** Detects failure and sends a due ping. Returns false once neither side needs the link. */
+  boolean tick(long pingInterval, ServerState ownState) {
+    long now = context.getNow();
+    if (now > Math.max(requiredUntil, requiredByPeerUntil)
+        && context.getAge(frameReceivedAt) > LEASE) {
+      fail();
+      network.disconnect(info);
+      return false;
+    }
+    if (live && !(isHearing() && heardByPeer)) {
+      fail();
+    }
+    if (!live && now >= reconnectAt) {
+      reconnect();
+    }
+    long interval = now < fastUntil ? FAST_PING_INTERVAL : pingInterval;
+    if (now <= Math.max(requiredUntil, requiredByPeerUntil)
+        && context.getAge(pingSentAt) >= interval - Links.TICK_INTERVAL / 2) {
+      pingSentAt = now;
+      long echo = isHearing() ? peerSentMicros + context.getAge(pingReceivedAt) : 0;
+      send(
+          new PeerFrame.Ping(
+              now,
+              echo,
+              (int) (interval / MILLISECOND),
+              now < requiredUntil,
+              isHearing(),
+              ownState));
+    }
+    return true;
+  }
+
+  void schedulePing() {
+    pingSentAt = 0;
+  }
+
+  /** Does not count {@code duration}, for which this process was paused, as the peer's silence. */
+  void discountPause(long duration) {
+    if (live) {
+      pingReceivedAt = Math.min(context.getNow(), pingReceivedAt + duration);
+      frameReceivedAt = Math.min(context.getNow(), frameReceivedAt + duration);
+    }
+  }
+
+  private boolean isHearing() {
+    return context.getAge(pingReceivedAt) < Math.max(MIN_FAILURE_TIMEOUT, 4 * peerPingInterval);
+  }
+
+  private void fail() {
+    epoch++;
+    if (live) {
+      live = false;
+      heardByPeer = false;
+      boolean flapping = context.getAge(failedAt) < FLAP_MEMORY;
+      readmissionDelay =
+          flapping ? Math.min(2 * readmissionDelay, MAX_READMISSION_DELAY) : MIN_READMISSION_DELAY;
+      failedAt = context.getNow();
+      reconnectAt = failedAt + MIN_FAILURE_TIMEOUT;
+      context.logDebug("link to " + info.name() + " failed");
+    }
+  }
+
+  private void recordRoundTrip(long sample) {
+    roundTrip = lastRoundTrip == 0 ? sample : Math.min(sample, lastRoundTrip);
+    lastRoundTrip = sample;
+    if (context.getAge(minRoundTripWindowStart) > MIN_ROUND_TRIP_WINDOW) {
+      minRoundTripWindowStart = context.getNow();
+      minRoundTrip = nextMinRoundTrip;
+      nextMinRoundTrip = Long.MAX_VALUE;
+    }
+    minRoundTrip = Math.min(minRoundTrip, sample);
+    nextMinRoundTrip = Math.min(nextMinRoundTrip, sample);
+  }
+}

@@ -1,0 +1,89 @@
+package io.meridel.core.membership;
+
+import io.meridel.core.link.Links;
+import io.meridel.core.link.Peer;
+import io.meridel.core.runtime.Context;
+import io.meridel.wire.Ids;
+import io.meridel.wire.peer.Announcement;
+import io.meridel.wire.peer.FlushResult;
+import io.meridel.wire.peer.PeerFrame;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Set;
+
+/** A leader's part of a flush round: it relays the round to its cell and merges the reports. */
+public final class CellFlusher implements Backbone.Listener {
+  private final Context context;
+  private final Links links;
+  private final Backbone backbone;
+  private final ViewInstaller installer;
+  private final Set<Long> awaitedMembers = new HashSet<>();
+  private List<Long> members = List.of();
+  private FlushResult result = FlushResult.createEmpty(Ids.NONE);
+  private long deadline;
+  private boolean collecting;
+
+  public CellFlusher(Context context, Links links, Backbone backbone, ViewInstaller installer) {
+    this.context = context;
+    this.links = links;
+    this.backbone = backbone;
+    this.installer = installer;
+    backbone.addListener(this);
+  }
+
+  @Override
+  public void onAnnouncement(PeerFrame.Flood flood) {
+    Announcement announcement = flood.announcement();
+    if (announcement instanceof Announcement.Proposal proposal
+        && proposal.cells().contains(backbone.getOwnCell())) {
+      Announcement.Topology topology =
+          backbone.find(backbone.getOwnCell(), Announcement.Topology.class);
+      members = topology == null ? List.of() : topology.members();
+      awaitedMembers.clear();
+      awaitedMembers.addAll(members);
+      result = FlushResult.createEmpty(proposal.viewId());
+      deadline = context.getNow() + proposal.timeoutMicros() * 3 / 10;
+      collecting = true;
+      sendToMembers(
+          new PeerFrame.FlushRequest(proposal.viewId(), proposal.timeoutMicros()),
+          () ->
+              installer.flush(
+                  proposal.viewId(),
+                  proposal.timeoutMicros(),
+                  report -> onReport(context.getSelfId(), report)));
+    } else if (announcement instanceof Announcement.Decision decision
+        && decision.result().viewId() == result.viewId()) {
+      collecting = false;
+      sendToMembers(
+          new PeerFrame.FlushDecision(decision.result()),
+          () -> installer.onDecision(decision.result()));
+    }
+  }
+
+  public void onReport(long member, FlushResult report) {
+    if (collecting && report.viewId() == result.viewId() && awaitedMembers.remove(member)) {
+      result = result.merge(report);
+      tick();
+    }
+  }
+
+  public void tick() {
+    if (collecting && (awaitedMembers.isEmpty() || context.getNow() > deadline)) {
+      collecting = false;
+      if (backbone.getOwnCell() != Ids.NONE) {
+        backbone.announce(new Announcement.CellFlush(result));
+      }
+    }
+  }
+
+  private void sendToMembers(PeerFrame frame, Runnable ownAction) {
+    for (long member : members) {
+      Peer peer = links.find(member);
+      if (peer != null) {
+        peer.send(frame);
+      } else if (member == context.getSelfId()) {
+        ownAction.run();
+      }
+    }
+  }
+}

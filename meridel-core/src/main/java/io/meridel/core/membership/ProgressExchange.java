@@ -1,0 +1,220 @@
+package io.meridel.core.membership;
+
+import static io.meridel.core.runtime.Context.SECOND;
+
+import io.meridel.core.delivery.DeliveryRule;
+import io.meridel.core.link.Links;
+import io.meridel.core.link.Peer;
+import io.meridel.core.replication.Replicator;
+import io.meridel.core.roster.Roster;
+import io.meridel.core.runtime.Context;
+import io.meridel.core.sequencing.Sequencer;
+import io.meridel.core.stream.StreamTable;
+import io.meridel.wire.Frontier;
+import io.meridel.wire.Ids;
+import io.meridel.wire.ServerInfo;
+import io.meridel.wire.peer.Announcement;
+import io.meridel.wire.peer.PeerFrame;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.TreeMap;
+
+/**
+ * Spreads progress in two levels. Members send summaries to their site's leaders, leaders announce
+ * their cell's aggregate to each other, and each leader briefs its site on the result.
+ */
+public final class ProgressExchange {
+  private static final int STALLED_SYNC_MILLIS = 1500;
+
+  private record SentFrame(PeerFrame frame, long epoch, long sentAt) {}
+
+  private record Channel(Peer peer, Class<?> kind) {}
+
+  private final Context context;
+  private final Roster roster;
+  private final Links links;
+  private final StreamTable streams;
+  private final Summaries summaries;
+  private final Backbone backbone;
+  private final Election election;
+  private final Replicator replicator;
+  private final DeliveryRule deliveryRule;
+  private final Map<Channel, SentFrame> sentFrames = new HashMap<>();
+  private List<String> reachableSites = List.of();
+  private long reportedAt;
+
+  public ProgressExchange(
+      Sequencer.Services services,
+      Summaries summaries,
+      Backbone backbone,
+      Election election,
+      DeliveryRule deliveryRule) {
+    this.context = services.context();
+    this.roster = services.roster();
+    this.links = services.links();
+    this.streams = services.streams();
+    this.replicator = services.replicator();
+    this.summaries = summaries;
+    this.backbone = backbone;
+    this.election = election;
+    this.deliveryRule = deliveryRule;
+  }
+
+  /** Returns whether this server reaches {@code site}, directly or through other sites. */
+  public boolean isReachable(String site) {
+    return site.equals(context.getSelf().site())
+        || links.findSiteLink(site) != null
+        || reachableSites.contains(site);
+  }
+
+  public void onSummary(Peer sender, PeerFrame.Summary summary) {
+    summaries.onSummary(sender, summary);
+    replicator.onDeliveredElsewhere(summary.delivered());
+    replicator.onAvailable(summary.pending());
+  }
+
+  public void onBriefing(Peer sender, PeerFrame.Briefing briefing) {
+    onSummary(sender, briefing.summary());
+    replicator.onAvailable(briefing.available());
+    if (election.isLedBy(sender)) {
+      deliveryRule.setViewGrant(summaries.getExpandedDelivered(sender).join(briefing.grant()));
+    }
+  }
+
+  public void onReachability(Peer sender, PeerFrame.Reachability reachability) {
+    if (election.isLedBy(sender)) {
+      election.setReachableCells(reachability.cells());
+      reachableSites = reachability.sites();
+    }
+  }
+
+  public void tick() {
+    if (election.isLeader()) {
+      backbone.tick();
+      announceTopology();
+    }
+    if (context.getAge(reportedAt) < summaries.getReportInterval()) {
+      return;
+    }
+    reportedAt = context.getNow();
+    sentFrames.values().removeIf(sent -> context.getAge(sent.sentAt()) > SECOND);
+    if (election.isLeader()) {
+      lead();
+    }
+    for (Peer peer : links.getLivePeers()) {
+      if (peer.isLocal()
+          ? !election.isLeader() && (peer.isLeader() || !peer.getState().ready())
+          : !peer.getState().ready()) {
+        sendIfChanged(peer, summaries.createOwn(peer));
+      }
+    }
+  }
+
+  /** Sends a state that differs from the last one sent, and an unchanged one once a second. */
+  public void sendIfChanged(Peer peer, PeerFrame frame) {
+    Channel channel = new Channel(peer, frame.getClass());
+    SentFrame previous = sentFrames.get(channel);
+    if (previous == null
+        || previous.epoch() != peer.getEpoch()
+        || !previous.frame().equals(frame)) {
+      sentFrames.put(channel, new SentFrame(frame, peer.getEpoch(), context.getNow()));
+      peer.send(frame);
+    }
+  }
+
+  /** A server whose disk is stalled cannot log a flush record, so it is left out of views. */
+  private void announceTopology() {
+    Map<Long, PeerFrame.Summary> members = new TreeMap<>();
+    members.put(context.getSelfId(), summaries.createOwn(null));
+    election
+        .getFollowers()
+        .forEach(
+            follower ->
+                members.put(follower.getId(), Objects.requireNonNull(summaries.find(follower))));
+    long viewId =
+        members.values().stream().mapToLong(PeerFrame.Summary::viewId).max().orElseThrow();
+    members
+        .keySet()
+        .removeIf(
+            server ->
+                !roster.contains(server)
+                    || links.getState(server).syncDelayMillis() > STALLED_SYNC_MILLIS);
+    boolean agreed = members.values().stream().allMatch(summary -> summary.viewId() == viewId);
+    long digest =
+        agreed
+            ? members.values().stream()
+                .mapToLong(PeerFrame.Summary::viewDigest)
+                .findFirst()
+                .orElse(Ids.NONE)
+            : Ids.NONE;
+    backbone.announceState(
+        new Announcement.Topology(
+            context.getSelfId(),
+            List.copyOf(members.keySet()),
+            backbone.listOwnLinks(),
+            viewId,
+            digest));
+  }
+
+  private void lead() {
+    PeerFrame.Summary own = summaries.createOwn(null);
+    Frontier delivered = streams.expand(own.delivered());
+    Frontier available = own.pending();
+    Frontier grant = delivered.join(own.grant());
+    for (Peer follower : election.getFollowers()) {
+      PeerFrame.Summary summary = Objects.requireNonNull(summaries.find(follower));
+      available = available.join(summary.delivered()).join(summary.pending());
+      grant = grant.meet(summaries.getExpandedDelivered(follower).join(summary.grant()));
+    }
+    backbone.announceState(
+        new Announcement.Progress(
+            own.delivered(), selectUndelivered(available), selectUndelivered(grant)));
+    for (long cell : backbone.getConnectedCells()) {
+      Announcement.Progress progress = backbone.find(cell, Announcement.Progress.class);
+      if (progress != null && cell != backbone.getOwnCell()) {
+        available = available.join(progress.delivered()).join(progress.available());
+        replicator.onDeliveredElsewhere(progress.delivered());
+        if (backbone.getLevelCells().contains(cell)) {
+          grant = grant.meet(streams.expand(progress.delivered()).join(progress.grant()));
+        }
+      }
+    }
+    replicator.onAvailable(available);
+    deliveryRule.setViewGrant(grant);
+    reachableSites =
+        backbone.findAll(backbone.getConnectedCells(), Announcement.Topology.class).stream()
+            .map(topology -> roster.find(topology.leader()))
+            .filter(Objects::nonNull)
+            .map(ServerInfo::site)
+            .distinct()
+            .sorted()
+            .toList();
+    PeerFrame reachability =
+        new PeerFrame.Reachability(List.copyOf(backbone.getConnectedCells()), reachableSites);
+    Frontier undeliveredAvailable = selectUndelivered(available);
+    Frontier undeliveredGrant = selectUndelivered(grant);
+    for (Peer peer : links.getLiveSitePeers()) {
+      // The leader's own pending entries are among the available ones.
+      PeerFrame.Summary summary =
+          new PeerFrame.Summary(
+              summaries.isLevelWith(peer),
+              own.viewId(),
+              own.viewDigest(),
+              own.rosterDigest(),
+              own.delivered(),
+              Frontier.EMPTY,
+              Frontier.EMPTY);
+      sendIfChanged(peer, new PeerFrame.Briefing(summary, undeliveredAvailable, undeliveredGrant));
+      if (peer.getState().cell() == election.getCell()) {
+        sendIfChanged(peer, reachability);
+      }
+    }
+  }
+
+  private Frontier selectUndelivered(Frontier frontier) {
+    return frontier.map(
+        (stream, sequence) -> sequence > streams.get(stream).getDelivered() ? sequence : 0);
+  }
+}

@@ -1,0 +1,136 @@
+package io.meridel.core.membership;
+
+import static io.meridel.core.runtime.Context.MILLISECOND;
+import static io.meridel.core.runtime.Context.SECOND;
+
+import io.meridel.core.Rule;
+import io.meridel.core.delivery.GrantPolicy;
+import io.meridel.core.journal.Journal;
+import io.meridel.core.link.Peer;
+import io.meridel.core.roster.Roster;
+import io.meridel.core.runtime.Context;
+import io.meridel.core.stream.StreamTable;
+import io.meridel.wire.Frontier;
+import io.meridel.wire.peer.PeerFrame;
+import java.util.LinkedHashMap;
+import java.util.Map;
+import java.util.Objects;
+import org.jspecify.annotations.Nullable;
+
+/** The latest progress of the neighbours that report to this server, and its own summary. */
+public final class Summaries {
+  private static final long REPORT_INTERVAL_PER_SERVER = 400;
+  private static final long MIN_REPORT_INTERVAL = 40 * MILLISECOND;
+
+  /** One neighbour's summary, valid for one epoch of its link. */
+  private static final class Report {
+    final long epoch;
+    final LevelProbe probe;
+    PeerFrame.Summary summary;
+    long receivedAt;
+    @Nullable Frontier expanded;
+
+    Report(long epoch, LevelProbe probe, PeerFrame.Summary summary) {
+      this.epoch = epoch;
+      this.probe = probe;
+      this.summary = summary;
+    }
+  }
+
+  private final Context context;
+  private final Roster roster;
+  private final StreamTable streams;
+  private final Journal journal;
+  private final CurrentView view;
+  private final GrantPolicy grantPolicy;
+  private final Map<Peer, Report> reports = new LinkedHashMap<>();
+
+  public Summaries(
+      Context context,
+      Roster roster,
+      StreamTable streams,
+      Journal journal,
+      CurrentView view,
+      GrantPolicy grantPolicy) {
+    this.context = context;
+    this.roster = roster;
+    this.streams = streams;
+    this.journal = journal;
+    this.view = view;
+    this.grantPolicy = grantPolicy;
+  }
+
+  /**
+   * Returns the period of progress reports. It grows with the roster to bound a leader's traffic.
+   */
+  public long getReportInterval() {
+    return Math.max(MIN_REPORT_INTERVAL, roster.getMembers().size() * REPORT_INTERVAL_PER_SERVER);
+  }
+
+  /** Describes this server to {@code receiver}, or to itself if that is null. */
+  public PeerFrame.Summary createOwn(@Nullable Peer receiver) {
+    Frontier delivered = journal.getDurableHead().delivered();
+    Frontier pending =
+        streams.collect(
+            stream -> stream.getDurable() > stream.getDelivered() ? stream.getDurable() : 0);
+    if (!context.isEnabled(Rule.EXPAND_ONLY_CLOSED_FRONTIERS)) {
+      delivered = streams.compact(delivered.join(pending));
+    }
+    return new PeerFrame.Summary(
+        receiver == null || isLevelWith(receiver),
+        view.getId(),
+        view.getDigest(),
+        roster.getDigest(),
+        delivered,
+        pending,
+        grantPolicy.getGrant());
+  }
+
+  public void onSummary(Peer sender, PeerFrame.Summary summary) {
+    Report report = reports.get(sender);
+    if (report == null || report.epoch != sender.getEpoch()) {
+      report = new Report(sender.getEpoch(), new LevelProbe(context, streams), summary);
+      reports.put(sender, report);
+    }
+    report.summary = summary;
+    report.receivedAt = context.getNow();
+    report.expanded = null;
+    report.probe.update(summary.delivered());
+  }
+
+  public void tick() {
+    reports
+        .entrySet()
+        .removeIf(
+            entry ->
+                entry.getValue().epoch != entry.getKey().getEpoch()
+                    || context.getAge(entry.getValue().receivedAt) > 3 * SECOND);
+    reports.values().forEach(report -> report.probe.update(report.summary.delivered()));
+  }
+
+  public PeerFrame.@Nullable Summary find(Peer peer) {
+    Report report = reports.get(peer);
+    return report == null ? null : report.summary;
+  }
+
+  /** Returns the expanded delivered frontier of a neighbour that has a summary. */
+  public Frontier getExpandedDelivered(Peer peer) {
+    Report report = Objects.requireNonNull(reports.get(peer));
+    if (report.expanded == null) {
+      report.expanded = streams.expand(report.summary.delivered());
+    }
+    return report.expanded;
+  }
+
+  /** Returns whether this server keeps up with {@code peer}. */
+  boolean isLevelWith(Peer peer) {
+    Report report = reports.get(peer);
+    return report != null && report.probe.isLevel();
+  }
+
+  /** Returns whether each of the two servers keeps up with the other. */
+  boolean isMutuallyLevel(Peer peer) {
+    Report report = reports.get(peer);
+    return report != null && report.probe.isLevel() && report.summary.level();
+  }
+}

@@ -1,0 +1,135 @@
+package io.meridel.core.membership;
+
+import io.meridel.core.Rule;
+import io.meridel.core.delivery.Deliverer;
+import io.meridel.core.journal.Journal;
+import io.meridel.core.journal.JournalRecord;
+import io.meridel.core.replication.Replicator;
+import io.meridel.core.runtime.Context;
+import io.meridel.core.sequencing.Sequencer;
+import io.meridel.core.stream.StreamState;
+import io.meridel.core.stream.StreamTable;
+import io.meridel.wire.Frontier;
+import io.meridel.wire.Ids;
+import io.meridel.wire.peer.FlushResult;
+import java.util.List;
+import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * A member's part of a flush round. It logs a flush record and reports what it had delivered there,
+ * and installs the view once it has delivered the cut. Sending and delivery never pause.
+ *
+ * <p>The cut covers every member's report, and a member installs only a view that includes its
+ * report. So all members begin the new view with the same set of messages.
+ */
+public final class ViewInstaller {
+  private final Context context;
+  private final StreamTable streams;
+  private final Journal journal;
+  private final CurrentView view;
+  private final Replicator replicator;
+  private final Deliverer deliverer;
+  private long flushedViewId;
+  private Frontier flushedFrontier = Frontier.EMPTY;
+  private long deadline;
+  private JournalRecord.@Nullable Installed decided;
+
+  public ViewInstaller(Sequencer.Services services, Journal journal, Deliverer deliverer) {
+    this.context = services.context();
+    this.streams = services.streams();
+    this.view = services.view();
+    this.replicator = services.replicator();
+    this.journal = journal;
+    this.deliverer = deliverer;
+  }
+
+  /** Abandons a round that was open at the restart, and installs a view of this server alone. */
+  public void start() {
+    abandon();
+    List<Long> self = List.of(context.getSelfId());
+    install(
+        new JournalRecord.Installed(
+            CurrentView.generateId(view.getId(), context.getRandom()),
+            self,
+            self,
+            journal.getHead().delivered()));
+  }
+
+  /** Opens a round in place of any other. {@code onDurable} gets this member's report. */
+  public void flush(long viewId, long timeoutMicros, Consumer<FlushResult> onDurable) {
+    if (viewId == flushedViewId || viewId == view.getId()) {
+      return;
+    }
+    abandon();
+    decided = null;
+    flushedViewId = viewId;
+    flushedFrontier = journal.getHead().delivered();
+    deadline = context.getNow() + timeoutMicros;
+    FlushResult report =
+        new FlushResult(
+            viewId,
+            flushedFrontier,
+            List.of(new FlushResult.TransitionalSet(view.getId(), List.of(context.getSelfId()))));
+    journal.append(new JournalRecord.Flushed(viewId), () -> onDurable.accept(report));
+  }
+
+  public void onDecision(FlushResult result) {
+    if (result.viewId() != flushedViewId || result.viewId() == view.getId()) {
+      return;
+    }
+    List<Long> transitionalMembers =
+        result.sets().stream()
+            .filter(set -> set.previousViewId() == view.getId())
+            .flatMap(set -> set.members().stream())
+            .toList();
+    if (!transitionalMembers.contains(context.getSelfId())) {
+      abandon();
+      return;
+    }
+    Frontier cut =
+        context.isEnabled(Rule.CUT_COVERS_ALL_MEMBERS) || transitionalMembers.size() > 1
+            ? result.cut()
+            : flushedFrontier;
+    decided =
+        new JournalRecord.Installed(
+            result.viewId(), result.listMembers(), transitionalMembers, cut);
+    if (isOpen()) {
+      replicator.onDeliveredElsewhere(cut);
+      deliverer.markUrgent(cut);
+    }
+  }
+
+  public void runCycle() {
+    boolean installable = isOpen() || !context.isEnabled(Rule.ABANDONMENT_IS_FINAL);
+    if (installable && decided != null && streams.covers(StreamState::getLogged, decided.cut())) {
+      install(decided);
+    } else if (context.getNow() > deadline) {
+      abandon();
+    }
+  }
+
+  private boolean isOpen() {
+    return journal.getHead().flushingViewId() != Ids.NONE;
+  }
+
+  private void abandon() {
+    if (isOpen()) {
+      context.logDebug(
+          "abandoning the change to view " + Ids.format(journal.getHead().flushingViewId()));
+      journal.append(new JournalRecord.Abandoned());
+    }
+  }
+
+  private void install(JournalRecord.Installed installed) {
+    decided = null;
+    journal.append(installed);
+    view.set(installed);
+    context.logInfo(
+        "installed view "
+            + Ids.format(installed.viewId())
+            + " with "
+            + installed.members().size()
+            + " members");
+  }
+}

@@ -1,0 +1,106 @@
+package io.meridel.core.node;
+
+import io.meridel.core.BatchEncoder;
+import io.meridel.core.Network;
+import io.meridel.core.delivery.ComponentBarrier;
+import io.meridel.core.delivery.Deliverer;
+import io.meridel.core.delivery.DeliveryRule;
+import io.meridel.core.delivery.DeliveryState;
+import io.meridel.core.delivery.GrantPolicy;
+import io.meridel.core.group.Groups;
+import io.meridel.core.journal.Journal;
+import io.meridel.core.link.Links;
+import io.meridel.core.membership.Backbone;
+import io.meridel.core.membership.CellFlusher;
+import io.meridel.core.membership.CurrentView;
+import io.meridel.core.membership.Election;
+import io.meridel.core.membership.ProgressExchange;
+import io.meridel.core.membership.Readiness;
+import io.meridel.core.membership.Summaries;
+import io.meridel.core.membership.ViewCoordinator;
+import io.meridel.core.membership.ViewInstaller;
+import io.meridel.core.replication.Replicator;
+import io.meridel.core.retention.Budget;
+import io.meridel.core.retention.Custody;
+import io.meridel.core.roster.Roster;
+import io.meridel.core.runtime.Context;
+import io.meridel.core.runtime.SyncQueue;
+import io.meridel.core.sequencing.Admission;
+import io.meridel.core.sequencing.Publishing;
+import io.meridel.core.sequencing.Sequencer;
+import io.meridel.core.stability.Stability;
+import io.meridel.core.stream.MessageCounts;
+import io.meridel.core.stream.StreamTable;
+import io.meridel.core.subscription.Subscriptions;
+import io.meridel.wire.ControlRecord;
+
+/** Constructs the parts of a node and connects them. Each part has one concern. */
+public final class NodeParts {
+  public final Context context;
+  public final Roster roster;
+  public final Links links;
+  public final StreamTable streams = new StreamTable();
+  public final MessageCounts counts = new MessageCounts();
+  public final CurrentView view = new CurrentView();
+  public final SyncQueue syncQueue;
+  public final Journal journal;
+  public final Budget budget;
+  public final Custody custody;
+  public final Groups groups;
+  public final Subscriptions subscriptions;
+  public final DeliveryState deliveryState;
+  public final Deliverer deliverer;
+  public final GrantPolicy grantPolicy;
+  public final Replicator replicator;
+  public final Summaries summaries;
+  public final Readiness readiness;
+  public final Admission admission;
+  public final Sequencer sequencer;
+  public final Publishing publishing;
+  public final Backbone backbone;
+  public final Election election;
+  public final ProgressExchange exchange;
+  public final ViewInstaller installer;
+  public final CellFlusher flusher;
+  public final ViewCoordinator coordinator;
+  public final Stability stability;
+  public final ComponentBarrier barrier;
+
+  public NodeParts(Context context, Network network, BatchEncoder encoder) {
+    this.context = context;
+    roster = new Roster(context.getConfig().servers());
+    links = new Links(context, network, roster);
+    syncQueue = new SyncQueue(context);
+    journal = new Journal(context, syncQueue, streams);
+    budget = new Budget(context.getLog());
+    custody = new Custody(streams, journal);
+    groups = new Groups(context, roster, view);
+    subscriptions = new Subscriptions(context, journal, streams, roster, view);
+    deliveryState = new DeliveryState(context, streams, counts, this::applyControlRecord);
+    DeliveryRule deliveryRule = new DeliveryRule(context, streams, links, view, budget);
+    deliverer = new Deliverer(context, streams, journal, deliveryRule, deliveryState, counts);
+    grantPolicy = new GrantPolicy(context, streams, subscriptions);
+    replicator = new Replicator(context, streams, links, syncQueue, deliverer, budget);
+    Sequencer.Services services =
+        new Sequencer.Services(
+            context, roster, links, streams, view, budget, custody, replicator, encoder);
+    summaries = new Summaries(context, roster, streams, journal, view, grantPolicy);
+    readiness = new Readiness(context, roster, links, journal, view, summaries);
+    admission = new Admission(services, journal, readiness);
+    sequencer = new Sequencer(services);
+    publishing = new Publishing(services, admission, sequencer);
+    backbone = new Backbone(context, links, streams);
+    election = new Election(context, links, summaries, backbone);
+    exchange = new ProgressExchange(services, summaries, backbone, election, deliveryRule);
+    installer = new ViewInstaller(services, journal, deliverer);
+    flusher = new CellFlusher(context, links, backbone, installer);
+    coordinator = new ViewCoordinator(context, links, summaries, backbone);
+    stability = new Stability(services, counts, summaries, backbone, election, exchange);
+    barrier = new ComponentBarrier(services, summaries, exchange);
+  }
+
+  void applyControlRecord(ControlRecord record) {
+    roster.apply(record);
+    groups.apply(record);
+  }
+}

@@ -1,0 +1,55 @@
+package io.meridel.core.node;
+
+import io.meridel.core.journal.JournalPosition;
+import io.meridel.core.journal.JournalRecord;
+import io.meridel.core.stream.MessageCounts;
+import io.meridel.core.stream.StreamRange;
+import io.meridel.core.stream.StreamState;
+import io.meridel.wire.Codec;
+import io.meridel.wire.ControlRecord;
+import java.util.ArrayList;
+import java.util.List;
+
+/**
+ * The state in a checkpoint. With the producer marks, it is all that outlives trimming.
+ *
+ * @param controlRecords the records that restore the roster and the groups
+ */
+public record NodeSnapshot(
+    boolean established,
+    JournalPosition position,
+    long historyStart,
+    JournalRecord.Installed view,
+    List<StreamState.Snapshot> streams,
+    MessageCounts.Snapshot counts,
+    List<ControlRecord> controlRecords,
+    List<StreamRange> custody) {
+  public static final Codec<NodeSnapshot> CODEC = Codec.derive(NodeSnapshot.class);
+
+  /** Captures the state as of the log's appended position. */
+  public static NodeSnapshot capture(NodeParts parts) {
+    List<ControlRecord> controlRecords = new ArrayList<>(parts.roster.listChanges());
+    controlRecords.addAll(parts.groups.listMemberships());
+    return new NodeSnapshot(
+        parts.readiness.isEstablished(),
+        parts.journal.getHead(),
+        parts.journal.getStart(),
+        parts.view.getInstalled(),
+        parts.streams.createSnapshot(),
+        parts.counts.createSnapshot(),
+        controlRecords,
+        parts.custody.createSnapshot());
+  }
+
+  void restore(NodeParts parts) {
+    if (established) {
+      parts.readiness.restoreEstablished();
+    }
+    parts.journal.restore(position, historyStart);
+    parts.view.set(view);
+    parts.streams.restore(streams);
+    parts.counts.restore(counts);
+    controlRecords.forEach(parts::applyControlRecord);
+    custody.forEach(parts.custody::addRange);
+  }
+}

@@ -1,0 +1,73 @@
+package io.meridel.core.node;
+
+import io.meridel.core.Rule;
+import io.meridel.core.journal.JournalRecord;
+import io.meridel.core.log.Log;
+import io.meridel.core.stream.StreamState;
+import io.meridel.wire.BatchHeader;
+import org.jspecify.annotations.Nullable;
+
+/** Rebuilds a node's state from its log. */
+public final class Recovery implements Log.Replay {
+  private final NodeParts parts;
+  private boolean journalDamaged;
+
+  private Recovery(NodeParts parts) {
+    this.parts = parts;
+  }
+
+  /** Replays the log into {@code parts}, and starts the node in a view of its own. */
+  public static void recover(NodeParts parts, Log.Listener listener) {
+    Recovery recovery = new Recovery(parts);
+    Log log = parts.context.getLog();
+    log.recover(recovery, listener);
+    parts.streams.completeRecovery(parts.context.isEnabled(Rule.RECOVERED_BATCH_IS_COPY));
+    parts.counts.setDeliveredCount(parts.counts.getLoggedCount());
+    parts.journal.completeRecovery();
+    parts.deliverer.completeRecovery();
+    if (recovery.journalDamaged) {
+      parts.journal.advanceStart(log.getJournalEnd());
+      log.writeCheckpoint(NodeSnapshot.CODEC.encode(NodeSnapshot.capture(parts)), id -> {});
+    }
+    parts.installer.start();
+  }
+
+  @Override
+  public void onCheckpoint(byte[] state) {
+    NodeSnapshot.CODEC.decode(state).restore(parts);
+  }
+
+  @Override
+  public void onBatch(BatchHeader header) {
+    StreamState stream = parts.streams.get(header.stream());
+    stream.describe(header);
+    // A batch after a damaged one is fetched again, since the received prefix has no gaps.
+    if (header.firstSequence() == stream.getReceived() + 1) {
+      parts.streams.advanceReceived(stream, header.computeLastSequence());
+    }
+  }
+
+  /** Deliveries after a damaged record are ignored and made again, as after restoring a backup. */
+  @Override
+  public void onJournal(long index, byte @Nullable [] record) {
+    if (record == null) {
+      journalDamaged = true;
+      parts.context.logWarning(
+          "journal record " + index + " is damaged; earlier cursors must resume at another server");
+      return;
+    }
+    JournalRecord.Event event = JournalRecord.CODEC.decode(record).event();
+    switch (event) {
+      case JournalRecord.Delivered _ when journalDamaged -> {
+        return;
+      }
+      case JournalRecord.Delivered delivery ->
+          delivery.batches().forEach(batch -> parts.deliveryState.replay(batch, index));
+      case JournalRecord.Installed install -> parts.view.set(install);
+      case JournalRecord.CustodyAccepted custody -> parts.custody.addRange(custody.range());
+      case JournalRecord.Established _ -> parts.readiness.restoreEstablished();
+      case JournalRecord.Flushed _, JournalRecord.Abandoned _ -> {}
+    }
+    parts.journal.advanceHead(index, event);
+  }
+}

@@ -1,0 +1,189 @@
+package io.meridel.core.node;
+
+import static io.meridel.core.runtime.Context.SECOND;
+
+import io.meridel.core.NodeStatus;
+import io.meridel.core.delivery.Deliverer;
+import io.meridel.core.delivery.DeliveryRule;
+import io.meridel.core.log.Log;
+import io.meridel.core.roster.Roster;
+import io.meridel.core.stream.StreamState;
+import io.meridel.wire.Ids;
+import io.meridel.wire.RefusalReason;
+import io.meridel.wire.ServerInfo;
+import java.util.Comparator;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.TreeMap;
+
+/** Describes a node's state, and estimates catch-up times from how its backlogs change. */
+public final class StatusReporter {
+  private static final long SAMPLE_INTERVAL = SECOND;
+
+  private final NodeParts parts;
+  private final Map<String, Trend> backlogTrends = new HashMap<>();
+  private final Trend pinnedTrend = new Trend();
+  private long sampledAt;
+
+  /** The smoothed rate of change of a quantity. */
+  private static final class Trend {
+    long value = -1;
+    double perSecond;
+
+    void sample(long newValue, double seconds) {
+      perSecond = value < 0 ? 0 : (perSecond + (newValue - value) / seconds) / 2;
+      value = newValue;
+    }
+  }
+
+  public StatusReporter(NodeParts parts) {
+    this.parts = parts;
+  }
+
+  public void tick() {
+    long elapsed = parts.context.getAge(sampledAt);
+    if (elapsed >= SAMPLE_INTERVAL) {
+      sampledAt = parts.context.getNow();
+      double seconds = (double) elapsed / SECOND;
+      parts
+          .roster
+          .getSites()
+          .forEach(
+              site ->
+                  backlogTrends
+                      .computeIfAbsent(site, key -> new Trend())
+                      .sample(countBacklog(site), seconds));
+      pinnedTrend.sample(parts.budget.getPinnedBytes(), seconds);
+    }
+  }
+
+  public NodeStatus createStatus() {
+    Roster roster = parts.roster;
+    RefusalReason refusal = parts.admission.findRefusal();
+    List<NodeStatus.HeldStatus> held =
+        parts.deliverer.listHeld().stream()
+            .filter(entry -> entry.obstacle() != null)
+            .map(this::describeHeld)
+            .toList();
+    List<String> blockers = roster.getSortedNames(parts.stability.getBlockers());
+    return new NodeStatus(
+        parts.context.getSelf().name(),
+        parts.context.getSelf().site(),
+        new NodeStatus.ViewStatus(
+            Ids.format(parts.view.getId()), roster.getSortedNames(parts.view.getMembers())),
+        parts.counts.getDeliveredCount(),
+        held.stream().mapToLong(NodeStatus.HeldStatus::count).sum(),
+        parts.counts.getStableCount(),
+        parts.readiness.isReady(),
+        refusal == null,
+        refusal == null ? null : refusal.getCode(),
+        listRoles(),
+        describeLog(blockers),
+        roster.getSites().stream().map(this::describeSite).toList(),
+        held,
+        blockers,
+        roster.getMembers().stream()
+            .map(server -> Objects.requireNonNull(roster.find(server)))
+            .sorted(Comparator.comparing(ServerInfo::name))
+            .toList());
+  }
+
+  private List<String> listRoles() {
+    Map<String, Boolean> roles =
+        new TreeMap<>(
+            Map.of(
+                "leader",
+                parts.election.isLeader(),
+                "sequencer",
+                parts.sequencer.isActive(),
+                "standby",
+                parts.publishing.isStandby(),
+                "gateway",
+                parts.replicator.isGateway(),
+                "relay",
+                parts.replicator.isRelay(),
+                "custodian",
+                parts.replicator.isCustodian()));
+    roles.values().removeIf(active -> !active);
+    return List.copyOf(roles.keySet());
+  }
+
+  private NodeStatus.LogStatus describeLog(List<String> blockers) {
+    Log log = parts.context.getLog();
+    long pinnedBytes = parts.budget.getPinnedBytes();
+    Double secondsUntilFull =
+        pinnedTrend.perSecond < 1
+            ? null
+            : (log.getBudgetBytes() - pinnedBytes) / pinnedTrend.perSecond;
+    return new NodeStatus.LogStatus(
+        log.getUsedBytes(),
+        log.getBudgetBytes(),
+        pinnedBytes,
+        blockers.stream().map(name -> "server " + name).toList(),
+        secondsUntilFull);
+  }
+
+  private NodeStatus.SiteStatus describeSite(String site) {
+    long backlog = countBacklog(site);
+    Trend trend = backlogTrends.get(site);
+    Double seconds = null;
+    if (backlog == 0) {
+      seconds = 0.0;
+    } else if (trend != null && trend.perSecond < -1) {
+      seconds = backlog / -trend.perSecond;
+    }
+    return new NodeStatus.SiteStatus(site, parts.exchange.isReachable(site), backlog, seconds);
+  }
+
+  private long countBacklog(String site) {
+    return parts.streams.getUnstable().stream()
+        .filter(stream -> stream.getSite().equals(site))
+        .mapToLong(stream -> stream.getKnown() - stream.getDelivered())
+        .sum();
+  }
+
+  private NodeStatus.HeldStatus describeHeld(Deliverer.HeldStream held) {
+    StreamState stream = held.stream();
+    String next = Ids.format(stream.getId()) + ":" + (stream.getLogged() + 1);
+    return switch (Objects.requireNonNull(held.obstacle())) {
+      case DeliveryRule.MissingDependency missing -> {
+        StreamState dependency = parts.streams.get(missing.stream());
+        List<String> holders =
+            dependency.getSequencer() == Ids.NONE
+                ? List.of()
+                : List.of(parts.roster.getName(dependency.getSequencer()), dependency.getSite());
+        yield createHeldStatus(
+            stream,
+            classify(dependency, missing.sequence()),
+            Ids.format(missing.stream()) + ":" + missing.sequence(),
+            holders);
+      }
+      case DeliveryRule.ProducerGap gap ->
+          createHeldStatus(
+              stream, "producer_gap", gap.producer() + ":" + gap.sequence(), List.of());
+      case DeliveryRule.NoSecondCopy _ -> createHeldStatus(stream, "second_copy", next, List.of());
+      case DeliveryRule.Paced _ -> createHeldStatus(stream, "pacing", next, List.of());
+    };
+  }
+
+  /** With the whole roster in the view, what nobody offers is not behind a partition. */
+  private String classify(StreamState dependency, long sequence) {
+    if (dependency.getReceived() >= sequence || parts.replicator.isOffered(dependency)) {
+      return "backlog";
+    }
+    return parts.view.getDigest() == parts.roster.getDigest() ? "lost" : "partition";
+  }
+
+  private static NodeStatus.HeldStatus createHeldStatus(
+      StreamState stream, String reason, String waitingFor, List<String> holders) {
+    return new NodeStatus.HeldStatus(
+        Ids.format(stream.getId()),
+        stream.getSite(),
+        stream.getReceived() - stream.getLogged(),
+        reason,
+        waitingFor,
+        holders);
+  }
+}

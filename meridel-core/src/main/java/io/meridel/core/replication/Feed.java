@@ -1,0 +1,226 @@
+package io.meridel.core.replication;
+
+import static io.meridel.core.runtime.Context.SECOND;
+
+import io.meridel.core.link.Peer;
+import io.meridel.core.log.BatchLocation;
+import io.meridel.core.runtime.Context;
+import io.meridel.core.stream.StreamState;
+import io.meridel.wire.Batch;
+import io.meridel.wire.peer.Lane;
+import io.meridel.wire.peer.PeerFrame;
+import java.util.ArrayDeque;
+import org.jspecify.annotations.Nullable;
+
+/** Serves one stream to one child, from memory or disk, within the child's credit. */
+final class Feed {
+  private static final long CREDIT_TIMEOUT = 4 * SECOND;
+  private static final long OFFER_INTERVAL = SECOND;
+  private static final int MAX_PARALLEL_READS = 32;
+  private static final int MAX_READ_BYTES = 8 << 20;
+
+  private record InFlight(long lastSequence, int length, boolean paced) {}
+
+  /** A read in progress. Reads may finish in any order, and batches must leave in stream order. */
+  private static final class Read {
+    final int length;
+    boolean finished;
+    @Nullable Batch batch;
+
+    Read(int length) {
+      this.length = length;
+    }
+  }
+
+  /** The lanes are separate connections, so a feed changes lanes only with nothing in flight. */
+  private enum Mode {
+    LIVE,
+    BACKLOG,
+    CAUGHT_UP,
+    CLOSED
+  }
+
+  private final Context context;
+  private final Peer child;
+  private final StreamState stream;
+  private final long requestId;
+  private final BacklogWindow backlogWindow;
+  private final ArrayDeque<InFlight> inFlight = new ArrayDeque<>();
+  private final ArrayDeque<Read> reads = new ArrayDeque<>();
+  private Mode mode = Mode.LIVE;
+  private long nextSequence;
+  private long inFlightBytes;
+  private long readBytes;
+  private int windowBytes;
+  private long creditedAt;
+  private long offeredAt;
+  private boolean offeredRooted;
+
+  Feed(
+      Context context,
+      Peer child,
+      StreamState stream,
+      PeerFrame.Fetch fetch,
+      BacklogWindow backlogWindow) {
+    this.context = context;
+    this.child = child;
+    this.stream = stream;
+    this.requestId = fetch.requestId();
+    this.backlogWindow = backlogWindow;
+    this.nextSequence = fetch.firstSequence();
+    this.windowBytes = fetch.windowBytes();
+    this.creditedAt = context.getNow();
+  }
+
+  long getStreamId() {
+    return stream.getId();
+  }
+
+  long getNextSequence() {
+    return nextSequence;
+  }
+
+  boolean isServing(long id) {
+    return mode != Mode.CLOSED && id == requestId;
+  }
+
+  /** Returns whether the feed sends backlog to another site. */
+  boolean isPaced() {
+    return mode == Mode.BACKLOG && !child.isLocal();
+  }
+
+  void onCredit(PeerFrame.Credit credit) {
+    creditedAt = context.getNow();
+    windowBytes = credit.windowBytes();
+    nextSequence = Math.max(nextSequence, credit.durable() + 1);
+    while (!inFlight.isEmpty() && inFlight.element().lastSequence() <= credit.durable()) {
+      InFlight batch = inFlight.remove();
+      inFlightBytes -= batch.length();
+      if (batch.paced()) {
+        backlogWindow.onAcknowledged(batch.length());
+      }
+    }
+  }
+
+  void sendOffer(boolean rooted) {
+    if (mode != Mode.CLOSED) {
+      offeredAt = context.getNow();
+      offeredRooted = rooted;
+      child.send(
+          new PeerFrame.Offer(
+              stream.getId(), requestId, stream.getReceived(), stream.getDurable(), rooted));
+    }
+  }
+
+  /**
+   * Sends what the credit allows. Batches up to {@code backlogSequence} are backlog. Returns
+   * whether the feed must be pumped again without a new batch or credit.
+   */
+  boolean pump(long backlogSequence) {
+    while (mode != Mode.CLOSED
+        && nextSequence <= stream.getReceived()
+        && inFlightBytes < windowBytes) {
+      Mode required =
+          nextSequence <= backlogSequence || mode == Mode.BACKLOG ? Mode.BACKLOG : Mode.LIVE;
+      if ((required == Mode.BACKLOG) != (mode != Mode.LIVE)
+          && !(inFlight.isEmpty() && reads.isEmpty())) {
+        return !reads.isEmpty();
+      }
+      mode = required;
+      if (reads.size() >= MAX_PARALLEL_READS
+          || readBytes >= MAX_READ_BYTES
+          || (isPaced() && !backlogWindow.isOpen())) {
+        return true;
+      }
+      BatchLocation location = context.getLog().findBatch(stream.getId(), nextSequence);
+      if (location == null) {
+        // The child must get the batches in flight before it looks for another parent.
+        if (inFlight.isEmpty()) {
+          end(true);
+        }
+        return false;
+      }
+      startRead(location);
+    }
+    if (mode == Mode.BACKLOG && nextSequence > stream.getReceived()) {
+      mode = Mode.CAUGHT_UP;
+    }
+    return false;
+  }
+
+  /** Runs the timers. Returns false once the feed is closed. */
+  boolean tick(boolean rooted) {
+    if (context.getAge(creditedAt) > CREDIT_TIMEOUT || !child.isUsable()) {
+      end(false);
+    }
+    if (rooted != offeredRooted || context.getAge(offeredAt) > OFFER_INTERVAL) {
+      sendOffer(rooted);
+    }
+    if (mode == Mode.CLOSED) {
+      return false;
+    }
+    child.requireFastPings();
+    backlogWindow.retain();
+    return true;
+  }
+
+  void end(boolean missing) {
+    if (mode != Mode.CLOSED) {
+      child.send(new PeerFrame.FeedEnded(stream.getId(), requestId, missing));
+      close();
+    }
+  }
+
+  void close() {
+    mode = Mode.CLOSED;
+    for (InFlight batch : inFlight) {
+      if (batch.paced()) {
+        backlogWindow.onDiscarded(batch.length());
+      }
+    }
+    inFlight.clear();
+    for (Read read : reads) {
+      if (read.batch != null) {
+        read.batch.bytes().release();
+      }
+    }
+    reads.clear();
+  }
+
+  private void startRead(BatchLocation location) {
+    nextSequence = location.lastSequence() + 1;
+    inFlight.add(new InFlight(location.lastSequence(), location.length(), isPaced()));
+    inFlightBytes += location.length();
+    if (isPaced()) {
+      backlogWindow.onSent(location.length());
+    }
+    Read read = new Read(location.length());
+    reads.add(read);
+    readBytes += read.length;
+    context.getLog().readBatch(location, batch -> finishRead(read, batch));
+  }
+
+  private void finishRead(Read read, @Nullable Batch batch) {
+    if (mode == Mode.CLOSED) {
+      return;
+    }
+    read.finished = true;
+    read.batch = batch;
+    if (batch != null) {
+      batch.bytes().retain();
+    }
+    while (!reads.isEmpty() && reads.element().finished) {
+      Read next = reads.remove();
+      readBytes -= next.length;
+      if (next.batch == null) {
+        end(true);
+        return;
+      }
+      boolean backlog = mode != Mode.LIVE;
+      child.send(
+          backlog ? Lane.BACKLOG : Lane.LIVE,
+          new PeerFrame.Transfer(requestId, backlog, next.batch));
+      next.batch.bytes().release();
+    }
+  }
+}

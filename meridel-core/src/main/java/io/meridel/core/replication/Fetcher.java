@@ -1,0 +1,169 @@
+package io.meridel.core.replication;
+
+import static io.meridel.core.runtime.Context.MILLISECOND;
+
+import io.meridel.core.delivery.Deliverer;
+import io.meridel.core.link.Links;
+import io.meridel.core.link.Peer;
+import io.meridel.core.retention.Budget;
+import io.meridel.core.runtime.Context;
+import io.meridel.core.runtime.SyncQueue;
+import io.meridel.core.stream.StreamState;
+import io.meridel.core.stream.StreamTable;
+import io.meridel.wire.Batch;
+import io.meridel.wire.Frontier;
+import io.meridel.wire.peer.PeerFrame;
+import java.util.LinkedHashMap;
+import java.util.Map;
+
+/** The receiving side of replication: the streams being fetched, and their flow control. */
+final class Fetcher {
+  private static final int MAX_WINDOW_BYTES = 32 << 20;
+  private static final long MIN_HELD_BYTES = 1 << 20;
+  private static final long MAX_HELD_BYTES = 4L << 30;
+
+  /** Backlog yields to live traffic while syncs take longer than this. */
+  private static final long BACKLOG_SYNC_DELAY = 50 * MILLISECOND;
+
+  private final Context context;
+  private final StreamTable streams;
+  private final Links links;
+  private final SyncQueue syncQueue;
+  private final Deliverer deliverer;
+  private final Budget budget;
+  private final Map<Long, StreamFetch> fetches = new LinkedHashMap<>();
+
+  Fetcher(
+      Context context,
+      StreamTable streams,
+      Links links,
+      SyncQueue syncQueue,
+      Deliverer deliverer,
+      Budget budget) {
+    this.context = context;
+    this.streams = streams;
+    this.links = links;
+    this.syncQueue = syncQueue;
+    this.deliverer = deliverer;
+    this.budget = budget;
+  }
+
+  StreamFetch activate(StreamState stream) {
+    return fetches.computeIfAbsent(
+        stream.getId(),
+        id -> new StreamFetch(context, links, stream, computeWindow(stream, false)));
+  }
+
+  /** Asks for a prefix that a reachable server has, in {@code holderSite} if that is not empty. */
+  void request(StreamState stream, long sequence, String holderSite) {
+    if (sequence > stream.getReceived()) {
+      activate(stream).markHot(stream.getKnown() <= stream.getReceived(), holderSite);
+      streams.advanceKnown(stream, sequence);
+    }
+  }
+
+  /** Asks for a prefix that may be unreachable. */
+  void requestQuietly(StreamState stream, long sequence) {
+    if (sequence > stream.getKnown()) {
+      request(stream, sequence, "");
+    }
+  }
+
+  void findSecondCopy(StreamState stream) {
+    activate(stream).findSecondCopy();
+  }
+
+  /** Returns whether the transfer's batch is the next of its stream. */
+  boolean acceptTransfer(StreamState stream, Peer sender, PeerFrame.Transfer transfer) {
+    activate(stream).onTransfer(sender, transfer);
+    return transfer.batch().header().firstSequence() == stream.getReceived() + 1;
+  }
+
+  /** Notes an appended batch, and returns the time since the stream's previous one. */
+  long recordProgress(StreamState stream) {
+    return activate(stream).recordProgress();
+  }
+
+  /** Stops fetching until the log can admit {@code rejected}. */
+  void suspend(StreamState stream, Batch rejected) {
+    Frontier dependencies = rejected.header().dependencies();
+    int length = rejected.bytes().size();
+    streams.advanceKnown(stream, rejected.header().computeLastSequence());
+    activate(stream)
+        .suspend(
+            () ->
+                budget.hasReserve(length)
+                    && (budget.hasRoom() || streams.covers(StreamState::getLogged, dependencies)));
+  }
+
+  void onOffer(Peer parent, PeerFrame.Offer offer) {
+    StreamFetch fetch = fetches.get(offer.stream());
+    if (fetch != null) {
+      fetch.onOffer(parent, offer);
+      request(fetch.getStream(), offer.received(), "");
+    }
+  }
+
+  void onFeedEnded(Peer parent, PeerFrame.FeedEnded ended) {
+    StreamFetch fetch = fetches.get(ended.stream());
+    if (fetch != null) {
+      fetch.onFeedEnded(parent, ended);
+    }
+  }
+
+  void onHolding(StreamState stream, Peer holder, PeerFrame.Holding holding) {
+    if (holding.available() || holding.sequence() == 0) {
+      request(stream, holding.received(), holder.getInfo().site());
+    }
+    StreamFetch fetch = fetches.get(stream.getId());
+    if (fetch != null) {
+      fetch.followTree();
+      fetch.onHolding(holder, holding);
+    }
+  }
+
+  void restartAll(Peer parent) {
+    fetches.values().stream()
+        .filter(fetch -> fetch.hasParent(parent))
+        .forEach(StreamFetch::restart);
+  }
+
+  boolean isParent(StreamState stream, Peer peer) {
+    StreamFetch fetch = fetches.get(stream.getId());
+    return fetch != null && fetch.hasParent(peer);
+  }
+
+  boolean isRooted(StreamState stream) {
+    StreamFetch fetch = fetches.get(stream.getId());
+    return fetch != null && fetch.isRooted();
+  }
+
+  boolean isOffered(StreamState stream) {
+    StreamFetch fetch = fetches.get(stream.getId());
+    return fetch != null && fetch.isHot();
+  }
+
+  boolean isGateway() {
+    return fetches.values().stream().anyMatch(StreamFetch::hasRemoteParent);
+  }
+
+  void tick() {
+    fetches.values().removeIf(fetch -> !fetch.tick());
+  }
+
+  void sendCredits() {
+    for (StreamFetch fetch : fetches.values()) {
+      fetch.sendCredit(computeWindow(fetch.getStream(), fetch.isBacklog()));
+    }
+  }
+
+  /** Bounds how far the transfer of a stream runs ahead of its delivery, and of the disk. */
+  private int computeWindow(StreamState stream, boolean backlog) {
+    long allHeldBytes = Math.min(context.getLog().getBudgetBytes() / 4, MAX_HELD_BYTES);
+    long heldLimit = Math.max(MIN_HELD_BYTES, allHeldBytes / Math.max(1, fetches.size()));
+    // A side stream is acknowledged while it is held, so its copies must not wait for delivery.
+    long room = stream.isSideStream() ? heldLimit : heldLimit - deliverer.getHeldBytes(stream);
+    boolean diskBusy = backlog && syncQueue.getCurrentDelay() > BACKLOG_SYNC_DELAY;
+    return diskBusy ? 0 : Math.clamp(room, 0, MAX_WINDOW_BYTES);
+  }
+}

@@ -1,0 +1,281 @@
+package io.meridel.core.replication;
+
+import static io.meridel.core.runtime.Context.SECOND;
+
+import io.meridel.core.Rule;
+import io.meridel.core.delivery.Deliverer;
+import io.meridel.core.delivery.DeliveryRule;
+import io.meridel.core.link.Links;
+import io.meridel.core.link.Peer;
+import io.meridel.core.retention.Budget;
+import io.meridel.core.runtime.Context;
+import io.meridel.core.runtime.SyncQueue;
+import io.meridel.core.stream.StreamState;
+import io.meridel.core.stream.StreamTable;
+import io.meridel.wire.Batch;
+import io.meridel.wire.BatchHeader;
+import io.meridel.wire.Frontier;
+import io.meridel.wire.Ids;
+import io.meridel.wire.peer.PeerFrame;
+import java.util.LinkedHashSet;
+import java.util.Set;
+import org.jspecify.annotations.Nullable;
+
+/** Stores batches, from this server's sequencer or from parents, and passes them to children. */
+public final class Replicator {
+  /** A stream that resumes after this long is announced, since requests for it may have lapsed. */
+  private static final long ANNOUNCE_AFTER_IDLE = 5 * SECOND;
+
+  private final Context context;
+  private final StreamTable streams;
+  private final Links links;
+  private final SyncQueue syncQueue;
+  private final Deliverer deliverer;
+  private final Budget budget;
+  private final Fetcher fetcher;
+  private final Feeder feeder;
+  private final Set<StreamState> syncedStreams = new LinkedHashSet<>();
+  private final Set<StreamState> custodyStreams = new LinkedHashSet<>();
+  private long custodianAt;
+  private CopyListener copyListener = (server, stream, durable) -> {};
+
+  /** Learns which prefix of a stream a server, possibly this one, has synced. */
+  public interface CopyListener {
+    void onCopy(long server, long stream, long durable);
+  }
+
+  public Replicator(
+      Context context,
+      StreamTable streams,
+      Links links,
+      SyncQueue syncQueue,
+      Deliverer deliverer,
+      Budget budget) {
+    this.context = context;
+    this.streams = streams;
+    this.links = links;
+    this.syncQueue = syncQueue;
+    this.deliverer = deliverer;
+    this.budget = budget;
+    this.fetcher = new Fetcher(context, streams, links, syncQueue, deliverer, budget);
+    this.feeder = new Feeder(context, fetcher);
+  }
+
+  public void setCopyListener(CopyListener listener) {
+    copyListener = listener;
+  }
+
+  /** Appends the next batch of a stream that this server writes. */
+  public void appendOwn(Batch batch) {
+    append(streams.get(batch.header().stream()), batch, null, false);
+  }
+
+  /** Notes that a reachable server holds the literal frontier {@code available} durably. */
+  public void onAvailable(Frontier available) {
+    available.forEach((stream, sequence) -> fetcher.request(streams.get(stream), sequence, ""));
+  }
+
+  /** Notes that another server has delivered {@code delivered}, so two copies of it existed. */
+  public void onDeliveredElsewhere(Frontier delivered) {
+    onAvailable(delivered);
+    if (context.isEnabled(Rule.DELIVERY_ELSEWHERE_PROVES_COPY)) {
+      delivered.forEach((stream, sequence) -> streams.get(stream).advanceCopied(sequence, false));
+    }
+  }
+
+  public void onTransfer(Peer sender, PeerFrame.Transfer transfer) {
+    Batch batch = transfer.batch();
+    BatchHeader header = batch.header();
+    StreamState stream = streams.get(header.stream());
+    if (!fetcher.acceptTransfer(stream, sender, transfer)) {
+      return;
+    }
+    requestDependencies(header);
+    // A held batch in the reserve could crowd out the very batches that it waits for.
+    boolean deliverable =
+        streams.covers(StreamState::getLogged, header.dependencies())
+            || !context.isEnabled(Rule.RESERVE_ADMITS_ONLY_DELIVERABLE);
+    if (budget.hasReserve(batch.bytes().size()) && (deliverable || budget.hasRoom())) {
+      append(stream, batch, sender, transfer.backlog());
+    } else {
+      fetcher.suspend(stream, batch);
+    }
+  }
+
+  public void onFetch(Peer child, PeerFrame.Fetch fetch) {
+    StreamState stream = streams.get(fetch.stream());
+    fetcher.activate(stream);
+    feeder.open(child, stream, fetch);
+  }
+
+  public void onCredit(Peer child, PeerFrame.Credit credit) {
+    recordCopy(child, credit.stream(), credit.durable());
+    feeder.onCredit(child, credit);
+  }
+
+  public void onCancel(Peer child, PeerFrame.Cancel cancel) {
+    feeder.onCancel(child, cancel);
+  }
+
+  public void onOffer(Peer parent, PeerFrame.Offer offer) {
+    recordCopy(parent, offer.stream(), offer.durable());
+    fetcher.onOffer(parent, offer);
+  }
+
+  public void onFeedEnded(Peer parent, PeerFrame.FeedEnded ended) {
+    fetcher.onFeedEnded(parent, ended);
+  }
+
+  public void onSynced(Peer custodian, PeerFrame.Synced synced) {
+    recordCopy(custodian, synced.stream(), synced.durable());
+  }
+
+  public void onLocate(Peer sender, PeerFrame.Locate locate) {
+    if (locate.relay()) {
+      PeerFrame relayed =
+          new PeerFrame.Locate(locate.stream(), locate.sequence(), locate.requester(), false);
+      links.getLiveSitePeers().forEach(peer -> peer.send(relayed));
+    }
+    StreamState stream = streams.find(locate.stream());
+    if (stream == null || stream.getReceived() == 0) {
+      return;
+    }
+    PeerFrame.Holding holding = describe(stream, locate.sequence());
+    if (locate.requester() == sender.getId()) {
+      sender.send(holding);
+    } else if (holding.available() && holding.received() >= locate.sequence()) {
+      Peer requester = links.require(locate.requester());
+      if (requester != null) {
+        requester.send(holding);
+      }
+    }
+  }
+
+  public void onHolding(Peer holder, PeerFrame.Holding holding) {
+    StreamState stream = streams.get(holding.stream());
+    if (holding.sequencer() != Ids.NONE) {
+      stream.setOrigin(holding.sequencer(), holding.site());
+    }
+    recordCopy(holder, holding.stream(), holding.durable());
+    fetcher.onHolding(stream, holder, holding);
+  }
+
+  public void onConnectionLost(Peer peer) {
+    feeder.closeAll(peer);
+    fetcher.restartAll(peer);
+  }
+
+  /** Resumes the search for what the held batches wait for, and for their second copies. */
+  public void tick() {
+    for (Deliverer.HeldStream held : deliverer.listHeld()) {
+      if (held.obstacle() instanceof DeliveryRule.MissingDependency missing) {
+        fetcher.requestQuietly(streams.get(missing.stream()), missing.sequence());
+      } else if (held.obstacle() instanceof DeliveryRule.NoSecondCopy) {
+        fetcher.findSecondCopy(held.stream());
+      }
+    }
+    fetcher.tick();
+    feeder.tick();
+  }
+
+  /** Reports this cycle's finished syncs to parents, children and sequencers. */
+  public void runCycle() {
+    for (StreamState stream : syncedStreams) {
+      feeder.sendOffers(stream);
+      copyListener.onCopy(context.getSelfId(), stream.getId(), stream.getDurable());
+    }
+    for (StreamState stream : custodyStreams) {
+      Peer sequencer = links.require(stream.getSequencer());
+      if (sequencer != null && !fetcher.isParent(stream, sequencer)) {
+        sequencer.send(new PeerFrame.Synced(stream.getId(), stream.getDurable()));
+      }
+    }
+    syncedStreams.clear();
+    custodyStreams.clear();
+    fetcher.sendCredits();
+    feeder.runCycle();
+  }
+
+  public boolean isGateway() {
+    return fetcher.isGateway();
+  }
+
+  /** Returns whether a recent batch named this server as a custodian. */
+  public boolean isCustodian() {
+    return context.getAge(custodianAt) < SECOND;
+  }
+
+  /** Returns whether a reachable server has lately offered missing data of {@code stream}. */
+  public boolean isOffered(StreamState stream) {
+    return fetcher.isOffered(stream);
+  }
+
+  public boolean isRelay() {
+    return feeder.isFeeding();
+  }
+
+  private void append(StreamState stream, Batch batch, @Nullable Peer parent, boolean backlog) {
+    BatchHeader header = batch.header();
+    long lastSequence = header.computeLastSequence();
+    context.getLog().appendBatch(batch);
+    stream.describe(header);
+    streams.advanceReceived(stream, lastSequence);
+    deliverer.add(stream, batch, backlog);
+    feeder.onAppended(stream, backlog);
+    if (fetcher.recordProgress(stream) > ANNOUNCE_AFTER_IDLE) {
+      PeerFrame announcement = describe(stream, 0);
+      links.getSiteLinks().forEach(peer -> peer.send(announcement));
+      if (parent == null || !parent.isLocal()) {
+        links.getLiveSitePeers().forEach(peer -> peer.send(announcement));
+      }
+    }
+    boolean custodian = !backlog && header.custodians().contains(context.getSelfId());
+    syncQueue.runWhenDurable(
+        () -> {
+          stream.advanceDurable(lastSequence);
+          syncedStreams.add(stream);
+          if (custodian) {
+            custodyStreams.add(stream);
+            custodianAt = context.getNow();
+          }
+        });
+  }
+
+  private void requestDependencies(BatchHeader header) {
+    header
+        .dependencies()
+        .forEach(
+            (id, sequence) -> {
+              StreamState dependency = streams.get(id);
+              if (header.sideStream()) {
+                fetcher.requestQuietly(dependency, sequence);
+                return;
+              }
+              // A shared stream depends only on what some server had delivered or acknowledged.
+              fetcher.request(dependency, sequence, header.site());
+              if (context.isEnabled(Rule.DELIVERY_ELSEWHERE_PROVES_COPY)) {
+                dependency.advanceCopied(sequence, false);
+              }
+            });
+  }
+
+  private void recordCopy(Peer peer, long stream, long durable) {
+    streams.get(stream).advanceCopied(durable, peer.isLocal());
+    copyListener.onCopy(peer.getId(), stream, durable);
+  }
+
+  private PeerFrame.Holding describe(StreamState stream, long sequence) {
+    boolean available =
+        sequence > stream.getReceived()
+            || (sequence > 0 && context.getLog().findBatch(stream.getId(), sequence) != null);
+    return new PeerFrame.Holding(
+        stream.getId(),
+        stream.getSequencer(),
+        stream.getSite(),
+        sequence,
+        available,
+        stream.getReceived(),
+        stream.getDurable(),
+        fetcher.isRooted(stream));
+  }
+}

@@ -1,0 +1,386 @@
+package io.meridel.core.replication;
+
+import static io.meridel.core.runtime.Context.MILLISECOND;
+import static io.meridel.core.runtime.Context.SECOND;
+
+import io.meridel.core.link.Links;
+import io.meridel.core.link.Peer;
+import io.meridel.core.runtime.Context;
+import io.meridel.core.stream.StreamState;
+import io.meridel.wire.Ids;
+import io.meridel.wire.peer.PeerFrame;
+import java.util.function.BooleanSupplier;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Chooses the parent of one stream. It follows the relay tree, searches for a server that is ahead
+ * when known data does not arrive, and returns to the tree once the preferred parent has caught up.
+ */
+final class StreamFetch {
+  private static final long GATEWAY_STALL_TIMEOUT = 150 * MILLISECOND;
+  private static final long SITE_STALL_TIMEOUT = 250 * MILLISECOND;
+  private static final long TRANSFER_TIMEOUT = 3 * SECOND / 2;
+  private static final long SEARCH_INTERVAL = 200 * MILLISECOND;
+  private static final long COLD_SEARCH_INTERVAL = 5 * SECOND;
+
+  /** Without news of a reachable holder for this long, the missing data is taken as unreachable. */
+  private static final long HOT_DURATION = 5 * SECOND / 2;
+
+  private static final long KEEPALIVE_INTERVAL = SECOND;
+  private static final long IDLE_TIMEOUT = 10 * SECOND;
+
+  private final Context context;
+  private final Links links;
+  private final StreamState stream;
+  private RelayTree tree = new RelayTree(null, false, 0);
+  private long treeInputs;
+  private @Nullable Peer parent;
+  private long parentEpoch;
+  private long requestId;
+  private @Nullable Runnable cancelPrevious;
+  private long offered;
+  private boolean parentRooted;
+  private boolean backlog;
+  private int windowBytes;
+  private long creditedDurable;
+  private long creditSentAt;
+  private long activeAt;
+  private long appendedAt;
+  private long waitingSince;
+  private long hotAt;
+  private String holderSite = "";
+  private long searchedAt;
+  private boolean searching;
+  private boolean searchingOtherSites;
+  private boolean parentLackedBatch;
+  private long probedAt;
+  private long probedSequence;
+  private long copySearchedAt;
+  private int timeoutCount;
+  private @Nullable BooleanSupplier resumeCondition;
+
+  StreamFetch(Context context, Links links, StreamState stream, int windowBytes) {
+    this.context = context;
+    this.links = links;
+    this.stream = stream;
+    this.windowBytes = windowBytes;
+    this.activeAt = context.getNow();
+    this.waitingSince = activeAt;
+  }
+
+  StreamState getStream() {
+    return stream;
+  }
+
+  boolean isBacklog() {
+    return backlog;
+  }
+
+  boolean isHot() {
+    return context.getAge(hotAt) < HOT_DURATION;
+  }
+
+  boolean hasParent(Peer peer) {
+    return peer.equals(parent);
+  }
+
+  boolean hasRemoteParent() {
+    return parent != null && !parent.isLocal();
+  }
+
+  /** Returns whether children can rely on this server without forming a cycle. */
+  boolean isRooted() {
+    return stream.getSequencer() == context.getSelfId()
+        || hasRemoteParent()
+        || (parent != null && parent.equals(tree.parent()) && parentRooted);
+  }
+
+  /** Notes news of a holder of missing data, in {@code site} if that is not empty. */
+  void markHot(boolean wasComplete, String site) {
+    if (wasComplete || !isHot()) {
+      waitingSince = Math.max(waitingSince, context.getNow());
+    }
+    hotAt = context.getNow();
+    if (!site.isEmpty() && !site.equals(context.getSelf().site())) {
+      holderSite = site;
+    }
+  }
+
+  /** Notes an appended batch, and returns the time since the previous one. */
+  long recordProgress() {
+    long idleDuration = context.getAge(appendedAt);
+    appendedAt = context.getNow();
+    activeAt = appendedAt;
+    waitingSince = appendedAt;
+    searching = false;
+    timeoutCount = 0;
+    return idleDuration;
+  }
+
+  void onTransfer(Peer sender, PeerFrame.Transfer transfer) {
+    if (isCurrent(sender, transfer.requestId())) {
+      backlog = transfer.backlog();
+      cancelPreviousParent();
+      if (transfer.batch().header().firstSequence() > stream.getReceived() + 1) {
+        fetchFrom(sender);
+      }
+    }
+  }
+
+  void onOffer(Peer sender, PeerFrame.Offer offer) {
+    if (isCurrent(sender, offer.requestId())) {
+      offered = offer.received();
+      parentRooted = offer.rooted();
+    }
+  }
+
+  void onFeedEnded(Peer sender, PeerFrame.FeedEnded ended) {
+    if (!isCurrent(sender, ended.requestId())) {
+      return;
+    }
+    if (ended.missing()) {
+      parent = null;
+      parentLackedBatch = true;
+      hotAt = context.getNow();
+      waitingSince = context.getNow();
+      search(tree.gateway());
+    } else {
+      fetchFrom(sender);
+    }
+  }
+
+  void onHolding(Peer holder, PeerFrame.Holding holding) {
+    if (!holding.available() || holder.equals(parent) || resumeCondition != null) {
+      return;
+    }
+    boolean preferredIsLevel =
+        holder.equals(tree.parent())
+            && (holding.rooted() || !holder.isLocal())
+            && holding.sequence() == probedSequence
+            && holding.received() + 1 >= probedSequence;
+    boolean found =
+        searching
+            && holding.sequence() == stream.getReceived() + 1
+            && holding.received() >= holding.sequence()
+            && (holder.isLocal() || searchingOtherSites);
+    if (preferredIsLevel || found) {
+      fetchFrom(holder);
+      offered = holding.received();
+    }
+  }
+
+  /** Stops the transfer until {@code condition} holds. */
+  void suspend(BooleanSupplier condition) {
+    resumeCondition = condition;
+    cancel();
+  }
+
+  /** Repeats the request, since frames of the current one may be lost. */
+  void restart() {
+    if (parent != null) {
+      fetchFrom(parent);
+    }
+  }
+
+  /** Asks the neighbours what they have synced, if the parent and children have not said so. */
+  void findSecondCopy() {
+    if (context.getAge(Math.max(appendedAt, copySearchedAt))
+        > (context.getAge(activeAt) < IDLE_TIMEOUT ? SEARCH_INTERVAL : SECOND)) {
+      copySearchedAt = context.getNow();
+      PeerFrame locate = createLocate(false);
+      links.getLivePeers().forEach(peer -> peer.send(locate));
+    }
+  }
+
+  /** Tells the parent of a new durable prefix or a much larger window. */
+  void sendCredit(int newWindowBytes) {
+    boolean due =
+        stream.getDurable() > creditedDurable
+            || newWindowBytes > 2L * windowBytes
+            || context.getAge(creditSentAt) > KEEPALIVE_INTERVAL;
+    if (windowBytes == 0) {
+      waitingSince = context.getNow();
+    }
+    if (parent == null) {
+      windowBytes = newWindowBytes;
+    } else if (due) {
+      windowBytes = newWindowBytes;
+      creditedDurable = stream.getDurable();
+      creditSentAt = context.getNow();
+      parent.send(new PeerFrame.Credit(stream.getId(), requestId, creditedDurable, windowBytes));
+    }
+  }
+
+  /** Runs the timers. Returns false once the stream is complete and idle. */
+  boolean tick() {
+    boolean incomplete = stream.getKnown() > stream.getReceived();
+    if (!incomplete
+        && stream.getLogged() == stream.getReceived()
+        && context.getAge(activeAt) > IDLE_TIMEOUT) {
+      cancel();
+      return false;
+    }
+    if (resumeCondition != null) {
+      if (!resumeCondition.getAsBoolean()) {
+        return true;
+      }
+      resumeCondition = null;
+      waitingSince = context.getNow();
+    }
+    followTree();
+    if (parent != null) {
+      parent.requireFastPings();
+    }
+    if (incomplete && windowBytes > 0) {
+      handleStall();
+    }
+    return true;
+  }
+
+  void followTree() {
+    if (stream.getSite().isEmpty() || resumeCondition != null) {
+      return;
+    }
+    if (parent != null && (!parent.isUsable() || parent.getEpoch() != parentEpoch)) {
+      cancel();
+    }
+    Peer previousPreferred = tree.parent();
+    Peer sequencer = links.find(stream.getSequencer());
+    long inputs =
+        Ids.mix(
+            links.getServingSiteMembers().hashCode(),
+            sequencer != null && sequencer.isResponsive() ? 1 : 2);
+    if (inputs != treeInputs
+        || tree.gateway()
+        || previousPreferred == null
+        || !previousPreferred.isLive()) {
+      treeInputs = inputs;
+      tree = RelayTree.compute(context, links, stream);
+    }
+    Peer preferred = tree.parent();
+    if (preferred == null || preferred.equals(parent)) {
+      return;
+    }
+    if (parent == null ? !parentLackedBatch : parent.equals(previousPreferred)) {
+      fetchFrom(preferred);
+    } else if (context.getAge(probedAt) > KEEPALIVE_INTERVAL) {
+      probedAt = context.getNow();
+      probedSequence = stream.getReceived() + 1;
+      preferred.send(createLocate(false));
+    }
+  }
+
+  private void handleStall() {
+    long stallDuration = context.getAge(waitingSince);
+    boolean responsive = parent != null && (parent.isResponsive() || !parent.isLive());
+    if (parent != null && responsive && offered > stream.getReceived()) {
+      // The parent answers pings and has the data, so the data connection is slow or silent.
+      if (stallDuration > (backlog ? 2 : 1) * (TRANSFER_TIMEOUT << Math.min(timeoutCount, 4))) {
+        timeoutCount++;
+        parent.reconnect();
+        fetchFrom(parent);
+      }
+      return;
+    }
+    boolean crossesSites = tree.gateway() || hasRemoteParent();
+    if (stallDuration
+        < (!responsive ? 0 : crossesSites ? GATEWAY_STALL_TIMEOUT : SITE_STALL_TIMEOUT)) {
+      return;
+    }
+    Peer holder = links.findSiteLink(holderSite);
+    boolean hot = isHot();
+    holderSite = "";
+    if (crossesSites
+        && hot
+        && !parentLackedBatch
+        && holder != null
+        && holder.isResponsive()
+        && !holder.equals(parent)) {
+      // That site sent a batch that depends on the missing one, which saves a round trip.
+      fetchFrom(holder);
+    } else if (context.getAge(searchedAt)
+        > (!hot
+            ? COLD_SEARCH_INTERVAL
+            : parentLackedBatch && !searchingOtherSites ? 0 : SEARCH_INTERVAL)) {
+      // The others leave the wide-area link to the gateway, so that a batch enters the site once.
+      long gatewayTimeout =
+          parent != null && parentRooted
+              ? 5 * SECOND
+              : 500 * MILLISECOND + 150 * MILLISECOND * tree.index();
+      boolean unknownOrigin = stream.getSite().isEmpty();
+      search(
+          crossesSites
+              || parentLackedBatch
+              || unknownOrigin
+              || (hot && stallDuration > gatewayTimeout));
+      searchingOtherSites &= !unknownOrigin;
+    }
+  }
+
+  private void search(boolean otherSites) {
+    searchedAt = context.getNow();
+    searching = true;
+    searchingOtherSites = otherSites;
+    PeerFrame locate = createLocate(false);
+    links.getLiveSitePeers().forEach(peer -> peer.send(locate));
+    if (otherSites) {
+      // A released batch is left only at its custodians, which are mostly in the stream's site.
+      boolean wide = context.getAge(waitingSince) > SECOND;
+      for (Peer peer : links.getSiteLinks()) {
+        peer.send(
+            createLocate(
+                wide || (parentLackedBatch && peer.getInfo().site().equals(stream.getSite()))));
+      }
+    }
+  }
+
+  private PeerFrame createLocate(boolean relay) {
+    return new PeerFrame.Locate(
+        stream.getId(), stream.getReceived() + 1, context.getSelfId(), relay);
+  }
+
+  /** Switches parents. The previous one keeps sending until the new one's first batch arrives. */
+  private void fetchFrom(Peer peer) {
+    cancelPreviousParent();
+    Peer previous = parent;
+    if (previous != null && !previous.equals(peer)) {
+      PeerFrame cancel = new PeerFrame.Cancel(stream.getId(), requestId);
+      cancelPrevious = () -> previous.send(cancel);
+      if (backlog) {
+        cancelPreviousParent();
+      }
+    }
+    parent = peer;
+    parentEpoch = peer.getEpoch();
+    requestId = context.generateId() >>> Integer.SIZE;
+    offered = 0;
+    parentRooted = false;
+    searching = false;
+    parentLackedBatch = false;
+    waitingSince = context.getNow() + peer.getRoundTrip();
+    creditedDurable = 0;
+    creditSentAt = context.getNow();
+    peer.requireFastPings();
+    peer.send(
+        new PeerFrame.Fetch(stream.getId(), requestId, stream.getReceived() + 1, windowBytes));
+  }
+
+  private void cancel() {
+    cancelPreviousParent();
+    if (parent != null) {
+      parent.send(new PeerFrame.Cancel(stream.getId(), requestId));
+      parent = null;
+    }
+  }
+
+  private void cancelPreviousParent() {
+    if (cancelPrevious != null) {
+      cancelPrevious.run();
+      cancelPrevious = null;
+    }
+  }
+
+  private boolean isCurrent(Peer sender, long frameRequestId) {
+    return sender.equals(parent) && frameRequestId == requestId;
+  }
+}

@@ -1,0 +1,111 @@
+package io.meridel.core.roster;
+
+import io.meridel.wire.ControlRecord;
+import io.meridel.wire.Ids;
+import io.meridel.wire.ServerInfo;
+import java.util.ArrayList;
+import java.util.Collection;
+import java.util.Collections;
+import java.util.HashSet;
+import java.util.LinkedHashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.TreeMap;
+import java.util.TreeSet;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The servers of the cluster: those of the cluster file and of delivered additions, less delivered
+ * retirements. A retirement is permanent, so concurrent changes converge in any delivery order.
+ */
+public final class Roster {
+  private final Map<Long, ServerInfo> known = new TreeMap<>();
+  private final Set<ControlRecord> changes = new LinkedHashSet<>();
+  private final Set<Long> retired = new HashSet<>();
+  private final Set<Long> members = new TreeSet<>();
+  private final Map<String, List<Long>> membersBySite = new TreeMap<>();
+  private long digest;
+
+  public Roster(List<ServerInfo> configured) {
+    configured.forEach(server -> known.put(server.computeId(), server));
+    rebuildMembers();
+  }
+
+  /** Returns an order-free digest of a set of server ids. */
+  public static long computeDigest(Collection<Long> servers) {
+    return servers.stream().mapToLong(server -> Ids.mix(server, 0)).sum();
+  }
+
+  /** Applies a delivered record. Records of other kinds and repeated records have no effect. */
+  public void apply(ControlRecord record) {
+    switch (record) {
+      case ControlRecord.AddServer add -> known.putIfAbsent(add.server().computeId(), add.server());
+      case ControlRecord.RetireServer retire -> retired.add(Ids.hashName(retire.name()));
+      default -> {
+        return;
+      }
+    }
+    changes.add(record);
+    rebuildMembers();
+  }
+
+  /** Returns the applied records, from which {@link #apply} restores this roster. */
+  public List<ControlRecord> listChanges() {
+    return List.copyOf(changes);
+  }
+
+  public boolean contains(long server) {
+    return members.contains(server);
+  }
+
+  public boolean isRetired(long server) {
+    return retired.contains(server);
+  }
+
+  /** Returns a current or retired server, or null. */
+  public @Nullable ServerInfo find(long server) {
+    return known.get(server);
+  }
+
+  /** Returns a server's name, or its id in hexadecimal if no delivered record names it. */
+  public String getName(long server) {
+    ServerInfo info = known.get(server);
+    return info == null ? Ids.format(server) : info.name();
+  }
+
+  public List<String> getSortedNames(Collection<Long> servers) {
+    return servers.stream().map(this::getName).sorted().toList();
+  }
+
+  /** Returns the member ids in ascending order. */
+  public Set<Long> getMembers() {
+    return Collections.unmodifiableSet(members);
+  }
+
+  public Set<String> getSites() {
+    return Collections.unmodifiableSet(membersBySite.keySet());
+  }
+
+  /** Returns the member ids of {@code site} in ascending order. */
+  public List<Long> getSiteMembers(String site) {
+    return membersBySite.getOrDefault(site, List.of());
+  }
+
+  public long getDigest() {
+    return digest;
+  }
+
+  private void rebuildMembers() {
+    members.clear();
+    membersBySite.clear();
+    known.forEach(
+        (id, server) -> {
+          if (!retired.contains(id)) {
+            members.add(id);
+            membersBySite.computeIfAbsent(server.site(), site -> new ArrayList<>()).add(id);
+          }
+        });
+    digest = computeDigest(members);
+  }
+}

@@ -1,0 +1,185 @@
+package io.meridel.core.sequencing;
+
+import static io.meridel.core.runtime.Context.MILLISECOND;
+
+import io.meridel.core.Rule;
+import io.meridel.core.link.Links;
+import io.meridel.core.link.Peer;
+import io.meridel.core.retention.Custody;
+import io.meridel.core.runtime.Context;
+import io.meridel.core.stream.StreamRange;
+import io.meridel.wire.BatchHeader;
+import io.meridel.wire.peer.PeerFrame;
+import java.util.ArrayDeque;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.LinkedHashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.TreeMap;
+import java.util.function.Consumer;
+
+/** Acknowledges a stream's batches, in order, once two custodians have each synced them. */
+final class AcknowledgementTracker {
+  private static final long EXTRA_CUSTODIAN_DELAY = 100 * MILLISECOND;
+
+  private record SealedBatch(
+      BatchHeader header,
+      long lastSequence,
+      int length,
+      long sealedAt,
+      List<Consumer<Submission.Receipt>> callbacks) {}
+
+  private final Context context;
+  private final Links links;
+  private final Custody custody;
+  private final CustodianSelector selector;
+  private final long stream;
+  private final ArrayDeque<SealedBatch> batches = new ArrayDeque<>();
+  private final Map<Long, Long> durableByServer = new HashMap<>();
+
+  /** Each request starts at the oldest unacknowledged batch, so the end of a grant describes it. */
+  private final Map<Long, Long> grantedByServer = new TreeMap<>();
+
+  private final Set<Long> askedServers = new LinkedHashSet<>();
+  private long acknowledgedSequence;
+  private long byteCount;
+  private long askedAt;
+  private long progressAt;
+
+  AcknowledgementTracker(
+      Context context, Links links, Custody custody, CustodianSelector selector, long stream) {
+    this.context = context;
+    this.links = links;
+    this.custody = custody;
+    this.selector = selector;
+    this.stream = stream;
+  }
+
+  long getStream() {
+    return stream;
+  }
+
+  long getAcknowledgedSequence() {
+    return acknowledgedSequence;
+  }
+
+  long getUnacknowledgedBytes() {
+    return byteCount;
+  }
+
+  boolean isEmpty() {
+    return batches.isEmpty();
+  }
+
+  /** Returns for how long batches have waited without any acknowledgement. */
+  long getStallDuration() {
+    return batches.isEmpty() ? 0 : context.getAge(progressAt);
+  }
+
+  void add(BatchHeader header, int length, List<Consumer<Submission.Receipt>> callbacks) {
+    if (batches.isEmpty()) {
+      progressAt = context.getNow();
+    }
+    batches.add(
+        new SealedBatch(header, header.computeLastSequence(), length, context.getNow(), callbacks));
+    byteCount += length;
+  }
+
+  void onCopy(long server, long durable) {
+    durableByServer.put(server, durable);
+    acknowledgeReady();
+  }
+
+  void onGrant(long server, long lastSequence) {
+    grantedByServer.merge(server, lastSequence, Math::max);
+    acknowledgeReady();
+  }
+
+  /** Drops all batches without acknowledging them. */
+  void clear() {
+    batches.clear();
+  }
+
+  /** Asks one more server for custody each time the oldest batch has waited another 100 ms. */
+  void tick() {
+    if (batches.isEmpty()) {
+      return;
+    }
+    SealedBatch oldest = batches.element();
+    long delay =
+        EXTRA_CUSTODIAN_DELAY
+            + (links.getLiveSitePeers().isEmpty() ? 2 * links.getMaxRoundTrip() : 0);
+    if (context.getAge(Math.max(oldest.sealedAt(), askedAt)) < delay) {
+      return;
+    }
+    askedAt = context.getNow();
+    selector.rotate();
+    List<Long> candidates = selector.rankCandidates();
+    askedServers.retainAll(candidates);
+    candidates.stream()
+        .filter(
+            server ->
+                !askedServers.contains(server) && !oldest.header().custodians().contains(server))
+        .findFirst()
+        .ifPresent(askedServers::add);
+    // The named custodians are asked again too, since a report of theirs may be lost.
+    Set<Long> servers = new LinkedHashSet<>(askedServers);
+    servers.addAll(oldest.header().custodians());
+    StreamRange range =
+        new StreamRange(stream, oldest.header().firstSequence(), batches.getLast().lastSequence());
+    for (long server : servers) {
+      Peer peer = links.find(server);
+      if (peer != null) {
+        peer.send(
+            new PeerFrame.CustodyRequest(stream, range.firstSequence(), range.lastSequence()));
+      } else if (server == context.getSelfId()) {
+        custody.accept(range, () -> onGrant(server, range.lastSequence()));
+      }
+    }
+  }
+
+  private void acknowledgeReady() {
+    while (!batches.isEmpty()) {
+      SealedBatch batch = batches.element();
+      List<Long> holders = findHolders(batch);
+      if (holders.size() < 2) {
+        return;
+      }
+      batches.remove();
+      byteCount -= batch.length();
+      acknowledgedSequence = batch.lastSequence();
+      progressAt = context.getNow();
+      askedServers.clear();
+      List<Long> storedOn = List.copyOf(holders.subList(0, 2));
+      long sequence = batch.header().firstSequence();
+      for (int index = 0; index < batch.callbacks().size(); index++) {
+        batch
+            .callbacks()
+            .get(index)
+            .accept(
+                new Submission.Receipt(stream, sequence, batch.header().dependencies(), storedOn));
+        sequence += batch.header().runs().get(index).count();
+      }
+    }
+  }
+
+  private List<Long> findHolders(SealedBatch batch) {
+    List<Long> holders = new ArrayList<>(2);
+    for (long custodian : batch.header().custodians()) {
+      if (durableByServer.getOrDefault(custodian, 0L) >= batch.lastSequence()) {
+        holders.add(custodian);
+      }
+    }
+    grantedByServer.forEach(
+        (server, granted) -> {
+          if (granted >= batch.lastSequence() && !holders.contains(server)) {
+            holders.add(server);
+          }
+        });
+    return holders.isEmpty() || context.isEnabled(Rule.ACKNOWLEDGE_AFTER_TWO_DISKS)
+        ? holders
+        : batch.header().custodians();
+  }
+}

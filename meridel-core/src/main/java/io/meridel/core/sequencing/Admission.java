@@ -1,0 +1,118 @@
+package io.meridel.core.sequencing;
+
+import static io.meridel.core.runtime.Context.SECOND;
+
+import io.meridel.core.journal.Journal;
+import io.meridel.core.link.Links;
+import io.meridel.core.link.Peer;
+import io.meridel.core.membership.CurrentView;
+import io.meridel.core.membership.Readiness;
+import io.meridel.core.retention.Budget;
+import io.meridel.core.roster.Roster;
+import io.meridel.core.runtime.Context;
+import io.meridel.core.stream.StreamState;
+import io.meridel.core.stream.StreamTable;
+import io.meridel.wire.Frontier;
+import io.meridel.wire.ProducerRun;
+import io.meridel.wire.RefusalReason;
+import org.jspecify.annotations.Nullable;
+
+/** Decides whether this server takes a send, and whether the send may enter a shared stream. */
+public final class Admission {
+  /** A shorter loss of all links delays sends instead of refusing them. */
+  private static final long ISOLATION_TIMEOUT = 3 * SECOND / 2;
+
+  private final Context context;
+  private final Roster roster;
+  private final Links links;
+  private final StreamTable streams;
+  private final Journal journal;
+  private final CurrentView view;
+  private final Budget budget;
+  private final Readiness readiness;
+
+  /** The tokens of runs acknowledged here that are not held, and not yet delivered here. */
+  private Frontier acknowledged = Frontier.EMPTY;
+
+  private Frontier dependencies = Frontier.EMPTY;
+  private @Nullable Frontier dependenciesBase;
+
+  public Admission(Sequencer.Services services, Journal journal, Readiness readiness) {
+    this.context = services.context();
+    this.roster = services.roster();
+    this.links = services.links();
+    this.streams = services.streams();
+    this.view = services.view();
+    this.budget = services.budget();
+    this.journal = journal;
+    this.readiness = readiness;
+  }
+
+  /** Returns why a send is refused now, or null. */
+  public @Nullable RefusalReason findRefusal() {
+    if (roster.isRetired(context.getSelfId())) {
+      return RefusalReason.RETIRED;
+    }
+    if (!readiness.isReady()) {
+      return RefusalReason.CATCHING_UP;
+    }
+    if (!budget.hasRoom()) {
+      return budget.getRefusalReason();
+    }
+    if (links.getLivePeers().isEmpty()) {
+      return links.getIsolationDuration() > ISOLATION_TIMEOUT
+          ? RefusalReason.NO_SECOND_SERVER
+          : null;
+    }
+    for (Peer peer : links.getLivePeers()) {
+      if (peer.getState().freePermille() > 0) {
+        return null;
+      }
+    }
+    return RefusalReason.BUDGET_FULL;
+  }
+
+  /**
+   * Returns whether a shared stream can carry a run with {@code token} without holding others up.
+   */
+  boolean isShareable(Frontier token) {
+    return token.allMatch(
+        (id, sequence) -> {
+          StreamState stream = streams.find(id);
+          return (stream != null && stream.getLogged() >= sequence)
+              || acknowledged.get(id) >= sequence;
+        });
+  }
+
+  /** Returns whether the message before {@code run} in its producer's order is delivered here. */
+  boolean hasPredecessor(ProducerRun run) {
+    return run.firstSequence() == 1
+        || context.getLog().getProducerMark(run.producer()) >= run.firstSequence() - 1;
+  }
+
+  /**
+   * Returns whether all servers are in the view and nothing is held, so nothing is still to come.
+   */
+  boolean hasWholeHistory() {
+    return view.getDigest() == roster.getDigest()
+        && streams.getUnstable().stream()
+            .noneMatch(stream -> stream.isSideStream() && stream.getLogged() < stream.getKnown());
+  }
+
+  /** Returns what this server has delivered or acknowledged, which covers every shareable token. */
+  Frontier getDependencies() {
+    Frontier delivered = journal.getHead().delivered();
+    if (!delivered.equals(dependenciesBase)) {
+      dependenciesBase = delivered;
+      acknowledged =
+          acknowledged.map((id, sequence) -> streams.get(id).getLogged() < sequence ? sequence : 0);
+      dependencies = delivered.join(acknowledged);
+    }
+    return dependencies;
+  }
+
+  void addAcknowledged(Frontier token) {
+    acknowledged = acknowledged.join(token);
+    dependenciesBase = null;
+  }
+}

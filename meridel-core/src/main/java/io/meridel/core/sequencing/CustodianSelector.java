@@ -1,0 +1,78 @@
+package io.meridel.core.sequencing;
+
+import io.meridel.core.link.Links;
+import io.meridel.core.link.Peer;
+import io.meridel.core.runtime.Context;
+import io.meridel.wire.peer.ServerState;
+import java.util.List;
+import java.util.Map;
+import java.util.TreeMap;
+
+/** Chooses the servers that store a sequencer's batches, rotating over them by free space. */
+final class CustodianSelector {
+  private static final long MIN_CHUNK_BYTES = 256 << 10;
+  private static final long MAX_CHUNK_BYTES = 64 << 20;
+  private static final int CHUNKS_PER_BUDGET = 128;
+
+  private final Context context;
+  private final Links links;
+  private List<Long> custodians = List.of();
+  private long chunkBytes;
+
+  CustodianSelector(Context context, Links links) {
+    this.context = context;
+    this.links = links;
+  }
+
+  /** Returns the two custodians of the next batch, or an empty list if this server is alone. */
+  List<Long> selectPair(int batchBytes) {
+    long maxChunkBytes =
+        Math.clamp(
+            context.getLog().getBudgetBytes() / CHUNKS_PER_BUDGET,
+            MIN_CHUNK_BYTES,
+            MAX_CHUNK_BYTES);
+    if (custodians.isEmpty()
+        || chunkBytes > maxChunkBytes
+        || !isFit(custodians.get(0))
+        || !isFit(custodians.get(1))) {
+      List<Long> ranked = rankCandidates();
+      custodians = ranked.size() < 2 ? List.of() : List.copyOf(ranked.subList(0, 2));
+      chunkBytes = 0;
+    }
+    chunkBytes += batchBytes;
+    return custodians;
+  }
+
+  /** Starts a new chunk with the next batch. */
+  void rotate() {
+    custodians = List.of();
+  }
+
+  /** Returns this server and its live neighbours, the best custodian first. */
+  List<Long> rankCandidates() {
+    Map<Long, Double> scores = new TreeMap<>();
+    scores.put(context.getSelfId(), computeScore(context.getSelfId(), true));
+    for (Peer peer : links.getLivePeers()) {
+      scores.put(peer.getId(), computeScore(peer.getId(), peer.isLocal()));
+    }
+    return scores.entrySet().stream()
+        .sorted(Map.Entry.<Long, Double>comparingByValue().reversed())
+        .map(Map.Entry::getKey)
+        .toList();
+  }
+
+  private boolean isFit(long server) {
+    return links.getServingSiteMembers().contains(server)
+        && links.getState(server).freePermille() > 0;
+  }
+
+  /** Each criterion outweighs all later ones; the last is a random share of the free space. */
+  private double computeScore(long server, boolean local) {
+    ServerState state = links.getState(server);
+    int score = state.freePermille() > 0 ? 16 : 0;
+    score += links.getServingSiteMembers().contains(server) ? 8 : 0;
+    score += state.ready() && state.syncDelayMillis() < 1000 ? 4 : 0;
+    score += local ? 2 : 0;
+    return score + state.freePermille() / 1000.0 * context.getRandom().nextDouble(0.5, 1);
+  }
+}

@@ -1,0 +1,233 @@
+package io.meridel.core.sequencing;
+
+import static io.meridel.core.runtime.Context.MILLISECOND;
+
+import io.meridel.core.Publisher;
+import io.meridel.core.Rule;
+import io.meridel.core.runtime.Context;
+import io.meridel.wire.ControlRecord;
+import io.meridel.wire.Frontier;
+import io.meridel.wire.ProducerId;
+import io.meridel.wire.ProducerRun;
+import io.meridel.wire.RefusalReason;
+import io.meridel.wire.SharedBuffer;
+import java.util.ArrayDeque;
+import java.util.List;
+import java.util.Objects;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * One producer at its accepting server. Its runs go to the shared stream or, while their
+ * predecessors are unreachable, to a side stream.
+ *
+ * <p>On any change of stream all unacknowledged runs are submitted again, in order, after the last
+ * acknowledged one. So no stream holds a message without depending on a copy of its predecessor.
+ */
+final class PublishSession implements Publisher {
+  /** How long a run waits for its predecessors to arrive before it is stored as held. */
+  private static final long PREDECESSOR_TIMEOUT = 400 * MILLISECOND;
+
+  private record Entry(
+      ProducerRun run,
+      Frontier token,
+      List<ControlRecord> controlRecords,
+      SharedBuffer block,
+      long acceptedAt) {}
+
+  private final Publishing publishing;
+  private final Context context;
+  private final Admission admission;
+  private final ProducerId producer;
+  private final Listener listener;
+  private final ArrayDeque<Entry> submitted = new ArrayDeque<>();
+  private final ArrayDeque<Entry> queued = new ArrayDeque<>();
+  private @Nullable StreamWriter sideWriter;
+  private @Nullable ProducerRun firstRun;
+  private Frontier lastStoredToken = Frontier.EMPTY;
+  private Frontier sideToken = Frontier.EMPTY;
+  private long nextSequence;
+  private long highestSubmittedSequence;
+  private long generation;
+  private long blockedSince;
+  private boolean refusing;
+  private boolean closed;
+
+  PublishSession(
+      Publishing publishing,
+      Context context,
+      Admission admission,
+      ProducerId producer,
+      Listener listener) {
+    this.publishing = publishing;
+    this.context = context;
+    this.admission = admission;
+    this.producer = producer;
+    this.listener = listener;
+  }
+
+  @Override
+  public void publish(long firstSequence, int count, Frontier token, SharedBuffer block) {
+    if (refusing || closed) {
+      return;
+    }
+    RefusalReason refusal =
+        nextSequence != 0 && firstSequence != nextSequence
+            ? RefusalReason.SEQUENCE_GAP
+            : admission.findRefusal();
+    if (refusal != null) {
+      refusing = true;
+      listener.onRefused(firstSequence, refusal);
+      return;
+    }
+    enqueue(
+        new ProducerRun(producer, firstSequence, count),
+        context.isEnabled(Rule.DEPEND_ON_CLIENT_TOKEN) ? token : Frontier.EMPTY,
+        List.of(),
+        block);
+  }
+
+  /** Queues a run that is never refused. */
+  void enqueue(
+      ProducerRun run, Frontier token, List<ControlRecord> controlRecords, SharedBuffer block) {
+    block.retain();
+    firstRun = Objects.requireNonNullElse(firstRun, run);
+    nextSequence = run.getLastSequence() + 1;
+    queued.add(new Entry(run, token, controlRecords, block, context.getNow()));
+    publishing.schedule(this, block.size());
+  }
+
+  @Override
+  public void close() {
+    closed = true;
+    restart();
+    discardQueued();
+  }
+
+  /** Returns whether the session has runs without an outcome or an open side stream. */
+  boolean isBusy() {
+    return !submitted.isEmpty() || !queued.isEmpty() || sideWriter != null;
+  }
+
+  /** Handles the failure of the route to the shared stream. */
+  void onRouteFailure() {
+    if (sideWriter == null) {
+      restart();
+    }
+  }
+
+  /** Submits the queued runs that can go now. Returns whether it must be called again later. */
+  boolean submitQueued() {
+    if (sideWriter != null && (sideWriter.isClosed() || isShareable(sideToken))) {
+      restart();
+    }
+    while (!queued.isEmpty()) {
+      Entry entry = queued.element();
+      if (sideWriter != null) {
+        sideToken = sideToken.join(entry.token());
+        sideWriter.append(
+            createSubmission(), admission.getDependencies().join(sideToken).join(lastStoredToken));
+      } else if (isShareable(entry.token())) {
+        if (!publishing.getRouter().isOpen()) {
+          break;
+        }
+        publishing.getRouter().submit(createSubmission(), admission.getDependencies());
+      } else if (!tryOpenSideStream(entry)) {
+        break;
+      }
+    }
+    return !queued.isEmpty() || sideWriter != null;
+  }
+
+  private boolean isShareable(Frontier token) {
+    return admission.isShareable(token)
+        && admission.isShareable(lastStoredToken)
+        && !hasProducerGap();
+  }
+
+  /** Later runs follow the session's first one, so only its predecessor can be missing. */
+  private boolean hasProducerGap() {
+    return firstRun != null && !admission.hasPredecessor(firstRun);
+  }
+
+  private boolean tryOpenSideStream(Entry entry) {
+    if (blockedSince == 0) {
+      blockedSince = entry.acceptedAt();
+    }
+    if (context.getAge(blockedSince) < PREDECESSOR_TIMEOUT || entry.controlRecords().size() > 0) {
+      return false;
+    }
+    boolean skipsNumbers =
+        admission.isShareable(entry.token()) && hasProducerGap() && admission.hasWholeHistory();
+    StreamWriter writer = skipsNumbers ? null : publishing.getSequencer().openSideWriter();
+    if (writer != null) {
+      restart();
+      sideWriter = writer;
+      sideToken = entry.token();
+    } else if (entry.run().firstSequence() > highestSubmittedSequence) {
+      refusing = true;
+      discardQueued();
+      listener.onRefused(
+          entry.run().firstSequence(),
+          skipsNumbers ? RefusalReason.SEQUENCE_GAP : RefusalReason.TOO_MANY_SIDE_STREAMS);
+    }
+    return writer != null;
+  }
+
+  /** Moves the first queued run to the submitted ones. */
+  private Submission createSubmission() {
+    Entry entry = queued.remove();
+    submitted.add(entry);
+    blockedSince = 0;
+    highestSubmittedSequence = Math.max(highestSubmittedSequence, entry.run().getLastSequence());
+    long submittedGeneration = generation;
+    return new Submission(
+        entry.run(),
+        entry.controlRecords(),
+        entry.block(),
+        receipt -> {
+          if (generation == submittedGeneration) {
+            complete(receipt);
+          }
+        });
+  }
+
+  private void complete(Submission.Receipt receipt) {
+    Entry entry = submitted.remove();
+    entry.block().release();
+    ProducerRun run = entry.run();
+    lastStoredToken =
+        receipt
+            .dependencies()
+            .advance(receipt.stream(), receipt.streamSequence() + run.count() - 1);
+    boolean held =
+        sideWriter != null && (!admission.isShareable(receipt.dependencies()) || hasProducerGap());
+    if (!held) {
+      admission.addAcknowledged(lastStoredToken);
+    }
+    listener.onStored(
+        new Stored(
+            run.firstSequence(),
+            run.count(),
+            receipt.stream(),
+            receipt.streamSequence(),
+            receipt.dependencies(),
+            publishing.getNames(receipt.storedOn()),
+            held));
+  }
+
+  private void restart() {
+    generation++;
+    while (!submitted.isEmpty()) {
+      queued.addFirst(submitted.removeLast());
+    }
+    if (sideWriter != null) {
+      sideWriter.close();
+      sideWriter = null;
+    }
+  }
+
+  private void discardQueued() {
+    queued.forEach(entry -> entry.block().release());
+    queued.clear();
+  }
+}

@@ -1,0 +1,148 @@
+package io.meridel.core.sequencing;
+
+import static io.meridel.core.runtime.Context.SECOND;
+
+import io.meridel.core.Publisher;
+import io.meridel.core.link.Peer;
+import io.meridel.core.roster.Roster;
+import io.meridel.core.runtime.Context;
+import io.meridel.wire.ControlRecord;
+import io.meridel.wire.Frontier;
+import io.meridel.wire.ProducerId;
+import io.meridel.wire.ProducerRun;
+import io.meridel.wire.RefusalReason;
+import io.meridel.wire.SharedBuffer;
+import io.meridel.wire.peer.PeerFrame;
+import java.nio.ByteBuffer;
+import java.util.ArrayDeque;
+import java.util.LinkedHashSet;
+import java.util.List;
+import java.util.Set;
+import java.util.function.Consumer;
+
+/** The accepting side of a server: its producers' sessions and their route to a sequencer. */
+public final class Publishing {
+  private static final SharedBuffer NO_BLOCK = SharedBuffer.wrap(ByteBuffer.allocate(0));
+  private static final long RATE_INTERVAL = SECOND / 2;
+
+  private final Context context;
+  private final Roster roster;
+  private final Admission admission;
+  private final Sequencer sequencer;
+  private final SequencerSelector selector;
+  private final Router router;
+  private final Set<PublishSession> busySessions = new LinkedHashSet<>();
+  private final Set<PublishSession> dueSessions = new LinkedHashSet<>();
+  private final ProducerId controlProducer;
+  private final PublishSession controlSession;
+  private final ArrayDeque<Consumer<Frontier>> controlCallbacks = new ArrayDeque<>();
+  private long controlSequence;
+  private long publishedBytes;
+  private long rateSampledAt;
+  private int publishRate;
+
+  public Publishing(Sequencer.Services services, Admission admission, Sequencer sequencer) {
+    this.context = services.context();
+    this.roster = services.roster();
+    this.admission = admission;
+    this.sequencer = sequencer;
+    this.selector = new SequencerSelector(context, services.links(), services.view());
+    this.router = new Router(context, services.links(), sequencer, selector, this::resubmitAll);
+    this.controlProducer = ProducerId.generate(context.getRandom());
+    this.controlSession =
+        new PublishSession(this, context, admission, controlProducer, new ControlListener());
+  }
+
+  public Publisher open(ProducerId producer, Publisher.Listener listener) {
+    return new PublishSession(this, context, admission, producer, listener);
+  }
+
+  /**
+   * Publishes a control record after all that this server has delivered. It may use the reserve,
+   * and waits for a second server. {@code onStored} gets its token.
+   */
+  public void publishControl(ControlRecord record, Consumer<Frontier> onStored) {
+    controlCallbacks.add(onStored);
+    controlSession.enqueue(
+        new ProducerRun(controlProducer, ++controlSequence, 1),
+        Frontier.EMPTY,
+        List.of(record),
+        NO_BLOCK);
+  }
+
+  /** Returns the kibibytes a second that this server's clients publish. */
+  public int getPublishRate() {
+    return publishRate;
+  }
+
+  public boolean isStandby() {
+    return selector.isStandby();
+  }
+
+  public void onStored(PeerFrame.ForwardStored stored) {
+    router.onStored(stored);
+  }
+
+  public void onRejected(PeerFrame.ForwardRejected rejected) {
+    router.onRejected(rejected);
+  }
+
+  public void onConnectionLost(Peer peer) {
+    router.onConnectionLost(peer);
+  }
+
+  public void runCycle() {
+    if (!dueSessions.isEmpty()) {
+      dueSessions.removeIf(session -> !session.submitQueued());
+    }
+  }
+
+  public void tick() {
+    busySessions.removeIf(session -> !session.isBusy());
+    router.tick();
+    long elapsed = context.getAge(rateSampledAt);
+    if (elapsed >= RATE_INTERVAL) {
+      publishRate = (int) ((publishRate + (publishedBytes >> 10) * SECOND / elapsed) / 2);
+      publishedBytes = 0;
+      rateSampledAt = context.getNow();
+    }
+  }
+
+  void schedule(PublishSession session, int byteCount) {
+    busySessions.add(session);
+    dueSessions.add(session);
+    publishedBytes += byteCount;
+  }
+
+  Router getRouter() {
+    return router;
+  }
+
+  Sequencer getSequencer() {
+    return sequencer;
+  }
+
+  List<String> getNames(List<Long> servers) {
+    return servers.stream().map(roster::getName).toList();
+  }
+
+  private void resubmitAll() {
+    busySessions.forEach(PublishSession::onRouteFailure);
+    dueSessions.addAll(busySessions);
+  }
+
+  private final class ControlListener implements Publisher.Listener {
+    @Override
+    public void onStored(Publisher.Stored stored) {
+      controlCallbacks
+          .remove()
+          .accept(stored.dependencies().advance(stored.stream(), stored.streamSequence()));
+    }
+
+    @Override
+    public void onRefused(long firstSequence, RefusalReason reason) {
+      throw new IllegalStateException(
+          "control record " + firstSequence + " was refused: " + reason);
+    }
+  }
+}

@@ -1,0 +1,173 @@
+package io.meridel.core.sequencing;
+
+import static io.meridel.core.runtime.Context.MILLISECOND;
+
+import io.meridel.core.link.Links;
+import io.meridel.core.link.Peer;
+import io.meridel.core.runtime.Context;
+import io.meridel.wire.Frontier;
+import io.meridel.wire.Ids;
+import io.meridel.wire.peer.Lane;
+import io.meridel.wire.peer.PeerFrame;
+import java.util.ArrayDeque;
+import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Carries this server's runs to one shared stream at a time, without waiting for a view.
+ *
+ * <p>A planned change of sequencer first lets the outstanding runs finish. After a failure the
+ * epoch changes, and the sessions submit their unacknowledged runs again.
+ */
+final class Router {
+  private static final long PROGRESS_TIMEOUT = 300 * MILLISECOND;
+
+  private final Context context;
+  private final Links links;
+  private final Sequencer sequencer;
+  private final SequencerSelector selector;
+  private final Runnable onFailure;
+  private final ArrayDeque<Consumer<Submission.Receipt>> outstanding = new ArrayDeque<>();
+  private long target;
+  private @Nullable Peer remote;
+  private @Nullable StreamWriter local;
+  private long epoch;
+  private long nextIndex;
+  private Frontier sentDependencies = Frontier.EMPTY;
+  private long progressAt;
+  private int failureCount;
+  private boolean draining;
+
+  Router(
+      Context context,
+      Links links,
+      Sequencer sequencer,
+      SequencerSelector selector,
+      Runnable onFailure) {
+    this.context = context;
+    this.links = links;
+    this.sequencer = sequencer;
+    this.selector = selector;
+    this.onFailure = onFailure;
+    connect(context.getSelfId());
+  }
+
+  /** Returns whether runs may be submitted now. */
+  boolean isOpen() {
+    return !draining;
+  }
+
+  void submit(Submission submission, Frontier dependencies) {
+    if (outstanding.isEmpty()) {
+      progressAt = context.getNow();
+    }
+    outstanding.add(submission.onStored());
+    if (remote != null) {
+      Frontier changed = dependencies.equals(sentDependencies) ? Frontier.EMPTY : dependencies;
+      sentDependencies = dependencies;
+      remote.send(
+          Lane.LIVE,
+          new PeerFrame.Forward(
+              epoch,
+              nextIndex++,
+              changed,
+              submission.run(),
+              submission.controlRecords(),
+              submission.block()));
+    } else if (local != null) {
+      long submittedEpoch = epoch;
+      local.append(
+          new Submission(
+              submission.run(),
+              submission.controlRecords(),
+              submission.block(),
+              receipt -> {
+                if (epoch == submittedEpoch) {
+                  complete(receipt);
+                }
+              }),
+          dependencies);
+    }
+  }
+
+  void onStored(PeerFrame.ForwardStored stored) {
+    if (stored.epoch() != epoch) {
+      return;
+    }
+    if (stored.firstIndex() != nextIndex - outstanding.size()
+        || stored.streamSequences().size() > outstanding.size()) {
+      fail(false);
+      return;
+    }
+    for (long sequence : stored.streamSequences()) {
+      complete(
+          new Submission.Receipt(
+              stored.stream(), sequence, stored.dependencies(), stored.storedOn()));
+    }
+  }
+
+  void onRejected(PeerFrame.ForwardRejected rejected) {
+    if (rejected.epoch() == epoch) {
+      fail(false);
+    }
+  }
+
+  void onConnectionLost(Peer peer) {
+    if (peer.equals(remote)) {
+      fail(false);
+    }
+  }
+
+  void tick() {
+    long selected = selector.select();
+    // The timeout grows while no sequencer makes progress, so that overload causes no resend storm.
+    boolean stalled =
+        !outstanding.isEmpty()
+            && context.getAge(progressAt) > PROGRESS_TIMEOUT << Math.min(failureCount, 4);
+    if ((local != null && local.isClosed()) || (remote != null && !remote.isLive())) {
+      fail(false);
+    } else if (stalled && (remote != null || selected != target)) {
+      fail(remote != null);
+    } else if (selected != target && outstanding.isEmpty()) {
+      connect(selected);
+    } else {
+      draining = selected != target;
+    }
+  }
+
+  private void complete(Submission.Receipt receipt) {
+    progressAt = context.getNow();
+    failureCount = 0;
+    outstanding.remove().accept(receipt);
+    if (draining && outstanding.isEmpty()) {
+      connect(selector.select());
+    }
+  }
+
+  private void fail(boolean stalled) {
+    if (stalled) {
+      failureCount++;
+      selector.suspect(target);
+      if (remote != null && remote.isResponsive() && failureCount > 1) {
+        remote.reconnect();
+      }
+    }
+    boolean resubmit = !outstanding.isEmpty();
+    outstanding.clear();
+    connect(selector.select());
+    if (resubmit) {
+      context.logDebug("resending unacknowledged runs to sequencer " + Ids.format(target));
+      onFailure.run();
+    }
+  }
+
+  private void connect(long server) {
+    target = server;
+    remote = links.find(server);
+    local = remote == null ? sequencer.getSharedWriter() : null;
+    epoch = context.generateId();
+    nextIndex = 0;
+    sentDependencies = Frontier.EMPTY;
+    draining = false;
+  }
+}

@@ -1,0 +1,130 @@
+package io.meridel.core.sequencing;
+
+import io.meridel.core.BatchEncoder;
+import io.meridel.core.link.Links;
+import io.meridel.core.link.Peer;
+import io.meridel.core.membership.CurrentView;
+import io.meridel.core.replication.Replicator;
+import io.meridel.core.retention.Budget;
+import io.meridel.core.retention.Custody;
+import io.meridel.core.roster.Roster;
+import io.meridel.core.runtime.Context;
+import io.meridel.core.stream.StreamRange;
+import io.meridel.core.stream.StreamTable;
+import io.meridel.wire.Frontier;
+import io.meridel.wire.peer.PeerFrame;
+import java.util.ArrayList;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
+
+/** Owns this server's stream writers, and admits the runs that other servers forward to it. */
+public final class Sequencer {
+  private static final int MAX_SIDE_STREAMS = 256;
+
+  /** The parts of a node that sequencing uses. */
+  public record Services(
+      Context context,
+      Roster roster,
+      Links links,
+      StreamTable streams,
+      CurrentView view,
+      Budget budget,
+      Custody custody,
+      Replicator replicator,
+      BatchEncoder encoder) {}
+
+  private final Services services;
+  private final List<StreamWriter> sideWriters = new ArrayList<>();
+  private final Map<Peer, InboundRoute> routes = new LinkedHashMap<>();
+  private StreamWriter sharedWriter;
+
+  public Sequencer(Services services) {
+    this.services = services;
+    this.sharedWriter = new StreamWriter(services, false);
+    services
+        .replicator()
+        .setCopyListener(
+            (server, stream, durable) ->
+                withTracker(stream, tracker -> tracker.onCopy(server, durable)));
+  }
+
+  /** Returns whether this server has sealed a batch of its shared stream lately. */
+  public boolean isActive() {
+    return sharedWriter.isActive();
+  }
+
+  public void onForward(Peer sender, PeerFrame.Forward forward) {
+    InboundRoute route = routes.get(sender);
+    if (forward.index() == 0) {
+      if (route != null) {
+        route.close();
+      }
+      route = new InboundRoute(services.streams(), sender, forward.epoch(), getSharedWriter());
+      routes.put(sender, route);
+    }
+    if (route == null || !route.offer(forward)) {
+      sender.send(new PeerFrame.ForwardRejected(forward.epoch()));
+    }
+  }
+
+  public void onCustodyRequest(Peer sequencer, PeerFrame.CustodyRequest request) {
+    services.replicator().onAvailable(Frontier.of(request.stream(), request.lastSequence()));
+    services
+        .custody()
+        .accept(
+            new StreamRange(request.stream(), request.firstSequence(), request.lastSequence()),
+            () ->
+                sequencer.send(
+                    new PeerFrame.CustodyGrant(
+                        request.stream(), request.firstSequence(), request.lastSequence())));
+  }
+
+  public void onCustodyGrant(Peer custodian, PeerFrame.CustodyGrant grant) {
+    services.streams().get(grant.stream()).advanceCopied(grant.lastSequence(), custodian.isLocal());
+    withTracker(
+        grant.stream(), tracker -> tracker.onGrant(custodian.getId(), grant.lastSequence()));
+  }
+
+  public void runCycle() {
+    routes.values().forEach(InboundRoute::runCycle);
+    sharedWriter.runCycle();
+    sideWriters.forEach(StreamWriter::runCycle);
+  }
+
+  public void tick() {
+    sharedWriter.tick();
+    sideWriters.forEach(StreamWriter::tick);
+    sideWriters.removeIf(StreamWriter::isClosed);
+    routes.values().removeIf(route -> !route.tick());
+  }
+
+  StreamWriter getSharedWriter() {
+    if (sharedWriter.isClosed()) {
+      sharedWriter = new StreamWriter(services, false);
+    }
+    return sharedWriter;
+  }
+
+  /** Opens a writer for one producer's held messages, or returns null at the limit. */
+  @Nullable StreamWriter openSideWriter() {
+    if (sideWriters.size() >= MAX_SIDE_STREAMS) {
+      return null;
+    }
+    sideWriters.add(new StreamWriter(services, true));
+    return sideWriters.getLast();
+  }
+
+  private void withTracker(long stream, Consumer<AcknowledgementTracker> action) {
+    if (sharedWriter.getTracker().getStream() == stream) {
+      action.accept(sharedWriter.getTracker());
+    }
+    for (StreamWriter writer : sideWriters) {
+      if (writer.getTracker().getStream() == stream) {
+        action.accept(writer.getTracker());
+      }
+    }
+  }
+}

@@ -1,0 +1,82 @@
+package io.meridel.core.sequencing;
+
+import static io.meridel.core.runtime.Context.SECOND;
+
+import io.meridel.core.link.Links;
+import io.meridel.core.membership.CurrentView;
+import io.meridel.core.runtime.Context;
+import io.meridel.wire.Ids;
+import java.util.Comparator;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+
+/**
+ * Chooses the sequencer for this server's clients. All servers of a site rank the candidates in the
+ * same order, so the next in that order is a standby that needs no announcement. A busy site uses
+ * several candidates, and a busy server sequences for itself.
+ */
+final class SequencerSelector {
+  /** Uncompressed kibibytes a second that one sequencer takes before the site adds another. */
+  private static final int STREAM_RATE = 16 << 10;
+
+  private static final int OWN_STREAM_RATE = 8 << 10;
+  private static final long SUSPICION_DURATION = 5 * SECOND;
+  private static final long RANKING_SEED = 1;
+
+  private final Context context;
+  private final Links links;
+  private final CurrentView view;
+  private final Map<Long, Long> suspectedAt = new HashMap<>();
+  private int streamCount = 1;
+  private boolean ownStream;
+
+  SequencerSelector(Context context, Links links, CurrentView view) {
+    this.context = context;
+    this.links = links;
+    this.view = view;
+  }
+
+  /** Avoids {@code server} for a while, because it made no progress. */
+  void suspect(long server) {
+    suspectedAt.put(server, context.getNow());
+  }
+
+  long select() {
+    long self = context.getSelfId();
+    List<Long> candidates = rankCandidates();
+    // Each threshold to undo a step is half of that to take it, so that routes do not oscillate.
+    ownStream =
+        links.getState(self).publishRate() > (ownStream ? OWN_STREAM_RATE / 2 : OWN_STREAM_RATE);
+    if (candidates.isEmpty()
+        || ((ownStream || context.getConfig().streamPerServer()) && candidates.contains(self))) {
+      return self;
+    }
+    long siteRate =
+        links.getServingSiteMembers().stream()
+            .mapToLong(server -> links.getState(server).publishRate())
+            .filter(rate -> rate < OWN_STREAM_RATE)
+            .sum();
+    int minCount = (int) (siteRate / STREAM_RATE) + 1;
+    int maxCount = (int) (2 * siteRate / STREAM_RATE) + 1;
+    streamCount = Math.clamp(streamCount, minCount, maxCount);
+    List<Long> sequencers = candidates.subList(0, Math.min(streamCount, candidates.size()));
+    return sequencers.contains(self) ? self : sequencers.get(links.getRank() % sequencers.size());
+  }
+
+  /** Returns whether this server is next in line after the site's sequencers. */
+  boolean isStandby() {
+    return rankCandidates().indexOf(context.getSelfId()) == streamCount;
+  }
+
+  private List<Long> rankCandidates() {
+    return links.getServingSiteMembers().stream()
+        .filter(
+            server ->
+                view.contains(server)
+                    && links.getState(server).freePermille() > 0
+                    && context.getAge(suspectedAt.getOrDefault(server, 0L)) > SUSPICION_DURATION)
+        .sorted(Comparator.comparingLong(server -> Ids.mix(RANKING_SEED, server)))
+        .toList();
+  }
+}

@@ -1,0 +1,255 @@
+package io.meridel.core.sequencing;
+
+import static io.meridel.core.runtime.Context.MILLISECOND;
+import static io.meridel.core.runtime.Context.SECOND;
+
+import io.meridel.core.log.Log;
+import io.meridel.core.membership.CurrentView;
+import io.meridel.core.runtime.Context;
+import io.meridel.core.stream.StreamState;
+import io.meridel.wire.Batch;
+import io.meridel.wire.BatchHeader;
+import io.meridel.wire.Frontier;
+import io.meridel.wire.Ids;
+import io.meridel.wire.SharedBuffer;
+import java.util.ArrayDeque;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+
+/** Seals runs into the batches of one stream at a time. No other writer ever appends to it. */
+final class StreamWriter {
+  private static final int MAX_BATCH_BYTES = 512 << 10;
+  private static final int MAX_BATCH_RUNS = 1024;
+  private static final long MAX_UNACKNOWLEDGED_BYTES = 32 << 20;
+  private static final long MAX_UNSYNCED_BYTES = 128 << 20;
+  private static final long SEAL_INTERVAL_PER_SERVER = 50;
+  private static final long MAX_SEAL_INTERVAL = 40 * MILLISECOND;
+  private static final long ABANDON_TIMEOUT = 3 * SECOND;
+  private static final int MAX_IDLE_DEPENDENCIES = 8;
+
+  private record Pending(Submission submission, Frontier dependencies) {}
+
+  private final Sequencer.Services services;
+  private final Context context;
+  private final boolean sideStream;
+  private final CustodianSelector selector;
+  private final ArrayDeque<Pending> pending = new ArrayDeque<>();
+
+  /** Encoded batches by first sequence number, until those before them are appended. */
+  private final Map<Long, Batch> encoded = new HashMap<>();
+
+  private AcknowledgementTracker tracker;
+  private long nextSequence = 1;
+  private long pendingBytes;
+  private Frontier dependencies = Frontier.EMPTY;
+  private Frontier sampledDependencies = Frontier.EMPTY;
+  private long nextSampleAt;
+  private boolean rollDue;
+  private long sealedAt;
+  private long timestampMillis;
+  private long viewId;
+  private long reachableSince;
+  private boolean closed;
+
+  StreamWriter(Sequencer.Services services, boolean sideStream) {
+    this.services = services;
+    this.context = services.context();
+    this.sideStream = sideStream;
+    this.selector = new CustodianSelector(context, services.links());
+    this.tracker = createTracker();
+  }
+
+  AcknowledgementTracker getTracker() {
+    return tracker;
+  }
+
+  /** Returns whether the writer has stopped. Its unacknowledged runs must be submitted again. */
+  boolean isClosed() {
+    return closed;
+  }
+
+  boolean isActive() {
+    return !closed && context.getAge(sealedAt) < 2 * SECOND;
+  }
+
+  /** Queues a run that depends on the causally closed frontier {@code runDependencies}. */
+  void append(Submission submission, Frontier runDependencies) {
+    if (!closed) {
+      submission.block().retain();
+      pending.add(new Pending(submission, runDependencies));
+      pendingBytes += submission.block().size();
+    }
+  }
+
+  /**
+   * Seals full batches, and a partial one at most once in an interval that grows with the roster.
+   */
+  void runCycle() {
+    long interval =
+        Math.clamp(
+            services.roster().getMembers().size() * SEAL_INTERVAL_PER_SERVER,
+            MILLISECOND,
+            MAX_SEAL_INTERVAL);
+    Log log = context.getLog();
+    while (!pending.isEmpty()
+        && tracker.getUnacknowledgedBytes() < MAX_UNACKNOWLEDGED_BYTES
+        && log.getAppendedPosition() - log.getDurablePosition() < MAX_UNSYNCED_BYTES) {
+      if (pendingBytes < MAX_BATCH_BYTES
+          && pending.size() < MAX_BATCH_RUNS
+          && context.getAge(sealedAt) < interval) {
+        context.wakeAt(sealedAt + interval);
+        return;
+      }
+      if ((rollDue && !tryRoll()) || !trySeal()) {
+        return;
+      }
+    }
+  }
+
+  void tick() {
+    tracker.tick();
+    if (services.links().getLivePeers().isEmpty()) {
+      reachableSince = context.getNow();
+    }
+    // A neighbour that is far behind in this stream can store a new stream at once.
+    if (Math.min(tracker.getStallDuration(), context.getAge(reachableSince)) > ABANDON_TIMEOUT
+        && isOwnDiskResponsive()
+        && hasIdleCandidate()) {
+      context.logWarning(
+          "closing stream "
+              + Ids.format(tracker.getStream())
+              + ": no two servers have stored its next batch in 3 s");
+      close();
+    }
+    if (context.getNow() >= nextSampleAt) {
+      // Random intervals let one writer roll first, and its opening frontier relieves the others.
+      nextSampleAt = context.getNow() + context.getRandom().nextLong(4 * SECOND, 12 * SECOND);
+      int idleCount = dependencies.size() - dependencies.subtract(sampledDependencies).size();
+      rollDue = idleCount >= MAX_IDLE_DEPENDENCIES && nextSequence > 1;
+      sampledDependencies = dependencies;
+    }
+  }
+
+  void close() {
+    closed = true;
+    pending.forEach(entry -> entry.submission().block().release());
+    pending.clear();
+    encoded.values().forEach(batch -> batch.bytes().release());
+    encoded.clear();
+    tracker.clear();
+  }
+
+  private boolean isOwnDiskResponsive() {
+    return services.links().getState(context.getSelfId()).syncDelayMillis() < 1000;
+  }
+
+  private boolean hasIdleCandidate() {
+    return services.links().getLivePeers().stream()
+        .anyMatch(
+            peer -> peer.getState().syncDelayMillis() < 1000 && peer.getState().freePermille() > 0);
+  }
+
+  /** Continues in a new stream, whose opening frontier implies the entries that went idle. */
+  private boolean tryRoll() {
+    if (!tracker.isEmpty()) {
+      return false;
+    }
+    dependencies = dependencies.advance(tracker.getStream(), nextSequence - 1);
+    tracker = createTracker();
+    nextSequence = 1;
+    viewId = Ids.NONE;
+    rollDue = false;
+    return true;
+  }
+
+  private AcknowledgementTracker createTracker() {
+    return new AcknowledgementTracker(
+        context, services.links(), services.custody(), selector, context.generateId());
+  }
+
+  private boolean trySeal() {
+    List<Long> custodians = selector.selectPair((int) Math.min(pendingBytes, MAX_BATCH_BYTES));
+    int firstLength = pending.element().submission().block().size();
+    if (custodians.isEmpty()
+        || !services.budget().hasReserve(firstLength + (int) tracker.getUnacknowledgedBytes())) {
+      return false;
+    }
+    boolean control = pending.element().submission().isControl();
+    List<Submission> submissions = new ArrayList<>();
+    int length = 0;
+    Frontier joined = Frontier.EMPTY;
+    while (!pending.isEmpty()
+        && submissions.size() < MAX_BATCH_RUNS
+        && pending.element().submission().isControl() == control) {
+      int blockSize = pending.element().submission().block().size();
+      if (!submissions.isEmpty() && length + blockSize > MAX_BATCH_BYTES) {
+        break;
+      }
+      Pending next = pending.remove();
+      if (!next.dependencies().equals(joined)) {
+        joined = next.dependencies();
+        dependencies = dependencies.join(joined);
+      }
+      submissions.add(next.submission());
+      length += blockSize;
+    }
+    pendingBytes -= length;
+    BatchHeader header = createHeader(submissions, custodians);
+    services.streams().get(header.stream()).describe(header);
+    nextSequence = header.computeLastSequence() + 1;
+    sealedAt = context.getNow();
+    tracker.add(header, length, submissions.stream().map(Submission::onStored).toList());
+    List<SharedBuffer> blocks = submissions.stream().map(Submission::block).toList();
+    services
+        .encoder()
+        .encode(
+            header,
+            control ? List.of() : blocks,
+            batch -> {
+              blocks.forEach(SharedBuffer::release);
+              appendInOrder(batch);
+            });
+    return true;
+  }
+
+  private BatchHeader createHeader(List<Submission> submissions, List<Long> custodians) {
+    long stream = tracker.getStream();
+    Frontier compact = services.streams().compact(dependencies.advance(stream, nextSequence - 1));
+    dependencies = compact.map((id, sequence) -> id == stream ? 0 : sequence);
+    timestampMillis = Math.max(timestampMillis, context.getWallMillis());
+    CurrentView view = services.view();
+    List<Long> viewMembers = viewId == view.getId() ? List.of() : view.getMembers();
+    viewId = view.getId();
+    return new BatchHeader(
+        stream,
+        nextSequence,
+        context.getSelfId(),
+        context.getSelf().site(),
+        sideStream,
+        viewId,
+        viewMembers,
+        timestampMillis,
+        dependencies,
+        custodians,
+        tracker.getAcknowledgedSequence(),
+        submissions.stream().map(Submission::run).toList(),
+        submissions.stream().flatMap(submission -> submission.controlRecords().stream()).toList());
+  }
+
+  private void appendInOrder(Batch batch) {
+    if (closed) {
+      return;
+    }
+    batch.bytes().retain();
+    encoded.put(batch.header().firstSequence(), batch);
+    StreamState stream = services.streams().get(batch.header().stream());
+    for (Batch next = encoded.remove(stream.getReceived() + 1);
+        next != null;
+        next = encoded.remove(stream.getReceived() + 1)) {
+      services.replicator().appendOwn(next);
+      next.bytes().release();
+    }
+  }
+}

@@ -1,0 +1,28 @@
+package io.meridel.core.sequencing;
+
+import io.meridel.wire.ControlRecord;
+import io.meridel.wire.Frontier;
+import io.meridel.wire.ProducerRun;
+import io.meridel.wire.SharedBuffer;
+import java.util.List;
+import java.util.function.Consumer;
+
+/**
+ * One run on its way into a stream.
+ *
+ * @param controlRecords the run's messages if they are control records, else empty
+ * @param block the run's application messages, else empty
+ * @param onStored called once if the run is acknowledged
+ */
+record Submission(
+    ProducerRun run,
+    List<ControlRecord> controlRecords,
+    SharedBuffer block,
+    Consumer<Receipt> onStored) {
+  /** Where a run is stored, and the dependencies of its batch. */
+  record Receipt(long stream, long streamSequence, Frontier dependencies, List<Long> storedOn) {}
+
+  boolean isControl() {
+    return !controlRecords.isEmpty();
+  }
+}

@@ -1,0 +1,227 @@
+package io.meridel.core.stability;
+
+import static io.meridel.core.runtime.Context.MILLISECOND;
+import static io.meridel.core.runtime.Context.SECOND;
+
+import io.meridel.core.Rule;
+import io.meridel.core.link.Links;
+import io.meridel.core.link.Peer;
+import io.meridel.core.membership.Backbone;
+import io.meridel.core.membership.Election;
+import io.meridel.core.membership.ProgressExchange;
+import io.meridel.core.membership.Summaries;
+import io.meridel.core.roster.Roster;
+import io.meridel.core.runtime.Context;
+import io.meridel.core.sequencing.Sequencer;
+import io.meridel.core.stream.MessageCounts;
+import io.meridel.core.stream.StreamState;
+import io.meridel.core.stream.StreamTable;
+import io.meridel.wire.Frontier;
+import io.meridel.wire.Ids;
+import io.meridel.wire.peer.Announcement;
+import io.meridel.wire.peer.PeerFrame;
+import java.util.ArrayList;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.Set;
+import java.util.TreeMap;
+import java.util.stream.Collectors;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Computes the stable frontier: the minimum, over the whole roster, of what servers have durably
+ * delivered. Each leader announces its cell's minimum, keeps the latest minimum that covers each
+ * server, passes those to every leader that it meets, and tells its site the result.
+ */
+public final class Stability implements Backbone.Listener {
+  private static final long ROUND_INTERVAL = 400 * MILLISECOND;
+  private static final long REFRESH_INTERVAL = 2 * SECOND;
+
+  /** A server holds stability back once it has lacked a message of this server for this long. */
+  private static final long BLOCKER_LAG = 3 * SECOND;
+
+  private record Report(PeerFrame.Flood flood, Announcement.Minimum minimum) {}
+
+  private final Context context;
+  private final Roster roster;
+  private final Links links;
+  private final StreamTable streams;
+  private final MessageCounts counts;
+  private final Summaries summaries;
+  private final Backbone backbone;
+  private final Election election;
+  private final ProgressExchange exchange;
+  private final Map<Long, Report> reportsByServer = new TreeMap<>();
+  private Frontier stable = Frontier.EMPTY;
+  private List<Long> blockers = List.of();
+  private Announcement.@Nullable Minimum announced;
+  private long announcedAt;
+  private Frontier blockerProbe = Frontier.EMPTY;
+  private long blockerProbedAt;
+  private long clock;
+  private long roundAt;
+
+  public Stability(
+      Sequencer.Services services,
+      MessageCounts counts,
+      Summaries summaries,
+      Backbone backbone,
+      Election election,
+      ProgressExchange exchange) {
+    this.context = services.context();
+    this.roster = services.roster();
+    this.links = services.links();
+    this.streams = services.streams();
+    this.counts = counts;
+    this.summaries = summaries;
+    this.backbone = backbone;
+    this.election = election;
+    this.exchange = exchange;
+    backbone.addListener(this);
+  }
+
+  /** Returns the compact stable frontier that this server has heard of since it started. */
+  public Frontier getStable() {
+    return stable;
+  }
+
+  /** Returns the servers that hold stability back. */
+  public List<Long> getBlockers() {
+    return blockers;
+  }
+
+  @Override
+  public void onAnnouncement(PeerFrame.Flood flood) {
+    if (flood.announcement() instanceof Announcement.Minimum minimum) {
+      clock = Math.max(clock, minimum.clock());
+      Report report = new Report(flood, minimum);
+      // The latest report replaces a higher one, so that the copies on a lost disk stop counting.
+      minimum
+          .servers()
+          .forEach(
+              server ->
+                  reportsByServer.merge(
+                      server,
+                      report,
+                      (old, next) -> next.minimum().clock() >= old.minimum().clock() ? next : old));
+    }
+  }
+
+  @Override
+  public void onAdjacent(Peer leader, boolean connectedBefore) {
+    if (!connectedBefore) {
+      listReports().forEach(report -> leader.send(report.flood()));
+    }
+  }
+
+  public void onStable(Peer sender, PeerFrame.Stable frame) {
+    advance(frame.stable());
+    if (election.isLedBy(sender)) {
+      blockers = frame.blockers();
+    }
+  }
+
+  public void tick() {
+    if (!election.isLeader() || context.getAge(roundAt) < ROUND_INTERVAL) {
+      return;
+    }
+    roundAt = context.getNow();
+    PeerFrame.Summary own = summaries.createOwn(null);
+    announceMinimum(own);
+    if (roster.getMembers().stream().allMatch(server -> isCounted(reportsByServer.get(server)))) {
+      listReports().stream()
+          .map(report -> streams.expand(report.minimum().delivered()))
+          .reduce(Frontier::meet)
+          .map(streams::compact)
+          .ifPresent(this::advance);
+    }
+    updateBlockers(own);
+    PeerFrame frame = new PeerFrame.Stable(stable, blockers);
+    links.getLiveSitePeers().forEach(peer -> exchange.sendIfChanged(peer, frame));
+  }
+
+  private void announceMinimum(PeerFrame.Summary own) {
+    List<Long> servers = new ArrayList<>(List.of(context.getSelfId()));
+    Frontier minimum = streams.expand(own.delivered());
+    for (Peer follower : election.getFollowers()) {
+      if (Objects.requireNonNull(summaries.find(follower)).rosterDigest() == own.rosterDigest()
+          || !context.isEnabled(Rule.REPORT_NEEDS_SAME_ROSTER)) {
+        servers.add(follower.getId());
+        minimum = minimum.meet(summaries.getExpandedDelivered(follower));
+      }
+    }
+    Frontier compact = streams.compact(minimum);
+    boolean changed =
+        announced == null
+            || !announced.delivered().equals(compact)
+            || !announced.servers().equals(servers)
+            || announced.rosterDigest() != own.rosterDigest();
+    if (changed || context.getAge(announcedAt) > REFRESH_INTERVAL) {
+      announced = new Announcement.Minimum(++clock, own.rosterDigest(), servers, compact);
+      announcedAt = context.getNow();
+      backbone.announce(announced);
+    }
+  }
+
+  /** A report from another roster may cover messages that follow the addition of a server. */
+  private boolean isCounted(@Nullable Report report) {
+    return report != null
+        && (report.minimum().rosterDigest() == roster.getDigest()
+            || !context.isEnabled(Rule.REPORT_NEEDS_SAME_ROSTER));
+  }
+
+  /** Returns the distinct reports that are the latest for some server of the roster. */
+  private List<Report> listReports() {
+    Map<Long, Report> distinct = new LinkedHashMap<>();
+    reportsByServer.forEach(
+        (server, report) -> {
+          if (roster.contains(server)) {
+            distinct.putIfAbsent(Ids.mix(report.flood().cell(), report.flood().version()), report);
+          }
+        });
+    return List.copyOf(distinct.values());
+  }
+
+  private void updateBlockers(PeerFrame.Summary own) {
+    if (streams.covers(StreamState::getStable, blockerProbe)) {
+      blockers = List.of();
+      blockerProbe = own.delivered();
+      blockerProbedAt = context.getNow();
+    } else if (context.getAge(blockerProbedAt) > BLOCKER_LAG) {
+      Frontier unstable =
+          blockerProbe.map(
+              (stream, sequence) -> sequence > streams.get(stream).getStable() ? sequence : 0);
+      Set<Report> behind =
+          listReports().stream()
+              .filter(report -> !streams.expand(report.minimum().delivered()).covers(unstable))
+              .collect(Collectors.toSet());
+      blockers =
+          roster.getMembers().stream()
+              .filter(
+                  server ->
+                      !isCounted(reportsByServer.get(server))
+                          || behind.contains(reportsByServer.get(server)))
+              .toList();
+    }
+  }
+
+  /** The cap matters on a server with a wiped or old disk, which lacks some stable messages. */
+  private void advance(Frontier reported) {
+    stable = streams.compact(stable.join(reported));
+    streams
+        .expand(stable)
+        .forEach(
+            (id, sequence) -> {
+              StreamState stream = streams.get(id);
+              long previous = stream.getStable();
+              long capped = Math.min(sequence, stream.getDelivered());
+              if (capped > previous) {
+                streams.advanceStable(stream, capped);
+                counts.addStable(id, previous, capped);
+                context.getListener().onStable();
+              }
+            });
+  }
+}

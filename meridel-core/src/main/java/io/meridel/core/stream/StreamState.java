@@ -1,0 +1,199 @@
+package io.meridel.core.stream;
+
+import io.meridel.wire.BatchHeader;
+import io.meridel.wire.Frontier;
+import java.util.Objects;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * This server's positions in one stream, each the end of a gap-free prefix.
+ *
+ * <p>Invariant: {@code stable <= delivered <= logged <= received}, {@code delivered <= durable <=
+ * received}, and {@code received <= known}.
+ */
+public final class StreamState {
+  private final long id;
+  private long sequencer;
+  private String site = "";
+  private boolean sideStream;
+  private @Nullable Frontier opening;
+  private long firstJournalIndex = Long.MAX_VALUE;
+  private long known;
+  private long received;
+  private long durable;
+  private long logged;
+  private long delivered;
+  private long stable;
+  private long acknowledged;
+  private long copied;
+  private long copiedInSite;
+
+  StreamState(long id) {
+    this.id = id;
+  }
+
+  public long getId() {
+    return id;
+  }
+
+  /** Returns the stream's writer, or none while only its id is known. */
+  public long getSequencer() {
+    return sequencer;
+  }
+
+  /** Returns the writer's site, or an empty string while only the stream's id is known. */
+  public String getSite() {
+    return site;
+  }
+
+  public boolean isSideStream() {
+    return sideStream;
+  }
+
+  /** Returns the dependencies of the first batch, or null until that is received. */
+  public @Nullable Frontier getOpening() {
+    return opening;
+  }
+
+  /** Returns the index of the journal record that delivered the first batch. */
+  public long getFirstJournalIndex() {
+    return firstJournalIndex;
+  }
+
+  /** Returns the prefix that is known to exist somewhere. */
+  public long getKnown() {
+    return known;
+  }
+
+  public long getReceived() {
+    return received;
+  }
+
+  public long getDurable() {
+    return durable;
+  }
+
+  /** Returns the prefix whose delivery records are appended, though perhaps not yet durable. */
+  public long getLogged() {
+    return logged;
+  }
+
+  public long getDelivered() {
+    return delivered;
+  }
+
+  public long getStable() {
+    return stable;
+  }
+
+  /** Returns the prefix that the sequencer says its custodians have confirmed. */
+  public long getAcknowledged() {
+    return acknowledged;
+  }
+
+  /** Returns the prefix that is known to be durable on another server. */
+  public long getCopied() {
+    return copied;
+  }
+
+  /** Returns the prefix that is known to be durable on another server of this site. */
+  public long getCopiedInSite() {
+    return copiedInSite;
+  }
+
+  public void setOrigin(long sequencer, String site) {
+    this.sequencer = sequencer;
+    this.site = site;
+  }
+
+  /** Takes over what {@code header} says about the stream as a whole. */
+  public void describe(BatchHeader header) {
+    setOrigin(header.sequencer(), header.site());
+    sideStream = header.sideStream();
+    acknowledged = Math.max(acknowledged, header.acknowledgedSequence());
+    if (header.firstSequence() == 1) {
+      opening = header.dependencies();
+    }
+  }
+
+  public void advanceDurable(long sequence) {
+    durable = Math.max(durable, sequence);
+  }
+
+  public void advanceDelivered(long sequence) {
+    delivered = Math.max(delivered, sequence);
+  }
+
+  /**
+   * Notes that another server, of this site if {@code local}, has synced up to {@code sequence}.
+   */
+  public void advanceCopied(long sequence, boolean local) {
+    copied = Math.max(copied, sequence);
+    if (local) {
+      copiedInSite = Math.max(copiedInSite, sequence);
+    }
+  }
+
+  void advanceKnown(long sequence) {
+    known = Math.max(known, sequence);
+  }
+
+  void advanceReceived(long sequence) {
+    received = Math.max(received, sequence);
+    advanceKnown(sequence);
+  }
+
+  void advanceLogged(long sequence) {
+    logged = Math.max(logged, sequence);
+    advanceReceived(sequence);
+  }
+
+  void advanceStable(long sequence) {
+    stable = Math.max(stable, sequence);
+  }
+
+  void markFirstDelivery(Frontier openingFrontier, long journalIndex) {
+    opening = openingFrontier;
+    firstJournalIndex = journalIndex;
+  }
+
+  Snapshot createSnapshot() {
+    return new Snapshot(
+        id,
+        sequencer,
+        site,
+        sideStream,
+        opening != null,
+        Objects.requireNonNullElse(opening, Frontier.EMPTY),
+        firstJournalIndex,
+        received,
+        logged,
+        stable,
+        acknowledged);
+  }
+
+  void restore(Snapshot snapshot) {
+    setOrigin(snapshot.sequencer(), snapshot.site());
+    sideStream = snapshot.sideStream();
+    opening = snapshot.opened() ? snapshot.opening() : null;
+    firstJournalIndex = snapshot.firstJournalIndex();
+    advanceReceived(snapshot.received());
+    advanceLogged(snapshot.logged());
+    advanceStable(snapshot.stable());
+    acknowledged = snapshot.acknowledged();
+  }
+
+  /** The part of a stream's state that a checkpoint keeps. */
+  public record Snapshot(
+      long id,
+      long sequencer,
+      String site,
+      boolean sideStream,
+      boolean opened,
+      Frontier opening,
+      long firstJournalIndex,
+      long received,
+      long logged,
+      long stable,
+      long acknowledged) {}
+}

@@ -1,0 +1,189 @@
+package io.meridel.core.stream;
+
+import io.meridel.wire.CausalOrder;
+import io.meridel.wire.Frontier;
+import java.util.ArrayDeque;
+import java.util.Collections;
+import java.util.HashMap;
+import java.util.LinkedHashMap;
+import java.util.LinkedHashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.Set;
+import java.util.function.Predicate;
+import java.util.function.ToLongFunction;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * All streams that this server knows, and the frontier operations that need their opening
+ * frontiers.
+ *
+ * <p>A causally closed frontier that contains stream {@code t} implies the opening frontier of
+ * {@code t}. {@link #compact} removes implied entries and {@link #expand} restores them.
+ */
+public final class StreamTable {
+  private final Map<Long, StreamState> streams = new LinkedHashMap<>();
+  private final Set<StreamState> unstable = new LinkedHashSet<>();
+
+  public StreamState get(long stream) {
+    return streams.computeIfAbsent(stream, StreamState::new);
+  }
+
+  public @Nullable StreamState find(long stream) {
+    return streams.get(stream);
+  }
+
+  /** Returns the streams that have known messages above their stable prefix. */
+  public Set<StreamState> getUnstable() {
+    return Collections.unmodifiableSet(unstable);
+  }
+
+  public void advanceKnown(StreamState stream, long sequence) {
+    stream.advanceKnown(sequence);
+    updateUnstable(stream);
+  }
+
+  public void advanceReceived(StreamState stream, long sequence) {
+    stream.advanceReceived(sequence);
+    updateUnstable(stream);
+  }
+
+  public void advanceLogged(StreamState stream, long sequence) {
+    stream.advanceLogged(sequence);
+    updateUnstable(stream);
+  }
+
+  public void advanceStable(StreamState stream, long sequence) {
+    stream.advanceStable(sequence);
+    updateUnstable(stream);
+  }
+
+  /** Notes that the journal record at {@code journalIndex} delivers the stream's first batch. */
+  public void markFirstDelivery(StreamState stream, Frontier opening, long journalIndex) {
+    stream.markFirstDelivery(opening, journalIndex);
+  }
+
+  /**
+   * Returns whether each entry of {@code frontier} is at or below the stream's {@code position}.
+   */
+  public boolean covers(ToLongFunction<StreamState> position, Frontier frontier) {
+    return frontier.allMatch(
+        (id, sequence) -> {
+          StreamState stream = streams.get(id);
+          return stream != null && position.applyAsLong(stream) >= sequence;
+        });
+  }
+
+  /** Returns the literal frontier of {@code position} over the unstable streams. */
+  public Frontier collect(ToLongFunction<StreamState> position) {
+    Map<Long, Long> entries = new HashMap<>();
+    unstable.forEach(stream -> entries.put(stream.getId(), position.applyAsLong(stream)));
+    return Frontier.copyOf(entries);
+  }
+
+  /** Removes the implied entries of a causally closed frontier. */
+  public Frontier compact(Frontier closed) {
+    Frontier compacted = closed;
+    for (int index = 0; index < closed.size(); index++) {
+      Frontier opening = getOpening(closed.getStreamAt(index));
+      if (!opening.isEmpty()) {
+        compacted = compacted.subtract(opening);
+      }
+    }
+    return compacted;
+  }
+
+  /** Extends a compact frontier by one batch whose dependencies it covers. */
+  public Frontier extend(Frontier compact, long stream, long firstSequence, long lastSequence) {
+    Frontier base = firstSequence == 1 ? compact.subtract(getOpening(stream)) : compact;
+    return base.advance(stream, lastSequence);
+  }
+
+  /** Restores the implied entries, except some that are stable. */
+  public Frontier expand(Frontier closed) {
+    return expand(closed, stream -> stream.getStable() > 0);
+  }
+
+  /**
+   * Restores the implied entries of a causally closed frontier, as far as opening frontiers are
+   * known. It does not follow the opening frontier of a stream that {@code pruned} accepts, which
+   * keeps the cost independent of the cluster's age.
+   */
+  public Frontier expand(Frontier closed, Predicate<StreamState> pruned) {
+    Map<Long, Long> entries = new HashMap<>();
+    ArrayDeque<Frontier> work = new ArrayDeque<>(List.of(closed));
+    while (!work.isEmpty()) {
+      work.remove()
+          .forEach(
+              (id, sequence) -> {
+                Long previous = entries.get(id);
+                entries.put(id, previous == null ? sequence : Math.max(previous, sequence));
+                StreamState stream = streams.get(id);
+                if (previous == null && stream != null && !pruned.test(stream)) {
+                  work.add(getOpening(id));
+                }
+              });
+    }
+    return Frontier.copyOf(entries);
+  }
+
+  /** Returns the order of two tokens, or null while an opening frontier is unknown. */
+  public @Nullable CausalOrder compare(Frontier first, Frontier second) {
+    Frontier firstExpanded = expand(first, stream -> false);
+    Frontier secondExpanded = expand(second, stream -> false);
+    boolean known =
+        firstExpanded
+            .join(secondExpanded)
+            .allMatch(
+                (id, sequence) -> {
+                  StreamState stream = streams.get(id);
+                  return stream != null && stream.getOpening() != null;
+                });
+    if (!known) {
+      return null;
+    }
+    if (secondExpanded.covers(first)) {
+      return firstExpanded.covers(second) ? CausalOrder.EQUAL : CausalOrder.BEFORE;
+    }
+    return firstExpanded.covers(second) ? CausalOrder.AFTER : CausalOrder.CONCURRENT;
+  }
+
+  public List<StreamState.Snapshot> createSnapshot() {
+    return streams.values().stream()
+        .filter(stream -> stream.getReceived() > 0)
+        .map(StreamState::createSnapshot)
+        .toList();
+  }
+
+  public void restore(List<StreamState.Snapshot> snapshots) {
+    for (StreamState.Snapshot snapshot : snapshots) {
+      StreamState stream = get(snapshot.id());
+      stream.restore(snapshot);
+      updateUnstable(stream);
+    }
+  }
+
+  /** Marks all that recovery found as durable and, where it has a delivery record, delivered. */
+  public void completeRecovery(boolean countHeldAsDurable) {
+    for (StreamState stream : streams.values()) {
+      stream.advanceDurable(countHeldAsDurable ? stream.getReceived() : stream.getLogged());
+      stream.advanceDelivered(stream.getLogged());
+    }
+  }
+
+  private Frontier getOpening(long id) {
+    StreamState stream = streams.get(id);
+    return stream == null
+        ? Frontier.EMPTY
+        : Objects.requireNonNullElse(stream.getOpening(), Frontier.EMPTY);
+  }
+
+  private void updateUnstable(StreamState stream) {
+    if (stream.getKnown() > stream.getStable()) {
+      unstable.add(stream);
+    } else {
+      unstable.remove(stream);
+    }
+  }
+}

@@ -1,0 +1,367 @@
+package io.meridel.core.subscription;
+
+import io.meridel.core.Rule;
+import io.meridel.core.Subscription;
+import io.meridel.core.journal.DeliveredBatch;
+import io.meridel.core.journal.Journal;
+import io.meridel.core.journal.JournalPosition;
+import io.meridel.core.journal.JournalRecord;
+import io.meridel.core.log.BatchLocation;
+import io.meridel.core.membership.CurrentView;
+import io.meridel.core.roster.Roster;
+import io.meridel.core.runtime.Context;
+import io.meridel.core.stream.StreamState;
+import io.meridel.core.stream.StreamTable;
+import io.meridel.wire.BatchHeader;
+import io.meridel.wire.Frontier;
+import io.meridel.wire.Ids;
+import java.util.ArrayDeque;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Objects;
+import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Turns the journal into one subscriber's events.
+ *
+ * <p>A subscription with views waits at a flush record until the round ends. If a view was
+ * installed, it reads the round's records twice: first for the messages in the cut, which end the
+ * old view, and then for the others, which begin the new one.
+ */
+final class JournalSubscription implements Subscription {
+  private static final int MAX_RECORDS_PER_POLL = 4096;
+
+  private final Context context;
+  private final Journal journal;
+  private final StreamTable streams;
+  private final Roster roster;
+  private final CurrentView currentView;
+  private final boolean withViews;
+  private final Consumer<JournalSubscription> onClose;
+  private final ArrayDeque<Event> events = new ArrayDeque<>();
+  private final Frontier startCursor;
+  private @Nullable ShownSet shown;
+  private Frontier eventCursor;
+  private long index;
+
+  /** From this index on, the shown set is a prefix of the local delivery order. */
+  private long prefixIndex;
+
+  /** The end of the last round whose outcome this subscription has applied. */
+  private long roundEnd;
+
+  private long scanIndex;
+  private long viewId;
+  private boolean ended;
+
+  JournalSubscription(
+      Context context,
+      Journal journal,
+      StreamTable streams,
+      Roster roster,
+      CurrentView currentView,
+      Start start,
+      boolean withViews,
+      Consumer<JournalSubscription> onClose) {
+    this.context = context;
+    this.journal = journal;
+    this.streams = streams;
+    this.roster = roster;
+    this.currentView = currentView;
+    this.withViews = withViews;
+    this.onClose = onClose;
+    this.startCursor = start instanceof Start.After after ? after.cursor() : Frontier.EMPTY;
+    this.eventCursor = startCursor;
+    switch (start) {
+      case Start.Earliest _ -> startAt(getFirstIndex(), null);
+      case Start.Latest _ -> startAt(journal.getDurableEnd(), null);
+      case Start.After _ -> resumeIfDelivered();
+    }
+  }
+
+  /** Returns the index of the next journal record to read. */
+  long getIndex() {
+    return index;
+  }
+
+  @Override
+  public @Nullable Event poll() {
+    if (shown == null && !ended) {
+      resumeIfDelivered();
+    }
+    for (int count = 0; events.isEmpty() && !ended && shown != null && readRecord(shown); count++) {
+      if (count == MAX_RECORDS_PER_POLL && events.isEmpty()) {
+        context.getListener().onDelivered();
+        context.wakeAt(context.getNow());
+        return null;
+      }
+    }
+    Event event = events.poll();
+    if (event instanceof Messages messages) {
+      eventCursor =
+          messages
+              .cursorBefore()
+              .advance(messages.stream(), messages.firstSequence() + messages.count() - 1);
+    }
+    return event;
+  }
+
+  @Override
+  public boolean isAtHead() {
+    return shown != null
+        && !ended
+        && events.isEmpty()
+        && index == journal.getDurableEnd()
+        && index >= prefixIndex;
+  }
+
+  @Override
+  public Frontier getCursor() {
+    return shown != null && events.isEmpty() ? shown.getCursor() : eventCursor;
+  }
+
+  @Override
+  public void close() {
+    ended = true;
+    events.clear();
+    onClose.accept(this);
+  }
+
+  /** Starts at the last record before which the cursor covers everything. */
+  private void resumeIfDelivered() {
+    if (!streams.covers(StreamState::getDelivered, startCursor)) {
+      return;
+    }
+    Frontier covered = expand(startCursor);
+    long low = getFirstIndex();
+    long high = journal.getDurableEnd();
+    if (!isCoveredAt(low, covered)) {
+      endTrimmed();
+      return;
+    }
+    while (low < high) {
+      long middle = (low + high + 1) >>> 1;
+      if (isCoveredAt(middle, covered)) {
+        low = middle;
+      } else {
+        high = middle - 1;
+      }
+    }
+    ShownSet resumed = new ShownSet(streams, startCursor, covered);
+    prefixIndex = journal.getDurableEnd();
+    long duplicateEnd =
+        context.isEnabled(Rule.CURSOR_COVERS_ANY_COPY)
+            ? journal.getDurableHead().duplicateEnd()
+            : 0;
+    while (duplicateEnd > low) {
+      JournalRecord record = journal.read(duplicateEnd - 1);
+      if (record == null) {
+        endTrimmed();
+        return;
+      }
+      getBatches(record).forEach(resumed::markCoveredDuplicates);
+      duplicateEnd = record.before().duplicateEnd();
+    }
+    startAt(low, resumed);
+  }
+
+  private boolean isCoveredAt(long recordIndex, Frontier covered) {
+    JournalPosition position = journal.readPosition(recordIndex);
+    return position != null && covered.covers(position.delivered());
+  }
+
+  private void startAt(long startIndex, @Nullable ShownSet resumed) {
+    JournalPosition position = journal.readPosition(startIndex);
+    if (position == null) {
+      endTrimmed();
+      return;
+    }
+    index = startIndex;
+    viewId = position.viewId();
+    shown = resumed != null ? resumed : new ShownSet(streams, position.delivered(), Frontier.EMPTY);
+    eventCursor = shown.getCursor();
+    if (withViews && viewId != Ids.NONE) {
+      JournalRecord record = journal.read(position.viewIndex());
+      JournalRecord.Installed view =
+          record != null && record.event() instanceof JournalRecord.Installed install
+              ? install
+              : currentView.getInstalled();
+      if (view.viewId() == viewId) {
+        events.add(
+            new ViewChange(
+                false, viewId, roster.getSortedNames(view.members()), true, eventCursor));
+      }
+    }
+  }
+
+  /** Reads the record at {@code index}. Returns false if the subscription must wait. */
+  private boolean readRecord(ShownSet shownSet) {
+    if (index >= journal.getDurableEnd()) {
+      if (index >= prefixIndex) {
+        shownSet.resetTo(journal.getDurableHead().delivered());
+      }
+      return false;
+    }
+    JournalRecord record = readOrEnd(index);
+    if (record == null) {
+      return false;
+    }
+    JournalPosition before = record.before();
+    if (index >= prefixIndex) {
+      shownSet.resetTo(before.delivered());
+    }
+    eventCursor = shownSet.getCursor();
+    if (withViews
+        && index >= roundEnd
+        && (before.flushingViewId() != Ids.NONE
+            || record.event() instanceof JournalRecord.Installed)) {
+      return finishRound(shownSet);
+    }
+    long shownViewId = withViews ? viewId : before.viewId();
+    long nextViewId =
+        withViews || before.flushingViewId() == Ids.NONE ? shownViewId : before.flushingViewId();
+    getBatches(record).forEach(batch -> show(shownSet, batch, shownViewId, nextViewId));
+    index++;
+    return true;
+  }
+
+  /** Applies the outcome of the round that is open at {@code index}, if that is durable yet. */
+  private boolean finishRound(ShownSet shownSet) {
+    for (scanIndex = Math.max(scanIndex, index); scanIndex < journal.getDurableEnd(); scanIndex++) {
+      JournalRecord record = readOrEnd(scanIndex);
+      if (record == null) {
+        return false;
+      }
+      if (record.event() instanceof JournalRecord.Installed install) {
+        showCut(shownSet, install);
+      }
+      if (record.event() instanceof JournalRecord.Installed
+          || record.event() instanceof JournalRecord.Abandoned) {
+        roundEnd = scanIndex + 1;
+        return true;
+      }
+    }
+    return false;
+  }
+
+  private void showCut(ShownSet shownSet, JournalRecord.Installed install) {
+    Frontier cut = expand(install.cut());
+    List<DeliveredBatch> postponed = new ArrayList<>();
+    for (long next = index; next < scanIndex; next++) {
+      JournalRecord record = readOrEnd(next);
+      if (record == null) {
+        return;
+      }
+      for (DeliveredBatch batch : getBatches(record)) {
+        if (batch.lastSequence() > cut.get(batch.stream()) && !shownSet.covers(batch)) {
+          if (context.isEnabled(Rule.CUT_COVERS_ANY_COPY)) {
+            shownSet.defer(batch);
+          }
+        } else {
+          postponed.add(batch);
+          showUnblocked(shownSet, postponed, install.viewId());
+        }
+      }
+    }
+    postponed.forEach(batch -> show(shownSet, batch, viewId, install.viewId()));
+    shownSet.clearDeferred();
+    Frontier cursor = shownSet.getCursor();
+    if (viewId != Ids.NONE) {
+      events.add(
+          new ViewChange(
+              true,
+              install.viewId(),
+              roster.getSortedNames(install.transitionalMembers()),
+              false,
+              cursor));
+    }
+    events.add(
+        new ViewChange(
+            false,
+            install.viewId(),
+            roster.getSortedNames(install.members()),
+            !cut.covers(cursor),
+            cursor));
+    viewId = install.viewId();
+    prefixIndex = Math.max(prefixIndex, scanIndex + 1);
+  }
+
+  /**
+   * Shows the batches of {@code queue}, which is in delivery order, as far as causality allows. A
+   * side stream depends on its producer's previous message and not on one copy of it, so the copy
+   * in the cut can come later in this server's order. The batch and its successors then wait.
+   */
+  private void showUnblocked(ShownSet shownSet, List<DeliveredBatch> queue, long nextViewId) {
+    int position = 0;
+    while (position < queue.size()) {
+      DeliveredBatch batch = queue.get(position);
+      if (!shownSet.covers(batch)
+          && (shownSet.followsDeferred(batch) || dependsOnAny(batch, queue.subList(0, position)))) {
+        shownSet.defer(batch);
+        position++;
+      } else {
+        show(shownSet, queue.remove(position), viewId, nextViewId);
+        position = 0;
+      }
+    }
+  }
+
+  private boolean dependsOnAny(DeliveredBatch batch, List<DeliveredBatch> others) {
+    if (others.isEmpty()) {
+      return false;
+    }
+    BatchLocation location = context.getLog().findBatch(batch.stream(), batch.firstSequence());
+    BatchHeader header = location == null ? null : context.getLog().readHeader(location);
+    if (header == null) {
+      return true;
+    }
+    Frontier past = expand(header.getToken(batch.firstSequence()));
+    return others.stream().anyMatch(other -> past.get(other.stream()) >= other.firstSequence());
+  }
+
+  private void show(ShownSet shownSet, DeliveredBatch batch, long shownViewId, long nextViewId) {
+    for (ShownSet.Range range : shownSet.show(batch)) {
+      events.add(
+          new Messages(
+              batch.stream(),
+              range.firstSequence(),
+              range.count(),
+              range.cursorBefore(),
+              shownViewId,
+              nextViewId));
+    }
+  }
+
+  private Frontier expand(Frontier closed) {
+    long start = getFirstIndex();
+    return streams.expand(closed, stream -> stream.getFirstJournalIndex() < start);
+  }
+
+  private long getFirstIndex() {
+    return Math.min(journal.getStart(), journal.getDurableEnd());
+  }
+
+  private @Nullable JournalRecord readOrEnd(long recordIndex) {
+    JournalRecord record = recordIndex < journal.getStart() ? null : journal.read(recordIndex);
+    if (record == null) {
+      journal.advanceStart(recordIndex + 1);
+      endTrimmed();
+    }
+    return record;
+  }
+
+  private void endTrimmed() {
+    JournalPosition earliest =
+        Objects.requireNonNullElse(journal.readPosition(getFirstIndex()), journal.getDurableHead());
+    events.add(new Trimmed(earliest.delivered()));
+    ended = true;
+    onClose.accept(this);
+  }
+
+  private static List<DeliveredBatch> getBatches(JournalRecord record) {
+    return record.event() instanceof JournalRecord.Delivered delivery
+        ? delivery.batches()
+        : List.of();
+  }
+}

@@ -1,0 +1,70 @@
+package io.meridel.core.subscription;
+
+import static io.meridel.core.runtime.Context.SECOND;
+
+import io.meridel.core.Subscription;
+import io.meridel.core.journal.Journal;
+import io.meridel.core.membership.CurrentView;
+import io.meridel.core.roster.Roster;
+import io.meridel.core.runtime.Context;
+import io.meridel.core.stream.StreamTable;
+import java.util.LinkedHashMap;
+import java.util.Map;
+
+/** Opens subscriptions, and measures how far the live ones lag behind delivery. */
+public final class Subscriptions {
+  /** The lag when no subscription follows live traffic. */
+  public static final long NO_LIVE_SUBSCRIPTION = -1;
+
+  /** A subscription that lags by more than this no longer slows a merge until it has caught up. */
+  private static final long MAX_LIVE_LAG = 2 * SECOND;
+
+  /** The journal's end at some time, which a subscription has yet to reach. */
+  private record LagProbe(long index, long since) {}
+
+  private final Context context;
+  private final Journal journal;
+  private final StreamTable streams;
+  private final Roster roster;
+  private final CurrentView view;
+  private final Map<JournalSubscription, LagProbe> open = new LinkedHashMap<>();
+
+  public Subscriptions(
+      Context context, Journal journal, StreamTable streams, Roster roster, CurrentView view) {
+    this.context = context;
+    this.journal = journal;
+    this.streams = streams;
+    this.roster = roster;
+    this.view = view;
+  }
+
+  public Subscription open(Subscription.Start start, boolean withViews) {
+    JournalSubscription subscription =
+        new JournalSubscription(
+            context, journal, streams, roster, view, start, withViews, open::remove);
+    open.put(subscription, new LagProbe(journal.getDurableEnd(), 0));
+    return subscription;
+  }
+
+  /** Returns the longest lag among the live subscriptions, or {@link #NO_LIVE_SUBSCRIPTION}. */
+  public long measureLiveLag() {
+    long maxLag = NO_LIVE_SUBSCRIPTION;
+    for (Map.Entry<JournalSubscription, LagProbe> entry : open.entrySet()) {
+      long lag = context.getAge(entry.getValue().since());
+      if (entry.getKey().getIndex() >= entry.getValue().index()) {
+        entry.setValue(new LagProbe(journal.getDurableEnd(), context.getNow()));
+      }
+      if (lag < MAX_LIVE_LAG) {
+        maxLag = Math.max(maxLag, lag);
+      }
+    }
+    return maxLag;
+  }
+
+  /** Counts the subscriptions that are too far behind to slow a merge. */
+  public long countLagging() {
+    return open.values().stream()
+        .filter(probe -> context.getAge(probe.since()) >= MAX_LIVE_LAG)
+        .count();
+  }
+}

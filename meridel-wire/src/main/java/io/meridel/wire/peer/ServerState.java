@@ -1,0 +1,27 @@
+package io.meridel.wire.peer;
+
+import io.meridel.wire.Ids;
+
+/**
+ * What a server tells its neighbours in each ping.
+ *
+ * @param established whether its log belongs to a founded cluster
+ * @param freePermille the unpinned share of its log budget, or 0 if it has no room for new sends
+ * @param syncDelayMillis the longest recent wait for its disk
+ * @param publishRate kibibytes a second from its own clients
+ * @param leader the leader of its cell, or none
+ * @param cell the id of that cell, or none
+ * @param solitary whether it leads a cell with no other member
+ */
+public record ServerState(
+    boolean ready,
+    boolean established,
+    int freePermille,
+    int syncDelayMillis,
+    int publishRate,
+    long leader,
+    long cell,
+    boolean solitary) {
+  public static final ServerState UNKNOWN =
+      new ServerState(false, false, 0, 0, 0, Ids.NONE, Ids.NONE, true);
+}
