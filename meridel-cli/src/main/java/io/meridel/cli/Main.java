@@ -1,6 +1,8 @@
 package io.meridel.cli;
 
 import io.meridel.cli.dev.DevCommand;
+import io.meridel.cli.messaging.PublishCommand;
+import io.meridel.cli.messaging.SubscribeCommand;
 import io.meridel.server.config.ByteSize;
 import java.time.Duration;
 import java.util.Objects;
@@ -19,6 +21,8 @@ import picocli.CommandLine.ScopeType;
     usageHelpWidth = 100,
     versionProvider = Main.VersionProvider.class,
     subcommands = {
+      PublishCommand.class,
+      SubscribeCommand.class,
       DevCommand.class,
       CommandLine.HelpCommand.class,
     })

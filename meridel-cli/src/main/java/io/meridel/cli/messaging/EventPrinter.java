@@ -1,0 +1,163 @@
+package io.meridel.cli.messaging;
+
+import io.meridel.client.ClientSubscription;
+import io.meridel.client.MeridelException;
+import io.meridel.client.Message;
+import io.meridel.client.SubscriptionListener;
+import io.meridel.client.View;
+import io.meridel.wire.client.Token;
+import java.io.BufferedWriter;
+import java.io.IOException;
+import java.io.OutputStream;
+import java.io.OutputStreamWriter;
+import java.io.Writer;
+import java.nio.charset.StandardCharsets;
+import java.time.Duration;
+import java.util.HexFormat;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ExecutionException;
+import java.util.concurrent.TimeUnit;
+import java.util.concurrent.TimeoutException;
+import java.util.regex.Pattern;
+import org.jspecify.annotations.Nullable;
+
+/** Prints a subscription's events until the message count is reached or an error occurs. */
+final class EventPrinter implements SubscriptionListener {
+  private static final Pattern CONTROL_CHARACTER = Pattern.compile("\\p{Cc}");
+
+  private final @Nullable JsonLinesWriter jsonWriter;
+  private final Writer textWriter;
+  private final CompletableFuture<Boolean> finished = new CompletableFuture<>();
+  private long remainingCount;
+  private long lastEventNanos = System.nanoTime();
+  private @Nullable Message lastMessage;
+
+  EventPrinter(OutputStream output, boolean jsonLines, long messageCount) throws IOException {
+    jsonWriter = jsonLines ? new JsonLinesWriter(output) : null;
+    textWriter = new BufferedWriter(new OutputStreamWriter(output, StandardCharsets.UTF_8));
+    remainingCount = messageCount;
+    if (messageCount == 0) {
+      finished.complete(true);
+    }
+  }
+
+  @Override
+  public synchronized void onMessage(Message message) {
+    if (finished.isDone()) {
+      return;
+    }
+    runOutput(
+        () -> {
+          if (jsonWriter != null) {
+            jsonWriter.writeMessage(message);
+          } else {
+            writeTextLine(
+                message.getSubject()
+                    + " "
+                    + new String(message.getPayload(), StandardCharsets.UTF_8));
+          }
+          lastMessage = message;
+        });
+    lastEventNanos = System.nanoTime();
+    if (--remainingCount == 0) {
+      finished.complete(true);
+    }
+  }
+
+  @Override
+  public synchronized void onView(View view) {
+    if (finished.isDone()) {
+      return;
+    }
+    runOutput(
+        () -> {
+          if (jsonWriter != null) {
+            jsonWriter.writeView(view);
+          } else {
+            writeTextLine(
+                "# "
+                    + (view.transitional() ? "transitional" : "regular")
+                    + " view "
+                    + view.id()
+                    + " "
+                    + view.members());
+          }
+        });
+    lastEventNanos = System.nanoTime();
+  }
+
+  @Override
+  public synchronized void onDrained() {
+    runOutput(this::flush);
+  }
+
+  @Override
+  public void onError(MeridelException error) {
+    finished.completeExceptionally(error);
+  }
+
+  /**
+   * Returns whether the count is reached, after waiting up to {@code timeout}. Throws the error.
+   */
+  boolean awaitFinished(Duration timeout) throws InterruptedException, ExecutionException {
+    try {
+      return finished.get(timeout.toNanos(), TimeUnit.NANOSECONDS);
+    } catch (TimeoutException e) {
+      return false;
+    }
+  }
+
+  /** Stops printing if no event has come for {@code timeout}, and returns whether it did. */
+  synchronized boolean stopIfIdle(Duration timeout) {
+    return System.nanoTime() - lastEventNanos >= timeout.toNanos() && finished.complete(false);
+  }
+
+  synchronized void restartIdleTimer() {
+    lastEventNanos = System.nanoTime();
+  }
+
+  /** Flushes, and returns a cursor that covers no matching message that is not printed, or null. */
+  synchronized @Nullable Token flushAndGetCursor(ClientSubscription subscription)
+      throws IOException {
+    flush();
+    Token printed = lastMessage == null ? null : lastMessage.getCursor();
+    if (finished.isDone()) {
+      // The subscription's cursor also passes the messages that were discarded since.
+      return printed;
+    }
+    return printed == null ? subscription.getCursor() : printed.join(subscription.getCursor());
+  }
+
+  /** Time spent blocked on the output is not idle time. */
+  synchronized void flush() throws IOException {
+    long startNanos = System.nanoTime();
+    if (jsonWriter != null) {
+      jsonWriter.flush();
+    }
+    textWriter.flush();
+    lastEventNanos += System.nanoTime() - startNanos;
+  }
+
+  /** Escapes control characters, so that a payload cannot forge a line or drive the terminal. */
+  private void writeTextLine(String line) throws IOException {
+    textWriter.write(
+        CONTROL_CHARACTER
+            .matcher(line)
+            .replaceAll(
+                match -> "\\\\x" + HexFormat.of().toHexDigits((byte) match.group().charAt(0))));
+    textWriter.write('\n');
+  }
+
+  private void runOutput(OutputAction action) {
+    try {
+      action.run();
+    } catch (IOException e) {
+      finished.completeExceptionally(
+          new IOException("cannot write the output: " + e.getMessage(), e));
+    }
+  }
+
+  private interface OutputAction {
+    void run() throws IOException;
+  }
+}

@@ -1,0 +1,150 @@
+package io.meridel.cli.messaging;
+
+import io.meridel.cli.CommandException;
+import io.meridel.cli.ConnectionOptions;
+import io.meridel.client.ClientSubscription;
+import io.meridel.client.MeridelClient;
+import io.meridel.client.SubscriptionOptions;
+import io.meridel.wire.client.Token;
+import java.io.FileDescriptor;
+import java.io.FileOutputStream;
+import java.io.IOException;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.concurrent.Callable;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ExecutionException;
+import java.util.concurrent.TimeUnit;
+import java.util.concurrent.TimeoutException;
+import org.jspecify.annotations.Nullable;
+import picocli.CommandLine.Command;
+import picocli.CommandLine.Mixin;
+import picocli.CommandLine.Model.CommandSpec;
+import picocli.CommandLine.Option;
+import picocli.CommandLine.ParameterException;
+import picocli.CommandLine.Spec;
+
+/** {@code meridel subscribe}. */
+@Command(name = "subscribe", description = "Prints messages, each once and in causal order.")
+public final class SubscribeCommand implements Callable<Integer> {
+  private static final Duration CHECK_INTERVAL = Duration.ofMillis(50);
+  private static final long ACKNOWLEDGE_TIMEOUT_SECONDS = 10;
+
+  @Spec private CommandSpec spec;
+  @Mixin private ConnectionOptions connection;
+
+  @Option(names = "--jsonl", description = "Write one JSON object for each message or view.")
+  private boolean jsonLines;
+
+  @Option(
+      names = "--subject",
+      paramLabel = "FILTER",
+      description = "A filter with the wildcards + and #. Repeatable (default: all subjects).")
+  private List<String> filters = new ArrayList<>();
+
+  @Option(
+      names = "--from",
+      defaultValue = "earliest",
+      paramLabel = "earliest|latest|CURSOR",
+      description = "Where to start (default: ${DEFAULT-VALUE}, the oldest retained message).")
+  private String from;
+
+  @Option(
+      names = "--durable",
+      paramLabel = "NAME",
+      description = "Keep the cursor on the server under this name. It pins the log until deleted.")
+  private @Nullable String durableName;
+
+  @Option(names = "--views", description = "Also print transitional and regular views.")
+  private boolean withViews;
+
+  @Option(names = "--count", paramLabel = "N", description = "Exit after N messages.")
+  private long messageCount = Long.MAX_VALUE;
+
+  @Option(
+      names = "--idle-timeout",
+      paramLabel = "DURATION",
+      description = "Exit when nothing has arrived for this long.")
+  private @Nullable Duration idleTimeout;
+
+  private @Nullable Token acknowledgedCursor;
+  private CompletableFuture<@Nullable Void> acknowledgement =
+      CompletableFuture.completedFuture(null);
+
+  @Override
+  public Integer call() throws IOException, InterruptedException, ExecutionException {
+    SubscriptionOptions options = createSubscriptionOptions();
+    // System.out would hide write errors, such as a closed pipe.
+    EventPrinter printer =
+        new EventPrinter(new FileOutputStream(FileDescriptor.out), jsonLines, messageCount);
+    try (MeridelClient client = MeridelClient.connect(connection.createClientOptions());
+        ClientSubscription subscription = client.subscribe(options, printer)) {
+      printer.restartIdleTimer();
+      boolean idle = false;
+      try {
+        while (!idle && !printer.awaitFinished(CHECK_INTERVAL)) {
+          if (acknowledgement.isDone()) {
+            acknowledgePrinted(printer, subscription);
+          }
+          idle = idleTimeout != null && printer.stopIfIdle(idleTimeout);
+        }
+      } finally {
+        printer.flush();
+      }
+      if (idle && !client.isConnected()) {
+        throw new CommandException(
+            "no server was connected at the idle timeout, so messages may be missing");
+      }
+      acknowledgePrinted(printer, subscription);
+      awaitAcknowledgement();
+    }
+    return 0;
+  }
+
+  private void acknowledgePrinted(EventPrinter printer, ClientSubscription subscription)
+      throws IOException, InterruptedException, ExecutionException {
+    if (durableName == null) {
+      return;
+    }
+    awaitAcknowledgement();
+    Token cursor = printer.flushAndGetCursor(subscription);
+    if (cursor != null && !cursor.equals(acknowledgedCursor)) {
+      acknowledgedCursor = cursor;
+      acknowledgement = subscription.acknowledge(cursor);
+    }
+  }
+
+  private void awaitAcknowledgement() throws InterruptedException, ExecutionException {
+    try {
+      acknowledgement.get(ACKNOWLEDGE_TIMEOUT_SECONDS, TimeUnit.SECONDS);
+    } catch (TimeoutException e) {
+      throw new CommandException(
+          "no server confirmed the cursor of '"
+              + durableName
+              + "' within "
+              + ACKNOWLEDGE_TIMEOUT_SECONDS
+              + " s, so printed messages may repeat",
+          e);
+    }
+  }
+
+  private SubscriptionOptions createSubscriptionOptions() {
+    if (messageCount < 0) {
+      throw new ParameterException(spec.commandLine(), "--count " + messageCount + " is negative");
+    }
+    SubscriptionOptions options =
+        new SubscriptionOptions().setWithViews(withViews).setBorrowMessages(true);
+    filters.forEach(filter -> options.addFilter(ArgumentText.requireDecoded("--subject", filter)));
+    if (durableName != null) {
+      options.setDurableName(ArgumentText.requireDecoded("--durable", durableName));
+    }
+    return switch (from) {
+      case "earliest" -> options;
+      case "latest" -> options.startAtLatest();
+      default ->
+          options.startAfter(
+              ArgumentText.parseToken("--from is not earliest, latest or a valid cursor", from));
+    };
+  }
+}
