@@ -1,0 +1,21 @@
+package io.meridel.core.stream;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import org.junit.jupiter.api.Test;
+
+class MessageCountsTest {
+  @Test
+  void stableCountLeavesOutDuplicatesAcrossACheckpoint() {
+    MessageCounts counts = new MessageCounts();
+    counts.addRun(7, 1, 3, 0);
+    counts.addRun(7, 4, 5, 4);
+    counts.addStable(7, 0, 5);
+    assertThat(counts.getStableCount()).isEqualTo(3);
+
+    MessageCounts restored = new MessageCounts();
+    restored.restore(counts.createSnapshot());
+    restored.addStable(7, 5, 8);
+    assertThat(restored.getStableCount()).isEqualTo(4).isEqualTo(restored.getLoggedCount());
+  }
+}
