@@ -1,0 +1,237 @@
+package io.meridel.testing.simulation;
+
+import java.util.ArrayDeque;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * A TCP connection that carries frames from the server that opened it. A cut is silent: data stalls
+ * until a retransmission, with exponential backoff, finds the path open or the connection times
+ * out. An end learns that the other has closed only from a packet that gets through.
+ */
+final class Connection {
+  private static final long CONNECT_TIMEOUT_MICROS = EventQueue.SECOND;
+  private static final long MIN_RETRANSMIT_MICROS = 200 * EventQueue.MILLISECOND;
+  private static final long MAX_QUEUED_BYTES = 64 << 20;
+
+  private final Environment environment;
+  private final SimulatedNetwork network;
+  private final Transport sender;
+  private final SimulatedServer target;
+  private final Link link;
+  private final ArrayDeque<byte[]> queuedFrames = new ArrayDeque<>();
+  private final ArrayDeque<byte[]> framesInFlight = new ArrayDeque<>();
+  private @Nullable Transport receiver;
+  private long senderEpoch;
+  private long receiverEpoch;
+  private long queuedBytes;
+  private int transmittedOffset;
+  private long lastArrivalMicros;
+
+  /** The frames in flight whose arrival time has passed. */
+  private int dueFrameCount;
+
+  private boolean waitingForLink;
+  private boolean stalled;
+  private boolean senderClosed;
+  private boolean receiverClosed;
+
+  Connection(
+      Environment environment, SimulatedNetwork network, Transport sender, SimulatedServer target) {
+    this.environment = environment;
+    this.network = network;
+    this.sender = sender;
+    this.target = target;
+    this.link = network.getLink(sender.getServer(), target);
+    environment.schedule(drawDelayMicros() + drawDelayMicros(), this::completeHandshake);
+  }
+
+  SimulatedServer getSource() {
+    return sender.getServer();
+  }
+
+  SimulatedServer getTarget() {
+    return target;
+  }
+
+  boolean isSenderClosed() {
+    return senderClosed;
+  }
+
+  void send(byte[] frame) {
+    if (queuedBytes > MAX_QUEUED_BYTES) {
+      environment.counters().increment("frames dropped from a full queue");
+      return;
+    }
+    queuedFrames.add(frame);
+    queuedBytes += frame.length;
+    requestLink();
+  }
+
+  /** Puts up to {@code maxBytes} of one frame on the link. Returns whether there is more. */
+  boolean transmit(int maxBytes) {
+    if (!stalled && !queuedFrames.isEmpty()) {
+      byte[] frame = queuedFrames.element();
+      int length = Math.min(maxBytes, frame.length - transmittedOffset);
+      long departureMicros = link.reserve(length);
+      transmittedOffset += length;
+      if (transmittedOffset == frame.length) {
+        transmittedOffset = 0;
+        queuedBytes -= frame.length;
+        framesInFlight.add(queuedFrames.remove());
+        scheduleArrival(departureMicros, this::onFrameDue);
+      }
+    }
+    waitingForLink = !stalled && !queuedFrames.isEmpty();
+    return waitingForLink;
+  }
+
+  /** Closes the end of {@code transport}, and with {@code notify} sends the other end a packet. */
+  void close(Transport transport, boolean notify) {
+    if (transport.equals(sender)) {
+      closeSender(false);
+      scheduleArrival(
+          environment.getNowMicros(),
+          () -> {
+            if (notify && !stalled && network.canReach(getSource(), target)) {
+              closeReceiver(true);
+            }
+          });
+    } else {
+      closeReceiver(false);
+      if (notify) {
+        sendReset();
+      }
+    }
+  }
+
+  /** Closes the end of {@code local} if {@code remote} has restarted or disconnected since. */
+  void closeIfAbandoned(Transport local, Transport remote) {
+    if (receiver == null) {
+      return;
+    }
+    long epoch = remote.getEpoch(local.getServer());
+    if (local.equals(sender)) {
+      if (!remote.equals(receiver) || epoch != receiverEpoch) {
+        closeSender(true);
+      }
+    } else if (!remote.equals(sender) || epoch != senderEpoch) {
+      closeReceiver(true);
+    }
+  }
+
+  /** Drops all data in flight and tells both ends, as a middlebox does. */
+  void reset() {
+    closeSender(true);
+    closeReceiver(true);
+  }
+
+  private void completeHandshake() {
+    if (senderClosed) {
+      return;
+    }
+    if (!network.canReach(getSource(), target) || !network.canReach(target, getSource())) {
+      environment.schedule(CONNECT_TIMEOUT_MICROS, () -> closeSender(false));
+      return;
+    }
+    ServerProcess process = target.getProcess();
+    if (process == null) {
+      closeSender(false);
+      return;
+    }
+    Transport acceptor = process.getTransport();
+    acceptor.closeAbandonedConnections(sender);
+    sender.closeAbandonedConnections(acceptor);
+    receiver = acceptor;
+    senderEpoch = sender.getEpoch(target);
+    receiverEpoch = acceptor.getEpoch(getSource());
+    receiver.addConnection(getSource(), this);
+    environment.counters().increment("connections");
+    requestLink();
+  }
+
+  private void requestLink() {
+    if (receiver != null && !waitingForLink && !stalled && !queuedFrames.isEmpty()) {
+      waitingForLink = true;
+      link.enqueue(this);
+    }
+  }
+
+  private void scheduleArrival(long departureMicros, Runnable action) {
+    lastArrivalMicros = Math.max(lastArrivalMicros, departureMicros + drawDelayMicros());
+    environment.schedule(lastArrivalMicros - environment.getNowMicros(), action);
+  }
+
+  private void onFrameDue() {
+    dueFrameCount++;
+    if (stalled) {
+      return;
+    }
+    if (network.canCarryData(getSource(), target)) {
+      deliverDueFrames();
+    } else {
+      stalled = true;
+      scheduleRetransmission(MIN_RETRANSMIT_MICROS + 2 * drawDelayMicros(), 0);
+    }
+  }
+
+  private void scheduleRetransmission(long timeoutMicros, long stalledMicros) {
+    environment.schedule(
+        timeoutMicros,
+        () -> {
+          if (network.canCarryData(getSource(), target) && !senderClosed) {
+            environment.counters().increment("stalls resumed");
+            stalled = false;
+            deliverDueFrames();
+            requestLink();
+          } else if (senderClosed || stalledMicros >= network.getStallTimeoutMicros()) {
+            environment.counters().increment("stalls lost");
+            closeSender(true);
+          } else {
+            scheduleRetransmission(2 * timeoutMicros, stalledMicros + timeoutMicros);
+          }
+        });
+  }
+
+  private void deliverDueFrames() {
+    for (; dueFrameCount > 0; dueFrameCount--) {
+      byte[] frame = framesInFlight.remove();
+      if (receiver != null && !receiverClosed) {
+        receiver.receive(sender, frame);
+      }
+    }
+    if (receiverClosed) {
+      sendReset();
+    }
+  }
+
+  private void sendReset() {
+    environment.schedule(
+        drawDelayMicros(),
+        () -> {
+          if (network.canReach(target, getSource())) {
+            closeSender(true);
+          }
+        });
+  }
+
+  private void closeSender(boolean report) {
+    if (!senderClosed) {
+      senderClosed = true;
+      queuedFrames.clear();
+      sender.removeConnection(target, this, report && receiver != null);
+    }
+  }
+
+  private void closeReceiver(boolean report) {
+    if (receiver != null && !receiverClosed) {
+      receiverClosed = true;
+      receiver.removeConnection(getSource(), this, report);
+    }
+  }
+
+  private long drawDelayMicros() {
+    long jitterMicros = getSource().getJitterMicros() + target.getJitterMicros();
+    return link.drawDelayMicros()
+        + (jitterMicros == 0 ? 0 : environment.drawBetween(0, jitterMicros));
+  }
+}

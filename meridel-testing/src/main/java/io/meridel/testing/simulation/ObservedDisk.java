@@ -1,0 +1,157 @@
+package io.meridel.testing.simulation;
+
+import io.meridel.core.log.Disk;
+import io.meridel.wire.BatchHeader;
+import io.meridel.wire.ProducerId;
+import io.meridel.wire.ProducerRun;
+import io.meridel.wire.SharedBuffer;
+import java.nio.ByteBuffer;
+import java.util.ArrayList;
+import java.util.BitSet;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.NavigableMap;
+import java.util.function.Consumer;
+import java.util.function.Supplier;
+
+/**
+ * Knows which messages a disk has synced, from the bytes that reach it and the sync calls. It
+ * trusts neither the log's positions nor its file format.
+ */
+final class ObservedDisk implements Disk {
+  private final Disk disk;
+  private final BatchCatalog catalog;
+  private final Map<ProducerId, BitSet> syncedSequences = new HashMap<>();
+  private long syncedMessageCount;
+
+  ObservedDisk(Disk disk, BatchCatalog catalog) {
+    this.disk = disk;
+    this.catalog = catalog;
+  }
+
+  boolean hasSynced(ProducerId producer, long sequence) {
+    BitSet sequences = syncedSequences.get(producer);
+    return sequences != null && sequences.get(Math.toIntExact(sequence));
+  }
+
+  /** Returns the number of distinct application messages that are synced. */
+  long getSyncedMessageCount() {
+    return syncedMessageCount;
+  }
+
+  @Override
+  public Output open(String name) {
+    ObservedOutput output = new ObservedOutput(disk.open(name));
+    // What an earlier process left unsynced becomes durable with this one's first sync.
+    int size = Math.toIntExact(disk.listFiles().getOrDefault(name, 0L));
+    catalog.findBatches(disk.read(name, 0, size).getView(), output.unsyncedHeaders);
+    return output;
+  }
+
+  @Override
+  public String getLocation() {
+    return disk.getLocation();
+  }
+
+  @Override
+  public NavigableMap<String, Long> listFiles() {
+    return disk.listFiles();
+  }
+
+  @Override
+  public SharedBuffer read(String name, long offset, int length) {
+    return disk.read(name, offset, length);
+  }
+
+  @Override
+  public void rename(String source, String target) {
+    disk.rename(source, target);
+  }
+
+  @Override
+  public void delete(String name) {
+    disk.delete(name);
+  }
+
+  @Override
+  public void syncDirectory() {
+    disk.syncDirectory();
+  }
+
+  @Override
+  public long getUsedBytes() {
+    return disk.getUsedBytes();
+  }
+
+  @Override
+  public long getFreeBytes() {
+    return disk.getFreeBytes();
+  }
+
+  @Override
+  public <T> void submit(Queue queue, Supplier<T> task, Consumer<T> callback) {
+    disk.submit(queue, task, callback);
+  }
+
+  @Override
+  public void schedule(long delayMillis, Runnable callback) {
+    disk.schedule(delayMillis, callback);
+  }
+
+  private void markSynced(BatchHeader header) {
+    if (!header.controlRecords().isEmpty()) {
+      return;
+    }
+    for (ProducerRun run : header.runs()) {
+      BitSet sequences = syncedSequences.computeIfAbsent(run.producer(), producer -> new BitSet());
+      for (int sequence = (int) run.firstSequence();
+          sequence <= run.getLastSequence();
+          sequence++) {
+        syncedMessageCount += sequences.get(sequence) ? 0 : 1;
+        sequences.set(sequence);
+      }
+    }
+  }
+
+  private final class ObservedOutput implements Output {
+    private final Output output;
+    private final List<BatchHeader> unsyncedHeaders = new ArrayList<>();
+
+    ObservedOutput(Output output) {
+      this.output = output;
+    }
+
+    @Override
+    public void allocate(long size) {
+      output.allocate(size);
+    }
+
+    @Override
+    public void write(long offset, ByteBuffer bytes) {
+      ByteBuffer written = bytes.duplicate();
+      output.write(offset, bytes);
+      catalog.findBatches(written, unsyncedHeaders);
+    }
+
+    @Override
+    public void append(long offset, List<ByteBuffer> buffers) {
+      ByteBuffer joined =
+          ByteBuffer.allocate(buffers.stream().mapToInt(ByteBuffer::remaining).sum());
+      buffers.forEach(buffer -> joined.put(buffer.duplicate()));
+      write(offset, joined.flip());
+    }
+
+    @Override
+    public void sync() {
+      output.sync();
+      unsyncedHeaders.forEach(ObservedDisk.this::markSynced);
+      unsyncedHeaders.clear();
+    }
+
+    @Override
+    public void close() {
+      output.close();
+    }
+  }
+}

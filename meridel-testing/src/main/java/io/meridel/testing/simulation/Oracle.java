@@ -1,0 +1,152 @@
+package io.meridel.testing.simulation;
+
+import static io.meridel.testing.simulation.Environment.CHECKS;
+import static io.meridel.testing.simulation.Environment.FAIL;
+
+import io.meridel.checker.Promise;
+import io.meridel.checker.Violation;
+import io.meridel.core.Node;
+import io.meridel.core.NodeStatus;
+import io.meridel.core.Publisher;
+import io.meridel.wire.Frontier;
+import io.meridel.wire.Ids;
+import io.meridel.wire.ProducerId;
+import java.util.ArrayDeque;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.TreeMap;
+
+/** The checks that no client could make, because they compare a claim with all disks and nodes. */
+final class Oracle {
+  private final Environment environment;
+  private final Map<String, SimulatedServer> serversByName;
+
+  /** For each client, the acknowledged messages that no server has reported stable yet. */
+  private final Map<Integer, ArrayDeque<SentMessage>> unstableMessages = new TreeMap<>();
+
+  private final Map<SimulatedServer, Frontier> deliveredAtCrash = new HashMap<>();
+  private final Map<SimulatedServer, Long> deliveredCounts = new HashMap<>();
+  private final Map<Long, List<String>> membersByView = new HashMap<>();
+
+  Oracle(Environment environment, Map<String, SimulatedServer> serversByName) {
+    this.environment = environment;
+    this.serversByName = serversByName;
+  }
+
+  /** P1, at the moment at which a node emits the acknowledgement. */
+  void checkAcknowledgement(ProducerId producer, Publisher.Stored stored) {
+    for (long sequence = stored.firstSequence();
+        sequence < stored.firstSequence() + stored.count();
+        sequence++) {
+      List<String> syncedOn = new ArrayList<>(2);
+      for (String name : stored.storedOn()) {
+        if (hasSynced(name, producer, sequence)) {
+          syncedOn.add(name);
+        }
+      }
+      CHECKS.checkTwoCopies(
+          "sequence " + sequence + " with storedOn " + stored.storedOn(), syncedOn);
+    }
+  }
+
+  void recordStored(SentMessage message) {
+    unstableMessages.computeIfAbsent(message.client, client -> new ArrayDeque<>()).add(message);
+  }
+
+  /**
+   * P8, whenever a node's stable frontier advances. A true report stays true, so once is enough.
+   */
+  void checkStabilityReport(Node reporter) {
+    environment.counters().increment("stability reports");
+    for (ArrayDeque<SentMessage> messages : unstableMessages.values()) {
+      while (!messages.isEmpty() && reporter.isStable(messages.element().getToken())) {
+        SentMessage message = messages.remove();
+        CHECKS.checkStability(
+            message.toString(),
+            serversByName.keySet(),
+            name ->
+                hasSynced(name, message.producer, message.producerSequence)
+                    && mayHaveDelivered(name, message.getToken()));
+      }
+    }
+  }
+
+  boolean areAllMessagesStable() {
+    return unstableMessages.values().stream().allMatch(ArrayDeque::isEmpty);
+  }
+
+  void recordCrash(SimulatedServer server) {
+    deliveredAtCrash.put(server, server.getNode().getDelivered());
+    checkStatus(server);
+  }
+
+  /** P4: recovery alone, before any peer is heard, restores all that the server had delivered. */
+  void checkRecovery(SimulatedServer server) {
+    Frontier before = deliveredAtCrash.get(server);
+    if (before != null) {
+      environment.counters().increment("recoveries");
+      if (!server.getNode().hasDelivered(before)) {
+        FAIL.accept(
+            new Violation(
+                Promise.P4,
+                server
+                    + " had delivered "
+                    + before
+                    + " but recovered "
+                    + server.getNode().getDelivered()));
+      }
+      checkStatus(server);
+    }
+  }
+
+  /** P4 and P8 on the counts of a running server's status, which it returns. */
+  NodeStatus checkStatus(SimulatedServer server) {
+    NodeStatus status = server.getStatus();
+    Long earlierCount = deliveredCounts.put(server, status.deliveredCount());
+    CHECKS.checkNoRewind(
+        server.getName(), earlierCount == null ? 0 : earlierCount, status.deliveredCount());
+    long syncedCount = server.getObservedDisk().getSyncedMessageCount();
+    if (status.deliveredCount() > syncedCount) {
+      FAIL.accept(
+          new Violation(
+              Promise.P4,
+              server
+                  + " counts "
+                  + status.deliveredCount()
+                  + " delivered messages but has synced "
+                  + syncedCount));
+    }
+    CHECKS.checkStability(
+        "each of " + status.stableCount() + " messages in the status of " + server,
+        serversByName.keySet(),
+        name -> getServer(name).getObservedDisk().getSyncedMessageCount() >= status.stableCount());
+    return status;
+  }
+
+  /** Checks that a view id names the same members wherever it is shown. */
+  void checkView(long viewId, List<String> members) {
+    List<String> known = membersByView.putIfAbsent(viewId, members);
+    if (known == null) {
+      environment.counters().increment("views shown");
+    }
+    Environment.require(
+        known == null || known.equals(members),
+        () -> "view " + Ids.format(viewId) + " has the members " + known + " and also " + members);
+  }
+
+  private boolean hasSynced(String name, ProducerId producer, long sequence) {
+    return getServer(name).getObservedDisk().hasSynced(producer, sequence);
+  }
+
+  private boolean mayHaveDelivered(String name, Frontier token) {
+    SimulatedServer server = getServer(name);
+    return !server.isRunning() || server.getNode().hasDelivered(token);
+  }
+
+  private SimulatedServer getServer(String name) {
+    return Objects.requireNonNull(serversByName.get(name), () -> "no server is named " + name);
+  }
+}

@@ -1,0 +1,115 @@
+package io.meridel.testing.simulation;
+
+import io.meridel.client.protocol.ProducerState;
+import io.meridel.core.Publisher;
+import io.meridel.wire.ProducerId;
+import io.meridel.wire.RefusalReason;
+import io.meridel.wire.client.ServerFrame;
+import io.meridel.wire.message.MessageBlockBuilder;
+import java.nio.ByteBuffer;
+import java.util.List;
+import java.util.function.BiConsumer;
+import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
+
+/** A client's connection to one process, and the {@link Publisher} behind it. */
+final class PublishSession implements Publisher.Listener {
+  private static final long DELAY_MICROS = 150;
+
+  private final Environment environment;
+  private final Oracle oracle;
+  private final ServerProcess process;
+  private final ProducerId producer;
+  private final BiConsumer<Long, Publisher.Stored> storedHandler;
+  private final Consumer<ServerFrame.Refused> refusedHandler;
+  private @Nullable Publisher publisher;
+  private long sessionId;
+  private boolean closed;
+
+  PublishSession(
+      Simulation simulation,
+      ServerProcess process,
+      ProducerId producer,
+      BiConsumer<Long, Publisher.Stored> storedHandler,
+      Consumer<ServerFrame.Refused> refusedHandler) {
+    this.environment = simulation.getEnvironment();
+    this.oracle = simulation.getOracle();
+    this.process = process;
+    this.producer = producer;
+    this.storedHandler = storedHandler;
+    this.refusedHandler = refusedHandler;
+  }
+
+  void transmit(ProducerState.Transmission<List<SentMessage>> transmission) {
+    sessionId = transmission.session();
+    ProducerState.Run<List<SentMessage>> run = transmission.run();
+    MessageBlockBuilder builder = new MessageBlockBuilder();
+    for (SentMessage message : run.messages()) {
+      builder.add(
+          message.causeTokens.isEmpty() ? "track/hold" : "track/release",
+          List.of(),
+          message.payload);
+    }
+    ByteBuffer bytes = ByteBuffer.allocate(builder.size());
+    builder.writeTo(bytes);
+    sendToServer(
+        () ->
+            process
+                .getBuffers()
+                .lend(
+                    bytes.array(),
+                    "a client",
+                    block ->
+                        getPublisher()
+                            .publish(
+                                run.firstSequence(), run.count(), transmission.token(), block)));
+  }
+
+  /** Ends the client's side at once. What it has already sent still reaches the server. */
+  void close() {
+    closed = true;
+    sendToServer(
+        () -> {
+          if (publisher != null) {
+            publisher.close();
+          }
+        });
+  }
+
+  boolean isProcessAlive() {
+    return process.isAlive();
+  }
+
+  @Override
+  public void onStored(Publisher.Stored stored) {
+    oracle.checkAcknowledgement(producer, stored);
+    sendToClient(() -> storedHandler.accept(sessionId, stored));
+  }
+
+  @Override
+  public void onRefused(long firstSequence, RefusalReason reason) {
+    sendToClient(
+        () -> refusedHandler.accept(new ServerFrame.Refused(sessionId, firstSequence, reason)));
+  }
+
+  private Publisher getPublisher() {
+    if (publisher == null) {
+      publisher = process.getNode().openPublisher(producer, this);
+    }
+    return publisher;
+  }
+
+  private void sendToServer(Runnable request) {
+    environment.schedule(DELAY_MICROS, () -> process.execute(request));
+  }
+
+  private void sendToClient(Runnable response) {
+    environment.schedule(
+        DELAY_MICROS,
+        () -> {
+          if (!closed) {
+            response.run();
+          }
+        });
+  }
+}

@@ -1,0 +1,82 @@
+package io.meridel.testing.simulation;
+
+import static io.meridel.testing.simulation.EventQueue.MILLISECOND;
+import static io.meridel.testing.simulation.EventQueue.SECOND;
+
+import io.meridel.core.Rule;
+import java.util.Set;
+import java.util.SplittableRandom;
+import java.util.stream.Collectors;
+import org.jspecify.annotations.Nullable;
+
+/** One seed: a drawn cluster, workload and fault mix, and then a quiet phase that must converge. */
+public final class RandomRun {
+  private final long seed;
+  private final Settings settings;
+  private final Simulation simulation;
+
+  public RandomRun(long seed, Set<Rule> disabledRules, Trace.Level traceLevel) {
+    SplittableRandom random = new SplittableRandom(seed);
+    this.seed = seed;
+    this.settings = Settings.draw(random);
+    settings.disabledRules = disabledRules;
+    settings.traceLevel = traceLevel;
+    this.simulation = new Simulation(random.nextLong(), settings);
+  }
+
+  /** Runs the seed. Returns what ended it early, or null if every check passed. */
+  public @Nullable Throwable execute() {
+    try {
+      runPhases();
+      return null;
+    } catch (RuntimeException | AssertionError | StackOverflowError failure) {
+      return failure;
+    } finally {
+      Counters counters = simulation.getCounters();
+      counters.add("servers", simulation.getServers().size());
+      counters.add("simulated ms", simulation.getNowMicros() / MILLISECOND);
+      counters.add("events", simulation.getEnvironment().events().getScheduledCount());
+      simulation
+          .getNetwork()
+          .getStatistics()
+          .getTotalsByType()
+          .forEach((type, totals) -> counters.add("frames " + type, totals.frameCount));
+    }
+  }
+
+  public Simulation getSimulation() {
+    return simulation;
+  }
+
+  public Settings getSettings() {
+    return settings;
+  }
+
+  public String getReplayCommand() {
+    return "bin/simulate --seed "
+        + seed
+        + settings.disabledRules.stream()
+            .map(rule -> " --disable " + rule)
+            .sorted()
+            .collect(Collectors.joining());
+  }
+
+  private void runPhases() {
+    Environment environment = simulation.getEnvironment();
+    // Some runs have faults and traffic while the cluster is still forming.
+    if (environment.drawChance(0.1)) {
+      simulation.getServers().forEach(SimulatedServer::start);
+    } else {
+      simulation.startCluster();
+    }
+    RandomFaults faults = new RandomFaults(simulation);
+    RandomWorkload workload = new RandomWorkload(simulation, faults);
+    workload.start();
+    faults.start();
+    simulation.runFor(environment.drawBetween(2 * SECOND, 6 * SECOND));
+    faults.stop();
+    simulation.runFor(Settings.choose(environment.random(), 0L, SECOND));
+    workload.stop();
+    simulation.getCounters().add("convergence ms", simulation.converge() / MILLISECOND);
+  }
+}

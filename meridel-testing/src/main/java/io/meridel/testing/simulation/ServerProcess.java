@@ -1,0 +1,261 @@
+package io.meridel.testing.simulation;
+
+import io.meridel.core.Node;
+import io.meridel.core.NodeConfig;
+import io.meridel.core.NodeListener;
+import io.meridel.core.ProtocolNode;
+import io.meridel.core.journal.JournalRecord;
+import io.meridel.core.log.Log;
+import io.meridel.core.log.LogConfig;
+import io.meridel.wire.Batch;
+import io.meridel.wire.BatchHeader;
+import io.meridel.wire.Ids;
+import io.meridel.wire.SharedBuffer;
+import io.meridel.wire.message.BatchAssembler;
+import java.nio.ByteBuffer;
+import java.util.ArrayDeque;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Objects;
+import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * One start of a server: the production node and log, driven as the server's thread drives them.
+ */
+final class ServerProcess implements NodeListener {
+  private static final long CLUSTER_ID = Ids.hashName("simulation");
+  private static final long MAX_WAKE_MICROS = 50;
+  private static final long MAX_ENCODE_MICROS = 300;
+  private static final int MAX_CYCLES_WITHOUT_WAIT = 2000;
+
+  private final Cluster cluster;
+  private final Environment environment;
+  private final SimulatedServer server;
+  private final Transport transport;
+  private final BufferTracker buffers = new BufferTracker();
+  private final Log log;
+  private final BatchAssembler assembler;
+  private final ArrayDeque<Runnable> tasks = new ArrayDeque<>();
+  private final List<Runnable> deliveryHooks = new ArrayList<>();
+  private final long startMicros;
+  private @Nullable Node node;
+  private long timerMicros = Long.MAX_VALUE;
+  private long deadlineMicros;
+  private int pauseCount;
+  private int cyclesWithoutWait;
+  private boolean wakeScheduled;
+  private boolean alive = true;
+  private boolean delivered;
+  private boolean stableAdvanced;
+
+  ServerProcess(Cluster cluster, SimulatedServer server) {
+    this.cluster = cluster;
+    this.environment = cluster.environment();
+    this.server = server;
+    this.transport = new Transport(cluster, this);
+    Settings settings = cluster.settings();
+    LogConfig logConfig =
+        new LogConfig(
+            CLUSTER_ID,
+            server.getName(),
+            settings.budgetBytes,
+            settings.maxSegmentBytes,
+            settings.cacheBytes,
+            settings.checkpointRecordCount);
+    this.log = new PlainLog(server.getObservedDisk(), logConfig);
+    this.assembler = new BatchAssembler(cluster.settings().compression);
+    this.startMicros = environment.getNowMicros() - environment.drawBetween(0, EventQueue.SECOND);
+  }
+
+  /** Recovers the log. The server must already route its disk's events to this process. */
+  void start() {
+    Settings settings = cluster.settings();
+    NodeConfig config =
+        new NodeConfig(
+            server.getName(),
+            cluster.roster(),
+            settings.bootstrap,
+            settings.streamPerServer,
+            settings.relayFanout,
+            settings.pacedMerges,
+            settings.disabledRules);
+    node =
+        new ProtocolNode(
+            config,
+            log,
+            transport,
+            this::encode,
+            environment.random().split(),
+            this,
+            getMonotonicMicros());
+    scheduleWake();
+  }
+
+  /** Ends the process. With {@code closeSockets} its host tells the peers. */
+  void stop(boolean closeSockets) {
+    alive = false;
+    tasks.clear();
+    assembler.close();
+    transport.getConnections().forEach(connection -> connection.close(transport, closeSockets));
+  }
+
+  /** Freezes the process while its host still accepts data. Running the result resumes it. */
+  Runnable pause() {
+    pauseCount++;
+    return () -> {
+      pauseCount--;
+      scheduleWake();
+    };
+  }
+
+  /** Runs {@code task} on the node's thread, unless the process ends first. */
+  void execute(Runnable task) {
+    if (alive) {
+      tasks.add(task);
+      scheduleWake();
+    }
+  }
+
+  /** Adds a hook that runs after each cycle in which the node has reported a delivery. */
+  void addDeliveryHook(Runnable hook) {
+    deliveryHooks.add(hook);
+  }
+
+  void removeDeliveryHook(Runnable hook) {
+    deliveryHooks.remove(hook);
+  }
+
+  /** Counts the records of the journal by type, which shows flushed and abandoned rounds. */
+  void countJournalRecords() {
+    for (long index = log.getJournalStart(); index < log.getJournalEnd(); index++) {
+      byte[] record = log.readJournal(index);
+      if (record != null) {
+        environment
+            .counters()
+            .increment(
+                "journal " + JournalRecord.CODEC.decode(record).event().getClass().getSimpleName());
+      }
+    }
+  }
+
+  boolean isAlive() {
+    return alive;
+  }
+
+  Node getNode() {
+    return Objects.requireNonNull(node, "the node was used during its constructor");
+  }
+
+  long getIncarnation() {
+    return getNode().getIncarnation();
+  }
+
+  SimulatedServer getServer() {
+    return server;
+  }
+
+  Transport getTransport() {
+    return transport;
+  }
+
+  BufferTracker getBuffers() {
+    return buffers;
+  }
+
+  @Override
+  public void onDelivered() {
+    delivered = true;
+  }
+
+  @Override
+  public void onStable() {
+    stableAdvanced = true;
+  }
+
+  @Override
+  public void onNotice(Severity severity, String message) {
+    environment
+        .trace()
+        .record(Trace.Level.FAULTS, server.getName(), () -> severity + " " + message);
+  }
+
+  private void encode(BatchHeader header, List<SharedBuffer> blocks, Consumer<Batch> callback) {
+    byte[] bytes = assembler.assemble(header, blocks, ByteBuffer::allocate).array();
+    cluster.catalog().add(header, bytes);
+    Runnable complete =
+        () ->
+            buffers.lend(
+                bytes, "the encoder", buffer -> callback.accept(new Batch(header, buffer)));
+    environment.schedule(environment.drawBetween(0, MAX_ENCODE_MICROS), () -> execute(complete));
+  }
+
+  private void scheduleWake() {
+    if (!wakeScheduled && pauseCount == 0) {
+      wakeScheduled = true;
+      environment.schedule(
+          environment.drawBetween(1, MAX_WAKE_MICROS),
+          () -> {
+            wakeScheduled = false;
+            runCycle();
+          });
+    }
+  }
+
+  private void runCycle() {
+    if (!alive || pauseCount > 0) {
+      return;
+    }
+    Node running = getNode();
+    running.setTime(getMonotonicMicros(), server.getWallMillis());
+    cyclesWithoutWait = tasks.isEmpty() ? cyclesWithoutWait + 1 : 0;
+    for (int remaining = tasks.size(); remaining > 0; remaining--) {
+      tasks.remove().run();
+    }
+    long waitMicros = Math.clamp(running.runCycle() - getMonotonicMicros(), 0, EventQueue.SECOND);
+    if (delivered) {
+      delivered = false;
+      List.copyOf(deliveryHooks).forEach(Runnable::run);
+    }
+    if (stableAdvanced) {
+      stableAdvanced = false;
+      cluster.oracle().checkStabilityReport(running);
+    }
+    if (waitMicros > 0) {
+      cyclesWithoutWait = 0;
+    }
+    Environment.require(
+        cyclesWithoutWait < MAX_CYCLES_WITHOUT_WAIT,
+        () -> server.getName() + " spins: runCycle keeps returning a deadline in the past");
+    if (delivered) {
+      scheduleWake();
+    }
+    deadlineMicros = environment.getNowMicros() + Math.max(1, waitMicros);
+    armTimer();
+  }
+
+  /** Keeps one timer event for the earliest deadline, so that a later one costs no event. */
+  private void armTimer() {
+    if (deadlineMicros >= timerMicros) {
+      return;
+    }
+    long armedMicros = deadlineMicros;
+    timerMicros = armedMicros;
+    environment.schedule(
+        armedMicros - environment.getNowMicros(),
+        () -> {
+          if (timerMicros == armedMicros) {
+            timerMicros = Long.MAX_VALUE;
+            if (deadlineMicros <= armedMicros) {
+              runCycle();
+            } else {
+              armTimer();
+            }
+          }
+        });
+  }
+
+  private long getMonotonicMicros() {
+    return environment.getNowMicros() - startMicros;
+  }
+}

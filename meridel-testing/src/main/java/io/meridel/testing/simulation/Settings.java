@@ -1,0 +1,106 @@
+package io.meridel.testing.simulation;
+
+import static io.meridel.testing.simulation.EventQueue.MILLISECOND;
+import static io.meridel.testing.simulation.EventQueue.SECOND;
+
+import io.meridel.core.Rule;
+import io.meridel.wire.message.Compression;
+import java.lang.reflect.Field;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.Collections;
+import java.util.List;
+import java.util.Set;
+import java.util.random.RandomGenerator;
+import java.util.stream.Collectors;
+
+/** The cluster of a run. A scenario assigns the fields that matter to it before the run starts. */
+public final class Settings {
+  /** The number of servers at each site. */
+  public final List<Integer> siteSizes;
+
+  public long minRoundTripMicros = 40 * MILLISECOND;
+  public long maxRoundTripMicros = 40 * MILLISECOND;
+  public long jitterMicros = MILLISECOND;
+
+  /** The capacity of each direction between two sites. */
+  public long bytesPerSecond = Link.UNLIMITED;
+
+  /** How long a connection retransmits into a cut before it gives up its data. */
+  public long stallTimeoutMicros = 30 * SECOND;
+
+  /** Whether a cut of the reverse direction stalls data too, as it does with no proxy. */
+  public boolean dataNeedsReturnPath = true;
+
+  /** The parallel connections of each lane other than control. */
+  public int dataConnectionCount = 2;
+
+  public long maxDiskLatencyMicros = MILLISECOND;
+  public long budgetBytes = 1L << 30;
+  public int maxSegmentBytes = 1 << 20;
+  public long cacheBytes = 1 << 20;
+  public int checkpointRecordCount = 4096;
+  public Compression compression = Compression.NONE;
+  public boolean bootstrap;
+  public boolean streamPerServer;
+  public int relayFanout = 2;
+  public boolean pacedMerges = true;
+  public Set<Rule> disabledRules = Set.of();
+  public Trace.Level traceLevel = Trace.Level.OFF;
+
+  public Settings(List<Integer> siteSizes) {
+    this.siteSizes = List.copyOf(siteSizes);
+  }
+
+  public static Settings createUniform(int siteCount, int serversPerSite) {
+    return new Settings(Collections.nCopies(siteCount, serversPerSite));
+  }
+
+  /** Draws a topology and settings. Small clusters are the most likely, as they cost the least. */
+  static Settings draw(RandomGenerator random) {
+    List<Integer> siteSizes = new ArrayList<>();
+    int maxSiteSize = random.nextInt(100) == 0 ? 7 : choose(random, 1, 2, 2, 3, 3, 3, 4);
+    int siteCount = random.nextInt(100) == 0 ? 6 : choose(random, 1, 2, 2, 2, 3, 3, 3, 4);
+    while (siteSizes.size() < siteCount) {
+      siteSizes.add(Math.max(random.nextInt(maxSiteSize), random.nextInt(maxSiteSize)) + 1);
+    }
+    Settings settings = new Settings(siteSizes.equals(List.of(1)) ? List.of(3) : siteSizes);
+    settings.minRoundTripMicros = 2 * MILLISECOND;
+    settings.maxRoundTripMicros = choose(random, 5, 40, 80, 120) * MILLISECOND;
+    settings.jitterMicros = choose(random, 0, 1, 1, 15) * MILLISECOND;
+    settings.bytesPerSecond = choose(random, Link.UNLIMITED, Link.UNLIMITED, 10_000_000L, 500_000L);
+    settings.stallTimeoutMicros = choose(random, 0L, SECOND, 30 * SECOND);
+    settings.dataNeedsReturnPath = random.nextBoolean();
+    settings.dataConnectionCount = choose(random, 1, 4);
+    settings.maxDiskLatencyMicros = choose(random, 1, 1, 5, 20) * MILLISECOND;
+    settings.maxSegmentBytes = choose(random, 16 << 10, 64 << 10, 1 << 20);
+    settings.cacheBytes = choose(random, 0, 8 << 10, 1 << 20, 1 << 20);
+    settings.checkpointRecordCount = choose(random, 30, 200, 4096);
+    settings.compression = random.nextInt(8) == 0 ? Compression.LZ4 : Compression.NONE;
+    settings.bootstrap = random.nextBoolean();
+    settings.streamPerServer = random.nextInt(5) == 0;
+    settings.relayFanout = choose(random, 1, 2, 2, 3);
+    settings.pacedMerges = random.nextInt(5) != 0;
+    return settings;
+  }
+
+  @SafeVarargs
+  static <T> T choose(RandomGenerator random, T... options) {
+    return options[random.nextInt(options.length)];
+  }
+
+  @Override
+  public String toString() {
+    return Arrays.stream(Settings.class.getFields())
+        .map(field -> field.getName() + "=" + readField(field))
+        .collect(Collectors.joining(" "));
+  }
+
+  private Object readField(Field field) {
+    try {
+      return field.get(this);
+    } catch (IllegalAccessException e) {
+      throw new IllegalStateException("cannot read the public field " + field, e);
+    }
+  }
+}

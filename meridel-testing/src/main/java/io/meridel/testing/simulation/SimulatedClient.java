@@ -1,0 +1,316 @@
+package io.meridel.testing.simulation;
+
+import static io.meridel.testing.simulation.EventQueue.MILLISECOND;
+
+import io.meridel.checker.SenderHistory;
+import io.meridel.checker.Stamp;
+import io.meridel.client.protocol.CausalContext;
+import io.meridel.client.protocol.ProducerState;
+import io.meridel.core.Publisher;
+import io.meridel.wire.Frontier;
+import io.meridel.wire.ProducerId;
+import io.meridel.wire.client.ServerFrame;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.List;
+import java.util.function.Predicate;
+import java.util.function.Supplier;
+import org.jspecify.annotations.Nullable;
+
+/** A publishing app on the client library's own resend, refusal and context logic. */
+public final class SimulatedClient {
+  private static final int WINDOW_BYTES = 8 << 20;
+  private static final long FAILOVER_TIMEOUT_MICROS = 500 * MILLISECOND;
+  private static final long SINGLE_SERVER_TIMEOUT_MICROS = 5000 * MILLISECOND;
+  private static final long RETRY_DELAY_MICROS = 50 * MILLISECOND;
+
+  private final Simulation simulation;
+  private final Environment environment;
+  private final List<SimulatedServer> servers;
+  private final ProducerId producer;
+  private final SenderHistory history;
+  private final Stamp stamp = new Stamp();
+  private final List<SentMessage> messages = new ArrayList<>();
+
+  /** The messages that were not refused, by producer sequence. */
+  private final List<SentMessage> outbox = new ArrayList<>();
+
+  private final List<Frontier> newCauseTokens = new ArrayList<>();
+  private CausalContext context = new CausalContext();
+  private ProducerState<List<SentMessage>> state;
+  private SimulatedServer server;
+  private @Nullable PublishSession session;
+  private Predicate<Publisher.Stored> acknowledgementFilter = stored -> true;
+  private long answeredSequence;
+  private long progressMicros;
+  private long retryMicros;
+  private int consecutiveTimeoutCount;
+
+  SimulatedClient(Simulation simulation, int index, List<SimulatedServer> servers) {
+    this.simulation = simulation;
+    this.environment = simulation.getEnvironment();
+    this.servers = List.copyOf(servers);
+    this.server = servers.getFirst();
+    this.producer = ProducerId.generate(environment.random());
+    this.history = new SenderHistory(index, Simulation.MAX_CLIENTS, Environment.FAIL);
+    this.state = new ProducerState<>(1, 1, servers.size(), context, new OutcomeListener());
+  }
+
+  /** Publishes one small message. */
+  public SentMessage publish() {
+    return publish(1, 0).getFirst();
+  }
+
+  /**
+   * Publishes one run, after resuming from any refusal. A payload is never shorter than its stamp.
+   */
+  public List<SentMessage> publish(int count, int payloadBytes) {
+    if (state.getRefusal() != null) {
+      state.resume();
+    }
+    List<SentMessage> run = new ArrayList<>(count);
+    while (run.size() < count) {
+      run.add(createMessage(payloadBytes));
+    }
+    trace(
+        () -> "publishes " + count + " from " + run.getFirst() + " after " + context.getFrontier());
+    enqueue(run);
+    transmitRuns();
+    return run;
+  }
+
+  /** Publishes evenly spaced runs until the result is run. */
+  public Runnable startTraffic(int runsPerSecond, int messagesPerRun, int payloadBytes) {
+    long intervalMicros = EventQueue.SECOND / runsPerSecond;
+    return simulation.repeat(() -> intervalMicros, () -> publish(messagesPerRun, payloadBytes));
+  }
+
+  /** Makes a received message precede whatever this client publishes next. */
+  public void observe(SimulatedSubscriber.Delivery delivery) {
+    observe(delivery.message(), delivery.token());
+  }
+
+  /** Does the same for a token that another app has passed on. */
+  public void observe(SentMessage message, Frontier token) {
+    context.include(token);
+    history.recordObservation(message.client, message.counter);
+    newCauseTokens.add(token);
+  }
+
+  /** Drops the connection and resends at {@code target} whatever has no outcome. */
+  public void moveTo(SimulatedServer target) {
+    closeSession();
+    server = target;
+    transmitRuns();
+  }
+
+  /**
+   * Restarts the app as a named producer that has lost its token. It resends its outbox, in other
+   * runs than before, from {@code repeatedCount} messages before the first unacknowledged one.
+   */
+  public void restartWithoutToken(int repeatedCount) {
+    closeSession();
+    answeredSequence = Math.max(0, answeredSequence - repeatedCount);
+    trace(() -> "restarts from sequence " + (answeredSequence + 1));
+    context = new CausalContext();
+    state =
+        new ProducerState<>(
+            answeredSequence + 1,
+            outbox.size() + 1L,
+            servers.size(),
+            context,
+            new OutcomeListener());
+    for (int start = (int) answeredSequence; start < outbox.size(); ) {
+      int end = (int) Math.min(outbox.size(), start + environment.drawBetween(1, 5));
+      enqueue(List.copyOf(outbox.subList(start, end)));
+      start = end;
+    }
+    transmitRuns();
+  }
+
+  /**
+   * Sets who sees each acknowledgement on its way. If it returns false the connection drops first.
+   */
+  public void setAcknowledgementFilter(Predicate<Publisher.Stored> filter) {
+    acknowledgementFilter = filter;
+  }
+
+  public List<SentMessage> getMessages() {
+    return messages;
+  }
+
+  public SentMessage getMessage(long counter) {
+    return messages.get(Math.toIntExact(counter - 1));
+  }
+
+  public SenderHistory getHistory() {
+    return history;
+  }
+
+  public SimulatedServer getServer() {
+    return server;
+  }
+
+  public boolean hasPendingMessages() {
+    return answeredSequence < outbox.size();
+  }
+
+  /** Returns the number of messages that were not refused, all of which must be delivered. */
+  int getUnrefusedCount() {
+    return outbox.size();
+  }
+
+  /** Shortens the context with the current server's help, as the client library does. */
+  void compactContext() {
+    if (server.isRunning()) {
+      Frontier frontier = context.getFrontier();
+      context.replace(frontier, server.getNode().compactToken(frontier));
+    }
+  }
+
+  /** Fails over from a dead or silent server, and retries after a refusal's delay. */
+  void checkProgress() {
+    if (!hasPendingMessages()) {
+      return;
+    }
+    long timeoutMicros =
+        servers.size() == 1
+            ? SINGLE_SERVER_TIMEOUT_MICROS
+            : FAILOVER_TIMEOUT_MICROS << Math.min(consecutiveTimeoutCount, 3);
+    if (!server.isRunning() || (session != null && !session.isProcessAlive())) {
+      moveToNextServer();
+    } else if (environment.getNowMicros() - progressMicros > timeoutMicros) {
+      environment.counters().increment("client timeouts");
+      consecutiveTimeoutCount++;
+      moveToNextServer();
+    } else {
+      transmitRuns();
+    }
+  }
+
+  private SentMessage createMessage(int payloadBytes) {
+    long counter = history.recordSend(environment.getNowMicros(), stamp);
+    byte[] payload =
+        new byte[Math.max(payloadBytes, Stamp.computeMaxLength(stamp.getObservationCount()))];
+    int stampLength = stamp.write(payload, 0);
+    payload = Arrays.copyOf(payload, Math.max(payloadBytes, stampLength));
+    Arrays.fill(payload, stampLength, payload.length, (byte) 'x');
+    SentMessage message =
+        new SentMessage(
+            history.getClient(),
+            counter,
+            environment.getNowMicros(),
+            payload,
+            List.copyOf(newCauseTokens),
+            producer,
+            outbox.size() + 1L);
+    newCauseTokens.clear();
+    if (!hasPendingMessages()) {
+      progressMicros = environment.getNowMicros();
+    }
+    messages.add(message);
+    outbox.add(message);
+    return message;
+  }
+
+  private void enqueue(List<SentMessage> run) {
+    state.enqueue(run.size(), run.stream().mapToInt(message -> message.payload.length).sum(), run);
+  }
+
+  private void transmitRuns() {
+    ServerProcess process = server.getProcess();
+    if (process == null || !hasPendingMessages() || environment.getNowMicros() < retryMicros) {
+      return;
+    }
+    PublishSession current = session;
+    if (current == null || !state.isSessionOpen() || !current.isProcessAlive()) {
+      closeSession();
+      trace(() -> "opens a session at " + server);
+      state.startSession();
+      progressMicros = environment.getNowMicros();
+      current = new PublishSession(simulation, process, producer, this::onStored, this::onRefused);
+      session = current;
+    }
+    ProducerState.Transmission<List<SentMessage>> transmission;
+    while ((transmission = state.pollTransmission(WINDOW_BYTES)) != null) {
+      current.transmit(transmission);
+    }
+  }
+
+  private void closeSession() {
+    if (session != null) {
+      session.close();
+      session = null;
+      state.endSession();
+    }
+  }
+
+  private void moveToNextServer() {
+    moveTo(servers.get((servers.indexOf(server) + 1) % servers.size()));
+  }
+
+  private void onStored(long sessionId, Publisher.Stored stored) {
+    if (!acknowledgementFilter.test(stored)) {
+      trace(() -> "never gets " + stored);
+      environment.counters().increment("acknowledgements lost");
+      closeSession();
+      return;
+    }
+    trace(() -> "gets " + stored);
+    progressMicros = environment.getNowMicros();
+    consecutiveTimeoutCount = 0;
+    state.onStored(
+        new ServerFrame.Stored(
+            sessionId,
+            stored.firstSequence(),
+            stored.count(),
+            stored.stream(),
+            stored.streamSequence(),
+            stored.dependencies(),
+            stored.storedOn(),
+            stored.held()));
+    transmitRuns();
+  }
+
+  private void onRefused(ServerFrame.Refused refused) {
+    trace(() -> "gets " + refused + " from " + server);
+    environment.counters().increment("refusals " + refused.reason().getCode());
+    switch (state.onRefused(refused)) {
+      case AT_NEXT_SERVER -> moveToNextServer();
+      case AFTER_DELAY -> retryMicros = environment.getNowMicros() + RETRY_DELAY_MICROS;
+      case NONE -> {}
+    }
+  }
+
+  private void trace(Supplier<String> description) {
+    environment.trace().record(Trace.Level.CLIENTS, "client" + history.getClient(), description);
+  }
+
+  private final class OutcomeListener implements ProducerState.Listener<List<SentMessage>> {
+    @Override
+    public void onStored(ProducerState.Run<List<SentMessage>> run, ServerFrame.Stored stored) {
+      answeredSequence = run.getLastSequence();
+      long streamSequence = stored.streamSequence();
+      for (SentMessage message : run.messages()) {
+        history.recordStored(message.counter, stored.storedOn(), stored.held());
+        if (!message.isStored()) {
+          message.token = stored.dependencies().advance(stored.stream(), streamSequence);
+          message.storedOn = stored.storedOn();
+          message.held = stored.held();
+          simulation.getOracle().recordStored(message);
+          environment.counters().increment("messages stored");
+          environment.counters().add("messages stored as held", stored.held() ? 1 : 0);
+        }
+        streamSequence++;
+      }
+    }
+
+    @Override
+    public void onRefused(ProducerState.Run<List<SentMessage>> run, ProducerState.Refusal refusal) {
+      history.recordRefused(run.messages().getFirst().counter);
+      run.messages().forEach(message -> message.refused = true);
+      outbox.removeIf(SentMessage::isRefused);
+      environment.counters().add("messages refused", run.count());
+    }
+  }
+}

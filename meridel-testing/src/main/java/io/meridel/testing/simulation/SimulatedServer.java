@@ -1,0 +1,207 @@
+package io.meridel.testing.simulation;
+
+import io.meridel.core.Node;
+import io.meridel.core.NodeStatus;
+import io.meridel.core.log.simulated.SimulatedDisk;
+import io.meridel.wire.ServerInfo;
+import java.util.Map;
+import java.util.Objects;
+import org.jspecify.annotations.Nullable;
+
+/** A machine with a disk and a clock, on which a server process starts and fails. */
+public final class SimulatedServer {
+  private static final long EPOCH_MILLIS = 1_800_000_000_000L;
+  private static final long MIN_DISK_LATENCY_MICROS = 100;
+
+  private final Cluster cluster;
+  private final Environment environment;
+  private final ServerInfo info;
+  private final int index;
+  private final int siteIndex;
+  private final SimulatedDisk disk;
+  private final ObservedDisk observedDisk;
+  private @Nullable ServerProcess process;
+  private boolean hasPower = true;
+  private boolean destroyed;
+  private long wallOffsetMillis;
+  private long jitterMicros;
+  private int diskStallCount;
+
+  SimulatedServer(Cluster cluster, ServerInfo info, int index, int siteIndex) {
+    this.cluster = cluster;
+    this.environment = cluster.environment();
+    this.info = info;
+    this.index = index;
+    this.siteIndex = siteIndex;
+    this.disk = new SimulatedDisk(environment.random().split(), this::scheduleDiskEvent);
+    this.observedDisk = new ObservedDisk(disk, cluster.catalog());
+    restoreDiskLatency();
+  }
+
+  /** Starts the process, unless it is running or the machine is destroyed. */
+  public void start() {
+    if (process == null && !destroyed) {
+      trace("starts");
+      hasPower = true;
+      ServerProcess started = new ServerProcess(cluster, this);
+      process = started;
+      started.start();
+      cluster.oracle().checkRecovery(this);
+    }
+  }
+
+  /** Ends the process as SIGKILL does: its sockets close and its unsynced writes stay. */
+  public void kill() {
+    trace("is killed");
+    stopProcess(true);
+    disk.killProcess();
+  }
+
+  /** Ends the process silently, and loses or tears its unsynced writes. */
+  public void losePower() {
+    trace("loses power");
+    stopProcess(false);
+    hasPower = false;
+    disk.losePower();
+  }
+
+  /** Removes the machine and its disk for good. It stays on the roster. */
+  public void destroy() {
+    losePower();
+    destroyed = true;
+  }
+
+  /** Stops the process as SIGSTOP does. Running the result ends this fault, as for those below. */
+  public Runnable pause() {
+    return traceFault("pause", process == null ? () -> {} : process.pause());
+  }
+
+  public Runnable stallDisk() {
+    diskStallCount++;
+    disk.setStalled(true);
+    return traceFault("disk stall", () -> disk.setStalled(--diskStallCount > 0));
+  }
+
+  public Runnable slowDisk(long maxLatencyMicros) {
+    disk.setLatency(maxLatencyMicros / 4, maxLatencyMicros);
+    return traceFault("disk latency of " + maxLatencyMicros + " us", this::restoreDiskLatency);
+  }
+
+  /** Delays each packet from or to this server by up to {@code maxMicros}. */
+  public Runnable addJitter(long maxMicros) {
+    jitterMicros += maxMicros;
+    return traceFault("jitter of " + maxMicros + " us", () -> jitterMicros -= maxMicros);
+  }
+
+  public void jumpWallClock(long millis) {
+    trace("wall clock jumps by " + millis + " ms");
+    wallOffsetMillis += millis;
+  }
+
+  /** Resets each of this server's connections with {@code probability}. */
+  public void resetConnections(double probability) {
+    trace("connections are reset");
+    if (process != null) {
+      for (Connection connection : process.getTransport().getConnections()) {
+        if (environment.drawChance(probability)) {
+          connection.reset();
+        }
+      }
+    }
+  }
+
+  public boolean isRunning() {
+    return process != null;
+  }
+
+  /** Returns the node of the running process, for queries. */
+  public Node getNode() {
+    return Objects.requireNonNull(process, () -> getName() + " is not running").getNode();
+  }
+
+  public NodeStatus getStatus() {
+    return getNode().getStatus();
+  }
+
+  public String getName() {
+    return info.name();
+  }
+
+  public int getSiteIndex() {
+    return siteIndex;
+  }
+
+  /** Returns the number of buffers that the running process has not released, by origin. */
+  public Map<String, Integer> countLiveBuffers() {
+    return process == null ? Map.of() : process.getBuffers().countLiveBuffers();
+  }
+
+  @Override
+  public String toString() {
+    return getName();
+  }
+
+  @Nullable ServerProcess getProcess() {
+    return process;
+  }
+
+  ServerInfo getInfo() {
+    return info;
+  }
+
+  int getIndex() {
+    return index;
+  }
+
+  ObservedDisk getObservedDisk() {
+    return observedDisk;
+  }
+
+  boolean hasPower() {
+    return hasPower;
+  }
+
+  boolean isDestroyed() {
+    return destroyed;
+  }
+
+  long getJitterMicros() {
+    return jitterMicros;
+  }
+
+  long getWallMillis() {
+    return EPOCH_MILLIS + wallOffsetMillis + environment.getNowMicros() / 1000;
+  }
+
+  private void stopProcess(boolean closeSockets) {
+    ServerProcess stopped = process;
+    if (stopped != null) {
+      cluster.oracle().recordCrash(this);
+      stopped.stop(closeSockets);
+      process = null;
+    }
+  }
+
+  private void scheduleDiskEvent(long delayMicros, Runnable event) {
+    ServerProcess owner = process;
+    if (owner != null) {
+      environment.schedule(delayMicros, () -> owner.execute(event));
+    }
+  }
+
+  private void restoreDiskLatency() {
+    disk.setLatency(MIN_DISK_LATENCY_MICROS, cluster.settings().maxDiskLatencyMicros);
+  }
+
+  private Runnable traceFault(String fault, Runnable end) {
+    trace(fault + " begins");
+    return () -> {
+      trace(fault + " ends");
+      end.run();
+    };
+  }
+
+  private void trace(String event) {
+    environment.trace().record(Trace.Level.FAULTS, getName(), () -> "* " + event);
+  }
+}

@@ -1,0 +1,308 @@
+package io.meridel.testing.simulation;
+
+import static io.meridel.testing.simulation.Environment.require;
+
+import io.meridel.checker.Stamp;
+import io.meridel.checker.SubscriberHistory;
+import io.meridel.core.Subscription;
+import io.meridel.wire.Batch;
+import io.meridel.wire.BatchHeader;
+import io.meridel.wire.Frontier;
+import io.meridel.wire.Ids;
+import io.meridel.wire.message.MessageBlock;
+import io.meridel.wire.message.MessageId;
+import io.meridel.wire.message.MessageIdResolver;
+import io.meridel.wire.message.MessageReader;
+import java.nio.ByteBuffer;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.function.Consumer;
+import java.util.function.Supplier;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * An app that reads everything, uses a {@link Subscription} only through its contract, and resumes
+ * by cursor after its server restarts or when it moves to another.
+ */
+public final class SimulatedSubscriber {
+  private static final long RETRY_MICROS = 20 * EventQueue.MILLISECOND;
+
+  private final Simulation simulation;
+  private final Environment environment;
+  private final boolean withViews;
+  private final SubscriberHistory history;
+  private final Stamp stamp = new Stamp();
+  private final List<Delivery> deliveries = new ArrayList<>();
+  private final List<Subscription.ViewChange> views = new ArrayList<>();
+  private SimulatedServer server;
+  private Subscription.Start start;
+  private @Nullable Session session;
+  private Consumer<Delivery> listener = delivery -> {};
+  private long microsPerMessage;
+  private long busyUntilMicros;
+
+  /**
+   * One message as it arrived.
+   *
+   * @param token the token of the copy that arrived
+   * @param cursor the cursor after the message
+   */
+  public record Delivery(
+      SentMessage message, long arrivalMicros, Frontier token, Frontier cursor) {}
+
+  SimulatedSubscriber(
+      Simulation simulation,
+      String name,
+      SimulatedServer server,
+      Subscription.Start start,
+      boolean withViews) {
+    this.simulation = simulation;
+    this.environment = simulation.getEnvironment();
+    this.server = server;
+    this.start = start;
+    this.withViews = withViews;
+    this.history =
+        start instanceof Subscription.Start.Earliest
+            ? SubscriberHistory.createComplete(name, Simulation.MAX_CLIENTS, Environment.FAIL)
+            : SubscriberHistory.createSparse(name, Simulation.MAX_CLIENTS, Environment.FAIL);
+  }
+
+  /** Resumes at {@code target} after the last message. The listener may call this in mid-batch. */
+  public void moveTo(SimulatedServer target) {
+    if (session != null) {
+      session.close();
+      session = null;
+    }
+    server = target;
+    reconnect();
+  }
+
+  public void setListener(Consumer<Delivery> listener) {
+    this.listener = listener;
+  }
+
+  /** Limits the speed at which the app consumes, which it applies between batches. */
+  public void setMessagesPerSecond(long rate) {
+    microsPerMessage = EventQueue.SECOND / rate;
+  }
+
+  public SubscriberHistory getHistory() {
+    return history;
+  }
+
+  public List<Delivery> getDeliveries() {
+    return deliveries;
+  }
+
+  public List<Subscription.ViewChange> getViews() {
+    return views;
+  }
+
+  public SimulatedServer getServer() {
+    return server;
+  }
+
+  /** Opens a session if there is none with a live process and the server is running. */
+  void reconnect() {
+    ServerProcess process = server.getProcess();
+    if (process != null && (session == null || !session.process.isAlive())) {
+      history.recordReconnect();
+      trace(() -> "subscribes at " + server + " from " + start + (withViews ? " with views" : ""));
+      Session opened = new Session(process);
+      session = opened;
+      process.execute(opened::open);
+    }
+  }
+
+  boolean isAtHead() {
+    return session != null && session.isAtHead();
+  }
+
+  private void setCursor(Frontier cursor) {
+    start = new Subscription.Start.After(cursor);
+  }
+
+  private void trace(Supplier<String> description) {
+    environment.trace().record(Trace.Level.CLIENTS, history.getName(), description);
+  }
+
+  /** One subscription at one process. */
+  private final class Session {
+    private final ServerProcess process;
+    private final Runnable hook = this::pollEvents;
+    private @Nullable Subscription subscription;
+    private Subscription.@Nullable ViewChange regularView;
+    private Subscription.@Nullable ViewChange transitionalView;
+    private boolean waiting;
+    private boolean polling;
+    private boolean closed;
+
+    Session(ServerProcess process) {
+      this.process = process;
+    }
+
+    void open() {
+      if (!closed) {
+        subscription = process.getNode().openSubscription(start, withViews);
+        process.addDeliveryHook(hook);
+        pollEvents();
+      }
+    }
+
+    void close() {
+      closed = true;
+      process.execute(
+          () -> {
+            if (subscription != null) {
+              process.removeDeliveryHook(hook);
+              subscription.close();
+            }
+          });
+    }
+
+    boolean isAtHead() {
+      return process.isAlive() && !waiting && subscription != null && subscription.isAtHead();
+    }
+
+    private void pollEvents() {
+      polling = true;
+      while (subscription != null && !closed && !waiting) {
+        if (busyUntilMicros > environment.getNowMicros()) {
+          resumeAfter(busyUntilMicros - environment.getNowMicros(), () -> waiting = false);
+          break;
+        }
+        Subscription.Event event = subscription.poll();
+        if (event == null) {
+          if (environment.random().nextBoolean()) {
+            setCursor(subscription.getCursor());
+          }
+          break;
+        }
+        switch (event) {
+          case Subscription.Messages messages -> readMessages(messages);
+          case Subscription.ViewChange view -> handleView(view);
+          case Subscription.Trimmed trimmed ->
+              throw new AssertionError(
+                  history.getName() + " at " + server + " got " + trimmed + " for " + start);
+        }
+      }
+      polling = false;
+    }
+
+    private void resumeAfter(long delayMicros, Runnable step) {
+      waiting = true;
+      environment.schedule(
+          delayMicros,
+          () ->
+              process.execute(
+                  () -> {
+                    step.run();
+                    pollEvents();
+                  }));
+    }
+
+    private void readMessages(Subscription.Messages messages) {
+      require(
+          !withViews
+              || (transitionalView == null
+                  && (regularView == null || regularView.viewId() == messages.viewId())),
+          () -> history.getName() + " got " + messages + " in " + regularView);
+      waiting = true;
+      process
+          .getNode()
+          .readBatch(
+              messages.stream(),
+              messages.firstSequence(),
+              batch -> {
+                if (batch == null) {
+                  environment.counters().increment("batch reads retried");
+                  resumeAfter(RETRY_MICROS, () -> readMessages(messages));
+                  return;
+                }
+                consumeMessages(messages, batch);
+                waiting = false;
+                if (!polling) {
+                  process.execute(hook);
+                }
+              });
+    }
+
+    private void consumeMessages(Subscription.Messages messages, Batch batch) {
+      BatchHeader header = batch.header();
+      MessageReader reader = MessageBlock.parseBody(batch.getBody()).createReader();
+      MessageIdResolver ids = new MessageIdResolver(header.runs());
+      long endSequence = messages.firstSequence() + messages.count();
+      for (long sequence = messages.firstSequence();
+          sequence < endSequence && !closed;
+          sequence++) {
+        reader.advanceTo(Math.toIntExact(sequence - header.firstSequence()));
+        SentMessage message =
+            identifyMessage(reader.getPayloadView(), ids.resolveId(reader.getIndex()));
+        Frontier cursor = messages.cursorBefore().advance(messages.stream(), sequence);
+        Delivery delivery =
+            new Delivery(message, environment.getNowMicros(), header.getToken(sequence), cursor);
+        trace(() -> "gets " + message + " at " + server + ", cursor " + cursor);
+        history.recordDelivery(stamp, 0);
+        setCursor(cursor);
+        deliveries.add(delivery);
+        busyUntilMicros = Math.max(busyUntilMicros, environment.getNowMicros()) + microsPerMessage;
+        listener.accept(delivery);
+        if (closed && sequence + 1 < endSequence) {
+          environment.counters().increment("subscriber moves in mid-batch");
+        }
+      }
+    }
+
+    private SentMessage identifyMessage(ByteBuffer payload, MessageId id) {
+      require(stamp.parse(payload, 0), () -> "the payload of " + id + " has no stamp");
+      SentMessage message =
+          simulation.getClients().get(stamp.getClient()).getMessage(stamp.getCounter());
+      require(
+          payload.equals(ByteBuffer.wrap(message.payload))
+              && id.equals(new MessageId(message.producer, message.producerSequence)),
+          () -> message + " arrived with the id " + id + " or with a changed payload");
+      return message;
+    }
+
+    private void handleView(Subscription.ViewChange view) {
+      trace(() -> "gets view " + Ids.format(view.viewId()) + " " + view);
+      String serverName = process.getServer().getName();
+      Subscription.ViewChange transitional = transitionalView;
+      require(
+          withViews && view.members().contains(serverName),
+          () -> history.getName() + " at " + serverName + " got " + view);
+      if (view.transitional()) {
+        require(
+            transitional == null
+                && (regularView == null || regularView.members().containsAll(view.members())),
+            () ->
+                history.getName()
+                    + " got "
+                    + view
+                    + " in "
+                    + regularView
+                    + " after "
+                    + transitional);
+        transitionalView = view;
+      } else {
+        require(
+            transitional == null
+                ? regularView == null
+                : transitional.viewId() == view.viewId()
+                    && view.members().containsAll(transitional.members()),
+            () ->
+                history.getName()
+                    + " got "
+                    + view
+                    + " after the transitional view "
+                    + transitional);
+        simulation.getOracle().checkView(view.viewId(), view.members());
+        history.recordView(Ids.format(view.viewId()), view.partial());
+        regularView = view;
+        transitionalView = null;
+      }
+      setCursor(view.cursor());
+      views.add(view);
+    }
+  }
+}

@@ -1,0 +1,161 @@
+package io.meridel.testing.simulation;
+
+import io.meridel.core.Network;
+import io.meridel.wire.Ids;
+import io.meridel.wire.ServerInfo;
+import io.meridel.wire.SharedBuffer;
+import io.meridel.wire.WireWriter;
+import io.meridel.wire.peer.Lane;
+import io.meridel.wire.peer.PeerFrame;
+import java.nio.ByteBuffer;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.regex.Pattern;
+
+/** One process's end of the network. Frames cross it as the bytes of the production codec. */
+final class Transport implements Network {
+  private static final Pattern DECIMAL_ID = Pattern.compile("\\b[1-9]?\\d{15,18}\\b(?!:)");
+
+  private final Environment environment;
+  private final SimulatedNetwork network;
+  private final Map<String, SimulatedServer> serversByName;
+  private final ServerProcess process;
+  private final int dataConnectionCount;
+  private final Map<Route, Connection> outboundConnections = new HashMap<>();
+  private final Map<SimulatedServer, List<Connection>> connectionsByPeer = new LinkedHashMap<>();
+  private final Map<SimulatedServer, Long> epochs = new HashMap<>();
+  private final WireWriter writer = new WireWriter();
+
+  private record Route(String peer, Lane lane, int index) {}
+
+  Transport(Cluster cluster, ServerProcess process) {
+    this.environment = cluster.environment();
+    this.network = cluster.network();
+    this.serversByName = cluster.serversByName();
+    this.process = process;
+    this.dataConnectionCount = cluster.settings().dataConnectionCount;
+  }
+
+  @Override
+  public void send(ServerInfo peer, Lane lane, PeerFrame frame) {
+    SimulatedServer target = Objects.requireNonNull(serversByName.get(peer.name()), peer.name());
+    Environment.require(!target.equals(getServer()), () -> peer.name() + " sends itself " + frame);
+    environment
+        .trace()
+        .record(
+            Trace.Level.FRAMES,
+            getServer().getName(),
+            () -> "-> " + peer.name() + " " + lane + " " + describe(frame));
+    byte[] bytes = encode(frame);
+    network.getStatistics().record(getServer(), lane, frame, bytes, environment.getNowMicros());
+    if (environment.drawChance(network.getFrameLossProbability())) {
+      return;
+    }
+    int index =
+        lane == Lane.CONTROL ? 0 : Math.floorMod(frame.getOrderingKey(), dataConnectionCount);
+    Route route = new Route(peer.name(), lane, index);
+    Connection connection = outboundConnections.get(route);
+    if (connection == null || connection.isSenderClosed()) {
+      connection = new Connection(environment, network, this, target);
+      outboundConnections.put(route, connection);
+      addConnection(target, connection);
+    }
+    connection.send(bytes);
+  }
+
+  @Override
+  public void disconnect(ServerInfo peer) {
+    environment
+        .trace()
+        .record(Trace.Level.FRAMES, getServer().getName(), () -> "disconnects " + peer.name());
+    SimulatedServer server = Objects.requireNonNull(serversByName.get(peer.name()), peer.name());
+    epochs.merge(server, 1L, Long::sum);
+    copyConnections(server).forEach(connection -> connection.close(this, true));
+  }
+
+  /** Returns how often this process has disconnected {@code peer}. A handshake carries it. */
+  long getEpoch(SimulatedServer peer) {
+    return epochs.getOrDefault(peer, 0L);
+  }
+
+  void closeAbandonedConnections(Transport remote) {
+    copyConnections(remote.getServer())
+        .forEach(connection -> connection.closeIfAbandoned(this, remote));
+  }
+
+  SimulatedServer getServer() {
+    return process.getServer();
+  }
+
+  List<Connection> getConnections() {
+    return connectionsByPeer.values().stream().flatMap(List::stream).toList();
+  }
+
+  void addConnection(SimulatedServer peer, Connection connection) {
+    connectionsByPeer.computeIfAbsent(peer, key -> new ArrayList<>()).add(connection);
+  }
+
+  void removeConnection(SimulatedServer peer, Connection connection, boolean report) {
+    Objects.requireNonNull(connectionsByPeer.get(peer)).remove(connection);
+    if (report) {
+      process.execute(
+          () -> {
+            environment
+                .trace()
+                .record(
+                    Trace.Level.FRAMES,
+                    getServer().getName(),
+                    () -> "lost a connection with " + peer.getName());
+            process.getNode().onConnectionLost(peer.getInfo());
+          });
+    }
+  }
+
+  void receive(Transport sender, byte[] bytes) {
+    process.execute(
+        () -> {
+          SharedBuffer buffer = process.getBuffers().allocate(bytes, "a peer frame");
+          PeerFrame frame = PeerFrame.CODEC.decode(buffer);
+          ServerInfo peer = sender.getServer().getInfo();
+          environment
+              .trace()
+              .record(
+                  Trace.Level.FRAMES,
+                  getServer().getName(),
+                  () -> "<- " + peer.name() + " " + describe(frame));
+          process.getNode().onFrame(peer, sender.process.getIncarnation(), frame);
+          buffer.release();
+          network.observeArrival(getServer(), frame);
+        });
+  }
+
+  private List<Connection> copyConnections(SimulatedServer peer) {
+    return List.copyOf(connectionsByPeer.getOrDefault(peer, List.of()));
+  }
+
+  private byte[] encode(PeerFrame frame) {
+    writer.clear();
+    PeerFrame.CODEC.write(writer, frame);
+    SharedBuffer attachment = writer.getAttachment();
+    Environment.require(
+        (attachment == null) == (frame.getAttachment() == null),
+        () -> frame.getClass() + " does not report its attachment, so a queue would not retain it");
+    return attachment == null
+        ? writer.toByteArray()
+        : ByteBuffer.allocate(writer.size() + attachment.size())
+            .put(writer.getView())
+            .put(attachment.getView())
+            .array();
+  }
+
+  /** Formats a frame with its 63-bit ids in hexadecimal, as frontiers and statuses show them. */
+  private static String describe(PeerFrame frame) {
+    return DECIMAL_ID
+        .matcher(frame.toString())
+        .replaceAll(match -> Ids.format(Long.parseUnsignedLong(match.group())));
+  }
+}
