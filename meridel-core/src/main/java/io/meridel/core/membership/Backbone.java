@@ -29,6 +29,7 @@ import org.jspecify.annotations.Nullable;
 public final class Backbone {
   private static final long REFRESH_INTERVAL = 2 * SECOND;
   private static final long EXPIRY = 20 * SECOND;
+  private static final long PROGRESS_VALIDITY = SECOND / 4;
 
   /** Receives each new announcement, those of this cell included. */
   public interface Listener {
@@ -44,9 +45,10 @@ public final class Backbone {
   private static final class CellRecord {
     final Map<Class<?>, PeerFrame.Flood> floods = new LinkedHashMap<>();
     long updatedAt;
+    long progressAt;
   }
 
-  private record Adjacency(Peer leader, long epoch, LevelProbe probe) {}
+  private record Adjacency(Peer leader, long epoch, long since, LevelProbe probe) {}
 
   private final Context context;
   private final Links links;
@@ -183,8 +185,12 @@ public final class Backbone {
     }
     adjacent.forEach(
         (cell, adjacency) -> {
+          // Progress from before a cut would make a cell look level that is hours ahead.
+          CellRecord record = cells.get(cell);
           Announcement.Progress progress = find(cell, Announcement.Progress.class);
-          if (progress != null && getConnectedCells().contains(cell)) {
+          if (record != null
+              && progress != null
+              && record.progressAt > adjacency.since() - PROGRESS_VALIDITY) {
             adjacency.probe().update(progress.delivered());
           }
         });
@@ -196,9 +202,11 @@ public final class Backbone {
   private void addAdjacency(Peer leader) {
     adjacent.put(
         leader.getState().cell(),
-        new Adjacency(leader, leader.getEpoch(), new LevelProbe(context, streams)));
+        new Adjacency(
+            leader, leader.getEpoch(), context.getNow(), new LevelProbe(context, streams)));
+    announcedAt.remove(Announcement.Progress.class);
     boolean connectedBefore = getConnectedCells().contains(leader.getState().cell());
-    // Progress precedes topology, so that nobody takes a cell as level by its progress of long ago.
+
     for (Class<?> kind : List.of(Announcement.Progress.class, Announcement.Topology.class)) {
       for (long cell : getConnectedCells()) {
         CellRecord record = cells.get(cell);
@@ -221,6 +229,8 @@ public final class Backbone {
     record.updatedAt = context.getNow();
     if (flood.announcement() instanceof Announcement.Topology) {
       invalidateComponents();
+    } else if (flood.announcement() instanceof Announcement.Progress) {
+      record.progressAt = context.getNow();
     }
     // The neighbours of the origin and of the sender have it already, so a full mesh relays
     // nothing.

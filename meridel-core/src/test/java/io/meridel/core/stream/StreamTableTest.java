@@ -61,7 +61,7 @@ class StreamTableTest {
     List<Frontier> prefixes = new ArrayList<>();
     Frontier delivered = Frontier.EMPTY;
     for (int step = 0; step < 40; step++) {
-      long stream = 1 + random.nextInt(10);
+      long stream = random.nextLong(1, 11);
       if (delivered.get(stream) == 0) {
         Frontier opening =
             prefixes.isEmpty() ? Frontier.EMPTY : prefixes.get(random.nextInt(prefixes.size()));
