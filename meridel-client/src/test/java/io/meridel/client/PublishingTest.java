@@ -1,0 +1,173 @@
+package io.meridel.client;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import io.meridel.wire.Frontier;
+import io.meridel.wire.RefusalReason;
+import io.meridel.wire.client.ClientFrame;
+import io.meridel.wire.client.ClientProtocol;
+import io.meridel.wire.client.ErrorCode;
+import io.meridel.wire.client.ServerFrame;
+import io.meridel.wire.client.Token;
+import io.meridel.wire.message.MessageBlock;
+import io.meridel.wire.message.MessageId;
+import io.meridel.wire.message.MessageLimits;
+import io.meridel.wire.message.MessageReader;
+import java.io.IOException;
+import java.nio.ByteBuffer;
+import java.time.Duration;
+import java.util.HashMap;
+import java.util.Map;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.atomic.AtomicInteger;
+import java.util.stream.IntStream;
+import org.junit.jupiter.api.AutoClose;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.Timeout;
+
+@Timeout(value = 30, threadMode = Timeout.ThreadMode.SEPARATE_THREAD)
+class PublishingTest {
+  private static final byte[] PAYLOAD = {1, 2, 3};
+
+  @AutoClose private final ScriptedServer server = new ScriptedServer();
+  @AutoClose private final ScriptedServer standby = new ScriptedServer();
+
+  PublishingTest() throws IOException {}
+
+  @Test
+  void resendsTheSameBytesToTheNextServerAfterSilence() throws Exception {
+    try (MeridelClient client =
+        MeridelClient.connect(server.getAddress() + "," + standby.getAddress())) {
+      server.stopResponding();
+      CompletableFuture<PublishOutcome> outcome = client.publish("hold", PAYLOAD);
+      ClientFrame.Publish original = server.takeFrame(ClientFrame.Publish.class);
+      ClientFrame.Publish resent = standby.takeFrame(ClientFrame.Publish.class);
+      assertThat(resent.block().getView()).isEqualTo(original.block().getView());
+      standby.sendStored(resent);
+      PublishOutcome.Stored stored = (PublishOutcome.Stored) outcome.get();
+      assertThat(stored.getId()).isEqualTo(new MessageId(client.getProducerId(), 1));
+      assertThat(client.getToken()).isEqualTo(stored.getToken());
+    }
+  }
+
+  @Test
+  void reportsUnknownAndLaterTheFinalOutcome() throws Exception {
+    try (MeridelClient client =
+        MeridelClient.connect(
+            new ClientOptions(server.getAddress()).setPublishTimeout(Duration.ofMillis(50)))) {
+      PublishOutcome.Unknown unknown =
+          (PublishOutcome.Unknown) client.publish("hold", PAYLOAD).get();
+      server.sendStored(server.takeFrame(ClientFrame.Publish.class));
+      assertThat(unknown.finalOutcome().get()).isInstanceOf(PublishOutcome.Stored.class);
+    }
+  }
+
+  @Test
+  void refusesUntilResumedAndThenOpensANewSession() throws Exception {
+    try (MeridelClient client = MeridelClient.connect(server.getAddress())) {
+      CompletableFuture<PublishOutcome> hold = client.publish("hold", PAYLOAD);
+      ClientFrame.Publish run = server.takeFrame(ClientFrame.Publish.class);
+      server.sendFrame(new ServerFrame.Refused(run.session(), 1, RefusalReason.BUDGET_FULL));
+      assertRefused(hold, "budget_full");
+      assertRefused(client.publish("release", PAYLOAD), "budget_full");
+      client.resumePublishing();
+      CompletableFuture<PublishOutcome> retry = client.publish("hold", PAYLOAD);
+      ClientFrame.Publish next = server.takeFrame(ClientFrame.Publish.class);
+      assertThat(next.session()).isGreaterThan(run.session());
+      assertThat(next.firstSequence()).isEqualTo(1);
+      server.sendStored(next);
+      assertThat(retry.get()).isInstanceOf(PublishOutcome.Stored.class);
+    }
+  }
+
+  @Test
+  void anInvalidMessageRefusesItsSuccessorsButNotItsPredecessors() throws Exception {
+    Map<String, OutgoingMessage> invalidMessages =
+        Map.of(
+            "too_large", OutgoingMessage.of("hold", new byte[(1 << 20) + 1]),
+            "invalid_message", OutgoingMessage.of("hold/#", PAYLOAD),
+            "wrong_cluster",
+                OutgoingMessage.of("hold", PAYLOAD).withAfter(new Token(43, Frontier.of(1, 1))));
+    try (MeridelClient client = MeridelClient.connect(server.getAddress())) {
+      for (Map.Entry<String, OutgoingMessage> invalid : invalidMessages.entrySet()) {
+        CompletableFuture<PublishOutcome> earlier = client.publish("earlier", PAYLOAD);
+        assertRefused(client.publish(invalid.getValue()), invalid.getKey());
+        assertRefused(client.publish("release", PAYLOAD), invalid.getKey());
+        server.sendStored(server.takeFrame(ClientFrame.Publish.class));
+        assertThat(earlier.get()).isInstanceOf(PublishOutcome.Stored.class);
+        client.resumePublishing();
+      }
+    }
+  }
+
+  @Test
+  void concurrentPublishersGetConsecutiveIdsThatNameTheirPayloads() throws Exception {
+    int messageCount = 8_000;
+    Map<Long, Integer> reportedIndexes = new ConcurrentHashMap<>();
+    Map<Long, Integer> transmittedIndexes = new HashMap<>();
+    try (MeridelClient client =
+        MeridelClient.connect(
+            new ClientOptions(server.getAddress()).setMaxBufferedBytes(1 << 20))) {
+      AtomicInteger nextIndex = new AtomicInteger();
+      Runnable publisher =
+          () ->
+              IntStream.generate(nextIndex::getAndIncrement)
+                  .takeWhile(index -> index < messageCount)
+                  .forEach(
+                      index ->
+                          client.publish(
+                              OutgoingMessage.of(
+                                  "s",
+                                  ByteBuffer.allocate(index % 500 == 0 ? 300_000 : 4 + index % 3000)
+                                      .putInt(0, index)),
+                              outcome ->
+                                  reportedIndexes.put(
+                                      ((PublishOutcome.Stored) outcome).getId().sequence(),
+                                      index)));
+      IntStream.range(0, 4).forEach(index -> ClientOptions.createDaemonThread(publisher).start());
+      while (transmittedIndexes.size() < messageCount) {
+        ClientFrame.Publish run = server.takeFrame(ClientFrame.Publish.class);
+        assertThat(run.firstSequence()).isEqualTo(transmittedIndexes.size() + 1);
+        MessageBlock.validate(run.block(), run.count(), MessageLimits.DEFAULT);
+        for (MessageReader reader = MessageBlock.parse(run.block()).createReader();
+            reader.advance(); ) {
+          transmittedIndexes.put(
+              run.firstSequence() + reader.getIndex(), reader.getPayloadView().getInt());
+        }
+        server.sendStored(run);
+      }
+      assertThat(client.awaitOutcomes(Duration.ofSeconds(20))).isTrue();
+      assertThat(reportedIndexes).isEqualTo(transmittedIndexes);
+    }
+  }
+
+  @Test
+  void closeLeavesATransmittedMessageUnknown() throws Exception {
+    MeridelClient client = MeridelClient.connect(server.getAddress());
+    CompletableFuture<PublishOutcome> outcome = client.publish("hold", PAYLOAD);
+    server.takeFrame(ClientFrame.Publish.class);
+    client.close(Duration.ZERO);
+    assertThatThrownBy(((PublishOutcome.Unknown) outcome.get()).finalOutcome()::get)
+        .hasCauseInstanceOf(MeridelException.class);
+    assertRefused(client.publish("release", PAYLOAD), "client_closed");
+  }
+
+  @Test
+  void rejectedCredentialsFailTheFirstConnection() {
+    server.setGreeting(
+        new ServerFrame.Failure(
+            ClientProtocol.CONNECTION_ID, ErrorCode.AUTHENTICATION_FAILED, "unknown user"));
+    assertThatThrownBy(() -> MeridelClient.connect(server.getAddress()))
+        .hasMessageContaining("unknown user")
+        .isInstanceOfSatisfying(
+            MeridelException.class,
+            error -> assertThat(error.getCode()).isEqualTo(ErrorCode.AUTHENTICATION_FAILED));
+  }
+
+  private static void assertRefused(
+      CompletableFuture<PublishOutcome> outcome, String expectedReason) throws Exception {
+    assertThat(((PublishOutcome.Refused) outcome.get()).reason()).isEqualTo(expectedReason);
+  }
+}

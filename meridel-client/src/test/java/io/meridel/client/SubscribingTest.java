@@ -1,0 +1,191 @@
+package io.meridel.client;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import io.meridel.wire.BatchHeader;
+import io.meridel.wire.CausalOrder;
+import io.meridel.wire.Frontier;
+import io.meridel.wire.ProducerId;
+import io.meridel.wire.ProducerRun;
+import io.meridel.wire.client.ClientFrame;
+import io.meridel.wire.client.ErrorCode;
+import io.meridel.wire.client.ServerFrame;
+import io.meridel.wire.client.Token;
+import io.meridel.wire.message.BatchAssembler;
+import io.meridel.wire.message.Compression;
+import io.meridel.wire.message.MessageBlockBuilder;
+import io.meridel.wire.message.MessageId;
+import java.io.IOException;
+import java.util.List;
+import java.util.concurrent.BlockingQueue;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.LinkedBlockingQueue;
+import java.util.concurrent.locks.LockSupport;
+import java.util.stream.Collectors;
+import java.util.stream.IntStream;
+import java.util.stream.LongStream;
+import org.junit.jupiter.api.AutoClose;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.Timeout;
+
+@Timeout(value = 30, threadMode = Timeout.ThreadMode.SEPARATE_THREAD)
+class SubscribingTest {
+  private static final long STREAM = 7;
+  private static final ProducerId PRODUCER = new ProducerId(1, 2);
+  private static final Frontier START = Frontier.of(3, 3);
+
+  @AutoClose private final ScriptedServer server = new ScriptedServer();
+  @AutoClose private final MeridelClient client = MeridelClient.connect(server.getAddress());
+  private final BlockingQueue<Message> messages = new LinkedBlockingQueue<>();
+
+  SubscribingTest() throws IOException {}
+
+  @Test
+  void resumesAfterTheLastReceivedFrameWithTheUnusedCredit() throws Exception {
+    CompletableFuture<Boolean> unblocked = new CompletableFuture<>();
+    long id =
+        openSubscription(
+            new SubscriptionOptions().startAtLatest().setWindowBytes(2000),
+            message -> {
+              messages.add(message);
+              unblocked.join();
+            });
+    ServerFrame.BatchDelivery delivery = createDelivery(id, Frontier.EMPTY);
+    server.sendFrame(delivery);
+    Message first = messages.take();
+    assertThat(client.getToken().frontier().covers(first.getToken().frontier())).isTrue();
+    server.closeConnection();
+
+    ClientFrame.Subscribe resumed = server.takeFrame(ClientFrame.Subscribe.class);
+    assertThat(resumed.start()).isEqualTo(ClientFrame.StartPosition.AFTER_CURSOR);
+    assertThat(resumed.cursor()).isEqualTo(START.advance(STREAM, 12));
+    assertThat(resumed.creditBytes()).isEqualTo(2000 - delivery.computeCostBytes());
+    unblocked.complete(true);
+    assertThat(server.takeFrame(ClientFrame.Credit.class).bytes())
+        .isEqualTo(delivery.computeCostBytes());
+    assertThat(first.getSubject()).isEqualTo("track/1");
+    assertThat(first.getPayload()).hasSize(601);
+    assertThat(first.getId()).isEqualTo(new MessageId(PRODUCER, 2));
+    assertThat(first.getCursor().frontier()).isEqualTo(START.advance(STREAM, 11));
+    assertThat(messages).extracting(Message::getSubject).containsExactly("track/2");
+  }
+
+  @Test
+  void aBorrowedMessageHasNoContentAfterItsCallback() throws Exception {
+    server.sendFrame(
+        createDelivery(
+            openSubscription(new SubscriptionOptions().setBorrowMessages(true), messages::add),
+            Frontier.EMPTY));
+    Message first = messages.take();
+    messages.take();
+    assertThatThrownBy(first::getPayload).isInstanceOf(IllegalStateException.class);
+  }
+
+  @Test
+  void aTrimmedCursorIsReportedAfterTheEarlierMessages() throws Exception {
+    CompletableFuture<MeridelException> failure = new CompletableFuture<>();
+    long id =
+        openSubscription(
+            new SubscriptionOptions(),
+            new SubscriptionListener() {
+              @Override
+              public void onMessage(Message message) {
+                messages.add(message);
+              }
+
+              @Override
+              public void onError(MeridelException error) {
+                failure.complete(error);
+              }
+            });
+    server.sendFrame(createDelivery(id, Frontier.EMPTY));
+    server.sendFrame(new ServerFrame.Failure(id, ErrorCode.CURSOR_TRIMMED, "trimmed"));
+    assertThat(failure.get().getCode()).isEqualTo(ErrorCode.CURSOR_TRIMMED);
+    assertThat(messages).hasSize(2);
+  }
+
+  @Test
+  void aLargeContextIsCompacted() throws Exception {
+    Frontier dependencies =
+        Frontier.copyOf(
+            LongStream.range(100, 200)
+                .boxed()
+                .collect(Collectors.toMap(stream -> stream, stream -> 1L)));
+    server.sendFrame(
+        createDelivery(openSubscription(new SubscriptionOptions(), messages::add), dependencies));
+    server.sendFrame(
+        new ServerFrame.Compacted(
+            server.takeFrame(ClientFrame.Compact.class).id(), Frontier.of(STREAM, 12)));
+    while (client.getToken().frontier().size() > 1) {
+      LockSupport.parkNanos(100_000);
+    }
+    assertThat(client.getToken().frontier()).isEqualTo(Frontier.of(STREAM, 12));
+  }
+
+  @Test
+  void comparesLocallyOnlyWhenTheEntriesProveTheOrder() throws Exception {
+    Token token = new Token(ScriptedServer.CLUSTER_ID, Frontier.of(1, 5).advance(2, 5));
+    assertThat(client.compareTokens(token, new Token(token.clusterId(), Frontier.of(1, 4))))
+        .isCompletedWithValue(CausalOrder.AFTER);
+    CompletableFuture<CausalOrder> order =
+        client.compareTokens(token, new Token(token.clusterId(), Frontier.of(1, 5)));
+    server.takeFrame(ClientFrame.Compare.class);
+    server.closeConnection();
+    server.sendFrame(
+        new ServerFrame.Compared(
+            server.takeFrame(ClientFrame.Compare.class).id(), CausalOrder.EQUAL));
+    assertThat(order.get()).isEqualTo(CausalOrder.EQUAL);
+  }
+
+  @Test
+  void anAdminRequestIsNotRepeated() throws Exception {
+    CompletableFuture<String> response = client.sendAdminRequest("{}");
+    server.takeFrame(ClientFrame.Admin.class);
+    server.closeConnection();
+    assertThatThrownBy(response::get).hasMessageContaining("may have taken effect");
+  }
+
+  private long openSubscription(SubscriptionOptions options, SubscriptionListener listener)
+      throws Exception {
+    CompletableFuture<ClientSubscription> subscription =
+        CompletableFuture.supplyAsync(() -> client.subscribe(options, listener));
+    long id = server.takeFrame(ClientFrame.Subscribe.class).id();
+    server.sendFrame(new ServerFrame.Subscribed(id, START));
+    assertThat(subscription.get().getCursor().frontier()).isEqualTo(START);
+    return id;
+  }
+
+  /** Delivers the last two of a compressed batch's three messages. */
+  private static ServerFrame.BatchDelivery createDelivery(long id, Frontier dependencies) {
+    MessageBlockBuilder block = new MessageBlockBuilder();
+    IntStream.range(0, 3)
+        .forEach(index -> block.add("track/" + index, List.of(), new byte[600 + index]));
+    BatchHeader header =
+        new BatchHeader(
+            STREAM,
+            10,
+            1,
+            "site",
+            false,
+            5,
+            List.of(),
+            0,
+            dependencies,
+            List.of(),
+            0,
+            List.of(new ProducerRun(PRODUCER, 1, 3)),
+            List.of());
+    try (BatchAssembler assembler = new BatchAssembler(Compression.ZSTD)) {
+      return new ServerFrame.BatchDelivery(
+          id,
+          STREAM,
+          11,
+          2,
+          START,
+          5,
+          5,
+          assembler.assemble(header, List.of(block.build())).bytes());
+    }
+  }
+}
