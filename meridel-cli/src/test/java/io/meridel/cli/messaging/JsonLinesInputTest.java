@@ -1,43 +1,63 @@
 package io.meridel.cli.messaging;
 
-import java.util.ArrayList;
-import java.nio.ByteBuffer;
-import io.meridel.wire.message.Header;
-import java.io.IOException;
-import java.util.List;
-import io.meridel.client.OutgoingMessage;
-import java.util.Random;
-import java.nio.charset.StandardCharsets;
-import org.junit.jupiter.api.Test;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.meridel.client.OutgoingMessage;
+import io.meridel.wire.message.Header;
 import java.io.ByteArrayInputStream;
+import java.io.IOException;
+import java.nio.ByteBuffer;
+import java.nio.charset.StandardCharsets;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Random;
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 
 class JsonLinesInputTest {
-  private static final String LINE = "{\"subject\":\"a/b\",\"payload\":\"grüße\",\"headers\":{\"k\":\"v\"}}";
-  private static final OutgoingMessage MESSAGE = OutgoingMessage.of("a/b", "grüße".getBytes(StandardCharsets.UTF_8)).withHeaders(List.of(new Header("k", "v")));
+  private static final String LINE =
+      "{\"subject\":\"a/b\",\"payload\":\"grüße\",\"headers\":{\"k\":\"v\"}}";
+  private static final OutgoingMessage MESSAGE =
+      OutgoingMessage.of("a/b", "grüße".getBytes(StandardCharsets.UTF_8))
+          .withHeaders(List.of(new Header("k", "v")));
 
   @Test
   void readsByteOrderMarksCarriageReturnsAndBlankLines() throws IOException {
-    assertThat(readAll(("\uFEFF" + LINE + "\r\n\r\n \n\uFEFF" + LINE).getBytes(StandardCharsets.UTF_8))).containsExactly(MESSAGE, MESSAGE);
+    assertThat(
+            readAll(
+                ("\uFEFF" + LINE + "\r\n\r\n \n\uFEFF" + LINE).getBytes(StandardCharsets.UTF_8)))
+        .containsExactly(MESSAGE, MESSAGE);
   }
 
   @Test
   void skipsTheRestOfALongLineAndKeepsLineNumbers() throws IOException {
-    assertThat(readAll(("x".repeat(300_000) + "\n\n" + LINE + "\n[]\n").getBytes(StandardCharsets.UTF_8)))
-        .containsExactly("1: the line exceeds 100000 bytes", MESSAGE, "4: expected a JSON object with \"subject\" and \"payload\"");
+    assertThat(
+            readAll(
+                ("x".repeat(300_000) + "\n\n" + LINE + "\n[]\n").getBytes(StandardCharsets.UTF_8)))
+        .containsExactly(
+            "1: the line exceeds 100000 bytes",
+            MESSAGE,
+            "4: expected a JSON object with \"subject\" and \"payload\"");
   }
 
   @Test
   void namesUtf16AsTheCause() throws IOException {
-    assertThat(readAll(LINE.getBytes(StandardCharsets.UTF_16))).singleElement().asString().contains("UTF-16");
-    assertThat(readAll(LINE.getBytes(StandardCharsets.UTF_16LE))).singleElement().asString().contains("UTF-16");
+    assertThat(readAll(LINE.getBytes(StandardCharsets.UTF_16)))
+        .singleElement()
+        .asString()
+        .contains("UTF-16");
+    assertThat(readAll(LINE.getBytes(StandardCharsets.UTF_16LE)))
+        .singleElement()
+        .asString()
+        .contains("UTF-16");
   }
 
   @ParameterizedTest
-  @CsvSource(delimiter = '|', textBlock = """
+  @CsvSource(
+      delimiter = '|',
+      textBlock =
+          """
       {"subject":"a"} | "payload" is missing
       {"subject":"a","payload":{}} | must be a JSON string
       {"subject":"a","payload":"","afer":"m1"} | unknown field "afer"
@@ -49,7 +69,10 @@ class JsonLinesInputTest {
       {"subject":"a", | invalid JSON
       """)
   void namesTheCauseOfAnInvalidLine(String line, String expectedDetail) throws IOException {
-    assertThat(readAll(line.getBytes(StandardCharsets.UTF_8))).singleElement().asString().contains(expectedDetail);
+    assertThat(readAll(line.getBytes(StandardCharsets.UTF_8)))
+        .singleElement()
+        .asString()
+        .contains(expectedDetail);
   }
 
   @Test
@@ -57,7 +80,11 @@ class JsonLinesInputTest {
     Random random = new Random(1);
     for (int iteration = 0; iteration < 5_000; iteration++) {
       byte[] bytes = (LINE + "\n" + LINE).getBytes(StandardCharsets.UTF_8);
-      random.ints(random.nextInt(1, 4), 0, LINE.length()).boxed().toList().forEach(index -> bytes[index] = (byte) random.nextInt());
+      random
+          .ints(random.nextInt(1, 4), 0, LINE.length())
+          .boxed()
+          .toList()
+          .forEach(index -> bytes[index] = (byte) random.nextInt());
       assertThat(readAll(bytes)).hasSizeGreaterThan(1).endsWith(MESSAGE);
     }
   }

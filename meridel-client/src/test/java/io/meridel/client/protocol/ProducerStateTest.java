@@ -133,7 +133,8 @@ class ProducerStateTest {
         }
         if (faultsEnabled && random.nextInt(8) == 0) {
           refusingSession = next.session();
-          outcomes.addFirst(createRefused(next, RefusalReason.values()[random.nextInt(4)]));
+          outcomes.addFirst(
+              createRefused(next, List.of(RefusalReason.values()).get(random.nextInt(4))));
         } else {
           assertThat(appended.put(next.run().firstSequence(), next.run().messages()))
               .isIn(null, next.run().messages());
