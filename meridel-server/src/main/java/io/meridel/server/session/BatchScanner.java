@@ -1,0 +1,74 @@
+package io.meridel.server.session;
+
+import io.meridel.wire.Batch;
+import io.meridel.wire.message.MessageBlock;
+import io.meridel.wire.message.MessageIdResolver;
+import io.meridel.wire.message.MessageReader;
+import io.meridel.wire.message.SubjectFilter;
+import io.netty.util.concurrent.FastThreadLocal;
+import java.util.List;
+
+/**
+ * Visits the subjects of a delivered range. The batch is decompressed when the first message is
+ * copied, into an array of the current thread, so a thread uses one scanner at a time.
+ */
+final class BatchScanner {
+  private static final int MAX_REUSED_BYTES = 4 << 20;
+  private static final FastThreadLocal<byte[]> SCRATCH = new FastThreadLocal<>();
+
+  private final MessageReader reader;
+  private final MessageIdResolver ids;
+  private final long batchSequence;
+  private final int endIndex;
+  private int nextIndex;
+
+  BatchScanner(Delivery.WholeBatch delivery) {
+    Batch batch = delivery.batch();
+    reader = MessageBlock.parseBody(batch.getBody(), BatchScanner::getScratch).createReader();
+    ids = new MessageIdResolver(batch.header().runs());
+    batchSequence = batch.header().firstSequence();
+    nextIndex = Math.toIntExact(delivery.range().firstSequence() - batchSequence);
+    endIndex = nextIndex + delivery.range().count();
+  }
+
+  /** Moves to the next message. Returns false after the last one of the range. */
+  boolean advance() {
+    if (nextIndex == endIndex) {
+      return false;
+    }
+    reader.advanceTo(nextIndex++);
+    return true;
+  }
+
+  String getSubject() {
+    return reader.getSubject();
+  }
+
+  boolean matchesAny(List<SubjectFilter> filters) {
+    for (SubjectFilter filter : filters) {
+      if (reader.matches(filter)) {
+        return true;
+      }
+    }
+    return false;
+  }
+
+  Delivery.Message copyMessage(String subject) {
+    byte[] headers = new byte[reader.getHeadersLength()];
+    reader.getHeadersView().get(headers);
+    int index = reader.getIndex();
+    return new Delivery.Message(
+        batchSequence + index, ids.resolveId(index), subject, headers, reader.copyPayload());
+  }
+
+  private static byte[] getScratch(int length) {
+    byte[] scratch = SCRATCH.get();
+    if (scratch == null || scratch.length < length) {
+      scratch = new byte[length + length / 4];
+      if (length <= MAX_REUSED_BYTES) {
+        SCRATCH.set(scratch);
+      }
+    }
+    return scratch;
+  }
+}

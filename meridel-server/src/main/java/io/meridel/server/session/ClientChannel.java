@@ -1,0 +1,201 @@
+package io.meridel.server.session;
+
+import io.meridel.wire.client.ErrorCode;
+import io.netty.channel.Channel;
+import io.netty.channel.ChannelHandlerContext;
+import io.netty.channel.ChannelInboundHandlerAdapter;
+import io.netty.channel.WriteBufferWaterMark;
+import io.netty.channel.socket.DuplexChannel;
+import io.netty.util.ReferenceCountUtil;
+import io.netty.util.concurrent.Future;
+import java.util.EnumSet;
+import java.util.Set;
+import java.util.concurrent.TimeUnit;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The socket of a client in any protocol: admission, coalesced flushes, backpressure, timeouts and
+ * an orderly close. All calls are on the channel's event loop.
+ */
+public final class ClientChannel {
+  private static final WriteBufferWaterMark WATER_MARK =
+      new WriteBufferWaterMark(128 << 10, 256 << 10);
+  private static final long HANDSHAKE_TIMEOUT_MILLIS = 10_000;
+  private static final long LINGER_MILLIS = 2_000;
+  private static final int REQUESTS_PER_NODE_ROUND_TRIP = 256;
+
+  /** Deliveries stop at the water mark, so only unread replies add up to this. */
+  private static final long MAX_UNSENT_BYTES = 32 << 20;
+
+  private final Channel channel;
+  private final SessionServices services;
+  private final Set<PauseReason> pauseReasons = EnumSet.noneOf(PauseReason.class);
+  private final Runnable flushTask = this::flush;
+  private @Nullable Future<?> idleCheck;
+  private long lastPacketNanos;
+  private int requestCount;
+  private boolean flushScheduled;
+  private boolean closing;
+
+  /** Why a connection is not read. */
+  public enum PauseReason {
+    HANDSHAKE,
+    PUBLISH_WINDOW,
+    NODE_QUEUE
+  }
+
+  /** Closes {@code channel} unless {@link #setIdleTimeout} follows within the handshake timeout. */
+  public ClientChannel(Channel channel, SessionServices services) {
+    this.channel = channel;
+    this.services = services;
+    channel.config().setWriteBufferWaterMark(WATER_MARK);
+    services.connections.charge(1);
+    channel
+        .closeFuture()
+        .addListener(
+            _ -> {
+              closing = true;
+              cancelIdleCheck();
+              services.connections.release(1);
+            });
+    idleCheck =
+        channel.eventLoop().schedule(this::abort, HANDSHAKE_TIMEOUT_MILLIS, TimeUnit.MILLISECONDS);
+  }
+
+  /** Throws if the server has too many connections. It follows the client's first packet. */
+  public void checkAdmission() {
+    long count = services.connections.getUsed();
+    int limit = services.getConfig().maxConnections();
+    if (count > limit) {
+      throw new SessionException(
+          ErrorCode.LIMIT_EXCEEDED, count + " client connections exceed maxConnections " + limit);
+    }
+  }
+
+  public Channel getChannel() {
+    return channel;
+  }
+
+  /** Returns whether the connection is closed or is only sending what was already written. */
+  public boolean isClosing() {
+    return closing;
+  }
+
+  public boolean isWritable() {
+    return !closing && channel.isWritable();
+  }
+
+  /** Takes ownership of {@code message}. One flush follows all writes of the current tasks. */
+  public void write(Object message) {
+    if (closing) {
+      ReferenceCountUtil.release(message);
+      return;
+    }
+    var _ = channel.write(message, channel.voidPromise());
+    if (channel.bytesBeforeWritable() > MAX_UNSENT_BYTES) {
+      abort();
+    } else if (!flushScheduled) {
+      flushScheduled = true;
+      Tasks.post(channel.eventLoop(), flushTask);
+    }
+  }
+
+  public void setPaused(PauseReason reason, boolean paused) {
+    if (paused ? pauseReasons.add(reason) : pauseReasons.remove(reason)) {
+      recordPacket();
+      channel.config().setAutoRead(closing || pauseReasons.isEmpty());
+    }
+  }
+
+  /** Counts a request that queues work for the node, and bounds that work by pausing reads. */
+  public void recordRequest() {
+    if (++requestCount == REQUESTS_PER_NODE_ROUND_TRIP) {
+      setPaused(PauseReason.NODE_QUEUE, true);
+      runAfterNodeRoundTrip(
+          () -> {
+            requestCount = 0;
+            setPaused(PauseReason.NODE_QUEUE, false);
+          });
+    }
+  }
+
+  /** Runs {@code task} on the event loop once the node's thread has run all earlier tasks. */
+  public void runAfterNodeRoundTrip(Runnable task) {
+    services.getLoop().execute(() -> Tasks.post(channel.eventLoop(), task));
+  }
+
+  /** Restarts the idle timeout. */
+  public void recordPacket() {
+    lastPacketNanos = System.nanoTime();
+  }
+
+  /** Runs {@code action} after {@code millis} of reading with no packet; 0 is no timeout. */
+  public void setIdleTimeout(long millis, Runnable action) {
+    cancelIdleCheck();
+    recordPacket();
+    if (millis > 0) {
+      checkIdle(TimeUnit.MILLISECONDS.toNanos(millis), action);
+    }
+  }
+
+  /**
+   * Sends what was written and then closes. Input is discarded meanwhile: closing a socket with
+   * unread input resets it, which can destroy the last frame before the client reads it.
+   */
+  public void closeAfterWrites() {
+    if (closing) {
+      return;
+    }
+    closing = true;
+    cancelIdleCheck();
+    idleCheck = channel.eventLoop().schedule(this::abort, LINGER_MILLIS, TimeUnit.MILLISECONDS);
+    channel.pipeline().addFirst(new InputDiscarder());
+    channel.config().setAutoRead(true);
+    channel
+        .writeAndFlush(channel.alloc().buffer(0))
+        .addListener(
+            _ -> {
+              var _ = ((DuplexChannel) channel).shutdownOutput();
+            });
+  }
+
+  public void abort() {
+    closing = true;
+    var _ = channel.close();
+  }
+
+  private void checkIdle(long timeoutNanos, Runnable action) {
+    if (closing) {
+      return;
+    }
+    long remainingNanos =
+        pauseReasons.isEmpty() ? lastPacketNanos + timeoutNanos - System.nanoTime() : timeoutNanos;
+    if (remainingNanos <= 0) {
+      action.run();
+    } else {
+      idleCheck =
+          channel
+              .eventLoop()
+              .schedule(
+                  () -> checkIdle(timeoutNanos, action), remainingNanos, TimeUnit.NANOSECONDS);
+    }
+  }
+
+  private void cancelIdleCheck() {
+    if (idleCheck != null) {
+      idleCheck.cancel(false);
+    }
+  }
+
+  private void flush() {
+    flushScheduled = false;
+    channel.flush();
+  }
+
+  private static final class InputDiscarder extends ChannelInboundHandlerAdapter {
+    @Override
+    public void channelRead(ChannelHandlerContext context, Object message) {
+      ReferenceCountUtil.release(message);
+    }
+  }
+}

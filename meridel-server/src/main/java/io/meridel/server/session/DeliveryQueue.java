@@ -1,0 +1,115 @@
+package io.meridel.server.session;
+
+import java.util.Queue;
+import java.util.concurrent.ConcurrentLinkedQueue;
+import java.util.concurrent.Executor;
+import java.util.concurrent.atomic.AtomicBoolean;
+import java.util.concurrent.atomic.AtomicLong;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Deliveries on their way to one consumer. It has one producer at a time, which checks {@link
+ * #hasRoom} first. An empty queue always has room, so stalled consumers cannot starve others.
+ */
+final class DeliveryQueue {
+  private static final long WINDOW_BYTES = 8 << 20;
+
+  /** The window while the total is exhausted. */
+  private static final long MIN_WINDOW_BYTES = 16 << 10;
+
+  private final Queue<Delivery> deliveries = new ConcurrentLinkedQueue<>();
+  private final AtomicLong queuedBytes = new AtomicLong();
+  private final AtomicBoolean drainScheduled = new AtomicBoolean();
+  private final Quota total;
+  private final Executor consumerExecutor;
+  private final Runnable drainTask;
+  private volatile @Nullable Runnable roomListener;
+  private volatile boolean closed;
+
+  /** {@code drain} runs on {@code consumerExecutor} after deliveries are added. */
+  DeliveryQueue(Quota total, Executor consumerExecutor, Runnable drain) {
+    this.total = total;
+    this.consumerExecutor = consumerExecutor;
+    this.drainTask =
+        () -> {
+          drainScheduled.set(false);
+          drain.run();
+        };
+  }
+
+  boolean hasRoom() {
+    return queuedBytes.get() < getWindowBytes();
+  }
+
+  /**
+   * Runs {@code listener} when the queue is half empty, on either side's thread. A race can run it
+   * twice.
+   */
+  void awaitRoom(Runnable listener) {
+    roomListener = listener;
+    notifyIfHalfEmpty();
+  }
+
+  /** Takes ownership of {@code delivery}. */
+  void add(Delivery delivery) {
+    int bytes = delivery.computeBytes();
+    queuedBytes.addAndGet(bytes);
+    total.charge(bytes);
+    deliveries.add(delivery);
+    // Checked after the add, so that either this thread or close() releases the delivery.
+    if (closed) {
+      discardAll();
+    } else {
+      scheduleDrain();
+    }
+  }
+
+  void scheduleDrain() {
+    if (!drainScheduled.getAndSet(true)) {
+      Tasks.post(consumerExecutor, drainTask);
+    }
+  }
+
+  @Nullable Delivery peek() {
+    return deliveries.peek();
+  }
+
+  /** Passes ownership of the next delivery to the caller. */
+  @Nullable Delivery poll() {
+    Delivery delivery = deliveries.poll();
+    if (delivery != null) {
+      int bytes = delivery.computeBytes();
+      queuedBytes.addAndGet(-bytes);
+      total.release(bytes);
+      notifyIfHalfEmpty();
+    }
+    return delivery;
+  }
+
+  boolean isClosed() {
+    return closed;
+  }
+
+  void close() {
+    closed = true;
+    discardAll();
+  }
+
+  private void discardAll() {
+    for (Delivery delivery = poll(); delivery != null; delivery = poll()) {
+      delivery.release();
+    }
+  }
+
+  private void notifyIfHalfEmpty() {
+    Runnable listener = roomListener;
+    if (listener != null && queuedBytes.get() < getWindowBytes() / 2) {
+      roomListener = null;
+      listener.run();
+    }
+  }
+
+  private long getWindowBytes() {
+    return total.isExhausted() ? MIN_WINDOW_BYTES : WINDOW_BYTES;
+  }
+}

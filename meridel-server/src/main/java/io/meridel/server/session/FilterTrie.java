@@ -1,0 +1,82 @@
+package io.meridel.server.session;
+
+import io.meridel.wire.message.SubjectFilter;
+import java.util.HashMap;
+import java.util.LinkedHashSet;
+import java.util.Map;
+import java.util.Set;
+import java.util.function.Consumer;
+
+/**
+ * Maps subject filters to values. The cost of a match depends on the subject's levels and on the
+ * matching filters, not on the number of filters. Not thread-safe.
+ */
+final class FilterTrie<T> {
+  private final Level<T> root = new Level<>();
+
+  /** Wildcards are ordinary keys of {@code children}, because no subject contains them. */
+  private static final class Level<T> {
+    final Map<String, Level<T>> children = HashMap.newHashMap(1);
+    final Set<T> values = LinkedHashSet.newLinkedHashSet(1);
+  }
+
+  void add(SubjectFilter filter, T value) {
+    Level<T> level = root;
+    for (String name : splitLevels(filter)) {
+      level = level.children.computeIfAbsent(name, _ -> new Level<>());
+    }
+    level.values.add(value);
+  }
+
+  void remove(SubjectFilter filter, T value) {
+    remove(root, splitLevels(filter), 0, value);
+  }
+
+  boolean isEmpty() {
+    return root.children.isEmpty();
+  }
+
+  /** Passes each value to {@code consumer} once for each of its filters that match the subject. */
+  void forEachMatch(String subject, Consumer<T> consumer) {
+    match(root, subject, 0, consumer);
+  }
+
+  /** {@code start} is the index of the next level, or past the length if none remains. */
+  private void match(Level<T> level, String subject, int start, Consumer<T> consumer) {
+    Level<T> remainder = level.children.get("#");
+    if (remainder != null) {
+      remainder.values.forEach(consumer);
+    }
+    if (start > subject.length()) {
+      level.values.forEach(consumer);
+      return;
+    }
+    int separator = subject.indexOf('/', start);
+    int end = separator < 0 ? subject.length() : separator;
+    Level<T> literal = level.children.get(subject.substring(start, end));
+    if (literal != null) {
+      match(literal, subject, end + 1, consumer);
+    }
+    Level<T> wildcard = level.children.get("+");
+    if (wildcard != null) {
+      match(wildcard, subject, end + 1, consumer);
+    }
+  }
+
+  /** Returns whether {@code level} is now empty. */
+  private boolean remove(Level<T> level, String[] names, int depth, T value) {
+    if (depth == names.length) {
+      level.values.remove(value);
+    } else {
+      Level<T> child = level.children.get(names[depth]);
+      if (child != null && remove(child, names, depth + 1, value)) {
+        level.children.remove(names[depth]);
+      }
+    }
+    return level.values.isEmpty() && level.children.isEmpty();
+  }
+
+  private static String[] splitLevels(SubjectFilter filter) {
+    return filter.toString().split("/", -1);
+  }
+}

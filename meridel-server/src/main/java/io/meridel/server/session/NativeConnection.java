@@ -1,0 +1,223 @@
+package io.meridel.server.session;
+
+import io.meridel.core.Publisher;
+import io.meridel.server.net.FrameDecoder;
+import io.meridel.server.net.NettyBuffer;
+import io.meridel.server.security.Permissions;
+import io.meridel.wire.Ids;
+import io.meridel.wire.MalformedDataException;
+import io.meridel.wire.ProducerId;
+import io.meridel.wire.RefusalReason;
+import io.meridel.wire.client.ClientFrame;
+import io.meridel.wire.client.ClientProtocol;
+import io.meridel.wire.client.ErrorCode;
+import io.meridel.wire.client.ServerFrame;
+import io.netty.buffer.ByteBuf;
+import io.netty.channel.Channel;
+import io.netty.channel.ChannelHandlerContext;
+import io.netty.channel.SimpleChannelInboundHandler;
+import io.netty.handler.codec.DecoderException;
+import java.io.IOException;
+import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/** The server's side of one native connection: the handshake, heartbeats and publishing. */
+public final class NativeConnection extends SimpleChannelInboundHandler<ByteBuf> {
+  private static final Logger LOG = LoggerFactory.getLogger(NativeConnection.class);
+
+  private final SessionServices services;
+  private final ClientChannel client;
+  private final NativeOutput output;
+  private final FrameDecoder decoder = new FrameDecoder(ClientProtocol.MAX_HELLO_BYTES);
+  private @Nullable Login login;
+  private @Nullable PublishSession publishSession;
+  private long sessionNumber;
+
+  private record Login(ProducerId producer, Permissions permissions, NativeRequests requests) {}
+
+  private NativeConnection(Channel channel, SessionServices services) {
+    this.services = services;
+    this.client = new ClientChannel(channel, services);
+    this.output = new NativeOutput(client);
+  }
+
+  /** Adds the protocol's handlers to an accepted channel, after its TLS handler if it has one. */
+  public static void initializeChannel(Channel channel, SessionServices services) {
+    NativeConnection connection = new NativeConnection(channel, services);
+    channel.pipeline().addLast(connection.decoder, connection);
+  }
+
+  @Override
+  protected void channelRead0(ChannelHandlerContext context, ByteBuf bytes) {
+    if (client.isClosing()) {
+      return;
+    }
+    client.recordPacket();
+    ClientFrame frame = ClientFrame.CODEC.decode(NettyBuffer.wrap(bytes));
+    if (login == null) {
+      if (!(frame instanceof ClientFrame.Hello hello)) {
+        throw new MalformedDataException(
+            "the first frame is " + frame.getClass().getSimpleName() + ", expected Hello");
+      }
+      handleHello(hello);
+    } else if (frame instanceof ClientFrame.Publish publish) {
+      handlePublish(login, publish);
+    } else if (frame instanceof ClientFrame.Ping) {
+      client.recordRequest();
+      client.runAfterNodeRoundTrip(() -> output.send(new ServerFrame.Pong()));
+    } else {
+      login.requests.handleFrame(frame);
+    }
+  }
+
+  @Override
+  public void channelWritabilityChanged(ChannelHandlerContext context) {
+    if (login != null && client.isWritable()) {
+      login.requests.resumeSubscriptions();
+    }
+  }
+
+  @Override
+  public void channelInactive(ChannelHandlerContext context) {
+    releaseResources();
+  }
+
+  @Override
+  public void exceptionCaught(ChannelHandlerContext context, Throwable cause) {
+    switch (cause) {
+      case SessionException failure -> fail(failure.getCode(), failure.getMessage());
+      case MalformedDataException _ ->
+          fail(ErrorCode.MALFORMED_FRAME, String.valueOf(cause.getMessage()));
+      // The socket or its TLS session is broken, so no frame can be sent.
+      case IOException _, DecoderException _ -> {
+        LOG.debug(
+            "connection from {} failed: {}", context.channel().remoteAddress(), cause.toString());
+        client.abort();
+      }
+      default -> {
+        LOG.error("connection from {} failed", context.channel().remoteAddress(), cause);
+        fail(ErrorCode.INTERNAL_ERROR, "the server's log has the cause");
+      }
+    }
+  }
+
+  private void handleHello(ClientFrame.Hello hello) {
+    SessionConfig config = services.getConfig();
+    if (hello.version() != ClientProtocol.VERSION) {
+      throw new SessionException(
+          ErrorCode.UNSUPPORTED_VERSION,
+          "protocol version "
+              + hello.version()
+              + " is not supported; expected "
+              + ClientProtocol.VERSION);
+    }
+    Permissions permissions =
+        services.getAuthenticator().authenticate(hello.user(), hello.password());
+    if (permissions == null) {
+      throw new SessionException(
+          ErrorCode.AUTHENTICATION_FAILED, "wrong or missing user or password");
+    }
+    if (hello.clusterId() != Ids.NONE && hello.clusterId() != config.clusterId()) {
+      throw new SessionException(
+          ErrorCode.WRONG_CLUSTER,
+          "the client's token or cursor is from another cluster: its cluster id is "
+              + Ids.format(hello.clusterId())
+              + ", and this server's is "
+              + Ids.format(config.clusterId()));
+    }
+    client.checkAdmission();
+    login =
+        new Login(
+            hello.producer(),
+            permissions,
+            new NativeRequests(services, client, output, permissions));
+    decoder.setMaxFrameBytes(ClientProtocol.computeMaxClientFrameBytes(config.messageLimits()));
+    client.setIdleTimeout(
+        ClientProtocol.IDLE_TIMEOUT_MILLIS,
+        () ->
+            fail(
+                ErrorCode.UNAVAILABLE,
+                "no frame for " + ClientProtocol.IDLE_TIMEOUT_MILLIS + " ms"));
+    output.send(
+        new ServerFrame.Welcome(
+            ClientProtocol.VERSION,
+            config.clusterId(),
+            config.server().name(),
+            config.server().site(),
+            config.messageLimits(),
+            SessionConfig.PUBLISH_WINDOW_BYTES));
+  }
+
+  private void handlePublish(Login login, ClientFrame.Publish publish) {
+    if (publish.session() < sessionNumber) {
+      throw new MalformedDataException(
+          "publish session " + publish.session() + " is below the previous " + sessionNumber);
+    }
+    if (publishSession == null || publish.session() > sessionNumber) {
+      closePublishSession();
+      client.recordRequest();
+      sessionNumber = publish.session();
+      publishSession =
+          new PublishSession(
+              services, client.getChannel().eventLoop(), login.producer, new OutcomeWriter());
+    }
+    publishSession.publish(
+        login.permissions,
+        publish.firstSequence(),
+        publish.count(),
+        publish.token(),
+        publish.block());
+    updateBackpressure();
+  }
+
+  private void updateBackpressure() {
+    client.setPaused(
+        ClientChannel.PauseReason.PUBLISH_WINDOW,
+        publishSession != null && publishSession.needsBackpressure());
+  }
+
+  private void fail(ErrorCode code, String message) {
+    LOG.debug("closing the connection from {}: {}", client.getChannel().remoteAddress(), message);
+    output.send(new ServerFrame.Failure(ClientProtocol.CONNECTION_ID, code, message));
+    client.closeAfterWrites();
+    releaseResources();
+  }
+
+  private void releaseResources() {
+    closePublishSession();
+    if (login != null) {
+      login.requests.close();
+    }
+  }
+
+  private void closePublishSession() {
+    if (publishSession != null) {
+      publishSession.close();
+    }
+  }
+
+  /** A closed session reports nothing, so every outcome belongs to {@code sessionNumber}. */
+  private final class OutcomeWriter implements PublishSession.Listener {
+    @Override
+    public void onStored(Publisher.Stored stored) {
+      output.send(
+          new ServerFrame.Stored(
+              sessionNumber,
+              stored.firstSequence(),
+              stored.count(),
+              stored.stream(),
+              stored.streamSequence(),
+              stored.dependencies(),
+              stored.storedOn(),
+              stored.held()));
+      updateBackpressure();
+    }
+
+    @Override
+    public void onRefused(long firstSequence, RefusalReason reason, String detail) {
+      output.send(new ServerFrame.Refused(sessionNumber, firstSequence, reason));
+      updateBackpressure();
+    }
+  }
+}

@@ -1,0 +1,265 @@
+package io.meridel.server.session;
+
+import io.meridel.core.Node;
+import io.meridel.server.loop.NodeLoop;
+import io.meridel.server.security.Permissions;
+import io.meridel.wire.Frontier;
+import io.meridel.wire.MalformedDataException;
+import io.meridel.wire.client.ClientFrame;
+import io.meridel.wire.client.ClientProtocol;
+import io.meridel.wire.client.ErrorCode;
+import io.meridel.wire.client.GroupMember;
+import io.meridel.wire.client.ServerFrame;
+import io.meridel.wire.message.Subjects;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.CompletionException;
+import java.util.concurrent.Executor;
+import java.util.function.Consumer;
+import java.util.function.Function;
+import java.util.function.Supplier;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/** The subscriptions, group memberships and pending requests of one native connection, by id. */
+final class NativeRequests {
+  private static final Logger LOG = LoggerFactory.getLogger(NativeRequests.class);
+  private static final int MAX_GROUP_NAME_CHARACTERS = 255;
+
+  private final SessionServices services;
+  private final NodeLoop loop;
+  private final ClientChannel client;
+  private final NativeOutput output;
+  private final Permissions permissions;
+  private final Executor executor;
+  private final Map<Long, NativeSubscription> subscriptions = new HashMap<>();
+
+  /** The action that ends each request or membership. */
+  private final Map<Long, Runnable> cancellations = new HashMap<>();
+
+  NativeRequests(
+      SessionServices services,
+      ClientChannel client,
+      NativeOutput output,
+      Permissions permissions) {
+    this.services = services;
+    this.loop = services.getLoop();
+    this.client = client;
+    this.output = output;
+    this.permissions = permissions;
+    this.executor = task -> Tasks.post(client.getChannel().eventLoop(), task);
+  }
+
+  void handleFrame(ClientFrame frame) {
+    switch (frame) {
+      case ClientFrame.Credit(long id, int bytes) -> {
+        NativeSubscription subscription = subscriptions.get(id);
+        if (subscription != null) {
+          subscription.addCredit(bytes);
+        }
+      }
+      case ClientFrame.Cancel(long id) -> end(id);
+      case ClientFrame.Subscribe request -> begin(request.id(), () -> subscribe(request));
+      case ClientFrame.JoinGroup request -> begin(request.id(), () -> joinGroup(request));
+      case ClientFrame.AwaitStable(long id, Frontier token) ->
+          ask(
+              id,
+              () -> services.queries.awaitStable(checkToken(token)),
+              _ -> new ServerFrame.Done(id));
+      case ClientFrame.Compare(long id, Frontier first, Frontier second) ->
+          ask(
+              id,
+              () -> services.queries.compareTokens(checkToken(first), checkToken(second)),
+              order -> new ServerFrame.Compared(id, order));
+      case ClientFrame.Compact(long id, Frontier token) ->
+          ask(
+              id,
+              () -> loop.call(node -> node.compactToken(checkToken(token))),
+              compact -> new ServerFrame.Compacted(id, compact));
+      case ClientFrame.GetStatus(long id) ->
+          ask(id, services.statusSource, json -> new ServerFrame.Json(id, json));
+      case ClientFrame.Admin(long id, String request) ->
+          ask(
+              id,
+              () -> services.getAdminCommands().execute(permissions, request),
+              json -> new ServerFrame.Json(id, json));
+      case ClientFrame.Acknowledge request ->
+          begin(request.id(), () -> rejectDurable(request.durableName()));
+      case ClientFrame.DeleteDurable request ->
+          begin(request.id(), () -> rejectDurable(request.durableName()));
+      case ClientFrame.Hello _, ClientFrame.Ping _, ClientFrame.Publish _ ->
+          throw new MalformedDataException(
+              "unexpected " + frame.getClass().getSimpleName() + " frame after the handshake");
+    }
+  }
+
+  void resumeSubscriptions() {
+    subscriptions.values().forEach(NativeSubscription::resume);
+  }
+
+  void close() {
+    List.copyOf(subscriptions.keySet()).forEach(this::end);
+    List.copyOf(cancellations.keySet()).forEach(this::end);
+  }
+
+  /** Runs {@code action}. If it rejects the request, only {@code id} fails. */
+  private void begin(long id, Runnable action) {
+    if (id <= ClientProtocol.CONNECTION_ID
+        || subscriptions.containsKey(id)
+        || cancellations.containsKey(id)) {
+      throw new MalformedDataException("id " + id + " is not positive or is already in use");
+    }
+    client.recordRequest();
+    try {
+      action.run();
+    } catch (SessionException | IllegalArgumentException e) {
+      fail(id, e);
+    }
+  }
+
+  private void subscribe(ClientFrame.Subscribe request) {
+    SessionException.checkLimit(
+        "subscriptions in a connection",
+        subscriptions.size() + 1,
+        SessionConfig.MAX_SUBSCRIPTIONS_PER_CONNECTION);
+    if (!request.durableName().isEmpty()) {
+      rejectDurable(request.durableName());
+    }
+    subscriptions.put(
+        request.id(),
+        new NativeSubscription(
+            services, client, output, permissions, request, cause -> fail(request.id(), cause)));
+  }
+
+  private void joinGroup(ClientFrame.JoinGroup request) {
+    checkGroup(request.group(), request.name());
+    long id = request.id();
+    Consumer<List<Node.GroupMember>> listener =
+        members -> {
+          List<GroupMember> copy =
+              members.stream()
+                  .map(member -> new GroupMember(member.name(), member.server()))
+                  .toList();
+          executor.execute(
+              () -> {
+                if (cancellations.containsKey(id)) {
+                  output.send(new ServerFrame.Members(id, copy));
+                }
+              });
+        };
+    reserve(id);
+    CompletableFuture<Runnable> leave =
+        loop.call(node -> node.joinGroup(request.group(), request.name(), listener));
+    cancellations.put(
+        id,
+        () -> {
+          var _ = leave.thenAcceptAsync(Runnable::run, loop);
+        });
+    awaitResult(id, leave, _ -> {});
+  }
+
+  private <T> void ask(
+      long id, Supplier<CompletableFuture<T>> query, Function<T, ServerFrame> reply) {
+    begin(
+        id,
+        () -> {
+          reserve(id);
+          CompletableFuture<T> result = query.get();
+          cancellations.put(id, () -> result.cancel(false));
+          awaitResult(
+              id,
+              result,
+              value -> {
+                end(id);
+                output.send(reply.apply(value));
+              });
+        });
+  }
+
+  private <T> void awaitResult(long id, CompletableFuture<T> result, Consumer<T> action) {
+    var _ =
+        result.whenCompleteAsync(
+            (value, error) -> {
+              if (!cancellations.containsKey(id)) {
+                return;
+              }
+              if (error == null) {
+                action.accept(value);
+              } else {
+                fail(
+                    id,
+                    error instanceof CompletionException
+                        ? Objects.requireNonNullElse(error.getCause(), error)
+                        : error);
+              }
+            },
+            executor);
+  }
+
+  private void reserve(long id) {
+    SessionException.checkLimit(
+        "pending requests in a connection",
+        cancellations.size() + 1,
+        SessionConfig.MAX_REQUESTS_PER_CONNECTION);
+    services.requests.acquire(1);
+    cancellations.put(id, () -> {});
+  }
+
+  private void end(long id) {
+    NativeSubscription subscription = subscriptions.remove(id);
+    if (subscription != null) {
+      subscription.close();
+    }
+    Runnable cancellation = cancellations.remove(id);
+    if (cancellation != null) {
+      services.requests.release(1);
+      cancellation.run();
+    }
+  }
+
+  private void fail(long id, Throwable cause) {
+    end(id);
+    ErrorCode code =
+        switch (cause) {
+          case SessionException failure -> failure.getCode();
+          case IllegalArgumentException _ -> ErrorCode.INVALID_REQUEST;
+          default -> {
+            LOG.error("request from {} failed", client.getChannel().remoteAddress(), cause);
+            yield ErrorCode.INTERNAL_ERROR;
+          }
+        };
+    output.send(new ServerFrame.Failure(id, code, String.valueOf(cause.getMessage())));
+  }
+
+  private void checkGroup(String group, String name) {
+    SessionException.checkLimit("characters in a group", group.length(), MAX_GROUP_NAME_CHARACTERS);
+    SessionException.checkLimit(
+        "characters in a member name", name.length(), MAX_GROUP_NAME_CHARACTERS);
+    Subjects.encode(group);
+    if (group.contains("/") || name.isEmpty()) {
+      throw new IllegalArgumentException(
+          "group \""
+              + group
+              + "\" must be one subject level, and name \""
+              + name
+              + "\" must not be empty");
+    }
+    if (!permissions.canJoinGroup(group)) {
+      throw new SessionException(ErrorCode.NOT_AUTHORIZED, "no permission to join group " + group);
+    }
+  }
+
+  private static Frontier checkToken(Frontier token) {
+    SessionException.checkLimit("token entries", token.size(), SessionConfig.MAX_TOKEN_ENTRIES);
+    return token;
+  }
+
+  private static void rejectDurable(String name) {
+    throw new SessionException(
+        ErrorCode.INVALID_REQUEST,
+        "this server does not support durable subscriptions, such as \"" + name + "\"");
+  }
+}

@@ -1,0 +1,158 @@
+package io.meridel.server.session;
+
+import io.meridel.core.Subscription;
+import io.meridel.server.net.NettyBuffer;
+import io.meridel.server.security.Permissions;
+import io.meridel.wire.Batch;
+import io.meridel.wire.Frontier;
+import io.meridel.wire.client.ClientFrame;
+import io.meridel.wire.client.ServerFrame;
+import io.meridel.wire.message.MessageBlockBuilder;
+import io.meridel.wire.message.SubjectFilter;
+import io.netty.buffer.ByteBuf;
+import io.netty.util.concurrent.FastThreadLocal;
+import java.nio.ByteBuffer;
+import java.nio.charset.StandardCharsets;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.function.Consumer;
+
+/** Sends one subscription's deliveries as native frames, within the client's credit. */
+final class NativeSubscription implements Subscriber.Sink {
+  private static final long MAX_CREDIT_BYTES = Long.MAX_VALUE / 2;
+  private static final FastThreadLocal<MessageBlockBuilder> BUILDER =
+      new FastThreadLocal<>() {
+        @Override
+        protected MessageBlockBuilder initialValue() {
+          return new MessageBlockBuilder();
+        }
+      };
+
+  private final long id;
+  private final ClientChannel client;
+  private final NativeOutput output;
+  private final Consumer<SessionException> failureHandler;
+  private final Subscriber subscriber;
+  private long creditBytes;
+
+  NativeSubscription(
+      SessionServices services,
+      ClientChannel client,
+      NativeOutput output,
+      Permissions permissions,
+      ClientFrame.Subscribe request,
+      Consumer<SessionException> failureHandler) {
+    this.id = request.id();
+    this.client = client;
+    this.output = output;
+    this.failureHandler = failureHandler;
+    this.creditBytes = Math.min(request.creditBytes(), MAX_CREDIT_BYTES);
+    List<SubjectFilter> filters =
+        (request.filters().isEmpty() ? List.of("#") : request.filters())
+            .stream()
+                .map(text -> Subscriber.parseFilter(text, services.getConfig(), permissions))
+                .toList();
+    Subscription.Start start =
+        switch (request.start()) {
+          case EARLIEST -> new Subscription.Start.Earliest();
+          case LATEST -> new Subscription.Start.Latest();
+          case AFTER_CURSOR -> new Subscription.Start.After(request.cursor());
+        };
+    boolean wholeBatches = filters.stream().anyMatch(SubjectFilter::matchesEverything);
+    this.subscriber =
+        new Subscriber(
+            services,
+            client.getChannel().eventLoop(),
+            start,
+            wholeBatches ? List.of() : filters,
+            request.withViews(),
+            this);
+  }
+
+  void addCredit(int bytes) {
+    creditBytes = Math.min(creditBytes + bytes, MAX_CREDIT_BYTES);
+    resume();
+  }
+
+  void resume() {
+    subscriber.resume();
+  }
+
+  void close() {
+    subscriber.close();
+  }
+
+  @Override
+  public boolean isReady() {
+    return creditBytes > 0 && client.isWritable();
+  }
+
+  @Override
+  public void accept(Delivery delivery) {
+    switch (delivery) {
+      case Delivery.Opened(Frontier cursor) -> output.send(new ServerFrame.Subscribed(id, cursor));
+      case Delivery.WholeBatch(Subscription.Messages range, Batch batch) ->
+          sendEvent(
+              new ServerFrame.BatchDelivery(
+                  id,
+                  range.stream(),
+                  range.firstSequence(),
+                  range.count(),
+                  range.cursorBefore(),
+                  range.viewId(),
+                  range.nextViewId(),
+                  batch.bytes()));
+      case Delivery.Selection selection -> sendSelection(selection);
+      case Delivery.View(Subscription.ViewChange view) ->
+          sendEvent(
+              new ServerFrame.ViewChange(
+                  id,
+                  view.transitional(),
+                  view.viewId(),
+                  view.members(),
+                  view.partial(),
+                  view.cursor()));
+      case Delivery.Progress(Frontier cursor) -> sendEvent(new ServerFrame.Progress(id, cursor));
+      case Delivery.Failure(SessionException cause) -> failureHandler.accept(cause);
+    }
+  }
+
+  private void sendSelection(Delivery.Selection selection) {
+    MessageBlockBuilder builder = BUILDER.get();
+    builder.clear();
+    List<ServerFrame.SelectedMessage> names = new ArrayList<>(selection.messages().size());
+    for (Delivery.Message message : selection.messages()) {
+      builder.add(
+          message.subject().getBytes(StandardCharsets.UTF_8),
+          message.encodedHeaders(),
+          ByteBuffer.wrap(message.payload()));
+      names.add(
+          new ServerFrame.SelectedMessage(
+              message.streamSequence(), message.id().producer(), message.id().sequence()));
+    }
+    Subscription.Messages range = selection.range();
+    ByteBuf block = client.getChannel().alloc().directBuffer(builder.size());
+    try {
+      builder.getSections().forEach(block::writeBytes);
+      sendEvent(
+          new ServerFrame.FilteredDelivery(
+              id,
+              range.stream(),
+              range.firstSequence() + range.count() - 1,
+              range.cursorBefore(),
+              range.viewId(),
+              selection.isRecovered(),
+              selection.header().site(),
+              selection.header().dependencies(),
+              names,
+              NettyBuffer.wrap(block)));
+    } finally {
+      block.release();
+    }
+  }
+
+  private void sendEvent(ServerFrame.SubscriptionEvent event) {
+    creditBytes -= event.computeCostBytes();
+    output.send((ServerFrame) event);
+  }
+}

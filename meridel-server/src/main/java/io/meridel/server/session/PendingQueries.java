@@ -1,0 +1,81 @@
+package io.meridel.server.session;
+
+import io.meridel.core.Node;
+import io.meridel.core.NodeListener;
+import io.meridel.server.loop.NodeLoop;
+import io.meridel.wire.CausalOrder;
+import io.meridel.wire.Frontier;
+import java.util.LinkedHashSet;
+import java.util.Set;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.BooleanSupplier;
+import java.util.function.Function;
+import org.jspecify.annotations.Nullable;
+
+/** Queries that wait for the node's state to change. Cancelling a result drops its query. */
+final class PendingQueries implements NodeListener {
+  /** The node has no notification for a newly received stream, so comparisons are polled. */
+  private static final long COMPARISON_INTERVAL_MICROS = 50_000;
+
+  private final NodeLoop loop;
+  private final Set<BooleanSupplier> stabilityQueries = new LinkedHashSet<>();
+  private final Set<BooleanSupplier> comparisons = new LinkedHashSet<>();
+  private boolean stableAdvanced;
+  private long nextComparisonMicros;
+
+  PendingQueries(NodeLoop loop) {
+    this.loop = loop;
+  }
+
+  CompletableFuture<Frontier> awaitStable(Frontier token) {
+    return submit(stabilityQueries, node -> node.isStable(token) ? token : null);
+  }
+
+  CompletableFuture<CausalOrder> compareTokens(Frontier first, Frontier second) {
+    return submit(comparisons, node -> node.compareTokens(first, second));
+  }
+
+  @Override
+  public void onStable() {
+    stableAdvanced = true;
+  }
+
+  void retryQueries() {
+    if (stableAdvanced) {
+      stableAdvanced = false;
+      stabilityQueries.removeIf(BooleanSupplier::getAsBoolean);
+    }
+    if (!comparisons.isEmpty() && loop.getMonotonicMicros() >= nextComparisonMicros) {
+      nextComparisonMicros = loop.getMonotonicMicros() + COMPARISON_INTERVAL_MICROS;
+      comparisons.removeIf(BooleanSupplier::getAsBoolean);
+    }
+  }
+
+  /** {@code query} returns null while it has no answer. */
+  private <T> CompletableFuture<T> submit(
+      Set<BooleanSupplier> pending, Function<Node, @Nullable T> query) {
+    CompletableFuture<T> result = new CompletableFuture<>();
+    BooleanSupplier attempt =
+        () -> {
+          T answer = query.apply(loop.getNode());
+          if (answer != null) {
+            result.complete(answer);
+          }
+          return result.isDone();
+        };
+    loop.execute(
+        () -> {
+          if (!attempt.getAsBoolean()) {
+            pending.add(attempt);
+          }
+        });
+    var _ =
+        result.whenComplete(
+            (answer, cancellation) -> {
+              if (cancellation != null) {
+                loop.execute(() -> pending.remove(attempt));
+              }
+            });
+    return result;
+  }
+}

@@ -1,0 +1,177 @@
+package io.meridel.server.session;
+
+import io.meridel.core.Publisher;
+import io.meridel.server.loop.NodeLoop;
+import io.meridel.server.security.Permissions;
+import io.meridel.wire.Frontier;
+import io.meridel.wire.ProducerId;
+import io.meridel.wire.RefusalReason;
+import io.meridel.wire.SharedBuffer;
+import io.meridel.wire.client.ErrorCode;
+import io.meridel.wire.message.InvalidMessageException;
+import io.meridel.wire.message.MessageBlock;
+import io.meridel.wire.message.MessageReader;
+import java.util.ArrayDeque;
+import java.util.Objects;
+import java.util.concurrent.Executor;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * One producer's consecutive runs: validates and authorizes them, passes them to the node, and
+ * accounts for their bytes until they have an outcome. All calls and callbacks are on one executor.
+ */
+public final class PublishSession {
+  private static final int RUN_OVERHEAD_BYTES = 256;
+  private static final int TOKEN_ENTRY_BYTES = 2 * Long.BYTES;
+
+  private final SessionServices services;
+  private final NodeLoop loop;
+  private final Executor executor;
+  private final Listener listener;
+  private final ArrayDeque<Run> runs = new ArrayDeque<>();
+  private long nextSequence;
+  private long blockBytes;
+  private boolean refused;
+  private boolean closed;
+
+  /** Confined to the node's thread, where the task that sets it runs first. */
+  private @Nullable Publisher publisher;
+
+  /** Receives the outcomes that {@link Publisher.Listener} specifies, never during a call. */
+  public interface Listener {
+    void onStored(Publisher.Stored stored);
+
+    /** {@code detail} is empty, or names the value that failed validation. */
+    void onRefused(long firstSequence, RefusalReason reason, String detail);
+  }
+
+  private record Run(long lastSequence, int blockBytes, int chargedBytes) {}
+
+  public PublishSession(
+      SessionServices services, Executor executor, ProducerId producer, Listener listener) {
+    this.services = services;
+    this.loop = services.getLoop();
+    this.executor = executor;
+    this.listener = listener;
+    loop.execute(() -> publisher = loop.getNode().openPublisher(producer, new OutcomeForwarder()));
+  }
+
+  /**
+   * Publishes a run, which must continue the previous one. It is ignored after a refusal.
+   *
+   * @throws MalformedDataException if {@code block} is not {@code count} well-formed messages
+   */
+  public void publish(
+      Permissions permissions, long firstSequence, int count, Frontier token, SharedBuffer block) {
+    if (refused || closed) {
+      return;
+    }
+    if (nextSequence != 0 && firstSequence != nextSequence) {
+      throw new SessionException(
+          ErrorCode.MALFORMED_FRAME,
+          "run starts at sequence " + firstSequence + ", expected " + nextSequence);
+    }
+    try {
+      validateRun(permissions, count, token, block);
+    } catch (InvalidMessageException e) {
+      refused = true;
+      Tasks.post(
+          executor,
+          () -> handleRefusal(firstSequence, e.getReason(), String.valueOf(e.getMessage())));
+      return;
+    }
+    nextSequence = firstSequence + count;
+    Run run =
+        new Run(
+            nextSequence - 1,
+            block.size(),
+            block.size() + RUN_OVERHEAD_BYTES + token.size() * TOKEN_ENTRY_BYTES);
+    runs.add(run);
+    blockBytes += run.blockBytes;
+    services.publishBytes.charge(run.chargedBytes);
+    block.retain();
+    loop.execute(
+        () -> {
+          Objects.requireNonNull(publisher).publish(firstSequence, count, token, block);
+          block.release();
+        });
+  }
+
+  /**
+   * Returns whether the connection must stop reading until the next outcome. A session without
+   * outstanding runs may always publish, so clients that exhaust the total cannot starve it.
+   */
+  public boolean needsBackpressure() {
+    return (runs.size() > 1 && blockBytes > SessionConfig.PUBLISH_WINDOW_BYTES)
+        || (!runs.isEmpty() && services.publishBytes.isExhausted());
+  }
+
+  /** Ends the session. Runs without an outcome may still be delivered. */
+  public void close() {
+    if (!closed) {
+      closed = true;
+      while (!runs.isEmpty()) {
+        releaseRun(runs.remove());
+      }
+      loop.execute(() -> Objects.requireNonNull(publisher).close());
+    }
+  }
+
+  private void validateRun(Permissions permissions, int count, Frontier token, SharedBuffer block) {
+    if (token.size() > SessionConfig.MAX_TOKEN_ENTRIES) {
+      throw new InvalidMessageException(
+          RefusalReason.TOO_LARGE,
+          "token of "
+              + token.size()
+              + " entries exceeds the limit of "
+              + SessionConfig.MAX_TOKEN_ENTRIES);
+    }
+    MessageBlock.validate(block, count, services.getConfig().messageLimits());
+    if (!permissions.canPublishAll()) {
+      MessageReader reader = MessageBlock.parse(block).createReader();
+      while (reader.advance()) {
+        if (!permissions.canPublish(reader.getSubject())) {
+          throw new InvalidMessageException(
+              RefusalReason.NOT_AUTHORIZED, "no permission to publish to " + reader.getSubject());
+        }
+      }
+    }
+  }
+
+  private void handleStored(Publisher.Stored stored) {
+    while (!runs.isEmpty()
+        && runs.getFirst().lastSequence < stored.firstSequence() + stored.count()) {
+      releaseRun(runs.removeFirst());
+    }
+    if (!closed) {
+      listener.onStored(stored);
+    }
+  }
+
+  private void handleRefusal(long firstSequence, RefusalReason reason, String detail) {
+    refused = true;
+    while (!runs.isEmpty() && runs.getLast().lastSequence >= firstSequence) {
+      releaseRun(runs.removeLast());
+    }
+    if (!closed) {
+      listener.onRefused(firstSequence, reason, detail);
+    }
+  }
+
+  private void releaseRun(Run run) {
+    blockBytes -= run.blockBytes;
+    services.publishBytes.release(run.chargedBytes);
+  }
+
+  private final class OutcomeForwarder implements Publisher.Listener {
+    @Override
+    public void onStored(Publisher.Stored stored) {
+      Tasks.post(executor, () -> handleStored(stored));
+    }
+
+    @Override
+    public void onRefused(long firstSequence, RefusalReason reason) {
+      Tasks.post(executor, () -> handleRefusal(firstSequence, reason, ""));
+    }
+  }
+}

@@ -1,0 +1,48 @@
+package io.meridel.server.session;
+
+import io.meridel.server.config.LocalConfig;
+import io.meridel.server.config.Settings;
+import io.meridel.wire.ServerInfo;
+import io.meridel.wire.message.MessageLimits;
+
+/**
+ * The identity that a server shows to clients, and its limits on them.
+ *
+ * @param maxConnections native and MQTT connections together. The totals of subscriptions, filters
+ *     and pending requests are multiples of it.
+ * @param bufferBytes the total of published bytes without an outcome, and separately the total of
+ *     bytes that are queued for subscribers
+ */
+public record SessionConfig(
+    long clusterId,
+    ServerInfo server,
+    MessageLimits messageLimits,
+    int maxConnections,
+    long bufferBytes) {
+  /** The published bytes of one connection that may lack an outcome. */
+  public static final int PUBLISH_WINDOW_BYTES = 16 << 20;
+
+  public static final int MAX_TOKEN_ENTRIES = 4096;
+  public static final int MAX_FILTERS_PER_SUBSCRIPTION = 1024;
+  public static final int MAX_FILTER_LEVELS = 64;
+  static final int MAX_SUBSCRIPTIONS_PER_CONNECTION = 1024;
+  static final int MAX_REQUESTS_PER_CONNECTION = 16_384;
+  static final int SUBSCRIPTIONS_PER_ALLOWED_CONNECTION = 4;
+  static final int FILTERS_PER_ALLOWED_CONNECTION = 16;
+  static final int REQUESTS_PER_ALLOWED_CONNECTION = 4;
+
+  private static final long BUFFER_BYTES_PER_CORE = 24 << 20;
+  private static final long MAX_BUFFER_BYTES = 128 << 20;
+
+  public static SessionConfig from(LocalConfig config) {
+    Settings settings = config.settings();
+    return new SessionConfig(
+        config.cluster().computeClusterId(),
+        config.getServerInfo(),
+        new MessageLimits(
+            Math.toIntExact(settings.maxPayload().bytes()),
+            MessageLimits.DEFAULT.maxSubjectBytes()),
+        settings.maxConnections(),
+        Math.min(MAX_BUFFER_BYTES, settings.cores() * BUFFER_BYTES_PER_CORE));
+  }
+}

@@ -1,0 +1,111 @@
+package io.meridel.server.session;
+
+import io.meridel.server.ServerContext;
+import io.meridel.server.loop.NodeLoop;
+import io.meridel.server.security.Authenticator;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.Supplier;
+
+/** The state that the client connections of one server share, whatever their protocol. */
+public final class SessionServices implements AutoCloseable {
+  final Quota connections;
+  final Quota subscriptions;
+  final Quota filters;
+  final Quota requests;
+  final Quota publishBytes;
+  final Quota deliveryBytes;
+  final SubscriptionHub hub;
+  final PendingQueries queries;
+  final Supplier<CompletableFuture<String>> statusSource;
+
+  private final NodeLoop loop;
+  private final SessionConfig config;
+  private final Authenticator authenticator;
+  private final AdminCommands adminCommands = new AdminCommands();
+
+  public SessionServices(ServerContext context) {
+    this(
+        context.loop(),
+        SessionConfig.from(context.config()),
+        context.authenticator(),
+        context.statusJson());
+  }
+
+  /** Registers hooks with {@code loop}. {@code statusSource} returns the status as JSON. */
+  public SessionServices(
+      NodeLoop loop,
+      SessionConfig config,
+      Authenticator authenticator,
+      Supplier<CompletableFuture<String>> statusSource) {
+    this.loop = loop;
+    this.config = config;
+    this.authenticator = authenticator;
+    this.statusSource = statusSource;
+    long scale = config.maxConnections();
+    connections = new Quota("client connections to this server", scale);
+    subscriptions =
+        new Quota(
+            "subscriptions on this server",
+            scale * SessionConfig.SUBSCRIPTIONS_PER_ALLOWED_CONNECTION);
+    filters =
+        new Quota("filters on this server", scale * SessionConfig.FILTERS_PER_ALLOWED_CONNECTION);
+    requests =
+        new Quota(
+            "pending requests on this server",
+            scale * SessionConfig.REQUESTS_PER_ALLOWED_CONNECTION);
+    publishBytes = new Quota("published bytes without an outcome", config.bufferBytes());
+    deliveryBytes = new Quota("bytes queued for subscribers", config.bufferBytes());
+    hub = new SubscriptionHub(loop);
+    queries = new PendingQueries(loop);
+    loop.addListener(hub);
+    loop.addCycleHook(hub::pollReaders);
+    loop.addListener(queries);
+    loop.addCycleHook(queries::retryQueries);
+  }
+
+  public NodeLoop getLoop() {
+    return loop;
+  }
+
+  public SessionConfig getConfig() {
+    return config;
+  }
+
+  public Authenticator getAuthenticator() {
+    return authenticator;
+  }
+
+  public AdminCommands getAdminCommands() {
+    return adminCommands;
+  }
+
+  public Usage getUsage() {
+    return new Usage(
+        connections.getUsed(),
+        subscriptions.getUsed(),
+        hub.getSharedCount(),
+        filters.getUsed(),
+        requests.getUsed(),
+        publishBytes.getUsed(),
+        deliveryBytes.getUsed());
+  }
+
+  @Override
+  public void close() {
+    hub.close();
+  }
+
+  /**
+   * What clients use of the server's limits.
+   *
+   * @param sharedSubscriptionCount the filtered subscriptions that one shared reader serves
+   */
+  public record Usage(
+      long connectionCount,
+      long subscriptionCount,
+      long sharedSubscriptionCount,
+      long filterCount,
+      long requestCount,
+      long publishBytes,
+      long deliveryBytes) {}
+}

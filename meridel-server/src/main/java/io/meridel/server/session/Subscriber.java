@@ -1,0 +1,256 @@
+package io.meridel.server.session;
+
+import io.meridel.core.Subscription;
+import io.meridel.server.security.Permissions;
+import io.meridel.wire.Frontier;
+import io.meridel.wire.MalformedDataException;
+import io.meridel.wire.client.ErrorCode;
+import io.meridel.wire.message.SubjectFilter;
+import io.netty.util.concurrent.EventExecutor;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Objects;
+import java.util.concurrent.TimeUnit;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * One client subscription: passes deliveries to a protocol's sink as fast as that takes them. All
+ * calls and callbacks are on one executor.
+ *
+ * <p>A subscriber that stalls while the server is short of delivery memory gives up its queue, and
+ * reads the same messages from its cursor when its sink is ready again.
+ */
+public final class Subscriber {
+  static final long PROGRESS_INTERVAL_NANOS = TimeUnit.SECONDS.toNanos(1);
+
+  private static final long STALL_TIMEOUT_MILLIS = 1_000;
+  private static final int MAX_BYTES_PER_DRAIN = 1 << 20;
+
+  private final SessionServices services;
+  private final EventExecutor executor;
+  private final Sink sink;
+  private final boolean withViews;
+  private List<SubjectFilter> filters;
+  private @Nullable Feed feed;
+  private @Nullable Frontier cursor;
+  private long lastOutputNanos = System.nanoTime();
+  private boolean stallCheckScheduled;
+  private boolean closed;
+
+  /** A protocol's end of a subscription. */
+  public interface Sink {
+    /** Returns whether it takes more. When that becomes true, it calls {@link #resume}. */
+    boolean isReady();
+
+    /** Borrows a delivery. {@code Opened} and {@code Failure} do not wait for {@link #isReady}. */
+    void accept(Delivery delivery);
+  }
+
+  /**
+   * Opens a subscription, or throws a {@link SessionException} if a limit forbids it.
+   *
+   * @param filters results of {@link #parseFilter}. With none the sink gets whole batches, and
+   *     otherwise selections.
+   */
+  public Subscriber(
+      SessionServices services,
+      EventExecutor executor,
+      Subscription.Start start,
+      List<SubjectFilter> filters,
+      boolean withViews,
+      Sink sink) {
+    this.services = services;
+    this.executor = executor;
+    this.sink = sink;
+    this.withViews = withViews;
+    this.filters = List.of();
+    if (start instanceof Subscription.Start.After after) {
+      SessionException.checkLimit(
+          "cursor entries", after.cursor().size(), SessionConfig.MAX_TOKEN_ENTRIES);
+    }
+    services.subscriptions.acquire(1);
+    try {
+      setFilters(filters);
+    } catch (SessionException e) {
+      services.subscriptions.release(1);
+      throw e;
+    }
+    attach(start);
+  }
+
+  /** Parses and authorizes a filter, or throws a {@link SessionException} that names the cause. */
+  public static SubjectFilter parseFilter(
+      String text, SessionConfig config, Permissions permissions) {
+    SessionException.checkLimit(
+        "characters in a filter", text.length(), config.messageLimits().maxSubjectBytes());
+    SessionException.checkLimit(
+        "levels in a filter",
+        1 + text.chars().filter(next -> next == '/').count(),
+        SessionConfig.MAX_FILTER_LEVELS);
+    SubjectFilter filter;
+    try {
+      filter = SubjectFilter.parse(text);
+    } catch (IllegalArgumentException e) {
+      throw new SessionException(ErrorCode.INVALID_REQUEST, String.valueOf(e.getMessage()));
+    }
+    if (!permissions.canSubscribe(text)) {
+      throw new SessionException(ErrorCode.NOT_AUTHORIZED, "no permission to subscribe to " + text);
+    }
+    return filter;
+  }
+
+  /**
+   * Replaces one or more filters by one or more others. They apply to every message that the server
+   * delivers after this call; selections that are already queued still arrive.
+   */
+  public void setFilters(List<SubjectFilter> newFilters) {
+    SessionException.checkLimit(
+        "filters in a subscription", newFilters.size(), SessionConfig.MAX_FILTERS_PER_SUBSCRIPTION);
+    services.filters.acquire(newFilters.size() - filters.size());
+    filters = List.copyOf(newFilters);
+    if (feed != null) {
+      feed.filters = filters;
+      services.hub.updateFilters(feed);
+    }
+  }
+
+  /** Returns the cursor after what the sink has taken, or null before {@code Opened}. */
+  public @Nullable Frontier getCursor() {
+    return cursor;
+  }
+
+  /** Continues in a later task, after the sink became ready. */
+  public void resume() {
+    if (feed != null) {
+      if (feed.queue.peek() != null) {
+        feed.queue.scheduleDrain();
+      }
+    } else if (!closed && sink.isReady()) {
+      attach(new Subscription.Start.After(Objects.requireNonNull(cursor)));
+    }
+  }
+
+  public void close() {
+    if (!closed) {
+      closed = true;
+      detach();
+      services.filters.release(filters.size());
+      services.subscriptions.release(1);
+    }
+  }
+
+  private void attach(Subscription.Start start) {
+    feed =
+        new Feed(
+            new DeliveryQueue(services.deliveryBytes, executor, this::drainQueue),
+            filters,
+            withViews);
+    services.hub.openFeed(feed, start);
+  }
+
+  private void detach() {
+    if (feed != null) {
+      services.hub.closeFeed(feed);
+      feed = null;
+    }
+  }
+
+  private void drainQueue() {
+    long drainedBytes = 0;
+    while (feed != null) {
+      Delivery next = feed.queue.peek();
+      if (next == null) {
+        return;
+      }
+      if (!(next instanceof Delivery.Opened
+          || next instanceof Delivery.Failure
+          || sink.isReady())) {
+        scheduleStallCheck();
+        return;
+      }
+      if (drainedBytes >= MAX_BYTES_PER_DRAIN) {
+        feed.queue.scheduleDrain();
+        return;
+      }
+      feed.queue.poll();
+      drainedBytes += next.computeBytes();
+      try {
+        process(next);
+      } catch (MalformedDataException e) {
+        process(
+            new Delivery.Failure(
+                new SessionException(
+                    ErrorCode.INTERNAL_ERROR, "cannot decode a stored batch: " + e.getMessage())));
+      } finally {
+        next.release();
+      }
+    }
+  }
+
+  private void process(Delivery delivery) {
+    switch (delivery) {
+      case Delivery.Opened opened -> {
+        if (cursor == null) {
+          emit(delivery, opened.cursor());
+        }
+      }
+      case Delivery.WholeBatch batch when !filters.isEmpty() -> select(batch);
+      case Delivery.WholeBatch batch -> emit(delivery, Delivery.computeCursorAfter(batch.range()));
+      case Delivery.Selection selection ->
+          emit(delivery, Delivery.computeCursorAfter(selection.range()));
+      case Delivery.View view -> emit(delivery, view.change().cursor());
+      case Delivery.Progress progress -> emit(delivery, progress.cursor());
+      case Delivery.Failure _ -> {
+        close();
+        sink.accept(delivery);
+      }
+    }
+  }
+
+  private void select(Delivery.WholeBatch batch) {
+    List<Delivery.Message> messages = new ArrayList<>();
+    BatchScanner scanner = new BatchScanner(batch);
+    while (scanner.advance()) {
+      if (scanner.matchesAny(filters)) {
+        messages.add(scanner.copyMessage(scanner.getSubject()));
+      }
+    }
+    Frontier cursorAfter = Delivery.computeCursorAfter(batch.range());
+    if (!messages.isEmpty()) {
+      emit(new Delivery.Selection(batch.range(), batch.batch().header(), messages), cursorAfter);
+    } else if (System.nanoTime() - lastOutputNanos >= PROGRESS_INTERVAL_NANOS) {
+      emit(new Delivery.Progress(cursorAfter), cursorAfter);
+    } else {
+      cursor = cursorAfter;
+    }
+  }
+
+  private void emit(Delivery delivery, Frontier cursorAfter) {
+    cursor = cursorAfter;
+    lastOutputNanos = System.nanoTime();
+    sink.accept(delivery);
+  }
+
+  /** A cursor does not say which views were shown, so a subscriber with views keeps its queue. */
+  private void scheduleStallCheck() {
+    if (withViews || stallCheckScheduled) {
+      return;
+    }
+    stallCheckScheduled = true;
+    long outputNanos = lastOutputNanos;
+    var _ =
+        executor.schedule(
+            () -> {
+              stallCheckScheduled = false;
+              if (outputNanos == lastOutputNanos
+                  && !sink.isReady()
+                  && services.deliveryBytes.isHalfUsed()) {
+                detach();
+              } else {
+                resume();
+              }
+            },
+            STALL_TIMEOUT_MILLIS,
+            TimeUnit.MILLISECONDS);
+  }
+}
