@@ -1,0 +1,46 @@
+# The client's data path
+
+## Problem
+
+One client must move a million 2 KB messages a second, and 10,000 idle clients must fit in one JVM.
+At 2 GB/s a single loopback TCP stream is itself near its limit, so the client can afford about one
+copy of each payload besides the kernel's.
+
+## Choices
+
+| Question | Chosen | Not built, and why |
+|---|---|---|
+| I/O | Blocking sockets, a reader and a writer thread from the app's thread factory | A shared selector needs a hand-written `SSLEngine` loop, and lets one busy client delay all others. Virtual threads give the same sharing. |
+| Timeouts | One ticker thread for the JVM, every 25 ms | A timer task for each client is 400,000 heap operations a second at 10,000 clients. |
+| Publish buffer | A pooled direct buffer for each run, sized at twice the previous run, up to 256 KiB | A fixed 256 KiB buffer costs 2.5 GiB when 10,000 clients each have one message in flight. |
+| Batching | Send at once while under 2 runs are in flight, otherwise wait until full or 1 ms | A fixed linger adds latency to an idle client. |
+| Context | Joined once for each delivery frame | A join for each message allocates a frontier. The server has delivered the whole frame, so later messages follow it anyway. |
+
+## Measurements
+
+`ClientBenchmark`, 3 s after a 2 s warm-up, one run each, on a 32-core virtual machine with a load
+average near 6. Messages a second:
+
+| Case | Default heap | 1 GiB heap, pre-touched |
+|---|---|---|
+| Publish, 1 thread | 926,000 | 1,007,000 |
+| Publish, 4 threads | 781,000 | not run |
+| Subscribe, copied | 663,000 | 1,219,000 |
+| Subscribe, borrowed | 1,168,000 | 1,085,000 |
+
+With the pre-touched heap the sink's thread used 88 to 95% of a core and no client thread more than
+56%, so these are the limits of one TCP stream and not of the client.
+
+The first reading of the default-heap column was that the copy halves the rate. It does so only while
+the heap grows: with a pre-touched heap the copy cost 0.2 µs of CPU a message (2.1 against 1.9).
+`setBorrowMessages` is therefore off by default: it saves that, and 2 GB/s of garbage, but a retained
+message loses its content.
+
+Four publishing threads were slower than one. They share the lock under which the payload is copied.
+Reserving space under the lock and copying outside it is the next thing to try.
+
+## Local token comparison
+
+The first rule considered was that a token that literally covers another, and differs, is after it.
+That is wrong for compact tokens: `{s:10, t:1}` and `{t:1}` are equal if `t` opened after `s:10`. The
+client decides locally only if every entry of one token is strictly below the other's.
