@@ -49,6 +49,7 @@ final class ConnectionManager {
   private volatile ServerFrame.@Nullable Welcome welcome;
   private @Nullable Connection connection;
   private boolean established;
+  private long connectedNanos;
 
   ConnectionManager(
       ClientOptions options,
@@ -87,8 +88,17 @@ final class ConnectionManager {
   void advanceTime(long elapsedMillis) {
     boolean stalled = pipeline.advanceTime();
     boolean active = stalled || !exchanges.isEmpty();
+    String unavailableReason = exchanges.getUnavailableReason();
     synchronized (this) {
       if (connection == null) {
+        return;
+      }
+      // If every server declines one subscription, each connection still lasts long enough to
+      // publish.
+      if (unavailableReason != null
+          && established
+          && System.nanoTime() - connectedNanos >= STABLE_CONNECTION_NANOS / 2) {
+        connection.close(unavailableReason);
         return;
       }
       FailureDetector.Action action =
@@ -221,6 +231,7 @@ final class ConnectionManager {
       @Nullable Connection newConnection, boolean nowEstablished) {
     connection = newConnection;
     established = nowEstablished;
+    connectedNanos = System.nanoTime();
     detector.restart();
     if (closed.getCount() == 0) {
       close();

@@ -16,6 +16,7 @@ final class ExchangeTable {
 
   private final Map<Long, Exchange> exchanges = new LinkedHashMap<>();
   private @Nullable Connection connection;
+  private @Nullable String unavailableReason;
   private long lastId;
   private boolean closed;
 
@@ -67,8 +68,14 @@ final class ExchangeTable {
     exchanges.forEach((id, exchange) -> newConnection.send(exchange.createOpeningFrame(id)));
   }
 
+  /** Returns why an exchange needs a new connection, or null. */
+  synchronized @Nullable String getUnavailableReason() {
+    return unavailableReason;
+  }
+
   synchronized void onDisconnected() {
     connection = null;
+    unavailableReason = null;
     for (Iterator<Exchange> open = exchanges.values().iterator(); open.hasNext(); ) {
       Exchange exchange = open.next();
       if (!exchange.isRepeatable()) {
@@ -87,10 +94,8 @@ final class ExchangeTable {
       return;
     }
     if (reply instanceof ServerFrame.Failure failure) {
-      if (failure.code() == ErrorCode.UNAVAILABLE
-          && exchange.isRepeatable()
-          && connection != null) {
-        connection.close(failure.message());
+      if (failure.code() == ErrorCode.UNAVAILABLE && exchange.isRepeatable()) {
+        unavailableReason = failure.message();
         return;
       }
       exchanges.remove(reply.id());

@@ -106,6 +106,13 @@ class SubscribingTest {
   }
 
   @Test
+  void anUnavailableSubscriptionResumesInANewConnection() throws Exception {
+    long id = openSubscription(new SubscriptionOptions(), messages::add);
+    server.sendFrame(new ServerFrame.Failure(id, ErrorCode.UNAVAILABLE, "under repair"));
+    assertThat(server.takeFrame(ClientFrame.Subscribe.class).cursor()).isEqualTo(START);
+  }
+
+  @Test
   void aLargeContextIsCompacted() throws Exception {
     Frontier dependencies =
         Frontier.copyOf(
