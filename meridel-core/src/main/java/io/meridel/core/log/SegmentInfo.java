@@ -19,4 +19,26 @@ public record SegmentInfo(
     long journalStart,
     long journalEnd,
     boolean checkpointed,
-    boolean compacted) {}
+    boolean compacted) {
+  static SegmentInfo describe(SegmentSummary summary) {
+    return new SegmentInfo(
+        summary.id(),
+        summary.fileBytes() + summary.index().fileBytes(),
+        summary.index().streams(),
+        summary.journalStart(),
+        summary.journalEnd(),
+        true,
+        summary.compactionId() != 0);
+  }
+
+  static SegmentInfo describe(OpenSegment segment) {
+    return new SegmentInfo(
+        segment.getId(),
+        segment.capacity,
+        List.copyOf(segment.streams.values()),
+        segment.journalStart,
+        segment.journalEnd,
+        false,
+        false);
+  }
+}

@@ -1,0 +1,129 @@
+package io.meridel.core.log;
+
+import io.meridel.wire.Batch;
+import io.meridel.wire.BatchHeader;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.Optional;
+import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Reads batches from two caches or from disk. Batches read from disk have their own cache, so that
+ * serving a backlog does not evict live traffic.
+ */
+final class BatchReader {
+  private static final int HEADER_HEAP_BYTES = 512;
+  private static final int RUN_HEAP_BYTES = 80;
+
+  private final Disk disk;
+  private final Catalog catalog;
+  private final long maxRecentBytes;
+  private final LinkedHashMap<BatchLocation, Recent> recent = new LinkedHashMap<>();
+  private final LruCache<BatchLocation, Batch> loaded;
+  private final Map<BatchLocation, List<Consumer<@Nullable Batch>>> waiting = new HashMap<>();
+  private long recentBytes;
+
+  private record Recent(Batch batch, long position) {}
+
+  BatchReader(Disk disk, Catalog catalog, long cacheBytes) {
+    this.disk = disk;
+    this.catalog = catalog;
+    maxRecentBytes = cacheBytes;
+    loaded = new LruCache<>(cacheBytes / 4, BatchReader::weigh, batch -> batch.bytes().release());
+  }
+
+  /** Caches a batch that was appended up to {@code position}. */
+  void addRecent(BatchLocation location, Batch batch, long position) {
+    batch.bytes().retain();
+    recent.put(location, new Recent(batch, position));
+    recentBytes += weigh(batch);
+  }
+
+  /** Shrinks the cache to its bound, except for batches that are not in their files yet. */
+  void evictRecent(long writtenPosition) {
+    while (recentBytes > maxRecentBytes
+        && recent.firstEntry().getValue().position() <= writtenPosition) {
+      Batch batch = recent.pollFirstEntry().getValue().batch();
+      recentBytes -= weigh(batch);
+      batch.bytes().release();
+    }
+  }
+
+  void readBatch(BatchLocation requested, Consumer<@Nullable Batch> callback) {
+    BatchLocation location = resolve(requested);
+    Batch cached = location == null ? null : getCached(location);
+    if (location == null) {
+      callback.accept(null);
+    } else if (cached != null) {
+      // The callback may append, which evicts.
+      cached.bytes().retain();
+      callback.accept(cached);
+      cached.bytes().release();
+    } else {
+      List<Consumer<@Nullable Batch>> callbacks =
+          waiting.computeIfAbsent(location, _ -> new ArrayList<>());
+      callbacks.add(callback);
+      if (callbacks.size() == 1) {
+        String fileName = catalog.getFileName(location.segment());
+        disk.submit(
+            Disk.Queue.READ,
+            () -> Optional.ofNullable(StoredBatches.readBatch(disk, fileName, location)),
+            batch -> finishRead(location, fileName, batch.orElse(null)));
+      }
+    }
+  }
+
+  @Nullable BatchHeader readHeader(BatchLocation requested) {
+    for (BatchLocation location = resolve(requested);
+        location != null;
+        location = catalog.findBatch(requested.stream(), requested.firstSequence())) {
+      Batch cached = getCached(location);
+      BatchHeader header =
+          cached != null
+              ? cached.header()
+              : StoredBatches.readHeader(disk, catalog.getFileName(location.segment()), location);
+      if (header != null) {
+        return header;
+      }
+      catalog.markDamaged(location);
+      // The listener does not expect a call from inside a lookup.
+      disk.schedule(0, catalog::reportFindings);
+    }
+    return null;
+  }
+
+  /** Returns where the batch is now: since it was looked up, it may have been moved or freed. */
+  private @Nullable BatchLocation resolve(BatchLocation requested) {
+    return catalog.findBatch(requested.stream(), requested.firstSequence());
+  }
+
+  private @Nullable Batch getCached(BatchLocation location) {
+    Recent entry = recent.get(location);
+    return entry != null ? entry.batch() : loaded.get(location);
+  }
+
+  private void finishRead(BatchLocation location, String fileName, @Nullable Batch batch) {
+    List<Consumer<@Nullable Batch>> callbacks = Objects.requireNonNull(waiting.remove(location));
+    if (batch != null) {
+      loaded.put(location, batch);
+      callbacks.forEach(callback -> callback.accept(batch));
+      return;
+    }
+    if (catalog.isCurrent(location.segment(), fileName)) {
+      catalog.markDamaged(location);
+      catalog.reportFindings();
+    }
+    callbacks.forEach(callback -> readBatch(location, callback));
+  }
+
+  private static long weigh(Batch batch) {
+    return batch.bytes().size()
+        + HEADER_HEAP_BYTES
+        + (long) RUN_HEAP_BYTES * batch.header().runs().size();
+  }
+}

@@ -1,0 +1,185 @@
+package io.meridel.core.log;
+
+import io.meridel.core.log.IndexFiles.BlockReference;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.NavigableMap;
+import java.util.Set;
+import java.util.TreeMap;
+import java.util.function.LongConsumer;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Finds the batches and journal records that precede the newest checkpoint. Only the segments'
+ * summaries stay in memory. Directories and blocks are read synchronously into a bounded cache.
+ */
+final class CheckpointedIndex {
+  /** Decoded entries occupy about this many times their size on disk. */
+  private static final int BATCH_EXPANSION = 5;
+
+  private static final int MAX_REBUILT_SEGMENTS = 2;
+
+  private final IndexFiles files;
+  private final LongConsumer damagedIndexListener;
+  private final NavigableMap<Long, SegmentSummary> summaries = new TreeMap<>();
+  private final RangeIndex<SegmentSummary> segmentsByRange = new RangeIndex<>();
+  private final LruCache<BlockKey, Block> blockCache;
+
+  /** Serves lookups for damaged indexes until they are rewritten. */
+  private final LruCache<BlockKey, Block> rebuiltCache =
+      new LruCache<>(MAX_REBUILT_SEGMENTS, _ -> 1);
+
+  private record BlockKey(long indexId, long offset) {}
+
+  /** A decoded directory, which has only {@code children}, or decoded content. */
+  private record Block(
+      RangeIndex<BlockReference> children,
+      RangeIndex<BatchLocation> batches,
+      Map<Long, byte[]> journal,
+      long weight) {}
+
+  CheckpointedIndex(IndexFiles files, long cacheBytes, LongConsumer damagedIndexListener) {
+    this.files = files;
+    this.damagedIndexListener = damagedIndexListener;
+    blockCache = new LruCache<>(cacheBytes, Block::weight);
+  }
+
+  void update(List<SegmentSummary> removed, List<SegmentSummary> added) {
+    Set<Long> removedIds = new HashSet<>();
+    Set<Long> affectedStreams = new HashSet<>();
+    for (SegmentSummary summary : removed) {
+      summaries.remove(summary.id());
+      removedIds.add(summary.id());
+      listRanges(summary).forEach(range -> affectedStreams.add(range.stream()));
+    }
+    for (long stream : affectedStreams) {
+      segmentsByRange.removeIf(stream, summary -> removedIds.contains(summary.id()));
+    }
+    for (SegmentSummary summary : added) {
+      summaries.put(summary.id(), summary);
+      listRanges(summary).forEach(range -> addRange(segmentsByRange, range, summary.id(), summary));
+    }
+  }
+
+  @Nullable SegmentSummary getSummary(long segment) {
+    return summaries.get(segment);
+  }
+
+  /** Returns the first segment from {@code segment} on, or null. */
+  @Nullable SegmentSummary findSummaryFrom(long segment) {
+    Map.Entry<Long, SegmentSummary> entry = summaries.ceilingEntry(segment);
+    return entry == null ? null : entry.getValue();
+  }
+
+  /** Returns the newest batch that contains {@code sequence} and that {@code filter} accepts. */
+  @Nullable BatchLocation findBatch(
+      long stream, long sequence, RangeIndex.Resolver<BatchLocation, BatchLocation> filter) {
+    return find(stream, sequence, block -> block.batches().find(stream, sequence, filter));
+  }
+
+  byte @Nullable [] readJournal(long index) {
+    return find(IndexFiles.JOURNAL_STREAM, index, block -> block.journal().get(index));
+  }
+
+  List<BatchLocation> listBatches(SegmentSummary summary) {
+    return load(summary).batches();
+  }
+
+  private <R> @Nullable R find(long stream, long sequence, RangeIndex.Resolver<Block, R> resolver) {
+    return segmentsByRange.find(
+        stream,
+        sequence,
+        summary -> {
+          Block directory = getDirectory(summary);
+          R rebuilt = resolver.resolve(directory);
+          return rebuilt != null
+              ? rebuilt
+              : directory
+                  .children()
+                  .find(stream, sequence, child -> resolver.resolve(getBlock(summary, child)));
+        });
+  }
+
+  private Block getDirectory(SegmentSummary summary) {
+    BlockKey key = getDirectoryKey(summary);
+    Block block = blockCache.get(key);
+    if (block == null) {
+      IndexFiles.Directory directory = files.readDirectory(summary);
+      if (directory == null) {
+        return getRebuilt(summary);
+      }
+      RangeIndex<BlockReference> children = new RangeIndex<>();
+      directory.blocks().forEach(child -> addRange(children, child.range(), child.offset(), child));
+      long weight = (long) BATCH_EXPANSION * summary.index().directoryBytes() + 512;
+      block = new Block(children, new RangeIndex<>(), Map.of(), weight);
+      blockCache.put(key, block);
+    }
+    return block;
+  }
+
+  private Block getBlock(SegmentSummary summary, BlockReference reference) {
+    BlockKey key = new BlockKey(summary.index().id(), reference.offset());
+    Block block = blockCache.get(key);
+    if (block == null) {
+      SegmentContent content = files.readBlock(summary, reference);
+      if (content == null) {
+        return getRebuilt(summary);
+      }
+      block = toBlock(content, reference.length());
+      blockCache.put(key, block);
+    }
+    return block;
+  }
+
+  private Block getRebuilt(SegmentSummary summary) {
+    BlockKey key = getDirectoryKey(summary);
+    Block block = rebuiltCache.get(key);
+    if (block == null) {
+      block = toBlock(load(summary), 0);
+      rebuiltCache.put(key, block);
+    }
+    return block;
+  }
+
+  private SegmentContent load(SegmentSummary summary) {
+    IndexFiles.Loaded loaded = files.load(summary);
+    if (!loaded.indexIntact()) {
+      damagedIndexListener.accept(summary.id());
+    }
+    return loaded.content();
+  }
+
+  private static BlockKey getDirectoryKey(SegmentSummary summary) {
+    SegmentSummary.Index index = summary.index();
+    return new BlockKey(index.id(), index.fileBytes() - index.directoryBytes());
+  }
+
+  private static Block toBlock(SegmentContent content, int encodedBytes) {
+    RangeIndex<BatchLocation> batches = new RangeIndex<>();
+    content.batches().forEach(location -> RangeIndex.addBatch(batches, location));
+    Map<Long, byte[]> journal = new HashMap<>();
+    content.journal().forEach(record -> journal.put(record.index(), record.bytes()));
+    long weight =
+        journal.isEmpty()
+            ? (long) BATCH_EXPANSION * encodedBytes
+            : encodedBytes + 80L * journal.size();
+    return new Block(new RangeIndex<>(), batches, journal, weight + 512);
+  }
+
+  private static List<StreamRange> listRanges(SegmentSummary summary) {
+    List<StreamRange> ranges = new ArrayList<>(summary.index().streams());
+    if (summary.journalStart() < summary.journalEnd()) {
+      ranges.add(
+          new StreamRange(
+              IndexFiles.JOURNAL_STREAM, summary.journalStart(), summary.journalEnd() - 1));
+    }
+    return ranges;
+  }
+
+  private static <T> void addRange(RangeIndex<T> index, StreamRange range, long priority, T value) {
+    index.add(range.stream(), range.firstSequence(), range.lastSequence(), priority, value);
+  }
+}

@@ -1,0 +1,169 @@
+package io.meridel.core.log;
+
+import io.meridel.wire.ProducerId;
+import java.nio.ByteBuffer;
+import java.util.ArrayDeque;
+import java.util.ArrayList;
+import java.util.Deque;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.function.LongConsumer;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Persists checkpoints one at a time: it extends the indexes, writes the changed producer marks and
+ * the state, and then replaces the manifest.
+ */
+final class Checkpointer {
+  private final LogParts parts;
+  private final ProducerMarks marks;
+  private final GroupCommitter committer;
+  private final Deque<Request> requests = new ArrayDeque<>();
+  private boolean writing;
+
+  private record Request(
+      long position,
+      OpenSegment activeSegment,
+      Tail.Capture capture,
+      Map<ProducerId, Long> marks,
+      ByteBuffer state,
+      LongConsumer callback) {}
+
+  /** {@code rebuilt} is the earlier content of the first segment, if its index was damaged. */
+  private record Result(
+      List<SegmentSummary> summaries,
+      @Nullable SegmentContent rebuilt,
+      @Nullable MarkRun run,
+      int stateFileBytes) {}
+
+  Checkpointer(LogParts parts, ProducerMarks marks, GroupCommitter committer) {
+    this.parts = parts;
+    this.marks = marks;
+    this.committer = committer;
+  }
+
+  boolean isIdle() {
+    return requests.isEmpty();
+  }
+
+  void request(byte[] state, LongConsumer callback) {
+    requests.add(
+        new Request(
+            committer.getAppendedPosition(),
+            parts.tail().getActive(),
+            parts.tail().capture(),
+            marks.capture(),
+            ByteBuffer.wrap(state),
+            callback));
+    committer.commit();
+    startNext();
+  }
+
+  void retain(Set<Long> ids, Runnable callback) {
+    Set<Long> retained = Set.copyOf(ids);
+    parts
+        .manifests()
+        .update(
+            manifest ->
+                manifest.mapCheckpoints(
+                    old ->
+                        new Manifest.Checkpoint(
+                            old.id(), old.fileBytes(), retained.contains(old.id()), old.runs())),
+            callback);
+  }
+
+  /** Starts the oldest request once its position is durable and its segment has a file. */
+  void startNext() {
+    Request request = requests.peek();
+    if (writing
+        || request == null
+        || request.position() > committer.getDurablePosition()
+        || request.activeSegment().output == null) {
+      return;
+    }
+    writing = true;
+    long id = parts.manifests().allocateFileId();
+    SegmentSummary previous =
+        parts.index().getSummary(request.capture().slices().getFirst().segment());
+    // Each index file needs an id of its own, because ids are the keys of the block cache.
+    List<Long> indexIds =
+        request.capture().slices().stream().map(_ -> parts.manifests().allocateFileId()).toList();
+    parts
+        .tasks()
+        .submit(
+            Disk.Queue.CHECKPOINT,
+            () -> writeFiles(request, id, previous, indexIds),
+            result -> commit(request, id, previous, result));
+  }
+
+  private Result writeFiles(
+      Request request, long id, @Nullable SegmentSummary previous, List<Long> indexIds) {
+    Disk disk = parts.disk();
+    IndexFiles indexFiles = parts.indexFiles();
+    IndexFiles.Directory directory = previous == null ? null : indexFiles.readDirectory(previous);
+    SegmentContent rebuilt =
+        previous != null && directory == null ? indexFiles.load(previous).content() : null;
+    List<SegmentSummary> summaries = new ArrayList<>();
+    for (Tail.Slice slice : request.capture().slices()) {
+      boolean first = summaries.isEmpty();
+      SegmentContent content =
+          first && rebuilt != null ? rebuilt.concatenate(slice.content()) : slice.content();
+      SegmentSummary.Index index =
+          first && previous != null && directory != null
+              ? indexFiles.extend(disk, slice.segment(), previous.index(), directory, content)
+              : indexFiles.create(disk, slice.segment(), indexIds.get(summaries.size()), content);
+      summaries.add(
+          new SegmentSummary(
+              slice.segment(),
+              0,
+              slice.fileBytes(),
+              slice.endOffset(),
+              slice.journalStart(),
+              slice.journalEnd(),
+              index));
+    }
+    MarkRun run = request.marks().isEmpty() ? null : marks.writeRun(id, request.marks());
+    String name = FileNames.formatCheckpoint(id);
+    ByteBuffer state = parts.getBlocks().encodeBlock(name, 0, request.state());
+    BlockFiles.writeFile(disk, name, state);
+    return new Result(summaries, rebuilt, run, state.limit());
+  }
+
+  private void commit(Request request, long id, @Nullable SegmentSummary previous, Result result) {
+    if (previous != null && result.rebuilt() != null) {
+      parts.catalog().checkRebuiltIndex(previous, result.rebuilt());
+      parts.catalog().reportFindings();
+    }
+    if (result.run() != null) {
+      marks.addRun(result.run());
+    }
+    parts
+        .manifests()
+        .update(
+            manifest ->
+                addCheckpoint(manifest, id, result).withReplayStart(request.capture().getEnd()),
+            () -> {
+              parts.tail().remove(request.capture());
+              marks.finishCapture();
+              requests.remove();
+              writing = false;
+              request.callback().accept(id);
+              startNext();
+            });
+  }
+
+  private static Manifest addCheckpoint(Manifest manifest, long id, Result result) {
+    List<Manifest.Run> runs = new ArrayList<>(manifest.getNewestRuns());
+    if (result.run() != null) {
+      runs.add(result.run().describe());
+    }
+    List<Manifest.Checkpoint> checkpoints = new ArrayList<>(manifest.checkpoints());
+    checkpoints.add(new Manifest.Checkpoint(id, result.stateFileBytes(), false, runs));
+    Manifest edited = manifest.withCheckpoints(checkpoints);
+    for (SegmentSummary summary : result.summaries()) {
+      edited = edited.withSegment(summary.id(), summary);
+    }
+    return edited;
+  }
+}

@@ -1,0 +1,210 @@
+package io.meridel.core.log;
+
+import io.meridel.wire.Batch;
+import java.nio.ByteBuffer;
+import java.util.ArrayDeque;
+import java.util.ArrayList;
+import java.util.Deque;
+import java.util.List;
+import java.util.Objects;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Writes and syncs appended records in groups.
+ *
+ * <p>A small group is written and synced by one task, which saves two thread switches. A large one
+ * is written while the previous one syncs. A segment is synced through its seal before the next one
+ * is written, so only the last segment in use can have a torn tail.
+ */
+final class GroupCommitter {
+  private static final int MIN_PIPELINED_BYTES = 256 * 1024;
+  private static final int MAX_GROUP_BYTES = 8 << 20;
+
+  /** Long enough that a busy log, whose next write says the same, writes no END records. */
+  private static final long END_RECORD_DELAY_MILLIS = 5;
+
+  private static final byte[] PADDING = new byte[RecordHeader.ALIGNMENT];
+
+  private final Disk disk;
+  private final Runnable durableListener;
+  private final Deque<Pending> queue = new ArrayDeque<>();
+  private @Nullable Boundary written;
+  private long appendedPosition;
+  private long committedPosition;
+  private long durablePosition;
+  private boolean writing;
+  private boolean syncing;
+  private boolean endRecordScheduled;
+
+  /** What follows a record's header. */
+  sealed interface Payload {}
+
+  record BatchPayload(Batch batch) implements Payload {}
+
+  record JournalPayload(JournalRecord record) implements Payload {}
+
+  record SealPayload(OpenSegment successor) implements Payload {}
+
+  /** The end of a record. {@code journalEnd} counts that record. */
+  private record Boundary(
+      OpenSegment segment, int offset, long position, long journalEnd, boolean sealed) {}
+
+  private record Pending(Payload payload, int offset, Boundary end) {}
+
+  GroupCommitter(Disk disk, Runnable durableListener) {
+    this.disk = disk;
+    this.durableListener = durableListener;
+  }
+
+  long getAppendedPosition() {
+    return appendedPosition;
+  }
+
+  /** Returns the position up to which records can be read from their files. */
+  long getWrittenPosition() {
+    return written == null ? 0 : written.position();
+  }
+
+  long getDurablePosition() {
+    return durablePosition;
+  }
+
+  /** Queues a record at the end of {@code segment}, whose journal range already includes it. */
+  long append(OpenSegment segment, Payload payload, int recordBytes) {
+    int offset = segment.endOffset;
+    boolean seal = payload instanceof SealPayload;
+    if (payload instanceof BatchPayload(Batch batch)) {
+      batch.bytes().retain();
+    }
+    segment.endOffset += seal ? 0 : recordBytes;
+    appendedPosition += recordBytes;
+    Boundary end =
+        new Boundary(segment, offset + recordBytes, appendedPosition, segment.journalEnd, seal);
+    queue.add(new Pending(payload, offset, end));
+    return appendedPosition;
+  }
+
+  void commit() {
+    committedPosition = appendedPosition;
+    startWork();
+  }
+
+  /** Starts whatever write and sync can start now. */
+  void startWork() {
+    boolean large = committedPosition - getWrittenPosition() >= MIN_PIPELINED_BYTES;
+    if (!writing && (large || !syncing)) {
+      List<Pending> group = takeGroup();
+      if (!group.isEmpty()) {
+        write(group, !large);
+      }
+    }
+    Boundary target = written;
+    if (!syncing && target != null && target.position() > durablePosition) {
+      syncing = true;
+      Disk.Output output = Objects.requireNonNull(target.segment().output);
+      disk.execute(Disk.Queue.SYNC, output::sync, () -> finishSync(target));
+    }
+  }
+
+  private List<Pending> takeGroup() {
+    Pending first = queue.peek();
+    boolean awaitingSeal =
+        written != null && written.sealed() && durablePosition < written.position();
+    if (first == null || awaitingSeal || !first.end().segment().isReady()) {
+      return List.of();
+    }
+    List<Pending> group = new ArrayList<>();
+    for (Pending next = first; next != null && canJoin(first, next); next = queue.peek()) {
+      group.add(queue.remove());
+    }
+    return group;
+  }
+
+  private boolean canJoin(Pending first, Pending next) {
+    return next.end().position() <= committedPosition
+        && next.end().segment().getId() == first.end().segment().getId()
+        && next.offset() - first.offset() < MAX_GROUP_BYTES
+        && (!(next.payload() instanceof SealPayload(OpenSegment successor)) || successor.isReady());
+  }
+
+  private void write(List<Pending> group, boolean withSync) {
+    Boundary end = group.getLast().end();
+    Disk.Output output = Objects.requireNonNull(end.segment().output);
+    int syncedOffset = end.segment().syncedOffset;
+    writing = true;
+    syncing |= withSync;
+    disk.execute(
+        Disk.Queue.WRITE,
+        () -> {
+          writeGroup(output, group, syncedOffset);
+          if (withSync) {
+            output.sync();
+          }
+        },
+        () -> {
+          writing = false;
+          written = end;
+          if (withSync) {
+            finishSync(end);
+          } else {
+            startWork();
+          }
+        });
+  }
+
+  private void finishSync(Boundary end) {
+    syncing = false;
+    durablePosition = end.position();
+    end.segment().syncedOffset = end.offset();
+    if (end.sealed()) {
+      disk.execute(Disk.Queue.SYNC, Objects.requireNonNull(end.segment().output)::close, () -> {});
+    } else if (!endRecordScheduled) {
+      endRecordScheduled = true;
+      disk.schedule(END_RECORD_DELAY_MILLIS, this::writeEndRecord);
+    }
+    startWork();
+    durableListener.run();
+  }
+
+  /** Without this, damage in the last group of an idle log would look like a torn write. */
+  private void writeEndRecord() {
+    endRecordScheduled = false;
+    Boundary end = written;
+    if (end != null && !end.sealed() && !writing && !syncing) {
+      Disk.Output output = Objects.requireNonNull(end.segment().output);
+      ByteBuffer record =
+          RecordHeader.createTrailer(RecordHeader.END, end.offset(), end.journalEnd())
+              .encode(end.segment().file, end.offset());
+      disk.execute(Disk.Queue.WRITE, () -> output.append(end.offset(), List.of(record)), () -> {});
+    }
+  }
+
+  private static void writeGroup(Disk.Output output, List<Pending> group, int syncedOffset) {
+    List<ByteBuffer> buffers = new ArrayList<>(3 * group.size());
+    for (Pending pending : group) {
+      long journalEnd = pending.end().journalEnd();
+      RecordHeader header =
+          switch (pending.payload()) {
+            case BatchPayload(Batch batch) ->
+                RecordHeader.createBatch(batch, syncedOffset, journalEnd);
+            case JournalPayload(JournalRecord record) ->
+                RecordHeader.createJournal(record.bytes(), syncedOffset, record.index());
+            case SealPayload _ ->
+                RecordHeader.createTrailer(RecordHeader.SEAL, syncedOffset, journalEnd);
+          };
+      buffers.add(header.encode(pending.end().segment().file, pending.offset()));
+      if (pending.payload() instanceof BatchPayload(Batch batch)) {
+        buffers.add(batch.bytes().getView());
+      } else if (pending.payload() instanceof JournalPayload(JournalRecord record)) {
+        buffers.add(ByteBuffer.wrap(record.bytes()));
+      }
+      buffers.add(ByteBuffer.wrap(PADDING, 0, -header.length() & (RecordHeader.ALIGNMENT - 1)));
+    }
+    output.append(group.getFirst().offset(), buffers);
+    for (Pending pending : group) {
+      if (pending.payload() instanceof BatchPayload(Batch batch)) {
+        batch.bytes().release();
+      }
+    }
+  }
+}

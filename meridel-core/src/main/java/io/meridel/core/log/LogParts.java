@@ -1,0 +1,22 @@
+package io.meridel.core.log;
+
+import org.jspecify.annotations.Nullable;
+
+/** The components of one open log that its background jobs and its recovery share. */
+record LogParts(
+    Disk disk,
+    BackgroundTasks tasks,
+    ManifestStore manifests,
+    IndexFiles indexFiles,
+    CheckpointedIndex index,
+    Tail tail,
+    Catalog catalog) {
+  BlockFiles getBlocks() {
+    return indexFiles.blocks();
+  }
+
+  /** Returns the summary of a segment that is sealed and passed by a checkpoint, or null. */
+  @Nullable SegmentSummary getCheckpointedSummary(long segment) {
+    return segment < manifests.get().replayStart().segment() ? index.getSummary(segment) : null;
+  }
+}

@@ -1,0 +1,145 @@
+package io.meridel.core.log;
+
+import io.meridel.wire.ProducerId;
+import java.nio.ByteBuffer;
+import java.util.ArrayList;
+import java.util.Collections;
+import java.util.Iterator;
+import java.util.List;
+import java.util.stream.IntStream;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * An immutable file of producer marks, sorted by producer, in checksummed blocks of equal size. In
+ * memory it has each block's first producer and a Bloom filter, so a lookup reads one block at
+ * most.
+ */
+final class MarkRun {
+  private static final int MARK_BYTES = 3 * Long.BYTES;
+  private static final int MARKS_PER_BLOCK = 170;
+  private static final int BLOCK_BYTES = BlockFiles.CHECKSUM_BYTES + MARKS_PER_BLOCK * MARK_BYTES;
+  private static final int BLOCKS_PER_WRITE = 32;
+
+  private final BlockFiles blocks;
+  private final long id;
+  private final String name;
+  private final List<ProducerId> firstProducers = new ArrayList<>();
+  private final BloomFilter filter;
+  private long markCount;
+
+  private MarkRun(BlockFiles blocks, long id, long maxMarkCount) {
+    this.blocks = blocks;
+    this.id = id;
+    name = FileNames.formatMarks(id);
+    filter = new BloomFilter(maxMarkCount);
+  }
+
+  static long computeFileBytes(long markCount) {
+    return markCount * MARK_BYTES
+        + Math.ceilDiv(markCount, MARKS_PER_BLOCK) * BlockFiles.CHECKSUM_BYTES;
+  }
+
+  /** Reads and verifies the whole file. Lost marks would cause duplicates, so damage is fatal. */
+  static MarkRun load(BlockFiles blocks, Manifest.Run description) {
+    MarkRun run = new MarkRun(blocks, description.id(), description.markCount());
+    for (int block = 0; run.markCount < description.markCount(); block++) {
+      ByteBuffer payload = run.readBlock(block, description.markCount());
+      while (payload.hasRemaining()) {
+        run.register(readMark(payload).producer());
+      }
+    }
+    return run;
+  }
+
+  /**
+   * Writes and syncs the ascending {@code marks}, of which there are {@code maxMarkCount} at most.
+   */
+  static MarkRun write(
+      Disk disk, BlockFiles blocks, long id, Iterator<ProducerMark> marks, long maxMarkCount) {
+    MarkRun run = new MarkRun(blocks, id, maxMarkCount);
+    ByteBuffer chunk =
+        ByteBuffer.allocate(
+            (int) Math.min(BLOCKS_PER_WRITE * BLOCK_BYTES, computeFileBytes(maxMarkCount)));
+    try (Disk.Output output = disk.open(run.name)) {
+      for (long offset = 0; marks.hasNext(); offset += chunk.limit()) {
+        chunk.clear();
+        while (marks.hasNext() && chunk.hasRemaining()) {
+          chunk.put(blocks.encodeBlock(run.name, offset + chunk.position(), run.fillBlock(marks)));
+        }
+        output.allocate(offset + chunk.position());
+        output.write(offset, chunk.flip());
+      }
+      output.sync();
+    }
+    return run;
+  }
+
+  Manifest.Run describe() {
+    return new Manifest.Run(id, markCount);
+  }
+
+  /** Returns the mark of {@code producer}, or 0. */
+  long findMark(ProducerId producer) {
+    if (!filter.mightContain(producer)) {
+      return 0;
+    }
+    ByteBuffer payload = readBlock(findBlock(producer), markCount);
+    for (int index = 0; index < payload.limit(); index += MARK_BYTES) {
+      if (payload.getLong(index) == producer.high()
+          && payload.getLong(index + Long.BYTES) == producer.low()) {
+        return payload.getLong(index + 2 * Long.BYTES);
+      }
+    }
+    return 0;
+  }
+
+  /** Iterates over the marks of the producers above {@code after}, or over all if that is null. */
+  Iterator<ProducerMark> iterateAfter(@Nullable ProducerId after) {
+    return IntStream.range(after == null ? 0 : findBlock(after), firstProducers.size())
+        .mapToObj(block -> readBlock(block, markCount))
+        .<ProducerMark>mapMulti(
+            (payload, sink) -> {
+              while (payload.hasRemaining()) {
+                sink.accept(readMark(payload));
+              }
+            })
+        .filter(mark -> after == null || mark.producer().compareTo(after) > 0)
+        .iterator();
+  }
+
+  private ByteBuffer fillBlock(Iterator<ProducerMark> marks) {
+    ByteBuffer payload = ByteBuffer.allocate(MARKS_PER_BLOCK * MARK_BYTES);
+    while (marks.hasNext() && payload.hasRemaining()) {
+      ProducerMark mark = marks.next();
+      payload
+          .putLong(mark.producer().high())
+          .putLong(mark.producer().low())
+          .putLong(mark.sequence());
+      register(mark.producer());
+    }
+    return payload.flip();
+  }
+
+  private void register(ProducerId producer) {
+    if (markCount++ % MARKS_PER_BLOCK == 0) {
+      firstProducers.add(producer);
+    }
+    filter.add(producer);
+  }
+
+  private int findBlock(ProducerId producer) {
+    int index = Collections.binarySearch(firstProducers, producer);
+    return index >= 0 ? index : Math.max(0, -index - 2);
+  }
+
+  private ByteBuffer readBlock(int block, long totalMarkCount) {
+    long offset = (long) block * BLOCK_BYTES;
+    int length = (int) Math.min(BLOCK_BYTES, computeFileBytes(totalMarkCount) - offset);
+    return blocks.requireBlock(name, offset, length);
+  }
+
+  private static ProducerMark readMark(ByteBuffer payload) {
+    return new ProducerMark(
+        new ProducerId(payload.getLong(), payload.getLong()), payload.getLong());
+  }
+}

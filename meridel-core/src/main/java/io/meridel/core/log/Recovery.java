@@ -1,0 +1,189 @@
+package io.meridel.core.log;
+
+import java.nio.ByteBuffer;
+import java.util.Comparator;
+import java.util.List;
+import java.util.Map;
+import org.jspecify.annotations.Nullable;
+
+/** Replays the log from its newest checkpoint and makes the last segment safe to append to. */
+final class Recovery {
+  /** How far into a file to search for a record before it counts as an unused spare. */
+  private static final int SPARE_SEARCH_BYTES = 1 << 20;
+
+  private final LogParts parts;
+  private final SegmentAllocator allocator;
+  private final SegmentRewriter rewriter;
+  private final Log.Replay replay;
+  private final Map<String, Long> files;
+  private boolean tailDamaged;
+
+  Recovery(
+      LogParts parts, SegmentAllocator allocator, SegmentRewriter rewriter, Log.Replay replay) {
+    this.parts = parts;
+    this.allocator = allocator;
+    this.rewriter = rewriter;
+    this.replay = replay;
+    files = parts.disk().listFiles();
+  }
+
+  /** Returns the highest segment in {@code files} that has records, or else {@code first}. */
+  static long findLastUsedSegment(BlockFiles blocks, Map<String, Long> files, long first) {
+    return files.keySet().stream()
+        .map(FileNames::parseAppendedSegment)
+        .filter(id -> id > first)
+        .sorted(Comparator.reverseOrder())
+        .filter(id -> hasRecords(blocks, id))
+        .findFirst()
+        .orElse(first);
+  }
+
+  /** Returns whether the replayed part was damaged, in which case a checkpoint should pass it. */
+  boolean run() {
+    Manifest manifest = parts.manifests().get();
+    // Older checkpoints are read too, so that damage in them refuses the start.
+    byte[] state = null;
+    for (Manifest.Checkpoint checkpoint : manifest.checkpoints()) {
+      state = checkpoint.readState(parts.getBlocks());
+    }
+    manifest.segments().forEach(this::checkFileSizes);
+    if (state != null) {
+      replay.onCheckpoint(state);
+    }
+    replaySegments(manifest.replayStart());
+    return tailDamaged;
+  }
+
+  private static boolean hasRecords(BlockFiles blocks, long segment) {
+    SegmentFile file = SegmentFile.of(blocks.diskId(), segment, 0);
+    return !SegmentScanner.scan(blocks.reader(), file, RecordHeader.BYTES, SPARE_SEARCH_BYTES)
+        .isEmpty();
+  }
+
+  private void checkFileSizes(SegmentSummary summary) {
+    long fileBytes = files.getOrDefault(summary.formatFileName(), 0L);
+    if (fileBytes < summary.endOffset()) {
+      List<BatchLocation> batches = parts.index().listBatches(summary);
+      parts.catalog().checkRebuiltIndex(summary, new SegmentContent(batches, List.of()));
+      batches.stream()
+          .filter(location -> location.offset() + location.length() > fileBytes)
+          .forEach(parts.catalog()::markDamaged);
+    }
+    if (files.getOrDefault(summary.formatIndexName(), 0L) < summary.index().fileBytes()) {
+      rewriter.repairIndex(summary.id());
+    }
+  }
+
+  private void replaySegments(Manifest.ReplayStart start) {
+    long lastUsed = findLastUsedSegment(parts.getBlocks(), files, start.segment());
+    for (long id = start.segment(); ; id++) {
+      SegmentFile file = SegmentFile.of(parts.getBlocks().diskId(), id, 0);
+      long fileBytes = files.getOrDefault(file.name(), 0L);
+      int startOffset = id == start.segment() ? start.offset() : RecordHeader.BYTES;
+      SegmentScan scan = new SegmentScan(parts.disk(), file, fileBytes, startOffset, id < lastUsed);
+      OpenSegment segment = replayRecords(file, scan);
+      if (id < lastUsed) {
+        continue;
+      }
+      if (fileBytes > 0) {
+        syncRecords(file, scan);
+      }
+      if (scan.isSealed()) {
+        continue;
+      }
+      allocator.start(id, files);
+      if (scan.isEndLost()) {
+        parts.tail().addSegment(allocator.takeSpare());
+      } else {
+        resumeAppending(segment, scan, fileBytes);
+      }
+      return;
+    }
+  }
+
+  private OpenSegment replayRecords(SegmentFile file, SegmentScan scan) {
+    Tail tail = parts.tail();
+    OpenSegment segment = new OpenSegment(file, scan.getCapacity());
+    segment.endOffset = scan.getEndOffset();
+    tail.addSegment(segment);
+    SegmentSummary summary = parts.index().getSummary(file.segment());
+    if (summary != null) {
+      segment.journalStart = summary.journalStart();
+      summary.index().streams().forEach(range -> segment.streams.put(range.stream(), range));
+    }
+    for (ScannedRecord record : scan.getRecords()) {
+      RecordHeader header = record.header();
+      tailDamaged |= !record.intact();
+      while (tail.getJournalEnd() < header.journalIndex()) {
+        replayJournal(null);
+      }
+      if (header.type() == RecordHeader.BATCH) {
+        replayBatch(file, record);
+      } else if (header.type() == RecordHeader.JOURNAL
+          && header.journalIndex() == tail.getJournalEnd()) {
+        replayJournal(record.journalRecord());
+      }
+    }
+    scan.getUnidentifiedDamage().forEach(parts.catalog()::addUnidentifiedDamage);
+    tailDamaged |= !scan.getUnidentifiedDamage().isEmpty();
+    return segment;
+  }
+
+  private void replayJournal(@Nullable JournalRecord record) {
+    long index = parts.tail().getJournalEnd();
+    parts.tail().addJournal(record);
+    replay.onJournal(index, record == null ? null : record.bytes());
+  }
+
+  private void replayBatch(SegmentFile file, ScannedRecord record) {
+    BatchLocation location = record.toLocation(file.segment(), parts.indexFiles().serverId());
+    parts.tail().addBatch(location);
+    if (!record.intact()) {
+      parts.catalog().markDamaged(location);
+    }
+    if (record.batchHeader() != null) {
+      replay.onBatch(record.batchHeader());
+    }
+  }
+
+  /**
+   * After a kill, unsynced records are visible. They are written again before the sync, because
+   * after a failed sync Linux keeps pages that never reached the disk and marks them clean.
+   */
+  private void syncRecords(SegmentFile file, SegmentScan scan) {
+    int endOffset = scan.getEndOffset() + (scan.isSealed() ? RecordHeader.BYTES : 0);
+    try (Disk.Output output = parts.disk().open(file.name())) {
+      for (int offset = scan.getSyncedOffset(); offset < endOffset; offset += SPARE_SEARCH_BYTES) {
+        int length = Math.min(SPARE_SEARCH_BYTES, endOffset - offset);
+        ByteBuffer bytes = BlockFiles.readBytes(parts.disk(), file.name(), offset, length);
+        if (bytes.hasRemaining()) {
+          output.write(offset, bytes);
+        }
+      }
+      output.sync();
+    }
+  }
+
+  private void resumeAppending(OpenSegment segment, SegmentScan scan, long fileBytes) {
+    Disk.Output output = parts.disk().open(segment.file.name());
+    int endOffset = segment.endOffset;
+    // The torn records may be the only evidence of how far the segment was synced, so the END
+    // record is durable before they are erased. Left in place, they could follow later appends.
+    RecordHeader end =
+        RecordHeader.createTrailer(RecordHeader.END, endOffset, parts.tail().getJournalEnd());
+    output.write(endOffset, end.encode(segment.file, endOffset));
+    output.sync();
+    for (ScannedRecord torn : scan.getTornRecords()) {
+      if (torn.offset() > endOffset) {
+        output.write(torn.offset(), ByteBuffer.allocate(RecordHeader.BYTES));
+      }
+    }
+    output.write(0, RecordHeader.createOpen((int) fileBytes).encode(segment.file, 0));
+    output.sync();
+    segment.output = output;
+    segment.allocatedBytes = fileBytes;
+    segment.syncedOffset = endOffset;
+    segment.ensureRemaining(0);
+    allocator.prepare(segment);
+  }
+}

@@ -1,0 +1,203 @@
+package io.meridel.core.log;
+
+import java.util.ArrayDeque;
+import java.util.Deque;
+import java.util.Map;
+import java.util.NavigableMap;
+import java.util.TreeMap;
+import java.util.function.Supplier;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Prepares segment files ahead of the writer, reusing freed ones. A file gets its segment's name
+ * only when it is allocated and synced, so an append never fails for lack of space.
+ */
+final class SegmentAllocator {
+  private static final int MAX_FREE_FILES = 4;
+
+  /** Below this size, one spare would not hold the appends that are in flight at a full disk. */
+  private static final int SMALL_SEGMENT_BYTES = 8 << 20;
+
+  private final Disk disk;
+  private final long diskId;
+  private final Runnable readyListener;
+  private final Deque<OpenSegment> spares = new ArrayDeque<>();
+  private final NavigableMap<Long, OpenSegment> unprepared = new TreeMap<>();
+  private final Deque<String> freeFiles = new ArrayDeque<>();
+  private int segmentBytes;
+  private long lastSegment;
+  private boolean preparing;
+  private boolean diskFull;
+
+  SegmentAllocator(Disk disk, long diskId, int segmentBytes, Runnable readyListener) {
+    this.disk = disk;
+    this.diskId = diskId;
+    this.segmentBytes = segmentBytes;
+    this.readyListener = readyListener;
+  }
+
+  int getSegmentBytes() {
+    return segmentBytes;
+  }
+
+  void setSegmentBytes(int bytes) {
+    if (bytes != segmentBytes) {
+      deleteFreeFiles(0);
+      segmentBytes = bytes;
+    }
+  }
+
+  boolean isDiskFull() {
+    return diskFull;
+  }
+
+  /** Returns the size of the spares, or of only those whose files exist. */
+  long sumSpareBytes(boolean readyOnly) {
+    long total = 0;
+    for (OpenSegment spare : spares) {
+      total += !readyOnly || spare.isReady() ? spare.capacity : 0;
+    }
+    return total;
+  }
+
+  /** Creates the file of segment 1 synchronously. */
+  void createFirstSegment() {
+    createFile(SegmentFile.of(diskId, 1, 0), segmentBytes, null, 0).close();
+  }
+
+  /** Continues after segment {@code last}, keeping the intact spares among {@code files}. */
+  void start(long last, Map<String, Long> files) {
+    lastSegment = last;
+    boolean intact = true;
+    for (Map.Entry<String, Long> entry : files.entrySet()) {
+      long id = FileNames.parseAppendedSegment(entry.getKey());
+      if (id > last) {
+        SegmentFile file = SegmentFile.of(diskId, id, 0);
+        int capacity = SegmentScanner.readCapacity(disk, file);
+        intact &= id == lastSegment + 1 && capacity > 0 && capacity == entry.getValue();
+        if (intact) {
+          OpenSegment spare = new OpenSegment(file, capacity);
+          spare.allocatedBytes = capacity;
+          spare.output = disk.open(file.name());
+          spares.add(spare);
+          lastSegment = id;
+        } else {
+          disk.delete(file.name());
+        }
+      }
+    }
+    addSpares();
+  }
+
+  /** Returns the next segment, whose file may not be ready yet. */
+  OpenSegment takeSpare() {
+    OpenSegment segment = spares.remove();
+    addSpares();
+    return segment;
+  }
+
+  /** Creates or extends the file of {@code segment} in the background, unless it is ready. */
+  void prepare(OpenSegment segment) {
+    if (!segment.isReady()) {
+      unprepared.put(segment.getId(), segment);
+      prepareNext();
+    }
+  }
+
+  /** Reuses or deletes a file that the durable manifest no longer refers to. */
+  void releaseFile(String name, long size) {
+    if (FileNames.parseAppendedSegment(name) != 0
+        && size == segmentBytes
+        && freeFiles.size() < MAX_FREE_FILES) {
+      freeFiles.add(name);
+    } else {
+      deleteLater(name);
+    }
+  }
+
+  /** Deletes files that wait for reuse until they occupy at most {@code allowedBytes}. */
+  void deleteFreeFiles(long allowedBytes) {
+    while (!freeFiles.isEmpty() && (long) freeFiles.size() * segmentBytes > allowedBytes) {
+      deleteLater(freeFiles.remove());
+    }
+  }
+
+  private void deleteLater(String name) {
+    disk.execute(Disk.Queue.ALLOCATE, () -> disk.delete(name), () -> {});
+  }
+
+  private void addSpares() {
+    while (spares.size() < (segmentBytes < SMALL_SEGMENT_BYTES ? 2 : 1)) {
+      spares.add(new OpenSegment(SegmentFile.of(diskId, ++lastSegment, 0), segmentBytes));
+      prepare(spares.getLast());
+    }
+  }
+
+  private void prepareNext() {
+    if (preparing || unprepared.isEmpty()) {
+      return;
+    }
+    preparing = true;
+    OpenSegment segment = unprepared.firstEntry().getValue();
+    int capacity = segment.capacity;
+    Disk.Output existing = segment.output;
+    String freeFile = existing == null && capacity >= segmentBytes ? freeFiles.poll() : null;
+    // Leaves room for the checkpoints and compactions that free segments.
+    long reserveBytes = segmentBytes;
+    Supplier<Disk.Output> task =
+        existing == null
+            ? () -> createFile(segment.file, capacity, freeFile, reserveBytes)
+            : () -> extendFile(existing, capacity);
+    disk.submit(
+        Disk.Queue.ALLOCATE,
+        () -> BackgroundTasks.runUnlessFull(task),
+        output -> {
+          diskFull = output.isEmpty();
+          if (output.isPresent()) {
+            finishPreparation(segment, output.get(), capacity);
+          } else {
+            disk.schedule(BackgroundTasks.RETRY_DELAY_MILLIS, this::resume);
+          }
+        });
+  }
+
+  private void finishPreparation(OpenSegment segment, Disk.Output output, int capacity) {
+    segment.output = output;
+    segment.allocatedBytes = capacity;
+    if (segment.isReady()) {
+      unprepared.remove(segment.getId());
+    }
+    resume();
+    readyListener.run();
+  }
+
+  private void resume() {
+    preparing = false;
+    prepareNext();
+  }
+
+  private Disk.Output createFile(
+      SegmentFile file, int capacity, @Nullable String freeFile, long reserveBytes) {
+    if (freeFile == null && disk.getFreeBytes() < capacity + reserveBytes) {
+      throw new DiskFullException(disk.getLocation(), capacity + reserveBytes);
+    }
+    String source = freeFile == null ? FileNames.NEW_SEGMENT : freeFile;
+    try (Disk.Output output = disk.open(source)) {
+      output.allocate(capacity);
+      output.write(0, RecordHeader.createOpen(capacity).encode(file, 0));
+      output.sync();
+    } catch (DiskFullException e) {
+      disk.delete(source);
+      throw e;
+    }
+    disk.rename(source, file.name());
+    disk.syncDirectory();
+    return disk.open(file.name());
+  }
+
+  private static Disk.Output extendFile(Disk.Output output, int capacity) {
+    output.allocate(capacity);
+    output.sync();
+    return output;
+  }
+}

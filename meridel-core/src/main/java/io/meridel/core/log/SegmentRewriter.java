@@ -1,0 +1,186 @@
+package io.meridel.core.log;
+
+import io.meridel.wire.Batch;
+import java.util.ArrayDeque;
+import java.util.ArrayList;
+import java.util.Deque;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.function.Predicate;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Compacts and frees checkpointed segments, and rewrites their damaged indexes. Each job writes new
+ * files and then replaces the manifest. The jobs of one segment run in order.
+ */
+final class SegmentRewriter {
+  private final LogParts parts;
+  private final Map<Long, Deque<Job>> jobsBySegment = new HashMap<>();
+
+  /** {@code keep} is null for a job that only rewrites a damaged index. */
+  private record Job(long segment, @Nullable Predicate<BatchLocation> keep, Runnable callback) {}
+
+  private record Copied(SegmentSummary summary, List<BatchLocation> damaged) {}
+
+  SegmentRewriter(LogParts parts) {
+    this.parts = parts;
+  }
+
+  void compact(long segment, Predicate<BatchLocation> keep, Runnable callback) {
+    if (segment >= parts.manifests().get().replayStart().segment()) {
+      throw new IllegalArgumentException("no checkpoint has passed segment " + segment);
+    }
+    enqueue(new Job(segment, keep, callback));
+  }
+
+  /** Any job leaves a valid index. That of an unsealed segment is left to the next checkpoint. */
+  void repairIndex(long segment) {
+    if (parts.getCheckpointedSummary(segment) != null && !jobsBySegment.containsKey(segment)) {
+      enqueue(new Job(segment, null, () -> {}));
+    }
+  }
+
+  private void enqueue(Job job) {
+    Deque<Job> jobs = jobsBySegment.computeIfAbsent(job.segment(), _ -> new ArrayDeque<>());
+    jobs.add(job);
+    if (jobs.size() == 1) {
+      start(job);
+    }
+  }
+
+  private void start(Job job) {
+    SegmentSummary summary = parts.index().getSummary(job.segment());
+    if (summary == null) {
+      parts.disk().schedule(0, () -> finish(job));
+      return;
+    }
+    // Not on the bulk queue: freeing space must not wait behind a long copy.
+    parts
+        .disk()
+        .submit(
+            Disk.Queue.READ,
+            () -> parts.indexFiles().load(summary),
+            loaded -> rewrite(job, summary, loaded));
+  }
+
+  private void rewrite(Job job, SegmentSummary summary, IndexFiles.Loaded loaded) {
+    SegmentContent content = loaded.content();
+    parts.catalog().checkRebuiltIndex(summary, content);
+    parts.catalog().reportFindings();
+    List<BatchLocation> kept =
+        job.keep() == null
+            ? content.batches()
+            : content.batches().stream().filter(job.keep()).toList();
+    boolean compactedAlready =
+        summary.compactionId() != 0 && !kept.isEmpty() && kept.size() == content.batches().size();
+    if (job.keep() == null || compactedAlready) {
+      rewriteIndex(job, summary, loaded);
+    } else if (kept.isEmpty()) {
+      commitCompaction(job, summary, null);
+    } else {
+      long fileId = parts.manifests().allocateFileId();
+      parts
+          .tasks()
+          .submit(
+              Disk.Queue.BULK,
+              () -> copyBatches(summary, kept, fileId),
+              copied -> {
+                copied.damaged().forEach(parts.catalog()::markDamaged);
+                parts.catalog().reportFindings();
+                commitCompaction(job, summary, copied.summary());
+              });
+    }
+  }
+
+  private void rewriteIndex(Job job, SegmentSummary summary, IndexFiles.Loaded loaded) {
+    if (loaded.indexIntact()) {
+      finish(job);
+      return;
+    }
+    long indexId = parts.manifests().allocateFileId();
+    parts
+        .tasks()
+        .submit(
+            Disk.Queue.BULK,
+            () -> parts.indexFiles().create(parts.disk(), summary.id(), indexId, loaded.content()),
+            index ->
+                parts
+                    .manifests()
+                    .update(
+                        manifest -> manifest.withSegment(summary.id(), summary.withIndex(index)),
+                        () -> finish(job)));
+  }
+
+  private void commitCompaction(Job job, SegmentSummary old, @Nullable SegmentSummary compacted) {
+    parts
+        .manifests()
+        .update(
+            manifest ->
+                manifest.withSegment(old.id(), compacted).advanceJournalStart(old.journalEnd()),
+            () -> finish(job));
+  }
+
+  private void finish(Job job) {
+    Deque<Job> jobs = Objects.requireNonNull(jobsBySegment.get(job.segment()));
+    jobs.remove();
+    if (jobs.isEmpty()) {
+      jobsBySegment.remove(job.segment());
+    } else {
+      start(jobs.element());
+    }
+    job.callback().run();
+  }
+
+  /** Verifies each batch on the way, so that damage is not copied. */
+  private Copied copyBatches(SegmentSummary old, List<BatchLocation> kept, long fileId) {
+    Disk disk = parts.disk();
+    SegmentFile file = SegmentFile.of(parts.getBlocks().diskId(), old.id(), fileId);
+    int fileBytes =
+        2 * RecordHeader.BYTES
+            + kept.stream()
+                .mapToInt(batch -> RecordHeader.computeRecordBytes(batch.length()))
+                .sum();
+    SegmentContent content = SegmentContent.createEmpty();
+    List<BatchLocation> damaged = new ArrayList<>();
+    String source = old.formatFileName();
+    int offset = RecordHeader.BYTES;
+    try (Disk.Output output = disk.open(file.name())) {
+      output.allocate(fileBytes);
+      output.write(0, RecordHeader.createOpen(fileBytes).encode(file, 0));
+      for (BatchLocation location : kept) {
+        Batch batch = StoredBatches.readBatch(disk, source, location);
+        if (batch == null) {
+          damaged.add(location);
+          continue;
+        }
+        output.write(
+            offset, RecordHeader.createBatch(batch, 0, old.journalEnd()).encode(file, offset));
+        output.write(offset + RecordHeader.BYTES, batch.bytes().getView());
+        batch.bytes().release();
+        content.batches().add(moveLocation(location, offset + RecordHeader.BYTES));
+        offset += RecordHeader.computeRecordBytes(location.length());
+      }
+      RecordHeader seal = RecordHeader.createTrailer(RecordHeader.SEAL, 0, old.journalEnd());
+      output.write(offset, seal.encode(file, offset));
+      output.sync();
+    }
+    SegmentSummary.Index index = parts.indexFiles().create(disk, old.id(), fileId, content);
+    return new Copied(
+        new SegmentSummary(
+            old.id(), fileId, fileBytes, offset, old.journalEnd(), old.journalEnd(), index),
+        damaged);
+  }
+
+  private static BatchLocation moveLocation(BatchLocation old, long offset) {
+    return new BatchLocation(
+        old.stream(),
+        old.firstSequence(),
+        old.lastSequence(),
+        old.segment(),
+        offset,
+        old.length(),
+        old.custodian());
+  }
+}

@@ -1,0 +1,106 @@
+package io.meridel.core.log;
+
+import java.util.ArrayList;
+import java.util.List;
+
+/**
+ * The records of a segment from some offset on, with the torn tail told apart from damage.
+ *
+ * <p>An invalid range is damage if any record states that the segment was synced beyond its start,
+ * or if a later segment is in use. Otherwise it is a write that a power failure interrupted: it was
+ * never durable, and the log ends there.
+ */
+final class SegmentScan {
+  private final List<ScannedRecord> records = new ArrayList<>();
+  private final List<ScannedRecord> tornRecords = new ArrayList<>();
+  private final List<String> unidentifiedDamage = new ArrayList<>();
+  private final int capacity;
+  private final int syncedOffset;
+  private int endOffset;
+  private boolean sealed;
+  private final boolean endLost;
+
+  /** {@code followed} says that a later segment is in use, so that this one was synced entirely. */
+  SegmentScan(
+      DiskReader reader, SegmentFile file, long fileBytes, int startOffset, boolean followed) {
+    List<ScannedRecord> found = SegmentScanner.scan(reader, file, startOffset, Integer.MAX_VALUE);
+    int statedCapacity = SegmentScanner.readCapacity(reader, file);
+    capacity = (int) Math.max(statedCapacity, fileBytes);
+    int lastType = found.isEmpty() ? RecordHeader.OPEN : found.getLast().header().type();
+    int foundEnd = found.isEmpty() ? startOffset : found.getLast().getEndOffset();
+    boolean truncated =
+        statedCapacity == 0
+            || fileBytes < Math.max(statedCapacity, (long) foundEnd + RecordHeader.BYTES);
+    endLost =
+        lastType != RecordHeader.SEAL && (followed || (truncated && lastType != RecordHeader.END));
+    syncedOffset =
+        found.stream()
+            .mapToInt(record -> record.header().syncedOffset())
+            .reduce(startOffset, Math::max);
+    endOffset = startOffset;
+    String path = reader.getLocation() + "/" + file.name();
+    classify(found, followed || endLost ? Integer.MAX_VALUE : syncedOffset, path);
+    if (endLost) {
+      unidentifiedDamage.add(path + " is missing, truncated or corrupt from offset " + endOffset);
+    }
+  }
+
+  /** Returns the records that belong to the log, including those with damaged payloads. */
+  List<ScannedRecord> getRecords() {
+    return records;
+  }
+
+  /** Returns the valid headers in the torn tail. */
+  List<ScannedRecord> getTornRecords() {
+    return tornRecords;
+  }
+
+  /** Describes each synced range in which no record header is valid. */
+  List<String> getUnidentifiedDamage() {
+    return unidentifiedDamage;
+  }
+
+  int getCapacity() {
+    return capacity;
+  }
+
+  int getSyncedOffset() {
+    return syncedOffset;
+  }
+
+  /** Returns the offset after the last batch or journal record. */
+  int getEndOffset() {
+    return endOffset;
+  }
+
+  boolean isSealed() {
+    return sealed;
+  }
+
+  /** Returns whether an unknown number of synced records may have followed the last one found. */
+  boolean isEndLost() {
+    return endLost;
+  }
+
+  private void classify(List<ScannedRecord> found, int damageLimit, String path) {
+    for (int index = 0; index < found.size(); index++) {
+      ScannedRecord record = found.get(index);
+      boolean gap = record.offset() != endOffset;
+      if (gap && endOffset < damageLimit) {
+        unidentifiedDamage.add(
+            path + " is corrupt from offset " + endOffset + " to " + record.offset());
+        endOffset = record.offset();
+        gap = false;
+      }
+      if (gap || (!record.intact() && record.offset() >= damageLimit)) {
+        tornRecords.addAll(found.subList(index, found.size()));
+        return;
+      }
+      records.add(record);
+      sealed = record.header().type() == RecordHeader.SEAL;
+      if (!sealed && record.header().type() != RecordHeader.END) {
+        endOffset = record.getEndOffset();
+      }
+    }
+  }
+}

@@ -1,0 +1,363 @@
+package io.meridel.core.log;
+
+import io.meridel.wire.Batch;
+import io.meridel.wire.BatchHeader;
+import io.meridel.wire.Ids;
+import io.meridel.wire.ProducerId;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.function.Consumer;
+import java.util.function.LongConsumer;
+import java.util.function.Predicate;
+import java.util.random.RandomGenerator;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The log as preallocated segment files with rebuildable indexes, on a {@link Disk}. The format is
+ * described in docs/disk-format.md.
+ *
+ * <p>Arrays that are passed in or returned are shared, and nobody may modify them.
+ */
+public final class SegmentedLog implements Log {
+  private static final long MAX_REPLAY_BYTES = 256 << 20;
+  private static final long MAX_UNINDEXED_BYTES = 8 << 20;
+
+  private final LogConfig config;
+  private final Disk disk;
+  private final LogParts parts;
+  private final Tail tail;
+  private final SegmentAllocator allocator;
+  private final GroupCommitter committer;
+  private final BatchReader reader;
+  private final ProducerMarks marks;
+  private final Checkpointer checkpointer;
+  private final SegmentRewriter rewriter;
+  private final Scrubber scrubber;
+  private Runnable durableListener = () -> {};
+  private long budgetBytes;
+  private long foreignBytes;
+  private boolean tailDamaged;
+
+  /**
+   * Opens the data directory, or initializes it if it has none of the log's files.
+   *
+   * @param random the source of a new directory's disk id
+   * @throws DiskException like {@link #recover}, if the directory belongs to another server or a
+   *     file that cannot be rebuilt is damaged
+   */
+  public SegmentedLog(LogConfig config, Disk disk, RandomGenerator random) {
+    this.config = config;
+    this.disk = disk;
+    budgetBytes = config.budgetBytes();
+    BackgroundTasks tasks = new BackgroundTasks(disk, this::onDiskFull);
+    Manifest.Owner newOwner =
+        new Manifest.Owner(config.clusterId(), config.serverName(), Ids.generate(random));
+    ManifestStore manifests = new ManifestStore(disk, newOwner, tasks, this::onManifestChange);
+    Manifest manifest = manifests.get();
+    BlockFiles blocks = new BlockFiles(disk, manifest.owner().diskId());
+    IndexFiles indexFiles = new IndexFiles(blocks, Ids.hashName(config.serverName()));
+    CheckpointedIndex index =
+        new CheckpointedIndex(indexFiles, config.cacheBytes() / 4, this::onDamagedIndex);
+    index.update(List.of(), manifest.segments());
+    tail = new Tail(manifest.replayStart().journalIndex());
+    Catalog catalog = new Catalog(disk, tail, index);
+    parts = new LogParts(disk, tasks, manifests, indexFiles, index, tail, catalog);
+    allocator =
+        new SegmentAllocator(
+            disk, blocks.diskId(), config.computeSegmentBytes(budgetBytes), this::onSegmentReady);
+    committer = new GroupCommitter(disk, this::onDurable);
+    reader = new BatchReader(disk, catalog, config.cacheBytes());
+    marks = new ProducerMarks(disk, blocks, manifests, tasks, config.checkpointRecordCount());
+    checkpointer = new Checkpointer(parts, marks, committer);
+    rewriter = new SegmentRewriter(parts);
+    scrubber = new Scrubber(parts, rewriter);
+  }
+
+  @Override
+  public void recover(Replay replay, Listener listener) {
+    deleteGarbage();
+    if (parts.manifests().get().replayStart().segment() == 0) {
+      allocator.createFirstSegment();
+      parts.manifests().startAtFirstSegment();
+    }
+    tailDamaged = new Recovery(parts, allocator, rewriter, replay).run();
+    durableListener = listener::onDurable;
+    parts.catalog().startReporting(listener);
+  }
+
+  @Override
+  public long appendBatch(Batch batch) {
+    BatchHeader header = batch.header();
+    int length = batch.bytes().size();
+    int recordBytes = makeRoom(length);
+    OpenSegment segment = tail.getActive();
+    BatchLocation location =
+        new BatchLocation(
+            header.stream(),
+            header.firstSequence(),
+            header.computeLastSequence(),
+            segment.getId(),
+            segment.endOffset + RecordHeader.BYTES,
+            length,
+            header.custodians().contains(parts.indexFiles().serverId()));
+    tail.addBatch(location);
+    long position = committer.append(segment, new GroupCommitter.BatchPayload(batch), recordBytes);
+    reader.addRecent(location, batch, position);
+    reader.evictRecent(committer.getWrittenPosition());
+    return position;
+  }
+
+  @Override
+  public long appendJournal(byte[] record) {
+    int recordBytes = makeRoom(record.length);
+    JournalRecord indexed = new JournalRecord(tail.getJournalEnd(), record);
+    tail.addJournal(indexed);
+    return committer.append(
+        tail.getActive(), new GroupCommitter.JournalPayload(indexed), recordBytes);
+  }
+
+  @Override
+  public void commit() {
+    committer.commit();
+  }
+
+  @Override
+  public long getAppendedPosition() {
+    return committer.getAppendedPosition();
+  }
+
+  @Override
+  public long getDurablePosition() {
+    return committer.getDurablePosition();
+  }
+
+  @Override
+  public long getJournalStart() {
+    return parts.manifests().get().journalStart();
+  }
+
+  @Override
+  public long getJournalEnd() {
+    return tail.getJournalEnd();
+  }
+
+  @Override
+  public byte @Nullable [] readJournal(long index) {
+    return tail.coversJournal(index) ? tail.readJournal(index) : parts.index().readJournal(index);
+  }
+
+  @Override
+  public @Nullable BatchLocation findBatch(long stream, long sequence) {
+    return parts.catalog().findBatch(stream, sequence);
+  }
+
+  @Override
+  public @Nullable BatchHeader readHeader(BatchLocation location) {
+    return reader.readHeader(location);
+  }
+
+  @Override
+  public void readBatch(BatchLocation location, Consumer<@Nullable Batch> callback) {
+    reader.readBatch(location, callback);
+  }
+
+  @Override
+  public long getProducerMark(ProducerId producer) {
+    return marks.getMark(producer);
+  }
+
+  @Override
+  public void setProducerMark(ProducerId producer, long sequence) {
+    marks.raiseMark(producer, sequence);
+  }
+
+  @Override
+  public boolean isCheckpointDue() {
+    long maxBytes = Math.clamp(budgetBytes / 16, allocator.getSegmentBytes(), MAX_REPLAY_BYTES);
+    return checkpointer.isIdle()
+        && (tailDamaged
+            || Math.max(tail.getRecordCount(), marks.getDirtyCount())
+                >= config.checkpointRecordCount()
+            || tail.getRecordBytes() >= maxBytes
+            || tail.getIndexBytes() >= MAX_UNINDEXED_BYTES
+            // Only a checkpoint lets retention free the sealed segments.
+            || (tail.getSegments().size() > 1 && getAppendableBytes() < budgetBytes / 4));
+  }
+
+  @Override
+  public void writeCheckpoint(byte[] state, LongConsumer callback) {
+    tailDamaged = false;
+    checkpointer.request(state, callback);
+  }
+
+  @Override
+  public long getUsedBytes() {
+    return disk.getUsedBytes();
+  }
+
+  @Override
+  public long getBudgetBytes() {
+    return budgetBytes;
+  }
+
+  @Override
+  public boolean isDiskFull() {
+    return allocator.isDiskFull() || parts.tasks().isBlocked();
+  }
+
+  @Override
+  public long getAppendableBytes() {
+    OpenSegment active = tail.getActive();
+    long appendable = computeUnreservedBytes() + active.getRemainingBytes();
+    if (allocator.isDiskFull()) {
+      long allocated = active.getRemainingBytes() + allocator.sumSpareBytes(true);
+      appendable = Math.min(appendable, active.isReady() ? allocated : 0);
+    }
+    return Math.max(0, appendable);
+  }
+
+  @Override
+  public void setBudgetBytes(long newBudgetBytes) {
+    if (newBudgetBytes < 1) {
+      throw new IllegalArgumentException("budgetBytes " + newBudgetBytes + " must be positive");
+    }
+    budgetBytes = newBudgetBytes;
+    allocator.setSegmentBytes(config.computeSegmentBytes(newBudgetBytes));
+    allocator.deleteFreeFiles(computeUnreservedBytes());
+  }
+
+  @Override
+  public long getDiskId() {
+    return parts.getBlocks().diskId();
+  }
+
+  @Override
+  public List<SegmentInfo> listSegments() {
+    Manifest manifest = parts.manifests().get();
+    long replaySegment = manifest.replayStart().segment();
+    return Stream.concat(
+            manifest.segments().stream()
+                .filter(summary -> summary.id() < replaySegment)
+                .map(SegmentInfo::describe),
+            tail.getSegments().stream()
+                .filter(segment -> segment.getId() >= replaySegment)
+                .map(SegmentInfo::describe))
+        .toList();
+  }
+
+  @Override
+  public List<BatchLocation> listBatches(long segment) {
+    SegmentSummary summary = parts.index().getSummary(segment);
+    List<BatchLocation> indexed = summary == null ? List.of() : parts.index().listBatches(summary);
+    return Stream.concat(indexed.stream(), tail.listBatches(segment).stream()).distinct().toList();
+  }
+
+  @Override
+  public void compactSegment(long segment, Predicate<BatchLocation> keep, Runnable callback) {
+    rewriter.compact(segment, keep, callback);
+  }
+
+  @Override
+  public List<Long> listCheckpoints() {
+    return parts.manifests().get().checkpoints().stream().map(Manifest.Checkpoint::id).toList();
+  }
+
+  @Override
+  public void retainCheckpoints(Set<Long> ids, Runnable callback) {
+    checkpointer.retain(ids, callback);
+  }
+
+  @Override
+  public byte[] readCheckpoint(long id) {
+    return parts.manifests().get().getCheckpoint(id).readState(parts.getBlocks());
+  }
+
+  @Override
+  public List<ProducerMark> readProducerMarks(
+      long checkpoint, @Nullable ProducerId after, int limit) {
+    return marks.readPage(checkpoint, after, limit);
+  }
+
+  @Override
+  public void scrub(long maxBytes, Runnable callback) {
+    scrubber.scrub(maxBytes, callback);
+  }
+
+  /** Makes the active segment one with room for a payload, and returns the record's size. */
+  private int makeRoom(int length) {
+    if (length > RecordHeader.MAX_LENGTH) {
+      throw new IllegalArgumentException(
+          "record length " + length + " exceeds " + RecordHeader.MAX_LENGTH);
+    }
+    int recordBytes = RecordHeader.computeRecordBytes(length);
+    OpenSegment active = tail.getActive();
+    if (recordBytes > active.getRemainingBytes()) {
+      if (!active.isEmpty()) {
+        OpenSegment next = allocator.takeSpare();
+        committer.append(active, new GroupCommitter.SealPayload(next), RecordHeader.BYTES);
+        tail.addSegment(next);
+      }
+      tail.getActive().ensureRemaining(recordBytes);
+      allocator.prepare(tail.getActive());
+      allocator.deleteFreeFiles(computeUnreservedBytes());
+    }
+    return recordBytes;
+  }
+
+  /** Keeps back one segment, because files grow a segment at a time and compaction copies one. */
+  private long computeUnreservedBytes() {
+    return budgetBytes
+        - foreignBytes
+        - parts.manifests().getCheckpointedBytes()
+        - tail.computeReservedBytes()
+        - MarkRun.computeFileBytes(marks.getDirtyCount())
+        - allocator.sumSpareBytes(false)
+        - allocator.getSegmentBytes();
+  }
+
+  /** Deletes what an interrupted job left, and counts the files that are not the log's. */
+  private void deleteGarbage() {
+    Manifest manifest = parts.manifests().get();
+    Map<String, Long> files = disk.listFiles();
+    files.keySet().removeAll(manifest.listFiles().keySet());
+    files.remove(FileNames.MANIFEST);
+    long firstReplayed = Math.max(1, manifest.replayStart().segment());
+    files.forEach(
+        (name, size) -> {
+          if (!FileNames.isLogFile(name)) {
+            foreignBytes += size;
+          } else if (FileNames.parseAppendedSegment(name) < firstReplayed) {
+            disk.delete(name);
+          }
+        });
+  }
+
+  private void onDurable() {
+    reader.evictRecent(committer.getWrittenPosition());
+    checkpointer.startNext();
+    durableListener.run();
+  }
+
+  private void onSegmentReady() {
+    committer.startWork();
+    checkpointer.startNext();
+  }
+
+  private void onDiskFull() {
+    allocator.deleteFreeFiles(0);
+  }
+
+  private void onDamagedIndex(long segment) {
+    rewriter.repairIndex(segment);
+  }
+
+  private void onManifestChange(ManifestStore.Change change) {
+    parts.index().update(change.removed(), change.added());
+    parts.catalog().forgetReplacedFiles();
+    marks.removeRuns(change.garbage().keySet());
+    change.garbage().forEach(allocator::releaseFile);
+    allocator.deleteFreeFiles(computeUnreservedBytes());
+  }
+}
