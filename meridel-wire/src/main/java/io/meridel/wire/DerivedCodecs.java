@@ -1,5 +1,6 @@
 package io.meridel.wire;
 
+import java.lang.invoke.MethodType;
 import java.lang.reflect.ParameterizedType;
 import java.lang.reflect.Type;
 import java.util.Arrays;
@@ -15,7 +16,6 @@ final class DerivedCodecs {
   private static final Map<Type, Codec<Object>> BASIC_CODECS =
       Map.of(
           long.class, create(Long.class, WireWriter::writeVarint, WireReader::readVarint),
-          Long.class, create(Long.class, WireWriter::writeVarint, WireReader::readVarint),
           int.class,
               create(
                   Integer.class, (writer, value) -> writer.writeVarint(value), WireReader::readInt),
@@ -41,7 +41,11 @@ final class DerivedCodecs {
   private DerivedCodecs() {}
 
   static Codec<Object> derive(Type type) {
-    Codec<Object> basic = BASIC_CODECS.get(type);
+    Codec<Object> basic =
+        BASIC_CODECS.get(
+            type instanceof Class<?> boxed
+                ? MethodType.methodType(boxed).unwrap().returnType()
+                : type);
     if (basic != null) {
       return basic;
     }
