@@ -30,10 +30,11 @@ final class BufferTracker {
     buffer.release();
   }
 
-  /** Returns the number of unreleased buffers of each origin. */
-  Map<String, Integer> countLiveBuffers() {
-    Map<String, Integer> counts = new TreeMap<>();
-    liveAllocations.forEach(allocation -> counts.merge(allocation.origin, 1, Integer::sum));
+  /** Returns the bytes of the unreleased buffers of each origin. */
+  Map<String, Long> countLiveBytes() {
+    Map<String, Long> counts = new TreeMap<>();
+    liveAllocations.forEach(
+        allocation -> counts.merge(allocation.origin, (long) allocation.bytes.length, Long::sum));
     return counts;
   }
 

@@ -233,10 +233,10 @@ final class FinalChecks {
     }
     for (SimulatedServer server : servers) {
       long deadlineMicros = simulation.getNowMicros() + 5 * SECOND;
-      while (!server.countLiveBuffers().isEmpty()) {
+      while (!server.countLiveBytes().isEmpty()) {
         require(
             simulation.getNowMicros() < deadlineMicros,
-            () -> server + " leaks buffers: " + server.countLiveBuffers());
+            () -> server + " leaks bytes: " + server.countLiveBytes());
         simulation.runFor(POLL_INTERVAL_MICROS);
       }
     }

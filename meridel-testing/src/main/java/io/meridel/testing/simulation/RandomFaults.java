@@ -5,10 +5,8 @@ import static io.meridel.testing.simulation.EventQueue.SECOND;
 
 import io.meridel.core.Publisher;
 import io.meridel.wire.peer.PeerFrame;
-import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Collections;
-import java.util.Deque;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Locale;
@@ -157,7 +155,10 @@ final class RandomFaults {
       case SPLIT_SITES -> isolate(drawSites(server));
       case CUT_SITE_PAIR -> traceCut(near, "<->", far, network.cut(near, far));
       case CUT_SITE_PAIR_ONE_WAY -> traceCut(near, "->", far, network.cutOneWay(near, far));
-      case FLAP_SITE -> flap(drawSites(server));
+      case FLAP_SITE -> {
+        List<SimulatedServer> side = drawSites(server);
+        yield simulation.flap(50 * MILLISECOND, 900 * MILLISECOND, () -> isolate(side));
+      }
       case SPLIT_SERVERS ->
           isolate(
               simulation.getServers().stream()
@@ -209,24 +210,6 @@ final class RandomFaults {
   private Runnable isolate(List<SimulatedServer> side) {
     List<SimulatedServer> rest = simulation.getServersExcept(side);
     return traceCut(side, "<->", rest, network.cut(side, rest));
-  }
-
-  private Runnable flap(List<SimulatedServer> side) {
-    Deque<Runnable> heals = new ArrayDeque<>();
-    Runnable stopToggling =
-        simulation.repeat(
-            () -> environment.drawBetween(50, 900) * MILLISECOND,
-            () -> {
-              if (heals.isEmpty()) {
-                heals.add(isolate(side));
-              } else {
-                heals.remove().run();
-              }
-            });
-    return () -> {
-      stopToggling.run();
-      heals.forEach(Runnable::run);
-    };
   }
 
   private Runnable loseFrames(double probability) {

@@ -7,6 +7,7 @@ import io.meridel.core.ProtocolNode;
 import io.meridel.core.journal.JournalRecord;
 import io.meridel.core.log.Log;
 import io.meridel.core.log.LogConfig;
+import io.meridel.core.log.SegmentedLog;
 import io.meridel.wire.Batch;
 import io.meridel.wire.BatchHeader;
 import io.meridel.wire.Ids;
@@ -63,7 +64,7 @@ final class ServerProcess implements NodeListener {
             settings.maxSegmentBytes,
             settings.cacheBytes,
             settings.checkpointRecordCount);
-    this.log = new PlainLog(server.getObservedDisk(), logConfig);
+    this.log = new SegmentedLog(logConfig, server.getObservedDisk(), environment.random().split());
     this.assembler = new BatchAssembler(cluster.settings().compression);
     this.startMicros = environment.getNowMicros() - environment.drawBetween(0, EventQueue.SECOND);
   }

@@ -131,9 +131,9 @@ public final class SimulatedServer {
     return siteIndex;
   }
 
-  /** Returns the number of buffers that the running process has not released, by origin. */
-  public Map<String, Integer> countLiveBuffers() {
-    return process == null ? Map.of() : process.getBuffers().countLiveBuffers();
+  /** Returns the bytes of the buffers that the running process has not released, by origin. */
+  public Map<String, Long> countLiveBytes() {
+    return process == null ? Map.of() : process.getBuffers().countLiveBytes();
   }
 
   @Override

@@ -5,7 +5,9 @@ import static io.meridel.testing.simulation.EventQueue.SECOND;
 
 import io.meridel.core.Subscription;
 import io.meridel.wire.ServerInfo;
+import java.util.ArrayDeque;
 import java.util.ArrayList;
+import java.util.Deque;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
@@ -15,6 +17,7 @@ import java.util.SplittableRandom;
 import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.function.BooleanSupplier;
 import java.util.function.LongSupplier;
+import java.util.function.Supplier;
 import java.util.stream.Collectors;
 
 /**
@@ -127,6 +130,25 @@ public final class Simulation {
           }
         });
     return () -> stopped.set(true);
+  }
+
+  /** Begins and ends {@code fault} in turn, after random intervals, until the result is run. */
+  public Runnable flap(long minMicros, long maxMicros, Supplier<Runnable> fault) {
+    Deque<Runnable> ends = new ArrayDeque<>();
+    Runnable stopToggling =
+        repeat(
+            () -> environment.drawBetween(minMicros, maxMicros),
+            () -> {
+              if (ends.isEmpty()) {
+                ends.add(fault.get());
+              } else {
+                ends.remove().run();
+              }
+            });
+    return () -> {
+      stopToggling.run();
+      ends.forEach(Runnable::run);
+    };
   }
 
   /** Advances time until {@code condition} holds, and returns how long that took. */
