@@ -14,5 +14,11 @@
       <groupId>io.meridel</groupId>
       <artifactId>meridel-cli</artifactId>
     </dependency>
+    <dependency>
+      <groupId>io.meridel</groupId>
+      <artifactId>meridel-examples</artifactId>
+      <version>${project.version}</version>
+      <scope>test</scope>
+    </dependency>
   </dependencies>
 </project>

@@ -1,5 +1,5 @@
 # shellcheck shell=bash
-# Builds a checkout on demand. Sourced by bin/meridel after jdk.sh.
+# Builds a checkout on demand. Sourced after jdk.sh.
 #
 # Each state of the sources gets its own immutable directory under .build/, so a rebuild never
 # changes the jars of a running server. Maven runs on a copy of the sources, so it does not interfere
@@ -24,6 +24,28 @@ delete_unused_builds() {
   done < <(find "$1" -mindepth 1 -maxdepth 1 -type d -mmin +10 -print0)
 }
 
+# Copies the build inputs of the checkout $1 into the new directory $2.
+copy_sources() (
+  mkdir -p "$2"
+  cd "$1" && cp -a --parents .mvn pom.xml ./*/pom.xml meridel-*/src/main "$2"
+)
+
+# Runs Maven without tests in the directory $1, and shows its output only after a failure.
+run_maven() (
+  cd "$1" || exit
+  if ! mvn -q -B -T1C -Dmaven.test.skip "${@:2}" </dev/null &>maven.log; then
+    cat maven.log >&2
+    exit_with_error "the build failed; the output of Maven is above."
+  fi
+)
+
+# Builds the sources in $1, and moves the command's jars into the new directory $2 in one step.
+build_jars() {
+  run_maven "$1" -pl meridel-cli -am package
+  mv "$1/meridel-cli/target/meridel-cli-"*.jar "$1/meridel-cli/target/lib/"
+  mv "$1/meridel-cli/target/lib" "$2"
+}
+
 # Builds the checkout $1 into the directory $2. Concurrent callers wait for one build.
 build_checkout() (
   local checkout="$1" build="$2" workspace="$1/.build/workspace"
@@ -35,14 +57,8 @@ build_checkout() (
   echo "meridel: building (the first build also downloads dependencies)" >&2
   delete_unused_builds "$checkout/.build"
   rm -rf "$workspace"
-  mkdir -p "$workspace"
-  (cd "$checkout" && cp -a --parents .mvn pom.xml ./*/pom.xml meridel-*/src/main "$workspace")
-  if ! (cd "$workspace" && mvn -q -B -T1C -Dmaven.test.skip -pl meridel-cli -am package </dev/null &>maven.log); then
-    cat "$workspace/maven.log" >&2
-    exit_with_error "the build failed; the output of Maven is above."
-  fi
-  mv "$workspace/meridel-cli/target/meridel-cli-"*.jar "$workspace/meridel-cli/target/lib/"
-  mv "$workspace/meridel-cli/target/lib" "$build"
+  copy_sources "$checkout" "$workspace"
+  build_jars "$workspace" "$build"
   rm -rf "$workspace"
   # The class-data archive records the paths of the jars, so it is created after the move.
   "$JAVA_HOME/bin/java" -XX:ArchiveClassesAtExit="$build/classes.tmp" -Xlog:disable \

@@ -1,5 +1,6 @@
 package io.meridel.cli;
 
+import io.meridel.cli.demo.DemoCommand;
 import io.meridel.cli.dev.DevCommand;
 import io.meridel.cli.messaging.PublishCommand;
 import io.meridel.cli.messaging.SubscribeCommand;
@@ -23,6 +24,7 @@ import picocli.CommandLine.ScopeType;
     subcommands = {
       PublishCommand.class,
       SubscribeCommand.class,
+      DemoCommand.class,
       DevCommand.class,
       CommandLine.HelpCommand.class,
     })

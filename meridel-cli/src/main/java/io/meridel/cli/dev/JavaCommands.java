@@ -12,7 +12,7 @@ import java.util.stream.Collectors;
 import java.util.stream.Stream;
 
 /** Builds the command lines of servers and proxies, sized for their share of this machine. */
-final class JavaCommands {
+public final class JavaCommands {
   private static final long MIN_HEAP_MIB = 192;
   private static final long MAX_HEAP_MIB = 2_048;
   private static final int MAX_CORES = 8;
@@ -47,7 +47,7 @@ final class JavaCommands {
   }
 
   /** Returns the command that runs {@code mainClass} with this process's JDK and class path. */
-  static List<String> createCommand(
+  public static List<String> createCommand(
       List<String> options, Class<?> mainClass, List<String> arguments) {
     List<String> command = new ArrayList<>();
     command.add(Path.of(System.getProperty("java.home"), "bin", "java").toString());

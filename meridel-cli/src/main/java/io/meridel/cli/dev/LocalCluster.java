@@ -16,9 +16,11 @@ import java.util.ArrayList;
 import java.util.Deque;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.TreeMap;
 import java.util.function.Consumer;
 import java.util.function.Predicate;
+import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 
 /**
@@ -189,6 +191,30 @@ public final class LocalCluster {
     return remaining.stream().filter(isSatisfied.negate()).toList();
   }
 
+  /** Waits until the servers of {@code names} are in a view of exactly these servers. */
+  public void waitForView(String names, Duration timeout) {
+    List<String> servers = topology.resolveServers(names);
+    List<String> lateServers = waitForStatus(servers, timeout, status -> hasView(status, servers));
+    if (!lateServers.isEmpty()) {
+      throw new CommandException(
+          "%s have no view of exactly %s after %d s; the view of the first is %s"
+              .formatted(
+                  lateServers,
+                  names,
+                  timeout.toSeconds(),
+                  fetchStatus(lateServers.getFirst()).path("view")));
+    }
+  }
+
+  private static boolean hasView(JsonNode status, List<String> servers) {
+    return status
+        .at("/view/members")
+        .valueStream()
+        .map(JsonNode::asText)
+        .collect(Collectors.toSet())
+        .equals(Set.copyOf(servers));
+  }
+
   private static void writeConfig(
       ClusterDirectory directory, ClusterSpec spec, PortReservations reservations) {
     ClusterConfig previousConfig = null;
@@ -220,8 +246,7 @@ public final class LocalCluster {
       List<String> servers = topology.getServers();
       launchServers(servers);
       requireStatus(servers, "ready", LocalCluster::isReady);
-      waitForStatus(
-          servers, SETTLE_TIMEOUT, status -> status.at("/view/members").size() == servers.size());
+      waitForStatus(servers, SETTLE_TIMEOUT, status -> hasView(status, servers));
     } catch (RuntimeException e) {
       processes.stopAllProcesses();
       throw e;

@@ -74,9 +74,12 @@ final class ProcessTable {
     }
   }
 
+  List<String> listNames() {
+    return List.of(Objects.requireNonNull(directory.getProcessDirectory().toFile().list()));
+  }
+
   void stopAllProcesses() {
-    List<String> names =
-        List.of(Objects.requireNonNull(directory.getProcessDirectory().toFile().list()));
+    List<String> names = listNames();
     sendSignal(names, Signal.TERM);
     sendSignal(names, Signal.CONT);
     if (!waitForExit(names, TERMINATION_TIMEOUT)) {

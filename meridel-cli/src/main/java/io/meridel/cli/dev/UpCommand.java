@@ -68,9 +68,12 @@ final class UpCommand implements Callable<Integer> {
     long startNanos = System.nanoTime();
     boolean isRestart = new ClusterDirectory(directory.path).hasCluster();
     ClusterSpec spec = applyOptions(isRestart ? directory.openCluster().getSpec() : DEFAULT_SPEC);
-    if (System.console() != null) {
-      command.commandLine().getErr().println("Starting the servers in " + directory.path);
-    }
+    command
+        .commandLine()
+        .getErr()
+        .printf(
+            "Starting %d sites of %d servers in %s%n",
+            spec.siteCount(), spec.serversPerSite(), directory.path);
     LocalCluster cluster = LocalCluster.start(directory.path, spec);
 
     PrintWriter output = command.commandLine().getOut();

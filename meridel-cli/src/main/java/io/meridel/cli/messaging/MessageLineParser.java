@@ -43,7 +43,8 @@ final class MessageLineParser {
         || (line.remaining() > 1 && line.get(offset + 1) == 0)) {
       throw new InvalidLineException("the input is UTF-16, UTF-32 or binary; save it as UTF-8");
     }
-    try (JsonParser parser = JSON.createParser(line.array(), offset, line.remaining())) {
+    try (JsonParser parser =
+        JSON.createParser(line.array(), line.arrayOffset() + offset, line.remaining())) {
       if (parser.nextToken() != JsonToken.START_OBJECT) {
         throw new InvalidLineException("expected a JSON object with \"subject\" and \"payload\"");
       }

@@ -1,0 +1,135 @@
+package io.meridel.cli.demo;
+
+import com.fasterxml.jackson.databind.JsonNode;
+import io.meridel.checker.HistoryRecord;
+import io.meridel.checker.Violations;
+import io.meridel.cli.dev.ClusterSpec;
+import io.meridel.cli.dev.LocalCluster;
+import io.meridel.cli.dev.Polling;
+import io.meridel.cli.dev.TemporaryCluster;
+import io.meridel.cli.dev.proxy.LinkSettings;
+import io.meridel.cli.dev.proxy.NetworkFaults;
+import io.meridel.cli.workload.DispatchApp;
+import io.meridel.cli.workload.Workload;
+import io.meridel.cli.workload.WorkloadOptions;
+import io.meridel.client.PublishOutcome;
+import java.io.IOException;
+import java.time.Duration;
+import java.util.List;
+import java.util.Map;
+import java.util.concurrent.Callable;
+import java.util.stream.Collectors;
+import picocli.CommandLine;
+import picocli.CommandLine.Command;
+import picocli.CommandLine.Model.CommandSpec;
+import picocli.CommandLine.Spec;
+
+/** {@code meridel demo}: a split and a heal on a temporary local cluster, with every check on. */
+@Command(
+    name = "demo",
+    description = "Start three sites, cut one off, heal the cut, and check every delivery.")
+public final class DemoCommand implements Callable<Integer> {
+  private static final ClusterSpec SPEC =
+      ClusterSpec.create(3, 3)
+          .withLink(LinkSettings.UNIMPAIRED.withRtt(Duration.ofMillis(40)))
+          .withSettings(Map.of("logBudget", "256MiB"));
+  private static final int MESSAGES_PER_SECOND = 300;
+  private static final Duration PHASE_DURATION = Duration.ofSeconds(3);
+  private static final String ISOLATED_SITE = "site1";
+  private static final String OTHER_SITES = "site2,site3";
+  private static final String ALL_SITES = ISOLATED_SITE + "," + OTHER_SITES;
+
+  @Spec CommandSpec command;
+
+  @Override
+  public Integer call() throws IOException {
+    printLine("1. Starting 3 sites of 3 server processes, with 40 ms round trips between sites.");
+    try (TemporaryCluster temporary = TemporaryCluster.start(SPEC);
+        Workload workload =
+            Workload.start(temporary.getCluster(), WorkloadOptions.create(MESSAGES_PER_SECOND))) {
+      LocalCluster cluster = temporary.getCluster();
+      printLine(
+          "\n2. An app at each server publishes track holds and releases the holds of another site"
+              + " (%d messages a second).".formatted(MESSAGES_PER_SECOND));
+      runPhase(cluster, workload, List.of(ALL_SITES));
+
+      printLine("\n3. Cutting site1 off. Both sides keep accepting and delivering.");
+      cluster.changeNetwork(network -> network.cut(ISOLATED_SITE, OTHER_SITES));
+      runPhase(cluster, workload, List.of(ISOLATED_SITE, OTHER_SITES));
+
+      printLine("\n4. A dispatcher holds a track at site1, moves to site2, and releases it there.");
+      DispatchApp.Sent hold = workload.addApp("site1-1").publishHold();
+      DispatchApp.Sent release = workload.addApp("site2-1").publishRelease(hold);
+      workload.waitForDelivery(hold, ISOLATED_SITE);
+      workload.waitForProgress(OTHER_SITES);
+      printMessage(workload, "hold", hold);
+      printMessage(workload, "release", release);
+
+      printLine("\n5. Healing the cut.");
+      cluster.changeNetwork(NetworkFaults::healAll);
+      workload.waitForDelivery(release, ALL_SITES);
+      waitForViews(cluster, List.of(ALL_SITES));
+      HistoryRecord record = workload.finish();
+      printMessage(workload, "hold", hold);
+      printMessage(workload, "release", release);
+      printStatus(cluster);
+      return printVerdict(record, workload.getViolations());
+    }
+  }
+
+  private void runPhase(LocalCluster cluster, Workload workload, List<String> components) {
+    Polling.sleep(PHASE_DURATION);
+    waitForViews(cluster, components);
+    components.forEach(workload::waitForProgress);
+    printStatus(cluster);
+  }
+
+  private static void waitForViews(LocalCluster cluster, List<String> components) {
+    components.forEach(component -> cluster.waitForView(component, Workload.TIMEOUT));
+  }
+
+  private void printMessage(Workload workload, String name, DispatchApp.Sent sent) {
+    PublishOutcome.Stored stored = Workload.requireStored(sent);
+    int receiverCount = workload.findReceivers(sent).size();
+    printLine(
+        "   %-8s stored on %s, delivered at %d servers%s"
+            .formatted(
+                name,
+                String.join(" and ", stored.getStoredOn()),
+                receiverCount,
+                stored.isHeld() && receiverCount == 0 ? " (held until its hold arrives)" : ""));
+  }
+
+  private void printStatus(LocalCluster cluster) {
+    String format = "   %-8s %9s %5s  %s";
+    printLine(format.formatted("server", "delivered", "held", "view"));
+    for (String server : cluster.getTopology().getServers()) {
+      JsonNode status = cluster.fetchStatus(server);
+      String sites =
+          status
+              .at("/view/members")
+              .valueStream()
+              .map(member -> cluster.getTopology().getSite(member.asText()))
+              .distinct()
+              .collect(Collectors.joining(" "));
+      printLine(
+          format.formatted(server, status.path("deliveredCount"), status.path("heldCount"), sites));
+    }
+  }
+
+  private int printVerdict(HistoryRecord record, Violations violations) {
+    if (violations.getCount() > 0) {
+      printLine("\nFAILED: the history checker found " + violations.getCount() + " violations.");
+      violations.getExamples().forEach(violation -> printLine("   " + violation));
+      return CommandLine.ExitCode.SOFTWARE;
+    }
+    printLine(
+        "\nPASSED: every server delivered the same set of %d messages, each once and in causal order."
+            .formatted(record.deliveredSets().getFirst().messageCount()));
+    return CommandLine.ExitCode.OK;
+  }
+
+  private void printLine(String line) {
+    command.commandLine().getOut().println(line);
+  }
+}

@@ -1,0 +1,98 @@
+package io.meridel.cli.workload;
+
+import io.meridel.checker.LatencyHistory;
+import io.meridel.checker.Violation;
+import io.meridel.checker.Violations;
+import java.time.Duration;
+import java.util.List;
+import java.util.Map;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.TimeUnit;
+import org.HdrHistogram.Histogram;
+
+/**
+ * The publish-to-delivery latency of the messages that are scheduled while the window is open.
+ * Results are complete only after {@link Workload#finish}, when every message has arrived.
+ */
+public final class LatencyWindow {
+  /** Decides whether a delivery counts. Times are {@link Workload#getElapsedMicros}. */
+  @FunctionalInterface
+  public interface Filter {
+    boolean includesDelivery(
+        String sendingServer, String receivingServer, long sendMicros, long deliveryMicros);
+  }
+
+  private static final long MAX_LATENCY_MICROS = TimeUnit.HOURS.toMicros(1);
+
+  private record Samples(Histogram histogram, LatencyHistory history) {}
+
+  private final Workload workload;
+  private final Filter filter;
+  private final Duration limit;
+  private final boolean withViews;
+  private final long startMicros;
+  private final Map<String, Samples> samplesByServer = new ConcurrentHashMap<>();
+  private volatile long endMicros = Long.MAX_VALUE;
+
+  LatencyWindow(Workload workload, boolean withViews, Duration limit, Filter filter) {
+    this.workload = workload;
+    this.withViews = withViews;
+    this.limit = limit;
+    this.filter = filter;
+    startMicros = workload.getElapsedMicros();
+  }
+
+  /** Excludes messages that are scheduled from now on. */
+  public void end() {
+    endMicros = workload.getElapsedMicros();
+  }
+
+  /** Returns the percentile, from 0 to 100, at the worst server. */
+  public Duration getWorstPercentile(double percentile) {
+    long micros =
+        samplesByServer.values().stream()
+            .mapToLong(samples -> samples.histogram().getValueAtPercentile(percentile))
+            .max()
+            .orElseThrow(() -> new IllegalStateException("the latency window has no delivery"));
+    return Duration.ofNanos(micros * 1_000);
+  }
+
+  /** Checks that p99 was under the limit at each server in each 10 s interval. */
+  public List<Violation> checkLatency() {
+    Violations violations = new Violations();
+    samplesByServer.values().forEach(samples -> samples.history().checkLatency(violations));
+    return violations.getExamples();
+  }
+
+  @Override
+  public String toString() {
+    return "p50 %d ms, p99 %d ms, max %d ms"
+        .formatted(
+            getWorstPercentile(50).toMillis(),
+            getWorstPercentile(99).toMillis(),
+            getWorstPercentile(100).toMillis());
+  }
+
+  /** A refused message is passed with a {@code deliveryMicros} of {@link Long#MAX_VALUE}. */
+  void recordDelivery(
+      String sendingServer, Subscriber receiver, long sendMicros, long deliveryMicros) {
+    if (receiver.hasViews() != withViews
+        || sendMicros < startMicros
+        || sendMicros >= endMicros
+        || !filter.includesDelivery(
+            sendingServer, receiver.getServer(), sendMicros, deliveryMicros)) {
+      return;
+    }
+    Samples samples =
+        samplesByServer.computeIfAbsent(
+            receiver.getServer(),
+            server ->
+                new Samples(
+                    new Histogram(MAX_LATENCY_MICROS, 2), new LatencyHistory(server, limit)));
+    long latencyMicros = Math.clamp(deliveryMicros - sendMicros, 0, MAX_LATENCY_MICROS);
+    synchronized (samples) {
+      samples.histogram().recordValue(latencyMicros);
+      samples.history().recordLatency(sendMicros - startMicros, latencyMicros);
+    }
+  }
+}

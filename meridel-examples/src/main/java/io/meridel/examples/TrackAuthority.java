@@ -1,0 +1,102 @@
+package io.meridel.examples;
+
+import io.meridel.client.MeridelClient;
+import io.meridel.client.MeridelException;
+import io.meridel.client.Message;
+import io.meridel.client.SubscriptionListener;
+import io.meridel.client.SubscriptionOptions;
+import io.meridel.wire.CausalOrder;
+import io.meridel.wire.client.Token;
+import java.nio.charset.StandardCharsets;
+import java.nio.file.Path;
+import java.util.Map;
+import java.util.concurrent.CompletableFuture;
+
+/**
+ * Follows {@code tracks/TRACK/hold} and {@code tracks/TRACK/release}, whose payload names a train,
+ * and reports when two trains hold one track.
+ *
+ * <p>Causal order guarantees that a release arrives after its hold. It is not a lock: each side of
+ * a split can grant the same track, and the tokens of such holds compare as concurrent.
+ */
+public final class TrackAuthority implements SubscriptionListener {
+  private static final int MAX_UNCOMMITTED_MESSAGES = 1_000;
+
+  private final MeridelClient client;
+  private final AuthorityState state;
+  private final CompletableFuture<MeridelException> failure = new CompletableFuture<>();
+  private int uncommittedCount;
+
+  private TrackAuthority(MeridelClient client, AuthorityState state) {
+    this.client = client;
+    this.state = state;
+  }
+
+  public static void main(String[] arguments) {
+    if (arguments.length != 2) {
+      System.err.println("usage: TrackAuthority HOST:PORT[,HOST:PORT...] STATE_FILE");
+      System.exit(2);
+    }
+    AuthorityState state = AuthorityState.read(Path.of(arguments[1]));
+    SubscriptionOptions options =
+        new SubscriptionOptions().addFilter("tracks/+/hold").addFilter("tracks/+/release");
+    state.getCursor().ifPresent(options::startAfter);
+    try (MeridelClient client = MeridelClient.connect(arguments[0])) {
+      TrackAuthority authority = new TrackAuthority(client, state);
+      client.subscribe(options, authority);
+      throw authority.failure.join();
+    }
+  }
+
+  @Override
+  public void onMessage(Message message) {
+    String[] levels = message.getSubject().split("/", -1);
+    String track = levels[1];
+    String train = new String(message.getPayload(), StandardCharsets.UTF_8);
+    if (levels[2].equals("hold")) {
+      reportConflicts(track, train, message.getToken());
+      state.addHold(track, train, message.getToken());
+    } else {
+      state.removeHold(track, train);
+    }
+    state.advanceCursor(message.getCursor());
+    if (++uncommittedCount == MAX_UNCOMMITTED_MESSAGES) {
+      commitState();
+    }
+  }
+
+  @Override
+  public void onDrained() {
+    if (uncommittedCount > 0) {
+      commitState();
+    }
+  }
+
+  @Override
+  public void onError(MeridelException error) {
+    failure.complete(error);
+  }
+
+  private void commitState() {
+    state.commit();
+    uncommittedCount = 0;
+  }
+
+  /** The report precedes the commit, so a crash can repeat it but never lose it. */
+  private void reportConflicts(String track, String train, Token token) {
+    Map<String, Token> otherHolds = state.getHolds(track);
+    otherHolds.remove(train);
+    otherHolds.forEach(
+        (otherTrain, otherToken) -> {
+          CausalOrder order = client.compareTokens(otherToken, token).join();
+          System.out.printf(
+              "CONFLICT on track %s: %s and %s hold it %s%n",
+              track,
+              otherTrain,
+              train,
+              order == CausalOrder.CONCURRENT
+                  ? "concurrently"
+                  : "one after the other, with no release");
+        });
+  }
+}

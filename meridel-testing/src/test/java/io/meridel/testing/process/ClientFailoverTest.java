@@ -1,0 +1,144 @@
+package io.meridel.testing.process;
+
+import static io.meridel.testing.process.ProcessCluster.TIMEOUT;
+import static io.meridel.testing.process.ProcessCluster.keepFaultFor;
+import static io.meridel.testing.process.ProcessCluster.waitUntil;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.meridel.checker.HistoryRecord;
+import io.meridel.checker.Stamp;
+import io.meridel.checker.SubscriberHistory;
+import io.meridel.checker.Violations;
+import io.meridel.cli.dev.LocalCluster;
+import io.meridel.cli.workload.DispatchApp;
+import io.meridel.cli.workload.Workload;
+import io.meridel.cli.workload.WorkloadOptions;
+import io.meridel.client.ClientSubscription;
+import io.meridel.client.MeridelClient;
+import io.meridel.client.Message;
+import io.meridel.client.PublishOutcome;
+import io.meridel.client.SubscriptionOptions;
+import io.meridel.wire.client.Token;
+import java.io.IOException;
+import java.nio.charset.StandardCharsets;
+import java.time.Duration;
+import java.util.List;
+import java.util.concurrent.BlockingQueue;
+import java.util.concurrent.LinkedBlockingQueue;
+import java.util.stream.IntStream;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.extension.RegisterExtension;
+
+/** Resends after lost acknowledgements, and cursors that move between servers. */
+class ClientFailoverTest {
+  @RegisterExtension final ProcessCluster harness = new ProcessCluster();
+
+  @Test
+  void outboxResentAtAnyServerIsDeliveredOnce() throws IOException {
+    LocalCluster cluster = harness.start(2, 2);
+    Workload workload = harness.startWorkload();
+    cluster.changeNetwork(network -> network.cut("site1", "site2"));
+
+    // No client remembers an acknowledgement, so each sends the whole outbox and one new entry.
+    publishOutbox("site1-1", 1);
+    publishOutbox("site1-1", 2);
+    cluster.killServers("site1-1");
+    cluster.startServers("site1-1");
+    workload.waitForProgress("site1");
+    publishOutbox("site1-1", 3);
+    publishOutbox("site1-2", 4);
+    publishOutbox("site2-1", 5);
+    harness.finishAndCheck();
+
+    // This entry follows every copy of the others, so no duplicate can arrive after it.
+    publishOutbox("site2-2", 6);
+    for (String server : cluster.getTopology().getServers()) {
+      List<String> payloads = harness.collectPayloads(server, "outbox/#");
+      waitUntil(server + " has delivered the last entry", () -> payloads.contains("6"));
+      assertThat(payloads).as(server).containsExactly("1", "2", "3", "4", "5", "6");
+    }
+  }
+
+  @Test
+  void messagesInFlightAtFailedServerAreDeliveredOnce() throws IOException {
+    LocalCluster cluster = harness.start(1, 4);
+    Workload workload =
+        harness.startWorkload(WorkloadOptions.create(ProcessCluster.DEFAULT_RATE).enableFailover());
+    for (ServerFault fault : List.of(ServerFault.KILL, ServerFault.PAUSE)) {
+      for (int round = 0; round < 2; round++) {
+        DispatchApp app = workload.getApp("site1-1");
+        String server = app.getClient().getServerName();
+        IntStream.range(0, 1_000).forEach(_ -> app.publishHold());
+        fault.applyDuring(
+            harness, cluster, server, () -> Workload.requireStored(app.publishHold()));
+        cluster.waitForView("site1", TIMEOUT);
+      }
+    }
+    harness.finishAndCheck();
+  }
+
+  @Test
+  void cursorMovesBetweenServersThatOrderedMessagesDifferently() throws IOException {
+    LocalCluster cluster = harness.start(2, 2);
+    Workload workload = harness.startWorkload();
+    cluster.changeNetwork(network -> network.cut("site1", "site2"));
+    keepFaultFor(Duration.ofSeconds(2));
+    workload.waitForProgress("site1");
+    workload.waitForProgress("site2");
+    HistoryRecord record = harness.finishAndCheck();
+    long messageCount = record.deliveredSets().getFirst().messageCount();
+
+    List<MeridelClient> clients =
+        Stream.of("site1-1", "site2-1", "site1-2", "site2-2")
+            .map(server -> harness.connectClient(harness.createClientOptions(server)))
+            .toList();
+    assertThat(
+            readMessages(clients.get(0), null, messageCount).stream().map(Message::getId).toList())
+        .isNotEqualTo(
+            readMessages(clients.get(1), null, messageCount).stream().map(Message::getId).toList());
+
+    Violations violations = new Violations();
+    SubscriberHistory history =
+        SubscriberHistory.createComplete(
+            "moving subscriber", workload.getMaxAppCount(), violations);
+    Stamp stamp = new Stamp();
+    Token cursor = null;
+    long stepCount = Math.ceilDiv(messageCount, 23);
+    for (int step = 0; step * stepCount < messageCount; step++) {
+      long count = Math.min(stepCount, messageCount - step * stepCount);
+      for (Message message : readMessages(clients.get(step % clients.size()), cursor, count)) {
+        assertThat(stamp.parse(message.getPayloadView(), 0)).isTrue();
+        history.recordDelivery(stamp, 0);
+        cursor = message.getCursor();
+      }
+    }
+    assertThat(violations.getExamples()).isEmpty();
+    assertThat(history.getMessageCount()).isEqualTo(messageCount);
+  }
+
+  private void publishOutbox(String server, int entryCount) {
+    MeridelClient client =
+        harness.connectClient(harness.createClientOptions(server).setProducer("outbox", 1));
+    for (int entry = 1; entry <= entryCount; entry++) {
+      assertThat(
+              client.publish(
+                  "outbox/entry", String.valueOf(entry).getBytes(StandardCharsets.UTF_8)))
+          .succeedsWithin(TIMEOUT)
+          .isInstanceOf(PublishOutcome.Stored.class);
+    }
+    client.close();
+  }
+
+  private static List<Message> readMessages(
+      MeridelClient client, @Nullable Token cursor, long count) {
+    SubscriptionOptions options = new SubscriptionOptions();
+    BlockingQueue<Message> messages = new LinkedBlockingQueue<>();
+    try (ClientSubscription _ =
+        client.subscribe(cursor == null ? options : options.startAfter(cursor), messages::add)) {
+      waitUntil(count + " messages have arrived", () -> messages.size() >= count);
+      return messages.stream().limit(count).toList();
+    }
+  }
+}

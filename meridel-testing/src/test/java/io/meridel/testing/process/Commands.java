@@ -1,0 +1,51 @@
+package io.meridel.testing.process;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.io.File;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.stream.Stream;
+
+/** Runs programs to completion. */
+public final class Commands {
+  /** Surefire runs tests in the module's directory. */
+  public static final Path CHECKOUT = Path.of("..").toAbsolutePath().normalize();
+
+  private static final Duration TIMEOUT = Duration.ofMinutes(10);
+
+  private Commands() {}
+
+  /** Returns the standard output of {@code command}, which must exit with 0. */
+  public static String runCommand(Path workingDirectory, Object... command) {
+    ProcessBuilder builder = new ProcessBuilder(Stream.of(command).map(Object::toString).toList());
+    try {
+      Path outputFile = Files.createTempFile("meridel-", ".stdout");
+      Path errorFile = Files.createTempFile("meridel-", ".stderr");
+      Process process =
+          builder
+              .directory(workingDirectory.toFile())
+              .redirectInput(new File("/dev/null"))
+              .redirectOutput(outputFile.toFile())
+              .redirectError(errorFile.toFile())
+              .start();
+      try {
+        boolean hasSucceeded = process.waitFor(TIMEOUT) && process.exitValue() == 0;
+        String output = Files.readString(outputFile);
+        assertThat(hasSucceeded)
+            .withFailMessage(
+                "%s failed:%n%s%s", builder.command(), output, Files.readString(errorFile))
+            .isTrue();
+        return output;
+      } finally {
+        process.destroy();
+        Files.delete(outputFile);
+        Files.delete(errorFile);
+      }
+    } catch (IOException | InterruptedException e) {
+      throw new IllegalStateException("cannot run " + builder.command(), e);
+    }
+  }
+}
