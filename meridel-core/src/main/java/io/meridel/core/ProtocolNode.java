@@ -87,7 +87,7 @@ public final class ProtocolNode implements Node {
     parts.flusher.tick();
     parts.coordinator.tick();
     parts.stability.tick();
-    parts.replicator.tick();
+    parts.replicator.tick(parts.view.getDigest() == parts.roster.getDigest());
     parts.sequencer.tick();
     parts.publishing.tick();
     parts.groups.tick(parts.publishing);

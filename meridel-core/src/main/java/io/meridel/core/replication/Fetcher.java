@@ -67,6 +67,9 @@ final class Fetcher {
     if (sequence > stream.getKnown()) {
       request(stream, sequence, "");
     }
+    if (sequence > stream.getReceived()) {
+      activate(stream).markRequired();
+    }
   }
 
   void findSecondCopy(StreamState stream) {
@@ -149,6 +152,13 @@ final class Fetcher {
 
   void tick() {
     fetches.values().removeIf(fetch -> !fetch.tick());
+  }
+
+  /** Forgets unacknowledged batches that vanished with a power loss or a disk. */
+  void forgetUnclaimed() {
+    fetches.values().stream()
+        .filter(StreamFetch::isUnclaimed)
+        .forEach(fetch -> streams.resetKnown(fetch.getStream()));
   }
 
   void sendCredits() {

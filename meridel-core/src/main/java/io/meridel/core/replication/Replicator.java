@@ -165,14 +165,20 @@ public final class Replicator {
     fetcher.restartAll(peer);
   }
 
-  /** Resumes the search for what the held batches wait for, and for their second copies. */
-  public void tick() {
+  /**
+   * Resumes the search for what the held batches wait for, and for their second copies. With {@code
+   * allPresent}, the view is the whole roster, so what nobody offers does not exist.
+   */
+  public void tick(boolean allPresent) {
     for (Deliverer.HeldStream held : deliverer.listHeld()) {
       if (held.obstacle() instanceof DeliveryRule.MissingDependency missing) {
         fetcher.requestQuietly(streams.get(missing.stream()), missing.sequence());
       } else if (held.obstacle() instanceof DeliveryRule.NoSecondCopy) {
         fetcher.findSecondCopy(held.stream());
       }
+    }
+    if (allPresent) {
+      fetcher.forgetUnclaimed();
     }
     fetcher.tick();
     feeder.tick();

@@ -48,6 +48,7 @@ final class StreamFetch {
   private long appendedAt;
   private long waitingSince;
   private long hotAt;
+  private long requiredAt;
   private String holderSite = "";
   private long searchedAt;
   private boolean searching;
@@ -78,6 +79,17 @@ final class StreamFetch {
 
   boolean isHot() {
     return context.getAge(hotAt) < HOT_DURATION;
+  }
+
+  /** Notes that a held batch waits for the missing data. */
+  void markRequired() {
+    requiredAt = context.getNow();
+  }
+
+  /** Returns whether nobody has offered or needed the missing data for some time. */
+  boolean isUnclaimed() {
+    return context.getAge(Math.max(hotAt, requiredAt)) > 2 * HOT_DURATION
+        && resumeCondition == null;
   }
 
   boolean hasParent(Peer peer) {

@@ -138,6 +138,10 @@ public final class StreamState {
     known = Math.max(known, sequence);
   }
 
+  void resetKnown() {
+    known = received;
+  }
+
   void advanceReceived(long sequence) {
     received = Math.max(received, sequence);
     advanceKnown(sequence);

@@ -44,6 +44,12 @@ public final class StreamTable {
     updateUnstable(stream);
   }
 
+  /** Forgets the messages of {@code stream} that were heard of and never received. */
+  public void resetKnown(StreamState stream) {
+    stream.resetKnown();
+    updateUnstable(stream);
+  }
+
   public void advanceReceived(StreamState stream, long sequence) {
     stream.advanceReceived(sequence);
     updateUnstable(stream);
