@@ -236,7 +236,7 @@ public final class ProducerState<T> {
     }
   }
 
-  /** The fields of one {@link ClientFrame.Publish}. */
+  /** The fields of one {@code ClientFrame.Publish}. */
   public record Transmission<T>(long session, Run<T> run, Frontier token) {}
 
   /** A reason code such as {@code budget_full}, and a description. */
