@@ -13,12 +13,13 @@ import java.nio.ByteBuffer;
 import java.util.List;
 import java.util.concurrent.BlockingQueue;
 import java.util.concurrent.LinkedBlockingQueue;
+import javax.net.ServerSocketFactory;
 
 /** A loopback server that greets and answers pings. The test reads and writes all other frames. */
 final class ScriptedServer implements AutoCloseable {
   static final long CLUSTER_ID = 42;
 
-  private final ServerSocket listener = new ServerSocket(0, 8, InetAddress.getLoopbackAddress());
+  private final ServerSocket listener;
   private final BlockingQueue<ClientFrame> frames = new LinkedBlockingQueue<>();
   private volatile ServerFrame greeting =
       new ServerFrame.Welcome(
@@ -27,6 +28,11 @@ final class ScriptedServer implements AutoCloseable {
   private volatile boolean silent;
 
   ScriptedServer() throws IOException {
+    this(ServerSocketFactory.getDefault());
+  }
+
+  ScriptedServer(ServerSocketFactory factory) throws IOException {
+    listener = factory.createServerSocket(0, 8, InetAddress.getLoopbackAddress());
     ClientOptions.createDaemonThread(this::serveConnections).start();
   }
 
