@@ -3,6 +3,7 @@ package io.meridel.cli;
 import io.meridel.client.ClientOptions;
 import java.time.Duration;
 import java.util.List;
+import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Option;
 
 /** The options of every command that connects with the native client. */
@@ -22,6 +23,8 @@ public final class ConnectionOptions {
       description = "How long to try for the first connection (default: ${DEFAULT-VALUE}).")
   private Duration connectTimeout;
 
+  @Mixin private CredentialsOption credentials;
+
   public List<String> getServers() {
     return servers;
   }
@@ -33,6 +36,6 @@ public final class ConnectionOptions {
 
   /** Returns options for a client of the given servers. */
   public ClientOptions createClientOptions(List<String> addresses) {
-    return new ClientOptions(addresses).setConnectTimeout(connectTimeout);
+    return credentials.applyTo(new ClientOptions(addresses).setConnectTimeout(connectTimeout));
   }
 }

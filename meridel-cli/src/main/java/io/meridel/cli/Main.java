@@ -4,6 +4,11 @@ import io.meridel.cli.demo.DemoCommand;
 import io.meridel.cli.dev.DevCommand;
 import io.meridel.cli.messaging.PublishCommand;
 import io.meridel.cli.messaging.SubscribeCommand;
+import io.meridel.cli.setup.CertificateCommand;
+import io.meridel.cli.setup.ConfigCommand;
+import io.meridel.cli.setup.InitCommand;
+import io.meridel.cli.setup.UserCommand;
+import io.meridel.cli.status.StatusCommand;
 import io.meridel.server.config.ByteSize;
 import java.time.Duration;
 import java.util.Objects;
@@ -26,6 +31,12 @@ import picocli.CommandLine.ScopeType;
       SubscribeCommand.class,
       DemoCommand.class,
       DevCommand.class,
+      StatusCommand.class,
+      InitCommand.class,
+      ServerCommand.class,
+      ConfigCommand.class,
+      CertificateCommand.class,
+      UserCommand.class,
       CommandLine.HelpCommand.class,
     })
 public final class Main {

@@ -16,7 +16,7 @@ import java.util.Map;
  * @param relayFanout see {@link NodeConfig}
  * @param pacedMerges see {@link NodeConfig}
  * @param maxPayload the largest payload of a message
- * @param maxConnections the bound on client connections, for each of the native and MQTT listeners
+ * @param maxConnections the bound on client connections, native and MQTT together
  */
 public record Settings(
     ByteSize logBudget,

@@ -23,7 +23,6 @@ import java.util.Collection;
 import java.util.Date;
 import java.util.stream.Stream;
 import javax.security.auth.x500.X500Principal;
-import org.bouncycastle.asn1.pkcs.PrivateKeyInfo;
 import org.bouncycastle.asn1.x509.BasicConstraints;
 import org.bouncycastle.asn1.x509.ExtendedKeyUsage;
 import org.bouncycastle.asn1.x509.Extension;
@@ -34,8 +33,6 @@ import org.bouncycastle.asn1.x509.KeyUsage;
 import org.bouncycastle.cert.X509v3CertificateBuilder;
 import org.bouncycastle.cert.jcajce.JcaX509ExtensionUtils;
 import org.bouncycastle.cert.jcajce.JcaX509v3CertificateBuilder;
-import org.bouncycastle.openssl.PEMParser;
-import org.bouncycastle.openssl.jcajce.JcaPEMKeyConverter;
 import org.bouncycastle.openssl.jcajce.JcaPEMWriter;
 import org.bouncycastle.openssl.jcajce.JcaPKCS8Generator;
 import org.bouncycastle.operator.OperatorCreationException;
@@ -57,15 +54,10 @@ public final class CertificateAuthority {
   private final PrivateKey key;
 
   /** Opens the CA in {@code directory}. */
-  public CertificateAuthority(SecurityDirectory directory) throws IOException {
+  public CertificateAuthority(SecurityDirectory directory) {
     this.directory = directory;
-    certificate = Tls.readCertificate(directory.getCaCertificate());
-    try (PEMParser parser = new PEMParser(Files.newBufferedReader(directory.getCaKey()))) {
-      if (!(parser.readObject() instanceof PrivateKeyInfo keyInfo)) {
-        throw new ConfigException(directory.getCaKey() + " must be an unencrypted PKCS#8 PEM key");
-      }
-      key = new JcaPEMKeyConverter().getPrivateKey(keyInfo);
-    }
+    certificate = PemFiles.readCertificate(directory.getCaCertificate());
+    key = PemFiles.readKey(directory.getCaKey(), certificate);
   }
 
   /** Creates a CA. An existing one is never replaced, because every certificate depends on it. */
@@ -165,7 +157,8 @@ public final class CertificateAuthority {
     try {
       String certificateText =
           formatPem(
-              builder.build(new JcaContentSignerBuilder("SHA256withECDSA").build(signingKey)));
+              builder.build(
+                  new JcaContentSignerBuilder(PemFiles.SIGNATURE_ALGORITHM).build(signingKey)));
       SecretFiles.write(keyFile, formatPem(new JcaPKCS8Generator(keys.getPrivate(), null)));
       Files.writeString(certificateFile, certificateText);
     } catch (OperatorCreationException e) {

@@ -1,8 +1,19 @@
 package io.meridel.server.security;
 
+import io.meridel.server.config.ConfigException;
 import io.meridel.server.config.JsonFiles;
+import java.io.ByteArrayInputStream;
+import java.io.IOException;
+import java.io.InputStream;
+import java.nio.charset.StandardCharsets;
+import java.security.GeneralSecurityException;
+import java.security.KeyStore;
 import java.security.SecureRandom;
+import java.security.cert.CertificateFactory;
 import java.util.HexFormat;
+import java.util.Objects;
+import javax.net.ssl.SSLContext;
+import javax.net.ssl.TrustManagerFactory;
 
 /**
  * A client's credentials file.
@@ -14,8 +25,8 @@ public record Credentials(String user, String password, String caCertificate) {
   private static final SecureRandom RANDOM = new SecureRandom();
 
   public Credentials {
-    JsonFiles.requireKey("user", user);
-    JsonFiles.requireKey("password", password);
+    user = Objects.requireNonNullElse(user, "");
+    password = Objects.requireNonNullElse(password, "");
     JsonFiles.requireKey("caCertificate", caCertificate);
   }
 
@@ -23,6 +34,29 @@ public record Credentials(String user, String password, String caCertificate) {
     byte[] password = new byte[PASSWORD_BYTES];
     RANDOM.nextBytes(password);
     return new Credentials(user, HexFormat.of().formatHex(password), caCertificate);
+  }
+
+  /** Returns a client context that trusts only the cluster's CA. */
+  public SSLContext createSslContext() {
+    try {
+      InputStream pem = new ByteArrayInputStream(caCertificate.getBytes(StandardCharsets.US_ASCII));
+      KeyStore trusted = KeyStore.getInstance(KeyStore.getDefaultType());
+      trusted.load(null, null);
+      trusted.setCertificateEntry(
+          "ca", CertificateFactory.getInstance("X.509").generateCertificate(pem));
+      TrustManagerFactory trustManagers =
+          TrustManagerFactory.getInstance(TrustManagerFactory.getDefaultAlgorithm());
+      trustManagers.init(trusted);
+      SSLContext context = SSLContext.getInstance("TLS");
+      context.init(null, trustManagers.getTrustManagers(), null);
+      return context;
+    } catch (GeneralSecurityException | IOException e) {
+      throw new ConfigException(
+          "caCertificate in the credentials of "
+              + user
+              + " is not a PEM certificate: "
+              + e.getMessage());
+    }
   }
 
   @Override

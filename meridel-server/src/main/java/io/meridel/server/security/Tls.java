@@ -7,13 +7,9 @@ import io.netty.handler.ssl.SslContext;
 import io.netty.handler.ssl.SslContextBuilder;
 import io.netty.handler.ssl.SslHandler;
 import io.netty.handler.ssl.SslProvider;
-import java.io.IOException;
-import java.io.InputStream;
-import java.nio.file.Files;
-import java.nio.file.NoSuchFileException;
 import java.nio.file.Path;
 import java.security.GeneralSecurityException;
-import java.security.cert.CertificateFactory;
+import java.security.PrivateKey;
 import java.security.cert.X509Certificate;
 import java.time.Instant;
 import java.util.Collections;
@@ -43,10 +39,9 @@ public final class Tls {
 
   /** The benchmark in journal/tls.md compares the providers through this constructor. */
   public Tls(SecurityDirectory directory, String serverId, SslProvider provider) {
-    X509Certificate authority = readCertificate(directory.getCaCertificate());
+    X509Certificate authority = PemFiles.readCertificate(directory.getCaCertificate());
     Path certificateFile = directory.getServerCertificate(serverId);
-    Path keyFile = directory.getServerKey(serverId);
-    X509Certificate certificate = readCertificate(certificateFile);
+    X509Certificate certificate = PemFiles.readCertificate(certificateFile);
     try {
       certificate.verify(authority.getPublicKey());
       certificate.checkValidity();
@@ -66,12 +61,13 @@ public final class Tls {
               + "; expected "
               + serverId);
     }
+    PrivateKey key = PemFiles.readKey(directory.getServerKey(serverId), certificate);
     expiry =
         Collections.min(
             List.of(certificate.getNotAfter().toInstant(), authority.getNotAfter().toInstant()));
     try {
       peerAcceptor =
-          SslContextBuilder.forServer(certificateFile.toFile(), keyFile.toFile())
+          SslContextBuilder.forServer(key, certificate)
               .sslProvider(provider)
               .protocols(PEER_PROTOCOL)
               .trustManager(authority)
@@ -80,35 +76,21 @@ public final class Tls {
       // The hello is checked against the common name instead of the host, which may be a proxy.
       peerConnector =
           SslContextBuilder.forClient()
-              .keyManager(certificateFile.toFile(), keyFile.toFile())
+              .keyManager(key, certificate)
               .sslProvider(provider)
               .protocols(PEER_PROTOCOL)
               .trustManager(authority)
               .endpointIdentificationAlgorithm(null)
               .build();
       clientAcceptor =
-          SslContextBuilder.forServer(certificateFile.toFile(), keyFile.toFile())
+          SslContextBuilder.forServer(key, certificate)
               .sslProvider(provider)
               .protocols("TLSv1.3", "TLSv1.2")
               .trustManager(authority)
               .build();
-    } catch (SSLException | IllegalArgumentException e) {
+    } catch (SSLException e) {
       throw new ConfigException(
-          keyFile
-              + " must be a readable PKCS#8 PEM key for "
-              + certificateFile
-              + ": "
-              + e.getMessage());
-    }
-  }
-
-  public static X509Certificate readCertificate(Path file) {
-    try (InputStream input = Files.newInputStream(file)) {
-      return (X509Certificate) CertificateFactory.getInstance("X.509").generateCertificate(input);
-    } catch (NoSuchFileException e) {
-      throw new ConfigException(file + ": no such file");
-    } catch (IOException | GeneralSecurityException e) {
-      throw new ConfigException(file + ": cannot read a PEM certificate: " + e);
+          "cannot set up TLS with " + certificateFile + ": " + e.getMessage());
     }
   }
 

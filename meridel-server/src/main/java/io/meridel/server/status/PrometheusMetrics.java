@@ -3,6 +3,7 @@ package io.meridel.server.status;
 import io.meridel.core.NodeStatus;
 import io.meridel.core.NodeStatus.HeldStatus;
 import io.meridel.core.NodeStatus.SiteStatus;
+import io.meridel.server.session.SessionServices;
 import io.meridel.server.status.ServerStatus.LinkTraffic;
 import io.meridel.server.status.ServerStatus.ProcessStatus;
 import io.prometheus.metrics.expositionformats.PrometheusTextFormatWriter;
@@ -19,7 +20,6 @@ import java.io.UncheckedIOException;
 import java.nio.charset.StandardCharsets;
 import java.util.HashMap;
 import java.util.List;
-import java.util.Locale;
 import java.util.Map;
 import java.util.function.Function;
 import java.util.stream.Collectors;
@@ -41,14 +41,7 @@ public final class PrometheusMetrics {
     builder.addLog(status.node().log());
     builder.addTraffic(status.traffic().links());
     builder.addProcess(status.process());
-    status
-        .clients()
-        .forEach(
-            (name, value) ->
-                builder.addGauge(
-                    "meridel_client_" + name.replaceAll("([A-Z])", "_$1").toLowerCase(Locale.ROOT),
-                    "The status field clients." + name,
-                    value));
+    builder.addClients(status.clients());
     ByteArrayOutputStream output = new ByteArrayOutputStream();
     try {
       PrometheusTextFormatWriter.create().write(output, builder.metrics.build());
@@ -165,6 +158,15 @@ public final class PrometheusMetrics {
         "Established connections that ended unexpectedly",
         links,
         LinkTraffic::lostConnections);
+  }
+
+  private void addClients(SessionServices.Usage usage) {
+    addGauge("meridel_client_connections", "Native and MQTT connections", usage.connectionCount());
+    addGauge("meridel_client_subscriptions", "Open subscriptions", usage.subscriptionCount());
+    addGauge(
+        "meridel_client_publish_bytes", "Published bytes without an outcome", usage.publishBytes());
+    addGauge(
+        "meridel_client_delivery_bytes", "Bytes queued for subscribers", usage.deliveryBytes());
   }
 
   private void addProcess(ProcessStatus process) {

@@ -2,6 +2,7 @@ package io.meridel.server.status;
 
 import com.fasterxml.jackson.annotation.JsonUnwrapped;
 import io.meridel.core.NodeStatus;
+import io.meridel.server.session.SessionServices;
 import java.util.List;
 import java.util.Map;
 import org.jspecify.annotations.Nullable;
@@ -9,7 +10,6 @@ import org.jspecify.annotations.Nullable;
 /**
  * The JSON status: the node's fields and, beside them, those of the process around it.
  *
- * @param clients the gauges of the client listeners, by name
  * @param clientAddresses the native listener of each server in this server's cluster file
  */
 public record ServerStatus(
@@ -17,7 +17,7 @@ public record ServerStatus(
     String clusterId,
     ProcessStatus process,
     TrafficStatus traffic,
-    Map<String, Long> clients,
+    SessionServices.Usage clients,
     Map<String, String> clientAddresses) {
 
   /**

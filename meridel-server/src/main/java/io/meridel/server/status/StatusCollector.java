@@ -8,6 +8,7 @@ import io.meridel.server.loop.NodeLoop;
 import io.meridel.server.net.IoThreads;
 import io.meridel.server.peer.TrafficCounters;
 import io.meridel.server.security.Tls;
+import io.meridel.server.session.SessionServices;
 import io.meridel.server.status.ServerStatus.LinkTraffic;
 import io.meridel.server.status.ServerStatus.ProcessStatus;
 import io.meridel.server.status.ServerStatus.TrafficStatus;
@@ -31,7 +32,7 @@ public final class StatusCollector {
   private final NodeLoop loop;
   private final IoThreads io;
   private final TrafficCounters traffic;
-  private final Supplier<Map<String, Long>> clientGauges;
+  private final Supplier<SessionServices.Usage> clientUsage;
   private final @Nullable Long certificateExpirySeconds;
   private final Map<String, String> clientAddresses = new LinkedHashMap<>();
 
@@ -41,12 +42,12 @@ public final class StatusCollector {
       IoThreads io,
       TrafficCounters traffic,
       @Nullable Tls tls,
-      Supplier<Map<String, Long>> clientGauges) {
+      Supplier<SessionServices.Usage> clientUsage) {
     this.config = config;
     this.loop = loop;
     this.io = io;
     this.traffic = traffic;
-    this.clientGauges = clientGauges;
+    this.clientUsage = clientUsage;
     certificateExpirySeconds = tls == null ? null : tls.getExpiry().getEpochSecond();
     config
         .cluster()
@@ -64,7 +65,7 @@ public final class StatusCollector {
                     config.cluster().clusterId(),
                     collectProcess(),
                     collectTraffic(),
-                    clientGauges.get(),
+                    clientUsage.get(),
                     clientAddresses));
   }
 

@@ -1,0 +1,64 @@
+package io.meridel.cli;
+
+import io.meridel.server.MeridelServer;
+import io.meridel.server.config.LocalConfig;
+import java.io.IOException;
+import java.nio.file.Path;
+import java.util.concurrent.Callable;
+import java.util.concurrent.CountDownLatch;
+import org.slf4j.LoggerFactory;
+import picocli.CommandLine.Command;
+import picocli.CommandLine.Option;
+
+/** Runs one server until a signal stops it. Exits with 0 after SIGTERM and with 1 on a failure. */
+@Command(name = "server", description = "Run one server of a cluster.")
+final class ServerCommand implements Callable<Integer> {
+  @Option(
+      names = "--config",
+      required = true,
+      paramLabel = "FILE",
+      description = "The cluster file.")
+  private Path clusterFile;
+
+  @Option(
+      names = "--id",
+      required = true,
+      paramLabel = "ID",
+      description = "This server's id in the cluster file.")
+  private String serverId;
+
+  @Option(
+      names = "--bootstrap",
+      description =
+          "Let an empty data directory found the cluster before all servers are present. Use it for a new cluster's first start only.")
+  private boolean bootstrap;
+
+  @Override
+  public Integer call() throws IOException, InterruptedException {
+    LocalConfig config = LocalConfig.read(clusterFile, serverId);
+    Thread.setDefaultUncaughtExceptionHandler((_, error) -> halt(error));
+    MeridelServer server = MeridelServer.start(config, bootstrap, ServerCommand::halt);
+    Runtime.getRuntime()
+        .addShutdownHook(
+            new Thread(
+                () -> {
+                  server.close();
+                  LoggerFactory.getLogger("server").info("stopped");
+                  // The JVM would otherwise report a requested stop as 128 plus the signal's
+                  // number.
+                  Runtime.getRuntime().halt(0);
+                },
+                "shutdown"));
+    new CountDownLatch(1).await();
+    return 0;
+  }
+
+  /** Skips the shutdown hook: after a failed fsync or a bug, nothing more may reach the disk. */
+  private static void halt(Throwable error) {
+    try {
+      LoggerFactory.getLogger("server").error("stopping after a fatal error", error);
+    } finally {
+      Runtime.getRuntime().halt(1);
+    }
+  }
+}

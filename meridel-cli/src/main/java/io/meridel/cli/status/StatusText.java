@@ -1,0 +1,204 @@
+package io.meridel.cli.status;
+
+import com.fasterxml.jackson.databind.JsonNode;
+import java.util.Arrays;
+import java.util.List;
+import java.util.Locale;
+import java.util.Map;
+import java.util.stream.Collectors;
+import java.util.stream.Stream;
+
+/** Formats the JSON status for a terminal. */
+final class StatusText {
+  private static final int MAX_LISTED_NAMES = 12;
+
+  private StatusText() {}
+
+  static String formatServer(JsonNode status) {
+    JsonNode log = status.path("log");
+    List<List<String>> fields =
+        List.of(
+            List.of(
+                "server",
+                "%s at site %s of cluster %s"
+                    .formatted(
+                        getText(status, "id"),
+                        getText(status, "site"),
+                        getText(status, "clusterId"))),
+            List.of("roles", formatNames(status.path("roles"))),
+            List.of("sends", formatSends(status)),
+            List.of(
+                "view",
+                "%s, %d of %d servers: %s"
+                    .formatted(
+                        status.at("/view/id").asText(),
+                        status.at("/view/members").size(),
+                        status.path("roster").size(),
+                        formatNames(status.at("/view/members")))),
+            List.of(
+                "messages",
+                "%s delivered, %s held, %s stable"
+                    .formatted(
+                        formatCount(status, "deliveredCount"),
+                        formatCount(status, "heldCount"),
+                        formatCount(status, "stableCount"))),
+            List.of("stability waits for", formatNames(status.path("stabilityBlockers"))),
+            List.of(
+                "log",
+                "%s of %s used, %s pinned, %s"
+                    .formatted(
+                        formatBytes(log, "usedBytes"),
+                        formatBytes(log, "budgetBytes"),
+                        formatBytes(log, "pinnedBytes"),
+                        log.path("secondsUntilFull").isNumber()
+                            ? "full in " + formatSeconds(log.path("secondsUntilFull"))
+                            : "not filling")),
+            List.of("log pinned by", formatNames(log.path("pinnedBy"))));
+    return formatRows(fields)
+        + formatTable(
+            List.of("SITE", "REACHABLE", "BACKLOG", "CATCH-UP"),
+            status.path("sites").valueStream().map(StatusText::formatSiteRow))
+        + formatTable(
+            List.of("HELD", "FROM SITE", "REASON", "WAITING FOR", "HOLDERS"),
+            status.path("held").valueStream().map(StatusText::formatHeldRow));
+  }
+
+  static String formatCluster(JsonNode status) {
+    Map<Boolean, List<JsonNode>> byReachability =
+        status
+            .path("servers")
+            .valueStream()
+            .collect(Collectors.partitioningBy(server -> server.path("reachable").asBoolean()));
+    List<JsonNode> answered = byReachability.getOrDefault(true, List.of());
+    long viewCount = answered.stream().map(server -> server.at("/view/id")).distinct().count();
+    return "cluster %s: %d of %d servers answered, in %d %s%n"
+            .formatted(
+                getText(status, "clusterId"),
+                answered.size(),
+                status.path("servers").size(),
+                viewCount,
+                viewCount == 1 ? "view" : "views")
+        + formatTable(
+            List.of(
+                "SERVER", "SITE", "VIEW", "MEMBERS", "DELIVERED", "HELD", "STABLE", "LOG", "SENDS"),
+            answered.stream().map(StatusText::formatServerRow))
+        + formatTable(
+            List.of("NO ANSWER", "SITE", "REASON"),
+            byReachability.getOrDefault(false, List.of()).stream()
+                .map(
+                    server ->
+                        List.of(
+                            getText(server, "id"),
+                            getText(server, "site"),
+                            getText(server, "error"))));
+  }
+
+  private static List<String> formatServerRow(JsonNode server) {
+    return List.of(
+        getText(server, "id"),
+        getText(server, "site"),
+        server.at("/view/id").asText(),
+        String.valueOf(server.at("/view/members").size()),
+        formatCount(server, "deliveredCount"),
+        formatCount(server, "heldCount"),
+        formatCount(server, "stableCount"),
+        formatBytes(server.path("log"), "usedBytes"),
+        formatSends(server));
+  }
+
+  private static List<String> formatSiteRow(JsonNode site) {
+    boolean reachable = site.path("reachable").asBoolean();
+    String catchUp = "unknown";
+    if (reachable && site.path("backlogCount").asLong() == 0) {
+      catchUp = "level";
+    } else if (reachable && site.path("catchUpSeconds").isNumber()) {
+      catchUp = formatSeconds(site.path("catchUpSeconds"));
+    }
+    return List.of(
+        getText(site, "site"),
+        reachable ? "yes" : "no",
+        formatCount(site, "backlogCount"),
+        catchUp);
+  }
+
+  private static List<String> formatHeldRow(JsonNode held) {
+    return List.of(
+        formatCount(held, "count"),
+        getText(held, "site"),
+        getText(held, "reason"),
+        getText(held, "waitingFor"),
+        formatNames(held.path("holders")));
+  }
+
+  private static String formatSends(JsonNode status) {
+    return status.path("acceptingSends").asBoolean()
+        ? "accepted"
+        : "refused: " + getText(status, "refusalReason");
+  }
+
+  private static String formatTable(List<String> headings, Stream<List<String>> rows) {
+    List<List<String>> table = Stream.concat(Stream.of(headings), rows).toList();
+    return table.size() == 1 ? "" : "\n" + formatRows(table);
+  }
+
+  private static String formatRows(List<List<String>> rows) {
+    int[] widths = new int[rows.getFirst().size()];
+    Arrays.setAll(
+        widths,
+        column -> rows.stream().mapToInt(row -> row.get(column).length()).max().orElseThrow());
+    StringBuilder text = new StringBuilder();
+    for (List<String> row : rows) {
+      for (int column = 0; column < widths.length - 1; column++) {
+        text.append(row.get(column)).repeat(' ', widths[column] + 2 - row.get(column).length());
+      }
+      text.append(row.getLast()).append('\n');
+    }
+    return text.toString();
+  }
+
+  private static String formatNames(JsonNode names) {
+    String listed =
+        names
+            .valueStream()
+            .limit(MAX_LISTED_NAMES)
+            .map(StatusText::toPrintable)
+            .collect(Collectors.joining(", "));
+    return names.isEmpty()
+        ? "none"
+        : names.size() <= MAX_LISTED_NAMES
+            ? listed
+            : listed + " and " + (names.size() - MAX_LISTED_NAMES) + " more";
+  }
+
+  private static String formatCount(JsonNode object, String field) {
+    return String.format(Locale.ROOT, "%,d", object.path(field).asLong());
+  }
+
+  private static String formatBytes(JsonNode object, String field) {
+    long bytes = object.path(field).asLong();
+    int exponent = (63 - Long.numberOfLeadingZeros(Math.max(1, bytes))) / 10;
+    return exponent == 0
+        ? bytes + " B"
+        : String.format(
+            Locale.ROOT,
+            "%.1f %ciB",
+            bytes / Math.pow(1024, exponent),
+            "KMGTPE".charAt(exponent - 1));
+  }
+
+  private static String formatSeconds(JsonNode value) {
+    long seconds = (long) Math.ceil(value.asDouble());
+    return seconds < 120
+        ? seconds + " s"
+        : seconds < 7200 ? seconds / 60 + " min" : seconds / 3600 + " h";
+  }
+
+  private static String getText(JsonNode object, String field) {
+    return toPrintable(object.path(field));
+  }
+
+  /** Clients choose the names of subscriptions, which must not control the terminal. */
+  private static String toPrintable(JsonNode value) {
+    return value.asText().replaceAll("\\p{Cc}", "?");
+  }
+}

@@ -1,0 +1,231 @@
+package io.meridel.cli.setup;
+
+import static io.meridel.cli.setup.CommandResult.runCommand;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import com.fasterxml.jackson.databind.JsonNode;
+import com.fasterxml.jackson.databind.ObjectMapper;
+import io.meridel.cli.dev.PortReservations;
+import io.meridel.client.ClientOptions;
+import io.meridel.client.MeridelClient;
+import io.meridel.client.PublishOutcome;
+import io.meridel.client.SubscriptionOptions;
+import io.meridel.server.MeridelServer;
+import io.meridel.server.config.ClusterConfig;
+import io.meridel.server.config.JsonFiles;
+import io.meridel.server.config.LocalConfig;
+import io.meridel.server.config.ServerConfig;
+import io.meridel.server.security.Credentials;
+import io.meridel.server.security.SecurityDirectory;
+import java.io.IOException;
+import java.net.URI;
+import java.net.http.HttpClient;
+import java.net.http.HttpRequest;
+import java.net.http.HttpResponse;
+import java.nio.charset.StandardCharsets;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.Base64;
+import java.util.List;
+import java.util.concurrent.BlockingQueue;
+import java.util.concurrent.CopyOnWriteArrayList;
+import java.util.concurrent.LinkedBlockingQueue;
+import java.util.regex.Pattern;
+import java.util.stream.Stream;
+import org.junit.jupiter.api.AfterAll;
+import org.junit.jupiter.api.BeforeAll;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.Timeout;
+import org.junit.jupiter.api.io.TempDir;
+
+/** Three servers from {@code meridel init}, of which {@code north-3} never starts. */
+@Timeout(120)
+class SecuredClusterTest {
+  private static final List<MeridelServer> SERVERS = new ArrayList<>();
+  private static final List<Throwable> FAILURES = new CopyOnWriteArrayList<>();
+
+  @TempDir static Path directory;
+  private static PortReservations ports;
+  private static List<ServerConfig> addresses;
+
+  @BeforeAll
+  @Timeout(120)
+  static void startCluster() throws Exception {
+    for (String name : List.of("rail", "bus")) {
+      runCommand(
+              "init",
+              "--dir",
+              directory.resolve(name),
+              "--log-budget",
+              "64MiB",
+              "--site",
+              "north=127.0.0.1,127.0.0.1,127.0.0.1")
+          .requireSuccess();
+    }
+    Path clusterFile = directory.resolve("rail/cluster.json");
+    ports = new PortReservations();
+    Files.writeString(
+        clusterFile,
+        Pattern.compile("127\\.0\\.0\\.1:\\d+")
+            .matcher(Files.readString(clusterFile))
+            .replaceAll(_ -> ports.reserveFreePort().toString()));
+    runCommand("user", "add", "--config", clusterFile, "crew", "--publish", "crew/#")
+        .requireSuccess();
+    addresses = ClusterConfig.read(clusterFile).getServers();
+    for (String id : List.of("north-1", "north-2")) {
+      SERVERS.add(MeridelServer.start(LocalConfig.read(clusterFile, id), true, FAILURES::add));
+    }
+    for (ServerConfig server : addresses.subList(0, 2)) {
+      while (!new ObjectMapper()
+          .readTree(
+              requestStatus(server, getCredentialsFile("rail", "app"), "--json").requireSuccess())
+          .path("acceptingSends")
+          .asBoolean()) {
+        assertThat(FAILURES).isEmpty();
+      }
+    }
+  }
+
+  @AfterAll
+  static void stopCluster() throws IOException {
+    SERVERS.forEach(MeridelServer::close);
+    ports.close();
+    assertThat(FAILURES).isEmpty();
+  }
+
+  @Test
+  void deliversAPermittedMessageAtAnotherServerAndRefusesOthers() throws Exception {
+    try (MeridelClient publisher = connect(0, "crew");
+        MeridelClient subscriber = connect(1, "app")) {
+      BlockingQueue<String> subjects = new LinkedBlockingQueue<>();
+      subscriber.subscribe(
+          new SubscriptionOptions(), message -> subjects.add(message.getSubject()));
+      assertThat(publisher.publish("crew/7", new byte[100_000]).get())
+          .isInstanceOf(PublishOutcome.Stored.class);
+      assertThat(subjects.take()).isEqualTo("crew/7");
+      assertThat(publisher.publish("track/7", new byte[1]).get())
+          .isInstanceOf(PublishOutcome.Refused.class);
+    }
+    CommandResult denied =
+        runCommand(
+            "subscribe",
+            "--server",
+            addresses.getFirst().client(),
+            "--credentials",
+            getCredentialsFile("rail", "crew"),
+            "--count",
+            "1");
+    assertThat(denied.exitCode()).isOne();
+  }
+
+  @Test
+  void refusesAbsentWrongAndForeignCredentials() throws IOException {
+    Credentials valid = readCredentials("rail", "app");
+    Credentials foreign = readCredentials("bus", "app");
+    List<Credentials> invalid =
+        List.of(
+            new Credentials("", "", valid.caCertificate()),
+            new Credentials("admin", valid.password(), valid.caCertificate()),
+            new Credentials("app", foreign.password(), valid.caCertificate()),
+            new Credentials("app", valid.password(), foreign.caCertificate()));
+    for (Credentials credentials : invalid) {
+      Path file =
+          Files.writeString(directory.resolve("invalid.json"), JsonFiles.format(credentials));
+      CommandResult result = requestStatus(addresses.getFirst(), file, "--connect-timeout=1s");
+      assertThat(result.exitCode()).isOne();
+      assertThat(result.output()).isEmpty();
+    }
+    assertThat(
+            runCommand("status", "--server", addresses.getFirst().client(), "--connect-timeout=1s")
+                .exitCode())
+        .isOne();
+  }
+
+  @Test
+  void listsAServerThatDoesNotAnswer() throws IOException {
+    CommandResult result =
+        requestStatus(
+            addresses.getFirst(), getCredentialsFile("rail", "monitor"), "--cluster", "--json");
+    JsonNode servers = new ObjectMapper().readTree(result.requireSuccess()).path("servers");
+    assertThat(
+            servers
+                .valueStream()
+                .map(
+                    server ->
+                        server.path("id").asText()
+                            + " "
+                            + server.path("reachable")
+                            + " "
+                            + server.has("error")))
+        .containsExactlyInAnyOrder(
+            "north-1 true false", "north-2 true false", "north-3 false true");
+  }
+
+  @Test
+  void servesProbesToAnyoneAndTheRestToUsers() throws Exception {
+    Credentials monitor = readCredentials("rail", "monitor");
+    String valid = "monitor:" + monitor.password();
+    assertThat(fetch("/health", "").statusCode()).isEqualTo(200);
+    assertThat(fetch("/ready", "").body()).isEqualTo("ready\n");
+    for (String path : List.of("/", "/page.js", "/page.css", "/status", "/metrics")) {
+      assertThat(fetch(path, "").statusCode()).isEqualTo(401);
+      assertThat(
+              fetch(path, "monitor:" + readCredentials("bus", "monitor").password()).statusCode())
+          .isEqualTo(401);
+      assertThat(fetch(path, valid).statusCode()).isEqualTo(200);
+    }
+    assertThat(fetch("/../security/ca.key", valid).statusCode()).isEqualTo(404);
+    assertThat(fetch("/metrics", valid).body())
+        .contains(
+            "meridel_roster_servers 3.0",
+            "process_cpu_seconds_total",
+            "meridel_certificate_expiry_timestamp_seconds",
+            "meridel_peer_sent_frames_total{lane=\"control\",peer_site=\"north\"}");
+  }
+
+  private static HttpResponse<String> fetch(String path, String userAndPassword) throws Exception {
+    HttpRequest.Builder request =
+        HttpRequest.newBuilder(URI.create("https://" + addresses.getFirst().http() + path));
+    if (!userAndPassword.isEmpty()) {
+      request.header(
+          "Authorization",
+          "Basic "
+              + Base64.getEncoder()
+                  .encodeToString(userAndPassword.getBytes(StandardCharsets.UTF_8)));
+    }
+    try (HttpClient client =
+        HttpClient.newBuilder()
+            .proxy(HttpClient.Builder.NO_PROXY)
+            .sslContext(readCredentials("rail", "app").createSslContext())
+            .build()) {
+      return client.send(request.build(), HttpResponse.BodyHandlers.ofString());
+    }
+  }
+
+  private static MeridelClient connect(int serverIndex, String user) {
+    Credentials credentials = readCredentials("rail", user);
+    return MeridelClient.connect(
+        new ClientOptions(addresses.get(serverIndex).client().toString())
+            .setSslContext(credentials.createSslContext())
+            .setCredentials(user, credentials.password()));
+  }
+
+  private static CommandResult requestStatus(
+      ServerConfig server, Path credentialsFile, String... options) {
+    return runCommand(
+        Stream.concat(
+                Stream.of("status", "--server", server.client(), "--credentials", credentialsFile),
+                Stream.of(options))
+            .toArray());
+  }
+
+  private static Path getCredentialsFile(String cluster, String user) {
+    return new SecurityDirectory(directory.resolve(cluster).resolve("security"))
+        .getCredentialsFile(user);
+  }
+
+  private static Credentials readCredentials(String cluster, String user) {
+    return JsonFiles.read(getCredentialsFile(cluster, user), Credentials.class);
+  }
+}

@@ -1,0 +1,190 @@
+package io.meridel.server;
+
+import io.meridel.core.ProtocolNode;
+import io.meridel.core.log.LogConfig;
+import io.meridel.core.log.SegmentedLog;
+import io.meridel.server.config.Address;
+import io.meridel.server.config.LocalConfig;
+import io.meridel.server.config.ServerConfig;
+import io.meridel.server.config.Settings;
+import io.meridel.server.disk.FileDisk;
+import io.meridel.server.encode.PooledBatchEncoder;
+import io.meridel.server.http.HttpEndpoints;
+import io.meridel.server.http.HttpListener;
+import io.meridel.server.loop.NodeLoop;
+import io.meridel.server.net.IoThreads;
+import io.meridel.server.peer.PeerTransport;
+import io.meridel.server.security.Authenticator;
+import io.meridel.server.security.ReloadingAuthenticator;
+import io.meridel.server.security.SecurityDirectory;
+import io.meridel.server.security.Tls;
+import io.meridel.server.session.NativeConnection;
+import io.meridel.server.session.SessionServices;
+import io.meridel.server.status.StatusCollector;
+import io.netty.channel.Channel;
+import java.io.IOException;
+import java.nio.file.Path;
+import java.security.SecureRandom;
+import java.util.ArrayDeque;
+import java.util.ArrayList;
+import java.util.Deque;
+import java.util.List;
+import java.util.Objects;
+import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/** One running server: the node, with its threads, files and listeners. */
+public final class MeridelServer implements AutoCloseable {
+  private static final Logger LOG = LoggerFactory.getLogger("server");
+  private static final long CACHE_BYTES_PER_CORE = 32L << 20;
+  private static final long MAX_CACHE_BYTES = 128L << 20;
+
+  private final LocalConfig config;
+  private final @Nullable Tls tls;
+  private final NodeLoop loop;
+  private final IoThreads io;
+  private final List<Channel> listeners = new ArrayList<>();
+
+  /** Closed newest first, after the node's thread and the I/O threads that use them. */
+  private final Deque<Runnable> resourceClosers = new ArrayDeque<>();
+
+  private @Nullable SessionServices sessions;
+
+  private MeridelServer(LocalConfig config, Consumer<Throwable> failureHandler) {
+    this.config = config;
+    Path securityDirectory = config.getSecurityDirectory();
+    tls =
+        securityDirectory == null
+            ? null
+            : new Tls(new SecurityDirectory(securityDirectory), config.server().id());
+    loop = new NodeLoop("node", failureHandler);
+    io = new IoThreads(config.settings().cores());
+  }
+
+  /**
+   * Recovers the log and opens all listeners. The server may still be catching up on return.
+   *
+   * @param bootstrap see {@link NodeConfig#bootstrap}
+   * @param failureHandler gets a failure of the node or the disk, and must stop the process
+   */
+  public static MeridelServer start(
+      LocalConfig config, boolean bootstrap, Consumer<Throwable> failureHandler)
+      throws IOException {
+    MeridelServer server = new MeridelServer(config, failureHandler);
+    try {
+      server.open(bootstrap, failureHandler);
+      return server;
+    } catch (IOException | RuntimeException e) {
+      server.close();
+      throw e;
+    }
+  }
+
+  /** Stops the server. Clients resend at another server whatever has no acknowledgement yet. */
+  @Override
+  public void close() {
+    listeners.forEach(listener -> listener.close().awaitUninterruptibly());
+    listeners.clear();
+    // The node's thread posts to the I/O threads, which reject tasks once they are closed.
+    loop.close();
+    io.close();
+    while (!resourceClosers.isEmpty()) {
+      resourceClosers.pop().run();
+    }
+  }
+
+  private void open(boolean bootstrap, Consumer<Throwable> failureHandler) throws IOException {
+    ServerConfig addresses = config.server();
+    Authenticator authenticator = openAuthenticator();
+    FileDisk disk =
+        new FileDisk(config.getDataDirectory(), config.settings().directIo(), loop, failureHandler);
+    resourceClosers.push(disk::close);
+    PooledBatchEncoder encoder = new PooledBatchEncoder(config.settings(), loop, io.getAllocator());
+    resourceClosers.push(encoder::close);
+
+    PeerTransport transport = new PeerTransport(config, loop, io, tls);
+    StatusCollector status =
+        new StatusCollector(
+            config,
+            loop,
+            io,
+            transport.getTraffic(),
+            tls,
+            () -> Objects.requireNonNull(sessions).getUsage());
+    SessionServices services =
+        new SessionServices(
+            new ServerContext(config, loop, io, authenticator, status::collectJson));
+    sessions = services;
+    resourceClosers.push(services::close);
+    // The transport flushes before the sessions' hooks, for latency, and again for what they send.
+    loop.addCycleHook(transport::flush);
+
+    // Recovery can take long, and a supervisor must see the process as healthy meanwhile.
+    listenForClients(
+        addresses.http(),
+        new HttpListener(new HttpEndpoints(loop, status), authenticator)::initializeChannel);
+    SecureRandom random = new SecureRandom();
+    SegmentedLog log = new SegmentedLog(createLogConfig(), disk, random);
+    loop.start(
+        (listener, nowMicros) ->
+            new ProtocolNode(
+                config.createNodeConfig(bootstrap),
+                log,
+                transport,
+                encoder,
+                random,
+                listener,
+                nowMicros));
+
+    listen(addresses.peer(), transport::initializeChannel);
+    listenForClients(
+        addresses.client(), channel -> NativeConnection.initializeChannel(channel, services));
+    LOG.info(
+        "{} of cluster {} listens on peer {}, client {}, MQTT {}, HTTP {}; TLS and authentication are {}",
+        addresses.id(),
+        config.cluster().clusterId(),
+        addresses.peer(),
+        addresses.client(),
+        Objects.toString(addresses.mqtt(), "off"),
+        Objects.toString(addresses.http(), "off"),
+        tls == null ? "off" : "on");
+  }
+
+  private Authenticator openAuthenticator() {
+    Path directory = config.getSecurityDirectory();
+    if (directory == null) {
+      return Authenticator.ALLOW_ALL;
+    }
+    ReloadingAuthenticator authenticator =
+        new ReloadingAuthenticator(new SecurityDirectory(directory));
+    resourceClosers.push(authenticator::close);
+    return authenticator;
+  }
+
+  private LogConfig createLogConfig() {
+    Settings settings = config.settings();
+    return LogConfig.createDefault(
+            config.cluster().computeClusterId(), config.server().id(), settings.logBudget().bytes())
+        .withCacheBytes(Math.min(MAX_CACHE_BYTES, settings.cores() * CACHE_BYTES_PER_CORE));
+  }
+
+  private void listenForClients(@Nullable Address address, Consumer<Channel> initializer)
+      throws IOException {
+    if (address != null) {
+      listen(
+          address,
+          channel -> {
+            if (tls != null) {
+              channel.pipeline().addLast(tls.createClientAcceptorHandler(channel.alloc()));
+            }
+            initializer.accept(channel);
+          });
+    }
+  }
+
+  private void listen(Address address, Consumer<Channel> initializer) throws IOException {
+    listeners.add(io.listen(config.server().getBindAddress(address).resolve(), initializer));
+  }
+}
