@@ -117,6 +117,14 @@ public final class PublishSession {
     }
   }
 
+  /** Throws {@link InvalidMessageException} unless {@code permissions} allow {@code subject}. */
+  public static void checkPermission(Permissions permissions, String subject) {
+    if (!permissions.canPublishAll() && !permissions.canPublish(subject)) {
+      throw new InvalidMessageException(
+          RefusalReason.NOT_AUTHORIZED, "no permission to publish to " + subject);
+    }
+  }
+
   private void validateRun(Permissions permissions, int count, Frontier token, SharedBuffer block) {
     if (token.size() > SessionConfig.MAX_TOKEN_ENTRIES) {
       throw new InvalidMessageException(
@@ -130,10 +138,7 @@ public final class PublishSession {
     if (!permissions.canPublishAll()) {
       MessageReader reader = MessageBlock.parse(block).createReader();
       while (reader.advance()) {
-        if (!permissions.canPublish(reader.getSubject())) {
-          throw new InvalidMessageException(
-              RefusalReason.NOT_AUTHORIZED, "no permission to publish to " + reader.getSubject());
-        }
+        checkPermission(permissions, reader.getSubject());
       }
     }
   }

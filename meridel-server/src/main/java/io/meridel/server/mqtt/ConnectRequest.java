@@ -1,0 +1,148 @@
+package io.meridel.server.mqtt;
+
+import io.meridel.core.Subscription;
+import io.meridel.server.security.Permissions;
+import io.meridel.server.session.SessionConfig;
+import io.meridel.server.session.SessionServices;
+import io.meridel.wire.Frontier;
+import io.meridel.wire.ProducerId;
+import io.netty.handler.codec.mqtt.MqttConnectMessage;
+import io.netty.handler.codec.mqtt.MqttConnectPayload;
+import io.netty.handler.codec.mqtt.MqttConnectReturnCode;
+import io.netty.handler.codec.mqtt.MqttConnectVariableHeader;
+import io.netty.handler.codec.mqtt.MqttFixedHeader;
+import io.netty.handler.codec.mqtt.MqttMessageType;
+import io.netty.handler.codec.mqtt.MqttProperties;
+import io.netty.handler.codec.mqtt.MqttQoS;
+import io.netty.handler.codec.mqtt.MqttReasonCodes.Disconnect;
+import io.netty.handler.codec.mqtt.MqttVersion;
+import java.nio.ByteBuffer;
+import java.nio.charset.StandardCharsets;
+import java.util.Objects;
+import java.util.UUID;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * A validated and authenticated CONNECT packet.
+ *
+ * @param expirySeconds the requested life of the session after the connection
+ * @param from the start of the session's subscriptions, or null
+ * @param producer the named producer of the connection's messages, or null
+ */
+record ConnectRequest(
+    String user,
+    Permissions permissions,
+    String clientId,
+    boolean clientIdAssigned,
+    boolean cleanStart,
+    int keepAliveSeconds,
+    long expirySeconds,
+    int receiveMaximum,
+    Frontier after,
+    Subscription.@Nullable Start from,
+    @Nullable ProducerId producer,
+    @Nullable Will will) {
+  private static final int MAX_CLIENT_ID_CHARACTERS = 256;
+  private static final long NEVER_EXPIRES = 0xFFFF_FFFFL;
+
+  /** The message to publish if the connection ends without a normal DISCONNECT. */
+  record Will(Publication message, long delaySeconds) {}
+
+  static ConnectRequest parse(MqttConnectMessage packet, SessionServices services) {
+    MqttConnectVariableHeader header = packet.variableHeader();
+    boolean version5 = header.version() == MqttVersion.MQTT_5.protocolLevel();
+    PacketProperties properties = new PacketProperties(header.properties());
+    checkHeader(header, version5, properties);
+    String clientId = packet.payload().clientIdentifier();
+    if (clientId.length() > MAX_CLIENT_ID_CHARACTERS
+        || (clientId.isEmpty() && !version5 && !header.isCleanSession())) {
+      throw new MqttException(
+          MqttConnectReturnCode.CONNECTION_REFUSED_CLIENT_IDENTIFIER_NOT_VALID,
+          "client identifier length "
+              + clientId.length()
+              + " is outside 1.."
+              + MAX_CLIENT_ID_CHARACTERS);
+    }
+    String user = Objects.requireNonNullElse(packet.payload().userName(), "");
+    byte[] password = Objects.requireNonNullElse(packet.payload().passwordInBytes(), new byte[0]);
+    Permissions permissions =
+        services
+            .getAuthenticator()
+            .authenticate(user, new String(password, StandardCharsets.UTF_8));
+    if (permissions == null) {
+      throw new MqttException(
+          MqttConnectReturnCode.CONNECTION_REFUSED_BAD_USERNAME_OR_PASSWORD,
+          "wrong or missing user or password");
+    }
+    SessionConfig config = services.getConfig();
+    return new ConnectRequest(
+        user,
+        permissions,
+        clientId.isEmpty() ? UUID.randomUUID().toString() : clientId,
+        clientId.isEmpty(),
+        header.isCleanSession(),
+        header.keepAliveTimeSeconds(),
+        properties.getInteger(
+            MqttProperties.SESSION_EXPIRY_INTERVAL,
+            version5 || header.isCleanSession() ? 0 : NEVER_EXPIRES),
+        (int)
+            properties.getPositiveInteger(
+                MqttProperties.RECEIVE_MAXIMUM, "Receive Maximum", Character.MAX_VALUE),
+        properties.parseAfter(config.clusterId()),
+        properties.parseFrom(config.clusterId()),
+        properties.parseProducer(),
+        header.isWillFlag() ? parseWill(packet, config, permissions) : null);
+  }
+
+  private static void checkHeader(
+      MqttConnectVariableHeader header, boolean version5, PacketProperties properties) {
+    if (!version5 && header.version() != MqttVersion.MQTT_3_1_1.protocolLevel()) {
+      throw new MqttException(
+          MqttConnectReturnCode.CONNECTION_REFUSED_UNSUPPORTED_PROTOCOL_VERSION,
+          "protocol level " + header.version() + " is not supported; expected 4 (3.1.1) or 5");
+    }
+    if (header.willQos() > 2
+        || (!header.isWillFlag() && (header.willQos() != 0 || header.isWillRetain()))) {
+      throw new MqttException(Disconnect.MALFORMED_PACKET, "invalid will flags");
+    }
+    if (!version5 && header.hasPassword() && !header.hasUserName()) {
+      throw new MqttException(Disconnect.MALFORMED_PACKET, "a password needs a user name");
+    }
+    if (properties.contains(MqttProperties.AUTHENTICATION_METHOD)) {
+      throw new MqttException(
+          MqttConnectReturnCode.CONNECTION_REFUSED_BAD_AUTHENTICATION_METHOD,
+          "enhanced authentication is unavailable; send a user name and a password");
+    }
+    if (properties.parseSequence() != 0) {
+      throw MqttException.createRejection(
+          "user property \"sequence\" belongs on each PUBLISH, not on CONNECT");
+    }
+  }
+
+  private static Will parseWill(
+      MqttConnectMessage packet, SessionConfig config, Permissions permissions) {
+    MqttConnectVariableHeader header = packet.variableHeader();
+    MqttConnectPayload payload = packet.payload();
+    if (payload.willTopic() == null) {
+      throw new MqttException(Disconnect.TOPIC_NAME_INVALID, "the will topic is too long");
+    }
+    MqttFixedHeader flags =
+        new MqttFixedHeader(
+            MqttMessageType.PUBLISH,
+            false,
+            MqttQoS.valueOf(header.willQos()),
+            header.isWillRetain(),
+            0);
+    return new Will(
+        Publication.parse(
+            config,
+            permissions,
+            null,
+            flags,
+            payload.willTopic(),
+            payload.willProperties(),
+            ByteBuffer.wrap(payload.willMessageInBytes())),
+        new PacketProperties(payload.willProperties())
+            .getInteger(MqttProperties.WILL_DELAY_INTERVAL, 0));
+  }
+}

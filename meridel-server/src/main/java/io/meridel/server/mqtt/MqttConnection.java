@@ -1,0 +1,211 @@
+package io.meridel.server.mqtt;
+
+import io.meridel.server.loop.NodeLoop;
+import io.meridel.server.session.ClientChannel;
+import io.meridel.server.session.SessionException;
+import io.meridel.server.session.Tasks;
+import io.meridel.wire.RefusalReason;
+import io.meridel.wire.message.InvalidMessageException;
+import io.netty.channel.Channel;
+import io.netty.channel.ChannelHandlerContext;
+import io.netty.channel.ChannelInboundHandlerAdapter;
+import io.netty.handler.codec.DecoderException;
+import io.netty.handler.codec.TooLongFrameException;
+import io.netty.handler.codec.mqtt.MqttConnectMessage;
+import io.netty.handler.codec.mqtt.MqttConnectReturnCode;
+import io.netty.handler.codec.mqtt.MqttConnectVariableHeader;
+import io.netty.handler.codec.mqtt.MqttDecoder;
+import io.netty.handler.codec.mqtt.MqttMessage;
+import io.netty.handler.codec.mqtt.MqttReasonCodes.Disconnect;
+import io.netty.handler.codec.mqtt.MqttUnacceptableProtocolVersionException;
+import io.netty.util.ReferenceCountUtil;
+import java.io.IOException;
+import java.util.ArrayDeque;
+import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/** One MQTT connection: runs the handshake and then passes packets to its session. */
+final class MqttConnection extends ChannelInboundHandlerAdapter {
+  /** The bound on a packet before authentication. */
+  static final int MAX_CONNECT_BYTES = 128 << 10;
+
+  private static final Logger LOG = LoggerFactory.getLogger(MqttConnection.class);
+
+  /** MQTT allows one and a half times the Keep Alive. */
+  private static final long IDLE_MILLIS_PER_KEEP_ALIVE_SECOND = 1_500;
+
+  private final MqttServer server;
+  private final Channel channel;
+  private final MqttDecoder decoder;
+  private final ClientChannel client;
+  private final PacketWriter writer;
+
+  /** Packets that were read together with CONNECT. Reading pauses until they are handled. */
+  private final ArrayDeque<MqttMessage> earlyPackets = new ArrayDeque<>();
+
+  private boolean connectReceived;
+  private @Nullable MqttSession session;
+
+  MqttConnection(MqttServer server, Channel channel, MqttDecoder decoder) {
+    this.server = server;
+    this.channel = channel;
+    this.decoder = decoder;
+    this.client = new ClientChannel(channel, server.services);
+    this.writer = new PacketWriter(client);
+  }
+
+  @Override
+  public void channelRead(ChannelHandlerContext context, Object message) {
+    MqttMessage packet = (MqttMessage) message;
+    if (connectReceived && session == null && !client.isClosing()) {
+      earlyPackets.add(packet);
+    } else {
+      consumePacket(packet);
+    }
+  }
+
+  @Override
+  public void channelReadComplete(ChannelHandlerContext context) {
+    if (session != null && !client.isClosing()) {
+      session.flush();
+    }
+  }
+
+  @Override
+  public void channelWritabilityChanged(ChannelHandlerContext context) {
+    // A write can raise this event, so the session continues in a task of its own.
+    MqttSession current = session;
+    if (current != null && client.isWritable()) {
+      Tasks.post(channel.eventLoop(), () -> runGuarded(current::resumeDelivery));
+    }
+  }
+
+  @Override
+  public void channelInactive(ChannelHandlerContext context) {
+    earlyPackets.forEach(ReferenceCountUtil::release);
+    earlyPackets.clear();
+    if (session != null) {
+      session.detach(writer);
+    }
+  }
+
+  /** Only the socket and TLS raise exceptions here; the decoder reports failures in packets. */
+  @Override
+  public void exceptionCaught(ChannelHandlerContext context, Throwable cause) {
+    if (cause instanceof IOException || cause instanceof DecoderException) {
+      LOG.debug("connection from {} failed: {}", channel.remoteAddress(), cause.toString());
+    } else {
+      LOG.error("connection from {} failed", channel.remoteAddress(), cause);
+    }
+    client.abort();
+  }
+
+  private void consumePacket(MqttMessage packet) {
+    try {
+      if (!client.isClosing()) {
+        client.recordPacket();
+        runGuarded(() -> handlePacket(packet));
+      }
+    } finally {
+      ReferenceCountUtil.release(packet);
+    }
+  }
+
+  private void handlePacket(MqttMessage packet) {
+    if (session == null && packet.variableHeader() instanceof MqttConnectVariableHeader header) {
+      writer.configure(header);
+    }
+    if (packet.decoderResult().isFailure()) {
+      throw convertDecoderFailure(packet.decoderResult().cause());
+    } else if (session != null) {
+      session.handlePacket(writer, packet);
+    } else if (packet instanceof MqttConnectMessage connect) {
+      handleConnect(connect);
+    } else {
+      throw MqttException.createProtocolError(
+          "the first packet is " + packet.fixedHeader().messageType() + ", expected CONNECT");
+    }
+  }
+
+  /**
+   * A stock client carries no token between connections. Waiting for what the component has
+   * acknowledged orders its next messages after those that it sent through another server.
+   */
+  private void handleConnect(MqttConnectMessage packet) {
+    ConnectRequest request = ConnectRequest.parse(packet, server.services);
+    client.checkAdmission();
+    connectReceived = true;
+    decoder.setMaxBytesInMessage(server.maxPacketBytes);
+    client.setPaused(ClientChannel.PauseReason.HANDSHAKE, true);
+    client.setIdleTimeout(0, client::abort);
+    NodeLoop loop = server.services.getLoop();
+    loop.execute(
+        () ->
+            loop.getNode()
+                .awaitComponent(() -> Tasks.post(channel.eventLoop(), () -> attach(request))));
+  }
+
+  private void attach(ConnectRequest request) {
+    if (client.isClosing()) {
+      return;
+    }
+    MqttSession target =
+        server.sessions.computeIfAbsent(
+            new MqttServer.SessionKey(request.user(), request.clientId()),
+            key -> new MqttSession(server, key, channel.eventLoop()));
+    if (!target.getExecutor().inEventLoop()) {
+      // The session may end during the move, so it is looked up again.
+      channel
+          .deregister()
+          .addListener(
+              _ -> target.getExecutor().register(channel).addListener(_ -> attach(request)));
+      return;
+    }
+    session = target;
+    client.setIdleTimeout(
+        request.keepAliveSeconds() * IDLE_MILLIS_PER_KEEP_ALIVE_SECOND,
+        () ->
+            fail(
+                new MqttException(
+                    Disconnect.KEEP_ALIVE_TIMEOUT,
+                    "no packet within 1.5 times Keep Alive " + request.keepAliveSeconds() + " s")));
+    runGuarded(() -> target.attach(writer, request));
+    while (!earlyPackets.isEmpty()) {
+      consumePacket(earlyPackets.remove());
+    }
+    target.flush();
+    client.setPaused(ClientChannel.PauseReason.HANDSHAKE, false);
+  }
+
+  private void runGuarded(Runnable action) {
+    try {
+      action.run();
+    } catch (MqttException e) {
+      fail(e);
+    } catch (SessionException e) {
+      fail(MqttException.fromFailure(e));
+    } catch (InvalidMessageException e) {
+      fail(MqttException.fromRefusal(e.getReason(), String.valueOf(e.getMessage())));
+    }
+  }
+
+  private void fail(MqttException cause) {
+    if (session != null) {
+      session.fail(writer, cause);
+    } else {
+      server.closeConnection(writer, cause);
+    }
+  }
+
+  private MqttException convertDecoderFailure(Throwable cause) {
+    String message = String.valueOf(cause.getMessage());
+    if (cause instanceof TooLongFrameException) {
+      return MqttException.fromRefusal(RefusalReason.TOO_LARGE, message);
+    } else if (cause instanceof MqttUnacceptableProtocolVersionException && session == null) {
+      return new MqttException(
+          MqttConnectReturnCode.CONNECTION_REFUSED_UNSUPPORTED_PROTOCOL_VERSION, message);
+    }
+    return new MqttException(Disconnect.MALFORMED_PACKET, message);
+  }
+}

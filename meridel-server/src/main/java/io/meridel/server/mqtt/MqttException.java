@@ -1,0 +1,71 @@
+package io.meridel.server.mqtt;
+
+import io.meridel.server.session.SessionException;
+import io.meridel.wire.RefusalReason;
+import io.netty.handler.codec.mqtt.MqttConnectReturnCode;
+import io.netty.handler.codec.mqtt.MqttReasonCodes.Disconnect;
+
+/** Ends a connection. An MQTT 5 client gets the reason code and the message. */
+final class MqttException extends RuntimeException {
+  private static final long serialVersionUID = 1;
+
+  private final byte reasonCode;
+
+  MqttException(Disconnect reason, String message) {
+    this(reason.byteValue(), message);
+  }
+
+  /** For the MQTT 5 reason codes that only CONNACK has. */
+  MqttException(MqttConnectReturnCode reason, String message) {
+    this(reason.byteValue(), message);
+  }
+
+  private MqttException(byte reasonCode, String message) {
+    super(message, null, false, false);
+    this.reasonCode = reasonCode;
+  }
+
+  /** The message starts with the refusal's code, such as {@code budget_full}. */
+  static MqttException fromRefusal(RefusalReason reason, String detail) {
+    Disconnect code =
+        switch (reason) {
+          case BUDGET_FULL, DISK_FULL, TOO_MANY_SIDE_STREAMS -> Disconnect.QUOTA_EXCEEDED;
+          case TOO_LARGE -> Disconnect.PACKET_TOO_LARGE;
+          case NOT_AUTHORIZED -> Disconnect.NOT_AUTHORIZED;
+          case INVALID_MESSAGE -> Disconnect.TOPIC_NAME_INVALID;
+          case NO_SECOND_SERVER, CATCHING_UP -> Disconnect.SERVER_BUSY;
+          case DRAINING, RETIRED -> Disconnect.USE_ANOTHER_SERVER;
+          default -> Disconnect.IMPLEMENTATION_SPECIFIC_ERROR;
+        };
+    return new MqttException(code, reason.getCode() + (detail.isEmpty() ? "" : ": " + detail));
+  }
+
+  static MqttException fromFailure(SessionException failure) {
+    Disconnect code =
+        switch (failure.getCode()) {
+          case LIMIT_EXCEEDED -> Disconnect.QUOTA_EXCEEDED;
+          case NOT_AUTHORIZED -> Disconnect.NOT_AUTHORIZED;
+          case UNAVAILABLE -> Disconnect.USE_ANOTHER_SERVER;
+          default -> Disconnect.IMPLEMENTATION_SPECIFIC_ERROR;
+        };
+    return new MqttException(code, failure.getCode().getCode() + ": " + failure.getMessage());
+  }
+
+  static MqttException createProtocolError(String message) {
+    return new MqttException(Disconnect.PROTOCOL_ERROR, message);
+  }
+
+  /** For a packet that is valid MQTT but that this server does not accept. */
+  static MqttException createRejection(String message) {
+    return new MqttException(Disconnect.IMPLEMENTATION_SPECIFIC_ERROR, message);
+  }
+
+  byte getReasonCode() {
+    return reasonCode;
+  }
+
+  @Override
+  public String getMessage() {
+    return String.valueOf(super.getMessage());
+  }
+}

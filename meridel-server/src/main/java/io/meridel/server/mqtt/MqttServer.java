@@ -1,0 +1,69 @@
+package io.meridel.server.mqtt;
+
+import io.meridel.server.session.Quota;
+import io.meridel.server.session.SessionConfig;
+import io.meridel.server.session.SessionServices;
+import io.meridel.wire.message.MessageLimits;
+import io.netty.channel.Channel;
+import io.netty.handler.codec.mqtt.MqttDecoder;
+import io.netty.handler.codec.mqtt.MqttEncoder;
+import java.util.Map;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.TimeUnit;
+import java.util.concurrent.atomic.AtomicLong;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/** The MQTT 5 and 3.1.1 listener of one server, and its sessions. */
+public final class MqttServer {
+  private static final Logger LOG = LoggerFactory.getLogger(MqttServer.class);
+  private static final long LOG_INTERVAL_NANOS = TimeUnit.SECONDS.toNanos(1);
+
+  final SessionServices services;
+  final Map<SessionKey, MqttSession> sessions = new ConcurrentHashMap<>();
+  final Quota inFlightBytes;
+  final Quota offlineBytes;
+  final int maxPacketBytes;
+
+  private final AtomicLong lastLogNanos = new AtomicLong(System.nanoTime() - LOG_INTERVAL_NANOS);
+
+  /** A client identifier is private to its user, so no user can take over another's session. */
+  record SessionKey(String user, String clientId) {}
+
+  public MqttServer(SessionServices services) {
+    this.services = services;
+    SessionConfig config = services.getConfig();
+    inFlightBytes =
+        new Quota("bytes that MQTT clients have not acknowledged", config.bufferBytes());
+    offlineBytes = new Quota("bytes of disconnected MQTT sessions", config.bufferBytes());
+    MessageLimits limits = config.messageLimits();
+    maxPacketBytes =
+        limits.maxPayloadBytes() + limits.maxSubjectBytes() + MessageLimits.MAX_HEADERS_BYTES;
+  }
+
+  /** Adds the protocol's handlers to an accepted channel, after its TLS handler if it has one. */
+  public void initializeChannel(Channel channel) {
+    MqttDecoder decoder = new MqttDecoder(MqttConnection.MAX_CONNECT_BYTES);
+    channel
+        .pipeline()
+        .addLast(decoder, MqttEncoder.INSTANCE, new MqttConnection(this, channel, decoder));
+  }
+
+  /** Returns the number of sessions, connected or not. */
+  public int getSessionCount() {
+    return sessions.size();
+  }
+
+  /** MQTT 3.1.1 cannot tell a client the cause, so it is logged, at most once a second. */
+  void closeConnection(PacketWriter writer, MqttException cause) {
+    long now = System.nanoTime();
+    long previous = lastLogNanos.get();
+    if (now - previous >= LOG_INTERVAL_NANOS && lastLogNanos.compareAndSet(previous, now)) {
+      LOG.info(
+          "closing the MQTT connection from {}: {}",
+          writer.getClient().getChannel().remoteAddress(),
+          HeaderMapping.sanitize(cause.getMessage()));
+    }
+    writer.close(cause);
+  }
+}

@@ -1,0 +1,230 @@
+package io.meridel.server.mqtt;
+
+import io.meridel.server.session.ClientChannel;
+import io.netty.buffer.ByteBufUtil;
+import io.netty.buffer.Unpooled;
+import io.netty.handler.codec.mqtt.MqttConnAckMessage;
+import io.netty.handler.codec.mqtt.MqttConnAckVariableHeader;
+import io.netty.handler.codec.mqtt.MqttConnectReturnCode;
+import io.netty.handler.codec.mqtt.MqttConnectVariableHeader;
+import io.netty.handler.codec.mqtt.MqttFixedHeader;
+import io.netty.handler.codec.mqtt.MqttMessage;
+import io.netty.handler.codec.mqtt.MqttMessageIdAndPropertiesVariableHeader;
+import io.netty.handler.codec.mqtt.MqttMessageType;
+import io.netty.handler.codec.mqtt.MqttProperties;
+import io.netty.handler.codec.mqtt.MqttProperties.StringPair;
+import io.netty.handler.codec.mqtt.MqttProperties.StringProperty;
+import io.netty.handler.codec.mqtt.MqttPubReplyMessageVariableHeader;
+import io.netty.handler.codec.mqtt.MqttPublishMessage;
+import io.netty.handler.codec.mqtt.MqttPublishVariableHeader;
+import io.netty.handler.codec.mqtt.MqttQoS;
+import io.netty.handler.codec.mqtt.MqttReasonCodeAndPropertiesVariableHeader;
+import io.netty.handler.codec.mqtt.MqttReasonCodes;
+import io.netty.handler.codec.mqtt.MqttReasonCodes.Disconnect;
+import io.netty.handler.codec.mqtt.MqttSubAckMessage;
+import io.netty.handler.codec.mqtt.MqttSubAckPayload;
+import io.netty.handler.codec.mqtt.MqttUnsubAckMessage;
+import io.netty.handler.codec.mqtt.MqttUnsubAckPayload;
+import io.netty.handler.codec.mqtt.MqttVersion;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
+/** Writes the packets of one connection, in the version and within the limits of its CONNECT. */
+final class PacketWriter {
+  private static final int MAX_FIXED_HEADER_BYTES = 5;
+  private static final int MAX_VARINT_BYTES = 4;
+  private static final int MAX_REASON_CHARACTERS = 512;
+
+  private final ClientChannel client;
+  private boolean version5;
+  private boolean problemInformationAllowed;
+  private long maxPacketBytes = Long.MAX_VALUE;
+  private boolean accepted;
+
+  PacketWriter(ClientChannel client) {
+    this.client = client;
+  }
+
+  void configure(MqttConnectVariableHeader header) {
+    version5 = header.version() == MqttVersion.MQTT_5.protocolLevel();
+    PacketProperties properties = new PacketProperties(header.properties());
+    problemInformationAllowed =
+        version5 && properties.getInteger(MqttProperties.REQUEST_PROBLEM_INFORMATION, 1) != 0;
+    maxPacketBytes =
+        properties.getPositiveInteger(
+            MqttProperties.MAXIMUM_PACKET_SIZE, "Maximum Packet Size", Long.MAX_VALUE);
+  }
+
+  ClientChannel getClient() {
+    return client;
+  }
+
+  boolean isVersion5() {
+    return version5;
+  }
+
+  /** Returns whether acknowledgements may have user properties and reason strings. */
+  boolean isProblemInformationAllowed() {
+    return problemInformationAllowed;
+  }
+
+  void writeConnectAck(boolean sessionPresent, MqttProperties properties) {
+    accepted = true;
+    writeConnectAck(MqttConnectReturnCode.CONNECTION_ACCEPTED, sessionPresent, properties);
+  }
+
+  /** Throws if the packet is over the client's limit: MQTT would drop it, which skips a message. */
+  void writePublish(
+      String topic,
+      int qos,
+      int packetId,
+      boolean duplicate,
+      MqttProperties properties,
+      byte[] payload) {
+    if (maxPacketBytes != Long.MAX_VALUE
+        && !fits(2 * Short.BYTES + ByteBufUtil.utf8Bytes(topic) + payload.length, properties)) {
+      throw new MqttException(
+          Disconnect.PACKET_TOO_LARGE,
+          "the next message, with a payload of "
+              + payload.length
+              + " bytes, exceeds Maximum Packet Size "
+              + maxPacketBytes);
+    }
+    client.write(
+        new MqttPublishMessage(
+            new MqttFixedHeader(MqttMessageType.PUBLISH, duplicate, MqttQoS.valueOf(qos), false, 0),
+            new MqttPublishVariableHeader(topic, packetId, properties),
+            Unpooled.wrappedBuffer(payload)));
+  }
+
+  /** Writes a PUBACK, PUBREC, PUBREL or PUBCOMP. */
+  void writeReply(MqttMessageType type, int packetId, byte reasonCode, MqttProperties properties) {
+    client.write(
+        new MqttMessage(
+            createHeader(type),
+            new MqttPubReplyMessageVariableHeader(
+                packetId, reasonCode, omitIfTooLarge(Short.BYTES + 1, properties))));
+  }
+
+  void writeReply(MqttMessageType type, int packetId) {
+    writeReply(
+        type,
+        packetId,
+        MqttPubReplyMessageVariableHeader.REASON_CODE_OK,
+        MqttProperties.NO_PROPERTIES);
+  }
+
+  /** {@code reason} is empty, or says why a filter was rejected. */
+  void writeSubscribeAck(int packetId, List<MqttReasonCodes.SubAck> codes, String reason) {
+    MqttProperties properties =
+        reason.isEmpty() || !problemInformationAllowed
+            ? MqttProperties.NO_PROPERTIES
+            : omitIfTooLarge(Short.BYTES + codes.size(), createReason(reason));
+    int failure = Byte.toUnsignedInt(MqttReasonCodes.SubAck.UNSPECIFIED_ERROR.byteValue());
+    int[] values =
+        codes.stream()
+            .mapToInt(code -> Byte.toUnsignedInt(code.byteValue()))
+            .map(value -> version5 ? value : Math.min(value, failure))
+            .toArray();
+    client.write(
+        new MqttSubAckMessage(
+            createHeader(MqttMessageType.SUBACK),
+            new MqttMessageIdAndPropertiesVariableHeader(packetId, properties),
+            new MqttSubAckPayload(values)));
+  }
+
+  void writeUnsubscribeAck(int packetId, List<MqttReasonCodes.UnsubAck> codes) {
+    client.write(
+        new MqttUnsubAckMessage(
+            createHeader(MqttMessageType.UNSUBACK),
+            new MqttMessageIdAndPropertiesVariableHeader(packetId, MqttProperties.NO_PROPERTIES),
+            new MqttUnsubAckPayload(
+                codes.stream().map(code -> (short) code.byteValue()).toList())));
+  }
+
+  /** Closes the connection after the packet, if any, with which this version can give the cause. */
+  void close(MqttException cause) {
+    MqttProperties properties = omitIfTooLarge(Short.BYTES, createReason(cause.getMessage()));
+    if (accepted && version5) {
+      client.write(
+          new MqttMessage(
+              createHeader(MqttMessageType.DISCONNECT),
+              new MqttReasonCodeAndPropertiesVariableHeader(cause.getReasonCode(), properties)));
+    } else if (!accepted) {
+      MqttConnectReturnCode code = MqttConnectReturnCode.valueOf(cause.getReasonCode());
+      MqttConnectReturnCode versionCode = version5 ? code : convertToVersion3(code);
+      if (versionCode != null) {
+        writeConnectAck(versionCode, false, properties);
+      }
+    }
+    client.closeAfterWrites();
+  }
+
+  private void writeConnectAck(
+      MqttConnectReturnCode code, boolean sessionPresent, MqttProperties properties) {
+    client.write(
+        new MqttConnAckMessage(
+            createHeader(MqttMessageType.CONNACK),
+            new MqttConnAckVariableHeader(code, sessionPresent, properties)));
+  }
+
+  /** Returns null for a protocol violation, which MQTT 3.1.1 answers with no CONNACK. */
+  private static @Nullable MqttConnectReturnCode convertToVersion3(MqttConnectReturnCode code) {
+    return switch (code) {
+      case CONNECTION_REFUSED_MALFORMED_PACKET,
+          CONNECTION_REFUSED_PROTOCOL_ERROR,
+          CONNECTION_REFUSED_PACKET_TOO_LARGE ->
+          null;
+      case CONNECTION_REFUSED_UNSUPPORTED_PROTOCOL_VERSION ->
+          MqttConnectReturnCode.CONNECTION_REFUSED_UNACCEPTABLE_PROTOCOL_VERSION;
+      case CONNECTION_REFUSED_CLIENT_IDENTIFIER_NOT_VALID ->
+          MqttConnectReturnCode.CONNECTION_REFUSED_IDENTIFIER_REJECTED;
+      case CONNECTION_REFUSED_BAD_USERNAME_OR_PASSWORD ->
+          MqttConnectReturnCode.CONNECTION_REFUSED_BAD_USER_NAME_OR_PASSWORD;
+      case CONNECTION_REFUSED_QUOTA_EXCEEDED, CONNECTION_REFUSED_UNSPECIFIED_ERROR ->
+          MqttConnectReturnCode.CONNECTION_REFUSED_SERVER_UNAVAILABLE;
+      default -> MqttConnectReturnCode.CONNECTION_REFUSED_NOT_AUTHORIZED;
+    };
+  }
+
+  private MqttProperties omitIfTooLarge(int otherBytes, MqttProperties properties) {
+    return maxPacketBytes == Long.MAX_VALUE || fits(otherBytes, properties)
+        ? properties
+        : MqttProperties.NO_PROPERTIES;
+  }
+
+  /** Counts every variable-length integer at its maximum, which overestimates by a few bytes. */
+  private boolean fits(int otherBytes, MqttProperties properties) {
+    long bytes = MAX_FIXED_HEADER_BYTES + MAX_VARINT_BYTES + (long) otherBytes;
+    for (MqttProperties.MqttProperty<?> property : properties.listAll()) {
+      switch (property) {
+        case MqttProperties.UserProperties pairs -> {
+          for (StringPair pair : pairs.value()) {
+            bytes +=
+                1
+                    + 2 * Short.BYTES
+                    + ByteBufUtil.utf8Bytes(pair.key)
+                    + ByteBufUtil.utf8Bytes(pair.value);
+          }
+        }
+        case StringProperty text -> bytes += 1 + Short.BYTES + ByteBufUtil.utf8Bytes(text.value());
+        case MqttProperties.BinaryProperty data -> bytes += 1 + Short.BYTES + data.value().length;
+        default -> bytes += 1 + MAX_VARINT_BYTES;
+      }
+    }
+    return bytes <= maxPacketBytes;
+  }
+
+  private static MqttProperties createReason(String reason) {
+    MqttProperties properties = new MqttProperties();
+    String shortened = reason.substring(0, Math.min(reason.length(), MAX_REASON_CHARACTERS));
+    properties.add(
+        new StringProperty(MqttProperties.REASON_STRING, HeaderMapping.sanitize(shortened)));
+    return properties;
+  }
+
+  private static MqttFixedHeader createHeader(MqttMessageType type) {
+    MqttQoS flags = type == MqttMessageType.PUBREL ? MqttQoS.AT_LEAST_ONCE : MqttQoS.AT_MOST_ONCE;
+    return new MqttFixedHeader(type, false, flags, false, 0);
+  }
+}

@@ -1,0 +1,100 @@
+package io.meridel.server.mqtt;
+
+import io.meridel.server.security.Permissions;
+import io.meridel.server.session.PublishSession;
+import io.meridel.server.session.SessionConfig;
+import io.meridel.wire.Frontier;
+import io.meridel.wire.ProducerId;
+import io.meridel.wire.message.Header;
+import io.meridel.wire.message.MessageBlock;
+import io.meridel.wire.message.Subjects;
+import io.netty.handler.codec.mqtt.MqttFixedHeader;
+import io.netty.handler.codec.mqtt.MqttProperties;
+import io.netty.handler.codec.mqtt.MqttQoS;
+import io.netty.handler.codec.mqtt.MqttReasonCodes.Disconnect;
+import java.nio.ByteBuffer;
+import java.util.zip.CRC32C;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * A validated message from a PUBLISH packet or a will.
+ *
+ * @param payload borrowed from the packet
+ * @param producer the named producer, or null for the session's own
+ * @param sequence the named producer's sequence number, or 0
+ */
+@SuppressWarnings("ArrayRecordComponent") // The arrays are never modified or compared.
+record Publication(
+    byte[] subject,
+    byte[] encodedHeaders,
+    ByteBuffer payload,
+    Frontier after,
+    @Nullable ProducerId producer,
+    long sequence) {
+
+  /** Throws {@link MqttException} or {@link InvalidMessageException} if it cannot be accepted. */
+  static Publication parse(
+      SessionConfig config,
+      Permissions permissions,
+      @Nullable ProducerId defaultProducer,
+      MqttFixedHeader flags,
+      String topic,
+      MqttProperties packetProperties,
+      ByteBuffer payload) {
+    PacketProperties properties = new PacketProperties(packetProperties);
+    rejectUnavailableFeatures(flags, properties);
+    byte[] subject = Subjects.encode(topic);
+    PublishSession.checkPermission(permissions, topic);
+    byte[] headers =
+        Header.encodeAll(HeaderMapping.createHeaders(flags.qosLevel().value(), properties));
+    config.messageLimits().checkLengths(subject.length, headers.length, payload.remaining());
+    ProducerId namedProducer = properties.parseProducer();
+    ProducerId producer = namedProducer != null ? namedProducer : defaultProducer;
+    long sequence = properties.parseSequence();
+    if ((producer == null) != (sequence == 0)) {
+      throw MqttException.createRejection(
+          "user property \"sequence\" on PUBLISH and \"producer\" on PUBLISH or CONNECT must be used together");
+    }
+    return new Publication(
+        subject, headers, payload, properties.parseAfter(config.clusterId()), producer, sequence);
+  }
+
+  int computeBlockBytes() {
+    return MessageBlock.computeMessageBytes(
+        subject.length, encodedHeaders.length, payload.remaining());
+  }
+
+  int computeChecksum() {
+    CRC32C checksum = new CRC32C();
+    checksum.update(subject);
+    checksum.update(encodedHeaders);
+    checksum.update(payload.duplicate());
+    return (int) checksum.getValue();
+  }
+
+  private static void rejectUnavailableFeatures(
+      MqttFixedHeader flags, PacketProperties properties) {
+    if (flags.isRetain()) {
+      throw new MqttException(
+          Disconnect.RETAIN_NOT_SUPPORTED,
+          "retained messages are unavailable: concurrent messages have no agreed last one");
+    }
+    if (properties.contains(MqttProperties.PUBLICATION_EXPIRY_INTERVAL)) {
+      throw MqttException.createRejection(
+          "message expiry is unavailable: a stored message is never skipped");
+    }
+    if (properties.contains(MqttProperties.TOPIC_ALIAS)) {
+      throw new MqttException(Disconnect.TOPIC_ALIAS_INVALID, "Topic Alias Maximum is 0");
+    }
+    if (properties.contains(MqttProperties.SUBSCRIPTION_IDENTIFIER)) {
+      throw MqttException.createProtocolError(
+          "a client's PUBLISH must not have a Subscription Identifier");
+    }
+    if (properties.getInteger(MqttProperties.PAYLOAD_FORMAT_INDICATOR, 0) > 1) {
+      throw MqttException.createProtocolError("Payload Format Indicator must be 0 or 1");
+    }
+    if (flags.isDup() && flags.qosLevel() == MqttQoS.AT_MOST_ONCE) {
+      throw MqttException.createProtocolError("DUP must be 0 at QoS 0");
+    }
+  }
+}
