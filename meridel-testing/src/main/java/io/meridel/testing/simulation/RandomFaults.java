@@ -11,7 +11,6 @@ import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Locale;
 import java.util.Set;
-import java.util.function.Supplier;
 import java.util.random.RandomGenerator;
 
 /**
@@ -153,8 +152,8 @@ final class RandomFaults {
         sameSite ? List.of(peer) : simulation.getSite(peer.getSiteIndex() + 1);
     return switch (kind) {
       case SPLIT_SITES -> isolate(drawSites(server));
-      case CUT_SITE_PAIR -> traceCut(near, "<->", far, network.cut(near, far));
-      case CUT_SITE_PAIR_ONE_WAY -> traceCut(near, "->", far, network.cutOneWay(near, far));
+      case CUT_SITE_PAIR -> network.cut(near, far);
+      case CUT_SITE_PAIR_ONE_WAY -> network.cutOneWay(near, far);
       case FLAP_SITE -> {
         List<SimulatedServer> side = drawSites(server);
         yield simulation.flap(50 * MILLISECOND, 900 * MILLISECOND, () -> isolate(side));
@@ -164,13 +163,11 @@ final class RandomFaults {
               simulation.getServers().stream()
                   .filter(other -> other.equals(server) || random.nextInt(3) == 0)
                   .toList());
-      case CUT_SERVER_PAIR ->
-          traceCut(
-              List.of(server), "<->", List.of(peer), network.cut(List.of(server), List.of(peer)));
+      case CUT_SERVER_PAIR -> network.cut(List.of(server), List.of(peer));
       case CUT_SERVER_ONE_WAY ->
           random.nextBoolean()
-              ? traceCut(List.of(server), "->", others, network.cutOneWay(List.of(server), others))
-              : traceCut(others, "->", List.of(server), network.cutOneWay(others, List.of(server)));
+              ? network.cutOneWay(List.of(server), others)
+              : network.cutOneWay(others, List.of(server));
       case RESET_CONNECTIONS ->
           simulation.repeat(() -> 200 * MILLISECOND, () -> server.resetConnections(0.5));
       case LOSE_FRAMES -> loseFrames(Settings.choose(random, 0.01, 0.1));
@@ -209,34 +206,17 @@ final class RandomFaults {
 
   private Runnable isolate(List<SimulatedServer> side) {
     List<SimulatedServer> rest = simulation.getServersExcept(side);
-    return traceCut(side, "<->", rest, network.cut(side, rest));
+    return network.cut(side, rest);
   }
 
   private Runnable loseFrames(double probability) {
-    trace(() -> "frames are lost with probability " + probability);
     network.setFrameLossProbability(probability);
-    return () -> {
-      trace(() -> "frame loss ends");
-      network.setFrameLossProbability(0);
-    };
+    return () -> network.setFrameLossProbability(0);
   }
 
   private Runnable losePower(List<SimulatedServer> servers) {
     servers.forEach(SimulatedServer::losePower);
     return () -> servers.forEach(SimulatedServer::start);
-  }
-
-  private Runnable traceCut(
-      List<SimulatedServer> first, String direction, List<SimulatedServer> second, Runnable heal) {
-    trace(() -> "cut " + first + " " + direction + " " + second);
-    return () -> {
-      trace(() -> "heal " + first + " " + direction + " " + second);
-      heal.run();
-    };
-  }
-
-  private void trace(Supplier<String> description) {
-    environment.trace().record(Trace.Level.FAULTS, "network", () -> "* " + description.get());
   }
 
   private SimulatedServer drawServer() {

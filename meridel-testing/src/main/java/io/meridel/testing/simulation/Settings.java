@@ -37,7 +37,7 @@ public final class Settings {
 
   public long maxDiskLatencyMicros = MILLISECOND;
   public long budgetBytes = 1L << 30;
-  public int maxSegmentBytes = 1 << 20;
+  public int maxSegmentBytes = 256 << 10;
   public long cacheBytes = 1 << 20;
   public int checkpointRecordCount = 4096;
   public Compression compression = Compression.NONE;
@@ -73,7 +73,7 @@ public final class Settings {
     settings.dataNeedsReturnPath = random.nextBoolean();
     settings.dataConnectionCount = choose(random, 1, 4);
     settings.maxDiskLatencyMicros = choose(random, 1, 1, 5, 20) * MILLISECOND;
-    settings.maxSegmentBytes = choose(random, 16 << 10, 64 << 10, 1 << 20);
+    settings.maxSegmentBytes = choose(random, 16 << 10, 32 << 10, 128 << 10);
     settings.cacheBytes = choose(random, 0, 8 << 10, 1 << 20, 1 << 20);
     settings.checkpointRecordCount = choose(random, 30, 200, 4096);
     settings.compression = random.nextInt(8) == 0 ? Compression.LZ4 : Compression.NONE;

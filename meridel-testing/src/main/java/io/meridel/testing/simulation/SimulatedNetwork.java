@@ -9,6 +9,7 @@ public final class SimulatedNetwork {
   private static final long LOCAL_ROUND_TRIP_MICROS = 200;
 
   private final Settings settings;
+  private final Trace trace;
   private final Link[][] links;
 
   /** For each ordered pair of servers, the number of cuts that drop its packets. */
@@ -20,6 +21,7 @@ public final class SimulatedNetwork {
 
   SimulatedNetwork(Environment environment, Settings settings) {
     this.settings = settings;
+    this.trace = environment.trace();
     int siteCount = settings.siteSizes.size();
     int serverCount = settings.siteSizes.stream().mapToInt(Integer::intValue).sum();
     cutCounts = new short[serverCount][serverCount];
@@ -41,21 +43,16 @@ public final class SimulatedNetwork {
 
   /** Silently drops packets in both directions. Cuts add up. Running the result heals this one. */
   public Runnable cut(List<SimulatedServer> first, List<SimulatedServer> second) {
-    Runnable healForward = cutOneWay(first, second);
-    Runnable healBackward = cutOneWay(second, first);
-    return () -> {
-      healForward.run();
-      healBackward.run();
-    };
+    return beginCut(first, second, true);
   }
 
   public Runnable cutOneWay(List<SimulatedServer> sources, List<SimulatedServer> targets) {
-    addCut(sources, targets, 1);
-    return () -> addCut(sources, targets, -1);
+    return beginCut(sources, targets, false);
   }
 
   /** Drops single frames, as a transport does when a queue is over its bound. */
   public void setFrameLossProbability(double probability) {
+    trace.record(Trace.Level.FAULTS, "network", () -> "* frame loss probability " + probability);
     frameLossProbability = probability;
   }
 
@@ -99,10 +96,26 @@ public final class SimulatedNetwork {
     return canReach(source, target) && (!settings.dataNeedsReturnPath || canReach(target, source));
   }
 
-  private void addCut(List<SimulatedServer> sources, List<SimulatedServer> targets, int change) {
+  private Runnable beginCut(
+      List<SimulatedServer> sources, List<SimulatedServer> targets, boolean bothWays) {
+    changeCut(sources, targets, bothWays, 1);
+    return () -> changeCut(sources, targets, bothWays, -1);
+  }
+
+  private void changeCut(
+      List<SimulatedServer> sources, List<SimulatedServer> targets, boolean bothWays, int change) {
+    trace.record(
+        Trace.Level.FAULTS,
+        "network",
+        () ->
+            (change > 0 ? "* cut " : "* heal ")
+                + sources
+                + (bothWays ? " <-> " : " -> ")
+                + targets);
     for (SimulatedServer source : sources) {
       for (SimulatedServer target : targets) {
         cutCounts[source.getIndex()][target.getIndex()] += (short) change;
+        cutCounts[target.getIndex()][source.getIndex()] += (short) (bothWays ? change : 0);
       }
     }
   }
