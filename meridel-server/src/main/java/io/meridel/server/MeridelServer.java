@@ -12,6 +12,7 @@ import io.meridel.server.encode.PooledBatchEncoder;
 import io.meridel.server.http.HttpEndpoints;
 import io.meridel.server.http.HttpListener;
 import io.meridel.server.loop.NodeLoop;
+import io.meridel.server.mqtt.MqttServer;
 import io.meridel.server.net.IoThreads;
 import io.meridel.server.peer.PeerTransport;
 import io.meridel.server.security.Authenticator;
@@ -141,6 +142,7 @@ public final class MeridelServer implements AutoCloseable {
     listen(addresses.peer(), transport::initializeChannel);
     listenForClients(
         addresses.client(), channel -> NativeConnection.initializeChannel(channel, services));
+    listenForClients(addresses.mqtt(), new MqttServer(services)::initializeChannel);
     LOG.info(
         "{} of cluster {} listens on peer {}, client {}, MQTT {}, HTTP {}; TLS and authentication are {}",
         addresses.id(),

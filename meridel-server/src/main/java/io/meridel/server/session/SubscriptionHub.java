@@ -35,6 +35,7 @@ final class SubscriptionHub implements NodeListener {
   private final SharedMatcher matcher;
   private @Nullable EventReader sharedReader;
   private boolean pollNeeded;
+  private boolean polling;
   private volatile int sharedCount;
 
   SubscriptionHub(NodeLoop loop) {
@@ -78,6 +79,10 @@ final class SubscriptionHub implements NodeListener {
   @Override
   public void onDelivered() {
     pollNeeded = true;
+    if (polling) {
+      // A subscription yielded during a long scan, after the cycle's deadline was computed.
+      loop.execute(() -> pollNeeded = true);
+    }
   }
 
   /** Runs after each cycle of the node. */
@@ -86,6 +91,7 @@ final class SubscriptionHub implements NodeListener {
       return;
     }
     pollNeeded = false;
+    polling = true;
     if (sharedReader != null && poll(sharedReader) == EventReader.State.QUEUE_FULL) {
       sharedReader.getQueue().awaitRoom(() -> loop.execute(() -> pollNeeded = true));
     }
@@ -101,6 +107,7 @@ final class SubscriptionHub implements NodeListener {
         activeFeeds.addLast(feed);
       }
     }
+    polling = false;
   }
 
   private EventReader.State poll(EventReader reader) {
