@@ -170,7 +170,8 @@ function renderMap(status, sites) {
       createShape('text', {x, y}, remoteCount > 8 ? `${site.memberCount}` : `${site.memberCount}/${site.serverCount}`),
       createShape('text', {class: 'label', x, y: y + radius + 12}, site.site));
   }
-  replaceContent('map', ...shapes);
+  // Up to two remote sites lie on a horizontal line with the local one.
+  replaceContent('map', ...shapes).setAttribute('viewBox', remoteCount > 2 ? '0 0 420 340' : '0 115 420 105');
 }
 
 /** @type {(status: Status, previous: ?Status, sites: SiteRow[]) => void} */
@@ -179,6 +180,11 @@ function renderSites(status, previous, sites) {
   /** @type {(site: string, counter: 'sentBytes' | 'receivedBytes') => string} */
   const formatTraffic = (site, counter) => formatRate(status, previous, (sample) =>
     sample.traffic.links.reduce((sum, link) => sum + (link.site === site ? link[counter] : 0), 0), formatBytes);
+  /** @type {(site: Site) => string} */
+  const formatBacklog = (site) => {
+    if (site.reachable) return formatCount(site.backlogCount);
+    return site.backlogCount === 0 ? 'unknown' : `at least ${formatCount(site.backlogCount)}`;
+  };
   /** @type {(site: Site) => string} */
   const formatCatchUp = (site) => {
     if (!site.reachable) return 'unknown';
@@ -191,7 +197,7 @@ function renderSites(status, previous, sites) {
       site.site === status.site ? `${site.site} (local)` : site.site,
       createElement('span', `badge ${site.state}`, stateLabels[site.state]),
       `${site.memberCount} of ${site.serverCount}`,
-      site.reachable ? formatCount(site.backlogCount) : `≥ ${formatCount(site.backlogCount)}`,
+      formatBacklog(site),
       formatCatchUp(site),
       formatTraffic(site.site, 'receivedBytes'),
       formatTraffic(site.site, 'sentBytes'),
