@@ -174,7 +174,10 @@ public final class ProgressExchange {
     for (long cell : backbone.getConnectedCells()) {
       Announcement.Progress progress = backbone.find(cell, Announcement.Progress.class);
       if (progress != null && cell != backbone.getOwnCell()) {
-        available = available.join(progress.delivered()).join(progress.available());
+        available =
+            available
+                .join(streams.expandUndelivered(progress.delivered()))
+                .join(progress.available());
         replicator.onDeliveredElsewhere(progress.delivered());
         if (backbone.getLevelCells().contains(cell)) {
           grant = grant.meet(streams.expand(progress.delivered()).join(progress.grant()));

@@ -75,8 +75,9 @@ public final class Replicator {
     available.forEach((stream, sequence) -> fetcher.request(streams.get(stream), sequence, ""));
   }
 
-  /** Notes that another server has delivered {@code delivered}, so two copies of it existed. */
-  public void onDeliveredElsewhere(Frontier delivered) {
+  /** Notes that another server has delivered {@code compact}, so two copies of it existed. */
+  public void onDeliveredElsewhere(Frontier compact) {
+    Frontier delivered = streams.expandUndelivered(compact);
     onAvailable(delivered);
     if (context.isEnabled(Rule.DELIVERY_ELSEWHERE_PROVES_COPY)) {
       delivered.forEach((stream, sequence) -> streams.get(stream).advanceCopied(sequence, false));

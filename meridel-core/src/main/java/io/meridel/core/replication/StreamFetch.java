@@ -310,38 +310,44 @@ final class StreamFetch {
         && !holder.equals(parent)) {
       // That site sent a batch that depends on the missing one, which saves a round trip.
       fetchFrom(holder);
-    } else if (context.getAge(searchedAt)
-        > (!hot
-            ? COLD_SEARCH_INTERVAL
-            : parentLackedBatch && !searchingOtherSites ? 0 : SEARCH_INTERVAL)) {
+    } else if (context.getAge(searchedAt) > computeSearchInterval()) {
       // The others leave the wide-area link to the gateway, so that a batch enters the site once.
       long gatewayTimeout =
           parent != null && parentRooted
               ? 5 * SECOND
               : 500 * MILLISECOND + 150 * MILLISECOND * tree.index();
-      boolean unknownOrigin = stream.getSite().isEmpty();
-      search(
-          crossesSites
-              || parentLackedBatch
-              || unknownOrigin
-              || (hot && stallDuration > gatewayTimeout));
-      searchingOtherSites &= !unknownOrigin;
+      search(crossesSites || parentLackedBatch || (hot && stallDuration > gatewayTimeout));
     }
   }
 
+  private long computeSearchInterval() {
+    if (!isHot()) {
+      return COLD_SEARCH_INTERVAL;
+    }
+    if (parentLackedBatch && !searchingOtherSites) {
+      return 0;
+    }
+    return context.getAge(waitingSince) > 2 * SECOND ? SECOND : SEARCH_INTERVAL;
+  }
+
+  /**
+   * Asks who has the next batch. Only with {@code otherSites} may a remote holder become the
+   * parent; otherwise its answer just names the stream's origin and keeps the search going.
+   */
   private void search(boolean otherSites) {
     searchedAt = context.getNow();
     searching = true;
     searchingOtherSites = otherSites;
     PeerFrame locate = createLocate(false);
     links.getLiveSitePeers().forEach(peer -> peer.send(locate));
-    if (otherSites) {
+    boolean wide = context.getAge(waitingSince) > SECOND;
+    if (otherSites || wide || stream.getSite().isEmpty()) {
       // A released batch is left only at its custodians, which are mostly in the stream's site.
-      boolean wide = context.getAge(waitingSince) > SECOND;
       for (Peer peer : links.getSiteLinks()) {
         peer.send(
             createLocate(
-                wide || (parentLackedBatch && peer.getInfo().site().equals(stream.getSite()))));
+                (wide && otherSites)
+                    || (parentLackedBatch && peer.getInfo().site().equals(stream.getSite()))));
       }
     }
   }

@@ -78,9 +78,7 @@ final class InboundRoute {
 
   private boolean hasReceived(Frontier closedFrontier) {
     return closedFrontier.isEmpty()
-        || streams.covers(
-            StreamState::getReceived,
-            streams.expand(closedFrontier, stream -> stream.getLogged() > 0));
+        || streams.covers(StreamState::getReceived, streams.expandUndelivered(closedFrontier));
   }
 
   private void addReceipt(Submission.Receipt receipt) {

@@ -106,6 +106,13 @@ public final class StreamTable {
     return base.advance(stream, lastSequence);
   }
 
+  /** Restores the implied entries, except some that are delivered here. */
+  public Frontier expandUndelivered(Frontier closed) {
+    return covers(stream -> stream.getLogged() > 0 ? Long.MAX_VALUE : 0, closed)
+        ? closed
+        : expand(closed, stream -> stream.getLogged() > 0);
+  }
+
   /** Restores the implied entries, except some that are stable. */
   public Frontier expand(Frontier closed) {
     return expand(closed, stream -> stream.getStable() > 0);
