@@ -210,6 +210,13 @@
   </build>
 
   <profiles>
+    <!-- Kafka and JGroups are large downloads that only bin/benchmark needs. -->
+    <profile>
+      <id>benchmarks</id>
+      <modules>
+        <module>meridel-benchmarks</module>
+      </modules>
+    </profile>
     <!-- Formatter and Error Prone on all code; NullAway on the main sources. -->
     <profile>
       <id>lint</id>

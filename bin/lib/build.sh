@@ -39,14 +39,17 @@ run_maven() (
   fi
 )
 
-# Builds the sources in $1, and moves the command's jars into the new directory $2 in one step.
+# Builds the sources in $1, and moves the jars of the module $3, by default meridel-cli, into the new
+# directory $2 in one step.
 build_jars() {
-  run_maven "$1" -pl meridel-cli -am package
-  mv "$1/meridel-cli/target/meridel-cli-"*.jar "$1/meridel-cli/target/lib/"
-  mv "$1/meridel-cli/target/lib" "$2"
+  local module="${3:-meridel-cli}"
+  run_maven "$1" -Pbenchmarks -pl "$module" -am package
+  mv "$1/$module/target/$module-"*.jar "$1/$module/target/lib/"
+  mv "$1/$module/target/lib" "$2"
 }
 
-# Builds the checkout $1 into the directory $2. Concurrent callers wait for one build.
+# Builds the checkout $1 (its module $3, if given) into the directory $2.
+# Concurrent callers wait for one build.
 build_checkout() (
   local checkout="$1" build="$2" workspace="$1/.build/workspace"
   find_build_tools
@@ -58,7 +61,7 @@ build_checkout() (
   delete_unused_builds "$checkout/.build"
   rm -rf "$workspace"
   copy_sources "$checkout" "$workspace"
-  build_jars "$workspace" "$build"
+  build_jars "$workspace" "$build" "${3:-}"
   rm -rf "$workspace"
   # The class-data archive records the paths of the jars, so it is created after the move.
   "$JAVA_HOME/bin/java" -XX:ArchiveClassesAtExit="$build/classes.tmp" -Xlog:disable \

@@ -1,5 +1,7 @@
 package io.meridel.cli;
 
+import io.meridel.cli.bench.BenchCommand;
+import io.meridel.cli.bench.hosts.HostsCommand;
 import io.meridel.cli.demo.DemoCommand;
 import io.meridel.cli.dev.DevCommand;
 import io.meridel.cli.messaging.PublishCommand;
@@ -37,6 +39,8 @@ import picocli.CommandLine.ScopeType;
       ConfigCommand.class,
       CertificateCommand.class,
       UserCommand.class,
+      BenchCommand.class,
+      HostsCommand.class,
       CommandLine.HelpCommand.class,
     })
 public final class Main {
@@ -48,8 +52,13 @@ public final class Main {
 
   /** Returns the parser with all subcommands, converters and error handlers. */
   public static CommandLine createCommandLine() {
+    return createCommandLine(new Main());
+  }
+
+  /** Returns a parser for another root command, with the same converters and error handlers. */
+  public static CommandLine createCommandLine(Object rootCommand) {
     ErrorReporter errorReporter = new ErrorReporter();
-    return new CommandLine(new Main())
+    return new CommandLine(rootCommand)
         // A subject or payload that starts with '@' is text, not the name of an argument file.
         .setExpandAtFiles(false)
         .registerConverter(Duration.class, Units::parseDuration)

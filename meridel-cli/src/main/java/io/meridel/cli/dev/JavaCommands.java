@@ -20,16 +20,21 @@ public final class JavaCommands {
   private JavaCommands() {}
 
   static List<String> createServerCommand(ClusterDirectory directory, ClusterSpec spec, String id) {
-    List<String> options =
-        new ArrayList<>(computeServerOptions(spec.siteCount() * spec.serversPerSite()));
-    if (spec.jvmOptions().stream().anyMatch(option -> option.matches("-XX:\\+Use\\w+GC"))) {
+    return createServerCommand(
+        directory.getConfigFile(), id, spec.siteCount() * spec.serversPerSite(), spec.jvmOptions());
+  }
+
+  /** Returns the command of one of the {@code serverCount} servers that share this machine. */
+  public static List<String> createServerCommand(
+      Path configFile, String id, int serverCount, List<String> jvmOptions) {
+    List<String> options = new ArrayList<>(computeServerOptions(serverCount));
+    if (jvmOptions.stream().anyMatch(option -> option.matches("-XX:\\+Use\\w+GC"))) {
       // The JVM refuses to start with two collectors.
       options.remove("-XX:+UseSerialGC");
     }
-    options.addAll(spec.jvmOptions());
-    String configFile = directory.getConfigFile().toString();
+    options.addAll(jvmOptions);
     return createCommand(
-        options, Main.class, List.of("server", "--config", configFile, "--id", id));
+        options, Main.class, List.of("server", "--config", configFile.toString(), "--id", id));
   }
 
   static List<String> createProxyCommand(ClusterDirectory directory, int index) {

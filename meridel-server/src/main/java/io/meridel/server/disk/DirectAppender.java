@@ -13,7 +13,7 @@ import org.jspecify.annotations.Nullable;
  * Appends with direct I/O, which needs whole aligned blocks. The bytes are copied to an aligned
  * buffer, and the last partial block is padded with zeros and written again by the next append.
  */
-final class DirectAppender implements Appender {
+public final class DirectAppender implements Appender {
   private static final int BLOCK_BYTES = 4096;
   private static final int STAGING_BYTES = 4 << 20;
   private static final byte[] ZEROS = new byte[BLOCK_BYTES];
@@ -70,7 +70,7 @@ final class DirectAppender implements Appender {
   }
 
   /** Naming the class in source causes a compiler warning that cannot be suppressed. */
-  private static OpenOption loadDirectOption() {
+  public static OpenOption loadDirectOption() {
     try {
       return (OpenOption)
           Class.forName("com.sun.nio.file.ExtendedOpenOption").getField("DIRECT").get(null);

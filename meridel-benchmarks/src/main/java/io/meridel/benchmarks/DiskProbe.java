@@ -1,0 +1,95 @@
+package io.meridel.benchmarks;
+
+import io.meridel.server.disk.DirectAppender;
+import java.io.IOException;
+import java.lang.foreign.Arena;
+import java.nio.ByteBuffer;
+import java.nio.channels.FileChannel;
+import java.nio.file.Files;
+import java.nio.file.OpenOption;
+import java.nio.file.Path;
+import java.nio.file.StandardOpenOption;
+import java.time.Duration;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Set;
+import java.util.SplittableRandom;
+import java.util.concurrent.Callable;
+import java.util.concurrent.ExecutionException;
+import java.util.concurrent.ExecutorService;
+import java.util.concurrent.Executors;
+import java.util.concurrent.Future;
+import java.util.stream.IntStream;
+
+/** Measures the synced write bandwidth of a file system: concurrent 1 MiB appends, each synced. */
+final class DiskProbe {
+  private static final int WRITE_BYTES = 1 << 20;
+  private static final int ALIGNMENT_BYTES = 4096;
+  private static final int WRITER_COUNT = 12;
+  private static final Duration DURATION = Duration.ofSeconds(2);
+
+  private DiskProbe() {}
+
+  /** Writes at most {@code maxBytes} at a time under {@code directory}, and deletes them. */
+  static Result measureBandwidth(Path directory, long maxBytes)
+      throws IOException, InterruptedException, ExecutionException {
+    String fileSystem = Files.getFileStore(directory).type();
+    // tmpfs has no device to write to directly.
+    double direct = fileSystem.equals("tmpfs") ? 0 : measureWriters(directory, true, maxBytes);
+    return new Result(fileSystem, measureWriters(directory, false, maxBytes), direct);
+  }
+
+  private static double measureWriters(Path directory, boolean isDirect, long maxBytes)
+      throws IOException, InterruptedException, ExecutionException {
+    Path probeDirectory = Files.createDirectory(directory.resolve("disk-probe"));
+    long startNanos = System.nanoTime();
+    List<Callable<Long>> writers =
+        IntStream.range(0, WRITER_COUNT)
+            .<Callable<Long>>mapToObj(
+                index ->
+                    () ->
+                        writeFile(
+                            probeDirectory.resolve("writer" + index),
+                            isDirect,
+                            startNanos,
+                            maxBytes / WRITER_COUNT))
+            .toList();
+    try (ExecutorService threads = Executors.newFixedThreadPool(WRITER_COUNT)) {
+      long bytes = 0;
+      for (Future<Long> writer : threads.invokeAll(writers)) {
+        bytes += writer.get();
+      }
+      return bytes * 1e9 / (System.nanoTime() - startNanos);
+    } finally {
+      Cleanup.deleteDirectory(probeDirectory);
+    }
+  }
+
+  private static long writeFile(Path file, boolean isDirect, long startNanos, long maxBytes)
+      throws IOException {
+    Set<OpenOption> options =
+        new HashSet<>(List.of(StandardOpenOption.CREATE_NEW, StandardOpenOption.WRITE));
+    if (isDirect) {
+      options.add(DirectAppender.loadDirectOption());
+    }
+    try (Arena arena = Arena.ofConfined();
+        FileChannel channel = FileChannel.open(file, options)) {
+      byte[] content = new byte[WRITE_BYTES];
+      new SplittableRandom().nextBytes(content);
+      ByteBuffer buffer = arena.allocate(WRITE_BYTES, ALIGNMENT_BYTES).asByteBuffer().put(content);
+      long bytes = 0;
+      while (bytes < maxBytes && System.nanoTime() - startNanos < DURATION.toNanos()) {
+        bytes += channel.write(buffer.clear());
+        channel.force(false);
+      }
+      return bytes;
+    }
+  }
+
+  /** The bandwidth of all writers together; {@code directBytesPerSecond} is 0 on tmpfs. */
+  record Result(String fileSystem, double bufferedBytesPerSecond, double directBytesPerSecond) {
+    double computeBestBytesPerSecond() {
+      return Math.max(bufferedBytesPerSecond, directBytesPerSecond);
+    }
+  }
+}

@@ -1,0 +1,58 @@
+package io.meridel.benchmarks;
+
+import io.meridel.cli.bench.MeridelDriver;
+import io.meridel.cli.bench.load.AgentRecord;
+import io.meridel.cli.bench.load.LoadPlan;
+import io.meridel.cli.bench.load.LoadRun;
+import io.meridel.cli.dev.ClusterSpec;
+import io.meridel.cli.dev.proxy.LinkSettings;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import org.jspecify.annotations.Nullable;
+
+/** One site of Meridel servers, connected directly. */
+final class MeridelTestbed implements Testbed {
+  private final TestbedSpec spec;
+  private @Nullable RunningCluster cluster;
+
+  MeridelTestbed(TestbedSpec spec) {
+    this.spec = spec;
+  }
+
+  @Override
+  public List<AgentRecord> runPlan(LoadPlan plan) throws Exception {
+    if (cluster == null) {
+      Map<String, Object> settings = new HashMap<>(spec.settings());
+      if (spec.logBudget() != null) {
+        settings.put("logBudget", spec.logBudget().toString());
+      }
+      cluster =
+          new RunningCluster(
+              spec.directory().resolve("cluster"),
+              new ClusterSpec(
+                  1,
+                  spec.serverCount(),
+                  LinkSettings.UNIMPAIRED,
+                  false,
+                  settings,
+                  spec.jvmOptions(),
+                  Map.of()));
+    }
+    try (MeridelDriver driver = cluster.createDriver(plan)) {
+      return LoadRun.runPlan(plan, driver);
+    } finally {
+      if (spec.logBudget() == null) {
+        close();
+      }
+    }
+  }
+
+  @Override
+  public void close() {
+    if (cluster != null) {
+      cluster.close();
+      cluster = null;
+    }
+  }
+}

@@ -1,0 +1,46 @@
+package io.meridel.benchmarks;
+
+import io.meridel.cli.bench.MeridelDriver;
+import io.meridel.cli.bench.load.LoadPlan;
+import io.meridel.cli.dev.ClusterSpec;
+import io.meridel.cli.dev.LocalCluster;
+import io.meridel.client.ClientOptions;
+import java.io.IOException;
+import java.nio.file.Path;
+import java.util.List;
+
+/** A local Meridel cluster that is stopped and deleted on close. */
+public final class RunningCluster implements AutoCloseable {
+  private final LocalCluster cluster;
+  private final Cleanup cleanup;
+
+  public RunningCluster(Path directory, ClusterSpec spec) throws IOException {
+    LocalCluster started = LocalCluster.start(directory, spec);
+    cluster = started;
+    cleanup =
+        new Cleanup(
+            () -> {
+              started.stop();
+              Cleanup.deleteDirectory(directory);
+            });
+  }
+
+  public LocalCluster getCluster() {
+    return cluster;
+  }
+
+  public List<LoadPlan.Server> listServers() {
+    return cluster.listServers().stream()
+        .map(server -> new LoadPlan.Server(server.id(), server.site(), server.client()))
+        .toList();
+  }
+
+  public MeridelDriver createDriver(LoadPlan plan) {
+    return new MeridelDriver(listServers(), ClientOptions::new, MeridelDriver.Mode.selectFor(plan));
+  }
+
+  @Override
+  public void close() {
+    cleanup.close();
+  }
+}

@@ -1,0 +1,62 @@
+package io.meridel.benchmarks;
+
+import io.meridel.benchmarks.jgroups.JGroupsTestbed;
+import io.meridel.benchmarks.kafka.KafkaTestbed;
+import java.util.List;
+import java.util.Locale;
+import java.util.stream.Stream;
+import picocli.CommandLine;
+
+/** The systems that can be compared. */
+enum SystemKind {
+  MERIDEL("fsync, compresses when it pays"),
+  KAFKA("no fsync"),
+  KAFKA_FSYNC("flush.messages=1"),
+  KAFKA_ZSTD("no fsync, zstd 1"),
+  KAFKA_FSYNC_ZSTD("flush.messages=1, zstd 1"),
+  KAFKA_LZ4("no fsync, LZ4"),
+  KAFKA_FSYNC_LZ4("flush.messages=1, LZ4"),
+  JGROUPS("memory only; CPU includes the load generator"),
+  GENERATOR("no server: the load generator's own limit");
+
+  final String description;
+
+  SystemKind(String description) {
+    this.description = description;
+  }
+
+  static SystemKind parseLabel(String label) {
+    List<String> labels = Stream.of(values()).map(SystemKind::getLabel).toList();
+    if (!labels.contains(label)) {
+      throw new CommandLine.TypeConversionException("'" + label + "' is not one of " + labels);
+    }
+    return values()[labels.indexOf(label)];
+  }
+
+  String getLabel() {
+    return name().toLowerCase(Locale.ROOT).replace('_', '-');
+  }
+
+  /** Estimates the bytes that one server writes for one byte of payload. */
+  double estimateWriteRatio(double compressionRatio) {
+    return switch (this) {
+      case JGROUPS, GENERATOR -> 0;
+      case KAFKA, KAFKA_FSYNC, KAFKA_LZ4, KAFKA_FSYNC_LZ4 -> 1;
+      case MERIDEL, KAFKA_ZSTD, KAFKA_FSYNC_ZSTD -> 1 / compressionRatio;
+    };
+  }
+
+  Testbed startTestbed(TestbedSpec spec) throws Exception {
+    return switch (this) {
+      case MERIDEL -> new MeridelTestbed(spec);
+      case KAFKA -> KafkaTestbed.start(spec, false, "none");
+      case KAFKA_FSYNC -> KafkaTestbed.start(spec, true, "none");
+      case KAFKA_ZSTD -> KafkaTestbed.start(spec, false, "zstd");
+      case KAFKA_FSYNC_ZSTD -> KafkaTestbed.start(spec, true, "zstd");
+      case KAFKA_LZ4 -> KafkaTestbed.start(spec, false, "lz4");
+      case KAFKA_FSYNC_LZ4 -> KafkaTestbed.start(spec, true, "lz4");
+      case JGROUPS -> JGroupsTestbed.start(spec);
+      case GENERATOR -> new InMemoryTestbed();
+    };
+  }
+}

@@ -1,0 +1,207 @@
+package io.meridel.benchmarks.merge;
+
+import io.meridel.benchmarks.Cleanup;
+import io.meridel.benchmarks.CommonOptions;
+import io.meridel.benchmarks.RunningCluster;
+import io.meridel.cli.CommandException;
+import io.meridel.cli.Units;
+import io.meridel.cli.bench.WorkloadOptions;
+import io.meridel.cli.bench.load.LoadPlan;
+import io.meridel.cli.bench.workload.Workload;
+import io.meridel.cli.dev.ClusterSpec;
+import io.meridel.cli.dev.proxy.LinkSettings;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.concurrent.Callable;
+import java.util.stream.IntStream;
+import org.jspecify.annotations.Nullable;
+import picocli.CommandLine.Command;
+import picocli.CommandLine.Mixin;
+import picocli.CommandLine.Model.CommandSpec;
+import picocli.CommandLine.Option;
+import picocli.CommandLine.Spec;
+
+/**
+ * {@code bin/benchmark merge}. Exits with 1 if a promise was violated or the sides did not
+ * converge.
+ */
+@Command(
+    name = "merge",
+    description = "Split a cluster, build a backlog on each side, and heal it under live traffic.")
+public final class MergeCommand implements Callable<Integer> {
+  private static final int DRAIN_SECONDS = 60;
+
+  @Spec CommandSpec command;
+  @Mixin CommonOptions common;
+  @Mixin WorkloadOptions workloadOptions;
+
+  @Option(
+      names = "--messages",
+      paramLabel = "N",
+      description = "Backlog of each side. Default: ${DEFAULT-VALUE}.")
+  long messagesPerSide = 200_000;
+
+  @Option(
+      names = "--rate",
+      paramLabel = "N",
+      description = "Live messages a second, in all. Default: ${DEFAULT-VALUE}.")
+  long liveRate = 5_000;
+
+  @Option(names = "--sites", paramLabel = "N", description = "Default: ${DEFAULT-VALUE}.")
+  int siteCount = 2;
+
+  @Option(
+      names = "--servers-per-site",
+      paramLabel = "N",
+      description = "Default: ${DEFAULT-VALUE}.")
+  int serversPerSite = 2;
+
+  @Option(
+      names = "--first-side",
+      paramLabel = "N",
+      description = "Sites on the first side. Default: half.")
+  @Nullable Integer firstSideSiteCount;
+
+  @Option(
+      names = "--rtt",
+      paramLabel = "DURATION",
+      description = "Round trip between sites. Default: 0.")
+  Duration rtt = Duration.ZERO;
+
+  @Option(
+      names = "--bandwidth",
+      paramLabel = "RATE",
+      description = "Cap for each pair of sites, such as 200Mbit. Default: none.")
+  String bandwidth = "0";
+
+  @Option(
+      names = "--link",
+      paramLabel = "SITE:SITE=RATE",
+      description = "Another cap for one pair of sites. Repeatable.")
+  Map<String, String> linkBandwidths = new LinkedHashMap<>();
+
+  @Option(
+      names = "--slow-member",
+      paramLabel = "SERVER",
+      description = "Suspend this server for 80 of every 100 ms after the heal.")
+  @Nullable String slowMember;
+
+  @Option(
+      names = "--slow-subscriber",
+      paramLabel = "SERVER=N",
+      description = "Add a subscriber that takes N messages a second at this server. Repeatable.")
+  Map<String, Integer> slowSubscriberRates = new LinkedHashMap<>();
+
+  @Option(
+      names = "--publishers",
+      paramLabel = "N",
+      description = "Publishers at each server. Default: ${DEFAULT-VALUE}.")
+  int publishersPerServer = 2;
+
+  @Option(
+      names = "--timeout",
+      paramLabel = "DURATION",
+      description = "Longest live phase. Default: 30m.")
+  Duration timeout = Duration.ofMinutes(30);
+
+  @Option(
+      names = "--timeline",
+      paramLabel = "FILE",
+      description = "Write p99 and backlog for each second as CSV.")
+  @Nullable Path timelineFile;
+
+  @Option(names = "--plot", paramLabel = "FILE", description = "Write them as an SVG plot.")
+  @Nullable Path plotFile;
+
+  @Override
+  public Integer call() throws Exception {
+    MergeScenario scenario = createScenario();
+    Workload workload = workloadOptions.createWorkload();
+    int liveSeconds = WorkloadOptions.convertToSeconds("--timeout", timeout);
+    ClusterSpec spec =
+        new ClusterSpec(
+            siteCount,
+            serversPerSite,
+            LinkSettings.UNIMPAIRED.withRtt(rtt).withBandwidth(Units.parseBandwidth(bandwidth)),
+            true,
+            new HashMap<>(common.settings),
+            common.jvmOptions,
+            Map.of());
+    Path directory = common.createRunDirectory();
+    MergeResult result;
+    try (var _ = new Cleanup(() -> Cleanup.deleteDirectory(directory));
+        RunningCluster cluster = new RunningCluster(directory.resolve("cluster"), spec)) {
+      LoadPlan plan =
+          new LoadPlan(
+              workloadOptions.chooseSeed(),
+              workload,
+              liveRate,
+              MergeRun.WARMUP_SECONDS,
+              liveSeconds,
+              DRAIN_SECONDS,
+              cluster.listServers(),
+              publishersPerServer,
+              false,
+              1,
+              List.of(scenario.createSplit()));
+      result = new MergeRun(cluster, plan, scenario, command.commandLine().getErr()).runMerge();
+    }
+    common.writeJson(Map.of("scenario", scenario, "workload", workload, "result", result));
+    if (timelineFile != null) {
+      result.timeline().writeCsv(timelineFile);
+    }
+    if (plotFile != null) {
+      Files.writeString(plotFile, TimelinePlot.drawPlot(result.timeline(), MergeRun.HEAL_SECOND));
+    }
+    command.commandLine().getOut().println(result.formatText());
+    return result.hasConverged() && result.live().violationCount() == 0 ? 0 : 1;
+  }
+
+  private MergeScenario createScenario() {
+    int firstCount = Objects.requireNonNullElse(firstSideSiteCount, siteCount / 2);
+    if (firstCount < 1 || firstCount >= siteCount || serversPerSite < 2 || messagesPerSide < 1) {
+      throw new CommandException(
+          "--sites %d, --first-side %d, --servers-per-site %d and --messages %d must give each side a site, each site 2 servers, and a backlog"
+              .formatted(siteCount, firstCount, serversPerSite, messagesPerSide));
+    }
+    List<String> sites =
+        IntStream.rangeClosed(1, siteCount).mapToObj(number -> "site" + number).toList();
+    Map<String, String> unusedLinks = new HashMap<>(linkBandwidths);
+    List<MergeScenario.Link> links = new ArrayList<>();
+    for (int index = 0; index < siteCount; index++) {
+      String first = sites.get(index);
+      for (String second : sites.subList(index + 1, siteCount)) {
+        String cap =
+            Objects.requireNonNullElse(unusedLinks.remove(first + ":" + second), bandwidth);
+        links.add(new MergeScenario.Link(first, second, Units.parseBandwidth(cap)));
+      }
+    }
+    if (!unusedLinks.isEmpty()) {
+      throw new CommandException(
+          "--link "
+              + unusedLinks.keySet()
+              + " must each name two of "
+              + sites
+              + ", the lower first");
+    }
+    if (slowSubscriberRates.values().stream().anyMatch(rate -> rate < 1)) {
+      throw new CommandException(
+          "--slow-subscriber " + slowSubscriberRates + " needs positive rates");
+    }
+    return new MergeScenario(
+        sites.subList(0, firstCount),
+        sites.subList(firstCount, siteCount),
+        messagesPerSide,
+        rtt.toMillis(),
+        links,
+        slowMember,
+        slowSubscriberRates);
+  }
+}
