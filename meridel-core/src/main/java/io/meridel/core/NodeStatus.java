@@ -2,6 +2,7 @@ package io.meridel.core;
 
 import io.meridel.wire.ServerInfo;
 import java.util.List;
+import java.util.Map;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -36,13 +37,20 @@ public record NodeStatus(
    *
    * @param pinnedBy what prevents the oldest data from being freed
    * @param secondsUntilFull null if the pinned bytes are not growing
+   * @param historyStartsAfter the frontier, by stream, after which subscriptions can read; empty if
+   *     nothing is trimmed
+   * @param damaged the first ranges that wait for repair, as {@code stream:first..last}
+   * @param repairedCount the messages repaired since the server started
    */
   public record LogStatus(
       long usedBytes,
       long budgetBytes,
       long pinnedBytes,
       List<String> pinnedBy,
-      @Nullable Double secondsUntilFull) {}
+      @Nullable Double secondsUntilFull,
+      Map<String, Long> historyStartsAfter,
+      List<String> damaged,
+      long repairedCount) {}
 
   /**
    * Another site, or this one.

@@ -2,18 +2,16 @@ package io.meridel.core;
 
 import io.meridel.core.link.Links;
 import io.meridel.core.link.Peer;
-import io.meridel.core.log.BatchLocation;
 import io.meridel.core.log.Log;
 import io.meridel.core.node.NodeParts;
-import io.meridel.core.node.NodeSnapshot;
 import io.meridel.core.node.Recovery;
 import io.meridel.core.node.StatusReporter;
 import io.meridel.core.runtime.Context;
+import io.meridel.core.stream.StreamRange;
 import io.meridel.core.stream.StreamState;
 import io.meridel.wire.Batch;
 import io.meridel.wire.CausalOrder;
 import io.meridel.wire.Frontier;
-import io.meridel.wire.Ids;
 import io.meridel.wire.ProducerId;
 import io.meridel.wire.ServerInfo;
 import io.meridel.wire.peer.PeerFrame;
@@ -62,17 +60,14 @@ public final class ProtocolNode implements Node {
       tick();
     }
     context.wakeAt(nextTickAt);
-    parts.custody.runCycle();
+    parts.custody.runCycle(parts.retention.rangeFetcher);
     parts.deliverer.runCycle();
     parts.installer.runCycle();
     parts.replicator.runCycle();
     parts.publishing.runCycle();
     parts.sequencer.runCycle();
-    Log log = context.getLog();
-    if (log.isCheckpointDue()) {
-      log.writeCheckpoint(NodeSnapshot.CODEC.encode(NodeSnapshot.capture(parts)), id -> {});
-    }
-    log.commit();
+    parts.retention.runCycle();
+    context.getLog().commit();
     return context.getExternalDeadline();
   }
 
@@ -92,6 +87,7 @@ public final class ProtocolNode implements Node {
     parts.publishing.tick();
     parts.groups.tick(parts.publishing);
     parts.barrier.tick();
+    parts.retention.tick();
     statusReporter.tick();
   }
 
@@ -129,11 +125,20 @@ public final class ProtocolNode implements Node {
       case PeerFrame.Offer offer -> parts.replicator.onOffer(peer, offer);
       case PeerFrame.Cancel cancel -> parts.replicator.onCancel(peer, cancel);
       case PeerFrame.FeedEnded ended -> parts.replicator.onFeedEnded(peer, ended);
-      case PeerFrame.Locate locate -> parts.replicator.onLocate(peer, locate);
-      case PeerFrame.Holding holding -> parts.replicator.onHolding(peer, holding);
+      case PeerFrame.Locate locate -> {
+        parts.replicator.onLocate(peer, locate);
+        parts.retention.rangeServer.onLocate(locate);
+      }
+      case PeerFrame.Holding holding -> {
+        parts.replicator.onHolding(peer, holding);
+        parts.retention.rangeFetcher.onHolding(peer, holding);
+      }
       case PeerFrame.Synced synced -> parts.replicator.onSynced(peer, synced);
       case PeerFrame.CustodyRequest request -> parts.sequencer.onCustodyRequest(peer, request);
-      case PeerFrame.CustodyGrant grant -> parts.sequencer.onCustodyGrant(peer, grant);
+      case PeerFrame.CustodyGrant grant -> {
+        parts.sequencer.onCustodyGrant(peer, grant);
+        parts.retention.custodyTransfer.onGrant(peer, grant);
+      }
       case PeerFrame.Forward forward -> parts.sequencer.onForward(peer, forward);
       case PeerFrame.ForwardStored stored -> parts.publishing.onStored(stored);
       case PeerFrame.ForwardRejected rejected -> parts.publishing.onRejected(rejected);
@@ -149,6 +154,14 @@ public final class ProtocolNode implements Node {
               report -> peer.send(new PeerFrame.FlushReply(report)));
       case PeerFrame.FlushReply reply -> parts.flusher.onReport(peer.getId(), reply.result());
       case PeerFrame.FlushDecision decision -> parts.installer.onDecision(decision.result());
+      case PeerFrame.RangeRequest request ->
+          parts.retention.rangeServer.onRangeRequest(peer, request);
+      case PeerFrame.RangeBatch batch -> parts.retention.rangeFetcher.onRangeBatch(peer, batch);
+      case PeerFrame.BaselineQuery query -> parts.retention.baselineServer.onQuery(query);
+      case PeerFrame.BaselineOffer offer -> parts.retention.download.onOffer(peer, offer);
+      case PeerFrame.BaselineRequest request ->
+          parts.retention.baselineServer.onRequest(peer, request);
+      case PeerFrame.BaselinePage page -> parts.retention.download.onPage(page);
     }
   }
 
@@ -173,12 +186,7 @@ public final class ProtocolNode implements Node {
 
   @Override
   public void readBatch(long stream, long sequence, Consumer<@Nullable Batch> callback) {
-    BatchLocation location = context.getLog().findBatch(stream, sequence);
-    if (location == null) {
-      callback.accept(null);
-    } else {
-      context.getLog().readBatch(location, callback);
-    }
+    parts.retention.repair.readBatch(stream, sequence, callback);
   }
 
   @Override
@@ -228,15 +236,13 @@ public final class ProtocolNode implements Node {
 
     @Override
     public void onDamage(long stream, long firstSequence, long lastSequence, String description) {
-      context.logWarning(
-          "messages "
-              + firstSequence
-              + ".."
-              + lastSequence
-              + " of stream "
-              + Ids.format(stream)
-              + " are damaged: "
-              + description);
+      parts.retention.repair.onDamage(
+          new StreamRange(stream, firstSequence, lastSequence), description);
+    }
+
+    @Override
+    public void onUnidentifiedDamage(String description) {
+      context.logWarning("the log is damaged, and what it lost is fetched again: " + description);
     }
   }
 }

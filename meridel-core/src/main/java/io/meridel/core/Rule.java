@@ -33,5 +33,15 @@ public enum Rule {
   /** A stability report counts only if its authors have delivered the same roster. */
   REPORT_NEEDS_SAME_ROSTER,
   /** The replication reserve admits only batches whose dependencies are delivered. */
-  RESERVE_ADMITS_ONLY_DELIVERABLE
+  RESERVE_ADMITS_ONLY_DELIVERABLE,
+  /** The custodians of a batch keep it until their baseline covers it. */
+  CUSTODIANS_KEEP_UNSTABLE,
+  /** The site of an absent server keeps a copy for it while there is room. */
+  THIRD_COPY_IN_ABSENT_SITE,
+  /** A server that needs a trimmed batch starts from a peer's baseline. */
+  ADOPT_BASELINE,
+  /** An adopted baseline brings its producer marks. */
+  BASELINE_CARRIES_MARKS,
+  /** A damaged batch that is not delivered is not claimed as a copy. */
+  DAMAGED_BATCH_IS_NO_COPY
 }

@@ -5,6 +5,13 @@ import java.util.random.RandomGenerator;
 
 /** The 128-bit id of a producer. With a sequence number, counted from 1, it names a message. */
 public record ProducerId(long high, long low) implements Comparable<ProducerId> {
+  private static final long CONTROL_HIGH = 0x636F6E74726F6C00L;
+
+  /** Generates the id under which one start of a server publishes control records. */
+  public static ProducerId generateControl(RandomGenerator random) {
+    return new ProducerId(CONTROL_HIGH, random.nextLong());
+  }
+
   public static ProducerId generate(RandomGenerator random) {
     return new ProducerId(random.nextLong(), random.nextLong());
   }
@@ -12,6 +19,10 @@ public record ProducerId(long high, long low) implements Comparable<ProducerId> 
   public static ProducerId hashName(String name) {
     ByteBuffer digest = Ids.computeDigest(name);
     return new ProducerId(digest.getLong(), digest.getLong());
+  }
+
+  public boolean isControl() {
+    return high == CONTROL_HIGH;
   }
 
   void write(WireWriter writer) {

@@ -32,6 +32,7 @@ public final class Deliverer {
   private final DeliveryState state;
   private final MessageCounts counts;
   private final Map<Long, HeldQueue> queues = new LinkedHashMap<>();
+  private boolean paused;
 
   public Deliverer(
       Context context,
@@ -65,6 +66,11 @@ public final class Deliverer {
     streams.getUnstable().forEach(this::getQueue);
   }
 
+  /** Stops delivery while the producer marks are behind the delivered frontier. */
+  public void setPaused(boolean paused) {
+    this.paused = paused;
+  }
+
   /** Exempts {@code frontier} and its causal past from pacing. */
   public void markUrgent(Frontier frontier) {
     frontier.forEach(this::markUrgent);
@@ -93,7 +99,7 @@ public final class Deliverer {
    * Delivers one batch of each stream in turn, so that the streams of a backlog advance together.
    */
   public void runCycle() {
-    if (queues.isEmpty()) {
+    if (queues.isEmpty() || paused) {
       return;
     }
     List<DeliveredBatch> batches = new ArrayList<>();

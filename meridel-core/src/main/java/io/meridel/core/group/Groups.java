@@ -78,6 +78,12 @@ public final class Groups {
     }
   }
 
+  /** Forgets the delivered memberships, before those of an adopted baseline are applied. */
+  public void clearMemberships() {
+    delivered.values().forEach(join -> changedGroups.add(join.group()));
+    delivered.clear();
+  }
+
   /** Returns the records from which {@link #apply} restores the delivered memberships. */
   public List<ControlRecord> listMemberships() {
     return delivered.values().stream()

@@ -6,6 +6,7 @@ import io.meridel.core.runtime.SyncQueue;
 import io.meridel.core.stream.StreamTable;
 import io.meridel.wire.Frontier;
 import io.meridel.wire.Ids;
+import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 
 /** Appends journal records, and tracks the position after the appended and the durable ones. */
@@ -47,6 +48,30 @@ public final class Journal {
   /** Returns the first index that subscriptions may read. */
   public long getStart() {
     return Math.max(historyStart, context.getLog().getJournalStart());
+  }
+
+  /** Returns the lowest index whose position subscriptions may read. */
+  public long getFirstIndex() {
+    return Math.min(getStart(), durableEnd);
+  }
+
+  /**
+   * Returns the last index from {@code low} on whose position passes a test that, once failed,
+   * stays failed.
+   */
+  public long findLastIndex(long low, Predicate<JournalPosition> test) {
+    long passed = low;
+    long high = durableEnd;
+    while (passed < high) {
+      long middle = (passed + high + 1) >>> 1;
+      JournalPosition position = readPosition(middle);
+      if (position != null && test.test(position)) {
+        passed = middle;
+      } else {
+        high = middle - 1;
+      }
+    }
+    return passed;
   }
 
   /** Withdraws the records before {@code index} from subscriptions. */
@@ -115,6 +140,8 @@ public final class Journal {
           duplicateEnd = batch.duplicateCounts().isEmpty() ? duplicateEnd : index + 1;
         }
       }
+      case JournalRecord.BaselineAdopted adopted ->
+          delivered = streams.compact(delivered.join(adopted.delivered()));
       case JournalRecord.Flushed flush -> flushingViewId = flush.viewId();
       case JournalRecord.Installed install -> {
         viewId = install.viewId();

@@ -1,9 +1,12 @@
 package io.meridel.core.journal;
 
 import io.meridel.core.stream.StreamRange;
+import io.meridel.core.stream.StreamState;
 import io.meridel.wire.Codec;
+import io.meridel.wire.ControlRecord;
 import io.meridel.wire.Frontier;
 import io.meridel.wire.Tag;
+import io.meridel.wire.peer.PeerFrame;
 import java.util.List;
 
 /** What a server decided, in the order of its log. */
@@ -38,4 +41,34 @@ public record JournalRecord(JournalPosition before, Event event) {
   /** This log belongs to a founded cluster. */
   @Tag(6)
   public record Established() implements Event {}
+
+  /**
+   * Subscriptions may not read the records before {@code index}, and their batches may be freed.
+   */
+  @Tag(10)
+  public record HistoryTrimmed(long index) implements Event {}
+
+  /** The frontier of the checkpoint with this id is stable. */
+  @Tag(11)
+  public record BaselineAdvanced(long checkpoint) implements Event {}
+
+  /** Producer marks of a peer's baseline. They have no effect until it is adopted. */
+  @Tag(12)
+  public record MarksStaged(List<PeerFrame.BaselineMark> marks) implements Event {}
+
+  /**
+   * A peer's baseline counts as delivered, and history begins after this record.
+   *
+   * @param firstStagedIndex the index from which the journal holds the baseline's marks
+   * @param coversOwn whether the baseline covers all that this server had delivered
+   * @param streams the streams in which the baseline is ahead
+   */
+  @Tag(13)
+  public record BaselineAdopted(
+      long firstStagedIndex,
+      Frontier delivered,
+      boolean coversOwn,
+      List<StreamState.Snapshot> streams,
+      List<ControlRecord> controlRecords)
+      implements Event {}
 }

@@ -28,6 +28,7 @@ public final class Readiness {
   private boolean established;
   private boolean startedEmpty = true;
   private boolean ready;
+  private boolean adopting;
 
   public Readiness(
       Context context,
@@ -46,7 +47,12 @@ public final class Readiness {
   }
 
   public boolean isReady() {
-    return ready;
+    return ready && !adopting;
+  }
+
+  /** Withdraws readiness while a peer's baseline is being adopted. */
+  public void setAdopting(boolean adopting) {
+    this.adopting = adopting;
   }
 
   /** Returns whether the log belongs to a founded cluster. */

@@ -65,6 +65,7 @@ public final class NodeParts {
   public final ViewCoordinator coordinator;
   public final Stability stability;
   public final ComponentBarrier barrier;
+  public final RetentionParts retention;
 
   public NodeParts(Context context, Network network, BatchEncoder encoder) {
     this.context = context;
@@ -72,8 +73,8 @@ public final class NodeParts {
     links = new Links(context, network, roster);
     syncQueue = new SyncQueue(context);
     journal = new Journal(context, syncQueue, streams);
-    budget = new Budget(context.getLog());
-    custody = new Custody(streams, journal);
+    budget = new Budget(context);
+    custody = new Custody(context, streams, journal);
     groups = new Groups(context, roster, view);
     subscriptions = new Subscriptions(context, journal, streams, roster, view);
     deliveryState = new DeliveryState(context, streams, counts, this::applyControlRecord);
@@ -97,9 +98,10 @@ public final class NodeParts {
     coordinator = new ViewCoordinator(context, links, summaries, backbone);
     stability = new Stability(services, counts, summaries, backbone, election, exchange);
     barrier = new ComponentBarrier(services, summaries, exchange);
+    retention = new RetentionParts(this);
   }
 
-  void applyControlRecord(ControlRecord record) {
+  public void applyControlRecord(ControlRecord record) {
     roster.apply(record);
     groups.apply(record);
   }

@@ -23,7 +23,8 @@ public record NodeSnapshot(
     List<StreamState.Snapshot> streams,
     MessageCounts.Snapshot counts,
     List<ControlRecord> controlRecords,
-    List<StreamRange> custody) {
+    List<StreamRange> custody,
+    RetentionParts.Snapshot retention) {
   public static final Codec<NodeSnapshot> CODEC = Codec.derive(NodeSnapshot.class);
 
   /** Captures the state as of the log's appended position. */
@@ -38,7 +39,8 @@ public record NodeSnapshot(
         parts.streams.createSnapshot(),
         parts.counts.createSnapshot(),
         controlRecords,
-        parts.custody.createSnapshot());
+        parts.custody.createSnapshot(parts.retention.baselines),
+        parts.retention.createSnapshot());
   }
 
   void restore(NodeParts parts) {
@@ -51,5 +53,6 @@ public record NodeSnapshot(
     parts.counts.restore(counts);
     controlRecords.forEach(parts::applyControlRecord);
     custody.forEach(parts.custody::addRange);
+    parts.retention.restore(retention);
   }
 }

@@ -27,7 +27,10 @@ public final class Recovery implements Log.Replay {
     parts.deliverer.completeRecovery();
     if (recovery.journalDamaged) {
       parts.journal.advanceStart(log.getJournalEnd());
-      log.writeCheckpoint(NodeSnapshot.CODEC.encode(NodeSnapshot.capture(parts)), id -> {});
+    }
+    parts.retention.completeRecovery();
+    if (recovery.journalDamaged) {
+      parts.retention.baselines.writeCheckpoint();
     }
     parts.installer.start();
   }
@@ -58,7 +61,7 @@ public final class Recovery implements Log.Replay {
     }
     JournalRecord.Event event = JournalRecord.CODEC.decode(record).event();
     switch (event) {
-      case JournalRecord.Delivered _ when journalDamaged -> {
+      case JournalRecord.Delivered _, JournalRecord.BaselineAdopted _ when journalDamaged -> {
         return;
       }
       case JournalRecord.Delivered delivery ->
@@ -66,7 +69,11 @@ public final class Recovery implements Log.Replay {
       case JournalRecord.Installed install -> parts.view.set(install);
       case JournalRecord.CustodyAccepted custody -> parts.custody.addRange(custody.range());
       case JournalRecord.Established _ -> parts.readiness.restoreEstablished();
-      case JournalRecord.Flushed _, JournalRecord.Abandoned _ -> {}
+      case JournalRecord.HistoryTrimmed trimmed -> parts.journal.advanceStart(trimmed.index());
+      case JournalRecord.BaselineAdvanced baseline ->
+          parts.retention.baselines.restore(baseline.checkpoint());
+      case JournalRecord.BaselineAdopted adopted -> parts.retention.adoption.apply(adopted, index);
+      case JournalRecord.Flushed _, JournalRecord.Abandoned _, JournalRecord.MarksStaged _ -> {}
     }
     parts.journal.advanceHead(index, event);
   }

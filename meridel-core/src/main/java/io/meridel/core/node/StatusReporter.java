@@ -11,6 +11,7 @@ import io.meridel.core.stream.StreamState;
 import io.meridel.wire.Ids;
 import io.meridel.wire.RefusalReason;
 import io.meridel.wire.ServerInfo;
+import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.HashMap;
 import java.util.List;
@@ -116,13 +117,24 @@ public final class StatusReporter {
     Double secondsUntilFull =
         pinnedTrend.perSecond < 1
             ? null
-            : (log.getBudgetBytes() - pinnedBytes) / pinnedTrend.perSecond;
+            : Math.max(0, parts.budget.getLimitBytes() - pinnedBytes) / pinnedTrend.perSecond;
+    List<String> pinnedBy = new ArrayList<>(parts.retention.pins.listLimiting());
+    blockers.forEach(name -> pinnedBy.add("server " + name));
+    Map<String, Long> historyStart = new TreeMap<>();
+    parts
+        .retention
+        .floor
+        .getFrontier()
+        .forEach((stream, sequence) -> historyStart.put(Ids.format(stream), sequence));
     return new NodeStatus.LogStatus(
         log.getUsedBytes(),
         log.getBudgetBytes(),
         pinnedBytes,
-        blockers.stream().map(name -> "server " + name).toList(),
-        secondsUntilFull);
+        pinnedBy,
+        secondsUntilFull,
+        historyStart,
+        parts.retention.repair.listDamage(),
+        parts.retention.repair.getRepairedCount());
   }
 
   private NodeStatus.SiteStatus describeSite(String site) {

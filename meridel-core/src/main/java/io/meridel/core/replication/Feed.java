@@ -108,7 +108,12 @@ final class Feed {
       offeredRooted = rooted;
       child.send(
           new PeerFrame.Offer(
-              stream.getId(), requestId, stream.getReceived(), stream.getDurable(), rooted));
+              stream.getId(),
+              requestId,
+              stream.getReceived(),
+              stream.getDurable(),
+              stream.getAcknowledged(),
+              rooted));
     }
   }
 

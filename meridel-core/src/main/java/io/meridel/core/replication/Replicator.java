@@ -120,6 +120,7 @@ public final class Replicator {
 
   public void onOffer(Peer parent, PeerFrame.Offer offer) {
     recordCopy(parent, offer.stream(), offer.durable());
+    streams.get(offer.stream()).advanceAcknowledged(offer.acknowledged());
     fetcher.onOffer(parent, offer);
   }
 

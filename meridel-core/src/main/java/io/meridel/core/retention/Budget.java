@@ -1,43 +1,155 @@
 package io.meridel.core.retention;
 
+import static io.meridel.core.runtime.Context.SECOND;
+
 import io.meridel.core.log.Log;
+import io.meridel.core.runtime.Context;
 import io.meridel.wire.RefusalReason;
 
-/** Divides the log's free space between new sends and the reserve for replication. */
+/**
+ * Divides the log's free space. From the top, in 32nds of the budget: new sends stop at 4, sealing
+ * of accepted sends at 3, and replication at 1, which is left for journal records and compaction.
+ *
+ * <p>A send that finds no room waits while space is being freed. It is refused once the log is
+ * <em>full</em>: there is no room and nothing can be freed.
+ */
 public final class Budget {
-  private static final int RESERVE_DIVISOR = 8;
-  private static final long JOURNAL_MARGIN_BYTES = 1 << 20;
+  private static final int SHARE_COUNT = 32;
+  private static final int SEND_SHARES = 4;
+  private static final int SEAL_SHARES = 3;
+  private static final int REPLICATION_SHARES = 1;
 
+  /** Other servers admit sends into the same room at the same time. */
+  private static final int ADMISSION_DIVISOR = 4;
+
+  private static final long MAX_WAIT_FOR_ROOM = 3 * SECOND;
+  private static final long RATE_INTERVAL = SECOND / 10;
+  private static final double HEADROOM_SECONDS = 0.3;
+
+  /** A log that turns over within this time needs faster stability rounds. */
+  private static final double FAST_TURNOVER_SECONDS = 10;
+
+  private final Context context;
   private final Log log;
+  private long submittedBytes;
+  private long pinnedBytes;
+  private long roomAt;
+  private long sampledAt;
+  private long sampledPosition = -1;
+  private double appendRate;
+  private boolean full;
+  private boolean leaving;
 
-  public Budget(Log log) {
-    this.log = log;
+  public Budget(Context context) {
+    this.context = context;
+    this.log = context.getLog();
+    this.roomAt = context.getNow();
   }
 
   /** Returns whether there is room outside the reserve. */
   public boolean hasRoom() {
-    return !log.isDiskFull() && log.getAppendableBytes() > log.getBudgetBytes() / RESERVE_DIVISOR;
+    return !log.isDiskFull() && getRoomBytes() > 0;
+  }
+
+  /** Returns whether sends are refused. */
+  public boolean isFull() {
+    return full || log.isDiskFull();
+  }
+
+  /** Returns whether a run of {@code byteCount} may enter a stream now. */
+  public boolean canSubmit(int byteCount) {
+    return hasRoom()
+        && (submittedBytes == 0
+            || submittedBytes + byteCount <= getRoomBytes() / ADMISSION_DIVISOR);
+  }
+
+  /** Changes the bytes that this server has submitted to streams and that have no outcome. */
+  public void addSubmittedBytes(long byteCount) {
+    submittedBytes += byteCount;
+  }
+
+  /** Returns whether accepted sends fit without using the space that a merge needs. */
+  public boolean canSeal(int batchBytes) {
+    return log.getAppendableBytes() > batchBytes + SEAL_SHARES * getShareBytes();
   }
 
   /** Returns whether a batch fits into the reserve and leaves room for journal records. */
   public boolean hasReserve(int batchBytes) {
-    return log.getAppendableBytes() > batchBytes + JOURNAL_MARGIN_BYTES;
+    return log.getAppendableBytes() > batchBytes + REPLICATION_SHARES * getShareBytes();
   }
 
-  /** Returns the reason for refusing sends while there is no room. */
+  /** Returns the reason for refusing sends while the log is full. */
   public RefusalReason getRefusalReason() {
     return log.isDiskFull() ? RefusalReason.DISK_FULL : RefusalReason.BUDGET_FULL;
   }
 
   /** Returns the bytes that cannot be freed. */
   public long getPinnedBytes() {
-    return log.getUsedBytes();
+    return pinnedBytes;
   }
 
-  /** Returns the unpinned share of the budget in thousandths, or 0 if there is no room. */
+  /** Returns the pinned bytes at which the log is full. */
+  public long getLimitBytes() {
+    return log.getBudgetBytes() - SEND_SHARES * getShareBytes();
+  }
+
+  /** Returns the unpinned share of the budget in thousandths, or 0 to be given no custody. */
   public int getFreePermille() {
-    return hasRoom()
-        ? Math.clamp(1000 - 1000 * getPinnedBytes() / log.getBudgetBytes(), 1, 1000)
-        : 0;
+    return isFull() || leaving
+        ? 0
+        : Math.clamp(1000 - 1000 * pinnedBytes / log.getBudgetBytes(), 1, 1000);
+  }
+
+  /** Returns whether the log holds only a few seconds of the current traffic. */
+  public boolean isTurningOverFast() {
+    return appendRate * FAST_TURNOVER_SECONDS > log.getBudgetBytes();
+  }
+
+  /** Returns a 32nd of the budget, which is at least two segments. */
+  public long getShareBytes() {
+    return log.getBudgetBytes() / SHARE_COUNT;
+  }
+
+  /** Returns the free bytes outside the reserve, or a negative number if the reserve is in use. */
+  long getRoomBytes() {
+    // A file system that another program has filled is no reason to trim history.
+    long freeBytes =
+        log.isDiskFull() ? log.getBudgetBytes() - log.getUsedBytes() : log.getAppendableBytes();
+    return freeBytes - SEND_SHARES * getShareBytes();
+  }
+
+  /** Returns the room at which trimming starts. It covers the appends during a slow sync. */
+  long getHeadroomBytes() {
+    long shareBytes = getShareBytes();
+    return Math.clamp((long) (appendRate * HEADROOM_SECONDS), 3 * shareBytes, 8 * shareBytes);
+  }
+
+  void setLeaving(boolean leaving) {
+    this.leaving = leaving;
+  }
+
+  /** Takes the result of a search for space. {@code freeing} is whether more is about to come. */
+  void update(long pinnedBytes, boolean freeing) {
+    this.pinnedBytes = pinnedBytes;
+    long roomBytes = getRoomBytes();
+    if (roomBytes > 0) {
+      roomAt = context.getNow();
+      full &= roomBytes < getShareBytes() / 2;
+    } else {
+      full |= !freeing || context.getAge(roomAt) > MAX_WAIT_FOR_ROOM;
+    }
+  }
+
+  /** The rate rises at once and decays slowly, so that the headroom is there for the next burst. */
+  void tick() {
+    long elapsed = context.getAge(sampledAt);
+    if (elapsed >= RATE_INTERVAL) {
+      long position = log.getAppendedPosition();
+      double rate =
+          sampledPosition < 0 ? 0 : (double) (position - sampledPosition) * SECOND / elapsed;
+      appendRate = Math.max(rate, 0.9 * appendRate + 0.1 * rate);
+      sampledPosition = position;
+      sampledAt = context.getNow();
+    }
   }
 }

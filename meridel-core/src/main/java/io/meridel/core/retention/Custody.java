@@ -1,92 +1,92 @@
 package io.meridel.core.retention;
 
+import static io.meridel.core.runtime.Context.SECOND;
+
+import io.meridel.core.checkpoint.Baselines;
 import io.meridel.core.journal.Journal;
 import io.meridel.core.journal.JournalRecord;
 import io.meridel.core.log.BatchLocation;
+import io.meridel.core.runtime.Context;
+import io.meridel.core.stream.RangeSet;
 import io.meridel.core.stream.StreamRange;
 import io.meridel.core.stream.StreamTable;
 import java.util.ArrayDeque;
-import java.util.ArrayList;
 import java.util.List;
-import java.util.Map;
-import java.util.NavigableMap;
-import java.util.TreeMap;
 
 /** Accepts custody of batches whose headers do not name this server. */
 public final class Custody {
   private static final int MAX_WAITING_REQUESTS = 1024;
+  private static final long REQUEST_TIMEOUT = 30 * SECOND;
 
-  private record Request(StreamRange range, Runnable onGranted) {}
+  /** Makes sure that the log has the batches of a range, fetching those that were released. */
+  public interface Collector {
+    /**
+     * Returns the first sequence number from the start of {@code range} that is not secured yet.
+     */
+    long collect(StreamRange range);
+  }
 
+  private record Request(
+      StreamRange range, long nextSequence, long requestedAt, Runnable onGranted) {}
+
+  private final Context context;
   private final StreamTable streams;
   private final Journal journal;
-  private final Map<Long, NavigableMap<Long, Long>> rangesByStream = new TreeMap<>();
+  private final RangeSet ranges = new RangeSet();
   private final ArrayDeque<Request> waiting = new ArrayDeque<>();
 
-  public Custody(StreamTable streams, Journal journal) {
+  public Custody(Context context, StreamTable streams, Journal journal) {
+    this.context = context;
     this.streams = streams;
     this.journal = journal;
   }
 
   /**
-   * Logs a custody record once {@code range} is received. Runs {@code onGranted} when both are
+   * Logs a custody record once the log has {@code range}. Runs {@code onGranted} when both are
    * durable.
    */
   public void accept(StreamRange range, Runnable onGranted) {
     if (waiting.size() == MAX_WAITING_REQUESTS) {
       waiting.remove();
     }
-    waiting.add(new Request(range, onGranted));
+    waiting.add(new Request(range, range.firstSequence(), context.getNow(), onGranted));
   }
 
   /** Serves the requests whose batches have arrived. */
-  public void runCycle() {
+  public void runCycle(Collector collector) {
     for (int remaining = waiting.size(); remaining > 0; remaining--) {
       Request request = waiting.remove();
       StreamRange range = request.range();
-      if (streams.get(range.stream()).getReceived() < range.lastSequence()) {
-        waiting.add(request);
-      } else {
-        addRange(range);
+      long nextSequence = request.nextSequence();
+      if (streams.get(range.stream()).getReceived() >= range.lastSequence()) {
+        // The range is pinned first, so that no batch is released after it was found.
+        ranges.add(range);
+        nextSequence =
+            collector.collect(new StreamRange(range.stream(), nextSequence, range.lastSequence()));
+      }
+      if (nextSequence > range.lastSequence()) {
         journal.append(new JournalRecord.CustodyAccepted(range), request.onGranted());
+      } else if (context.getAge(request.requestedAt()) < REQUEST_TIMEOUT) {
+        waiting.add(new Request(range, nextSequence, request.requestedAt(), request.onGranted()));
       }
     }
   }
 
   /** Returns whether a custody record covers any message of the batch at {@code location}. */
   public boolean hasRecord(BatchLocation location) {
-    NavigableMap<Long, Long> ranges = rangesByStream.get(location.stream());
-    Map.Entry<Long, Long> range =
-        ranges == null ? null : ranges.floorEntry(location.lastSequence());
-    return range != null && range.getValue() >= location.firstSequence();
+    return ranges.intersects(location.stream(), location.firstSequence(), location.lastSequence());
   }
 
-  /** Adds a logged range, merging it with those that it touches. */
+  /** Adds a logged range. */
   public void addRange(StreamRange range) {
-    NavigableMap<Long, Long> ranges =
-        rangesByStream.computeIfAbsent(range.stream(), stream -> new TreeMap<>());
-    long first = range.firstSequence();
-    long last = range.lastSequence();
-    for (Map.Entry<Long, Long> other = ranges.floorEntry(last + 1);
-        other != null && other.getValue() + 1 >= first;
-        other = ranges.floorEntry(last + 1)) {
-      first = Math.min(first, other.getKey());
-      last = Math.max(last, other.getValue());
-      ranges.remove(other.getKey());
-    }
-    ranges.put(first, last);
+    ranges.add(range);
   }
 
-  /** Forgets the stable ranges and returns the others. */
-  public List<StreamRange> createSnapshot() {
-    rangesByStream.forEach(
-        (stream, ranges) ->
-            ranges.values().removeIf(last -> last <= streams.get(stream).getStable()));
-    rangesByStream.values().removeIf(Map::isEmpty);
-    List<StreamRange> snapshot = new ArrayList<>();
-    rangesByStream.forEach(
-        (stream, ranges) ->
-            ranges.forEach((first, last) -> snapshot.add(new StreamRange(stream, first, last))));
-    return snapshot;
+  /** Forgets what the baseline covers and returns the other ranges. */
+  public List<StreamRange> createSnapshot(Baselines baselines) {
+    for (StreamRange range : ranges.listRanges()) {
+      ranges.remove(new StreamRange(range.stream(), 1, baselines.getSequence(range.stream())));
+    }
+    return ranges.listRanges();
   }
 }

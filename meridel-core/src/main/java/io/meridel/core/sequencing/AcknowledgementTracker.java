@@ -44,6 +44,7 @@ final class AcknowledgementTracker {
 
   private final Set<Long> askedServers = new LinkedHashSet<>();
   private long acknowledgedSequence;
+  private final Map<Long, Long> epochByServer = new HashMap<>();
   private long byteCount;
   private long askedAt;
   private long progressAt;
@@ -88,11 +89,13 @@ final class AcknowledgementTracker {
   }
 
   void onCopy(long server, long durable) {
+    forgetIfRestarted(server);
     durableByServer.put(server, durable);
     acknowledgeReady();
   }
 
   void onGrant(long server, long lastSequence) {
+    forgetIfRestarted(server);
     grantedByServer.merge(server, lastSequence, Math::max);
     acknowledgeReady();
   }
@@ -140,6 +143,17 @@ final class AcknowledgementTracker {
     }
   }
 
+  /** A server that has restarted may have come back with an empty or old disk. */
+  private void forgetIfRestarted(long server) {
+    Peer peer = links.find(server);
+    long epoch = peer == null ? 0 : peer.getEpoch();
+    Long previous = epochByServer.put(server, epoch);
+    if (previous != null && previous != epoch) {
+      durableByServer.remove(server);
+      grantedByServer.remove(server);
+    }
+  }
+
   private void acknowledgeReady() {
     while (!batches.isEmpty()) {
       SealedBatch batch = batches.element();
@@ -167,6 +181,10 @@ final class AcknowledgementTracker {
 
   private List<Long> findHolders(SealedBatch batch) {
     List<Long> holders = new ArrayList<>(2);
+    batch.header().custodians().forEach(this::forgetIfRestarted);
+    if (!grantedByServer.isEmpty()) {
+      List.copyOf(grantedByServer.keySet()).forEach(this::forgetIfRestarted);
+    }
     for (long custodian : batch.header().custodians()) {
       if (durableByServer.getOrDefault(custodian, 0L) >= batch.lastSequence()) {
         holders.add(custodian);

@@ -56,7 +56,7 @@ public final class Admission {
     if (!readiness.isReady()) {
       return RefusalReason.CATCHING_UP;
     }
-    if (!budget.hasRoom()) {
+    if (budget.isFull()) {
       return budget.getRefusalReason();
     }
     if (links.getLivePeers().isEmpty()) {
@@ -82,6 +82,10 @@ public final class Admission {
           return (stream != null && stream.getLogged() >= sequence)
               || acknowledged.get(id) >= sequence;
         });
+  }
+
+  Budget getBudget() {
+    return budget;
   }
 
   /** Returns whether the message before {@code run} in its producer's order is delivered here. */

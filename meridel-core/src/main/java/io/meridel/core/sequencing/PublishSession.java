@@ -122,7 +122,12 @@ final class PublishSession implements Publisher {
     }
     while (!queued.isEmpty()) {
       Entry entry = queued.element();
-      if (sideWriter != null) {
+      if (mustWaitForRoom(entry)) {
+        if (admission.getBudget().isFull()) {
+          refuseQueued(admission.getBudget().getRefusalReason());
+        }
+        break;
+      } else if (sideWriter != null) {
         sideToken = sideToken.join(entry.token());
         sideWriter.append(
             createSubmission(), admission.getDependencies().join(sideToken).join(lastStoredToken));
@@ -164,19 +169,30 @@ final class PublishSession implements Publisher {
       sideWriter = writer;
       sideToken = entry.token();
     } else if (entry.run().firstSequence() > highestSubmittedSequence) {
-      refusing = true;
-      discardQueued();
-      listener.onRefused(
-          entry.run().firstSequence(),
-          skipsNumbers ? RefusalReason.SEQUENCE_GAP : RefusalReason.TOO_MANY_SIDE_STREAMS);
+      refuseQueued(skipsNumbers ? RefusalReason.SEQUENCE_GAP : RefusalReason.TOO_MANY_SIDE_STREAMS);
     }
     return writer != null;
+  }
+
+  /** Only the first submission of a run waits, since only that can still be refused. */
+  private boolean mustWaitForRoom(Entry entry) {
+    return entry.run().firstSequence() > highestSubmittedSequence
+        && entry.controlRecords().isEmpty()
+        && !admission.getBudget().canSubmit(entry.block().size());
+  }
+
+  private void refuseQueued(RefusalReason reason) {
+    long firstSequence = queued.element().run().firstSequence();
+    refusing = true;
+    discardQueued();
+    listener.onRefused(firstSequence, reason);
   }
 
   /** Moves the first queued run to the submitted ones. */
   private Submission createSubmission() {
     Entry entry = queued.remove();
     submitted.add(entry);
+    admission.getBudget().addSubmittedBytes(entry.block().size());
     blockedSince = 0;
     highestSubmittedSequence = Math.max(highestSubmittedSequence, entry.run().getLastSequence());
     long submittedGeneration = generation;
@@ -193,6 +209,7 @@ final class PublishSession implements Publisher {
 
   private void complete(Submission.Receipt receipt) {
     Entry entry = submitted.remove();
+    admission.getBudget().addSubmittedBytes(-entry.block().size());
     entry.block().release();
     ProducerRun run = entry.run();
     lastStoredToken =
@@ -219,6 +236,7 @@ final class PublishSession implements Publisher {
     generation++;
     while (!submitted.isEmpty()) {
       queued.addFirst(submitted.removeLast());
+      admission.getBudget().addSubmittedBytes(-queued.element().block().size());
     }
     if (sideWriter != null) {
       sideWriter.close();

@@ -32,7 +32,7 @@ public final class Publishing {
   private final SequencerSelector selector;
   private final Router router;
   private final Set<PublishSession> busySessions = new LinkedHashSet<>();
-  private final Set<PublishSession> dueSessions = new LinkedHashSet<>();
+  private final LinkedHashSet<PublishSession> dueSessions = new LinkedHashSet<>();
   private final ProducerId controlProducer;
   private final PublishSession controlSession;
   private final ArrayDeque<Consumer<Frontier>> controlCallbacks = new ArrayDeque<>();
@@ -48,7 +48,7 @@ public final class Publishing {
     this.sequencer = sequencer;
     this.selector = new SequencerSelector(context, services.links(), services.view());
     this.router = new Router(context, services.links(), sequencer, selector, this::resubmitAll);
-    this.controlProducer = ProducerId.generate(context.getRandom());
+    this.controlProducer = ProducerId.generateControl(context.getRandom());
     this.controlSession =
         new PublishSession(this, context, admission, controlProducer, new ControlListener());
   }
@@ -94,6 +94,10 @@ public final class Publishing {
   public void runCycle() {
     if (!dueSessions.isEmpty()) {
       dueSessions.removeIf(session -> !session.submitQueued());
+    }
+    if (dueSessions.size() > 1) {
+      // Sessions take turns at the front, so that one cannot keep scarce room in the log to itself.
+      dueSessions.addLast(dueSessions.getFirst());
     }
   }
 

@@ -93,8 +93,12 @@ final class StreamWriter {
             MILLISECOND,
             MAX_SEAL_INTERVAL);
     Log log = context.getLog();
+    // No server can release an unacknowledged batch, so the last ones of a dead stream must fit a
+    // reserve.
+    long maxUnacknowledgedBytes =
+        Math.min(MAX_UNACKNOWLEDGED_BYTES, services.budget().getShareBytes());
     while (!pending.isEmpty()
-        && tracker.getUnacknowledgedBytes() < MAX_UNACKNOWLEDGED_BYTES
+        && tracker.getUnacknowledgedBytes() < maxUnacknowledgedBytes
         && log.getAppendedPosition() - log.getDurablePosition() < MAX_UNSYNCED_BYTES) {
       if (pendingBytes < MAX_BATCH_BYTES
           && pending.size() < MAX_BATCH_RUNS
@@ -110,6 +114,12 @@ final class StreamWriter {
 
   void tick() {
     tracker.tick();
+    if (tracker.getAcknowledgedSequence() > 0) {
+      services
+          .streams()
+          .get(tracker.getStream())
+          .advanceAcknowledged(tracker.getAcknowledgedSequence());
+    }
     if (services.links().getLivePeers().isEmpty()) {
       reachableSince = context.getNow();
     }
@@ -156,6 +166,7 @@ final class StreamWriter {
     if (!tracker.isEmpty()) {
       return false;
     }
+    services.streams().get(tracker.getStream()).advanceAcknowledged(nextSequence - 1);
     dependencies = dependencies.advance(tracker.getStream(), nextSequence - 1);
     tracker = createTracker();
     nextSequence = 1;
@@ -172,11 +183,14 @@ final class StreamWriter {
   private boolean trySeal() {
     List<Long> custodians = selector.selectPair((int) Math.min(pendingBytes, MAX_BATCH_BYTES));
     int firstLength = pending.element().submission().block().size();
+    boolean control = pending.element().submission().isControl();
+    int requiredBytes = firstLength + (int) tracker.getUnacknowledgedBytes();
     if (custodians.isEmpty()
-        || !services.budget().hasReserve(firstLength + (int) tracker.getUnacknowledgedBytes())) {
+        || !(control
+            ? services.budget().hasReserve(requiredBytes)
+            : services.budget().canSeal(requiredBytes))) {
       return false;
     }
-    boolean control = pending.element().submission().isControl();
     List<Submission> submissions = new ArrayList<>();
     int length = 0;
     Frontier joined = Frontier.EMPTY;

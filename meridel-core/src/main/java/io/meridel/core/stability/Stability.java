@@ -10,6 +10,7 @@ import io.meridel.core.membership.Backbone;
 import io.meridel.core.membership.Election;
 import io.meridel.core.membership.ProgressExchange;
 import io.meridel.core.membership.Summaries;
+import io.meridel.core.retention.Budget;
 import io.meridel.core.roster.Roster;
 import io.meridel.core.runtime.Context;
 import io.meridel.core.sequencing.Sequencer;
@@ -37,6 +38,10 @@ import org.jspecify.annotations.Nullable;
  */
 public final class Stability implements Backbone.Listener {
   private static final long ROUND_INTERVAL = 400 * MILLISECOND;
+
+  /** For a log that holds only seconds of traffic, all of which must be stable to be trimmed. */
+  private static final long FAST_ROUND_INTERVAL = 60 * MILLISECOND;
+
   private static final long REFRESH_INTERVAL = 2 * SECOND;
 
   /** A server holds stability back once it has lacked a message of this server for this long. */
@@ -49,6 +54,7 @@ public final class Stability implements Backbone.Listener {
   private final Links links;
   private final StreamTable streams;
   private final MessageCounts counts;
+  private final Budget budget;
   private final Summaries summaries;
   private final Backbone backbone;
   private final Election election;
@@ -75,6 +81,7 @@ public final class Stability implements Backbone.Listener {
     this.links = services.links();
     this.streams = services.streams();
     this.counts = counts;
+    this.budget = services.budget();
     this.summaries = summaries;
     this.backbone = backbone;
     this.election = election;
@@ -124,7 +131,9 @@ public final class Stability implements Backbone.Listener {
   }
 
   public void tick() {
-    if (!election.isLeader() || context.getAge(roundAt) < ROUND_INTERVAL) {
+    if (!election.isLeader()
+        || context.getAge(roundAt)
+            < (budget.isTurningOverFast() ? FAST_ROUND_INTERVAL : ROUND_INTERVAL)) {
       return;
     }
     roundAt = context.getNow();
@@ -208,7 +217,7 @@ public final class Stability implements Backbone.Listener {
   }
 
   /** The cap matters on a server with a wiped or old disk, which lacks some stable messages. */
-  private void advance(Frontier reported) {
+  public void advance(Frontier reported) {
     stable = streams.compact(stable.join(reported));
     streams
         .expand(stable)

@@ -58,6 +58,18 @@ public final class MessageCounts {
     }
   }
 
+  /** Notes a range that an adopted baseline delivers. {@link #addAdopted} counts its messages. */
+  public void skipRange(StreamRange range) {
+    addUncounted(range);
+  }
+
+  /** Counts stable messages of an adopted baseline. */
+  public void addAdopted(long count) {
+    loggedCount += count;
+    deliveredCount += count;
+    stableCount += count;
+  }
+
   public Snapshot createSnapshot() {
     return new Snapshot(
         loggedCount,

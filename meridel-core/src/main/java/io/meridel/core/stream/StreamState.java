@@ -27,6 +27,7 @@ public final class StreamState {
   private long acknowledged;
   private long copied;
   private long copiedInSite;
+  private long claimLimit = Long.MAX_VALUE;
 
   StreamState(long id) {
     this.id = id;
@@ -69,8 +70,9 @@ public final class StreamState {
     return received;
   }
 
+  /** Returns the synced prefix that this server claims as a copy. */
   public long getDurable() {
-    return durable;
+    return Math.min(durable, Math.max(claimLimit, logged));
   }
 
   /** Returns the prefix whose delivery records are appended, though perhaps not yet durable. */
@@ -110,10 +112,19 @@ public final class StreamState {
   public void describe(BatchHeader header) {
     setOrigin(header.sequencer(), header.site());
     sideStream = header.sideStream();
-    acknowledged = Math.max(acknowledged, header.acknowledgedSequence());
+    advanceAcknowledged(header.acknowledgedSequence());
     if (header.firstSequence() == 1) {
       opening = header.dependencies();
     }
+  }
+
+  public void advanceAcknowledged(long sequence) {
+    acknowledged = Math.max(acknowledged, sequence);
+  }
+
+  /** Claims no undelivered batch above {@code sequence}, because the next one is damaged. */
+  public void setClaimLimit(long sequence) {
+    claimLimit = sequence;
   }
 
   public void advanceDurable(long sequence) {
@@ -174,6 +185,16 @@ public final class StreamState {
         logged,
         stable,
         acknowledged);
+  }
+
+  void adopt(Snapshot snapshot, long journalIndex) {
+    setOrigin(snapshot.sequencer(), snapshot.site());
+    sideStream = snapshot.sideStream();
+    if (logged == 0) {
+      markFirstDelivery(snapshot.opening(), journalIndex);
+    }
+    advanceLogged(snapshot.logged());
+    advanceAcknowledged(snapshot.logged());
   }
 
   void restore(Snapshot snapshot) {

@@ -141,10 +141,15 @@ public final class StreamTable {
     return Frontier.copyOf(entries);
   }
 
+  /** Restores all implied entries, in time linear in the number of streams. */
+  public Frontier expandFully(Frontier closed) {
+    return expand(closed, stream -> false);
+  }
+
   /** Returns the order of two tokens, or null while an opening frontier is unknown. */
   public @Nullable CausalOrder compare(Frontier first, Frontier second) {
-    Frontier firstExpanded = expand(first, stream -> false);
-    Frontier secondExpanded = expand(second, stream -> false);
+    Frontier firstExpanded = expandFully(first);
+    Frontier secondExpanded = expandFully(second);
     boolean known =
         firstExpanded
             .join(secondExpanded)
@@ -167,6 +172,15 @@ public final class StreamTable {
         .filter(stream -> stream.getReceived() > 0)
         .map(StreamState::createSnapshot)
         .toList();
+  }
+
+  /**
+   * Takes over the delivered prefix of a peer's baseline, by the record at {@code journalIndex}.
+   */
+  public void adopt(StreamState.Snapshot snapshot, long journalIndex) {
+    StreamState stream = get(snapshot.id());
+    stream.adopt(snapshot, journalIndex);
+    updateUnstable(stream);
   }
 
   public void restore(List<StreamState.Snapshot> snapshots) {

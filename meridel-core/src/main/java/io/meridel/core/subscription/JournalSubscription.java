@@ -53,6 +53,7 @@ final class JournalSubscription implements Subscription {
 
   private long scanIndex;
   private long viewId;
+  private long polledAt;
   private boolean ended;
 
   JournalSubscription(
@@ -74,7 +75,7 @@ final class JournalSubscription implements Subscription {
     this.startCursor = start instanceof Start.After after ? after.cursor() : Frontier.EMPTY;
     this.eventCursor = startCursor;
     switch (start) {
-      case Start.Earliest _ -> startAt(getFirstIndex(), null);
+      case Start.Earliest _ -> startAt(journal.getFirstIndex(), null);
       case Start.Latest _ -> startAt(journal.getDurableEnd(), null);
       case Start.After _ -> resumeIfDelivered();
     }
@@ -85,8 +86,25 @@ final class JournalSubscription implements Subscription {
     return index;
   }
 
+  /**
+   * Returns the first journal index that the subscription needs, or the maximum if it is trimmed.
+   */
+  long getNeededIndex() {
+    long needed =
+        shown == null
+            ? journal.getFirstIndex()
+            : events.isEmpty() ? index : Math.max(index - 1, journal.getFirstIndex());
+    return ended || (shown != null && index < journal.getFirstIndex()) ? Long.MAX_VALUE : needed;
+  }
+
+  /** Returns when the subscriber last asked for an event. */
+  long getPolledAt() {
+    return polledAt;
+  }
+
   @Override
   public @Nullable Event poll() {
+    polledAt = context.getNow();
     if (shown == null && !ended) {
       resumeIfDelivered();
     }
@@ -134,20 +152,13 @@ final class JournalSubscription implements Subscription {
       return;
     }
     Frontier covered = expand(startCursor);
-    long low = getFirstIndex();
-    long high = journal.getDurableEnd();
-    if (!isCoveredAt(low, covered)) {
+    if (!isCoveredAt(journal.getFirstIndex(), covered)) {
       endTrimmed();
       return;
     }
-    while (low < high) {
-      long middle = (low + high + 1) >>> 1;
-      if (isCoveredAt(middle, covered)) {
-        low = middle;
-      } else {
-        high = middle - 1;
-      }
-    }
+    long low =
+        journal.findLastIndex(
+            journal.getFirstIndex(), position -> covered.covers(position.delivered()));
     ShownSet resumed = new ShownSet(streams, startCursor, covered);
     prefixIndex = journal.getDurableEnd();
     long duplicateEnd =
@@ -334,12 +345,8 @@ final class JournalSubscription implements Subscription {
   }
 
   private Frontier expand(Frontier closed) {
-    long start = getFirstIndex();
+    long start = journal.getFirstIndex();
     return streams.expand(closed, stream -> stream.getFirstJournalIndex() < start);
-  }
-
-  private long getFirstIndex() {
-    return Math.min(journal.getStart(), journal.getDurableEnd());
   }
 
   private @Nullable JournalRecord readOrEnd(long recordIndex) {
@@ -353,7 +360,8 @@ final class JournalSubscription implements Subscription {
 
   private void endTrimmed() {
     JournalPosition earliest =
-        Objects.requireNonNullElse(journal.readPosition(getFirstIndex()), journal.getDurableHead());
+        Objects.requireNonNullElse(
+            journal.readPosition(journal.getFirstIndex()), journal.getDurableHead());
     events.add(new Trimmed(earliest.delivered()));
     ended = true;
     onClose.accept(this);

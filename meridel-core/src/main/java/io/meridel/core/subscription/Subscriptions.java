@@ -10,6 +10,7 @@ import io.meridel.core.runtime.Context;
 import io.meridel.core.stream.StreamTable;
 import java.util.LinkedHashMap;
 import java.util.Map;
+import java.util.stream.Stream;
 
 /** Opens subscriptions, and measures how far the live ones lag behind delivery. */
 public final class Subscriptions {
@@ -18,6 +19,14 @@ public final class Subscriptions {
 
   /** A subscription that lags by more than this no longer slows a merge until it has caught up. */
   private static final long MAX_LIVE_LAG = 2 * SECOND;
+
+  /**
+   * Sends wait for space rather than trim what a subscriber needs that reads and lags less than
+   * this.
+   */
+  private static final long MAX_ACTIVE_LAG = 5 * SECOND;
+
+  private static final long MAX_POLL_INTERVAL = SECOND / 2;
 
   /** The journal's end at some time, which a subscription has yet to reach. */
   private record LagProbe(long index, long since) {}
@@ -66,5 +75,32 @@ public final class Subscriptions {
     return open.values().stream()
         .filter(probe -> context.getAge(probe.since()) >= MAX_LIVE_LAG)
         .count();
+  }
+
+  /** Returns the lowest journal index that any subscription needs, at most the durable end. */
+  public long findLowestIndex() {
+    return findLowestIndex(open.keySet().stream());
+  }
+
+  /**
+   * Ignores the subscribers that have stalled or, unless this server is {@code catchingUp}, lag far
+   * behind.
+   */
+  public long findLowestActiveIndex(boolean catchingUp) {
+    return findLowestIndex(
+        open.entrySet().stream()
+            .filter(
+                entry ->
+                    catchingUp
+                        ? context.getAge(entry.getKey().getPolledAt()) < MAX_ACTIVE_LAG
+                        : context.getAge(entry.getKey().getPolledAt()) < MAX_POLL_INTERVAL
+                            && context.getAge(entry.getValue().since()) < MAX_ACTIVE_LAG)
+            .map(Map.Entry::getKey));
+  }
+
+  private long findLowestIndex(Stream<JournalSubscription> subscriptions) {
+    return subscriptions
+        .mapToLong(JournalSubscription::getNeededIndex)
+        .reduce(journal.getDurableEnd(), Math::min);
   }
 }

@@ -4,6 +4,7 @@ import io.meridel.wire.Batch;
 import io.meridel.wire.Codec;
 import io.meridel.wire.ControlRecord;
 import io.meridel.wire.Frontier;
+import io.meridel.wire.ProducerId;
 import io.meridel.wire.ProducerRun;
 import io.meridel.wire.SharedBuffer;
 import io.meridel.wire.Tag;
@@ -67,10 +68,12 @@ public sealed interface PeerFrame {
   /**
    * The parent's progress.
    *
+   * @param acknowledged the prefix that two custodians each have confirmed, as far as it knows
    * @param rooted whether its chain of preferred parents reaches the sequencer or another site
    */
   @Tag(5)
-  record Offer(long stream, long requestId, long received, long durable, boolean rooted)
+  record Offer(
+      long stream, long requestId, long received, long durable, long acknowledged, boolean rooted)
       implements PeerFrame {}
 
   /** The child ends a request. */
@@ -199,4 +202,54 @@ public sealed interface PeerFrame {
   /** A leader passes on a round's decision. */
   @Tag(23)
   record FlushDecision(FlushResult result) implements PeerFrame {}
+
+  /** Asks for the first batches of a range that the sender has lost or released. */
+  @Tag(30)
+  record RangeRequest(long stream, long firstSequence, long lastSequence) implements PeerFrame {}
+
+  /**
+   * One batch in answer to a {@link RangeRequest}.
+   *
+   * @param hasNext whether the sender also has the range's next batch
+   */
+  @Tag(31)
+  record RangeBatch(boolean endsReply, boolean hasNext, Batch batch) implements PeerFrame {
+    @Override
+    public SharedBuffer getAttachment() {
+      return batch.bytes();
+    }
+
+    @Override
+    public long getOrderingKey() {
+      return batch.header().stream();
+    }
+  }
+
+  /** Asks who has trimmed {@code sequence}. With {@code relay} the receiver also asks its site. */
+  @Tag(32)
+  record BaselineQuery(long stream, long sequence, long requester, boolean relay)
+      implements PeerFrame {}
+
+  /** The sender has trimmed {@code sequence}, and its baseline {@code checkpoint} covers it. */
+  @Tag(33)
+  record BaselineOffer(long stream, long sequence, long checkpoint) implements PeerFrame {}
+
+  /**
+   * Asks for the next page of a baseline: first its state, and then its marks.
+   *
+   * @param afterProducer the last producer of the previous page, or empty
+   */
+  @Tag(34)
+  record BaselineRequest(
+      long requestId, long checkpoint, int stateOffset, List<ProducerId> afterProducer)
+      implements PeerFrame {}
+
+  /** A page with a part of the state or with marks. A page with neither ends the baseline. */
+  @Tag(35)
+  @SuppressWarnings("ArrayRecordComponent")
+  record BaselinePage(long requestId, byte[] statePart, List<BaselineMark> marks)
+      implements PeerFrame {}
+
+  /** The highest sequence number of a producer that a baseline covers. */
+  record BaselineMark(ProducerId producer, long sequence) {}
 }

@@ -1,0 +1,179 @@
+package io.meridel.core.checkpoint;
+
+import static io.meridel.core.runtime.Context.SECOND;
+
+import io.meridel.core.Rule;
+import io.meridel.core.journal.JournalRecord;
+import io.meridel.core.link.Peer;
+import io.meridel.core.node.NodeParts;
+import io.meridel.core.node.NodeSnapshot;
+import io.meridel.core.runtime.Context;
+import io.meridel.core.stream.StreamState;
+import io.meridel.wire.ProducerId;
+import io.meridel.wire.peer.PeerFrame;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.Collections;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Gets a peer's baseline when this server needs a batch that the peer has trimmed. Only an empty or
+ * old disk can lack a stable batch, so no peer offers a baseline to any other server.
+ *
+ * <p>The producer marks are staged in the journal and take effect together with the frontier, so a
+ * download that fails or is interrupted changes nothing.
+ */
+public final class BaselineDownload {
+  /** Replication gets this long to find a server that still has the batch. */
+  private static final long QUERY_INTERVAL = SECOND;
+
+  private static final int MAX_QUERIES = 4;
+  private static final int QUERIES_PER_RELAY = 3;
+  private static final long PAGE_TIMEOUT = 3 * SECOND;
+  private static final int MAX_PAGE_ATTEMPTS = 3;
+  private static final int STAGED_BYTES_PER_MARK = 26;
+
+  /** The first missing message of a stream, and the intervals for which it has been missing. */
+  private record Gap(long sequence, int intervalCount) {}
+
+  private static final class Download {
+    final Peer source;
+    final long checkpoint;
+    final long firstIndex;
+    byte[] state = new byte[0];
+    List<ProducerId> afterProducer = List.of();
+    long requestId;
+    long requestedAt;
+    int attemptCount;
+
+    Download(Peer source, long checkpoint, long firstIndex) {
+      this.source = source;
+      this.checkpoint = checkpoint;
+      this.firstIndex = firstIndex;
+    }
+  }
+
+  private final NodeParts parts;
+  private final Context context;
+  private final BaselineAdoption adoption;
+  private Map<Long, Gap> gapsByStream = Map.of();
+  private @Nullable Download download;
+  private long queriedAt;
+
+  public BaselineDownload(NodeParts parts, BaselineAdoption adoption) {
+    this.parts = parts;
+    this.context = parts.context;
+    this.adoption = adoption;
+  }
+
+  /** Returns the first journal index with marks of the download in progress, or the maximum. */
+  public long getStagingIndex() {
+    return download == null ? Long.MAX_VALUE : download.firstIndex;
+  }
+
+  public void onOffer(Peer source, PeerFrame.BaselineOffer offer) {
+    if (download == null
+        && !adoption.isPending()
+        && findFirstMissing(parts.streams.get(offer.stream())) == offer.sequence()) {
+      download = new Download(source, offer.checkpoint(), context.getLog().getJournalEnd());
+      requestPage(download);
+    }
+  }
+
+  public void onPage(PeerFrame.BaselinePage page) {
+    Download current = download;
+    if (current == null
+        || page.requestId() != current.requestId
+        || !parts.budget.hasReserve(
+            current.state.length + page.marks().size() * STAGED_BYTES_PER_MARK)) {
+      return;
+    }
+    if (page.statePart().length > 0) {
+      int offset = current.state.length;
+      current.state = Arrays.copyOf(current.state, offset + page.statePart().length);
+      System.arraycopy(page.statePart(), 0, current.state, offset, page.statePart().length);
+    } else if (!page.marks().isEmpty()) {
+      parts.journal.append(new JournalRecord.MarksStaged(page.marks()));
+      current.afterProducer = List.of(page.marks().getLast().producer());
+    } else {
+      download = null;
+      adoption.adopt(NodeSnapshot.CODEC.decode(current.state), current.firstIndex);
+      context.logWarning(
+          "messages that this server lacks are trimmed; its history now begins after the baseline of "
+              + current.source.getInfo().name());
+      return;
+    }
+    current.attemptCount = 0;
+    requestPage(current);
+  }
+
+  public void tick() {
+    if (download != null) {
+      download.source.require();
+      if (context.getAge(download.requestedAt) > PAGE_TIMEOUT) {
+        if (download.attemptCount < MAX_PAGE_ATTEMPTS && download.source.isUsable()) {
+          requestPage(download);
+        } else {
+          download = null;
+        }
+      }
+    } else if (context.getAge(queriedAt) > QUERY_INTERVAL
+        && !adoption.isPending()
+        && context.isEnabled(Rule.ADOPT_BASELINE)) {
+      queriedAt = context.getNow();
+      queryPersistentGaps();
+    }
+  }
+
+  private void queryPersistentGaps() {
+    Map<Long, Gap> gaps = new LinkedHashMap<>();
+    for (StreamState stream : parts.streams.getUnstable()) {
+      long sequence = findFirstMissing(stream);
+      if (sequence <= stream.getReceived()
+          || (sequence <= stream.getKnown() && parts.replicator.isOffered(stream))) {
+        Gap previous = gapsByStream.get(stream.getId());
+        boolean persists = previous != null && previous.sequence() == sequence;
+        gaps.put(
+            stream.getId(),
+            new Gap(sequence, previous != null && persists ? previous.intervalCount() + 1 : 0));
+      }
+    }
+    gapsByStream = gaps;
+    List<Map.Entry<Long, Gap>> persistent = new ArrayList<>(gaps.entrySet());
+    persistent.removeIf(entry -> entry.getValue().intervalCount() == 0);
+    Collections.shuffle(persistent, context.getRandom());
+    persistent.stream()
+        .limit(MAX_QUERIES)
+        .forEach(entry -> query(entry.getKey(), entry.getValue()));
+  }
+
+  private void query(long stream, Gap gap) {
+    long self = context.getSelfId();
+    PeerFrame local = new PeerFrame.BaselineQuery(stream, gap.sequence(), self, false);
+    parts.links.getLiveSitePeers().forEach(peer -> peer.send(local));
+    PeerFrame remote =
+        new PeerFrame.BaselineQuery(
+            stream, gap.sequence(), self, gap.intervalCount() % QUERIES_PER_RELAY == 0);
+    parts.links.getSiteLinks().forEach(peer -> peer.send(remote));
+  }
+
+  /** The next batch to deliver can be missing because of damage. */
+  private long findFirstMissing(StreamState stream) {
+    long next = stream.getLogged() + 1;
+    return next <= stream.getReceived() && context.getLog().findBatch(stream.getId(), next) == null
+        ? next
+        : stream.getReceived() + 1;
+  }
+
+  private void requestPage(Download current) {
+    current.requestId = context.generateId();
+    current.requestedAt = context.getNow();
+    current.attemptCount++;
+    current.source.send(
+        new PeerFrame.BaselineRequest(
+            current.requestId, current.checkpoint, current.state.length, current.afterProducer));
+  }
+}

@@ -1,0 +1,64 @@
+package io.meridel.core.checkpoint;
+
+import io.meridel.core.link.Links;
+import io.meridel.core.link.Peer;
+import io.meridel.core.log.Log;
+import io.meridel.wire.ProducerId;
+import io.meridel.wire.peer.Lane;
+import io.meridel.wire.peer.PeerFrame;
+import java.util.Arrays;
+import java.util.List;
+
+/**
+ * Offers this server's baseline in place of batches that it has trimmed, and serves it in pages.
+ */
+public final class BaselineServer {
+  private static final int STATE_PAGE_BYTES = 256 << 10;
+  private static final int MARKS_PER_PAGE = 8192;
+
+  private final Log log;
+  private final Links links;
+  private final Baselines baselines;
+
+  public BaselineServer(Log log, Links links, Baselines baselines) {
+    this.log = log;
+    this.links = links;
+    this.baselines = baselines;
+  }
+
+  public void onQuery(PeerFrame.BaselineQuery query) {
+    if (query.relay()) {
+      PeerFrame relayed =
+          new PeerFrame.BaselineQuery(query.stream(), query.sequence(), query.requester(), false);
+      links.getLiveSitePeers().forEach(peer -> peer.send(relayed));
+    }
+    if (query.sequence() <= baselines.getSequence(query.stream())
+        && log.findBatch(query.stream(), query.sequence()) == null) {
+      Peer requester = links.require(query.requester());
+      if (requester != null && baselines.lease(baselines.getId())) {
+        requester.send(
+            new PeerFrame.BaselineOffer(query.stream(), query.sequence(), baselines.getId()));
+      }
+    }
+  }
+
+  public void onRequest(Peer requester, PeerFrame.BaselineRequest request) {
+    long id = request.checkpoint();
+    if (!baselines.lease(id)) {
+      return;
+    }
+    byte[] state = request.afterProducer().isEmpty() ? log.readCheckpoint(id) : new byte[0];
+    int start = Math.min(request.stateOffset(), state.length);
+    byte[] statePart =
+        Arrays.copyOfRange(state, start, Math.min(state.length, start + STATE_PAGE_BYTES));
+    List<PeerFrame.BaselineMark> marks = List.of();
+    if (statePart.length == 0) {
+      ProducerId after = request.afterProducer().stream().findFirst().orElse(null);
+      marks =
+          log.readProducerMarks(id, after, MARKS_PER_PAGE).stream()
+              .map(mark -> new PeerFrame.BaselineMark(mark.producer(), mark.sequence()))
+              .toList();
+    }
+    requester.send(Lane.BACKLOG, new PeerFrame.BaselinePage(request.requestId(), statePart, marks));
+  }
+}

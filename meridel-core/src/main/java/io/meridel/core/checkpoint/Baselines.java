@@ -1,0 +1,219 @@
+package io.meridel.core.checkpoint;
+
+import static io.meridel.core.runtime.Context.SECOND;
+
+import io.meridel.core.journal.JournalRecord;
+import io.meridel.core.log.Log;
+import io.meridel.core.log.SegmentInfo;
+import io.meridel.core.node.NodeParts;
+import io.meridel.core.node.NodeSnapshot;
+import io.meridel.core.runtime.Context;
+import io.meridel.core.stream.StreamState;
+import io.meridel.wire.Frontier;
+import java.util.ArrayDeque;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.TreeMap;
+import java.util.TreeSet;
+
+/**
+ * Writes the log's checkpoints, and tracks the <em>baseline</em>: the newest one whose delivered
+ * frontier is stable. Custodians trim only what their baseline covers, so whoever has trimmed a
+ * batch can give a server with an empty or old disk a checkpoint in its place.
+ */
+public final class Baselines {
+  /** The id of no checkpoint. */
+  public static final long NONE = 0;
+
+  private static final int MAX_CANDIDATES = 8;
+  private static final long IDLE_CHECKPOINT_INTERVAL = SECOND;
+  private static final long LEASE_DURATION = 10 * SECOND;
+
+  private record Candidate(long id, Frontier delivered, long capturedAt) {}
+
+  private final NodeParts parts;
+  private final Context context;
+  private final Log log;
+  private final ArrayDeque<Candidate> candidates = new ArrayDeque<>();
+  private final Map<Long, Long> leasedAtById = new TreeMap<>();
+  private final List<Runnable> checkpointWaiters = new ArrayList<>();
+  private Set<Long> retainedIds = Set.of();
+  private long appendedId = NONE;
+  private long durableId = NONE;
+  private Frontier expanded = Frontier.EMPTY;
+  private Frontier captured = Frontier.EMPTY;
+  private long capturedAt;
+  private long capturedPosition;
+  private boolean requested;
+  private boolean retainedIdsOutdated = true;
+  private boolean busy;
+
+  public Baselines(NodeParts parts) {
+    this.parts = parts;
+    this.context = parts.context;
+    this.log = context.getLog();
+  }
+
+  /** Returns the checkpoint that the last appended journal record names as the baseline. */
+  public long getAppendedId() {
+    return appendedId;
+  }
+
+  public void restore(long id) {
+    appendedId = id;
+  }
+
+  public void completeRecovery() {
+    capturedPosition = log.getAppendedPosition();
+    for (long id : log.listCheckpoints()) {
+      if (id < appendedId) {
+        continue;
+      }
+      NodeSnapshot snapshot = NodeSnapshot.CODEC.decode(log.readCheckpoint(id));
+      captured = snapshot.position().delivered();
+      if (id == appendedId) {
+        setBaseline(id, captured);
+        parts.stability.advance(captured);
+      } else if (snapshot.retention().hasAllMarks()) {
+        addCandidate(new Candidate(id, captured, 0));
+      }
+    }
+    appendedId = durableId;
+  }
+
+  /** Returns the prefix of {@code stream} that the baseline covers. */
+  public long getSequence(long stream) {
+    return expanded.get(stream);
+  }
+
+  /** Returns whether the baseline covers every batch of {@code segment}. */
+  public boolean covers(SegmentInfo segment) {
+    return segment.streams().stream()
+        .allMatch(range -> range.lastSequence() <= getSequence(range.stream()));
+  }
+
+  /** Returns whether the next baseline has waited for stability for less than {@code duration}. */
+  public boolean isExpectedWithin(long duration) {
+    return candidates.isEmpty()
+        ? busy || appendedId != durableId || !captured.equals(parts.journal.getHead().delivered())
+        : context.getAge(candidates.element().capturedAt()) < duration;
+  }
+
+  /** Asks for a checkpoint: at once if {@code urgent}, else soon if there are new deliveries. */
+  public void requestCheckpoint(boolean urgent) {
+    requested |=
+        !busy
+            && (urgent
+                || (!captured.equals(parts.journal.getHead().delivered())
+                    && (candidates.isEmpty()
+                        || context.getAge(capturedAt) > IDLE_CHECKPOINT_INTERVAL)));
+  }
+
+  /** Runs {@code action} when a checkpoint of the current state or a later one is durable. */
+  public void runAfterCheckpoint(Runnable action) {
+    checkpointWaiters.add(action);
+  }
+
+  /** Must run when the node's state matches the log's appended position. */
+  public void runCycle() {
+    promoteStableCandidate();
+    retainedIdsOutdated |=
+        leasedAtById.values().removeIf(leasedAt -> context.getAge(leasedAt) > LEASE_DURATION);
+    if (busy) {
+      return;
+    }
+    if (retainedIdsOutdated && context.getAge(capturedAt) > IDLE_CHECKPOINT_INTERVAL) {
+      retainCheckpoints();
+    }
+    if (requested
+        || !checkpointWaiters.isEmpty()
+        || log.isCheckpointDue()
+        || log.getAppendedPosition() - capturedPosition > parts.budget.getShareBytes()) {
+      writeCheckpoint();
+    }
+  }
+
+  /** Returns the baseline's checkpoint, or {@link #NONE}. */
+  long getId() {
+    return durableId;
+  }
+
+  /** Keeps checkpoint {@code id} for a peer that reads it. Returns false if it is gone. */
+  boolean lease(long id) {
+    boolean retained = id != NONE && (id == durableId || leasedAtById.containsKey(id));
+    if (retained) {
+      leasedAtById.put(id, context.getNow());
+    }
+    return retained;
+  }
+
+  /** Starts a checkpoint now. None may be in progress. */
+  public void writeCheckpoint() {
+    retainCheckpoints();
+    NodeSnapshot snapshot = NodeSnapshot.capture(parts);
+    List<Runnable> waiters = List.copyOf(checkpointWaiters);
+    checkpointWaiters.clear();
+    requested = false;
+    busy = true;
+    captured = snapshot.position().delivered();
+    capturedAt = context.getNow();
+    capturedPosition = log.getAppendedPosition();
+    log.writeCheckpoint(
+        NodeSnapshot.CODEC.encode(snapshot),
+        id -> {
+          busy = false;
+          if (snapshot.retention().hasAllMarks()) {
+            addCandidate(new Candidate(id, captured, capturedAt));
+          }
+          waiters.forEach(Runnable::run);
+        });
+  }
+
+  /** The oldest candidates stay, since they become stable first. */
+  private void addCandidate(Candidate candidate) {
+    if (candidates.size() == MAX_CANDIDATES) {
+      candidates.removeLast();
+    }
+    candidates.add(candidate);
+    retainedIdsOutdated = true;
+  }
+
+  private void promoteStableCandidate() {
+    if (appendedId != durableId) {
+      return;
+    }
+    Candidate newest = null;
+    while (!candidates.isEmpty()
+        && parts.streams.covers(StreamState::getStable, candidates.element().delivered())) {
+      newest = candidates.remove();
+    }
+    if (newest != null) {
+      Candidate promoted = newest;
+      appendedId = promoted.id();
+      parts.journal.append(
+          new JournalRecord.BaselineAdvanced(promoted.id()),
+          () -> setBaseline(promoted.id(), promoted.delivered()));
+    }
+  }
+
+  private void setBaseline(long id, Frontier delivered) {
+    durableId = id;
+    expanded = parts.streams.expandFully(delivered);
+    retainedIdsOutdated = true;
+  }
+
+  private void retainCheckpoints() {
+    Set<Long> ids = new TreeSet<>(leasedAtById.keySet());
+    ids.add(durableId);
+    ids.add(appendedId);
+    candidates.forEach(candidate -> ids.add(candidate.id()));
+    ids.remove(NONE);
+    retainedIdsOutdated = false;
+    if (!ids.equals(retainedIds)) {
+      retainedIds = ids;
+      log.retainCheckpoints(ids, () -> {});
+    }
+  }
+}

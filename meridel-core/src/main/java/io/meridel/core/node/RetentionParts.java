@@ -1,0 +1,96 @@
+package io.meridel.core.node;
+
+import io.meridel.core.checkpoint.BaselineAdoption;
+import io.meridel.core.checkpoint.BaselineDownload;
+import io.meridel.core.checkpoint.BaselineServer;
+import io.meridel.core.checkpoint.Baselines;
+import io.meridel.core.repair.DamageRepair;
+import io.meridel.core.repair.RangeFetcher;
+import io.meridel.core.repair.RangeServer;
+import io.meridel.core.retention.CustodyTransfer;
+import io.meridel.core.retention.HistoryFloor;
+import io.meridel.core.retention.HistoryPins;
+import io.meridel.core.retention.KeepRule;
+import io.meridel.core.retention.Reclaimer;
+import io.meridel.core.retention.ThirdCopyPolicy;
+import io.meridel.core.runtime.Context;
+
+/** The parts that bound the log and repair it, with their state in checkpoints. */
+public final class RetentionParts {
+  public final Baselines baselines;
+  public final HistoryPins pins;
+  public final HistoryFloor floor;
+  public final KeepRule keepRule;
+  public final Reclaimer reclaimer;
+  public final CustodyTransfer custodyTransfer;
+  public final RangeFetcher rangeFetcher;
+  public final RangeServer rangeServer;
+  public final DamageRepair repair;
+  public final BaselineServer baselineServer;
+  public final BaselineAdoption adoption;
+  public final BaselineDownload download;
+
+  /**
+   * The state in a checkpoint.
+   *
+   * @param baseline the id of the baseline's checkpoint
+   * @param nextStagedIndex the first journal index with adopted marks that the checkpoint lacks
+   * @param stagedEndIndex the index after the last such record
+   */
+  public record Snapshot(long baseline, long nextStagedIndex, long stagedEndIndex) {
+    /** Returns whether the checkpoint's producer marks are those of its frontier. */
+    public boolean hasAllMarks() {
+      return nextStagedIndex == stagedEndIndex;
+    }
+  }
+
+  RetentionParts(NodeParts parts) {
+    Context context = parts.context;
+    baselines = new Baselines(parts);
+    pins = new HistoryPins(context, parts.journal, parts.streams);
+    floor = new HistoryFloor(parts.journal, parts.streams);
+    ThirdCopyPolicy thirdCopyPolicy = new ThirdCopyPolicy(context, parts.roster, parts.links);
+    keepRule = new KeepRule(context, parts.streams, baselines, parts.custody, thirdCopyPolicy);
+    reclaimer = new Reclaimer(parts, this);
+    custodyTransfer = new CustodyTransfer(parts, this);
+    rangeFetcher = new RangeFetcher(parts, this);
+    rangeServer = new RangeServer(parts, this);
+    repair = new DamageRepair(parts, this);
+    baselineServer = new BaselineServer(context.getLog(), parts.links, baselines);
+    adoption = new BaselineAdoption(parts, this);
+    download = new BaselineDownload(parts, adoption);
+  }
+
+  /** Returns the first journal index that a baseline's adoption needs, or the maximum. */
+  public long getStagingIndex() {
+    return Math.min(download.getStagingIndex(), adoption.getStagingIndex());
+  }
+
+  public void tick() {
+    download.tick();
+    adoption.tick();
+    repair.tick();
+    rangeFetcher.tick();
+    custodyTransfer.tick();
+  }
+
+  /** Must be the last part of a cycle, since it may capture a checkpoint. */
+  public void runCycle() {
+    reclaimer.runCycle();
+    baselines.runCycle();
+  }
+
+  Snapshot createSnapshot() {
+    return new Snapshot(baselines.getAppendedId(), adoption.getNextIndex(), adoption.getEndIndex());
+  }
+
+  void restore(Snapshot snapshot) {
+    baselines.restore(snapshot.baseline());
+    adoption.resume(snapshot.nextStagedIndex(), snapshot.stagedEndIndex());
+  }
+
+  void completeRecovery() {
+    floor.completeRecovery();
+    baselines.completeRecovery();
+  }
+}

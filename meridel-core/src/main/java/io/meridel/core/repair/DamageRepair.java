@@ -1,0 +1,207 @@
+package io.meridel.core.repair;
+
+import static io.meridel.core.runtime.Context.MILLISECOND;
+import static io.meridel.core.runtime.Context.SECOND;
+
+import io.meridel.core.Rule;
+import io.meridel.core.delivery.Deliverer;
+import io.meridel.core.journal.Journal;
+import io.meridel.core.log.BatchLocation;
+import io.meridel.core.log.Log;
+import io.meridel.core.node.NodeParts;
+import io.meridel.core.node.RetentionParts;
+import io.meridel.core.runtime.Context;
+import io.meridel.core.stream.RangeSet;
+import io.meridel.core.stream.StreamRange;
+import io.meridel.core.stream.StreamState;
+import io.meridel.wire.Batch;
+import io.meridel.wire.Ids;
+import java.util.ArrayDeque;
+import java.util.LinkedHashSet;
+import java.util.List;
+import java.util.Set;
+import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Replaces damaged batches with good copies, and scrubs the log to find damage before it matters.
+ * Until a batch that nobody has acknowledged or delivered is repaired, it is not claimed as a copy.
+ */
+public final class DamageRepair {
+  private static final long REPAIR_INTERVAL = 60 * MILLISECOND;
+  private static final int MAX_ACTIVE_RANGES = 32;
+  private static final long ROTATION_INTERVAL = 4 * SECOND;
+  private static final int MAX_REPORTED_RANGES = 20;
+  private static final long READ_TIMEOUT = 5 * SECOND;
+
+  /** A stable batch that no server of a whole roster offers for this long is trimmed everywhere. */
+  private static final long SEARCH_TIMEOUT = 10 * SECOND;
+
+  private static final long SCRUB_INTERVAL = 5 * SECOND;
+  private static final long MIN_SCRUB_BYTES = 4 << 20;
+  private static final long SCRUB_STEPS_PER_PASS = 24 * 3600 * SECOND / SCRUB_INTERVAL;
+
+  private record WaitingRead(
+      long stream, long sequence, long startedAt, Consumer<@Nullable Batch> callback) {}
+
+  private final NodeParts parts;
+  private final Context context;
+  private final Log log;
+  private final RetentionParts retention;
+  private final RangeSet damaged = new RangeSet();
+  private final Set<StreamState> limitedStreams = new LinkedHashSet<>();
+  private final ArrayDeque<WaitingRead> waitingReads = new ArrayDeque<>();
+  private long repairedAt;
+  private long progressAt;
+  private long nextScrubAt;
+  private long repairedCount;
+
+  public DamageRepair(NodeParts parts, RetentionParts retention) {
+    this.parts = parts;
+    this.context = parts.context;
+    this.log = context.getLog();
+    this.retention = retention;
+    this.nextScrubAt = context.getNow() + SCRUB_INTERVAL;
+  }
+
+  public void onDamage(StreamRange range, String description) {
+    if (!damaged.intersects(range.stream(), range.firstSequence(), range.firstSequence())) {
+      context.logWarning("messages " + formatRange(range) + " are damaged: " + description);
+      progressAt = context.getNow();
+    }
+    damaged.add(range);
+    limitClaims();
+  }
+
+  /** Returns the first damaged ranges, as {@code stream:first..last}. */
+  public List<String> listDamage() {
+    return damaged.listRanges().stream()
+        .limit(MAX_REPORTED_RANGES)
+        .map(DamageRepair::formatRange)
+        .toList();
+  }
+
+  /** Returns the messages that were damaged and have been repaired since the start. */
+  public long getRepairedCount() {
+    return repairedCount;
+  }
+
+  /** Reads a batch for a subscriber, waiting a few seconds for its repair if it is damaged. */
+  public void readBatch(long stream, long sequence, Consumer<@Nullable Batch> callback) {
+    tryRead(new WaitingRead(stream, sequence, context.getNow(), callback));
+  }
+
+  public void tick() {
+    if (context.getNow() >= nextScrubAt) {
+      nextScrubAt = Long.MAX_VALUE;
+      log.scrub(
+          Math.max(MIN_SCRUB_BYTES, log.getUsedBytes() / SCRUB_STEPS_PER_PASS),
+          () -> nextScrubAt = context.getNow() + SCRUB_INTERVAL);
+    }
+    if (context.getAge(repairedAt) < REPAIR_INTERVAL) {
+      return;
+    }
+    repairedAt = context.getNow();
+    for (Deliverer.HeldStream held : parts.deliverer.listHeld()) {
+      if (held.obstacle() == null) {
+        reportIfMissing(held.stream().getId(), held.stream().getLogged() + 1);
+      }
+    }
+    // The active ranges rotate, so that those with no reachable copy do not block the others.
+    List<StreamRange> ranges = damaged.listRanges();
+    long offset = context.getNow() / ROTATION_INTERVAL * MAX_ACTIVE_RANGES;
+    for (int index = 0; index < Math.min(ranges.size(), MAX_ACTIVE_RANGES); index++) {
+      repairRange(ranges.get((int) ((offset + index) % ranges.size())));
+    }
+    for (int remaining = waitingReads.size(); remaining > 0; remaining--) {
+      tryRead(waitingReads.remove());
+    }
+  }
+
+  private void tryRead(WaitingRead read) {
+    Consumer<@Nullable Batch> complete =
+        batch -> {
+          if (batch == null
+              && context.getAge(read.startedAt()) < READ_TIMEOUT
+              && reportIfMissing(read.stream(), read.sequence())) {
+            waitingReads.add(read);
+          } else {
+            read.callback().accept(batch);
+          }
+        };
+    BatchLocation location = log.findBatch(read.stream(), read.sequence());
+    if (location == null) {
+      complete.accept(null);
+    } else {
+      log.readBatch(location, complete);
+    }
+  }
+
+  /** The log reports damage once, so a gap that it rebuilt an index around is found on demand. */
+  private boolean reportIfMissing(long stream, long sequence) {
+    StreamState state = parts.streams.find(stream);
+    boolean expected =
+        state != null
+            && sequence <= state.getReceived()
+            && !retention.floor.covers(stream, sequence);
+    if (expected && log.findBatch(stream, sequence) == null) {
+      onDamage(new StreamRange(stream, sequence, sequence), "their batch is missing from the log");
+    }
+    return expected;
+  }
+
+  private void repairRange(StreamRange range) {
+    long stream = range.stream();
+    long first = range.firstSequence();
+    // Replication fetches whatever lies above the received prefix.
+    long last = Math.min(range.lastSequence(), parts.streams.get(stream).getReceived());
+    damaged.remove(new StreamRange(stream, last + 1, range.lastSequence()));
+    long baseline = retention.baselines.getSequence(stream);
+    long unneeded = Math.min(baseline, retention.floor.getSequence(stream));
+    long start = Math.max(first, unneeded + 1);
+    long next = retention.rangeFetcher.fetchMissing(new StreamRange(stream, start, last));
+    damaged.remove(new StreamRange(stream, first, next - 1));
+    if (next > first || last < range.lastSequence()) {
+      repairedCount += Math.max(0, Math.min(next, last + 1) - start);
+      progressAt = context.getNow();
+      parts.syncQueue.runWhenDurable(this::limitClaims);
+    } else if (parts.view.getDigest() != parts.roster.getDigest()) {
+      progressAt = context.getNow();
+    } else if (first <= baseline && context.getAge(progressAt) > SEARCH_TIMEOUT) {
+      abandonHistory(new StreamRange(stream, first, Math.min(last, baseline)));
+    }
+  }
+
+  private void abandonHistory(StreamRange range) {
+    context.logWarning(
+        "no server has the damaged, stable messages "
+            + formatRange(range)
+            + " any more; the history of this server now begins after them");
+    Journal journal = parts.journal;
+    long lastIndex =
+        journal.findLastIndex(
+            journal.getFirstIndex(),
+            position ->
+                parts.streams.expandFully(position.delivered()).get(range.stream())
+                    < range.lastSequence());
+    retention.floor.advanceTo(Math.min(lastIndex + 1, journal.getDurableEnd()));
+    damaged.remove(range);
+  }
+
+  private void limitClaims() {
+    limitedStreams.forEach(stream -> stream.setClaimLimit(Long.MAX_VALUE));
+    limitedStreams.clear();
+    for (StreamRange range : damaged.listRanges()) {
+      StreamState stream = parts.streams.get(range.stream());
+      if (range.lastSequence() > stream.getLogged()
+          && context.isEnabled(Rule.DAMAGED_BATCH_IS_NO_COPY)
+          && limitedStreams.add(stream)) {
+        stream.setClaimLimit(range.firstSequence() - 1);
+      }
+    }
+  }
+
+  private static String formatRange(StreamRange range) {
+    return Ids.format(range.stream()) + ":" + range.firstSequence() + ".." + range.lastSequence();
+  }
+}

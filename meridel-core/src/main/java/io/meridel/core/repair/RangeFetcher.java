@@ -1,0 +1,176 @@
+package io.meridel.core.repair;
+
+import static io.meridel.core.runtime.Context.MILLISECOND;
+import static io.meridel.core.runtime.Context.SECOND;
+
+import io.meridel.core.link.Peer;
+import io.meridel.core.log.BatchLocation;
+import io.meridel.core.log.Log;
+import io.meridel.core.node.NodeParts;
+import io.meridel.core.node.RetentionParts;
+import io.meridel.core.retention.Custody;
+import io.meridel.core.runtime.Context;
+import io.meridel.core.stream.StreamRange;
+import io.meridel.wire.Batch;
+import io.meridel.wire.BatchHeader;
+import io.meridel.wire.peer.PeerFrame;
+import java.util.LinkedHashMap;
+import java.util.Map;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Fetches batches below a stream's received prefix, which were damaged or released, from any server
+ * that has them. A request is a lease: its owner repeats it until the log has the batches.
+ */
+public final class RangeFetcher implements Custody.Collector {
+  private static final int MAX_JOBS = 64;
+  private static final int MAX_LOOKUPS = 256;
+  private static final long LEASE_DURATION = 3 * SECOND;
+  private static final long TRANSFER_TIMEOUT = 2 * SECOND;
+  private static final long MIN_SEARCH_INTERVAL = 100 * MILLISECOND;
+  private static final long MAX_SEARCH_INTERVAL = 3 * SECOND;
+
+  private record Key(long stream, long lastSequence) {}
+
+  private static final class Job {
+    long nextSequence;
+    long leasedAt;
+    long nextSearchAt;
+    long searchInterval;
+    @Nullable Peer holder;
+  }
+
+  private final NodeParts parts;
+  private final Context context;
+  private final Log log;
+  private final RetentionParts retention;
+  private final Map<Key, Job> jobs = new LinkedHashMap<>();
+
+  public RangeFetcher(NodeParts parts, RetentionParts retention) {
+    this.parts = parts;
+    this.context = parts.context;
+    this.log = context.getLog();
+    this.retention = retention;
+  }
+
+  @Override
+  public long collect(StreamRange range) {
+    long first =
+        Math.max(range.firstSequence(), retention.baselines.getSequence(range.stream()) + 1);
+    return fetchMissing(new StreamRange(range.stream(), first, range.lastSequence()));
+  }
+
+  /**
+   * Starts or continues to fetch {@code range}, which must be received. Returns its first sequence
+   * number that is not yet known to be in the log.
+   */
+  long fetchMissing(StreamRange range) {
+    long sequence = range.firstSequence();
+    for (int count = 0; sequence <= range.lastSequence() && count < MAX_LOOKUPS; count++) {
+      BatchLocation location = log.findBatch(range.stream(), sequence);
+      if (location == null) {
+        lease(new Key(range.stream(), range.lastSequence()), sequence);
+        break;
+      }
+      if (retention.reclaimer.isCompacting(location.segment())) {
+        break;
+      }
+      sequence = location.lastSequence() + 1;
+    }
+    return sequence;
+  }
+
+  public void onHolding(Peer holder, PeerFrame.Holding holding) {
+    if (!holding.available() || holding.received() < holding.sequence()) {
+      return;
+    }
+    jobs.forEach(
+        (key, job) -> {
+          if (job.holder == null
+              && key.stream() == holding.stream()
+              && job.nextSequence == holding.sequence()) {
+            request(key, job, holder);
+          }
+        });
+  }
+
+  public void onRangeBatch(Peer sender, PeerFrame.RangeBatch frame) {
+    Batch batch = frame.batch();
+    BatchHeader header = batch.header();
+    long lastSequence = header.computeLastSequence();
+    // What only other servers need must not take the reserve from what this one has to deliver.
+    if (!parts.budget.hasReserve(batch.bytes().size())
+        || (!parts.budget.hasRoom() && retention.floor.covers(header.stream(), lastSequence))) {
+      return;
+    }
+    jobs.forEach(
+        (key, job) -> {
+          if (key.stream() != header.stream()
+              || job.nextSequence < header.firstSequence()
+              || job.nextSequence > Math.min(lastSequence, key.lastSequence())) {
+            return;
+          }
+          if (log.findBatch(header.stream(), lastSequence) == null) {
+            log.appendBatch(batch);
+          }
+          job.nextSequence = lastSequence + 1;
+          job.searchInterval = 0;
+          job.nextSearchAt = context.getNow() + TRANSFER_TIMEOUT;
+          if (frame.endsReply() && job.nextSequence <= key.lastSequence()) {
+            if (frame.hasNext()) {
+              request(key, job, sender);
+            } else {
+              search(key, job);
+            }
+          }
+        });
+  }
+
+  public void tick() {
+    jobs.entrySet()
+        .removeIf(
+            entry ->
+                entry.getValue().nextSequence > entry.getKey().lastSequence()
+                    || context.getAge(entry.getValue().leasedAt) > LEASE_DURATION);
+    jobs.forEach(
+        (key, job) -> {
+          if (context.getNow() >= job.nextSearchAt) {
+            search(key, job);
+          }
+        });
+  }
+
+  private void lease(Key key, long firstMissing) {
+    Job job = jobs.size() < MAX_JOBS ? jobs.computeIfAbsent(key, _ -> new Job()) : jobs.get(key);
+    if (job != null) {
+      job.leasedAt = context.getNow();
+      if (job.nextSequence != firstMissing) {
+        job.nextSequence = firstMissing;
+        job.nextSearchAt = 0;
+        job.searchInterval = 0;
+      }
+    }
+  }
+
+  /** Asks this site first, so that a repair crosses a wide-area link only if it must. */
+  private void search(Key key, Job job) {
+    long self = context.getSelfId();
+    PeerFrame local = new PeerFrame.Locate(key.stream(), job.nextSequence, self, false);
+    parts.links.getLiveSitePeers().forEach(peer -> peer.send(local));
+    if (job.searchInterval > 0) {
+      PeerFrame relayed = new PeerFrame.Locate(key.stream(), job.nextSequence, self, true);
+      parts.links.getSiteLinks().forEach(peer -> peer.send(relayed));
+    }
+    job.holder = null;
+    job.searchInterval =
+        Math.clamp(2 * job.searchInterval, MIN_SEARCH_INTERVAL, MAX_SEARCH_INTERVAL);
+    job.nextSearchAt = context.getNow() + job.searchInterval;
+  }
+
+  private void request(Key key, Job job, Peer holder) {
+    job.holder = holder;
+    job.nextSearchAt = context.getNow() + TRANSFER_TIMEOUT;
+    holder.require();
+    holder.send(new PeerFrame.RangeRequest(key.stream(), job.nextSequence, key.lastSequence()));
+  }
+}

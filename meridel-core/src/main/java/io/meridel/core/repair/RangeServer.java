@@ -1,0 +1,108 @@
+package io.meridel.core.repair;
+
+import static io.meridel.core.runtime.Context.SECOND;
+
+import io.meridel.core.link.Peer;
+import io.meridel.core.log.BatchLocation;
+import io.meridel.core.log.Log;
+import io.meridel.core.node.NodeParts;
+import io.meridel.core.node.RetentionParts;
+import io.meridel.core.runtime.Context;
+import io.meridel.core.stream.StreamRange;
+import io.meridel.core.stream.StreamState;
+import io.meridel.wire.peer.Lane;
+import io.meridel.wire.peer.PeerFrame;
+import java.util.Map;
+import java.util.TreeMap;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Serves the requests of {@link RangeFetcher}. It also fetches released batches again for a server
+ * of another site that cannot reach their custodians, so that history still travels by relay.
+ */
+public final class RangeServer {
+  private static final long MAX_REPLY_BYTES = 2 << 20;
+  private static final int MAX_REPLY_BATCHES = 128;
+  private static final int MAX_RELAYED_STREAMS = 64;
+  private static final long RELAYED_MESSAGE_COUNT = 4096;
+
+  /** A requester that reaches a custodian has stopped searching by then. */
+  private static final long RELAY_DELAY = 2 * SECOND;
+
+  private static final long SEARCH_MEMORY = 6 * SECOND;
+
+  /** Another server's search for a batch that this one has released. */
+  private record Search(long sequence, long startedAt, long repeatedAt) {}
+
+  private final NodeParts parts;
+  private final Context context;
+  private final Log log;
+  private final RetentionParts retention;
+  private final Map<Long, Search> searchesByStream = new TreeMap<>();
+
+  public RangeServer(NodeParts parts, RetentionParts retention) {
+    this.parts = parts;
+    this.context = parts.context;
+    this.log = context.getLog();
+    this.retention = retention;
+  }
+
+  public void onRangeRequest(Peer requester, PeerFrame.RangeRequest request) {
+    sendBatch(requester, request, log.findBatch(request.stream(), request.firstSequence()), 0, 1);
+  }
+
+  public void onLocate(PeerFrame.Locate locate) {
+    StreamState stream = parts.streams.find(locate.stream());
+    long sequence = locate.sequence();
+    if (!locate.relay()
+        || stream == null
+        || sequence > stream.getLogged()
+        || sequence <= retention.baselines.getSequence(locate.stream())
+        || log.findBatch(locate.stream(), sequence) != null) {
+      return;
+    }
+    searchesByStream.values().removeIf(old -> context.getAge(old.repeatedAt()) > SEARCH_MEMORY);
+    Search previous = searchesByStream.get(locate.stream());
+    boolean repeated = previous != null && previous.sequence() == sequence;
+    Search search =
+        new Search(
+            sequence,
+            previous != null && repeated ? previous.startedAt() : context.getNow(),
+            context.getNow());
+    if (previous != null || searchesByStream.size() < MAX_RELAYED_STREAMS) {
+      searchesByStream.put(locate.stream(), search);
+    }
+    if (context.getAge(search.startedAt()) > RELAY_DELAY) {
+      long lastSequence = Math.min(stream.getLogged(), sequence + RELAYED_MESSAGE_COUNT);
+      retention.rangeFetcher.fetchMissing(new StreamRange(locate.stream(), sequence, lastSequence));
+    }
+  }
+
+  /** Sends one batch and then the next, which keeps them in order with one read at a time. */
+  private void sendBatch(
+      Peer requester,
+      PeerFrame.RangeRequest request,
+      @Nullable BatchLocation location,
+      long sentBytes,
+      int batchCount) {
+    if (location == null) {
+      return;
+    }
+    log.readBatch(
+        location,
+        batch -> {
+          if (batch == null) {
+            return;
+          }
+          BatchLocation next =
+              location.lastSequence() < request.lastSequence()
+                  ? log.findBatch(request.stream(), location.lastSequence() + 1)
+                  : null;
+          long totalBytes = sentBytes + location.length();
+          boolean endsReply =
+              next == null || totalBytes >= MAX_REPLY_BYTES || batchCount == MAX_REPLY_BATCHES;
+          requester.send(Lane.BACKLOG, new PeerFrame.RangeBatch(endsReply, next != null, batch));
+          sendBatch(requester, request, endsReply ? null : next, totalBytes, batchCount + 1);
+        });
+  }
+}

@@ -1,0 +1,292 @@
+package io.meridel.core.retention;
+
+import static io.meridel.core.runtime.Context.SECOND;
+
+import io.meridel.core.link.Peer;
+import io.meridel.core.log.BatchLocation;
+import io.meridel.core.log.Log;
+import io.meridel.core.log.SegmentInfo;
+import io.meridel.core.node.NodeParts;
+import io.meridel.core.node.RetentionParts;
+import io.meridel.core.runtime.Context;
+import io.meridel.core.stream.StreamRange;
+import io.meridel.wire.BatchHeader;
+import io.meridel.wire.ControlRecord;
+import io.meridel.wire.Ids;
+import io.meridel.wire.peer.PeerFrame;
+import java.util.ArrayDeque;
+import java.util.ArrayList;
+import java.util.Comparator;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.TreeMap;
+
+/**
+ * Finds new custodians for the batches that this server keeps: in place of retired custodians, and
+ * in place of itself during a hand-over. It scans the log and repeats the scan after a restart, so
+ * it persists nothing. A server that returns with an empty or old disk needs no replacement, since
+ * it fetches what it lacks and the headers still name it.
+ */
+public final class CustodyTransfer {
+  private static final int MAX_TRANSFERS = 8;
+  private static final int MAX_HEADER_READS_PER_TICK = 256;
+  private static final long MAX_TRANSFER_BYTES = 8 << 20;
+  private static final long REQUEST_INTERVAL = SECOND;
+  private static final long TARGET_TIMEOUT = 10 * SECOND;
+  private static final long RESCAN_INTERVAL = 10 * SECOND;
+
+  /** The time in which sequencers learn to name other custodians than a leaving server. */
+  private static final long ANNOUNCEMENT_DELAY = SECOND;
+
+  /**
+   * The state of a hand-over.
+   *
+   * @param remainingBytes an upper bound, which falls as the log is scanned
+   * @param obstacle why the hand-over waits, or an empty string
+   */
+  public record Progress(
+      boolean done, long transferredBytes, long remainingBytes, String obstacle) {}
+
+  /** A range that needs {@code copyCount} custodians other than {@code excluded}. */
+  private static final class Transfer {
+    final Set<Long> excluded;
+    final int copyCount;
+    final long chunkKey;
+    final Set<Long> granted = new HashSet<>();
+    final Map<Long, Long> askedAtByServer = new TreeMap<>();
+    StreamRange range;
+    long byteCount;
+    long requestedAt;
+
+    Transfer(BatchLocation first, Set<Long> excluded, int copyCount) {
+      this.range = new StreamRange(first.stream(), first.firstSequence(), first.lastSequence());
+      this.byteCount = first.length();
+      this.chunkKey = ThirdCopyPolicy.computeChunkKey(first);
+      this.excluded = excluded;
+      this.copyCount = copyCount;
+    }
+
+    boolean tryExtend(Transfer next) {
+      boolean continues =
+          next.range.stream() == range.stream()
+              && next.range.firstSequence() == range.lastSequence() + 1
+              && next.excluded.equals(excluded)
+              && next.copyCount == copyCount
+              && requestedAt == 0
+              && byteCount < MAX_TRANSFER_BYTES;
+      if (continues) {
+        range = new StreamRange(range.stream(), range.firstSequence(), next.range.lastSequence());
+        byteCount += next.byteCount;
+      }
+      return continues;
+    }
+  }
+
+  private final NodeParts parts;
+  private final Context context;
+  private final Log log;
+  private final RetentionParts retention;
+  private final List<Transfer> transfers = new ArrayList<>();
+  private final ArrayDeque<SegmentInfo> unscannedSegments = new ArrayDeque<>();
+  private final ArrayDeque<BatchLocation> unscannedBatches = new ArrayDeque<>();
+  private Set<Long> leavingServers = Set.of();
+  private long rosterDigest;
+  private long firstUnscannedSegment;
+  private long nextScanAt;
+  private long transferredBytes;
+  private boolean scanStarted;
+  private String obstacle = "";
+
+  public CustodyTransfer(NodeParts parts, RetentionParts retention) {
+    this.parts = parts;
+    this.context = parts.context;
+    this.log = context.getLog();
+    this.retention = retention;
+  }
+
+  /** Hands over all custody. The copies on {@code servers}, this one among them, do not count. */
+  public void startHandOver(Set<Long> servers) {
+    Set<Long> leaving = new HashSet<>(servers);
+    leaving.add(context.getSelfId());
+    if (!leaving.equals(leavingServers)) {
+      leavingServers = leaving;
+      transferredBytes = 0;
+      restartScan();
+    }
+  }
+
+  public void cancelHandOver() {
+    leavingServers = Set.of();
+    restartScan();
+  }
+
+  public Progress getProgress() {
+    long remainingBytes =
+        transfers.stream().mapToLong(transfer -> transfer.byteCount).sum()
+            + unscannedBatches.stream().mapToLong(BatchLocation::length).sum()
+            + unscannedSegments.stream().mapToLong(SegmentInfo::sizeBytes).sum();
+    return new Progress(
+        scanStarted && isIdle(),
+        transferredBytes,
+        scanStarted ? remainingBytes : parts.budget.getPinnedBytes(),
+        obstacle);
+  }
+
+  public void onGrant(Peer custodian, PeerFrame.CustodyGrant grant) {
+    StreamRange range =
+        new StreamRange(grant.stream(), grant.firstSequence(), grant.lastSequence());
+    for (Transfer transfer : transfers) {
+      if (transfer.range.equals(range) && !transfer.excluded.contains(custodian.getId())) {
+        transfer.granted.add(custodian.getId());
+      }
+    }
+  }
+
+  public void tick() {
+    if (parts.roster.getDigest() != rosterDigest) {
+      rosterDigest = parts.roster.getDigest();
+      restartScan();
+    }
+    if (isIdle() && context.getNow() >= nextScanAt && (!scanStarted || leavingServers.isEmpty())) {
+      startScan();
+    }
+    scan();
+    obstacle = "";
+    transfers.removeIf(this::advance);
+  }
+
+  private boolean isIdle() {
+    return transfers.isEmpty() && unscannedBatches.isEmpty() && unscannedSegments.isEmpty();
+  }
+
+  private void restartScan() {
+    parts.budget.setLeaving(!leavingServers.isEmpty());
+    transfers.clear();
+    unscannedBatches.clear();
+    unscannedSegments.clear();
+    firstUnscannedSegment = 0;
+    scanStarted = false;
+    nextScanAt = context.getNow() + ANNOUNCEMENT_DELAY;
+  }
+
+  /** Later scans find batches that another component sealed before it learned of a retirement. */
+  private void startScan() {
+    scanStarted = true;
+    nextScanAt = context.getNow() + RESCAN_INTERVAL;
+    if (!leavingServers.isEmpty()
+        || parts.roster.listChanges().stream()
+            .anyMatch(ControlRecord.RetireServer.class::isInstance)) {
+      List<SegmentInfo> segments = log.listSegments();
+      segments.stream()
+          .filter(segment -> segment.id() >= firstUnscannedSegment)
+          .filter(segment -> !retention.baselines.covers(segment))
+          .forEach(unscannedSegments::add);
+      firstUnscannedSegment = segments.getLast().id();
+    }
+  }
+
+  private void scan() {
+    if (unscannedBatches.isEmpty() && !unscannedSegments.isEmpty()) {
+      log.listBatches(unscannedSegments.remove().id()).stream()
+          .sorted(
+              Comparator.comparingLong(BatchLocation::stream)
+                  .thenComparingLong(BatchLocation::firstSequence))
+          .forEach(unscannedBatches::add);
+    }
+    int readCount = 0;
+    while (readCount < MAX_HEADER_READS_PER_TICK
+        && transfers.size() < MAX_TRANSFERS
+        && !unscannedBatches.isEmpty()) {
+      BatchLocation location = unscannedBatches.remove();
+      boolean custodian = location.custodian() || parts.custody.hasRecord(location);
+      if (location.lastSequence() > retention.baselines.getSequence(location.stream())
+          && (custodian || (!leavingServers.isEmpty() && !isAcknowledged(location)))) {
+        readCount++;
+        Transfer transfer = createTransfer(location);
+        if (transfer.copyCount > 0
+            && (transfers.isEmpty() || !transfers.getLast().tryExtend(transfer))) {
+          transfers.add(transfer);
+        }
+      }
+    }
+  }
+
+  private boolean isAcknowledged(BatchLocation location) {
+    return location.lastSequence() <= parts.streams.get(location.stream()).getAcknowledged();
+  }
+
+  /** A hand-over does not rely on custodians that may never have stored the batch. */
+  private Transfer createTransfer(BatchLocation location) {
+    BatchHeader header = log.readHeader(location);
+    boolean leaving = !leavingServers.isEmpty();
+    Set<Long> keepers = new HashSet<>(List.of(context.getSelfId()));
+    if (header != null && (!leaving || (location.custodian() && isAcknowledged(location)))) {
+      keepers.addAll(header.custodians());
+    }
+    keepers.removeIf(server -> !parts.roster.contains(server) || leavingServers.contains(server));
+    Set<Long> excluded = new HashSet<>(keepers);
+    excluded.addAll(leavingServers);
+    excluded.add(context.getSelfId());
+    long eligibleCount =
+        parts.roster.getMembers().stream().filter(server -> !excluded.contains(server)).count();
+    return new Transfer(location, excluded, (int) Math.min(eligibleCount, 2 - keepers.size()));
+  }
+
+  /** Asks the best reachable servers, and others if those do not answer. Returns true when done. */
+  private boolean advance(Transfer transfer) {
+    StreamRange range = transfer.range;
+    if (transfer.granted.size() >= transfer.copyCount
+        || range.lastSequence() <= retention.baselines.getSequence(range.stream())) {
+      transferredBytes += transfer.byteCount;
+      return true;
+    }
+    int missingCount = transfer.copyCount - transfer.granted.size();
+    List<Peer> targets = selectTargets(transfer, missingCount);
+    if (targets.size() < missingCount) {
+      obstacle =
+          "messages %d..%d of stream %s need %d more custodians, and %d reachable servers have room"
+              .formatted(
+                  range.firstSequence(),
+                  range.lastSequence(),
+                  Ids.format(range.stream()),
+                  missingCount,
+                  targets.size());
+    }
+    if (context.getAge(transfer.requestedAt) > REQUEST_INTERVAL) {
+      transfer.requestedAt = context.getNow();
+      for (Peer target : targets) {
+        target.require();
+        transfer.askedAtByServer.putIfAbsent(target.getId(), context.getNow());
+        target.send(
+            new PeerFrame.CustodyRequest(
+                range.stream(), range.firstSequence(), range.lastSequence()));
+      }
+    }
+    return false;
+  }
+
+  private List<Peer> selectTargets(Transfer transfer, int count) {
+    String site = parts.streams.get(transfer.range.stream()).getSite();
+    return parts.links.getLivePeers().stream()
+        .filter(
+            peer ->
+                peer.getState().freePermille() > 0
+                    && parts.roster.contains(peer.getId())
+                    && !transfer.excluded.contains(peer.getId())
+                    && !transfer.granted.contains(peer.getId()))
+        .sorted(
+            Comparator.comparingLong((Peer peer) -> countTimeouts(transfer, peer))
+                .thenComparing(peer -> !peer.getState().ready())
+                .thenComparing(peer -> !peer.getInfo().site().equals(site))
+                .thenComparingLong(peer -> Ids.mix(transfer.chunkKey, peer.getId())))
+        .limit(count)
+        .toList();
+  }
+
+  private long countTimeouts(Transfer transfer, Peer peer) {
+    Long askedAt = transfer.askedAtByServer.get(peer.getId());
+    return askedAt == null ? 0 : context.getAge(askedAt) / TARGET_TIMEOUT;
+  }
+}

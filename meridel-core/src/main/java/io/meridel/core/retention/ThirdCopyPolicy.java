@@ -1,0 +1,64 @@
+package io.meridel.core.retention;
+
+import io.meridel.core.Rule;
+import io.meridel.core.link.Links;
+import io.meridel.core.log.BatchLocation;
+import io.meridel.core.roster.Roster;
+import io.meridel.core.runtime.Context;
+import io.meridel.core.stream.StreamState;
+import io.meridel.wire.Ids;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+
+/**
+ * Chooses, with no coordination, the servers outside a stream's site that keep further copies of
+ * its unstable batches while they have room. For each chunk, rendezvous hashing picks one site, and
+ * one server in it. Every site with an absent server keeps a copy too, so that the server can catch
+ * up without a wide-area link.
+ */
+public final class ThirdCopyPolicy {
+  private static final int CHUNK_MESSAGE_BITS = 11;
+
+  private final Context context;
+  private final Roster roster;
+  private final Links links;
+  private final Map<String, Long> siteIds = new HashMap<>();
+
+  public ThirdCopyPolicy(Context context, Roster roster, Links links) {
+    this.context = context;
+    this.roster = roster;
+    this.links = links;
+  }
+
+  /** Returns the rendezvous key of the chunk that contains the batch at {@code location}. */
+  static long computeChunkKey(BatchLocation location) {
+    return Ids.mix(location.stream(), location.firstSequence() >>> CHUNK_MESSAGE_BITS);
+  }
+
+  /** Returns whether this server keeps the chunk {@code chunkKey} of {@code stream}. */
+  boolean isKeeper(StreamState stream, long chunkKey) {
+    String ownSite = context.getSelf().site();
+    List<Long> serving = links.getServingSiteMembers();
+    if (stream.getSite().equals(ownSite) || !serving.contains(context.getSelfId())) {
+      return false;
+    }
+    long ownWeight = Ids.mix(chunkKey, context.getSelfId());
+    if (serving.stream().anyMatch(server -> Ids.mix(chunkKey, server) > ownWeight)) {
+      return false;
+    }
+    if (serving.size() < roster.getSiteMembers(ownSite).size()
+        && context.isEnabled(Rule.THIRD_COPY_IN_ABSENT_SITE)) {
+      return true;
+    }
+    long ownSiteWeight = computeWeight(chunkKey, ownSite);
+    return roster.getSites().stream()
+        .noneMatch(
+            site ->
+                !site.equals(stream.getSite()) && computeWeight(chunkKey, site) > ownSiteWeight);
+  }
+
+  private long computeWeight(long chunkKey, String site) {
+    return Ids.mix(chunkKey, siteIds.computeIfAbsent(site, Ids::hashName));
+  }
+}

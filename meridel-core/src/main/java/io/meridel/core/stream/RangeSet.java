@@ -1,0 +1,70 @@
+package io.meridel.core.stream;
+
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+import java.util.NavigableMap;
+import java.util.TreeMap;
+
+/** A set of messages, stored as disjoint ranges that do not touch. */
+public final class RangeSet {
+  private final Map<Long, NavigableMap<Long, Long>> rangesByStream = new TreeMap<>();
+
+  public boolean isEmpty() {
+    return rangesByStream.isEmpty();
+  }
+
+  public void add(StreamRange range) {
+    NavigableMap<Long, Long> ranges =
+        rangesByStream.computeIfAbsent(range.stream(), stream -> new TreeMap<>());
+    long first = range.firstSequence();
+    long last = range.lastSequence();
+    for (Map.Entry<Long, Long> other = ranges.floorEntry(last + 1);
+        other != null && other.getValue() + 1 >= first;
+        other = ranges.floorEntry(last + 1)) {
+      first = Math.min(first, other.getKey());
+      last = Math.max(last, other.getValue());
+      ranges.remove(other.getKey());
+    }
+    ranges.put(first, last);
+  }
+
+  public void remove(StreamRange range) {
+    NavigableMap<Long, Long> ranges = rangesByStream.get(range.stream());
+    if (ranges == null || range.lastSequence() < range.firstSequence()) {
+      return;
+    }
+    for (Map.Entry<Long, Long> other = ranges.floorEntry(range.lastSequence());
+        other != null && other.getValue() >= range.firstSequence();
+        other = ranges.floorEntry(range.lastSequence())) {
+      long first = other.getKey();
+      long last = other.getValue();
+      ranges.remove(first);
+      if (first < range.firstSequence()) {
+        ranges.put(first, range.firstSequence() - 1);
+      }
+      if (last > range.lastSequence()) {
+        ranges.put(range.lastSequence() + 1, last);
+      }
+    }
+    if (ranges.isEmpty()) {
+      rangesByStream.remove(range.stream());
+    }
+  }
+
+  /** Returns whether the set has any message of {@code stream} in {@code first..last}. */
+  public boolean intersects(long stream, long first, long last) {
+    NavigableMap<Long, Long> ranges = rangesByStream.get(stream);
+    Map.Entry<Long, Long> range = ranges == null ? null : ranges.floorEntry(last);
+    return range != null && range.getValue() >= first;
+  }
+
+  /** Returns the ranges, ascending by stream and sequence number. */
+  public List<StreamRange> listRanges() {
+    List<StreamRange> list = new ArrayList<>();
+    rangesByStream.forEach(
+        (stream, ranges) ->
+            ranges.forEach((first, last) -> list.add(new StreamRange(stream, first, last))));
+    return list;
+  }
+}
