@@ -44,3 +44,20 @@ Reserving space under the lock and copying outside it is the next thing to try.
 The first rule considered was that a token that literally covers another, and differs, is after it.
 That is wrong for compact tokens: `{s:10, t:1}` and `{t:1}` are equal if `t` opened after `s:10`. The
 client decides locally only if every entry of one token is strictly below the other's.
+
+## Failover and many clients
+
+Against three server processes, with one message a millisecond and SIGSTOP on the client's server,
+the longest publish-to-delivery time was 487 ms, with no gap or repeat in 5,000 messages (one run).
+
+10,000 clients on virtual threads in one JVM, over 5 s with no traffic. The machine's load average was
+55 to 91, so the CPU figures are rough.
+
+| Failover timeout | Heap, subscribed | CPU cores, connected only | CPU cores, one subscription each |
+|---|---|---|---|
+| 400 ms | 96 MiB | 1.2 | 3.7 |
+| 4 s | 102 MiB | 0.5 | 0.8 |
+
+The cost is the pings, 100,000 a second at the default, and the ticker's visits. The second row also
+has the change that visits a client only every sixteenth of its failover timeout; the two effects were
+not measured apart. Fewer pings by default would lengthen a subscriber's failover, so the default stays.

@@ -33,6 +33,7 @@ public final class MeridelClient implements AutoCloseable {
   private static final Duration DEFAULT_CLOSE_TIMEOUT = Duration.ofSeconds(5);
   private static final int MIN_COMPACTED_ENTRY_COUNT = 16;
   private static final long IDLE_THREAD_SECONDS = 2;
+  private static final long MAX_CHECK_INTERVAL_MILLIS = 250;
 
   private final ClientOptions options;
   private final ProducerId producer;
@@ -42,10 +43,14 @@ public final class MeridelClient implements AutoCloseable {
   private final PublishPipeline pipeline;
   private final ConnectionManager connections;
   private final LongConsumer tickListener = this::advanceTime;
+  private final long checkIntervalMillis;
+  private long unprocessedMillis;
   private volatile int compactionThreshold = 2 * MIN_COMPACTED_ENTRY_COUNT;
 
   private MeridelClient(ClientOptions options) {
     this.options = options;
+    checkIntervalMillis =
+        Math.min(MAX_CHECK_INTERVAL_MILLIS, options.failoverTimeout.toMillis() / 16);
     producer =
         options.producerName == null
             ? ProducerId.generate(new SecureRandom())
@@ -250,7 +255,13 @@ public final class MeridelClient implements AutoCloseable {
   }
 
   private void advanceTime(long elapsedMillis) {
-    connections.advanceTime(elapsedMillis);
+    // A longer failover timeout needs fewer checks, which matters with thousands of clients.
+    unprocessedMillis += elapsedMillis;
+    if (unprocessedMillis < checkIntervalMillis) {
+      return;
+    }
+    connections.advanceTime(unprocessedMillis);
+    unprocessedMillis = 0;
     Frontier frontier = context.getFrontier();
     if (frontier.size() >= compactionThreshold) {
       compactContext(frontier);

@@ -45,12 +45,16 @@ final class MessageLineParser {
     }
     try (JsonParser parser =
         JSON.createParser(line.array(), line.arrayOffset() + offset, line.remaining())) {
-      if (parser.nextToken() != JsonToken.START_OBJECT) {
+      if (parser.nextToken() == JsonToken.START_ARRAY) {
+        throw new InvalidLineException("found a JSON array; expected one object on each line");
+      }
+      if (parser.currentToken() != JsonToken.START_OBJECT) {
         throw new InvalidLineException("expected a JSON object with \"subject\" and \"payload\"");
       }
       OutgoingMessage message = parseFields(parser);
       if (parser.nextToken() != null) {
-        throw new InvalidLineException("expected a line feed after the JSON object");
+        throw new InvalidLineException(
+            "expected a line feed after the JSON object; lines end in LF or CRLF, not CR");
       }
       return message;
     } catch (JsonProcessingException e) {

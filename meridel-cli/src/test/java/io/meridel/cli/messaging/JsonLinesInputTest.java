@@ -38,7 +38,7 @@ class JsonLinesInputTest {
         .containsExactly(
             "1: the line exceeds 100000 bytes",
             MESSAGE,
-            "4: expected a JSON object with \"subject\" and \"payload\"");
+            "4: found a JSON array; expected one object on each line");
   }
 
   @Test

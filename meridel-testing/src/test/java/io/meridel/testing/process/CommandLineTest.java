@@ -1,0 +1,184 @@
+package io.meridel.testing.process;
+
+import static io.meridel.testing.process.ProcessCluster.TIMEOUT;
+import static io.meridel.testing.process.ProcessCluster.waitUntil;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import com.fasterxml.jackson.databind.JsonNode;
+import com.fasterxml.jackson.databind.ObjectMapper;
+import io.meridel.cli.Main;
+import io.meridel.cli.dev.LocalCluster;
+import java.io.BufferedWriter;
+import java.io.IOException;
+import java.io.UncheckedIOException;
+import java.nio.charset.StandardCharsets;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.stream.Collectors;
+import java.util.stream.IntStream;
+import java.util.stream.Stream;
+import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.extension.RegisterExtension;
+import org.junit.jupiter.api.io.TempDir;
+
+/** {@code meridel publish} and {@code meridel subscribe}, as processes against a real cluster. */
+class CommandLineTest {
+  private static final ObjectMapper JSON = new ObjectMapper();
+  private static final int LINES_PER_PHASE = 2_000;
+
+  @RegisterExtension final ProcessCluster harness = new ProcessCluster();
+  @TempDir Path outputDirectory;
+  private final List<Process> processes = new ArrayList<>();
+
+  @AfterEach
+  void stopCommands() {
+    processes.forEach(Process::destroyForcibly);
+  }
+
+  @Test
+  void bothCommandsFailOverFromAKilledAndFromAPausedServer() throws Exception {
+    LocalCluster cluster = harness.start(1, 4);
+    String servers =
+        cluster.listServers().stream()
+            .map(server -> server.client())
+            .collect(Collectors.joining(","));
+    int lineCount = 4 * LINES_PER_PHASE;
+    RunningCommand subscriber =
+        startCommand("subscribe", "--server", servers, "--jsonl", "--count", lineCount);
+    // A named producer retries refusals, so a transient one cannot end the run.
+    RunningCommand publisher =
+        startCommand(
+            "publish",
+            "--server",
+            servers,
+            "--jsonl",
+            "--timeout",
+            "60s",
+            "--producer",
+            "p",
+            "--first-sequence",
+            1);
+    writePhase(publisher, 0);
+    waitUntil("the first messages are printed", () -> subscriber.countLines() >= LINES_PER_PHASE);
+    writePhase(publisher, 1);
+    cluster.killServers("site1-1");
+    waitUntil(
+        "delivery resumes after the kill", () -> subscriber.countLines() >= 2 * LINES_PER_PHASE);
+    writePhase(publisher, 2);
+    cluster.pauseServers("site1-2");
+    writePhase(publisher, 3);
+
+    List<JsonNode> outcomes = publisher.finish(0);
+    List<JsonNode> messages = subscriber.finish(0);
+    cluster.resumeServers("site1-2");
+    assertThat(getFields(messages, "payload"))
+        .isEqualTo(IntStream.range(0, lineCount).mapToObj(String::valueOf).toList());
+    assertThat(getFields(messages, "id")).isEqualTo(getFields(outcomes, "id"));
+  }
+
+  @Test
+  void contentAndCursorsSurviveAndAnInvalidLineRefusesItsSuccessors() throws Exception {
+    LocalCluster cluster = harness.start(1, 2);
+    String first = cluster.describeServer("site1-1").client();
+    String second = cluster.describeServer("site1-2").client();
+    RunningCommand publisher = startCommand("publish", "--server", first, "--jsonl");
+    publisher
+        .input()
+        .write(
+            """
+        {"subject":"a/1","payload":"gr\\u00fc\\u00dfe \\ud83d\\ude86\\n\\"","headers":{"kind":"hold"}}
+        {"subject":"b/1","payload":""}
+        {"subject":"a/2","payloadBase64":"/wA="}
+        {"subject":"a/3"}
+        {"subject":"a/4","payload":"release"}
+        """);
+    assertThat(getFields(publisher.finish(1), "status"))
+        .containsExactly("stored", "stored", "stored", "refused", "refused");
+
+    List<JsonNode> messages =
+        startCommand("subscribe", "--server", second, "--jsonl", "--subject", "a/+", "--count", 2)
+            .finish(0);
+    assertThat(messages.getFirst().path("payload").asText()).isEqualTo("grüße 🚆\n\"");
+    assertThat(messages.getFirst().path("headers").path("kind").asText()).isEqualTo("hold");
+    assertThat(messages.getLast().path("payloadBase64").asText()).isEqualTo("/wA=");
+
+    String cursor = messages.getFirst().path("cursor").asText();
+    startCommand(
+            "publish",
+            "--server",
+            second,
+            "--after",
+            messages.getLast().path("token").asText(),
+            "a/5",
+            "last")
+        .finish(0);
+    assertThat(
+            getFields(
+                startCommand(
+                        "subscribe", "--server", first, "--jsonl", "--from", cursor, "--count", 3)
+                    .finish(0),
+                "subject"))
+        .containsExactly("b/1", "a/2", "a/5");
+  }
+
+  private static void writePhase(RunningCommand publisher, int phase) throws IOException {
+    for (int index = phase * LINES_PER_PHASE; index < (phase + 1) * LINES_PER_PHASE; index++) {
+      publisher.input().write("{\"subject\":\"line\",\"payload\":\"" + index + "\"}\n");
+    }
+    publisher.input().flush();
+  }
+
+  private static List<String> getFields(List<JsonNode> lines, String field) {
+    return lines.stream().map(line -> line.path(field).asText()).toList();
+  }
+
+  private RunningCommand startCommand(Object... arguments) throws IOException {
+    List<String> command =
+        new ArrayList<>(
+            List.of(
+                Path.of(System.getProperty("java.home"), "bin", "java").toString(),
+                "--enable-native-access=ALL-UNNAMED",
+                "-cp",
+                System.getProperty("java.class.path"),
+                Main.class.getName()));
+    Stream.of(arguments).map(Object::toString).forEach(command::add);
+    command.add("--connect-timeout=" + TIMEOUT.toSeconds() + "s");
+    Path outputFile = Files.createTempFile(outputDirectory, "command", ".stdout");
+    Path errorFile = Files.createTempFile(outputDirectory, "command", ".stderr");
+    Process process =
+        new ProcessBuilder(command)
+            .redirectOutput(outputFile.toFile())
+            .redirectError(errorFile.toFile())
+            .start();
+    processes.add(process);
+    return new RunningCommand(
+        process, process.outputWriter(StandardCharsets.UTF_8), outputFile, errorFile);
+  }
+
+  private record RunningCommand(
+      Process process, BufferedWriter input, Path outputFile, Path errorFile) {
+    int countLines() {
+      try {
+        return Files.readAllLines(outputFile).size();
+      } catch (IOException e) {
+        throw new UncheckedIOException(e);
+      }
+    }
+
+    List<JsonNode> finish(int expectedExitCode) throws IOException, InterruptedException {
+      input.close();
+      assertThat(process.waitFor(TIMEOUT)).as("exit after %d lines", countLines()).isTrue();
+      assertThat(process.exitValue())
+          .as("%s", Files.readString(errorFile))
+          .isEqualTo(expectedExitCode);
+      List<JsonNode> lines = new ArrayList<>();
+      for (String line : Files.readAllLines(outputFile)) {
+        lines.add(JSON.readTree(line));
+      }
+      return lines;
+    }
+  }
+}
