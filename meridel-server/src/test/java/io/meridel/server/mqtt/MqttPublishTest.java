@@ -1,0 +1,263 @@
+package io.meridel.server.mqtt;
+
+import static io.meridel.server.mqtt.RawMqttClient.createConnect;
+import static io.meridel.server.mqtt.RawMqttClient.createPublish;
+import static io.meridel.server.mqtt.RawMqttClient.createReply;
+import static io.netty.handler.codec.mqtt.MqttMessageType.PUBACK;
+import static io.netty.handler.codec.mqtt.MqttMessageType.PUBCOMP;
+import static io.netty.handler.codec.mqtt.MqttMessageType.PUBLISH;
+import static io.netty.handler.codec.mqtt.MqttMessageType.PUBREC;
+import static io.netty.handler.codec.mqtt.MqttMessageType.PUBREL;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.meridel.server.session.FakeNode;
+import io.meridel.server.session.SessionFixture;
+import io.meridel.wire.Frontier;
+import io.meridel.wire.ProducerId;
+import io.meridel.wire.RefusalReason;
+import io.meridel.wire.client.Token;
+import io.netty.buffer.Unpooled;
+import io.netty.handler.codec.mqtt.MqttConnectReturnCode;
+import io.netty.handler.codec.mqtt.MqttFixedHeader;
+import io.netty.handler.codec.mqtt.MqttMessage;
+import io.netty.handler.codec.mqtt.MqttMessageBuilders;
+import io.netty.handler.codec.mqtt.MqttMessageType;
+import io.netty.handler.codec.mqtt.MqttProperties;
+import io.netty.handler.codec.mqtt.MqttPublishMessage;
+import io.netty.handler.codec.mqtt.MqttPublishVariableHeader;
+import io.netty.handler.codec.mqtt.MqttQoS;
+import io.netty.handler.codec.mqtt.MqttReasonCodes.Disconnect;
+import io.netty.handler.codec.mqtt.MqttVersion;
+import java.io.IOException;
+import java.net.Socket;
+import java.util.List;
+import java.util.Random;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.extension.RegisterExtension;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
+/** What an acknowledgement, a refusal and a retransmission mean. */
+class MqttPublishTest {
+  private static final Frontier REMOTE = Frontier.of(99, 5);
+
+  @RegisterExtension final SessionFixture server = new SessionFixture();
+
+  @Test
+  void consecutivePacketsBecomeOneRunAndAreAcknowledgedOnlyWhenStored() throws IOException {
+    server.changeNode(node -> node.setWritesPaused(true));
+    RawMqttClient client = new RawMqttClient(server);
+    client.send(
+        createConnect("a").build(),
+        createPublish("a", 1, 1, false),
+        createPublish("b", 0, 0, false),
+        createPublish("c", 2, 2, false));
+    client.receive(MqttMessageType.CONNACK);
+    client.expectNoPacket();
+    server.changeNode(node -> node.setWritesPaused(false));
+    assertThat(client.receiveReply(PUBACK, 1))
+        .containsEntry("token", formatToken(Frontier.of(FakeNode.STREAM, 1)))
+        .containsEntry("held", "false");
+    assertThat(client.receiveReply(PUBREC, 2).get("id")).endsWith(":3");
+    assertThat(listRuns()).hasSize(1);
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {true, false})
+  void refusalDisconnectsAfterEarlierAcknowledgementsAndStoresNothingBehindIt(boolean version5)
+      throws IOException {
+    RawMqttClient client = new RawMqttClient(server);
+    client.connect(
+        createConnect("a").protocolVersion(version5 ? MqttVersion.MQTT_5 : MqttVersion.MQTT_3_1_1));
+    server.changeNode(node -> node.setWritesPaused(true));
+    client.send(createPublish("earlier", 1, 1, false));
+    client.expectNoPacket();
+    server.waitUntil(
+        "the first run is accepted", () -> server.queryNode(FakeNode::countPausedWrites) == 1);
+    server.changeNode(node -> node.refusal = RefusalReason.BUDGET_FULL);
+    long earlierBytes = server.getUsage().publishBytes();
+    client.send(createPublish("hold", 2, 2, false), MqttMessage.PINGREQ);
+    client.receive(MqttMessageType.PINGRESP);
+    server.waitUntil("the hold is refused", () -> server.getUsage().publishBytes() == earlierBytes);
+    server.changeNode(node -> node.refusal = null);
+    client.send(createPublish("release", 1, 3, false));
+    server.changeNode(node -> node.setWritesPaused(false));
+    client.receiveReply(PUBACK, 1);
+    if (version5) {
+      client.expectDisconnect(Disconnect.QUOTA_EXCEEDED, "budget_full");
+    } else {
+      client.expectEnd();
+    }
+    assertThat(listRuns()).hasSize(1);
+
+    RawMqttClient resumed = connect("a");
+    resumed.send(createPublish("hold", 2, 2, true));
+    assertThat(resumed.receiveReply(PUBREC, 2).get("id")).endsWith(":1");
+    assertThat(listRuns().getLast().token()).isEqualTo(Frontier.of(FakeNode.STREAM, 1));
+  }
+
+  @Test
+  void qos2RetransmissionIsStoredOnceButAReusedIdentifierIsANewMessage() throws IOException {
+    server.changeNode(node -> node.setWritesPaused(true));
+    RawMqttClient first = connect("a");
+    first.send(createPublish("a", 2, 1, false));
+    first.expectNoPacket();
+    RawMqttClient second = connect("a");
+    first.expectDisconnect(Disconnect.SESSION_TAKEN_OVER, "identifier");
+    second.send(createPublish("a", 2, 1, true));
+    second.expectNoPacket();
+    server.changeNode(node -> node.setWritesPaused(false));
+    String id = second.receiveReply(PUBREC, 1).get("id");
+    second.send(createPublish("a", 2, 1, true));
+    assertThat(second.receiveReply(PUBREC, 1)).containsEntry("id", id);
+    assertThat(listRuns()).hasSize(1);
+    second.send(createPublish("other", 2, 1, true));
+    assertThat(second.receiveReply(PUBREC, 1).get("id")).isNotEqualTo(id);
+    second.send(createReply(PUBREL, 1));
+    second.receiveReply(PUBCOMP, 1);
+  }
+
+  @Test
+  void changeOfProducerWaitsForTheTokenOfThePreviousMessage() throws IOException {
+    RawMqttClient client = connect("a");
+    client.send(
+        createPublish("a", 1, 1, false),
+        createPublish("a", 1, 2, false, "producer", "desk", "sequence", "7"),
+        createPublish(
+            "a", 1, 3, false, "producer", "desk", "sequence", "8", "after", formatToken(REMOTE)),
+        createPublish("a", 1, 4, false, "producer", "desk", "sequence", "10"));
+    client.receiveReply(PUBACK, 1);
+    assertThat(client.receiveReply(PUBACK, 2))
+        .containsEntry("id", ProducerId.hashName("desk") + ":7");
+    client.receiveReply(PUBACK, 3);
+    client.expectDisconnect(Disconnect.IMPLEMENTATION_SPECIFIC_ERROR, "sequence_gap");
+    Frontier first = Frontier.of(FakeNode.STREAM, 1);
+    assertThat(listRuns())
+        .extracting(FakeNode.StoredRun::token)
+        .containsExactly(Frontier.EMPTY, first, first.join(REMOTE));
+  }
+
+  @Test
+  void unavailableFeaturesAndBadPropertiesAreRejectedWithTheCause() throws IOException {
+    MqttProperties expiry = new MqttProperties();
+    expiry.add(new MqttProperties.IntegerProperty(MqttProperties.PUBLICATION_EXPIRY_INTERVAL, 5));
+    MqttFixedHeader plain = new MqttFixedHeader(PUBLISH, false, MqttQoS.AT_LEAST_ONCE, false, 0);
+    MqttFixedHeader retained = new MqttFixedHeader(PUBLISH, false, MqttQoS.AT_LEAST_ONCE, true, 0);
+    Disconnect rejected = Disconnect.IMPLEMENTATION_SPECIFIC_ERROR;
+    expectRejection(
+        createPublish(retained, "a", 1, MqttProperties.NO_PROPERTIES),
+        Disconnect.RETAIN_NOT_SUPPORTED,
+        "retained");
+    expectRejection(createPublish(plain, "a", 1, expiry), rejected, "expiry");
+    expectRejection(
+        createPublish("$SYS/a", 1, 1, false), Disconnect.TOPIC_NAME_INVALID, "reserved");
+    expectRejection(
+        createPublish("a", 1, 1, false, "after", new Token(1, REMOTE).toString()),
+        rejected,
+        "another cluster");
+    expectRejection(createPublish("a", 1, 1, false, "sequence", "1"), rejected, "together");
+    expectRejection(
+        createPublish("a", 1, 1, false, "producer", "desk", "sequence", "-1"),
+        rejected,
+        "positive");
+    for (int payloadBytes : List.of(SessionFixture.MAX_PAYLOAD_BYTES + 1, 4 << 20)) {
+      expectRejection(
+          new MqttPublishMessage(
+              plain,
+              new MqttPublishVariableHeader("a", 1),
+              Unpooled.wrappedBuffer(new byte[payloadBytes])),
+          Disconnect.PACKET_TOO_LARGE,
+          "too_large");
+    }
+    assertThat(listRuns()).isEmpty();
+  }
+
+  @Test
+  void credentialsAndPermissionsAreEnforced() throws IOException {
+    assertThat(
+            new RawMqttClient(server)
+                .connect(createConnect("a").username("stranger"))
+                .connectReturnCode())
+        .isEqualTo(MqttConnectReturnCode.CONNECTION_REFUSED_BAD_USERNAME_OR_PASSWORD);
+    assertThat(
+            new RawMqttClient(server)
+                .connect(
+                    createConnect("a").protocolVersion(MqttVersion.MQTT_3_1_1).username("stranger"))
+                .connectReturnCode())
+        .isEqualTo(MqttConnectReturnCode.CONNECTION_REFUSED_BAD_USER_NAME_OR_PASSWORD);
+    assertThat(
+            new RawMqttClient(server)
+                .connect(
+                    createConnect("a")
+                        .username(SessionFixture.RESTRICTED_USER)
+                        .willFlag(true)
+                        .willTopic("track")
+                        .willMessage(new byte[1]))
+                .connectReturnCode())
+        .isEqualTo(MqttConnectReturnCode.CONNECTION_REFUSED_NOT_AUTHORIZED_5);
+    RawMqttClient otherUser = connect("a");
+    RawMqttClient client = new RawMqttClient(server);
+    assertThat(
+            client
+                .connect(createConnect("a").username(SessionFixture.RESTRICTED_USER))
+                .isSessionPresent())
+        .isFalse();
+    otherUser.expectNoPacket();
+    assertThat(client.subscribe("#", 1)).isEqualTo(0x87);
+    client.send(createPublish("crew/1", 1, 1, false), createPublish("track/1", 1, 2, false));
+    client.receiveReply(PUBACK, 1);
+    client.expectDisconnect(Disconnect.NOT_AUTHORIZED, "track/1");
+  }
+
+  @Test
+  void mutatedPacketsHarmNoOtherClient() throws IOException {
+    RawMqttClient bystander = connect("bystander");
+    byte[] valid =
+        bystander.encode(
+            createConnect("a", "from", "earliest")
+                .willFlag(true)
+                .willTopic("will")
+                .willMessage(new byte[2])
+                .build(),
+            RawMqttClient.createSubscribe("a/+", 2),
+            createPublish("a/b", 2, 1, false, "producer", "p", "sequence", "1"),
+            createReply(PUBREL, 1),
+            createReply(PUBREC, 1),
+            createPublish("a/c", 0, 0, false),
+            MqttMessageBuilders.unsubscribe().messageId(2).addTopicFilter("a/+").build(),
+            MqttMessage.PINGREQ,
+            MqttMessage.DISCONNECT);
+    Random random = new Random(1);
+    for (int round = 1; round <= 1000; round++) {
+      try (Socket socket = server.connectMqtt()) {
+        socket.getOutputStream().write(SessionFixture.mutate(valid, random));
+        // The connection stays open for a round trip, so that it gets past the handshake.
+        bystander.send(createPublish("b", 1, round, false));
+        bystander.receiveReply(PUBACK, round);
+        bystander.expectNoPacket();
+      }
+    }
+    assertThat(listRuns().size()).isGreaterThan(1000);
+  }
+
+  private RawMqttClient connect(String clientId) throws IOException {
+    RawMqttClient client = new RawMqttClient(server);
+    client.connect(createConnect(clientId));
+    return client;
+  }
+
+  private void expectRejection(MqttMessage packet, Disconnect reason, String text)
+      throws IOException {
+    RawMqttClient client = connect("");
+    client.send(packet);
+    client.expectDisconnect(reason, text);
+  }
+
+  private List<FakeNode.StoredRun> listRuns() {
+    return server.queryNode(node -> List.copyOf(node.runs));
+  }
+
+  private static String formatToken(Frontier frontier) {
+    return new Token(SessionFixture.CLUSTER_ID, frontier).toString();
+  }
+}

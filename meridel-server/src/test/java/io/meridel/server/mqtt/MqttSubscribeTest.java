@@ -1,0 +1,190 @@
+package io.meridel.server.mqtt;
+
+import static io.meridel.server.mqtt.RawMqttClient.createConnect;
+import static io.meridel.server.mqtt.RawMqttClient.createPublish;
+import static io.meridel.server.mqtt.RawMqttClient.createReply;
+import static io.meridel.server.mqtt.RawMqttClient.getUserProperties;
+import static io.netty.handler.codec.mqtt.MqttMessageType.PUBACK;
+import static io.netty.handler.codec.mqtt.MqttMessageType.PUBCOMP;
+import static io.netty.handler.codec.mqtt.MqttMessageType.PUBREC;
+import static io.netty.handler.codec.mqtt.MqttMessageType.PUBREL;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.meridel.server.session.FakeNode;
+import io.meridel.server.session.SessionFixture;
+import io.meridel.wire.Frontier;
+import io.meridel.wire.client.Token;
+import io.meridel.wire.message.Header;
+import io.netty.handler.codec.mqtt.MqttConnectReturnCode;
+import io.netty.handler.codec.mqtt.MqttMessage;
+import io.netty.handler.codec.mqtt.MqttMessageBuilders;
+import io.netty.handler.codec.mqtt.MqttMessageType;
+import io.netty.handler.codec.mqtt.MqttProperties;
+import io.netty.handler.codec.mqtt.MqttQoS;
+import io.netty.handler.codec.mqtt.MqttReasonCodes.Disconnect;
+import java.io.IOException;
+import java.util.List;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.extension.RegisterExtension;
+
+/** Order, flow control, sessions and wills on the receiving side. */
+class MqttSubscribeTest {
+  @RegisterExtension final SessionFixture server = new SessionFixture();
+
+  @Test
+  void lowerQosDoesNotOvertakeAnUnreleasedQos2Message() throws IOException {
+    RawMqttClient client = connect(createConnect("a"));
+    client.subscribe("hold", 2);
+    client.subscribe("release", 0);
+    server.deliver("hold", "release");
+    int packetId = client.receivePublish("hold").variableHeader().packetId();
+    client.expectNoPacket();
+    client.send(createReply(PUBREC, packetId));
+    client.receiveReply(PUBREL, packetId);
+    client.receivePublish("release");
+  }
+
+  @Test
+  void resumedSessionFinishesItsExchangesAndThenGetsWhatItMissed() throws IOException {
+    RawMqttClient first = connect(createConnect("a"));
+    first.subscribe("+", 2);
+    server.deliver("released", "unanswered");
+    first.receivePublish("released");
+    first.receivePublish("unanswered");
+    first.send(createReply(PUBREC, 1));
+    first.receiveReply(PUBREL, 1);
+    first.socket.close();
+    server.waitUntil("the session is offline", () -> server.getUsage().subscriptionCount() == 0);
+    server.deliver("missed");
+    // Successive connections start on different event loops, and move to that of the session.
+    for (int count = 0; count < 4; count++) {
+      RawMqttClient resumed = new RawMqttClient(server);
+      assertThat(resumed.connect(createConnect("a")).isSessionPresent()).isTrue();
+      resumed.receiveReply(PUBREL, 1);
+      assertThat(resumed.receivePublish("unanswered").fixedHeader().isDup()).isTrue();
+      assertThat(resumed.receivePublish("missed").fixedHeader().isDup()).isEqualTo(count > 0);
+      resumed.expectNoPacket();
+    }
+    RawMqttClient clean = new RawMqttClient(server);
+    assertThat(clean.connect(createConnect("a").cleanSession(true)).isSessionPresent()).isFalse();
+    clean.send(createReply(PUBCOMP, 1));
+    clean.expectNoPacket();
+  }
+
+  @Test
+  void sessionWithATrimmedCursorIsReportedAndEnds() throws IOException {
+    RawMqttClient first = connect(createConnect("a"));
+    first.subscribe("a", 1);
+    first.socket.close();
+    server.waitUntil("the session is offline", () -> server.getUsage().subscriptionCount() == 0);
+    server.deliver("a");
+    server.changeNode(FakeNode::trimAll);
+    connect(createConnect("a"))
+        .expectDisconnect(Disconnect.IMPLEMENTATION_SPECIFIC_ERROR, "cursor_trimmed");
+    assertThat(new RawMqttClient(server).connect(createConnect("a")).isSessionPresent()).isFalse();
+  }
+
+  @Test
+  void cursorResumesAfterItsMessageAndBecomesADependency() throws IOException {
+    server.deliver("a/1", "a/2", "a/3");
+    RawMqttClient first = connect(createConnect("a", "from", "earliest"));
+    first.subscribe("a/#", 0);
+    String cursor =
+        getUserProperties(first.receivePublish("a/1").variableHeader().properties()).get("cursor");
+    RawMqttClient second = connect(createConnect("b"));
+    second.subscribe("a/#", 0, "from", cursor);
+    second.receivePublish("a/2");
+    second.receivePublish("a/3");
+    second.send(createPublish("b", 1, 1, false));
+    second.receiveReply(PUBACK, 1);
+    assertThat(server.<Frontier>queryNode(node -> node.runs.getLast().token()))
+        .isEqualTo(Token.parse(cursor).frontier());
+  }
+
+  @Test
+  void receiveMaximumAndMaximumPacketSizeHoldWithoutSkippingAMessage() throws IOException {
+    MqttProperties limits = new MqttProperties();
+    limits.add(new MqttProperties.IntegerProperty(MqttProperties.RECEIVE_MAXIMUM, 1));
+    limits.add(new MqttProperties.IntegerProperty(MqttProperties.MAXIMUM_PACKET_SIZE, 2000));
+    RawMqttClient client = connect(createConnect("a").properties(limits));
+    client.subscribe("#", 1);
+    server.deliver("first", "second");
+    server.deliver(List.of(), new byte[2000], "large");
+    server.deliver("last");
+    client.receivePublish("first");
+    client.expectNoPacket();
+    client.send(createReply(PUBACK, 1));
+    client.receivePublish("second");
+    client.send(createReply(PUBACK, 2));
+    client.expectDisconnect(Disconnect.PACKET_TOO_LARGE, "Maximum Packet Size 2000");
+  }
+
+  @Test
+  void nativeHeadersCannotForgeServerPropertiesOrMalformAPacket() throws IOException {
+    RawMqttClient client = connect(createConnect("a"));
+    client.subscribe("#", 0);
+    server.deliver(
+        List.of(
+            new Header("cursor", "forged"),
+            new Header("note", "a\0b"),
+            new Header("mqtt-response-topic", "#")),
+        new byte[1],
+        "a\nb");
+    assertThat(getUserProperties(client.receivePublish("a?b").variableHeader().properties()))
+        .containsOnlyKeys("id", "token", "cursor", "app-cursor", "note", "mqtt-response-topic")
+        .containsEntry("note", "a?b");
+  }
+
+  @Test
+  void overlappingFiltersGiveOneMessageAndUnsubscribeEndsThem() throws IOException {
+    RawMqttClient client = connect(createConnect("a"));
+    assertThat(client.subscribe("$share/group/a", 1)).isEqualTo(0x9E);
+    assertThat(client.subscribe("a/#/b", 1)).isEqualTo(0x8F);
+    client.subscribe("a/#", 0);
+    client.subscribe("a/+", 1);
+    server.deliver("a/1");
+    assertThat(client.receivePublish("a/1").fixedHeader().qosLevel())
+        .isEqualTo(MqttQoS.AT_LEAST_ONCE);
+    client.send(
+        MqttMessageBuilders.unsubscribe()
+            .messageId(2)
+            .addTopicFilter("a/#")
+            .addTopicFilter("a/+")
+            .build());
+    client.receive(MqttMessageType.UNSUBACK);
+    server.deliver("a/2", "b/1");
+    client.subscribe("b/+", 2);
+    client.send(createPublish("b/2", 0, 0, false));
+    assertThat(client.receivePublish("b/2").fixedHeader().qosLevel())
+        .isEqualTo(MqttQoS.AT_MOST_ONCE);
+  }
+
+  @Test
+  void willFollowsTheLastMessageUnlessTheClientDisconnectsNormally() throws IOException {
+    RawMqttClient observer = connect(createConnect("observer"));
+    observer.subscribe("#", 0);
+    RawMqttClient normal =
+        connect(createConnect("a").willFlag(true).willTopic("will/a").willMessage(new byte[1]));
+    normal.send(createPublish("last/a", 0, 0, false), MqttMessage.DISCONNECT);
+    normal.expectEnd();
+    observer.receivePublish("last/a");
+    RawMqttClient silent =
+        connect(
+            createConnect("b")
+                .keepAlive(1)
+                .willFlag(true)
+                .willTopic("will/b")
+                .willMessage(new byte[1]));
+    silent.send(createPublish("last/b", 0, 0, false));
+    silent.expectDisconnect(Disconnect.KEEP_ALIVE_TIMEOUT, "Keep Alive");
+    observer.receivePublish("last/b");
+    observer.receivePublish("will/b");
+  }
+
+  private RawMqttClient connect(MqttMessageBuilders.ConnectBuilder connect) throws IOException {
+    RawMqttClient client = new RawMqttClient(server);
+    assertThat(client.connect(connect).connectReturnCode())
+        .isEqualTo(MqttConnectReturnCode.CONNECTION_ACCEPTED);
+    return client;
+  }
+}

@@ -1,0 +1,239 @@
+package io.meridel.server.session;
+
+import io.meridel.core.Node;
+import io.meridel.core.NodeListener;
+import io.meridel.core.Publisher;
+import io.meridel.core.Subscription;
+import io.meridel.server.loop.NodeLoop;
+import io.meridel.server.net.NettyBuffer;
+import io.meridel.wire.Batch;
+import io.meridel.wire.BatchHeader;
+import io.meridel.wire.CausalOrder;
+import io.meridel.wire.Frontier;
+import io.meridel.wire.ProducerId;
+import io.meridel.wire.ProducerRun;
+import io.meridel.wire.RefusalReason;
+import io.meridel.wire.SharedBuffer;
+import io.meridel.wire.message.BatchAssembler;
+import io.meridel.wire.message.Compression;
+import io.netty.buffer.ByteBuf;
+import io.netty.buffer.Unpooled;
+import java.lang.reflect.Proxy;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Random;
+import java.util.TreeMap;
+import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * A node with one stream, which stores and delivers each run as one batch. It is confined to the
+ * loop's thread. Batch reads complete later and in random order, as reads from a disk do.
+ */
+public final class FakeNode {
+  public static final long STREAM = 7;
+
+  /** Every stored run, in order. */
+  public final List<StoredRun> runs = new ArrayList<>();
+
+  /** If set, every run is refused. */
+  public @Nullable RefusalReason refusal;
+
+  long trimmedSequence;
+  long stableSequence;
+  int subscriptionCount;
+  final List<ByteBuf> buffers = new ArrayList<>();
+
+  private final NodeLoop loop;
+  private final NodeListener listener;
+  private final BatchAssembler assembler = new BatchAssembler(Compression.ZSTD);
+  private final TreeMap<Long, Batch> batches = new TreeMap<>();
+  private final List<Runnable> pendingReads = new ArrayList<>();
+  private final List<Runnable> pausedWrites = new ArrayList<>();
+  private final Random random = new Random(1);
+  private boolean writesPaused;
+  private long lastSequence;
+
+  /** A run and the token that it was published with. */
+  public record StoredRun(ProducerRun run, Frontier token) {}
+
+  FakeNode(NodeLoop loop, NodeListener listener) {
+    this.loop = loop;
+    this.listener = listener;
+  }
+
+  /** While paused, accepted runs get no outcome. */
+  public void setWritesPaused(boolean paused) {
+    writesPaused = paused;
+    if (!paused) {
+      pausedWrites.forEach(Runnable::run);
+      pausedWrites.clear();
+    }
+  }
+
+  public int countPausedWrites() {
+    return pausedWrites.size();
+  }
+
+  public void trimAll() {
+    trimmedSequence = lastSequence;
+  }
+
+  void stabilizeAll() {
+    stableSequence = lastSequence;
+    listener.onStable();
+  }
+
+  /** Returns the part of {@link Node} that sessions use. */
+  @SuppressWarnings("unchecked")
+  Node createProxy() {
+    return (Node)
+        Proxy.newProxyInstance(
+            Node.class.getClassLoader(),
+            new Class<?>[] {Node.class},
+            (_, method, arguments) ->
+                switch (method.getName()) {
+                  case "setTime" -> null;
+                  case "runCycle" -> Long.MAX_VALUE;
+                  case "openPublisher" ->
+                      new FakePublisher(
+                          (ProducerId) arguments[0], (Publisher.Listener) arguments[1]);
+                  case "openSubscription" ->
+                      new FakeSubscription((Subscription.Start) arguments[0]);
+                  case "readBatch" -> {
+                    readBatch((long) arguments[1], (Consumer<Batch>) arguments[2]);
+                    yield null;
+                  }
+                  case "isStable" -> ((Frontier) arguments[0]).get(STREAM) <= stableSequence;
+                  case "compareTokens" ->
+                      arguments[0].equals(arguments[1]) ? CausalOrder.EQUAL : null;
+                  case "compactToken" -> arguments[0];
+                  case "joinGroup" -> {
+                    ((Consumer<List<Node.GroupMember>>) arguments[2])
+                        .accept(List.of(new Node.GroupMember((String) arguments[1], "a")));
+                    yield (Runnable) () -> {};
+                  }
+                  case "awaitComponent" -> {
+                    ((Runnable) arguments[0]).run();
+                    yield null;
+                  }
+                  default -> throw new UnsupportedOperationException(method.getName());
+                });
+  }
+
+  /** Delivers one batch and returns its first sequence number. */
+  public long append(ProducerRun run, Frontier token, SharedBuffer block) {
+    long first = lastSequence + 1;
+    BatchHeader header =
+        new BatchHeader(
+            STREAM,
+            first,
+            1,
+            "site",
+            false,
+            1,
+            List.of(),
+            0,
+            Frontier.EMPTY,
+            List.of(),
+            0,
+            List.of(run),
+            List.of());
+    buffers.add(
+        Unpooled.directBuffer()
+            .writeBytes(assembler.assemble(header, List.of(block)).bytes().getView()));
+    batches.put(first, new Batch(header, NettyBuffer.wrap(buffers.getLast())));
+    runs.add(new StoredRun(run, token));
+    lastSequence += run.count();
+    listener.onDelivered();
+    return first;
+  }
+
+  private void readBatch(long sequence, Consumer<Batch> callback) {
+    Batch batch = batches.floorEntry(sequence).getValue();
+    if (random.nextBoolean()) {
+      callback.accept(batch);
+    } else {
+      pendingReads.add(() -> callback.accept(batch));
+      loop.execute(() -> pendingReads.remove(random.nextInt(pendingReads.size())).run());
+    }
+  }
+
+  private final class FakePublisher implements Publisher {
+    private final ProducerId producer;
+    private final Listener outcomes;
+    private boolean refused;
+
+    FakePublisher(ProducerId producer, Listener outcomes) {
+      this.producer = producer;
+      this.outcomes = outcomes;
+    }
+
+    @Override
+    public void publish(long firstSequence, int count, Frontier token, SharedBuffer block) {
+      if (refused) {
+        return;
+      }
+      if (refusal != null) {
+        refused = true;
+        outcomes.onRefused(firstSequence, refusal);
+        return;
+      }
+      block.retain();
+      pausedWrites.add(
+          () -> {
+            long first = append(new ProducerRun(producer, firstSequence, count), token, block);
+            block.release();
+            outcomes.onStored(
+                new Stored(firstSequence, count, STREAM, first, token, List.of("a", "b"), false));
+          });
+      setWritesPaused(writesPaused);
+    }
+
+    @Override
+    public void close() {}
+  }
+
+  private final class FakeSubscription implements Subscription {
+    private long sequence;
+
+    FakeSubscription(Start start) {
+      subscriptionCount++;
+      sequence =
+          switch (start) {
+            case Start.Earliest _ -> trimmedSequence;
+            case Start.Latest _ -> lastSequence;
+            case Start.After after -> after.cursor().get(STREAM);
+          };
+    }
+
+    @Override
+    public @Nullable Event poll() {
+      if (sequence < trimmedSequence) {
+        return new Trimmed(Frontier.of(STREAM, trimmedSequence));
+      }
+      if (sequence >= lastSequence) {
+        return null;
+      }
+      long last = batches.floorEntry(sequence + 1).getValue().header().computeLastSequence();
+      Event event = new Messages(STREAM, sequence + 1, (int) (last - sequence), getCursor(), 1, 1);
+      sequence = last;
+      return event;
+    }
+
+    @Override
+    public boolean isAtHead() {
+      return sequence == lastSequence;
+    }
+
+    @Override
+    public Frontier getCursor() {
+      return Frontier.of(STREAM, sequence);
+    }
+
+    @Override
+    public void close() {
+      subscriptionCount--;
+    }
+  }
+}

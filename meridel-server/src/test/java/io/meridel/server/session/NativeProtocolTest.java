@@ -1,0 +1,214 @@
+package io.meridel.server.session;
+
+import static io.meridel.server.session.RawClient.createHello;
+import static io.meridel.server.session.RawClient.createPublish;
+import static io.meridel.server.session.RawClient.createSubscribe;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.meridel.wire.CausalOrder;
+import io.meridel.wire.Frontier;
+import io.meridel.wire.ProducerId;
+import io.meridel.wire.RefusalReason;
+import io.meridel.wire.client.ClientFrame;
+import io.meridel.wire.client.ClientProtocol;
+import io.meridel.wire.client.ErrorCode;
+import io.meridel.wire.client.GroupMember;
+import io.meridel.wire.client.ServerFrame;
+import java.io.ByteArrayInputStream;
+import java.io.DataInputStream;
+import java.io.IOException;
+import java.io.UncheckedIOException;
+import java.net.Socket;
+import java.util.EnumSet;
+import java.util.Map;
+import java.util.Random;
+import java.util.Set;
+import java.util.concurrent.CompletableFuture;
+import java.util.stream.IntStream;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.extension.RegisterExtension;
+
+/** The handshake, publishing, requests, limits and bad input. */
+class NativeProtocolTest {
+  private static final Frontier FIRST = Frontier.of(FakeNode.STREAM, 1);
+
+  @RegisterExtension final SessionFixture server = new SessionFixture();
+
+  @Test
+  void handshakeFailuresNameTheCause() throws IOException {
+    ProducerId producer = new ProducerId(1, 1);
+    sendFirst(new ClientFrame.Hello(99, 0, producer, "", ""))
+        .expectFailure(0, ErrorCode.UNSUPPORTED_VERSION, "99");
+    sendFirst(new ClientFrame.Hello(ClientProtocol.VERSION, 5, producer, "", ""))
+        .expectFailure(0, ErrorCode.WRONG_CLUSTER, "another cluster");
+    sendFirst(createHello("stranger"))
+        .expectFailure(0, ErrorCode.AUTHENTICATION_FAILED, "password");
+    sendFirst(new ClientFrame.Ping()).expectFailure(0, ErrorCode.MALFORMED_FRAME, "expected Hello");
+    sendFirst(createPublish(1, 1, "a", 60_000))
+        .expectFailure(0, ErrorCode.MALFORMED_FRAME, "frame length");
+  }
+
+  @Test
+  void connectionOverTheLimitIsRefused() throws IOException {
+    for (int count = 0; count < SessionFixture.MAX_CONNECTIONS; count++) {
+      RawClient.connect(server, "");
+    }
+    sendFirst(createHello("")).expectFailure(0, ErrorCode.LIMIT_EXCEEDED, "maxConnections");
+  }
+
+  @Test
+  void refusalEndsTheSessionButNotEarlierRuns() throws IOException {
+    RawClient client = RawClient.connect(server, "");
+    server.changeNode(node -> node.setWritesPaused(true));
+    client.send(
+        createPublish(1, 1, "a", 1),
+        createPublish(1, 2, "a", SessionFixture.MAX_PAYLOAD_BYTES + 1),
+        createPublish(1, 3, "a", 1));
+    assertThat(client.receive(ServerFrame.Refused.class))
+        .isEqualTo(new ServerFrame.Refused(1, 2, RefusalReason.TOO_LARGE));
+    server.changeNode(node -> node.setWritesPaused(false));
+    assertThat(client.receive(ServerFrame.Stored.class).firstSequence()).isEqualTo(1);
+    client.send(createPublish(2, 2, "a", 1));
+    assertThat(client.receive(ServerFrame.Stored.class).streamSequence()).isEqualTo(2);
+    client.send(createPublish(2, 9, "a", 1));
+    client.expectFailure(0, ErrorCode.MALFORMED_FRAME, "expected 3");
+  }
+
+  @Test
+  void permissionsApplyToEveryOperation() throws IOException {
+    RawClient client = RawClient.connect(server, SessionFixture.RESTRICTED_USER);
+    client.send(createPublish(1, 1, "track/1", 1));
+    assertThat(client.receive(ServerFrame.Refused.class).reason())
+        .isEqualTo(RefusalReason.NOT_AUTHORIZED);
+    client.send(
+        createSubscribe(1, 0, 1),
+        new ClientFrame.JoinGroup(2, "track", "x"),
+        new ClientFrame.Admin(3, "{}"),
+        createPublish(2, 1, "crew/1", 1));
+    client.expectFailure(1, ErrorCode.NOT_AUTHORIZED, "#");
+    client.expectFailure(2, ErrorCode.NOT_AUTHORIZED, "track");
+    client.expectFailure(3, ErrorCode.NOT_AUTHORIZED, "administrator");
+    client.receive(ServerFrame.Stored.class);
+  }
+
+  @Test
+  void totalOfPublishedBytesStopsReadingButNotOtherClients() throws IOException {
+    int runCount = 100;
+    server.changeNode(node -> node.setWritesPaused(true));
+    RawClient flooder = RawClient.connect(server, "");
+    byte[] flood =
+        RawClient.encode(
+            IntStream.rangeClosed(1, runCount)
+                .mapToObj(sequence -> createPublish(1, sequence, "a", 60_000))
+                .toArray(ClientFrame[]::new));
+    CompletableFuture<Void> sent =
+        CompletableFuture.runAsync(
+            () -> {
+              try {
+                flooder.socket().getOutputStream().write(flood);
+              } catch (IOException e) {
+                throw new UncheckedIOException(e);
+              }
+            });
+    server.waitUntil(
+        "the total is used", () -> server.getUsage().publishBytes() >= SessionFixture.BUFFER_BYTES);
+    RawClient other = RawClient.connect(server, "");
+    other.send(new ClientFrame.Ping());
+    other.receive(ServerFrame.Pong.class);
+    assertThat(server.getUsage().publishBytes())
+        .isLessThan(SessionFixture.BUFFER_BYTES + 2 * 61_000);
+    server.changeNode(node -> node.setWritesPaused(false));
+    for (int sequence = 1; sequence <= runCount; sequence++) {
+      assertThat(flooder.receive(ServerFrame.Stored.class).firstSequence()).isEqualTo(sequence);
+    }
+    sent.join();
+  }
+
+  @Test
+  void pongWaitsForTheNodeThread() throws IOException {
+    RawClient client = RawClient.connect(server, "");
+    CompletableFuture<Void> unblocked = new CompletableFuture<>();
+    server.getServices().getLoop().execute(unblocked::join);
+    client.send(new ClientFrame.Ping(), new ClientFrame.GetStatus(1));
+    try {
+      client.receive(ServerFrame.Json.class);
+    } finally {
+      unblocked.complete(null);
+    }
+    client.receive(ServerFrame.Pong.class);
+  }
+
+  @Test
+  void requestsAreAnsweredWhenTheNodeCanDecide() throws IOException {
+    server
+        .getServices()
+        .getAdminCommands()
+        .register(
+            "echo",
+            request ->
+                CompletableFuture.completedFuture(Map.of("value", request.path("value").asInt())));
+    RawClient client = RawClient.connect(server, "");
+    server.deliver("a");
+    client.send(
+        new ClientFrame.AwaitStable(1, FIRST),
+        new ClientFrame.AwaitStable(2, FIRST),
+        new ClientFrame.Cancel(1),
+        new ClientFrame.Compare(3, FIRST, FIRST));
+    assertThat(client.receive(ServerFrame.Compared.class).order()).isEqualTo(CausalOrder.EQUAL);
+    server.changeNode(FakeNode::stabilizeAll);
+    assertThat(client.receive(ServerFrame.Done.class).id()).isEqualTo(2);
+    client.send(new ClientFrame.JoinGroup(4, "crew", "desk"));
+    assertThat(client.receive(ServerFrame.Members.class).members())
+        .containsExactly(new GroupMember("desk", "a"));
+    client.send(new ClientFrame.Admin(5, "{\"command\": \"echo\", \"value\": 3}"));
+    assertThat(client.receive(ServerFrame.Json.class).text()).isEqualTo("{\"value\":3}");
+    client.send(
+        new ClientFrame.Admin(6, "{\"command\": \"other\"}"), createSubscribe(7, 0, 1, "a/#/b"));
+    client.expectFailure(6, ErrorCode.INVALID_REQUEST, "[echo]");
+    client.expectFailure(7, ErrorCode.INVALID_REQUEST, "a/#/b");
+  }
+
+  @Test
+  void mutatedFramesNeverCauseAnInternalErrorOrHarmAnotherClient() throws IOException {
+    byte[] valid =
+        RawClient.encode(
+            createHello(""),
+            createSubscribe(1, 1, 1 << 20, "a/+", "b/#"),
+            createPublish(1, 1, "a/b", 8),
+            createPublish(1, 2, "b", 8),
+            new ClientFrame.Credit(1, 100),
+            new ClientFrame.JoinGroup(2, "a", "b"),
+            new ClientFrame.AwaitStable(3, FIRST),
+            new ClientFrame.Compare(4, FIRST, Frontier.EMPTY),
+            new ClientFrame.Compact(5, FIRST),
+            new ClientFrame.Admin(6, "{}"),
+            new ClientFrame.Cancel(1),
+            new ClientFrame.Ping());
+    RawClient bystander = RawClient.connect(server, "");
+    Random random = new Random(1);
+    Set<ErrorCode> codes = EnumSet.noneOf(ErrorCode.class);
+    for (int round = 1; round <= 1000; round++) {
+      try (Socket socket = server.connectNative()) {
+        socket.getOutputStream().write(SessionFixture.mutate(valid, random));
+        socket.shutdownOutput();
+        DataInputStream replies =
+            new DataInputStream(new ByteArrayInputStream(socket.getInputStream().readAllBytes()));
+        while (replies.available() > 0) {
+          if (ServerFrame.CODEC.decode(replies.readNBytes(replies.readInt()))
+              instanceof ServerFrame.Failure failure) {
+            codes.add(failure.code());
+          }
+        }
+      }
+      bystander.send(createPublish(1, round, "c", 1));
+      assertThat(bystander.receive(ServerFrame.Stored.class).firstSequence()).isEqualTo(round);
+    }
+    assertThat(codes).contains(ErrorCode.MALFORMED_FRAME).doesNotContain(ErrorCode.INTERNAL_ERROR);
+  }
+
+  private RawClient sendFirst(ClientFrame frame) throws IOException {
+    RawClient client = new RawClient(server.connectNative());
+    client.send(frame);
+    return client;
+  }
+}

@@ -1,0 +1,119 @@
+package io.meridel.server.session;
+
+import static io.meridel.server.session.RawClient.createSubscribe;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.meridel.wire.Frontier;
+import io.meridel.wire.client.ClientFrame;
+import io.meridel.wire.client.ErrorCode;
+import io.meridel.wire.client.ServerFrame;
+import java.io.IOException;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import java.util.stream.IntStream;
+import java.util.stream.LongStream;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.extension.RegisterExtension;
+
+/** Order, flow control and the moves between a subscriber's own reader and the shared one. */
+class SubscriberTest {
+  private static final long UNLIMITED_CREDIT = Long.MAX_VALUE;
+
+  @RegisterExtension final SessionFixture server = new SessionFixture();
+
+  @Test
+  void historyArrivesInOrderFromTheMiddleOfABatch() throws IOException {
+    for (int count = 0; count < 500; count++) {
+      server.deliver("odd", "even");
+    }
+    assertThat(subscribe(1, UNLIMITED_CREDIT).receiveSequences(999))
+        .isEqualTo(listSequences(2, 1000, 1));
+    assertThat(subscribe(1, UNLIMITED_CREDIT, "odd").receiveSequences(499))
+        .isEqualTo(listSequences(3, 1000, 2));
+  }
+
+  @Test
+  void filteredSubscribersAtTheHeadShareOneCoreSubscription() throws IOException {
+    RawClient overlapping = subscribe(0, UNLIMITED_CREDIT, "a/+", "a/#");
+    RawClient exact = subscribe(0, UNLIMITED_CREDIT, "b");
+    waitForSharedCount(2);
+    assertThat(server.<Integer>queryNode(node -> node.subscriptionCount)).isEqualTo(1);
+    server.deliver("a/1", "b", "c", "a");
+    assertThat(overlapping.receiveSequences(2)).containsExactly(1L, 4L);
+    assertThat(exact.receiveSequences(1)).containsExactly(2L);
+  }
+
+  @Test
+  void subscriberWithoutCreditLeavesTheSharedReaderAndRejoinsWithNoGap() throws IOException {
+    RawClient slow = subscribe(0, 1, "a");
+    RawClient fast = subscribe(0, UNLIMITED_CREDIT, "a");
+    waitForSharedCount(2);
+    for (long sequence = 1; sequence < 200; sequence += 2) {
+      server.deliver(List.of(), new byte[50_000], "a", "b");
+      assertThat(fast.receiveSequences(1)).containsExactly(sequence);
+    }
+    waitForSharedCount(1);
+    server.waitUntil(
+        "the stalled subscriber's queue is freed",
+        () -> server.getUsage().deliveryBytes() < SessionFixture.BUFFER_BYTES / 2);
+    slow.send(new ClientFrame.Credit(1, Integer.MAX_VALUE));
+    assertThat(slow.receiveSequences(100)).isEqualTo(listSequences(1, 200, 2));
+    waitForSharedCount(2);
+    server.deliver("a");
+    assertThat(slow.receiveSequences(1)).containsExactly(201L);
+  }
+
+  @Test
+  void subscribersThatJoinDuringTrafficMissNothing() throws IOException {
+    List<RawClient> clients = new ArrayList<>();
+    CompletableFuture<Void> traffic =
+        CompletableFuture.runAsync(
+            () ->
+                IntStream.range(0, 3000)
+                    .forEach(_ -> server.deliver(List.of(), new byte[1], "a", "b")));
+    for (int count = 0; count < 20; count++) {
+      clients.add(subscribe(0, UNLIMITED_CREDIT, "b"));
+    }
+    for (RawClient client : clients) {
+      assertThat(client.receiveSequences(3000)).isEqualTo(listSequences(2, 6000, 2));
+    }
+    traffic.join();
+  }
+
+  @Test
+  void idleFilteredSubscriberGetsItsCursorAdvanced() throws IOException {
+    RawClient client = subscribe(0, UNLIMITED_CREDIT, "a");
+    waitForSharedCount(1);
+    server.deliver("b", "b");
+    assertThat(client.receive(ServerFrame.Progress.class).cursor())
+        .isEqualTo(Frontier.of(FakeNode.STREAM, 2));
+  }
+
+  @Test
+  void trimmedCursorIsAnError() throws IOException {
+    server.deliver("a", "a");
+    server.changeNode(FakeNode::trimAll);
+    subscribe(1, 0).expectFailure(1, ErrorCode.CURSOR_TRIMMED, "no longer");
+  }
+
+  private RawClient subscribe(long afterSequence, long creditBytes, String... filters)
+      throws IOException {
+    RawClient client = RawClient.connect(server, "");
+    client.send(createSubscribe(1, afterSequence, creditBytes, filters));
+    client.receive(ServerFrame.Subscribed.class);
+    return client;
+  }
+
+  private void waitForSharedCount(int count) {
+    server.waitUntil(
+        count + " subscribers share a reader",
+        () -> server.getUsage().sharedSubscriptionCount() == count);
+  }
+
+  private static List<Long> listSequences(long first, long last, long step) {
+    return LongStream.iterate(first, sequence -> sequence <= last, sequence -> sequence + step)
+        .boxed()
+        .toList();
+  }
+}
