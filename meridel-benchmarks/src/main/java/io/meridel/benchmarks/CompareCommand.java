@@ -70,7 +70,8 @@ public final class CompareCommand implements Callable<Integer> {
   @Option(
       names = "--warmup",
       paramLabel = "DURATION",
-      description = "Unmeasured time before it. Default: 3s.")
+      description =
+          "Unmeasured time before it; 5 times as long for the latency trial. Default: 3s.")
   Duration warmup = Duration.ofSeconds(3);
 
   @Option(

@@ -12,13 +12,15 @@ import java.util.Set;
 final class Measurement {
   private static final int MIN_DURATION_SECONDS = 2;
 
+  /** At the lower rate of the latency trial, a new JVM takes longer to compile its hot code. */
+  private static final int LATENCY_WARMUP_FACTOR = 5;
+
   private final SystemKind system;
   private final Testbed testbed;
   private final LoadPlan plan;
   private final double writtenBytesPerMessage;
   private final Limits limits;
   private final PrintWriter progress;
-  private boolean isFirstTrial = true;
 
   Measurement(
       SystemKind system,
@@ -51,7 +53,13 @@ final class Measurement {
       sustainedRate = search.getSustainedPerSecond();
     }
     if (limits.latencyRate > 0) {
-      fixedRate = runTrial(plan);
+      fixedRate =
+          runTrial(
+              plan.toTrial(
+                  plan.seed(),
+                  limits.latencyRate,
+                  LATENCY_WARMUP_FACTOR * plan.warmupSeconds(),
+                  plan.durationSeconds()));
       printProgress("latency: " + fixedRate.formatSummary());
       violationCount += fixedRate.violationCount();
     }
@@ -67,9 +75,10 @@ final class Measurement {
   }
 
   private Report runTrial(LoadPlan trial) throws Exception {
-    // The search starts with a short overload, whose offered rate says nothing about its bytes.
-    LoadPlan bounded = isFirstTrial && limits.maxTrialCount > 0 ? trial : shortenToFit(trial);
-    isFirstTrial = false;
+    // The offered rate of a short overload says nothing about the bytes that it writes.
+    LoadPlan bounded =
+        trial.ratePerSecond() == RateSearch.OVERLOAD_RATE ? trial : shortenToFit(trial);
+
     Report report = new Analysis(bounded, testbed.runPlan(bounded), Set.of()).createReport();
     report.violations().forEach(violation -> printProgress("violation: " + violation));
     return report;

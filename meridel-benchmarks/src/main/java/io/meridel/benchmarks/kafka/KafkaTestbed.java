@@ -34,7 +34,7 @@ import org.apache.kafka.common.Uuid;
  * with one partition for each publisher, led by that publisher's server and replicated to all.
  */
 public final class KafkaTestbed implements Testbed {
-  private static final Duration START_TIMEOUT = Duration.ofSeconds(120);
+  private static final Duration START_TIMEOUT = Duration.ofMinutes(2);
   private static final long MAX_SEGMENT_BYTES = 1L << 30;
 
   private final TestbedSpec spec;

@@ -12,7 +12,12 @@ import java.util.function.Consumer;
  * the capacity, and full trials then bracket the rate to within 5%.
  */
 public final class RateSearch {
-  private static final double OVERLOAD_RATE = 20_000_000;
+  /** The offered rate of the overload trials, which no system reaches. */
+  public static final double OVERLOAD_RATE = 20_000_000;
+
+  /** The first overload mostly measures JVMs that have not compiled their code yet. */
+  private static final int OVERLOAD_COUNT = 2;
+
   private static final int OVERLOAD_SECONDS = 2;
   private static final double PRECISION = 1.05;
   private static final double GROWTH_FACTOR = 1.3;
@@ -50,7 +55,7 @@ public final class RateSearch {
     }
     Report best =
         trials.stream()
-            .skip(1)
+            .skip(OVERLOAD_COUNT)
             .filter(Report::isSustained)
             .max(Comparator.comparingDouble(Report::deliveredPerSecond))
             .orElse(trials.getLast());
@@ -70,8 +75,7 @@ public final class RateSearch {
   private Report runTrial(LoadPlan plan) throws Exception {
     Report report = runner.runTrial(plan);
     progress.accept(
-        (trials.isEmpty() ? "overload: " : "trial " + trials.size() + ": ")
-            + report.formatSummary());
+        (trials.size() < OVERLOAD_COUNT ? "overload: " : "trial: ") + report.formatSummary());
     trials.add(report);
     return report;
   }
@@ -85,7 +89,7 @@ public final class RateSearch {
    * The outcome of a search.
    *
    * @param best the fastest sustained trial, or the last trial if none was sustained
-   * @param trials all trials, starting with the overload
+   * @param trials all trials, starting with the overloads
    * @param hasUpperBound false if every trial was sustained, so that the rate is only a lower bound
    */
   public record Result(Report best, List<Report> trials, boolean hasUpperBound) {
