@@ -6,6 +6,9 @@ import io.meridel.wire.peer.PeerFrame;
 
 /** Sends frames to other servers. Implementations never block and never call back synchronously. */
 public interface Network {
+  /** The most connections of one lane to one peer. Ordering keys below it reach all of them. */
+  int MAX_CONNECTIONS_PER_LANE = 4;
+
   /**
    * Sends {@code frame}, connecting first if needed. Frames of one connection arrive in order. Any
    * frame may be lost with its connection, or because the connection's queue is over its bound.

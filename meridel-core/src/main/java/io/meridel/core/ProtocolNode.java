@@ -119,6 +119,7 @@ public final class ProtocolNode implements Node {
     }
     switch (frame) {
       case PeerFrame.Ping ping -> parts.links.onPing(peer, ping);
+      case PeerFrame.Preconnect _ -> {}
       case PeerFrame.Transfer transfer -> parts.replicator.onTransfer(peer, transfer);
       case PeerFrame.Fetch fetch -> parts.replicator.onFetch(peer, fetch);
       case PeerFrame.Credit credit -> parts.replicator.onCredit(peer, credit);

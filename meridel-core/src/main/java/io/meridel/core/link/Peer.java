@@ -191,6 +191,12 @@ public final class Peer {
       liveSince = now;
       reconnectCount = 0;
       steadyAt = context.getAge(failedAt) < FLAP_MEMORY ? now + readmissionDelay : now;
+      // A handshake when a stream is rerouted would add two wide-area round trips to its delay.
+      for (int key = 0;
+          !local && context.getSelfId() < id && key < Network.MAX_CONNECTIONS_PER_LANE;
+          key++) {
+        send(Lane.LIVE, new PeerFrame.Preconnect(key));
+      }
     }
   }
 

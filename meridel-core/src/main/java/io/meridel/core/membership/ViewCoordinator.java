@@ -108,7 +108,8 @@ public final class ViewCoordinator implements Backbone.Listener {
             || context.getAge(agreedAt) > MAX_SETTLE_TIME;
     if (coordinating && settled && context.getNow() >= nextRoundAt) {
       // Later attempts wait longer, for members behind several relays or on slow disks.
-      long timeout = (BASE_ROUND_TIMEOUT + 3 * links.getMaxRoundTrip()) * (2 + attemptCount) / 2;
+      long timeout =
+          (BASE_ROUND_TIMEOUT + 3 * links.getMaxRoundTrip()) * Math.max(2, 1 + attemptCount) / 2;
       long viewId = CurrentView.generateId(highestViewId, context.getRandom());
       List<Long> cells = List.copyOf(backbone.getLevelCells());
       round = new Round(viewId, cells, timeout, context.getNow() + timeout * 3 / 5);

@@ -45,6 +45,7 @@ final class Feed {
   private final StreamState stream;
   private final long requestId;
   private final BacklogWindow backlogWindow;
+  private final ReadLatency readLatency;
   private final ArrayDeque<InFlight> inFlight = new ArrayDeque<>();
   private final ArrayDeque<Read> reads = new ArrayDeque<>();
   private Mode mode = Mode.LIVE;
@@ -61,7 +62,9 @@ final class Feed {
       Peer child,
       StreamState stream,
       PeerFrame.Fetch fetch,
-      BacklogWindow backlogWindow) {
+      BacklogWindow backlogWindow,
+      ReadLatency readLatency) {
+    this.readLatency = readLatency;
     this.context = context;
     this.child = child;
     this.stream = stream;
@@ -113,7 +116,8 @@ final class Feed {
               stream.getReceived(),
               stream.getDurable(),
               stream.getAcknowledged(),
-              rooted));
+              rooted,
+              readLatency.isSlow()));
     }
   }
 
@@ -202,7 +206,15 @@ final class Feed {
     Read read = new Read(location.length());
     reads.add(read);
     readBytes += read.length;
-    context.getLog().readBatch(location, batch -> finishRead(read, batch));
+    long startedAt = context.getNow();
+    context
+        .getLog()
+        .readBatch(
+            location,
+            batch -> {
+              readLatency.record(startedAt);
+              finishRead(read, batch);
+            });
   }
 
   private void finishRead(Read read, @Nullable Batch batch) {

@@ -33,6 +33,7 @@ final class Feeder {
 
   private final Context context;
   private final Fetcher fetcher;
+  private final ReadLatency readLatency;
   private final Map<Long, StreamFeeds> feedsByStream = new LinkedHashMap<>();
   private final Map<Peer, BacklogWindow> backlogWindows = new LinkedHashMap<>();
 
@@ -44,6 +45,11 @@ final class Feeder {
   Feeder(Context context, Fetcher fetcher) {
     this.context = context;
     this.fetcher = fetcher;
+    this.readLatency = new ReadLatency(context);
+  }
+
+  boolean isSlow() {
+    return readLatency.isSlow();
   }
 
   boolean isFeeding() {
@@ -56,7 +62,7 @@ final class Feeder {
             stream.getId(), id -> new StreamFeeds(stream, stream.getReceived()));
     BacklogWindow window =
         backlogWindows.computeIfAbsent(child, peer -> new BacklogWindow(context, peer));
-    Feed feed = new Feed(context, child, stream, fetch, window);
+    Feed feed = new Feed(context, child, stream, fetch, window, readLatency);
     Feed previous = entry.feeds.put(child, feed);
     if (previous != null) {
       previous.close();

@@ -5,6 +5,7 @@ import static io.meridel.core.runtime.Context.MILLISECOND;
 import io.meridel.core.delivery.Deliverer;
 import io.meridel.core.link.Links;
 import io.meridel.core.link.Peer;
+import io.meridel.core.log.Log;
 import io.meridel.core.retention.Budget;
 import io.meridel.core.runtime.Context;
 import io.meridel.core.runtime.SyncQueue;
@@ -19,6 +20,7 @@ import java.util.Map;
 /** The receiving side of replication: the streams being fetched, and their flow control. */
 final class Fetcher {
   private static final int MAX_WINDOW_BYTES = 32 << 20;
+  private static final long MAX_UNSYNCED_BYTES = 64 << 20;
   private static final long MIN_HELD_BYTES = 1 << 20;
   private static final long MAX_HELD_BYTES = 4L << 30;
 
@@ -57,7 +59,7 @@ final class Fetcher {
   /** Asks for a prefix that a reachable server has, in {@code holderSite} if that is not empty. */
   void request(StreamState stream, long sequence, String holderSite) {
     if (sequence > stream.getReceived()) {
-      activate(stream).markHot(stream.getKnown() <= stream.getReceived(), holderSite);
+      activate(stream).markHot(stream.getKnown() <= stream.getReceived(), sequence, holderSite);
       streams.advanceKnown(stream, sequence);
     }
   }
@@ -174,6 +176,8 @@ final class Fetcher {
     // A side stream is acknowledged while it is held, so its copies must not wait for delivery.
     long room = stream.isSideStream() ? heldLimit : heldLimit - deliverer.getHeldBytes(stream);
     boolean diskBusy = backlog && syncQueue.getCurrentDelay() > BACKLOG_SYNC_DELAY;
-    return diskBusy ? 0 : Math.clamp(room, 0, MAX_WINDOW_BYTES);
+    Log log = context.getLog();
+    boolean diskBehind = log.getAppendedPosition() - log.getDurablePosition() > MAX_UNSYNCED_BYTES;
+    return diskBusy || diskBehind ? 0 : Math.clamp(room, 0, MAX_WINDOW_BYTES);
   }
 }

@@ -284,6 +284,7 @@ public final class Replicator {
         available,
         stream.getReceived(),
         stream.getDurable(),
-        fetcher.isRooted(stream));
+        fetcher.isRooted(stream),
+        feeder.isSlow());
   }
 }

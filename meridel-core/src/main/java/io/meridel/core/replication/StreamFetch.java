@@ -47,6 +47,8 @@ final class StreamFetch {
   private long activeAt;
   private long appendedAt;
   private long waitingSince;
+  private long holderSequence;
+  private boolean parentSlow;
   private long hotAt;
   private long requiredAt;
   private String holderSite = "";
@@ -108,13 +110,17 @@ final class StreamFetch {
   }
 
   /** Notes news of a holder of missing data, in {@code site} if that is not empty. */
-  void markHot(boolean wasComplete, String site) {
+  void markHot(boolean wasComplete, long sequence, String site) {
     if (wasComplete || !isHot()) {
       waitingSince = Math.max(waitingSince, context.getNow());
     }
     hotAt = context.getNow();
-    if (!site.isEmpty() && !site.equals(context.getSelf().site())) {
+    // Of the sites that have the data, the one with the oldest link is the least likely to be cut.
+    Peer link = links.findSiteLink(site);
+    Peer current = findHolder();
+    if (link != null && (current == null || link.getLiveSince() <= current.getLiveSince())) {
       holderSite = site;
+      holderSequence = sequence;
     }
   }
 
@@ -143,6 +149,7 @@ final class StreamFetch {
     if (isCurrent(sender, offer.requestId())) {
       offered = offer.received();
       parentRooted = offer.rooted();
+      parentSlow = offer.slow();
     }
   }
 
@@ -175,7 +182,14 @@ final class StreamFetch {
             && holding.sequence() == stream.getReceived() + 1
             && holding.received() >= holding.sequence()
             && (holder.isLocal() || searchingOtherSites);
-    if (preferredIsLevel || found) {
+    boolean faster =
+        parent != null
+            && parentSlow
+            && backlog
+            && holder.isLocal() == parent.isLocal()
+            && holding.sequence() > 0
+            && holding.received() > stream.getReceived();
+    if (found || (!holding.slow() && (preferredIsLevel || faster))) {
       fetchFrom(holder);
       offered = holding.received();
     }
@@ -242,6 +256,9 @@ final class StreamFetch {
     followTree();
     if (parent != null) {
       parent.requireFastPings();
+      if (parentSlow && backlog && incomplete) {
+        replaceSlowParent(parent);
+      }
     }
     if (incomplete && windowBytes > 0) {
       handleStall();
@@ -299,15 +316,10 @@ final class StreamFetch {
         < (!responsive ? 0 : crossesSites ? GATEWAY_STALL_TIMEOUT : SITE_STALL_TIMEOUT)) {
       return;
     }
-    Peer holder = links.findSiteLink(holderSite);
+    Peer holder = findHolder();
     boolean hot = isHot();
     holderSite = "";
-    if (crossesSites
-        && hot
-        && !parentLackedBatch
-        && holder != null
-        && holder.isResponsive()
-        && !holder.equals(parent)) {
+    if (crossesSites && hot && !parentLackedBatch && holder != null) {
       // That site sent a batch that depends on the missing one, which saves a round trip.
       fetchFrom(holder);
     } else if (context.getAge(searchedAt) > computeSearchInterval()) {
@@ -317,6 +329,24 @@ final class StreamFetch {
               ? 5 * SECOND
               : 500 * MILLISECOND + 150 * MILLISECOND * tree.index();
       search(crossesSites || parentLackedBatch || (hot && stallDuration > gatewayTimeout));
+    }
+  }
+
+  /** Returns a link, other than the parent, to a site that is known to have the next batch. */
+  private @Nullable Peer findHolder() {
+    Peer link = holderSequence > stream.getReceived() ? links.findSiteLink(holderSite) : null;
+    return link != null && link.isResponsive() && !link.equals(parent) ? link : null;
+  }
+
+  /** Asks the other servers of the parent's site to take over, while the transfer goes on. */
+  private void replaceSlowParent(Peer slowParent) {
+    if (context.getAge(searchedAt) > KEEPALIVE_INTERVAL) {
+      searchedAt = context.getNow();
+      if (slowParent.isLocal()) {
+        links.getLiveSitePeers().forEach(peer -> peer.send(createLocate(false)));
+      } else {
+        slowParent.send(createLocate(true));
+      }
     }
   }
 
@@ -373,6 +403,7 @@ final class StreamFetch {
     requestId = context.generateId() >>> Integer.SIZE;
     offered = 0;
     parentRooted = false;
+    parentSlow = false;
     searching = false;
     parentLackedBatch = false;
     waitingSince = context.getNow() + peer.getRoundTrip();

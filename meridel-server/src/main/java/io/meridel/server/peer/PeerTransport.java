@@ -25,9 +25,6 @@ import org.jspecify.annotations.Nullable;
 public final class PeerTransport implements Network {
   private static final int MAX_PEER_COUNT = 10_000;
 
-  /** Spreads streams over I/O threads, and over TCP windows on a link with a long round trip. */
-  private static final int CONNECTIONS_PER_DATA_LANE = 4;
-
   private final PeerContext context;
   private final PeerConnector connector;
   private final int dataConnectionCount;
@@ -44,7 +41,8 @@ public final class PeerTransport implements Network {
             new TrafficCounters(),
             new ThrottledLog("peer"));
     connector = new PeerConnector(context, io, tls, config.site().peerProxies());
-    dataConnectionCount = config.settings().cores() == 1 ? 1 : CONNECTIONS_PER_DATA_LANE;
+    // Several connections spread streams over I/O threads, and over TCP windows on a long link.
+    dataConnectionCount = config.settings().cores() == 1 ? 1 : MAX_CONNECTIONS_PER_LANE;
     loop.addCycleHook(this::flush);
   }
 

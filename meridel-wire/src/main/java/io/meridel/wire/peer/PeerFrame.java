@@ -69,11 +69,18 @@ public sealed interface PeerFrame {
    * The parent's progress.
    *
    * @param acknowledged the prefix that two custodians each have confirmed, as far as it knows
+   * @param slow whether its disk has lately been slow to read batches for children
    * @param rooted whether its chain of preferred parents reaches the sequencer or another site
    */
   @Tag(5)
   record Offer(
-      long stream, long requestId, long received, long durable, long acknowledged, boolean rooted)
+      long stream,
+      long requestId,
+      long received,
+      long durable,
+      long acknowledged,
+      boolean rooted,
+      boolean slow)
       implements PeerFrame {}
 
   /** The child ends a request. */
@@ -102,7 +109,8 @@ public sealed interface PeerFrame {
       boolean available,
       long received,
       long durable,
-      boolean rooted)
+      boolean rooted,
+      boolean slow)
       implements PeerFrame {}
 
   /** A custodian that batch headers name tells the sequencer what it has synced. */
@@ -202,6 +210,15 @@ public sealed interface PeerFrame {
   /** A leader passes on a round's decision. */
   @Tag(23)
   record FlushDecision(FlushResult result) implements PeerFrame {}
+
+  /** Has no effect but to open the connection for {@code key} before it is needed. */
+  @Tag(24)
+  record Preconnect(long key) implements PeerFrame {
+    @Override
+    public long getOrderingKey() {
+      return key;
+    }
+  }
 
   /** Asks for the first batches of a range that the sender has lost or released. */
   @Tag(30)
