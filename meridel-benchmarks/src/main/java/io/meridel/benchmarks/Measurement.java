@@ -57,7 +57,7 @@ final class Measurement {
           runTrial(
               plan.toTrial(
                   plan.seed(),
-                  limits.latencyRate,
+                  (double) limits.latencyRate,
                   LATENCY_WARMUP_FACTOR * plan.warmupSeconds(),
                   plan.durationSeconds()));
       printProgress("latency: " + fixedRate.formatSummary());

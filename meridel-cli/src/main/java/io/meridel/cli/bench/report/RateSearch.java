@@ -8,8 +8,8 @@ import java.util.SplittableRandom;
 import java.util.function.Consumer;
 
 /**
- * Finds the sustained rate: the highest at which p99 stays under 1 s. A short overload estimates
- * the capacity, and full trials then bracket the rate to within 5%.
+ * Finds the sustained rate: the highest at which p99 stays under 1 s. Short overloads estimate the
+ * capacity, and full trials then bracket the rate to within 5%.
  */
 public final class RateSearch {
   /** The offered rate of the overload trials, which no system reaches. */
@@ -34,9 +34,14 @@ public final class RateSearch {
   /** Runs at most {@code maxTrialCount} trials of {@code plan}, each with its own seed. */
   public Result findSustainedRate(LoadPlan plan, int maxTrialCount) throws Exception {
     SplittableRandom seeds = new SplittableRandom(plan.seed());
-    double rate =
-        runTrial(plan.toTrial(seeds.nextLong(), OVERLOAD_RATE, 0, OVERLOAD_SECONDS))
-            .deliveredPerSecond();
+    double rate = 0;
+    for (int count = 0; count < OVERLOAD_COUNT; count++) {
+      rate =
+          Math.max(
+              rate,
+              runTrial(plan.toTrial(seeds.nextLong(), OVERLOAD_RATE, 0, OVERLOAD_SECONDS))
+                  .deliveredPerSecond());
+    }
     double passedRate = 0;
     double failedRate = Double.POSITIVE_INFINITY;
     for (int count = 0;

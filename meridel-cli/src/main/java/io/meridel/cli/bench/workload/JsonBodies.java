@@ -79,6 +79,10 @@ final class JsonBodies implements PayloadBodies {
         + (1_800_000_000_000L + index * 40L + random.nextInt(40))
         + ",\"authorityId\":\""
         + new UUID(random.nextLong(), random.nextLong())
+        + "\",\"crewId\":\""
+        + new UUID(random.nextLong(), random.nextLong())
+        + "\",\"correlationId\":\""
+        + new UUID(random.nextLong(), random.nextLong())
         + "\",\"train\":\"F"
         + random.nextInt(1000, 4000)
         + "\",\"track\":{\"subdivision\":"
