@@ -10,6 +10,8 @@ readonly TEST_PACKAGES=(
   "black:black --version"
   "flake8:flake8 --version"
   "mypy:mypy --version"
+  "mosquitto-clients:command -v mosquitto_pub"
+  "python3-paho-mqtt:/usr/bin/python3 -c 'import paho.mqtt.client'"
 )
 
 install_test_packages() {

@@ -78,7 +78,8 @@ final class InboundFlow implements PublishSession.Listener {
   }
 
   /** A QoS 1 or 2 packet that awaits its acknowledgement. */
-  record Packet(PacketWriter writer, int packetId, int qos, boolean duplicate) {}
+  record Packet(
+      PacketWriter writer, int packetId, int qos, boolean duplicate, boolean tokenRequested) {}
 
   private record PendingAck(Packet packet, Receipt receipt) {}
 
@@ -325,7 +326,7 @@ final class InboundFlow implements PublishSession.Listener {
   private void writeAck(PendingAck ack) {
     PacketWriter writer = ack.packet.writer;
     MqttProperties properties = MqttProperties.NO_PROPERTIES;
-    if (writer.isProblemInformationAllowed()) {
+    if (ack.packet.tokenRequested) {
       Publisher.Stored stored = Objects.requireNonNull(ack.receipt.stored);
       long streamSequence =
           stored.streamSequence() + ack.receipt.id.sequence() - stored.firstSequence();

@@ -225,7 +225,12 @@ final class MqttSession implements InboundFlow.Listener {
         permissions,
         qos == 0
             ? null
-            : new InboundFlow.Packet(current.writer, header.packetId(), qos, flags.isDup()));
+            : new InboundFlow.Packet(
+                current.writer,
+                header.packetId(),
+                qos,
+                flags.isDup(),
+                current.writer.isTokenRequested(header.properties())));
   }
 
   private void handleRelease(PacketWriter writer, int packetId) {

@@ -66,6 +66,10 @@ final class OutboundFlow {
     inFlightBytes = 0;
   }
 
+  boolean isAttached() {
+    return writer != null;
+  }
+
   void add(OutboundMessage message) {
     unsent.add(message);
   }

@@ -11,6 +11,7 @@ import io.netty.handler.codec.mqtt.MqttProperties.StringPair;
 import io.netty.handler.codec.mqtt.MqttProperties.UserProperty;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Set;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -21,6 +22,8 @@ record PacketProperties(MqttProperties properties) {
   static final String FROM = "from";
   static final String PRODUCER = "producer";
   static final String SEQUENCE = "sequence";
+
+  private static final Set<String> CONTRACT_KEYS = Set.of(AFTER, FROM, PRODUCER, SEQUENCE);
 
   boolean contains(int propertyId) {
     return properties.getProperty(propertyId) != null;
@@ -49,11 +52,16 @@ record PacketProperties(MqttProperties properties) {
     return pairs;
   }
 
-  /** Returns the join of all {@code after} properties. */
+  /** Returns whether the client uses Meridel's user properties, and so has a use for tokens. */
+  boolean usesContract() {
+    return getUserProperties().stream().anyMatch(pair -> CONTRACT_KEYS.contains(pair.key));
+  }
+
+  /** Returns the join of all {@code after} properties. An empty one is the empty token. */
   Frontier parseAfter(long clusterId) {
     Frontier token = Frontier.EMPTY;
     for (StringPair pair : getUserProperties()) {
-      if (pair.key.equals(AFTER)) {
+      if (pair.key.equals(AFTER) && !pair.value.isEmpty()) {
         token = token.join(parseToken(AFTER, pair.value, clusterId));
       }
     }

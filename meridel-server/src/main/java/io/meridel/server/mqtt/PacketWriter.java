@@ -38,6 +38,7 @@ final class PacketWriter {
   private final ClientChannel client;
   private boolean version5;
   private boolean problemInformationAllowed;
+  private boolean tokensRequested;
   private long maxPacketBytes = Long.MAX_VALUE;
   private boolean accepted;
 
@@ -50,6 +51,9 @@ final class PacketWriter {
     PacketProperties properties = new PacketProperties(header.properties());
     problemInformationAllowed =
         version5 && properties.getInteger(MqttProperties.REQUEST_PROBLEM_INFORMATION, 1) != 0;
+    tokensRequested =
+        properties.usesContract()
+            || properties.contains(MqttProperties.REQUEST_PROBLEM_INFORMATION);
     maxPacketBytes =
         properties.getPositiveInteger(
             MqttProperties.MAXIMUM_PACKET_SIZE, "Maximum Packet Size", Long.MAX_VALUE);
@@ -63,9 +67,13 @@ final class PacketWriter {
     return version5;
   }
 
-  /** Returns whether acknowledgements may have user properties and reason strings. */
-  boolean isProblemInformationAllowed() {
-    return problemInformationAllowed;
+  /**
+   * Returns whether the acknowledgement of a PUBLISH with {@code properties} gets user properties.
+   * They are sent only on request, because some parsers reject them (journal/mqtt-semantics.md).
+   */
+  boolean isTokenRequested(MqttProperties properties) {
+    return problemInformationAllowed
+        && (tokensRequested || new PacketProperties(properties).usesContract());
   }
 
   void writeConnectAck(boolean sessionPresent, MqttProperties properties) {

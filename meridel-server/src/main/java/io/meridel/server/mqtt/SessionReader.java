@@ -71,9 +71,9 @@ final class SessionReader implements Subscriber.Sink {
   }
 
   void detach() {
-    closeSubscriber();
     pendingAcks.clear();
     flow.detach();
+    closeIfDetached();
   }
 
   /** Continues after the connection became writable or an exchange ended. */
@@ -163,6 +163,7 @@ final class SessionReader implements Subscriber.Sink {
     try {
       if (delivery instanceof Delivery.Opened) {
         writeAcksIfPositioned();
+        closeIfDetached();
       } else if (delivery instanceof Delivery.Selection selection) {
         send(selection);
       } else if (delivery instanceof Delivery.Failure(SessionException cause)) {
@@ -232,6 +233,13 @@ final class SessionReader implements Subscriber.Sink {
     closeSubscriber();
     flow.removeUnsent(_ -> true);
     start = position;
+  }
+
+  /** A client may disconnect right after SUBSCRIBE, so the subscriber first gets its position. */
+  private void closeIfDetached() {
+    if (!flow.isAttached() && subscriber != null && subscriber.getCursor() != null) {
+      closeSubscriber();
+    }
   }
 
   private void closeSubscriber() {

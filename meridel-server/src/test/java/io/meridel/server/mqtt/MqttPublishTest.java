@@ -48,7 +48,7 @@ class MqttPublishTest {
     server.changeNode(node -> node.setWritesPaused(true));
     RawMqttClient client = new RawMqttClient(server);
     client.send(
-        createConnect("a").build(),
+        createConnect("a", "after", "").build(),
         createPublish("a", 1, 1, false),
         createPublish("b", 0, 0, false),
         createPublish("c", 2, 2, false));
@@ -82,7 +82,7 @@ class MqttPublishTest {
     server.changeNode(node -> node.refusal = null);
     client.send(createPublish("release", 1, 3, false));
     server.changeNode(node -> node.setWritesPaused(false));
-    client.receiveReply(PUBACK, 1);
+    assertThat(client.receiveReply(PUBACK, 1)).isEmpty();
     if (version5) {
       client.expectDisconnect(Disconnect.QUOTA_EXCEEDED, "budget_full");
     } else {
@@ -242,7 +242,7 @@ class MqttPublishTest {
 
   private RawMqttClient connect(String clientId) throws IOException {
     RawMqttClient client = new RawMqttClient(server);
-    client.connect(createConnect(clientId));
+    client.connect(createConnect(clientId, "after", ""));
     return client;
   }
 

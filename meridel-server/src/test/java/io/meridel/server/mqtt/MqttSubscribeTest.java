@@ -72,6 +72,15 @@ class MqttSubscribeTest {
   }
 
   @Test
+  void subscriptionStartsEvenIfTheClientLeavesBeforeItsAcknowledgement() throws IOException {
+    RawMqttClient first = connect(createConnect("a"));
+    first.send(RawMqttClient.createSubscribe("a", 1), MqttMessage.DISCONNECT);
+    first.expectEnd();
+    server.deliver("a");
+    connect(createConnect("a")).receivePublish("a");
+  }
+
+  @Test
   void sessionWithATrimmedCursorIsReportedAndEnds() throws IOException {
     RawMqttClient first = connect(createConnect("a"));
     first.subscribe("a", 1);
