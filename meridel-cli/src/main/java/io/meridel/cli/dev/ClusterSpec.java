@@ -1,5 +1,7 @@
 package io.meridel.cli.dev;
 
+import java.util.LinkedHashMap;
+
 import io.meridel.cli.CommandException;
 import io.meridel.cli.dev.proxy.LinkSettings;
 import io.meridel.server.config.Settings;
@@ -25,6 +27,7 @@ public record ClusterSpec(
     List<String> jvmOptions,
     Map<String, String> environment) {
   private static final int MAX_SERVER_COUNT = 1_000;
+  private static final long MIN_LOG_BUDGET_MIB = 64;
 
   public ClusterSpec {
     long serverCount = (long) siteCount * serversPerSite;
@@ -52,6 +55,18 @@ public record ClusterSpec(
   public ClusterSpec withSettings(Map<String, Object> newSettings) {
     return new ClusterSpec(
         siteCount, serversPerSite, link, useProxy, newSettings, jvmOptions, environment);
+  }
+
+  /**
+   * Unless {@code logBudget} is set, divides half of {@code freeBytes} among the servers. They share
+   * one disk, and each preallocates in proportion to its budget.
+   */
+  ClusterSpec withDefaultLogBudget(long freeBytes) {
+    long shareMib = (freeBytes >> 20) / (2L * siteCount * serversPerSite);
+    long budgetMib = Math.clamp(shareMib, MIN_LOG_BUDGET_MIB, Settings.DEFAULTS.logBudget().bytes() >> 20);
+    Map<String, Object> newSettings = new LinkedHashMap<>(settings);
+    newSettings.putIfAbsent("logBudget", budgetMib + "MiB");
+    return withSettings(newSettings);
   }
 
   public ClusterSpec withEnvironment(Map<String, String> newEnvironment) {

@@ -66,10 +66,11 @@ public final class LocalCluster {
   public static LocalCluster start(Path root, ClusterSpec spec) throws IOException {
     ClusterDirectory directory = new ClusterDirectory(root);
     directory.initialize();
+    ClusterSpec sizedSpec = spec.withDefaultLogBudget(directory.root().toFile().getUsableSpace());
     try (PortReservations reservations = new PortReservations()) {
       directory.runLocked(
           () -> {
-            writeConfig(directory, spec, reservations);
+            writeConfig(directory, sizedSpec, reservations);
             new LocalCluster(directory).startAllProcesses();
           });
     }

@@ -43,7 +43,7 @@ final class UpCommand implements Callable<Integer> {
   @Option(
       names = "--log-budget",
       paramLabel = "SIZE",
-      description = "Log budget of each server, such as 256MiB.")
+      description = "Log budget of each server, such as 256MiB (initially its share of half the free disk space).")
   @Nullable ByteSize logBudget;
 
   @Option(
@@ -83,9 +83,10 @@ final class UpCommand implements Callable<Integer> {
     }
     output.printf(
         Locale.ROOT,
-        "%d servers are ready after %.1f s; their addresses are in %s%n",
+        "%d servers are ready after %.1f s, each with a log budget of %s; their addresses are in %s%n",
         servers.size(),
         (System.nanoTime() - startNanos) / 1e9,
+        cluster.getSpec().settings().get("logBudget"),
         cluster.getDirectory().getListingFile());
     return 0;
   }
