@@ -13,6 +13,7 @@ import io.meridel.cli.setup.UserCommand;
 import io.meridel.cli.status.StatusCommand;
 import io.meridel.server.config.ByteSize;
 import java.time.Duration;
+import java.util.List;
 import java.util.Objects;
 import java.util.function.Function;
 import picocli.CommandLine;
@@ -27,38 +28,61 @@ import picocli.CommandLine.ScopeType;
     mixinStandardHelpOptions = true,
     scope = ScopeType.INHERIT,
     usageHelpWidth = 100,
-    versionProvider = Main.VersionProvider.class,
-    subcommands = {
-      PublishCommand.class,
-      SubscribeCommand.class,
-      DemoCommand.class,
-      DevCommand.class,
-      StatusCommand.class,
-      InitCommand.class,
-      ServerCommand.class,
-      ConfigCommand.class,
-      CertificateCommand.class,
-      UserCommand.class,
-      BenchCommand.class,
-      HostsCommand.class,
-      CommandLine.HelpCommand.class,
-    })
+    versionProvider = Main.VersionProvider.class)
 public final class Main {
+  private static final List<Class<?>> SUBCOMMANDS =
+      List.of(
+          PublishCommand.class,
+          SubscribeCommand.class,
+          DemoCommand.class,
+          DevCommand.class,
+          StatusCommand.class,
+          InitCommand.class,
+          ServerCommand.class,
+          ConfigCommand.class,
+          CertificateCommand.class,
+          UserCommand.class,
+          BenchCommand.class,
+          HostsCommand.class,
+          CommandLine.HelpCommand.class);
+
   private Main() {}
 
   public static void main(String[] arguments) {
-    System.exit(createCommandLine().execute(arguments));
+    // Building the parsers of all subcommands would take longer than running a short one.
+    List<Class<?>> invoked =
+        SUBCOMMANDS.stream().filter(type -> isInvoked(type, arguments)).toList();
+    System.exit(createMainParser(invoked.isEmpty() ? SUBCOMMANDS : invoked).execute(arguments));
   }
 
   /** Returns the parser with all subcommands, converters and error handlers. */
   public static CommandLine createCommandLine() {
-    return createCommandLine(new Main());
+    return createMainParser(SUBCOMMANDS);
+  }
+
+  private static boolean isInvoked(Class<?> subcommand, String[] arguments) {
+    // The help command describes the others, so it needs all of them.
+    Command annotation = subcommand.getAnnotation(Command.class);
+    return arguments.length > 0
+        && annotation.name().equals(arguments[0])
+        && !annotation.helpCommand();
+  }
+
+  private static CommandLine createMainParser(List<Class<?>> subcommands) {
+    CommandLine root = new CommandLine(new Main());
+    subcommands.forEach(root::addSubcommand);
+    return configureParser(root);
   }
 
   /** Returns a parser for another root command, with the same converters and error handlers. */
   public static CommandLine createCommandLine(Object rootCommand) {
+    return configureParser(new CommandLine(rootCommand));
+  }
+
+  /** The settings reach only those subcommands that {@code root} already has. */
+  private static CommandLine configureParser(CommandLine root) {
     ErrorReporter errorReporter = new ErrorReporter();
-    return new CommandLine(rootCommand)
+    return root
         // A subject or payload that starts with '@' is text, not the name of an argument file.
         .setExpandAtFiles(false)
         .registerConverter(Duration.class, Units::parseDuration)
