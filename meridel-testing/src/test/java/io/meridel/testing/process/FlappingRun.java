@@ -53,6 +53,11 @@ class FlappingRun {
         harness.startWorkload(new WorkloadOptions(ProcessCluster.DEFAULT_RATE, 0, true, false));
     FlappingSchedule schedule = new FlappingSchedule(cluster.getTopology(), SEED);
     harness.expectLatency(
+        "servers whose direct link stayed up",
+        false,
+        Duration.ofMillis(250),
+        schedule::hasStayedLinked);
+    harness.expectLatency(
         "connected servers", false, Duration.ofMillis(250), schedule::hasStayedConnected);
     harness.expectLatency(
         "connected servers, with views", true, Duration.ofSeconds(1), schedule::hasStayedConnected);

@@ -5,13 +5,16 @@ import io.meridel.cli.dev.proxy.NetworkFaults;
 import java.time.Duration;
 import java.util.Arrays;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.NavigableMap;
+import java.util.Set;
 import java.util.SplittableRandom;
 import java.util.concurrent.ConcurrentSkipListMap;
 import java.util.random.RandomGenerator;
 import java.util.stream.Collectors;
+import java.util.stream.Stream;
 
 /** Draws random cuts between sites, and remembers which sites were connected at what time. */
 final class FlappingSchedule {
@@ -25,8 +28,10 @@ final class FlappingSchedule {
   private final Topology topology;
   private final List<String> sites;
   private final RandomGenerator random;
-  private final NavigableMap<Long, Map<String, Integer>> componentsByStartMicros =
-      new ConcurrentSkipListMap<>();
+  private final NavigableMap<Long, Epoch> epochByStartMicros = new ConcurrentSkipListMap<>();
+
+  /** The network between two changes. */
+  private record Epoch(Map<String, Integer> componentBySite, Set<Set<String>> cutLinks) {}
 
   FlappingSchedule(Topology topology, long seed) {
     this.topology = topology;
@@ -45,11 +50,13 @@ final class FlappingSchedule {
     Arrays.setAll(groups, _ -> random.nextDouble() < SPLIT_PROBABILITY ? random.nextInt(1, 4) : 0);
     Map<String, Integer> componentBySite = new HashMap<>();
     sites.forEach(site -> componentBySite.put(site, componentBySite.size()));
+    Set<Set<String>> cutLinks = new HashSet<>();
     network.healAll();
     for (int first = 0; first < sites.size(); first++) {
       for (int second = 0; second < first; second++) {
         if (groups[first] != groups[second] || random.nextDouble() < SINGLE_CUT_PROBABILITY) {
           network.cut(sites.get(first), sites.get(second));
+          cutLinks.add(Set.of(sites.get(first), sites.get(second)));
         } else {
           int merged = componentBySite.get(sites.get(first));
           int kept = componentBySite.get(sites.get(second));
@@ -57,21 +64,34 @@ final class FlappingSchedule {
         }
       }
     }
-    componentsByStartMicros.put(nowMicros, componentBySite);
+    epochByStartMicros.put(nowMicros, new Epoch(componentBySite, cutLinks));
   }
 
   void recordHeal(long nowMicros) {
-    componentsByStartMicros.put(
-        nowMicros, sites.stream().collect(Collectors.toMap(site -> site, _ -> 0)));
+    Map<String, Integer> componentBySite =
+        sites.stream().collect(Collectors.toMap(site -> site, _ -> 0));
+    epochByStartMicros.put(nowMicros, new Epoch(componentBySite, Set.of()));
   }
 
   /** A {@link LatencyWindow.Filter} for servers between which some path existed throughout. */
   boolean hasStayedConnected(String sender, String receiver, long sendMicros, long deliveryMicros) {
     String senderSite = topology.getSite(sender);
     String receiverSite = topology.getSite(receiver);
-    long startMicros = componentsByStartMicros.floorKey(sendMicros - CONNECTED_BEFORE_SEND_MICROS);
-    long endMicros = Math.min(deliveryMicros, sendMicros + CONNECTED_AFTER_SEND_MICROS);
-    return componentsByStartMicros.subMap(startMicros, true, endMicros, true).values().stream()
+    return findEpochs(sendMicros, deliveryMicros)
+        .map(Epoch::componentBySite)
         .allMatch(components -> components.get(senderSite).equals(components.get(receiverSite)));
+  }
+
+  /** Narrows {@link #hasStayedConnected} to servers whose traffic needed no other route. */
+  boolean hasStayedLinked(String sender, String receiver, long sendMicros, long deliveryMicros) {
+    Set<String> link = Set.copyOf(List.of(topology.getSite(sender), topology.getSite(receiver)));
+    return findEpochs(sendMicros, deliveryMicros)
+        .noneMatch(epoch -> epoch.cutLinks().contains(link));
+  }
+
+  private Stream<Epoch> findEpochs(long sendMicros, long deliveryMicros) {
+    long startMicros = epochByStartMicros.floorKey(sendMicros - CONNECTED_BEFORE_SEND_MICROS);
+    long endMicros = Math.min(deliveryMicros, sendMicros + CONNECTED_AFTER_SEND_MICROS);
+    return epochByStartMicros.subMap(startMicros, true, endMicros, true).values().stream();
   }
 }

@@ -193,8 +193,13 @@ public final class ProcessCluster implements AfterEachCallback {
     if (IS_TIMED) {
       nameByWindow.forEach((window, name) -> System.out.println(name + ": " + window));
       System.out.println("refusals: " + workload.getRefusalCountByReason());
-      assertThat(nameByWindow)
-          .allSatisfy((window, name) -> assertThat(window.checkLatency()).as(name).isEmpty());
+      List<String> failures = new ArrayList<>();
+      nameByWindow.forEach(
+          (window, name) ->
+              window.checkLatency().stream()
+                  .limit(3)
+                  .forEach(violation -> failures.add(name + ": " + violation)));
+      assertThat(failures).isEmpty();
     }
     return record;
   }
