@@ -2,6 +2,7 @@ package io.meridel.cli.setup;
 
 import static io.meridel.cli.setup.CommandResult.runCommand;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.junit.jupiter.api.Assumptions.assumeTrue;
 
 import com.fasterxml.jackson.databind.JsonNode;
 import com.fasterxml.jackson.databind.ObjectMapper;
@@ -182,6 +183,53 @@ class SecuredClusterTest {
             "process_cpu_seconds_total",
             "meridel_certificate_expiry_timestamp_seconds",
             "meridel_peer_sent_frames_total{lane=\"control\",peer_site=\"north\"}");
+  }
+
+  @Test
+  void rendersTheStatusPageInChromium() throws Exception {
+    assumeTrue(
+        Stream.of(System.getenv("PATH").split(":", -1))
+            .anyMatch(entry -> Files.isExecutable(Path.of(entry, "chromium"))),
+        "chromium is not on PATH");
+    List<String> command =
+        new ArrayList<>(
+            List.of(
+                "chromium",
+                "--headless",
+                "--disable-gpu",
+                "--disable-quic",
+                "--no-first-run",
+                "--disable-background-networking",
+                "--disable-component-update",
+                "--disable-sync",
+                "--no-proxy-server",
+                "--ignore-certificate-errors",
+                "--virtual-time-budget=500",
+                "--dump-dom",
+                "--user-data-dir=" + directory.resolve("chromium"),
+                "https://monitor:"
+                    + readCredentials("rail", "monitor").password()
+                    + "@"
+                    + addresses.getFirst().http()
+                    + "/"));
+    if (System.getProperty("user.name").equals("root")) {
+      command.add(1, "--no-sandbox");
+    }
+    Path page = directory.resolve("page.html");
+    Process browser =
+        new ProcessBuilder(command)
+            .redirectOutput(page.toFile())
+            .redirectError(ProcessBuilder.Redirect.DISCARD)
+            .start();
+    try {
+      assertThat(browser.waitFor()).isZero();
+    } finally {
+      browser.destroy();
+    }
+    assertThat(page)
+        .content(StandardCharsets.UTF_8)
+        .contains("of 3 servers are in this view", "<span class=\"badge error\">north-3</span>")
+        .doesNotContain("undefined", "NaN");
   }
 
   private static HttpResponse<String> fetch(String path, String userAndPassword) throws Exception {
