@@ -11,6 +11,7 @@ import io.meridel.cli.dev.LocalCluster;
 import io.meridel.cli.dev.Polling;
 import io.meridel.cli.dev.proxy.NetworkFaults;
 import java.io.PrintWriter;
+import java.nio.file.Path;
 import java.time.Duration;
 import java.time.Instant;
 import java.util.ArrayList;
@@ -39,7 +40,7 @@ final class MergeRun {
   private static final Duration SUSPENDED_TIME = Duration.ofMillis(80);
   private static final Duration RUNNING_TIME = Duration.ofMillis(20);
   private static final int PROGRESS_PERIOD_SECONDS = 5;
-  private static final int MESSAGES_PER_SLEEP = 100;
+  private static final int SLEEPS_PER_SECOND = 100;
 
   private final RunningCluster running;
   private final LocalCluster cluster;
@@ -141,8 +142,8 @@ final class MergeRun {
   }
 
   private double readMeanLogBytes() {
-    return plan.servers().stream()
-        .mapToLong(server -> cluster.fetchStatus(server.id()).at("/log/usedBytes").asLong())
+    return cluster.listServers().stream()
+        .mapToLong(server -> WrittenBytes.measureDirectory(Path.of(server.dataDir())))
         .average()
         .orElseThrow();
   }
@@ -200,7 +201,7 @@ final class MergeRun {
 
   private static Driver.Receiver createSlowReceiver(int ratePerSecond) {
     AtomicLong count = new AtomicLong();
-    int messagesPerSleep = Math.clamp(ratePerSecond / MESSAGES_PER_SLEEP, 1, Integer.MAX_VALUE);
+    int messagesPerSleep = Math.clamp(ratePerSecond / SLEEPS_PER_SECOND, 1, Integer.MAX_VALUE);
     return (_, _) -> {
       if (count.incrementAndGet() % messagesPerSleep == 0) {
         LockSupport.parkNanos(1_000_000_000L * messagesPerSleep / ratePerSecond);

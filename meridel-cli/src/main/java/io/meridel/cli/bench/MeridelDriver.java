@@ -79,7 +79,10 @@ public final class MeridelDriver implements Driver, AutoCloseable {
     // The run's own drain timeout ends the wait for buffer space and outcomes.
     ClientOptions options = optionsFactory.apply(addresses).setPublishTimeout(Duration.ofDays(7));
     if (mode == Mode.MANY_CONNECTIONS) {
-      options.setThreadFactory(Thread.ofVirtual().factory());
+      // At the default failover timeout, the pings of 10,000 idle clients take several cores.
+      options
+          .setThreadFactory(Thread.ofVirtual().factory())
+          .setFailoverTimeout(Duration.ofSeconds(4));
     }
     return new ClientPublisher(MeridelClient.connect(options), listener);
   }

@@ -1,10 +1,9 @@
 package io.meridel.cli.dev;
 
-import java.util.LinkedHashMap;
-
 import io.meridel.cli.CommandException;
 import io.meridel.cli.dev.proxy.LinkSettings;
 import io.meridel.server.config.Settings;
+import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 
@@ -58,12 +57,13 @@ public record ClusterSpec(
   }
 
   /**
-   * Unless {@code logBudget} is set, divides half of {@code freeBytes} among the servers. They share
-   * one disk, and each preallocates in proportion to its budget.
+   * Unless {@code logBudget} is set, divides half of {@code freeBytes} among the servers. They
+   * share one disk, and each preallocates in proportion to its budget.
    */
   ClusterSpec withDefaultLogBudget(long freeBytes) {
     long shareMib = (freeBytes >> 20) / (2L * siteCount * serversPerSite);
-    long budgetMib = Math.clamp(shareMib, MIN_LOG_BUDGET_MIB, Settings.DEFAULTS.logBudget().bytes() >> 20);
+    long budgetMib =
+        Math.clamp(shareMib, MIN_LOG_BUDGET_MIB, Settings.DEFAULTS.logBudget().bytes() >> 20);
     Map<String, Object> newSettings = new LinkedHashMap<>(settings);
     newSettings.putIfAbsent("logBudget", budgetMib + "MiB");
     return withSettings(newSettings);

@@ -43,7 +43,8 @@ final class UpCommand implements Callable<Integer> {
   @Option(
       names = "--log-budget",
       paramLabel = "SIZE",
-      description = "Log budget of each server, such as 256MiB (initially its share of half the free disk space).")
+      description =
+          "Log budget of each server, such as 256MiB (initially its share of half the free disk space).")
   @Nullable ByteSize logBudget;
 
   @Option(
