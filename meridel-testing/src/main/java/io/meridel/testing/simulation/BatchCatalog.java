@@ -37,11 +37,11 @@ final class BatchCatalog {
   void findBatches(ByteBuffer bytes, List<BatchHeader> found) {
     int offset = bytes.position();
     while (offset <= bytes.limit() - Batch.PREFIX_BYTES) {
-if (bytes.getLong(offset) == 0) {
-// Preallocated space: no header length starts in the next five bytes.
-offset += 5;
-continue;
-}
+      if (bytes.getLong(offset) == 0) {
+        // Preallocated space: no header length starts in the next five bytes.
+        offset += 5;
+        continue;
+      }
       // A batch starts with the length of its header, which is positive and under 64 KiB here.
       int headerLength = bytes.getInt(offset);
       Entry entry =

@@ -36,13 +36,19 @@ final class Connection {
   private boolean receiverClosed;
 
   Connection(
-      Environment environment, SimulatedNetwork network, Transport sender, SimulatedServer target) {
+      Environment environment,
+      SimulatedNetwork network,
+      Transport sender,
+      SimulatedServer target,
+      boolean sharesSocket) {
     this.environment = environment;
     this.network = network;
     this.sender = sender;
     this.target = target;
     this.link = network.getLink(sender.getServer(), target);
-    environment.schedule(drawDelayMicros() + drawDelayMicros(), this::completeHandshake);
+    // A new socket takes one round trip for TCP and one for the greeting.
+    environment.schedule(
+        sharesSocket ? 0 : 2 * (drawDelayMicros() + drawDelayMicros()), this::completeHandshake);
   }
 
   SimulatedServer getSource() {
@@ -55,6 +61,11 @@ final class Connection {
 
   boolean isSenderClosed() {
     return senderClosed;
+  }
+
+  /** Returns whether {@code transport} has accepted this connection and not closed it. */
+  boolean isOpenAt(Transport transport) {
+    return transport.equals(receiver) && !receiverClosed;
   }
 
   void send(byte[] frame) {

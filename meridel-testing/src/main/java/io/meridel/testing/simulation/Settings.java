@@ -68,7 +68,8 @@ public final class Settings {
     settings.minRoundTripMicros = 2 * MILLISECOND;
     settings.maxRoundTripMicros = choose(random, 5, 40, 80, 120) * MILLISECOND;
     settings.jitterMicros = choose(random, 0, 1, 1, 15) * MILLISECOND;
-    settings.bytesPerSecond = choose(random, Link.UNLIMITED, Link.UNLIMITED, 10_000_000L, 500_000L);
+    settings.bytesPerSecond =
+        random.nextBoolean() ? Link.UNLIMITED : choose(random, 10_000_000L, 500_000L);
     settings.stallTimeoutMicros = choose(random, 0L, SECOND, 30 * SECOND);
     settings.dataNeedsReturnPath = random.nextBoolean();
     settings.dataConnectionCount = choose(random, 1, 4);

@@ -3,6 +3,7 @@ package io.meridel.testing.simulation;
 import io.meridel.wire.peer.PeerFrame;
 import java.util.List;
 import java.util.function.BiConsumer;
+import java.util.function.BiPredicate;
 
 /** The links between sites and the cuts between servers. */
 public final class SimulatedNetwork {
@@ -17,6 +18,7 @@ public final class SimulatedNetwork {
 
   private final TrafficStatistics statistics = new TrafficStatistics();
   private double frameLossProbability;
+  private BiPredicate<SimulatedServer, PeerFrame> dropRule = (server, frame) -> false;
   private BiConsumer<SimulatedServer, PeerFrame> arrivalObserver = (server, frame) -> {};
 
   SimulatedNetwork(Environment environment, Settings settings) {
@@ -59,6 +61,16 @@ public final class SimulatedNetwork {
   /** Sets who sees each frame after its receiver has handled it, to aim faults at that moment. */
   public void setArrivalObserver(BiConsumer<SimulatedServer, PeerFrame> observer) {
     arrivalObserver = observer;
+  }
+
+  /** Drops the frames that {@code rule} selects by their receiver, until the result is run. */
+  public Runnable dropFrames(BiPredicate<SimulatedServer, PeerFrame> rule) {
+    dropRule = rule;
+    return () -> dropRule = (server, frame) -> false;
+  }
+
+  boolean isDropped(SimulatedServer receiver, PeerFrame frame) {
+    return dropRule.test(receiver, frame);
   }
 
   void observeArrival(SimulatedServer receiver, PeerFrame frame) {

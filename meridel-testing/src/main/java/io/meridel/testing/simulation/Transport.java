@@ -52,7 +52,8 @@ final class Transport implements Network {
             () -> "-> " + peer.name() + " " + lane + " " + describe(frame));
     byte[] bytes = encode(frame);
     network.getStatistics().record(getServer(), lane, frame, bytes, environment.getNowMicros());
-    if (environment.drawChance(network.getFrameLossProbability())) {
+    if (environment.drawChance(network.getFrameLossProbability())
+        || network.isDropped(target, frame)) {
       return;
     }
     int index =
@@ -60,7 +61,9 @@ final class Transport implements Network {
     Route route = new Route(peer.name(), lane, index);
     Connection connection = outboundConnections.get(route);
     if (connection == null || connection.isSenderClosed()) {
-      connection = new Connection(environment, network, this, target);
+      connection =
+          new Connection(
+              environment, network, this, target, hasInboundConnection(target, lane, index));
       outboundConnections.put(route, connection);
       addConnection(target, connection);
     }
@@ -131,6 +134,19 @@ final class Transport implements Network {
           buffer.release();
           network.observeArrival(getServer(), frame);
         });
+  }
+
+  /** The real transport sends both directions of a route over one socket. */
+  private boolean hasInboundConnection(SimulatedServer peer, Lane lane, int index) {
+    ServerProcess remote = peer.getProcess();
+    Connection inbound =
+        remote == null
+            ? null
+            : remote
+                .getTransport()
+                .outboundConnections
+                .get(new Route(getServer().getName(), lane, index));
+    return inbound != null && inbound.isOpenAt(this);
   }
 
   private List<Connection> copyConnections(SimulatedServer peer) {

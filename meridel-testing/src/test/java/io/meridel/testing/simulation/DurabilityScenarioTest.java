@@ -1,0 +1,164 @@
+package io.meridel.testing.simulation;
+
+import static io.meridel.testing.simulation.EventQueue.MILLISECOND;
+import static io.meridel.testing.simulation.EventQueue.SECOND;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.util.List;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.EnumSource;
+import org.junit.jupiter.params.provider.ValueSource;
+
+/** What survives when power, disks and acknowledgements are lost. */
+class DurabilityScenarioTest {
+  private final Scenario scenario = new Scenario(createSettings());
+  private final Simulation simulation = scenario.simulation;
+  private final List<SimulatedServer> servers = simulation.getServers();
+
+  @Test
+  void acknowledgedMessagesSurvivePowerLossEverywhere() {
+    List<SimulatedClient> clients = scenario.startTraffic(servers, 100);
+    for (int round = 0; round < 3; round++) {
+      scenario.runFor(2500 * MILLISECOND);
+      servers.forEach(SimulatedServer::losePower);
+      scenario.runFor(300 * MILLISECOND);
+      servers.forEach(SimulatedServer::start);
+    }
+    scenario.finish();
+    assertThat(clients).allMatch(client -> client.getHistory().getStoredCounter() > 500);
+  }
+
+  /** The other site has not received the message yet, so few disks beyond the two named have it. */
+  @ParameterizedTest
+  @ValueSource(ints = {0, 1})
+  void acknowledgedMessageSurvivesPowerLossAndOneDestroyedDisk(int destroyedIndex) {
+    SimulatedClient client = simulation.addClient(simulation.getSite(1));
+    client.setAcknowledgementFilter(
+        stored -> {
+          servers.forEach(SimulatedServer::losePower);
+          scenario.getServer(stored.storedOn().get(destroyedIndex)).destroy();
+          return true;
+        });
+    SentMessage message = scenario.publishAndWait(client);
+    servers.forEach(SimulatedServer::start);
+    scenario.waitForDelivery(
+        message, servers.stream().filter(SimulatedServer::isRunning).toList(), 5 * SECOND);
+    scenario.finish();
+  }
+
+  /** The subscriber's history fails on any skip or repeat, so its cursor must never be ahead. */
+  @Test
+  void cursorStaysValidThroughPowerLoss() {
+    SimulatedServer server = scenario.getServer("site1-1");
+    SimulatedSubscriber subscriber = simulation.addSubscriber(server, false);
+    subscriber.setListener(
+        delivery -> {
+          if (subscriber.getDeliveries().size() % 700 == 0) {
+            simulation.schedule(0, server::losePower);
+            simulation.schedule(100 * MILLISECOND, server::start);
+          }
+        });
+    scenario.startTraffic(
+        List.of(scenario.getServer("site1-2"), scenario.getServer("site2-1")), 200);
+    simulation.waitUntil(
+        "3,000 messages arrive", 20 * SECOND, () -> subscriber.getDeliveries().size() >= 3000);
+    subscriber.setListener(delivery -> {});
+    scenario.finish();
+    assertThat(simulation.getCounters().get("recoveries")).isGreaterThanOrEqualTo(4);
+  }
+
+  enum Retry {
+    AT_SAME_SERVER,
+    AFTER_RESTART,
+    AT_PEER,
+    ACROSS_SPLIT
+  }
+
+  @ParameterizedTest
+  @EnumSource
+  void retryAfterLostAcknowledgementIsDeliveredOnce(Retry retry) {
+    SimulatedServer first = scenario.getServer("site1-1");
+    SimulatedClient client = simulation.addClient(first);
+    Runnable heal =
+        retry == Retry.ACROSS_SPLIT ? scenario.isolate(simulation.getSite(1)) : () -> {};
+    client.setAcknowledgementFilter(
+        stored -> {
+          client.setAcknowledgementFilter(later -> true);
+          simulation.schedule(
+              0,
+              () -> {
+                if (retry == Retry.AFTER_RESTART) {
+                  first.kill();
+                  first.start();
+                }
+                client.moveTo(
+                    switch (retry) {
+                      case AT_SAME_SERVER, AFTER_RESTART -> first;
+                      case AT_PEER -> scenario.getServer("site1-2");
+                      case ACROSS_SPLIT -> scenario.getServer("site2-1");
+                    });
+              });
+          return false;
+        });
+    scenario.waitForDelivery(scenario.publishAndWait(client), servers, 2 * SECOND);
+    heal.run();
+    scenario.finish();
+    assertThat(simulation.getCounters().get("acknowledgements lost")).isOne();
+    assertThat(servers).allMatch(server -> server.getStatus().deliveredCount() == 1);
+  }
+
+  /** Its peers must stop sending to it, and must not wait for it or count it as having anything. */
+  @Test
+  void serverThatStoresNothingBlocksOnlyStability() {
+    SimulatedServer stalled = scenario.getServer("site1-3");
+    List<SimulatedServer> healthy = simulation.getServersExcept(List.of(stalled));
+    Runnable resume = stalled.stallDisk();
+    SimulatedClient client = scenario.startTraffic(scenario.getServer("site1-1"), 50, 1, 50_000);
+    Scenario.Interval interval = scenario.runFor(8 * SECOND);
+    long earlierBytes = countLiveBytes();
+    scenario.runFor(4 * SECOND);
+
+    // Ten megabytes were published in between.
+    assertThat(countLiveBytes() - earlierBytes).isLessThan(1_000_000);
+    scenario.checkLatency(List.of(client), scenario.getSubscribers(healthy), interval, 1000);
+    for (SimulatedServer server : healthy) {
+      assertThat(server.getStatus().stableCount()).isZero();
+      assertThat(server.getStatus().stabilityBlockers()).containsExactly("site1-3");
+    }
+    resume.run();
+    scenario.finish();
+  }
+
+  @Test
+  void wallClockJumpsChangeNothing() {
+    List<SimulatedClient> clients = scenario.startTraffic(servers, 20);
+    String viewId = servers.getFirst().getStatus().view().id();
+    Runnable stopJumps =
+        simulation.repeat(
+            () -> 200 * MILLISECOND,
+            () ->
+                servers
+                    .get(simulation.getRandom().nextInt(servers.size()))
+                    .jumpWallClock(simulation.getRandom().nextLong(-10, 11) * 3_600_000));
+    Scenario.Interval interval = scenario.runFor(8 * SECOND);
+    stopJumps.run();
+    scenario.finish();
+    scenario.checkLatency(clients, scenario.getSubscribers(servers), interval, 250);
+    assertThat(servers.getFirst().getStatus().view().id()).isEqualTo(viewId);
+  }
+
+  /** A quarter of the budget bounds what a stream may send to a server that does not sync it. */
+  private static Settings createSettings() {
+    Settings settings = Settings.createUniform(2, 3);
+    settings.budgetBytes = 64 << 20;
+    return settings;
+  }
+
+  private long countLiveBytes() {
+    return servers.stream()
+        .flatMap(server -> server.countLiveBytes().values().stream())
+        .mapToLong(Long::longValue)
+        .sum();
+  }
+}

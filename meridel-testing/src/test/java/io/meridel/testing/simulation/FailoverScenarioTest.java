@@ -1,0 +1,119 @@
+package io.meridel.testing.simulation;
+
+import static io.meridel.testing.simulation.EventQueue.MILLISECOND;
+import static io.meridel.testing.simulation.EventQueue.SECOND;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.util.Arrays;
+import java.util.List;
+import java.util.stream.IntStream;
+import java.util.stream.Stream;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.Arguments;
+import org.junit.jupiter.params.provider.MethodSource;
+
+/** One server of a site fails or degrades. Each server is tried in turn, and with it each role. */
+class FailoverScenarioTest {
+  private static final int SITE_SIZE = 4;
+
+  private final Scenario scenario = new Scenario(2, SITE_SIZE);
+  private final Simulation simulation = scenario.simulation;
+
+  enum Failure {
+    KILL,
+    POWER_LOSS,
+    PAUSE,
+    STALLED_DISK
+  }
+
+  enum Degradation {
+    JITTER,
+    SLOW_DISK,
+    REPEATED_PAUSES
+  }
+
+  static Stream<Arguments> listFailures() {
+    return combineWithServers(Failure.values());
+  }
+
+  static Stream<Arguments> listDegradations() {
+    return combineWithServers(Degradation.values());
+  }
+
+  @ParameterizedTest
+  @MethodSource("listFailures")
+  void noMessageOfHealthyServerTakesOneSecond(Failure failure, String victimName) {
+    SimulatedServer victim = scenario.getServer(victimName);
+    List<SimulatedServer> healthy = simulation.getServersExcept(List.of(victim));
+    List<SimulatedClient> clients = scenario.startTraffic(healthy, 25);
+    scenario.runFor(2 * SECOND);
+    assertThat(simulation.getSite(1))
+        .flatMap(server -> server.getStatus().roles())
+        .contains("leader", "sequencer");
+    List<String> roles = victim.getStatus().roles();
+
+    Runnable end =
+        switch (failure) {
+          case KILL -> {
+            victim.kill();
+            yield victim::start;
+          }
+          case POWER_LOSS -> {
+            victim.losePower();
+            yield victim::start;
+          }
+          case PAUSE -> victim.pause();
+          case STALLED_DISK -> victim.stallDisk();
+        };
+    scenario.runFor(4 * SECOND);
+    end.run();
+    Scenario.Interval interval = new Scenario.Interval(0, scenario.runFor(3 * SECOND).endMicros());
+    scenario.finish();
+    assertThat(
+            scenario.computeLatencyMillis(clients, scenario.getSubscribers(healthy), interval, 1.0))
+        .as("the highest latency in ms, with the roles %s", roles)
+        .isLessThan(1000);
+  }
+
+  @ParameterizedTest
+  @MethodSource("listDegradations")
+  void degradedServerLosesItsRolesAndSlowsNobody(Degradation degradation, String victimName) {
+    SimulatedServer victim = scenario.getServer(victimName);
+    List<SimulatedServer> healthy = simulation.getServersExcept(List.of(victim));
+    List<SimulatedClient> clients = scenario.startTraffic(healthy, 15);
+    SimulatedSubscriber viewer = simulation.addSubscriber(healthy.getFirst(), true);
+    scenario.runFor(2 * SECOND);
+    long earlierViewCount = Scenario.countRegularViews(viewer);
+
+    Runnable end =
+        switch (degradation) {
+          case JITTER -> victim.addJitter(2 * SECOND);
+          case SLOW_DISK -> victim.slowDisk(2 * SECOND);
+          case REPEATED_PAUSES ->
+              simulation.repeat(
+                  () -> 1500 * MILLISECOND,
+                  () -> simulation.schedule(800 * MILLISECOND, victim.pause()));
+        };
+    Scenario.Interval interval = scenario.runFor(20 * SECOND);
+    long viewCount = Scenario.countRegularViews(viewer) - earlierViewCount;
+    List<String> healthyRoles =
+        healthy.stream()
+            .filter(server -> server.getSiteIndex() == 0)
+            .flatMap(server -> server.getStatus().roles().stream())
+            .toList();
+    end.run();
+    scenario.finish();
+
+    scenario.checkLatency(clients, scenario.getSubscribers(healthy), interval, 1000);
+    assertThat(healthyRoles).contains("sequencer");
+    assertThat(viewCount).as("view changes in 20 s").isLessThanOrEqualTo(6);
+  }
+
+  private static Stream<Arguments> combineWithServers(Enum<?>[] faults) {
+    return Arrays.stream(faults)
+        .flatMap(
+            fault ->
+                IntStream.rangeClosed(1, SITE_SIZE)
+                    .mapToObj(number -> Arguments.of(fault, "site1-" + number)));
+  }
+}
