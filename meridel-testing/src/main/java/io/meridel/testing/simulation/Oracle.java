@@ -83,6 +83,12 @@ final class Oracle {
     checkStatus(server);
   }
 
+  /** A server with a new disk has no history that it could rewind. */
+  void recordWipe(SimulatedServer server) {
+    deliveredAtCrash.remove(server);
+    deliveredCounts.remove(server);
+  }
+
   /** P4: recovery alone, before any peer is heard, restores all that the server had delivered. */
   void checkRecovery(SimulatedServer server) {
     Frontier before = deliveredAtCrash.get(server);

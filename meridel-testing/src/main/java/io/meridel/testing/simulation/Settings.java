@@ -62,7 +62,7 @@ public final class Settings {
     int maxSiteSize = random.nextInt(100) == 0 ? 7 : choose(random, 1, 2, 2, 3, 3, 3, 4);
     int siteCount = random.nextInt(100) == 0 ? 6 : choose(random, 1, 2, 2, 2, 3, 3, 3, 4);
     while (siteSizes.size() < siteCount) {
-      siteSizes.add(Math.max(random.nextInt(maxSiteSize), random.nextInt(maxSiteSize)) + 1);
+      siteSizes.add(random.ints(2, 1, maxSiteSize + 1).max().orElseThrow());
     }
     Settings settings = new Settings(siteSizes.equals(List.of(1)) ? List.of(3) : siteSizes);
     settings.minRoundTripMicros = 2 * MILLISECOND;

@@ -65,6 +65,14 @@ public final class SimulatedServer {
     disk.losePower();
   }
 
+  /** Kills the process and deletes all of its files. */
+  public void wipeDisk() {
+    kill();
+    trace("disk is wiped");
+    disk.listFiles().keySet().forEach(disk::deleteFile);
+    cluster.oracle().recordWipe(this);
+  }
+
   /** Removes the machine and its disk for good. It stays on the roster. */
   public void destroy() {
     losePower();

@@ -16,6 +16,7 @@ import java.util.TreeMap;
 public final class TrafficStatistics {
   private final Map<Class<?>, Totals> totalsByType = new LinkedHashMap<>();
   private final Map<SimulatedServer, long[]> laneBytesByServer = new HashMap<>();
+  private final Map<Class<?>, RecordComponent[]> componentsByType = new HashMap<>();
   private long digest;
   private boolean countsFrontierEntries;
 
@@ -66,13 +67,14 @@ public final class TrafficStatistics {
     return laneBytesByServer.computeIfAbsent(server, key -> new long[Lane.values().length]);
   }
 
-  private static long countFrontierEntries(Object value) {
+  private long countFrontierEntries(Object value) {
     return switch (value) {
       case Frontier frontier -> frontier.size();
-      case List<?> list -> list.stream().mapToLong(TrafficStatistics::countFrontierEntries).sum();
+      case List<?> list -> list.stream().mapToLong(this::countFrontierEntries).sum();
       case SharedBuffer _ -> 0;
       case Record record ->
-          Arrays.stream(record.getClass().getRecordComponents())
+          Arrays.stream(
+                  componentsByType.computeIfAbsent(record.getClass(), Class::getRecordComponents))
               .mapToLong(component -> countFrontierEntries(readComponent(record, component)))
               .sum();
       default -> 0;

@@ -13,6 +13,7 @@ import java.util.function.Consumer;
 import java.util.stream.LongStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.EnumSource;
 
 /** Each protocol rule is needed, and the checks notice its absence. */
@@ -20,8 +21,8 @@ class DisabledRuleTest {
   private static final int MAX_SEED = 5000;
 
   /**
-   * A new rule is covered by default. The first two exclusions have scripts below. The third takes
-   * effect only when rosters differ, and the node has no call that changes its roster.
+   * A new rule is covered by default. The excluded ones have scripts below, except the last two,
+   * which need rosters that differ and a damaged disk.
    */
   @ParameterizedTest
   @EnumSource(
@@ -29,7 +30,12 @@ class DisabledRuleTest {
       names = {
         "DELIVERY_ELSEWHERE_PROVES_COPY",
         "RESERVE_ADMITS_ONLY_DELIVERABLE",
-        "REPORT_NEEDS_SAME_ROSTER"
+        "CUSTODIANS_KEEP_UNSTABLE",
+        "THIRD_COPY_IN_ABSENT_SITE",
+        "ADOPT_BASELINE",
+        "BASELINE_CARRIES_MARKS",
+        "REPORT_NEEDS_SAME_ROSTER",
+        "DAMAGED_BATCH_IS_NO_COPY"
       })
   void someSeedViolatesPromiseOnlyWithoutRule(Rule rule) {
     assertThat(
@@ -87,15 +93,14 @@ class DisabledRuleTest {
           scenario.runFor(2 * SECOND);
           scenario.stopTraffic();
 
-          Runnable allowHold =
-              scenario.network.dropFrames(
-                  (receiver, frame) ->
-                      fullSite.contains(receiver)
-                          && frame instanceof PeerFrame.Transfer transfer
-                          && transfer.batch().header().site().equals("site1"));
+          // The full site's own backlog never leaves it, so that it stays unstable and is not
+          // trimmed.
+          scenario.network.dropFrames(
+              (receiver, frame) ->
+                  isTransferFrom(fullSite.contains(receiver) ? "site1" : "site3", frame));
           heal.run();
           scenario.runFor(6 * SECOND);
-          allowHold.run();
+          scenario.network.dropFrames((receiver, frame) -> isTransferFrom("site3", frame));
           scenario.runFor(20 * SECOND);
           for (SimulatedSubscriber subscriber : scenario.getSubscribers(fullSite)) {
             Environment.CHECKS.checkRelay(hold.client, hold.counter, subscriber.getHistory());
@@ -103,10 +108,97 @@ class DisabledRuleTest {
         });
   }
 
+  /** More than one budget is published while a site is cut off, so spare copies are released. */
+  @Test
+  void custodiansKeepWhatAbsentSiteNeeds() {
+    assertNeeded(
+        Rule.CUSTODIANS_KEEP_UNSTABLE,
+        Promise.P11,
+        createSmallBudgetSettings(List.of(6, 2)),
+        scenario -> {
+          List<SimulatedServer> absent = scenario.simulation.getSite(2);
+          Runnable heal = scenario.isolate(absent);
+          SimulatedClient client = publishMoreThanBudget(scenario);
+          heal.run();
+          checkAllRelayed(scenario, client, absent.getFirst());
+        });
+  }
+
+  @Test
+  void absentServerCatchesUpInsideItsOwnSite() {
+    assertNeeded(
+        Rule.THIRD_COPY_IN_ABSENT_SITE,
+        Promise.P11,
+        createSmallBudgetSettings(List.of(6, 5, 4)),
+        scenario -> {
+          SimulatedServer absent = scenario.getServer("site2-1");
+          absent.kill();
+          scenario.runFor(SECOND);
+          SimulatedClient client = publishMoreThanBudget(scenario);
+          scenario.isolate(scenario.simulation.getSite(2));
+          absent.start();
+          checkAllRelayed(scenario, client, absent);
+        });
+  }
+
+  /**
+   * The first messages are trimmed everywhere. The wiped server must go on, and know the resends.
+   */
+  @ParameterizedTest
+  @CsvSource({"ADOPT_BASELINE,P11", "BASELINE_CARRIES_MARKS,P4"})
+  void wipedServerStartsFromBaseline(Rule rule, Promise promise) {
+    assertNeeded(
+        rule,
+        promise,
+        createSmallBudgetSettings(List.of(3)),
+        scenario -> {
+          SimulatedClient early = scenario.simulation.addClient(scenario.getServer("site1-1"));
+          scenario.publishAndWait(early);
+          publishMoreThanBudget(scenario);
+          SimulatedServer wiped = scenario.getServer("site1-3");
+          wiped.wipeDisk();
+          wiped.start();
+          scenario.runFor(10 * SECOND);
+          early.restartWithoutToken(1);
+          scenario.publishAndWait(early);
+          checkAllRelayed(scenario, early, wiped);
+        });
+  }
+
+  private static Settings createSmallBudgetSettings(List<Integer> siteSizes) {
+    Settings settings = new Settings(siteSizes);
+    settings.budgetBytes = 8 << 20;
+    settings.maxSegmentBytes = 128 << 10;
+    return settings;
+  }
+
+  private static SimulatedClient publishMoreThanBudget(Scenario scenario) {
+    SimulatedClient client = scenario.startTraffic(scenario.getServer("site1-1"), 50, 1, 30_000);
+    scenario.runFor(7 * SECOND);
+    scenario.stopTraffic();
+    scenario.runFor(2 * SECOND);
+    assertThat(client.getMessages()).allMatch(SentMessage::isStored);
+    return client;
+  }
+
+  private static void checkAllRelayed(
+      Scenario scenario, SimulatedClient client, SimulatedServer server) {
+    scenario.runFor(15 * SECOND);
+    Environment.CHECKS.checkRelay(
+        client.getHistory().getClient(),
+        client.getHistory().getStoredCounter(),
+        scenario.getSubscriber(server).getHistory());
+  }
+
   private static boolean violatesPromiseOnlyWithout(Rule rule, long seed) {
     return new RandomRun(seed, Set.of(rule), Trace.Level.OFF).execute()
             instanceof PromiseViolatedError
         && new RandomRun(seed, Set.of(), Trace.Level.OFF).execute() == null;
+  }
+
+  private static boolean isTransferFrom(String site, PeerFrame frame) {
+    return frame instanceof PeerFrame.Transfer transfer
+        && transfer.batch().header().site().equals(site);
   }
 
   private static boolean reportsCopy(PeerFrame frame) {
