@@ -1,5 +1,6 @@
 package io.meridel.benchmarks;
 
+import io.meridel.benchmarks.clients.ClientsCommand;
 import io.meridel.benchmarks.merge.MergeCommand;
 import io.meridel.cli.CommandException;
 import io.meridel.cli.Main;
@@ -33,7 +34,7 @@ import picocli.CommandLine.Spec;
     mixinStandardHelpOptions = true,
     scope = CommandLine.ScopeType.INHERIT,
     usageHelpWidth = 100,
-    subcommands = MergeCommand.class,
+    subcommands = {MergeCommand.class, ClientsCommand.class},
     description =
         "Measure the sustained rate, CPU time and latency of Meridel and its peers on this machine.")
 public final class CompareCommand implements Callable<Integer> {

@@ -1,0 +1,142 @@
+#!/usr/bin/python3
+"""A crew app over MQTT 5 with the Paho client (Debian: python3-paho-mqtt).
+
+    crew.py --servers HOST:PORT,... assign --desk NAME --sequence N TRAIN DRIVER
+    crew.py --servers HOST:PORT,... board --state FILE [--count N]
+
+`assign` names its message by desk and sequence, so repeating it after a failure, at any server, is
+delivered once. `board` saves its cursor together with the assignments, so it applies each message
+once however often it is killed and whichever server it uses next.
+"""
+
+import argparse
+import itertools
+import json
+import os
+import sys
+import time
+from collections.abc import Callable
+from pathlib import Path
+from typing import Any
+
+import paho.mqtt.client as mqtt
+from paho.mqtt.packettypes import PacketTypes
+from paho.mqtt.properties import Properties
+
+SUBJECT_PREFIX = "crew/assignment/"
+KEEP_ALIVE_SECONDS = 5
+RETRY_DELAY_SECONDS = 0.2
+
+
+def create_properties(packet_type: int, values: dict[str, str]) -> Any:
+    properties = Properties(packet_type)
+    properties.UserProperty = list(values.items())
+    return properties
+
+
+def run_with_failover(
+    servers: list[str],
+    timeout_seconds: float,
+    prepare: Callable[[Any], None],
+    is_done: Callable[[], bool],
+) -> None:
+    """Connect to the servers in turn, with a new session each time, until is_done() is true."""
+    deadline = time.monotonic() + timeout_seconds
+    for server in itertools.cycle(servers):
+        host, port = server.rsplit(":", 1)
+        client = mqtt.Client(protocol=mqtt.MQTTv5)
+        prepare(client)
+        try:
+            client.connect(host, int(port), KEEP_ALIVE_SECONDS, clean_start=True)
+        except OSError as error:
+            print(f"{server}: {error}", file=sys.stderr)
+        else:
+            while not is_done() and time.monotonic() < deadline:
+                if client.loop() != mqtt.MQTT_ERR_SUCCESS:
+                    print(f"{server}: disconnected", file=sys.stderr)
+                    break
+            client.disconnect()
+        if is_done():
+            return
+        if time.monotonic() >= deadline:
+            sys.exit(f"timeout after {timeout_seconds} s; repeat the same command to continue")
+        time.sleep(RETRY_DELAY_SECONDS)
+
+
+def assign_driver(arguments: argparse.Namespace) -> None:
+    acknowledged_ids: list[int] = []
+    values = {"producer": arguments.desk, "sequence": str(arguments.sequence)}
+
+    def publish_assignment(client: Any, *_: Any) -> None:
+        properties = create_properties(PacketTypes.PUBLISH, values)
+        subject = SUBJECT_PREFIX + arguments.train
+        client.publish(subject, arguments.driver, qos=1, properties=properties)
+
+    def prepare(client: Any) -> None:
+        client.on_connect = publish_assignment
+        client.on_publish = lambda _client, _data, packet_id: acknowledged_ids.append(packet_id)
+
+    run_with_failover(arguments.servers, arguments.timeout, prepare, lambda: bool(acknowledged_ids))
+    print("stored")
+
+
+def save_state(path: Path, state: dict[str, Any]) -> None:
+    """Replace the file atomically, so that the cursor always matches the assignments."""
+    temporary_path = path.with_name(path.name + ".tmp")
+    with temporary_path.open("w", encoding="utf-8") as output:
+        json.dump(state, output)
+        output.flush()
+        os.fsync(output.fileno())
+    temporary_path.replace(path)
+
+
+def show_board(arguments: argparse.Namespace) -> None:
+    state: dict[str, Any] = {"cursor": "earliest", "count": 0, "drivers": {}}
+    if arguments.state.exists():
+        state = json.loads(arguments.state.read_text(encoding="utf-8-sig"))
+
+    def is_done() -> bool:
+        return arguments.count is not None and state["count"] >= arguments.count
+
+    def subscribe(client: Any, *_: Any) -> None:
+        properties = create_properties(PacketTypes.SUBSCRIBE, {"from": state["cursor"]})
+        client.subscribe(SUBJECT_PREFIX + "#", qos=1, properties=properties)
+
+    def apply_assignment(_client: Any, _data: Any, message: Any) -> None:
+        if is_done():
+            return
+        train = message.topic.removeprefix(SUBJECT_PREFIX)
+        state["drivers"][train] = message.payload.decode(errors="replace")
+        state["count"] += 1
+        state["cursor"] = dict(message.properties.UserProperty)["cursor"]
+        save_state(arguments.state, state)
+        print(train, state["drivers"][train], flush=True)
+
+    def prepare(client: Any) -> None:
+        client.on_connect = subscribe
+        client.on_message = apply_assignment
+
+    run_with_failover(arguments.servers, float("inf"), prepare, is_done)
+
+
+def main() -> None:
+    parser = argparse.ArgumentParser(description="Assign drivers to trains, and show assignments.")
+    parser.add_argument("--servers", required=True, type=lambda text: text.split(","))
+    commands = parser.add_subparsers(required=True)
+    assign = commands.add_parser("assign", help="publish one assignment")
+    assign.add_argument("--desk", required=True, help="the producer's name")
+    assign.add_argument("--sequence", required=True, type=int, help="1, 2, ... for each desk")
+    assign.add_argument("--timeout", type=float, default=60, help="seconds (default: 60)")
+    assign.add_argument("train")
+    assign.add_argument("driver")
+    assign.set_defaults(action=assign_driver)
+    board = commands.add_parser("board", help="print each assignment once")
+    board.add_argument("--state", required=True, type=Path, help="the file of saved state")
+    board.add_argument("--count", type=int, help="exit when the state has this many messages")
+    board.set_defaults(action=show_board)
+    arguments = parser.parse_args()
+    arguments.action(arguments)
+
+
+if __name__ == "__main__":
+    main()

@@ -1,0 +1,19 @@
+package io.meridel.benchmarks.clients;
+
+import java.nio.ByteBuffer;
+import java.util.function.Consumer;
+
+/** One connection that subscribes to one subject and publishes to another. */
+interface App extends AutoCloseable {
+  /** Queues a message without blocking for its acknowledgement. The app keeps {@code payload}. */
+  void publish(String subject, byte[] payload);
+
+  @Override
+  void close();
+
+  /** Connects apps in one protocol. */
+  interface Connector {
+    /** {@code receiver} borrows each payload on {@code subject}, on one thread at a time. */
+    App connect(String address, String subject, Consumer<ByteBuffer> receiver);
+  }
+}

@@ -1,0 +1,209 @@
+package io.meridel.benchmarks.clients;
+
+import io.meridel.benchmarks.ChildProcesses;
+import io.meridel.benchmarks.Cleanup;
+import io.meridel.cli.CommandException;
+import io.meridel.cli.dev.ClusterSpec;
+import io.meridel.cli.dev.LocalCluster;
+import io.meridel.cli.dev.Polling;
+import io.meridel.cli.dev.PortReservations;
+import io.meridel.cli.dev.ServerListing;
+import io.meridel.cli.dev.proxy.LinkSettings;
+import io.meridel.server.config.Address;
+import io.meridel.server.net.IoThreads;
+import java.io.IOException;
+import java.io.UncheckedIOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.Collections;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Locale;
+import java.util.Map;
+import java.util.concurrent.Callable;
+import java.util.function.Function;
+import picocli.CommandLine.Command;
+import picocli.CommandLine.Option;
+
+/** {@code bin/benchmark clients}. Exits with 1 if a message was missing or out of order. */
+@Command(
+    name = "clients",
+    description =
+        "Measure many filtered subscribers and publishers: the Java client and MQTT on 3 servers, and one Mosquitto broker without persistence.")
+public final class ClientsCommand implements Callable<Integer> {
+  private static final int SERVER_COUNT = 3;
+  private static final Duration START_TIMEOUT = Duration.ofSeconds(30);
+  private static final Duration WARM_UP_DURATION = Duration.ofSeconds(5);
+  private static final long MAX_SUSTAINED_P99_MICROS = 1_000_000;
+
+  @Option(
+      names = "--dir",
+      description = "A directory on the file system to measure. Default: ${DEFAULT-VALUE}.")
+  Path parentDirectory = Path.of("/var/tmp");
+
+  @Option(names = "--system", split = ",", description = "native, mqtt or mosquitto. Default: all.")
+  List<String> systems = List.of("native", "mqtt", "mosquitto");
+
+  @Option(names = "--apps", description = "Connections in all. Default: ${DEFAULT-VALUE}.")
+  int appCount = 12;
+
+  @Option(
+      names = "--rate",
+      split = ",",
+      description =
+          "Total messages a second. Each is run until p99 exceeds 1 s. Default: ${DEFAULT-VALUE}.")
+  List<Long> rates = List.of(10_000L, 50_000L, 100_000L, 200_000L);
+
+  @Option(names = "--duration", description = "The time at each rate. Default: 10s.")
+  Duration duration = Duration.ofSeconds(10);
+
+  @Option(
+      names = "--payload-bytes",
+      description = "Random bytes a message. Default: ${DEFAULT-VALUE}.")
+  int payloadBytes = 2048;
+
+  @Option(names = "--set", paramLabel = "KEY=VALUE", description = "A Meridel server setting.")
+  Map<String, String> settings = new LinkedHashMap<>();
+
+  @Option(names = "--mosquitto", description = "The broker's program. Default: ${DEFAULT-VALUE}.")
+  Path mosquittoProgram = Path.of("/usr/sbin/mosquitto");
+
+  @Override
+  public Integer call() throws IOException {
+    if (appCount < 1 || payloadBytes < RingLoad.MIN_PAYLOAD_BYTES || Collections.min(rates) < 1) {
+      throw new CommandException(
+          "--apps and --rate must be positive, and --payload-bytes at least "
+              + RingLoad.MIN_PAYLOAD_BYTES);
+    }
+    System.out.println(
+        "system     apps    msg/s   p50 ms   p99 ms  server CPU us/msg  missing  misordered");
+    boolean correct = true;
+    for (String system : systems) {
+      Path directory =
+          Files.createTempDirectory(parentDirectory.toAbsolutePath(), "meridel-benchmark-");
+      try (Cleanup _ = new Cleanup(() -> Cleanup.deleteDirectory(directory));
+          IoThreads io = new IoThreads(Math.min(8, Runtime.getRuntime().availableProcessors()))) {
+        App.Connector mqtt =
+            (address, subject, receiver) -> MqttApp.connect(io, address, subject, receiver);
+        correct &=
+            switch (system) {
+              case "native" ->
+                  measureMeridel(system, directory, NativeApp::connect, ServerListing::client);
+              case "mqtt" -> measureMeridel(system, directory, mqtt, ServerListing::mqtt);
+              case "mosquitto" -> measureMosquitto(system, directory, mqtt);
+              default ->
+                  throw new CommandException(
+                      "--system " + system + " must be native, mqtt or mosquitto");
+            };
+      }
+    }
+    return correct ? 0 : 1;
+  }
+
+  private boolean measureMeridel(
+      String system,
+      Path directory,
+      App.Connector connector,
+      Function<ServerListing, String> getAddress)
+      throws IOException {
+    LocalCluster cluster =
+        LocalCluster.start(
+            directory,
+            new ClusterSpec(
+                1,
+                SERVER_COUNT,
+                LinkSettings.UNIMPAIRED,
+                false,
+                Map.copyOf(settings),
+                List.of(),
+                Map.of()));
+    try (Cleanup _ = new Cleanup(cluster::stop)) {
+      cluster.waitForView("site1", START_TIMEOUT);
+      List<ServerListing> servers = cluster.listServers();
+      return measure(
+          system,
+          connector,
+          servers.stream().map(getAddress).toList(),
+          servers.stream().map(server -> ProcessHandle.of(server.pid()).orElseThrow()).toList());
+    }
+  }
+
+  private boolean measureMosquitto(String system, Path directory, App.Connector connector)
+      throws IOException {
+    Address address;
+    try (PortReservations ports = new PortReservations()) {
+      address = ports.reserveFreePort();
+    }
+    Path configFile = directory.resolve("mosquitto.conf");
+    Path logFile = directory.resolve("mosquitto.log");
+    Files.write(
+        configFile,
+        List.of(
+            "listener " + address.port() + " " + address.host(),
+            "allow_anonymous true",
+            "set_tcp_nodelay true",
+            "max_inflight_messages 0",
+            "max_queued_messages 0",
+            "connection_messages false"));
+    Process broker =
+        new ProcessBuilder(mosquittoProgram.toString(), "-c", configFile.toString())
+            .redirectErrorStream(true)
+            .redirectOutput(logFile.toFile())
+            .start();
+    try (Cleanup _ = new Cleanup(() -> broker.destroyForcibly().onExit().join())) {
+      if (!Polling.waitUntil(START_TIMEOUT, () -> hasStarted(logFile))) {
+        throw new CommandException("Mosquitto did not start:\n" + Files.readString(logFile));
+      }
+      return measure(system, connector, List.of(address.toString()), List.of(broker.toHandle()));
+    }
+  }
+
+  private boolean measure(
+      String system, App.Connector connector, List<String> addresses, List<ProcessHandle> servers) {
+    try (RingLoad load = new RingLoad(connector, addresses, appCount)) {
+      long misorderedCount =
+          load.run(Math.max(1, rates.getFirst() / 2), WARM_UP_DURATION, payloadBytes)
+              .misorderedCount();
+      for (long rate : rates) {
+        long cpuMicrosBefore = sumCpuMicros(servers);
+        RingLoad.Result result = load.run(rate, duration, payloadBytes);
+        misorderedCount += result.misorderedCount();
+        long p99Micros = result.latencyMicros().getValueAtPercentile(99);
+        System.out.printf(
+            Locale.ROOT,
+            "%-9s %5d %8d %8.1f %8.1f %18.1f %8d %11d%n",
+            system,
+            appCount,
+            rate,
+            result.latencyMicros().getValueAtPercentile(50) / 1e3,
+            result.missingCount() > 0 ? Double.POSITIVE_INFINITY : p99Micros / 1e3,
+            (double) (sumCpuMicros(servers) - cpuMicrosBefore)
+                / result.latencyMicros().getTotalCount(),
+            result.missingCount(),
+            misorderedCount);
+        if (result.missingCount() != 0 || misorderedCount > 0) {
+          return false;
+        }
+        if (p99Micros > MAX_SUSTAINED_P99_MICROS) {
+          break;
+        }
+      }
+      return true;
+    }
+  }
+
+  private static long sumCpuMicros(List<ProcessHandle> servers) {
+    return servers.stream()
+        .mapToLong(server -> ChildProcesses.readCounters(server).cpuMicros())
+        .sum();
+  }
+
+  private static boolean hasStarted(Path logFile) {
+    try {
+      return Files.readString(logFile).contains(" running");
+    } catch (IOException e) {
+      throw new UncheckedIOException(e);
+    }
+  }
+}

@@ -1,0 +1,153 @@
+package io.meridel.benchmarks.clients;
+
+import io.meridel.server.config.Address;
+import io.meridel.server.net.IoThreads;
+import io.netty.buffer.ByteBuf;
+import io.netty.buffer.Unpooled;
+import io.netty.channel.Channel;
+import io.netty.channel.ChannelHandlerContext;
+import io.netty.channel.SimpleChannelInboundHandler;
+import io.netty.handler.codec.mqtt.MqttConnAckMessage;
+import io.netty.handler.codec.mqtt.MqttDecoder;
+import io.netty.handler.codec.mqtt.MqttEncoder;
+import io.netty.handler.codec.mqtt.MqttFixedHeader;
+import io.netty.handler.codec.mqtt.MqttMessage;
+import io.netty.handler.codec.mqtt.MqttMessageBuilders;
+import io.netty.handler.codec.mqtt.MqttMessageType;
+import io.netty.handler.codec.mqtt.MqttProperties;
+import io.netty.handler.codec.mqtt.MqttPublishMessage;
+import io.netty.handler.codec.mqtt.MqttPublishVariableHeader;
+import io.netty.handler.codec.mqtt.MqttQoS;
+import io.netty.handler.codec.mqtt.MqttSubAckMessage;
+import io.netty.handler.codec.mqtt.MqttVersion;
+import java.io.IOException;
+import java.nio.ByteBuffer;
+import java.util.Queue;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ConcurrentLinkedQueue;
+import java.util.concurrent.TimeUnit;
+import java.util.concurrent.atomic.AtomicBoolean;
+import java.util.function.Consumer;
+
+/** A minimal MQTT 5 client at QoS 1, so that the server and not a client library is the limit. */
+final class MqttApp extends SimpleChannelInboundHandler<MqttMessage> implements App {
+  private static final int MAX_PACKET_BYTES = 2 << 20;
+  private static final long CONNECT_TIMEOUT_SECONDS = 60;
+
+  private final String filter;
+  private final Consumer<ByteBuffer> receiver;
+  private final CompletableFuture<Channel> subscribed = new CompletableFuture<>();
+  private final Queue<Outgoing> unsent = new ConcurrentLinkedQueue<>();
+  private final AtomicBoolean sendScheduled = new AtomicBoolean();
+  private int sendQuota;
+  private int lastPacketId;
+
+  private record Outgoing(String topic, ByteBuf payload) {}
+
+  private MqttApp(String filter, Consumer<ByteBuffer> receiver) {
+    this.filter = filter;
+    this.receiver = receiver;
+  }
+
+  static App connect(
+      IoThreads io, String addressText, String subject, Consumer<ByteBuffer> receiver) {
+    MqttApp app = new MqttApp(subject, receiver);
+    Address address = Address.parse(addressText);
+    io.createBootstrap(
+            io.getGroup().next(),
+            channel ->
+                channel
+                    .pipeline()
+                    .addLast(new MqttDecoder(MAX_PACKET_BYTES), MqttEncoder.INSTANCE, app))
+        .connect(address.host(), address.port())
+        .syncUninterruptibly();
+    app.subscribed.orTimeout(CONNECT_TIMEOUT_SECONDS, TimeUnit.SECONDS).join();
+    return app;
+  }
+
+  @Override
+  public void publish(String subject, byte[] payload) {
+    unsent.add(new Outgoing(subject, Unpooled.wrappedBuffer(payload)));
+    if (!sendScheduled.getAndSet(true)) {
+      Channel channel = subscribed.resultNow();
+      channel
+          .eventLoop()
+          .execute(
+              () -> {
+                sendScheduled.set(false);
+                sendMessages(channel);
+              });
+    }
+  }
+
+  @Override
+  public void close() {
+    var _ = subscribed.resultNow().close();
+  }
+
+  @Override
+  public void channelActive(ChannelHandlerContext context) {
+    var _ =
+        context.writeAndFlush(
+            MqttMessageBuilders.connect()
+                .protocolVersion(MqttVersion.MQTT_5)
+                .clientId(filter)
+                .cleanSession(true)
+                .build());
+  }
+
+  @Override
+  public void channelInactive(ChannelHandlerContext context) {
+    subscribed.completeExceptionally(
+        new IOException("the server closed the connection of " + filter));
+  }
+
+  @Override
+  protected void channelRead0(ChannelHandlerContext context, MqttMessage packet) {
+    switch (packet) {
+      case MqttConnAckMessage ack -> {
+        sendQuota =
+            ack.variableHeader().properties().getProperty(MqttProperties.RECEIVE_MAXIMUM)
+                    instanceof MqttProperties.IntegerProperty maximum
+                ? maximum.value()
+                : Character.MAX_VALUE;
+        var _ =
+            context.write(
+                MqttMessageBuilders.subscribe()
+                    .messageId(1)
+                    .addSubscription(MqttQoS.AT_LEAST_ONCE, filter)
+                    .build());
+      }
+      case MqttSubAckMessage _ -> subscribed.complete(context.channel());
+      case MqttPublishMessage message -> {
+        receiver.accept(message.payload().nioBuffer());
+        var _ =
+            context.write(
+                MqttMessageBuilders.pubAck().packetId(message.variableHeader().packetId()).build(),
+                context.voidPromise());
+      }
+      default -> sendQuota += packet.fixedHeader().messageType() == MqttMessageType.PUBACK ? 1 : 0;
+    }
+  }
+
+  @Override
+  public void channelReadComplete(ChannelHandlerContext context) {
+    sendMessages(context.channel());
+  }
+
+  private void sendMessages(Channel channel) {
+    for (; sendQuota > 0 && !unsent.isEmpty(); sendQuota--) {
+      Outgoing message = unsent.remove();
+      lastPacketId = lastPacketId % Character.MAX_VALUE + 1;
+      var _ =
+          channel.write(
+              new MqttPublishMessage(
+                  new MqttFixedHeader(
+                      MqttMessageType.PUBLISH, false, MqttQoS.AT_LEAST_ONCE, false, 0),
+                  new MqttPublishVariableHeader(message.topic, lastPacketId),
+                  message.payload),
+              channel.voidPromise());
+    }
+    channel.flush();
+  }
+}
