@@ -156,7 +156,7 @@ final class Catalog {
           && previous.range().lastSequence() + 1 >= finding.range().firstSequence()) {
         joined.set(
             joined.size() - 1,
-            new Finding(previous.range().span(finding.range()), finding.description()));
+            new Finding(previous.range().extend(finding.range()), finding.description()));
       } else {
         joined.add(finding);
       }

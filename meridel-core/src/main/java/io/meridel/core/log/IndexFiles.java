@@ -104,7 +104,7 @@ record IndexFiles(BlockFiles blocks, long serverId) {
     }
     Map<Long, StreamRange> streams = new TreeMap<>();
     references.forEach(
-        block -> streams.merge(block.range().stream(), block.range(), StreamRange::span));
+        block -> streams.merge(block.range().stream(), block.range(), StreamRange::extend));
     streams.remove(JOURNAL_STREAM);
     return new Index(
         index.id(),
@@ -157,7 +157,7 @@ record IndexFiles(BlockFiles blocks, long serverId) {
   private static StreamRange computeRange(SegmentContent part) {
     return part.batches().stream()
         .map(StreamRange::of)
-        .reduce(StreamRange::span)
+        .reduce(StreamRange::extend)
         .orElseGet(
             () ->
                 new StreamRange(

@@ -80,7 +80,8 @@ final class Recovery {
       SegmentFile file = SegmentFile.of(parts.getBlocks().diskId(), id, 0);
       long fileBytes = files.getOrDefault(file.name(), 0L);
       int startOffset = id == start.segment() ? start.offset() : RecordHeader.BYTES;
-      SegmentScan scan = new SegmentScan(parts.disk(), file, fileBytes, startOffset, id < lastUsed);
+      SegmentScan scan =
+          new SegmentScan(parts.disk(), file, fileBytes, startOffset, startOffset, id < lastUsed);
       OpenSegment segment = replayRecords(file, scan);
       if (id < lastUsed) {
         continue;

@@ -14,6 +14,7 @@ import org.jspecify.annotations.Nullable;
  */
 final class SegmentAllocator {
   private static final int MAX_FREE_FILES = 4;
+  private static final int MAX_DOUBLINGS = 5;
 
   /** Below this size, one spare would not hold the appends that are in flight at a full disk. */
   private static final int SMALL_SEGMENT_BYTES = 8 << 20;
@@ -62,7 +63,7 @@ final class SegmentAllocator {
 
   /** Creates the file of segment 1 synchronously. */
   void createFirstSegment() {
-    createFile(SegmentFile.of(diskId, 1, 0), segmentBytes, null, 0).close();
+    createFile(SegmentFile.of(diskId, 1, 0), computeCapacity(1), null, 0).close();
   }
 
   /** Continues after segment {@code last}, keeping the intact spares among {@code files}. */
@@ -128,9 +129,17 @@ final class SegmentAllocator {
 
   private void addSpares() {
     while (spares.size() < (segmentBytes < SMALL_SEGMENT_BYTES ? 2 : 1)) {
-      spares.add(new OpenSegment(SegmentFile.of(diskId, ++lastSegment, 0), segmentBytes));
+      lastSegment++;
+      spares.add(
+          new OpenSegment(SegmentFile.of(diskId, lastSegment, 0), computeCapacity(lastSegment)));
       prepare(spares.getLast());
     }
+  }
+
+  /** The first segments double in size, so that a server with little data occupies little space. */
+  private int computeCapacity(long segment) {
+    return (int)
+        Math.min(segmentBytes, (long) SMALL_SEGMENT_BYTES << Math.min(segment - 1, MAX_DOUBLINGS));
   }
 
   private void prepareNext() {
@@ -143,7 +152,7 @@ final class SegmentAllocator {
     Disk.Output existing = segment.output;
     String freeFile = existing == null && capacity >= segmentBytes ? freeFiles.poll() : null;
     // Leaves room for the checkpoints and compactions that free segments.
-    long reserveBytes = segmentBytes;
+    long reserveBytes = Math.min(capacity, segmentBytes);
     Supplier<Disk.Output> task =
         existing == null
             ? () -> createFile(segment.file, capacity, freeFile, reserveBytes)

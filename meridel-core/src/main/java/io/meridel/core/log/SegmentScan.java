@@ -20,9 +20,17 @@ final class SegmentScan {
   private boolean sealed;
   private final boolean endLost;
 
-  /** {@code followed} says that a later segment is in use, so that this one was synced entirely. */
+  /**
+   * Scans from {@code startOffset}. The segment is known to be synced up to {@code
+   * checkpointedOffset}, and entirely if it is {@code followed} by a later one in use.
+   */
   SegmentScan(
-      DiskReader reader, SegmentFile file, long fileBytes, int startOffset, boolean followed) {
+      DiskReader reader,
+      SegmentFile file,
+      long fileBytes,
+      int startOffset,
+      int checkpointedOffset,
+      boolean followed) {
     List<ScannedRecord> found = SegmentScanner.scan(reader, file, startOffset, Integer.MAX_VALUE);
     int statedCapacity = SegmentScanner.readCapacity(reader, file);
     capacity = (int) Math.max(statedCapacity, fileBytes);
@@ -36,7 +44,7 @@ final class SegmentScan {
     syncedOffset =
         found.stream()
             .mapToInt(record -> record.header().syncedOffset())
-            .reduce(startOffset, Math::max);
+            .reduce(Math.max(startOffset, checkpointedOffset), Math::max);
     endOffset = startOffset;
     String path = reader.getLocation() + "/" + file.name();
     classify(found, followed || endLost ? Integer.MAX_VALUE : syncedOffset, path);

@@ -7,7 +7,7 @@ public record StreamRange(long stream, long firstSequence, long lastSequence) {
   }
 
   /** Returns the smallest range that contains this one and {@code other}. */
-  StreamRange span(StreamRange other) {
+  StreamRange extend(StreamRange other) {
     return new StreamRange(
         stream,
         Math.min(firstSequence, other.firstSequence),

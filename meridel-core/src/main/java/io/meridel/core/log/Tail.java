@@ -89,7 +89,7 @@ final class Tail {
   void addBatch(BatchLocation location) {
     RangeIndex.addBatch(batches, location);
     getActive().content.batches().add(location);
-    getActive().streams.merge(location.stream(), StreamRange.of(location), StreamRange::span);
+    getActive().streams.merge(location.stream(), StreamRange.of(location), StreamRange::extend);
     countRecord(location.length(), 0);
   }
 

@@ -1,0 +1,134 @@
+package io.meridel.core.log;
+
+import io.meridel.wire.BatchHeader;
+import io.meridel.wire.Ids;
+import java.util.LinkedHashSet;
+import java.util.Map;
+import java.util.Set;
+
+/**
+ * Reads a whole data directory without changing it. The server must be stopped, or files that it
+ * frees meanwhile are reported as missing.
+ */
+public final class LogInspector {
+  private final DiskReader reader;
+  private final Visitor visitor;
+  private final Map<String, Long> files;
+  private final Manifest manifest;
+  private final BlockFiles blocks;
+  private final IndexFiles indexFiles;
+
+  /** Receives the directory's content. Segments and their records come in append order. */
+  public interface Visitor {
+    default void onOwner(long clusterId, String serverName, long diskId) {}
+
+    default void onCheckpoint(long id, byte[] state) {}
+
+    default void onSegment(String fileName, long sizeBytes) {}
+
+    /** A batch whose header and body are both intact. */
+    default void onBatch(BatchLocation location, BatchHeader header) {}
+
+    default void onJournal(long index, byte[] record) {}
+
+    /** The last write was interrupted before it was synced. This is not damage. */
+    default void onTornTail(String fileName, long offset) {}
+
+    /** {@code description} names the file and what is wrong with it. */
+    void onDamage(String description);
+  }
+
+  private LogInspector(DiskReader reader, Visitor visitor) {
+    this.reader = reader;
+    this.visitor = visitor;
+    files = reader.listFiles();
+    manifest = Manifest.read(reader, files.getOrDefault(FileNames.MANIFEST, 0L));
+    blocks = new BlockFiles(reader, manifest.owner().diskId());
+    indexFiles = new IndexFiles(blocks, Ids.hashName(manifest.owner().serverName()));
+  }
+
+  /**
+   * Verifies every checksum of every file that the log uses.
+   *
+   * @throws DiskException if the manifest is missing or damaged, or a file cannot be read
+   */
+  public static void inspect(DiskReader reader, Visitor visitor) {
+    LogInspector inspector = new LogInspector(reader, visitor);
+    Manifest.Owner owner = inspector.manifest.owner();
+    visitor.onOwner(owner.clusterId(), owner.serverName(), owner.diskId());
+    inspector.inspectCheckpoints();
+    inspector.inspectSegments();
+  }
+
+  private void inspectCheckpoints() {
+    Set<Manifest.Run> runs = new LinkedHashSet<>();
+    for (Manifest.Checkpoint checkpoint : manifest.checkpoints()) {
+      reportFailure(() -> visitor.onCheckpoint(checkpoint.id(), checkpoint.readState(blocks)));
+      runs.addAll(checkpoint.runs());
+    }
+    runs.forEach(run -> reportFailure(() -> MarkRun.load(blocks, run)));
+  }
+
+  private void inspectSegments() {
+    long replaySegment = manifest.replayStart().segment();
+    for (SegmentSummary summary : manifest.segments()) {
+      if (!indexFiles.load(summary).indexIntact()) {
+        visitor.onDamage(
+            blocks.describeFile(summary.formatIndexName())
+                + " is missing, truncated or corrupt; the server rebuilds it");
+      }
+      if (summary.id() < replaySegment) {
+        inspectSegment(
+            SegmentFile.of(blocks.diskId(), summary.id(), summary.compactionId()), 0, true);
+      }
+    }
+    long lastUsed = Recovery.findLastUsedSegment(blocks, files, replaySegment);
+    boolean more = replaySegment != 0;
+    for (long id = replaySegment; more; id++) {
+      int checkpointedOffset = id == replaySegment ? manifest.replayStart().offset() : 0;
+      SegmentFile file = SegmentFile.of(blocks.diskId(), id, 0);
+      more = inspectSegment(file, checkpointedOffset, id < lastUsed).isSealed() || id < lastUsed;
+    }
+  }
+
+  private SegmentScan inspectSegment(SegmentFile file, int checkpointedOffset, boolean followed) {
+    long fileBytes = files.getOrDefault(file.name(), 0L);
+    visitor.onSegment(file.name(), fileBytes);
+    SegmentScan scan =
+        new SegmentScan(reader, file, fileBytes, RecordHeader.BYTES, checkpointedOffset, followed);
+    for (ScannedRecord record : scan.getRecords()) {
+      if (!record.intact()) {
+        visitor.onDamage(
+            blocks.describeFile(file.name())
+                + " has a corrupt "
+                + describeRecord(record.header())
+                + " at offset "
+                + record.offset());
+      } else if (record.batchHeader() != null) {
+        visitor.onBatch(
+            record.toLocation(file.segment(), indexFiles.serverId()), record.batchHeader());
+      } else if (record.journalRecord() != null) {
+        visitor.onJournal(record.journalRecord().index(), record.journalRecord().bytes());
+      }
+    }
+    scan.getUnidentifiedDamage().forEach(visitor::onDamage);
+    if (!scan.getTornRecords().isEmpty()) {
+      visitor.onTornTail(file.name(), scan.getEndOffset());
+    }
+    return scan;
+  }
+
+  private void reportFailure(Runnable check) {
+    try {
+      check.run();
+    } catch (DiskException e) {
+      visitor.onDamage(String.valueOf(e.getMessage()));
+    }
+  }
+
+  private static String describeRecord(RecordHeader header) {
+    return header.type() == RecordHeader.BATCH
+        ? "batch " + Ids.format(header.stream()) + ":" + header.firstSequence()
+        : "journal record " + header.journalIndex();
+  }
+}
