@@ -60,7 +60,7 @@ public final class MeridelServer implements AutoCloseable {
         securityDirectory == null
             ? null
             : new Tls(new SecurityDirectory(securityDirectory), config.server().id());
-    loop = new NodeLoop("node", failureHandler);
+    loop = new NodeLoop("node", config.settings().timeScale(), failureHandler);
     io = new IoThreads(config.settings().cores());
   }
 

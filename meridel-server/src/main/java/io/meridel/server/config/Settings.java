@@ -17,6 +17,10 @@ import java.util.Map;
  * @param pacedMerges see {@link NodeConfig}
  * @param maxPayload the largest payload of a message
  * @param maxConnections the bound on client connections, native and MQTT together
+ * @param timeScale the factor on every interval and timeout of the protocol. Above 1 it divides the
+ *     CPU time of heartbeats. It is 1 because failover is slower by the same factor; raise it on
+ *     all servers when they far outnumber the cores that they share
+ *     (journal/dense-local-cluster.md).
  */
 public record Settings(
     ByteSize logBudget,
@@ -27,7 +31,8 @@ public record Settings(
     int relayFanout,
     boolean pacedMerges,
     ByteSize maxPayload,
-    int maxConnections) {
+    int maxConnections,
+    int timeScale) {
   private static final NodeConfig NODE_DEFAULTS = NodeConfig.createDefault("", List.of());
 
   public static final Settings DEFAULTS =
@@ -40,13 +45,15 @@ public record Settings(
           NODE_DEFAULTS.relayFanout(),
           NODE_DEFAULTS.pacedMerges(),
           new ByteSize(1 << 20),
-          20_000);
+          20_000,
+          1);
 
   public Settings {
     requireRange("logBudget", logBudget, "64MiB", "1024PiB");
     requireRange("maxPayload", maxPayload, "1KiB", "8MiB");
     requireRange("cores", cores, 1, 256);
     requireRange("relayFanout", relayFanout, 1, 64);
+    requireRange("timeScale", timeScale, 1, 100);
     requireRange("maxConnections", maxConnections, 1, 1_000_000);
     if (!List.of("zstd", "lz4", "none").contains(compression)) {
       throw new ConfigException("compression \"" + compression + "\" must be zstd, lz4 or none");

@@ -27,13 +27,14 @@ import org.slf4j.LoggerFactory;
 public final class NodeLoop implements Executor, AutoCloseable {
   private static final Logger LOG = LoggerFactory.getLogger("node");
   private static final int MAX_TASKS_PER_CYCLE = 1024;
-  private static final long MAX_PARK_MICROS = 1_000_000;
+  private static final long MAX_PARK_NANOS = 1_000_000_000;
 
   private final Queue<Runnable> tasks = new MpscUnboundedAtomicArrayQueue<>(1024);
   private final List<NodeListener> listeners = new CopyOnWriteArrayList<>();
   private final List<Runnable> cycleHooks = new CopyOnWriteArrayList<>();
   private final AtomicBoolean parked = new AtomicBoolean();
   private final long originNanos = System.nanoTime();
+  private final long nanosPerMicro;
   private final Consumer<Throwable> failureHandler;
   private final Thread thread;
   private final CompletableFuture<NodeFactory> factory = new CompletableFuture<>();
@@ -52,6 +53,12 @@ public final class NodeLoop implements Executor, AutoCloseable {
    *     so a server stops its process.
    */
   public NodeLoop(String threadName, Consumer<Throwable> failureHandler) {
+    this(threadName, 1, failureHandler);
+  }
+
+  /** Creates a loop whose monotonic clock runs {@code timeScale} times slower than real time. */
+  public NodeLoop(String threadName, int timeScale, Consumer<Throwable> failureHandler) {
+    this.nanosPerMicro = 1000L * timeScale;
     this.failureHandler = failureHandler;
     this.thread = new FastThreadLocalThread(this::run, threadName);
   }
@@ -99,8 +106,14 @@ public final class NodeLoop implements Executor, AutoCloseable {
     cycleHooks.add(hook);
   }
 
-  public long getMonotonicMicros() {
+  /** Returns the real time since this loop's creation, whatever the time scale. */
+  public long getUptimeMicros() {
     return (System.nanoTime() - originNanos) / 1000;
+  }
+
+  /** Returns the node's clock. */
+  public long getMonotonicMicros() {
+    return (System.nanoTime() - originNanos) / nanosPerMicro;
   }
 
   public int getQueuedTaskCount() {
@@ -113,7 +126,7 @@ public final class NodeLoop implements Executor, AutoCloseable {
 
   /** Returns the time since a cycle last started, at most 1 s when idle and 0 before the first. */
   public Duration getTimeSinceCycle() {
-    return Duration.ofNanos(cycleCount == 0 ? 0 : 1000 * (getMonotonicMicros() - lastCycleMicros));
+    return Duration.ofNanos(cycleCount == 0 ? 0 : 1000 * (getUptimeMicros() - lastCycleMicros));
   }
 
   /** Runs the tasks that are already queued and one more cycle, and then ends the thread. */
@@ -143,9 +156,9 @@ public final class NodeLoop implements Executor, AutoCloseable {
 
   @SuppressWarnings("NonAtomicVolatileUpdate") // Only the loop's thread writes cycleCount.
   private long runCycle(Node node) {
-    lastCycleMicros = getMonotonicMicros();
+    lastCycleMicros = getUptimeMicros();
     cycleCount++;
-    node.setTime(lastCycleMicros, System.currentTimeMillis());
+    node.setTime(getMonotonicMicros(), System.currentTimeMillis());
     Runnable task;
     for (int count = 0; count < MAX_TASKS_PER_CYCLE && (task = tasks.poll()) != null; count++) {
       task.run();
@@ -160,7 +173,8 @@ public final class NodeLoop implements Executor, AutoCloseable {
     parked.set(true);
     long now = getMonotonicMicros();
     if (deadlineMicros > now && !closed && tasks.isEmpty()) {
-      LockSupport.parkNanos(1000 * Math.min(deadlineMicros - now, MAX_PARK_MICROS));
+      LockSupport.parkNanos(
+          nanosPerMicro * Math.min(deadlineMicros - now, MAX_PARK_NANOS / nanosPerMicro));
     }
     parked.set(false);
   }

@@ -144,7 +144,7 @@ final class Route implements PeerConnection.Listener {
   }
 
   private void connect() {
-    long now = context.loop().getMonotonicMicros();
+    long now = context.loop().getUptimeMicros();
     long startMicros = Math.clamp(nextConnectMicros, now, now + reconnectDelayMicros);
     nextConnectMicros = startMicros + reconnectDelayMicros;
     OutboundFrames hello = context.encodeHello(peer.getInfo().name(), peer.getEpoch(), key);

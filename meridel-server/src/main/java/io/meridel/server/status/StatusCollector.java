@@ -86,7 +86,7 @@ public final class StatusCollector {
     ProcessHandle process = ProcessHandle.current();
     return new ProcessStatus(
         process.pid(),
-        loop.getMonotonicMicros() / 1000,
+        loop.getUptimeMicros() / 1000,
         process.info().totalCpuDuration().orElseThrow().toNanos() / 1000,
         runtime.totalMemory() - runtime.freeMemory(),
         runtime.maxMemory(),
