@@ -34,6 +34,11 @@ def create_properties(packet_type: int, values: dict[str, str]) -> Any:
     return properties
 
 
+def print_reason(_client: Any, _data: Any, _code: Any, properties: Any = None) -> None:
+    if hasattr(properties, "ReasonString"):
+        print(f"refused: {properties.ReasonString}", file=sys.stderr)
+
+
 def run_with_failover(
     servers: list[str],
     timeout_seconds: float,
@@ -45,6 +50,7 @@ def run_with_failover(
     for server in itertools.cycle(servers):
         host, port = server.rsplit(":", 1)
         client = mqtt.Client(protocol=mqtt.MQTTv5)
+        client.on_disconnect = print_reason
         prepare(client)
         try:
             client.connect(host, int(port), KEEP_ALIVE_SECONDS, clean_start=True)

@@ -190,6 +190,28 @@ class MqttSubscribeTest {
     observer.receivePublish("will/b");
   }
 
+  @Test
+  void delayedWillIsCancelledByAReconnectAndOtherwisePublished() throws IOException {
+    RawMqttClient observer = connect(createConnect("observer"));
+    observer.subscribe("#", 0);
+    connect(createDelayedWill("will/cancelled", 300)).socket.close();
+    server.waitUntil("the session is offline", () -> server.getUsage().connectionCount() == 1);
+    connect(createDelayedWill("will/published", 1)).socket.close();
+    observer.receivePublish("will/published");
+  }
+
+  private static MqttMessageBuilders.ConnectBuilder createDelayedWill(
+      String topic, int delaySeconds) {
+    MqttProperties properties = new MqttProperties();
+    properties.add(
+        new MqttProperties.IntegerProperty(MqttProperties.WILL_DELAY_INTERVAL, delaySeconds));
+    return createConnect("a")
+        .willFlag(true)
+        .willTopic(topic)
+        .willMessage(new byte[1])
+        .willProperties(properties);
+  }
+
   private RawMqttClient connect(MqttMessageBuilders.ConnectBuilder connect) throws IOException {
     RawMqttClient client = new RawMqttClient(server);
     assertThat(client.connect(connect).connectReturnCode())

@@ -108,6 +108,11 @@ class StockClientTest {
       Program board = clients.startCrewApp(servers, "board", "--state", stateFile);
       assignDriver(clients, servers, 1);
       board.waitForLines("train", 1);
+      Program invalid =
+          clients.startCrewApp(
+              servers, "assign", "--desk", "north", "--sequence", 0, "train", "driver");
+      invalid.waitForLines("refused: user property \"sequence\"", 1);
+      invalid.process().destroy();
       cluster.killServers("site1-1");
       assignDriver(clients, servers, 1);
       assignDriver(clients, servers, 2);
