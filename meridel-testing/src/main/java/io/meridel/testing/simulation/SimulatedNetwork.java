@@ -98,10 +98,8 @@ public final class SimulatedNetwork {
     return links[source.getSiteIndex()][target.getSiteIndex()];
   }
 
-  boolean canReach(SimulatedServer source, SimulatedServer target) {
-    return cutCounts[source.getIndex()][target.getIndex()] == 0
-        && source.hasPower()
-        && target.hasPower();
+  boolean canReach(SimulatedServer from, SimulatedServer to) {
+    return cutCounts[from.getIndex()][to.getIndex()] == 0 && from.hasPower() && to.hasPower();
   }
 
   boolean canCarryData(SimulatedServer source, SimulatedServer target) {
