@@ -43,6 +43,8 @@ public final class Peer {
   private long steadyAt;
   private long liveSince;
   private long cellSince;
+  private long liveReceivedAt;
+  private long backlogReceivedAt;
   private long reconnectAt;
   private int reconnectCount;
   private long lastRoundTrip;
@@ -105,6 +107,19 @@ public final class Peer {
 
   public long getLiveSince() {
     return liveSince;
+  }
+
+  /** Returns when a batch last came from the peer on {@code lane}. */
+  public long getBatchReceivedAt(Lane lane) {
+    return lane == Lane.BACKLOG ? backlogReceivedAt : liveReceivedAt;
+  }
+
+  public void recordBatch(Lane lane) {
+    if (lane == Lane.BACKLOG) {
+      backlogReceivedAt = context.getNow();
+    } else {
+      liveReceivedAt = context.getNow();
+    }
   }
 
   /** Returns when the peer joined its current cell. */

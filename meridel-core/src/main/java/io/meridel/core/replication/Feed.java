@@ -16,6 +16,10 @@ import org.jspecify.annotations.Nullable;
 final class Feed {
   private static final long CREDIT_TIMEOUT = 4 * SECOND;
   private static final long OFFER_INTERVAL = SECOND;
+
+  /** A new feed starts small, since the frames of one that it replaces may still be queued. */
+  private static final int INITIAL_WINDOW_BYTES = 2 << 20;
+
   private static final int MAX_PARALLEL_READS = 32;
   private static final int MAX_READ_BYTES = 8 << 20;
 
@@ -51,6 +55,7 @@ final class Feed {
   private Mode mode = Mode.LIVE;
   private long nextSequence;
   private long inFlightBytes;
+  private long creditedBytes;
   private long readBytes;
   private int windowBytes;
   private long creditedAt;
@@ -99,6 +104,7 @@ final class Feed {
     while (!inFlight.isEmpty() && inFlight.element().lastSequence() <= credit.durable()) {
       InFlight batch = inFlight.remove();
       inFlightBytes -= batch.length();
+      creditedBytes += batch.length();
       if (batch.paced()) {
         backlogWindow.onAcknowledged(batch.length());
       }
@@ -128,7 +134,7 @@ final class Feed {
   boolean pump(long backlogSequence) {
     while (mode != Mode.CLOSED
         && nextSequence <= stream.getReceived()
-        && inFlightBytes < windowBytes) {
+        && inFlightBytes < Math.min(windowBytes, INITIAL_WINDOW_BYTES + 3 * creditedBytes)) {
       Mode required =
           nextSequence <= backlogSequence || mode == Mode.BACKLOG ? Mode.BACKLOG : Mode.LIVE;
       if ((required == Mode.BACKLOG) != (mode != Mode.LIVE)

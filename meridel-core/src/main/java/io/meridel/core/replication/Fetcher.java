@@ -20,6 +20,7 @@ import java.util.Map;
 /** The receiving side of replication: the streams being fetched, and their flow control. */
 final class Fetcher {
   private static final int MAX_WINDOW_BYTES = 32 << 20;
+  private static final int MAX_SITE_WINDOW_BYTES = 16 << 20;
   private static final long MAX_UNSYNCED_BYTES = 64 << 20;
   private static final long MIN_HELD_BYTES = 1 << 20;
   private static final long MAX_HELD_BYTES = 4L << 30;
@@ -165,7 +166,10 @@ final class Fetcher {
 
   void sendCredits() {
     for (StreamFetch fetch : fetches.values()) {
-      fetch.sendCredit(computeWindow(fetch.getStream(), fetch.isBacklog()));
+      fetch.sendCredit(
+          Math.min(
+              fetch.hasLocalParent() ? MAX_SITE_WINDOW_BYTES : MAX_WINDOW_BYTES,
+              computeWindow(fetch.getStream(), fetch.isBacklog())));
     }
   }
 

@@ -8,6 +8,7 @@ import io.meridel.core.link.Peer;
 import io.meridel.core.runtime.Context;
 import io.meridel.core.stream.StreamState;
 import io.meridel.wire.Ids;
+import io.meridel.wire.peer.Lane;
 import io.meridel.wire.peer.PeerFrame;
 import java.util.function.BooleanSupplier;
 import org.jspecify.annotations.Nullable;
@@ -98,6 +99,10 @@ final class StreamFetch {
     return peer.equals(parent);
   }
 
+  boolean hasLocalParent() {
+    return parent != null && parent.isLocal();
+  }
+
   boolean hasRemoteParent() {
     return parent != null && !parent.isLocal();
   }
@@ -136,6 +141,7 @@ final class StreamFetch {
   }
 
   void onTransfer(Peer sender, PeerFrame.Transfer transfer) {
+    sender.recordBatch(transfer.backlog() ? Lane.BACKLOG : Lane.LIVE);
     if (isCurrent(sender, transfer.requestId())) {
       backlog = transfer.backlog();
       cancelPreviousParent();
@@ -304,7 +310,13 @@ final class StreamFetch {
     boolean responsive = parent != null && (parent.isResponsive() || !parent.isLive());
     if (parent != null && responsive && offered > stream.getReceived()) {
       // The parent answers pings and has the data, so the data connection is slow or silent.
-      if (stallDuration > (backlog ? 2 : 1) * (TRANSFER_TIMEOUT << Math.min(timeoutCount, 4))) {
+      // While batches of other streams arrive it is most likely slow, and a new request would only
+      // add to its queue.
+      boolean busy =
+          context.getAge(parent.getBatchReceivedAt(backlog ? Lane.BACKLOG : Lane.LIVE))
+              < TRANSFER_TIMEOUT;
+      if (stallDuration
+          > (backlog ? 2 : 1) * (busy ? 3 : 1) * (TRANSFER_TIMEOUT << Math.min(timeoutCount, 3))) {
         timeoutCount++;
         parent.reconnect();
         fetchFrom(parent);

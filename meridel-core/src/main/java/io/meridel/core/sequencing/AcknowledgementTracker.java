@@ -79,6 +79,17 @@ final class AcknowledgementTracker {
     return batches.isEmpty() ? 0 : context.getAge(progressAt);
   }
 
+  /** Returns whether a live neighbour has all of the stream that is acknowledged. */
+  boolean hasLevelNeighbour() {
+    return links.getLivePeers().stream()
+        .anyMatch(
+            peer ->
+                Math.max(
+                        durableByServer.getOrDefault(peer.getId(), 0L),
+                        grantedByServer.getOrDefault(peer.getId(), 0L))
+                    >= acknowledgedSequence);
+  }
+
   void add(BatchHeader header, int length, List<Consumer<Submission.Receipt>> callbacks) {
     if (batches.isEmpty()) {
       progressAt = context.getNow();

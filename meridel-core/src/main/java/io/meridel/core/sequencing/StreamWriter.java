@@ -25,6 +25,7 @@ final class StreamWriter {
   private static final long MAX_UNACKNOWLEDGED_BYTES = 32 << 20;
   private static final long MAX_UNSYNCED_BYTES = 128 << 20;
   private static final long SEAL_INTERVAL_PER_SERVER = 50;
+  private static final long MIN_SEAL_INTERVAL = MILLISECOND;
   private static final long MAX_SEAL_INTERVAL = 40 * MILLISECOND;
   private static final long ABANDON_TIMEOUT = 3 * SECOND;
   private static final int MAX_IDLE_DEPENDENCIES = 8;
@@ -90,7 +91,7 @@ final class StreamWriter {
     long interval =
         Math.clamp(
             services.roster().getMembers().size() * SEAL_INTERVAL_PER_SERVER,
-            MILLISECOND,
+            MIN_SEAL_INTERVAL,
             MAX_SEAL_INTERVAL);
     Log log = context.getLog();
     // No server can release an unacknowledged batch, so the last ones of a dead stream must fit a
@@ -123,10 +124,12 @@ final class StreamWriter {
     if (services.links().getLivePeers().isEmpty()) {
       reachableSince = context.getNow();
     }
-    // A neighbour that is far behind in this stream can store a new stream at once.
+    // Neighbours that are far behind in this stream can store a new stream at once. If one is level
+    // and only slow, a new stream would just add the resent runs to its load.
     if (Math.min(tracker.getStallDuration(), context.getAge(reachableSince)) > ABANDON_TIMEOUT
         && isOwnDiskResponsive()
-        && hasIdleCandidate()) {
+        && hasIdleCandidate()
+        && !tracker.hasLevelNeighbour()) {
       context.logWarning(
           "closing stream "
               + Ids.format(tracker.getStream())
