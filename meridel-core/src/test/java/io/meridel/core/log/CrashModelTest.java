@@ -94,10 +94,22 @@ final class CrashModelTest {
       retainCheckpoint();
     } else if (choice < 198) {
       crash();
+    } else if (choice < 199 && random.nextInt(3) == 0) {
+      crashDuringBurst();
     }
     if (fixture.log.isCheckpointDue() || choice == 199) {
       writeCheckpoint();
     }
+  }
+
+  /** Commits enough at once that writes and syncs are pipelined. */
+  private void crashDuringBurst() {
+    while (fixture.log.getAppendedPosition() - fixture.log.getDurablePosition() < 400_000) {
+      appendBatch();
+    }
+    fixture.log.commit();
+    fixture.runFor(random.nextInt(10_000));
+    crash();
   }
 
   private void appendBatch() {
