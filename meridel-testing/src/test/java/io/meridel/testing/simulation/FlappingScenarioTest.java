@@ -49,7 +49,7 @@ class FlappingScenarioTest {
       }
     }
     long earlierViewCount = simulation.getCounters().get("views shown");
-    Scenario.Interval interval = scenario.runFor(minutes * 60 * SECOND);
+    Scenario.Interval interval = scenario.runFor(60 * SECOND * minutes);
     long viewCount = simulation.getCounters().get("views shown") - earlierViewCount;
     stopActions.forEach(Runnable::run);
     long oneViewMicros = simulation.waitForOneView(simulation.getServers(), 30 * SECOND);
