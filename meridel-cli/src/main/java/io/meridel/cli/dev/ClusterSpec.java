@@ -27,6 +27,8 @@ public record ClusterSpec(
     Map<String, String> environment) {
   private static final int MAX_SERVER_COUNT = 1_000;
   private static final long MIN_LOG_BUDGET_MIB = 64;
+  private static final int FULL_RATE_LINKS_PER_CORE = 38;
+  private static final int MAX_TIME_SCALE = 20;
 
   public ClusterSpec {
     long serverCount = (long) siteCount * serversPerSite;
@@ -56,16 +58,20 @@ public record ClusterSpec(
         siteCount, serversPerSite, link, useProxy, newSettings, jvmOptions, environment);
   }
 
-  /**
-   * Unless {@code logBudget} is set, divides half of {@code freeBytes} among the servers. They
-   * share one disk, and each preallocates in proportion to its budget.
-   */
-  ClusterSpec withDefaultLogBudget(long freeBytes) {
-    long shareMib = (freeBytes >> 20) / (2L * siteCount * serversPerSite);
-    long budgetMib =
-        Math.clamp(shareMib, MIN_LOG_BUDGET_MIB, Settings.DEFAULTS.logBudget().bytes() >> 20);
+  /** Fills in the unset settings whose defaults assume that a server has a machine to itself. */
+  ClusterSpec withDefaultSettings(long freeBytes, int machineCores) {
+    long serverCount = (long) siteCount * serversPerSite;
     Map<String, Object> newSettings = new LinkedHashMap<>(settings);
-    newSettings.putIfAbsent("logBudget", budgetMib + "MiB");
+    // The servers share one disk, and each preallocates in proportion to its budget.
+    long shareMib = (freeBytes >> 20) / (2 * serverCount);
+    long maxMib = Settings.DEFAULTS.logBudget().bytes() >> 20;
+    newSettings.putIfAbsent("logBudget", Math.clamp(shareMib, MIN_LOG_BUDGET_MIB, maxMib) + "MiB");
+    // Each server sends heartbeats to all of its site; see journal/dense-local-cluster.md.
+    long linksPerCore = serverCount * serversPerSite / machineCores;
+    int timeScale = Math.clamp(linksPerCore / FULL_RATE_LINKS_PER_CORE, 1, MAX_TIME_SCALE);
+    if (timeScale > 1) {
+      newSettings.putIfAbsent("timeScale", timeScale);
+    }
     return withSettings(newSettings);
   }
 

@@ -11,16 +11,16 @@ import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.nio.file.Path;
 import java.time.Duration;
-import java.util.ArrayDeque;
 import java.util.ArrayList;
-import java.util.Deque;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.Set;
 import java.util.TreeMap;
 import java.util.function.Consumer;
 import java.util.function.Predicate;
 import java.util.stream.Collectors;
+import java.util.stream.Gatherers;
 import java.util.stream.IntStream;
 
 /**
@@ -34,6 +34,8 @@ public final class LocalCluster {
 
   /** Bounds the wait for a state that a cut or a backlog can legitimately delay. */
   private static final Duration SETTLE_TIMEOUT = Duration.ofSeconds(20);
+
+  private static final int MAX_CONCURRENT_PROBES = 128;
 
   private final ClusterDirectory directory;
   private final ClusterSpec spec;
@@ -66,7 +68,9 @@ public final class LocalCluster {
   public static LocalCluster start(Path root, ClusterSpec spec) throws IOException {
     ClusterDirectory directory = new ClusterDirectory(root);
     directory.initialize();
-    ClusterSpec sizedSpec = spec.withDefaultLogBudget(directory.root().toFile().getUsableSpace());
+    ClusterSpec sizedSpec =
+        spec.withDefaultSettings(
+            directory.root().toFile().getUsableSpace(), Runtime.getRuntime().availableProcessors());
     try (PortReservations reservations = new PortReservations()) {
       directory.runLocked(
           () -> {
@@ -177,19 +181,32 @@ public final class LocalCluster {
   /** Polls until {@code condition} has held at each server, and returns those where it has not. */
   public List<String> waitForStatus(
       List<String> servers, Duration timeout, Predicate<JsonNode> condition) {
-    Deque<String> remaining = new ArrayDeque<>(servers);
+    List<String> remaining = new ArrayList<>(servers);
     Predicate<String> isSatisfied = server -> condition.test(fetchStatus(server));
+    // Polling all of several hundred servers would take the CPU time that they need to get there.
+    Duration interval = Duration.ofMillis(20 + 2L * servers.size());
     Polling.waitUntil(
         timeout,
+        interval,
         () -> {
-          while (!remaining.isEmpty() && isSatisfied.test(remaining.getFirst())) {
-            remaining.removeFirst();
+          if (!remaining.isEmpty() && isSatisfied.test(remaining.getFirst())) {
+            remaining.removeAll(filterConcurrently(remaining, isSatisfied));
           }
           // A server that has exited can be the reason why the first one makes no progress.
           remaining.forEach(processes::requireRunning);
           return remaining.isEmpty();
         });
-    return remaining.stream().filter(isSatisfied.negate()).toList();
+    remaining.removeAll(filterConcurrently(remaining, isSatisfied));
+    return remaining;
+  }
+
+  private static List<String> filterConcurrently(List<String> servers, Predicate<String> test) {
+    return servers.stream()
+        .gather(
+            Gatherers.mapConcurrent(
+                MAX_CONCURRENT_PROBES, server -> Optional.of(server).filter(test)))
+        .flatMap(Optional::stream)
+        .toList();
   }
 
   /** Waits until the servers of {@code names} are in a view of exactly these servers. */

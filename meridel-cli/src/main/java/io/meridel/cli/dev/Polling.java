@@ -12,12 +12,16 @@ public final class Polling {
 
   /** Returns whether {@code condition} became true before {@code timeout} elapsed. */
   public static boolean waitUntil(Duration timeout, BooleanSupplier condition) {
+    return waitUntil(timeout, INTERVAL, condition);
+  }
+
+  static boolean waitUntil(Duration timeout, Duration interval, BooleanSupplier condition) {
     long deadlineNanos = System.nanoTime() + timeout.toNanos();
     while (!condition.getAsBoolean()) {
       if (System.nanoTime() - deadlineNanos >= 0) {
         return false;
       }
-      sleep(INTERVAL);
+      sleep(interval);
     }
     return true;
   }

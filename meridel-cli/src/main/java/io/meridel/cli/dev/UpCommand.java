@@ -84,10 +84,10 @@ final class UpCommand implements Callable<Integer> {
     }
     output.printf(
         Locale.ROOT,
-        "%d servers are ready after %.1f s, each with a log budget of %s; their addresses are in %s%n",
+        "%d servers are ready after %.1f s, with the settings %s; their addresses are in %s%n",
         servers.size(),
         (System.nanoTime() - startNanos) / 1e9,
-        cluster.getSpec().settings().get("logBudget"),
+        cluster.getSpec().settings(),
         cluster.getDirectory().getListingFile());
     return 0;
   }
