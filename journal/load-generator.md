@@ -45,3 +45,5 @@ one of two recorders with SIGKILL: all six subscribers ended with the same 94,13
   starts cold in every trial unless `--log-budget` keeps its processes, which biases the comparison against it.
 - The merge benchmark first took the stored size of a message from `log.usedBytes`. A backlog of 207 MB changed that by
   0, because it counts preallocated segments. It now bisects each file for the end of its written part.
+- Kafka delivered 45,314 of 50,000 msg/s in a 5 s trial although its p99 was 28 ms: the last delivery came half a
+  second late, which matches the default `replica.fetch.wait.max.ms`. The benchmark sets it to 50.

@@ -83,10 +83,7 @@ record MergeAnalysis(
             .mapToLong(
                 source -> carriedBytes.getOrDefault(NetworkFaults.formatSitePair(source, site), 0L))
             .sum();
-    return new MergeResult.SiteTraffic(
-        site,
-        receivedBytes,
-        Math.round((scenario.messagesPerSide() + liveCount) * storedBytesPerMessage));
+    return new MergeResult.SiteTraffic(site, receivedBytes, scenario.messagesPerSide() + liveCount);
   }
 
   private Stream<AgentRecord.Sent> selectSent(Predicate<String> isSelectedSite) {

@@ -42,10 +42,11 @@ record MergeResult(
       lines.add(
           String.format(
               Locale.ROOT,
-              "wide-area bytes into %s: %,d, %.3f times the stored size of what it lacked",
+              "wide-area bytes into %s: %,d, %.3f times the stored size of what it lacked, %.3f times the payloads",
               site.site,
               site.receivedBytes,
-              (double) site.receivedBytes / site.lackedBytes));
+              site.receivedBytes / (site.lackedCount * storedBytesPerMessage),
+              site.receivedBytes / (site.lackedCount * live.meanPayloadBytes())));
     }
     lines.add(
         String.format(
@@ -53,6 +54,9 @@ record MergeResult(
             "peak heap: %.0f MB; live p99 between servers that stayed connected: %.1f ms",
             peakHeapBytes / 1e6,
             live.p99Ms()));
+    if (!hasConverged) {
+      return String.join("\n", lines) + "\nthe sides did not converge within --timeout";
+    }
     lines.add(
         String.format(Locale.ROOT, "caught up %.2f s after the heal", catchUpSeconds)
             + (idealSeconds == 0
@@ -62,13 +66,10 @@ record MergeResult(
                     ", %.2f times the links' limit of %.2f s",
                     catchUpSeconds / idealSeconds,
                     idealSeconds)));
-    lines.add(
-        hasConverged
-            ? String.format(Locale.ROOT, "merge rate: %.0f msg/s", mergeRatePerSecond)
-            : "the sides did not converge within --timeout");
+    lines.add(String.format(Locale.ROOT, "merge rate: %.0f msg/s", mergeRatePerSecond));
     return String.join("\n", lines);
   }
 
-  /** What entered a site over wide-area links in the live phase, and the least that had to. */
-  record SiteTraffic(String site, long receivedBytes, long lackedBytes) {}
+  /** What entered a site over wide-area links in the live phase, and the messages that had to. */
+  record SiteTraffic(String site, long receivedBytes, long lackedCount) {}
 }

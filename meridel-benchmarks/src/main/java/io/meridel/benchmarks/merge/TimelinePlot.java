@@ -20,7 +20,8 @@ final class TimelinePlot {
   private final int healSecond;
 
   private TimelinePlot(Timeline timeline, int healSecond) {
-    this.points = timeline.points();
+    // The seconds after the last send have no latency.
+    this.points = timeline.points().stream().filter(point -> point.scheduledCount() > 0).toList();
     this.healSecond = healSecond;
   }
 
