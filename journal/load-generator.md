@@ -47,3 +47,5 @@ one of two recorders with SIGKILL: all six subscribers ended with the same 94,13
   0, because it counts preallocated segments. It now bisects each file for the end of its written part.
 - Kafka delivered 45,314 of 50,000 msg/s in a 5 s trial although its p99 was 28 ms: the last delivery came half a
   second late, which matches the default `replica.fetch.wait.max.ms`. The benchmark sets it to 50.
+  Side by side at a load average of 100, the default delivered 44,905 msg/s (p50 153 ms) and 50 delivered 47,840
+  (p50 186 ms). That noise hides any effect on latency; compare them again on an idle machine.
