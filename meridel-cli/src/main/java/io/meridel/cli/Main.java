@@ -1,5 +1,9 @@
 package io.meridel.cli;
 
+import io.meridel.cli.admin.DrainCommand;
+import io.meridel.cli.admin.LogCommand;
+import io.meridel.cli.admin.RosterCommand;
+import io.meridel.cli.admin.SubscriptionsCommand;
 import io.meridel.cli.bench.BenchCommand;
 import io.meridel.cli.bench.hosts.HostsCommand;
 import io.meridel.cli.demo.DemoCommand;
@@ -42,6 +46,10 @@ public final class Main {
           ConfigCommand.class,
           CertificateCommand.class,
           UserCommand.class,
+          RosterCommand.class,
+          DrainCommand.class,
+          SubscriptionsCommand.class,
+          LogCommand.class,
           BenchCommand.class,
           HostsCommand.class,
           CommandLine.HelpCommand.class);

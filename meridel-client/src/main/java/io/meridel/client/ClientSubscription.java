@@ -107,6 +107,8 @@ public final class ClientSubscription implements AutoCloseable {
         decoder.decode(delivery);
       } else if (event instanceof ServerFrame.ViewChange change) {
         dispatchView(change);
+      } else if (event instanceof ServerFrame.Lost lost) {
+        listener.onLost(lost.range(), new Token(clusterId, lost.cursor()));
       }
       if (!closed) {
         processedCursor = event.computeCursorAfter();

@@ -1,5 +1,8 @@
 package io.meridel.client;
 
+import io.meridel.wire.client.LostRange;
+import io.meridel.wire.client.Token;
+
 /**
  * Receives a subscription's events, one at a time and in order. A callback may block, which slows
  * only its own subscription. One that throws ends the subscription.
@@ -10,6 +13,15 @@ public interface SubscriptionListener {
   void onMessage(Message message);
 
   default void onView(View view) {}
+
+  /**
+   * An operator declared {@code range} lost, and later messages may depend on it. Its subjects are
+   * unknown, so every subscription is told. The default logs a warning.
+   */
+  default void onLost(LostRange range, Token cursor) {
+    System.getLogger(SubscriptionListener.class.getName())
+        .log(System.Logger.Level.WARNING, "messages are declared lost: " + range);
+  }
 
   /** Every event received so far has been passed on: the time to flush or to commit a cursor. */
   default void onDrained() {}

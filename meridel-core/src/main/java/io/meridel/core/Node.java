@@ -1,5 +1,6 @@
 package io.meridel.core;
 
+import io.meridel.core.admin.Administration;
 import io.meridel.wire.Batch;
 import io.meridel.wire.CausalOrder;
 import io.meridel.wire.Frontier;
@@ -72,6 +73,9 @@ public interface Node {
   void awaitComponent(Runnable action);
 
   NodeStatus getStatus();
+
+  /** Returns the operator's commands and the durable subscriptions. */
+  Administration getAdministration();
 
   /** An app in a group, and the name of its server. */
   record GroupMember(String name, String server) {}

@@ -1,5 +1,6 @@
 package io.meridel.core;
 
+import io.meridel.core.admin.Administration;
 import io.meridel.core.link.Links;
 import io.meridel.core.link.Peer;
 import io.meridel.core.log.Log;
@@ -88,6 +89,7 @@ public final class ProtocolNode implements Node {
     parts.groups.tick(parts.publishing);
     parts.barrier.tick();
     parts.retention.tick();
+    parts.administration.tick();
     statusReporter.tick();
   }
 
@@ -103,7 +105,8 @@ public final class ProtocolNode implements Node {
         parts.publishing.getPublishRate(),
         parts.election.getLeaderId(),
         parts.election.getCell(),
-        parts.election.isSolitary());
+        parts.election.isSolitary(),
+        parts.administration.drain.isLeaving());
   }
 
   @Override
@@ -120,6 +123,11 @@ public final class ProtocolNode implements Node {
     switch (frame) {
       case PeerFrame.Ping ping -> parts.links.onPing(peer, ping);
       case PeerFrame.Preconnect _ -> {}
+      case PeerFrame.DrainQuery _,
+          PeerFrame.DrainProgress _,
+          PeerFrame.LossQuery _,
+          PeerFrame.LossAnswer _ ->
+          parts.administration.onFrame(peer, frame);
       case PeerFrame.Transfer transfer -> parts.replicator.onTransfer(peer, transfer);
       case PeerFrame.Fetch fetch -> parts.replicator.onFetch(peer, fetch);
       case PeerFrame.Credit credit -> parts.replicator.onCredit(peer, credit);
@@ -223,6 +231,11 @@ public final class ProtocolNode implements Node {
   @Override
   public Runnable joinGroup(String group, String name, Consumer<List<GroupMember>> listener) {
     return parts.groups.join(group, name, listener);
+  }
+
+  @Override
+  public Administration getAdministration() {
+    return parts.administration;
   }
 
   @Override

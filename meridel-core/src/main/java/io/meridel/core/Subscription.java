@@ -1,6 +1,7 @@
 package io.meridel.core;
 
 import io.meridel.wire.Frontier;
+import io.meridel.wire.client.LostRange;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 
@@ -59,6 +60,9 @@ public interface Subscription {
   record ViewChange(
       boolean transitional, long viewId, List<String> members, boolean partial, Frontier cursor)
       implements Event {}
+
+  /** Messages that an operator declared lost. Their successors follow without them. */
+  record Lost(LostRange range, Frontier cursor) implements Event {}
 
   /** The last event: messages after the cursor are no longer on this server. */
   record Trimmed(Frontier earliestCursor) implements Event {}

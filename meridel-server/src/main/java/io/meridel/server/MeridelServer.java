@@ -3,6 +3,7 @@ package io.meridel.server;
 import io.meridel.core.ProtocolNode;
 import io.meridel.core.log.LogConfig;
 import io.meridel.core.log.SegmentedLog;
+import io.meridel.server.admin.OperatorCommands;
 import io.meridel.server.config.Address;
 import io.meridel.server.config.LocalConfig;
 import io.meridel.server.config.ServerConfig;
@@ -118,6 +119,7 @@ public final class MeridelServer implements AutoCloseable {
         new SessionServices(
             new ServerContext(config, loop, io, authenticator, status::collectJson));
     sessions = services;
+    new OperatorCommands(config, loop).registerWith(services.getAdminCommands());
     resourceClosers.push(services::close);
     // The transport flushes before the sessions' hooks, for latency, and again for what they send.
     loop.addCycleHook(transport::flush);

@@ -9,7 +9,11 @@ public record ProducerId(long high, long low) implements Comparable<ProducerId> 
 
   /** Generates the id under which one start of a server publishes control records. */
   public static ProducerId generateControl(RandomGenerator random) {
-    return new ProducerId(CONTROL_HIGH, random.nextLong());
+    return createControl(random.nextLong());
+  }
+
+  public static ProducerId createControl(long low) {
+    return new ProducerId(CONTROL_HIGH, low);
   }
 
   public static ProducerId generate(RandomGenerator random) {

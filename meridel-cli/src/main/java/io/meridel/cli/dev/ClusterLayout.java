@@ -25,6 +25,8 @@ public final class ClusterLayout {
   private final PortReservations reservations;
   private final Map<String, ServerConfig> previousServers = new HashMap<>();
 
+  private final Map<String, Integer> previousCountsBySite = new HashMap<>();
+
   private ClusterLayout(ClusterSpec spec, PortReservations reservations) {
     this.spec = spec;
     this.reservations = reservations;
@@ -37,6 +39,9 @@ public final class ClusterLayout {
     String clusterId = "dev-" + HexFormat.of().toHexDigits(new Random().nextLong());
     if (previous != null) {
       clusterId = previous.clusterId();
+      previous
+          .sites()
+          .forEach(site -> layout.previousCountsBySite.put(site.name(), site.servers().size()));
       previous.getServers().forEach(server -> layout.previousServers.put(server.id(), server));
     }
     return new ClusterConfig(
@@ -45,6 +50,23 @@ public final class ClusterLayout {
         SecurityConfig.LOOPBACK_ONLY,
         spec.settings(),
         layout.createSites());
+  }
+
+  /** Returns {@code config} with one more server at the end of {@code siteName}. */
+  static ClusterConfig addServer(
+      ClusterSpec spec, ClusterConfig config, String siteName, PortReservations reservations) {
+    List<SiteConfig> sites = new ArrayList<>();
+    for (SiteConfig site : config.sites()) {
+      List<ServerConfig> servers = new ArrayList<>(site.servers());
+      if (site.name().equals(siteName)) {
+        servers.add(
+            new ClusterLayout(spec, reservations)
+                .createServer(siteName + "-" + (servers.size() + 1)));
+      }
+      sites.add(new SiteConfig(site.name(), site.peerProxies(), servers));
+    }
+    return new ClusterConfig(
+        config.version(), config.clusterId(), config.security(), config.settings(), sites);
   }
 
   /** Returns the address of each proxy process, in the order of their indexes. */
@@ -67,7 +89,7 @@ public final class ClusterLayout {
     for (int site = 0; site < spec.siteCount(); site++) {
       String name = formatSiteName(site);
       List<ServerConfig> servers =
-          IntStream.rangeClosed(1, spec.serversPerSite())
+          IntStream.rangeClosed(1, previousCountsBySite.getOrDefault(name, spec.serversPerSite()))
               .mapToObj(number -> createServer(name + "-" + number))
               .toList();
       sites.add(new SiteConfig(name, proxiesBySite.get(site), servers));

@@ -3,6 +3,7 @@ package io.meridel.cli.dev;
 import com.fasterxml.jackson.databind.JsonNode;
 import io.meridel.cli.CommandException;
 import io.meridel.cli.dev.proxy.NetworkFaults;
+import java.io.IOException;
 import java.io.PrintWriter;
 import java.time.Duration;
 import java.util.List;
@@ -102,6 +103,28 @@ public final class DevCommand {
     for (String server : directory.openCluster().startServers(String.join(",", names))) {
       command.commandLine().getErr().println(server + " is running and still catching up");
     }
+  }
+
+  @Command(
+      name = "add",
+      description = "Start one more server, with an empty disk, for 'roster add'.")
+  void addServer(
+      @Mixin DirectoryOption directory,
+      @Parameters(paramLabel = "SITE", description = "An existing site.") String site)
+      throws IOException {
+    LocalCluster cluster = directory.openCluster();
+    String server = cluster.addServer(site);
+    cluster.startServers(server);
+    command.commandLine().getOut().println(server);
+    command
+        .commandLine()
+        .getErr()
+        .printf(
+            "%s is not in the roster yet: meridel roster add --server %s --config %s %s%n",
+            server,
+            cluster.describeServer(cluster.getTopology().resolveServers(site).getFirst()).client(),
+            cluster.getDirectory().getConfigFile(),
+            server);
   }
 
   @Command(name = "pause", description = "Suspend servers with SIGSTOP.")

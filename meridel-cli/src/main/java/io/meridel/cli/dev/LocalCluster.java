@@ -39,8 +39,8 @@ public final class LocalCluster {
 
   private final ClusterDirectory directory;
   private final ClusterSpec spec;
-  private final ClusterConfig config;
-  private final Topology topology;
+  private volatile ClusterConfig config;
+  private volatile Topology topology;
   private final ProcessTable processes;
   private final List<Address> proxies;
 
@@ -173,6 +173,30 @@ public final class LocalCluster {
     return waitForStatus(servers, SETTLE_TIMEOUT, LocalCluster::isReady);
   }
 
+  /**
+   * Adds a stopped server with an empty disk to the cluster file, not to the roster. Returns its
+   * id.
+   */
+  public synchronized String addServer(String site) throws IOException {
+    topology.resolveSites(site);
+    try (PortReservations reservations = new PortReservations()) {
+      directory.runLocked(
+          () -> {
+            config =
+                ClusterLayout.addServer(
+                    spec, ClusterConfig.read(directory.getConfigFile()), site, reservations);
+            writeConfig(config, directory);
+            Topology previous = topology;
+            topology = new Topology(config);
+            NetworkFaults.read(directory.getFaultsFile(), previous)
+                .extendTo(topology)
+                .write(directory.getFaultsFile());
+            callProxies(ProxyControl::reloadFaults);
+          });
+    }
+    return topology.resolveServers(site).getLast();
+  }
+
   /** Stops all servers and proxies, and keeps the data. */
   public synchronized void stop() {
     directory.runLocked(processes::stopAllProcesses);
@@ -224,6 +248,13 @@ public final class LocalCluster {
     }
   }
 
+  /** Returns whether the server is in a view of the whole roster, or is retired. */
+  private static boolean hasFinalView(JsonNode status) {
+    return status.path("refusalReason").asText().equals("retired")
+        || (!status.isMissingNode()
+            && hasView(status, status.path("roster").findValuesAsText("name")));
+  }
+
   private static boolean hasView(JsonNode status, List<String> servers) {
     return status
         .at("/view/members")
@@ -248,13 +279,16 @@ public final class LocalCluster {
       previous.processes.stopAllProcesses();
       previousConfig = previous.config;
     }
+    writeConfig(ClusterLayout.createConfig(spec, previousConfig, reservations), directory);
+    StateFiles.write(directory.getSpecFile(), spec);
+  }
+
+  private static void writeConfig(ClusterConfig config, ClusterDirectory directory) {
     try {
-      ClusterLayout.createConfig(spec, previousConfig, reservations)
-          .write(directory.getConfigFile());
+      config.write(directory.getConfigFile());
     } catch (IOException e) {
       throw new UncheckedIOException(e);
     }
-    StateFiles.write(directory.getSpecFile(), spec);
   }
 
   private void startAllProcesses() {
@@ -264,7 +298,7 @@ public final class LocalCluster {
       List<String> servers = topology.getServers();
       launchServers(servers);
       requireStatus(servers, "ready", LocalCluster::isReady);
-      waitForStatus(servers, SETTLE_TIMEOUT, status -> hasView(status, servers));
+      waitForStatus(servers, SETTLE_TIMEOUT, LocalCluster::hasFinalView);
     } catch (RuntimeException e) {
       processes.stopAllProcesses();
       throw e;

@@ -5,6 +5,7 @@ import io.meridel.client.MeridelException;
 import io.meridel.client.Message;
 import io.meridel.client.SubscriptionListener;
 import io.meridel.client.View;
+import io.meridel.wire.client.LostRange;
 import io.meridel.wire.client.Token;
 import java.io.BufferedWriter;
 import java.io.IOException;
@@ -81,6 +82,22 @@ final class EventPrinter implements SubscriptionListener {
                     + view.id()
                     + " "
                     + view.members());
+          }
+        });
+    lastEventNanos = System.nanoTime();
+  }
+
+  @Override
+  public synchronized void onLost(LostRange range, Token cursor) {
+    if (finished.isDone()) {
+      return;
+    }
+    runOutput(
+        () -> {
+          if (jsonWriter != null) {
+            jsonWriter.writeLoss(range, cursor);
+          } else {
+            writeTextLine("# lost " + range);
           }
         });
     lastEventNanos = System.nanoTime();

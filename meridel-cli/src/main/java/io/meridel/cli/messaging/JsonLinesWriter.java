@@ -5,6 +5,8 @@ import com.fasterxml.jackson.core.JsonGenerator;
 import io.meridel.client.Message;
 import io.meridel.client.PublishOutcome;
 import io.meridel.client.View;
+import io.meridel.wire.client.LostRange;
+import io.meridel.wire.client.Token;
 import io.meridel.wire.message.Header;
 import java.io.BufferedOutputStream;
 import java.io.IOException;
@@ -80,6 +82,16 @@ final class JsonLinesWriter {
     writeNames("members", view.members());
     generator.writeBooleanField("partial", view.partial());
     generator.writeStringField("cursor", view.cursor().toString());
+    endLine();
+  }
+
+  void writeLoss(LostRange range, Token cursor) throws IOException {
+    generator.writeStartObject();
+    generator.writeStringField("type", "lost");
+    generator.writeStringField(range.getKindName(), range.id());
+    generator.writeNumberField("firstSequence", range.firstSequence());
+    generator.writeNumberField("lastSequence", range.lastSequence());
+    generator.writeStringField("cursor", cursor.toString());
     endLine();
   }
 

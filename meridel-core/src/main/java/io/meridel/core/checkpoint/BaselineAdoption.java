@@ -79,6 +79,7 @@ public final class BaselineAdoption {
     }
     if (record.coversOwn()) {
       parts.groups.clearMemberships();
+      parts.administration.durableSubscriptions.clearShared();
     }
     record.controlRecords().forEach(parts::applyControlRecord);
     resume(record.firstStagedIndex(), journalIndex + 1);

@@ -8,6 +8,7 @@ import io.meridel.core.stream.MessageCounts;
 import io.meridel.core.stream.StreamState;
 import io.meridel.core.stream.StreamTable;
 import io.meridel.wire.Batch;
+import io.meridel.wire.ControlRecord;
 import io.meridel.wire.Frontier;
 import java.util.ArrayList;
 import java.util.LinkedHashMap;
@@ -99,10 +100,15 @@ public final class Deliverer {
    * Delivers one batch of each stream in turn, so that the streams of a backlog advance together.
    */
   public void runCycle() {
-    if (queues.isEmpty() || paused) {
+    ControlRecord.LostStreamRange loss = rule.findDueLoss();
+    if ((queues.isEmpty() && loss == null) || paused) {
       return;
     }
     List<DeliveredBatch> batches = new ArrayList<>();
+    if (loss != null) {
+      batches.add(state.skip(loss));
+      context.wakeAt(context.getNow());
+    }
     int runCount = 0;
     boolean progressed = true;
     while (progressed
@@ -138,7 +144,12 @@ public final class Deliverer {
           new JournalRecord.Delivered(batches),
           () -> {
             batches.forEach(
-                batch -> streams.get(batch.stream()).advanceDelivered(batch.lastSequence()));
+                batch -> {
+                  StreamState stream = streams.get(batch.stream());
+                  // A lost range has no batch whose sync would advance the durable prefix.
+                  stream.advanceDurable(batch.lastSequence());
+                  stream.advanceDelivered(batch.lastSequence());
+                });
             counts.setDeliveredCount(loggedCount);
           });
     }

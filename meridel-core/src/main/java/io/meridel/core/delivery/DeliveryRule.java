@@ -10,6 +10,7 @@ import io.meridel.core.runtime.Context;
 import io.meridel.core.stream.StreamState;
 import io.meridel.core.stream.StreamTable;
 import io.meridel.wire.BatchHeader;
+import io.meridel.wire.ControlRecord;
 import io.meridel.wire.Frontier;
 import io.meridel.wire.ProducerId;
 import io.meridel.wire.ProducerRun;
@@ -45,10 +46,17 @@ public final class DeliveryRule {
   private final Links links;
   private final CurrentView view;
   private final Budget budget;
+  private final DeclaredLosses losses;
   private Frontier viewGrant = Frontier.EMPTY;
 
   public DeliveryRule(
-      Context context, StreamTable streams, Links links, CurrentView view, Budget budget) {
+      Context context,
+      StreamTable streams,
+      Links links,
+      CurrentView view,
+      Budget budget,
+      DeclaredLosses losses) {
+    this.losses = losses;
     this.context = context;
     this.streams = streams;
     this.links = links;
@@ -75,7 +83,11 @@ public final class DeliveryRule {
     // Admission to a shared stream already ensures that dependencies cover the producer's order.
     ProducerRun firstRun = header.runs().getFirst();
     if (header.sideStream()
-        && context.getLog().getProducerMark(firstRun.producer()) < firstRun.firstSequence() - 1) {
+        && context.getLog().getProducerMark(firstRun.producer()) < firstRun.firstSequence() - 1
+        && !losses.covers(
+            firstRun.producer(),
+            context.getLog().getProducerMark(firstRun.producer()) + 1,
+            firstRun.firstSequence() - 1)) {
       return new ProducerGap(firstRun.producer(), firstRun.firstSequence() - 1);
     }
     if (!hasSecondCopy(queue.getStream(), entry)) {
@@ -92,6 +104,11 @@ public final class DeliveryRule {
                 > Math.max(viewGrant.get(header.stream()), queue.getStream().getStable())
         ? new Paced()
         : null;
+  }
+
+  /** Returns a range that is declared lost and is next in its stream, or null. */
+  ControlRecord.@Nullable LostStreamRange findDueLoss() {
+    return losses.findDue(streams, context.getLog());
   }
 
   /** Returns whether this view's own traffic or a cut waits for the batch. */

@@ -10,6 +10,7 @@ import io.meridel.core.stream.StreamTable;
 import io.meridel.wire.BatchHeader;
 import io.meridel.wire.ControlRecord;
 import io.meridel.wire.Frontier;
+import io.meridel.wire.Ids;
 import io.meridel.wire.ProducerRun;
 import java.util.ArrayList;
 import java.util.Collections;
@@ -65,6 +66,16 @@ public final class DeliveryState {
     return batch;
   }
 
+  /** Passes over a range that is declared lost. */
+  DeliveredBatch skip(ControlRecord.LostStreamRange range) {
+    context.logWarning(
+        "passing over messages %d..%d of stream %s, which an operator has declared lost"
+            .formatted(range.firstSequence(), range.lastSequence(), Ids.format(range.stream())));
+    DeliveredBatch batch = DeliveredBatch.createLoss(range);
+    replay(batch, context.getLog().getJournalEnd());
+    return batch;
+  }
+
   /** Applies a delivery from the journal record at {@code journalIndex} again. */
   public void replay(DeliveredBatch batch, long journalIndex) {
     Log log = context.getLog();
@@ -88,7 +99,7 @@ public final class DeliveryState {
         (run, sequence, duplicateCount) -> {
           counts.addRun(
               batch.stream(), sequence, run.count(), control ? run.count() : duplicateCount);
-          if (control) {
+          if (control && !batch.isLoss()) {
             int offset = (int) (sequence - batch.firstSequence());
             batch
                 .controlRecords()

@@ -2,6 +2,7 @@ package io.meridel.core.journal;
 
 import io.meridel.wire.ControlRecord;
 import io.meridel.wire.Frontier;
+import io.meridel.wire.ProducerId;
 import io.meridel.wire.ProducerRun;
 import java.util.List;
 
@@ -20,6 +21,29 @@ public record DeliveredBatch(
     List<ProducerRun> runs,
     List<Integer> duplicateCounts,
     List<ControlRecord> controlRecords) {
+  /** The producer of the placeholder run for a lost range. No server publishes under it. */
+  private static final ProducerId LOSS_PRODUCER = ProducerId.createControl(0);
+
+  /** Creates the delivery that passes over {@code range}. The log has no batch for it. */
+  public static DeliveredBatch createLoss(ControlRecord.LostStreamRange range) {
+    ProducerRun run =
+        new ProducerRun(
+            LOSS_PRODUCER, 1, Math.toIntExact(range.lastSequence() - range.firstSequence() + 1));
+    return new DeliveredBatch(
+        range.stream(),
+        range.firstSequence(),
+        range.lastSequence(),
+        range.firstSequence() == 1 ? range.opening() : Frontier.EMPTY,
+        List.of(run),
+        List.of(),
+        List.of(range));
+  }
+
+  /** Returns whether this passes over a lost range instead of delivering a batch. */
+  public boolean isLoss() {
+    return runs.getFirst().producer().equals(LOSS_PRODUCER);
+  }
+
   public int getDuplicateCount(int runIndex) {
     return duplicateCounts.isEmpty() ? 0 : duplicateCounts.get(runIndex);
   }

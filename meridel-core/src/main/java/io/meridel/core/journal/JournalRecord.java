@@ -71,4 +71,22 @@ public record JournalRecord(JournalPosition before, Event event) {
       List<StreamState.Snapshot> streams,
       List<ControlRecord> controlRecords)
       implements Event {}
+
+  /** This server's copy of a durable subscription is created or advanced. */
+  @Tag(20)
+  public record DurableStored(ControlRecord.DurableCopy copy) implements Event {}
+
+  /**
+   * This server's copy is deleted, and it asks for the deletion of the copies {@code remoteIds}.
+   */
+  @Tag(21)
+  public record DurableDeleted(String name, List<Long> remoteIds) implements Event {}
+
+  /** This server drains together with {@code leavingServers}, or no longer if that is empty. */
+  @Tag(22)
+  public record DrainChanged(List<Long> leavingServers) implements Event {}
+
+  /** {@code budgetBytes} applies for as long as the cluster file says {@code configuredBytes}. */
+  @Tag(23)
+  public record BudgetChanged(long budgetBytes, long configuredBytes) implements Event {}
 }

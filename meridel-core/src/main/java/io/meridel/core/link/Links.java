@@ -89,6 +89,7 @@ public final class Links {
   public void tick(ServerState state) {
     if (state.cell() != ownState.cell()
         || state.ready() != ownState.ready()
+        || state.leaving() != ownState.leaving()
         || (state.freePermille() == 0) != (ownState.freePermille() == 0)) {
       peers.values().forEach(Peer::schedulePing);
     }
@@ -181,6 +182,11 @@ public final class Links {
         : peer == null ? ServerState.UNKNOWN : peer.getState();
   }
 
+  /** Returns whether this server or a neighbour is draining or retired. */
+  public boolean isLeaving(long server) {
+    return roster.isRetired(server) || getState(server).leaving();
+  }
+
   /** Returns this server's index among the roster's servers of its site. */
   public int getRank() {
     return Math.max(
@@ -231,7 +237,10 @@ public final class Links {
 
   private static boolean isFit(Peer peer) {
     ServerState state = peer.getState();
-    return peer.isLive() && state.ready() && state.syncDelayMillis() < 4 * SLOW_SYNC_MILLIS;
+    return peer.isLive()
+        && state.ready()
+        && !state.leaving()
+        && state.syncDelayMillis() < 4 * SLOW_SYNC_MILLIS;
   }
 
   /** Applies each preference in turn, unless it would leave nobody. */
@@ -245,6 +254,7 @@ public final class Links {
     }
     members.sort(null);
     retainIfAny(members, roster::contains);
+    retainIfAny(members, server -> !isLeaving(server));
     retainIfAny(members, server -> getState(server).ready());
     retainIfAny(members, server -> !getState(server).solitary());
     // A disk is slow only relative to the others, so that a busy site keeps its roles.

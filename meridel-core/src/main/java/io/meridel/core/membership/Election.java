@@ -100,6 +100,9 @@ public final class Election {
           && context.getNow() > leadUntil
           && backbone.isReplaceableBy(best.getState().cell())) {
         follow(best);
+      } else if (isLeaving()
+          && followers.stream().anyMatch(peer -> !links.isLeaving(peer.getId()))) {
+        resign();
       }
       return;
     }
@@ -138,10 +141,11 @@ public final class Election {
                     peer.getState().leader() == Ids.NONE
                         || (peer.getState().leader() != peer.getId()
                             && !isLiveLeader(peer.getState().leader())))
-            .filter(peer -> peer.getId() < context.getSelfId())
+            .filter(peer -> peer.getId() < context.getSelfId() && !links.isLeaving(peer.getId()))
             .count();
     boolean leaderExists = links.getLiveSitePeers().stream().anyMatch(Peer::isLeader);
-    return (leaderExists ? 2 * handshake : 0) + Math.min(lowerCount, 3) * handshake;
+    long leavingDelay = isLeaving() ? 6 * handshake : 0;
+    return leavingDelay + (leaderExists ? 2 * handshake : 0) + Math.min(lowerCount, 3) * handshake;
   }
 
   private boolean isLiveLeader(long server) {
@@ -164,6 +168,18 @@ public final class Election {
     }
     return context.getAge(unbridgedSince)
         > 2 * summaries.getReportInterval() + STAGGER + links.getRank() * STAGGER / 2;
+  }
+
+  private boolean isLeaving() {
+    return links.isLeaving(context.getSelfId());
+  }
+
+  /** Lets a follower take over from a server that is draining or retired. */
+  private void resign() {
+    backbone.setOwnCell(Ids.NONE);
+    cell = Ids.NONE;
+    followers = List.of();
+    leaderlessSince = context.getNow();
   }
 
   private void follow(Peer newLeader) {

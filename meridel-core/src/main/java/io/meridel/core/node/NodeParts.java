@@ -2,7 +2,9 @@ package io.meridel.core.node;
 
 import io.meridel.core.BatchEncoder;
 import io.meridel.core.Network;
+import io.meridel.core.admin.Administration;
 import io.meridel.core.delivery.ComponentBarrier;
+import io.meridel.core.delivery.DeclaredLosses;
 import io.meridel.core.delivery.Deliverer;
 import io.meridel.core.delivery.DeliveryRule;
 import io.meridel.core.delivery.DeliveryState;
@@ -66,6 +68,8 @@ public final class NodeParts {
   public final Stability stability;
   public final ComponentBarrier barrier;
   public final RetentionParts retention;
+  public final DeclaredLosses losses = new DeclaredLosses();
+  public final Administration administration;
 
   public NodeParts(Context context, Network network, BatchEncoder encoder) {
     this.context = context;
@@ -78,7 +82,7 @@ public final class NodeParts {
     groups = new Groups(context, roster, view);
     subscriptions = new Subscriptions(context, journal, streams, roster, view);
     deliveryState = new DeliveryState(context, streams, counts, this::applyControlRecord);
-    DeliveryRule deliveryRule = new DeliveryRule(context, streams, links, view, budget);
+    DeliveryRule deliveryRule = new DeliveryRule(context, streams, links, view, budget, losses);
     deliverer = new Deliverer(context, streams, journal, deliveryRule, deliveryState, counts);
     grantPolicy = new GrantPolicy(context, streams, subscriptions);
     replicator = new Replicator(context, streams, links, syncQueue, deliverer, budget);
@@ -87,7 +91,7 @@ public final class NodeParts {
             context, roster, links, streams, view, budget, custody, replicator, encoder);
     summaries = new Summaries(context, roster, streams, journal, view, grantPolicy);
     readiness = new Readiness(context, roster, links, journal, view, summaries);
-    admission = new Admission(services, journal, readiness);
+    admission = new Admission(services, journal, readiness, losses);
     sequencer = new Sequencer(services);
     publishing = new Publishing(services, admission, sequencer);
     backbone = new Backbone(context, links, streams);
@@ -99,10 +103,13 @@ public final class NodeParts {
     stability = new Stability(services, counts, summaries, backbone, election, exchange);
     barrier = new ComponentBarrier(services, summaries, exchange);
     retention = new RetentionParts(this);
+    administration = new Administration(this);
   }
 
   public void applyControlRecord(ControlRecord record) {
     roster.apply(record);
     groups.apply(record);
+    losses.apply(record);
+    administration.apply(record);
   }
 }

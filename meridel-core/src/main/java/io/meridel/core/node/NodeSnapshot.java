@@ -1,5 +1,6 @@
 package io.meridel.core.node;
 
+import io.meridel.core.admin.Administration;
 import io.meridel.core.journal.JournalPosition;
 import io.meridel.core.journal.JournalRecord;
 import io.meridel.core.stream.MessageCounts;
@@ -13,7 +14,7 @@ import java.util.List;
 /**
  * The state in a checkpoint. With the producer marks, it is all that outlives trimming.
  *
- * @param controlRecords the records that restore the roster and the groups
+ * @param controlRecords the records that restore the replicated state
  */
 public record NodeSnapshot(
     boolean established,
@@ -24,13 +25,16 @@ public record NodeSnapshot(
     MessageCounts.Snapshot counts,
     List<ControlRecord> controlRecords,
     List<StreamRange> custody,
-    RetentionParts.Snapshot retention) {
+    RetentionParts.Snapshot retention,
+    Administration.Snapshot administration) {
   public static final Codec<NodeSnapshot> CODEC = Codec.derive(NodeSnapshot.class);
 
   /** Captures the state as of the log's appended position. */
   public static NodeSnapshot capture(NodeParts parts) {
     List<ControlRecord> controlRecords = new ArrayList<>(parts.roster.listChanges());
     controlRecords.addAll(parts.groups.listMemberships());
+    controlRecords.addAll(parts.losses.listRecords());
+    controlRecords.addAll(parts.administration.listRecords());
     return new NodeSnapshot(
         parts.readiness.isEstablished(),
         parts.journal.getHead(),
@@ -40,7 +44,8 @@ public record NodeSnapshot(
         parts.counts.createSnapshot(),
         controlRecords,
         parts.custody.createSnapshot(parts.retention.baselines),
-        parts.retention.createSnapshot());
+        parts.retention.createSnapshot(),
+        parts.administration.createSnapshot());
   }
 
   void restore(NodeParts parts) {
@@ -54,5 +59,6 @@ public record NodeSnapshot(
     controlRecords.forEach(parts::applyControlRecord);
     custody.forEach(parts.custody::addRange);
     parts.retention.restore(retention);
+    parts.administration.restore(administration);
   }
 }

@@ -33,6 +33,7 @@ public final class Recovery implements Log.Replay {
       parts.retention.baselines.writeCheckpoint();
     }
     parts.installer.start();
+    parts.administration.completeRecovery();
   }
 
   @Override
@@ -73,6 +74,11 @@ public final class Recovery implements Log.Replay {
       case JournalRecord.BaselineAdvanced baseline ->
           parts.retention.baselines.restore(baseline.checkpoint());
       case JournalRecord.BaselineAdopted adopted -> parts.retention.adoption.apply(adopted, index);
+      case JournalRecord.DurableStored _,
+          JournalRecord.DurableDeleted _,
+          JournalRecord.DrainChanged _,
+          JournalRecord.BudgetChanged _ ->
+          parts.administration.replay(event);
       case JournalRecord.Flushed _, JournalRecord.Abandoned _, JournalRecord.MarksStaged _ -> {}
     }
     parts.journal.advanceHead(index, event);

@@ -6,6 +6,7 @@ import io.meridel.wire.ServerInfo;
 import java.util.ArrayList;
 import java.util.Collection;
 import java.util.Collections;
+import java.util.Comparator;
 import java.util.HashSet;
 import java.util.LinkedHashSet;
 import java.util.List;
@@ -22,13 +23,16 @@ import org.jspecify.annotations.Nullable;
 public final class Roster {
   private final Map<Long, ServerInfo> known = new TreeMap<>();
   private final Set<ControlRecord> changes = new LinkedHashSet<>();
-  private final Set<Long> retired = new HashSet<>();
+  private final Set<Long> configuredIds;
+  private final Set<Long> retired = new TreeSet<>();
+  private final Set<Long> drained = new HashSet<>();
   private final Set<Long> members = new TreeSet<>();
   private final Map<String, List<Long>> membersBySite = new TreeMap<>();
   private long digest;
 
   public Roster(List<ServerInfo> configured) {
     configured.forEach(server -> known.put(server.computeId(), server));
+    configuredIds = Set.copyOf(known.keySet());
     rebuildMembers();
   }
 
@@ -40,7 +44,9 @@ public final class Roster {
   /** Applies a delivered record. Records of other kinds and repeated records have no effect. */
   public void apply(ControlRecord record) {
     switch (record) {
-      case ControlRecord.AddServer add -> known.putIfAbsent(add.server().computeId(), add.server());
+      case ControlRecord.AddServer add ->
+          known.merge(add.server().computeId(), add.server(), this::selectEntry);
+      case ControlRecord.CustodyReplaced replaced -> drained.add(Ids.hashName(replaced.name()));
       case ControlRecord.RetireServer retire -> retired.add(Ids.hashName(retire.name()));
       default -> {
         return;
@@ -61,6 +67,11 @@ public final class Roster {
 
   public boolean isRetired(long server) {
     return retired.contains(server);
+  }
+
+  /** Returns the retired servers that may hold messages with only one other copy, or none. */
+  public List<Long> listUndrained() {
+    return retired.stream().filter(server -> !drained.contains(server)).toList();
   }
 
   /** Returns a current or retired server, or null. */
@@ -94,6 +105,15 @@ public final class Roster {
 
   public long getDigest() {
     return digest;
+  }
+
+  /** The cluster file has precedence. Concurrent additions of one name agree on the lower entry. */
+  private ServerInfo selectEntry(ServerInfo current, ServerInfo added) {
+    Comparator<ServerInfo> order =
+        Comparator.comparing(ServerInfo::site).thenComparing(ServerInfo::address);
+    return configuredIds.contains(current.computeId()) || order.compare(current, added) <= 0
+        ? current
+        : added;
   }
 
   private void rebuildMembers() {

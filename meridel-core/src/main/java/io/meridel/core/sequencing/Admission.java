@@ -2,6 +2,7 @@ package io.meridel.core.sequencing;
 
 import static io.meridel.core.runtime.Context.SECOND;
 
+import io.meridel.core.delivery.DeclaredLosses;
 import io.meridel.core.journal.Journal;
 import io.meridel.core.link.Links;
 import io.meridel.core.link.Peer;
@@ -30,6 +31,8 @@ public final class Admission {
   private final CurrentView view;
   private final Budget budget;
   private final Readiness readiness;
+  private final DeclaredLosses losses;
+  private boolean draining;
 
   /** The tokens of runs acknowledged here that are not held, and not yet delivered here. */
   private Frontier acknowledged = Frontier.EMPTY;
@@ -37,7 +40,9 @@ public final class Admission {
   private Frontier dependencies = Frontier.EMPTY;
   private @Nullable Frontier dependenciesBase;
 
-  public Admission(Sequencer.Services services, Journal journal, Readiness readiness) {
+  public Admission(
+      Sequencer.Services services, Journal journal, Readiness readiness, DeclaredLosses losses) {
+    this.losses = losses;
     this.context = services.context();
     this.roster = services.roster();
     this.links = services.links();
@@ -53,6 +58,9 @@ public final class Admission {
     if (roster.isRetired(context.getSelfId())) {
       return RefusalReason.RETIRED;
     }
+    if (draining) {
+      return RefusalReason.DRAINING;
+    }
     if (!readiness.isReady()) {
       return RefusalReason.CATCHING_UP;
     }
@@ -64,12 +72,17 @@ public final class Admission {
           ? RefusalReason.NO_SECOND_SERVER
           : null;
     }
+    boolean hasSecondServer = false;
     for (Peer peer : links.getLivePeers()) {
+      if (links.isLeaving(peer.getId())) {
+        continue;
+      }
+      hasSecondServer = true;
       if (peer.getState().freePermille() > 0) {
         return null;
       }
     }
-    return RefusalReason.BUDGET_FULL;
+    return hasSecondServer ? RefusalReason.BUDGET_FULL : RefusalReason.NO_SECOND_SERVER;
   }
 
   /**
@@ -82,6 +95,15 @@ public final class Admission {
           return (stream != null && stream.getLogged() >= sequence)
               || acknowledged.get(id) >= sequence;
         });
+  }
+
+  public void setDraining(boolean draining) {
+    this.draining = draining;
+  }
+
+  /** Returns whether {@code run} would be stored and then not delivered, as it is declared lost. */
+  boolean isDeclaredLost(ProducerRun run) {
+    return losses.intersects(run);
   }
 
   Budget getBudget() {

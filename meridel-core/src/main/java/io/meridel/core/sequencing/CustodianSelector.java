@@ -48,13 +48,14 @@ final class CustodianSelector {
     custodians = List.of();
   }
 
-  /** Returns this server and its live neighbours, the best custodian first. */
+  /** Returns this server and its live neighbours that are not leaving, the best custodian first. */
   List<Long> rankCandidates() {
     Map<Long, Double> scores = new TreeMap<>();
     scores.put(context.getSelfId(), computeScore(context.getSelfId(), true));
     for (Peer peer : links.getLivePeers()) {
       scores.put(peer.getId(), computeScore(peer.getId(), peer.isLocal()));
     }
+    scores.keySet().removeIf(links::isLeaving);
     return scores.entrySet().stream()
         .sorted(Map.Entry.<Long, Double>comparingByValue().reversed())
         .map(Map.Entry::getKey)
@@ -63,7 +64,8 @@ final class CustodianSelector {
 
   private boolean isFit(long server) {
     return links.getServingSiteMembers().contains(server)
-        && links.getState(server).freePermille() > 0;
+        && links.getState(server).freePermille() > 0
+        && !links.isLeaving(server);
   }
 
   /** Each criterion outweighs all later ones; the last is a random share of the free space. */

@@ -71,7 +71,8 @@ final class PublishSession implements Publisher {
       return;
     }
     RefusalReason refusal =
-        nextSequence != 0 && firstSequence != nextSequence
+        (nextSequence != 0 && firstSequence != nextSequence)
+                || admission.isDeclaredLost(new ProducerRun(producer, firstSequence, count))
             ? RefusalReason.SEQUENCE_GAP
             : admission.findRefusal();
     if (refusal != null) {

@@ -18,6 +18,7 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.function.Consumer;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /** Owns this server's stream writers, and admits the runs that other servers forward to it. */
@@ -54,6 +55,12 @@ public final class Sequencer {
   /** Returns whether this server has sealed a batch of its shared stream lately. */
   public boolean isActive() {
     return sharedWriter.isActive();
+  }
+
+  /** Returns whether this server may still append to {@code stream}. */
+  public boolean isWriting(long stream) {
+    return Stream.concat(Stream.of(sharedWriter), sideWriters.stream())
+        .anyMatch(writer -> !writer.isClosed() && writer.getTracker().getStream() == stream);
   }
 
   public void onForward(Peer sender, PeerFrame.Forward forward) {

@@ -13,8 +13,10 @@ import io.meridel.core.runtime.Context;
 import io.meridel.core.stream.StreamState;
 import io.meridel.core.stream.StreamTable;
 import io.meridel.wire.BatchHeader;
+import io.meridel.wire.ControlRecord;
 import io.meridel.wire.Frontier;
 import io.meridel.wire.Ids;
+import io.meridel.wire.client.LostRange;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.List;
@@ -121,6 +123,8 @@ final class JournalSubscription implements Subscription {
           messages
               .cursorBefore()
               .advance(messages.stream(), messages.firstSequence() + messages.count() - 1);
+    } else if (event instanceof Lost lost) {
+      eventCursor = lost.cursor();
     }
     return event;
   }
@@ -332,6 +336,7 @@ final class JournalSubscription implements Subscription {
   }
 
   private void show(ShownSet shownSet, DeliveredBatch batch, long shownViewId, long nextViewId) {
+    long coveredSequence = shownSet.getCoveredSequence(batch.stream());
     for (ShownSet.Range range : shownSet.show(batch)) {
       events.add(
           new Messages(
@@ -341,6 +346,27 @@ final class JournalSubscription implements Subscription {
               range.cursorBefore(),
               shownViewId,
               nextViewId));
+    }
+    for (int index = 0; index < batch.controlRecords().size(); index++) {
+      LostRange lost =
+          switch (batch.controlRecords().get(index)) {
+            case ControlRecord.LostStreamRange range when batch.isLoss() ->
+                new LostRange(
+                    LostRange.Kind.STREAM,
+                    Ids.format(range.stream()),
+                    Math.max(range.firstSequence(), coveredSequence + 1),
+                    range.lastSequence());
+            case ControlRecord.LostProducerRange range ->
+                new LostRange(
+                    LostRange.Kind.PRODUCER,
+                    range.producer().toString(),
+                    range.firstSequence(),
+                    range.lastSequence());
+            default -> null;
+          };
+      if (lost != null && coveredSequence < batch.lastSequence()) {
+        events.add(new Lost(lost, shownSet.getCursor()));
+      }
     }
   }
 

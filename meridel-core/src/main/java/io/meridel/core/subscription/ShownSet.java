@@ -38,6 +38,10 @@ final class ShownSet {
     return cursor;
   }
 
+  long getCoveredSequence(long stream) {
+    return covered.get(stream);
+  }
+
   boolean covers(DeliveredBatch batch) {
     return covered.get(batch.stream()) >= batch.lastSequence();
   }

@@ -11,6 +11,7 @@ import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.concurrent.Executor;
 import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.concurrent.locks.LockSupport;
+import java.util.function.BiConsumer;
 import java.util.function.Consumer;
 import java.util.function.Function;
 import org.jctools.queues.atomic.MpscUnboundedAtomicArrayQueue;
@@ -91,6 +92,14 @@ public final class NodeLoop implements Executor, AutoCloseable {
   /** Runs {@code query} as a task. An exception that it throws only fails the result. */
   public <T> CompletableFuture<T> call(Function<Node, T> query) {
     return CompletableFuture.supplyAsync(() -> query.apply(getNode()), this);
+  }
+
+  /** Runs {@code request} as a task. The result completes when that runs its second argument. */
+  public CompletableFuture<Boolean> callAndAwait(BiConsumer<Node, Runnable> request) {
+    CompletableFuture<Boolean> done = new CompletableFuture<>();
+    return CompletableFuture.runAsync(
+            () -> request.accept(getNode(), () -> done.complete(true)), this)
+        .thenCompose(_ -> done);
   }
 
   /** Adds a listener, which is called inside the node and must not call it. */

@@ -18,6 +18,7 @@ final class HeaderMapping {
   static final String ID = "id";
   static final String TOKEN = "token";
   static final String CURSOR = "cursor";
+  static final String LOST = "lost";
 
   private static final String QOS = "mqtt-qos";
   private static final String CONTENT_TYPE = "mqtt-content-type";
@@ -97,7 +98,7 @@ final class HeaderMapping {
               properties.add(
                   new BinaryProperty(
                       MqttProperties.CORRELATION_DATA, Base64.getDecoder().decode(value)));
-          case ID, TOKEN, CURSOR ->
+          case ID, TOKEN, CURSOR, LOST ->
               properties.add(new UserProperty(RENAMED_PREFIX + header.name(), value));
           default -> properties.add(new UserProperty(sanitize(header.name()), value));
         }

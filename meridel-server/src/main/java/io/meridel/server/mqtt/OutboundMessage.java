@@ -2,6 +2,7 @@ package io.meridel.server.mqtt;
 
 import io.meridel.core.Subscription;
 import io.meridel.server.session.Delivery;
+import io.meridel.wire.client.LostRange;
 import io.meridel.wire.client.Token;
 import io.meridel.wire.message.Header;
 import io.netty.handler.codec.mqtt.MqttProperties;
@@ -17,14 +18,16 @@ record OutboundMessage(
     int qos,
     List<Integer> subscriptionIds,
     Token token,
-    Token cursor) {
+    Token cursor,
+    List<LostRange> losses) {
 
   /** The QoS is the lower of the published and the granted one. */
   static OutboundMessage create(
       long clusterId,
       Delivery.Selection selection,
       Delivery.Message message,
-      TopicSubscriptions.Match match) {
+      TopicSubscriptions.Match match,
+      List<LostRange> losses) {
     List<Header> headers = Header.decodeAll(ByteBuffer.wrap(message.encodedHeaders()));
     Subscription.Messages range = selection.range();
     return new OutboundMessage(
@@ -34,7 +37,8 @@ record OutboundMessage(
         match.identifiers(),
         new Token(clusterId, selection.header().getToken(message.streamSequence())),
         new Token(
-            clusterId, range.cursorBefore().advance(range.stream(), message.streamSequence())));
+            clusterId, range.cursorBefore().advance(range.stream(), message.streamSequence())),
+        losses);
   }
 
   void write(PacketWriter writer, int packetId, boolean duplicate) {
@@ -47,6 +51,9 @@ record OutboundMessage(
       properties.add(new UserProperty(HeaderMapping.ID, message.id().toString()));
       properties.add(new UserProperty(HeaderMapping.TOKEN, token.toString()));
       properties.add(new UserProperty(HeaderMapping.CURSOR, cursor.toString()));
+      for (LostRange range : losses) {
+        properties.add(new UserProperty(HeaderMapping.LOST, range.toString()));
+      }
     }
     writer.writePublish(
         HeaderMapping.sanitize(message.subject()),

@@ -9,6 +9,7 @@ import io.meridel.server.session.Subscriber;
 import io.meridel.wire.Frontier;
 import io.meridel.wire.ProducerId;
 import io.meridel.wire.client.ErrorCode;
+import io.meridel.wire.client.LostRange;
 import io.meridel.wire.message.SubjectFilter;
 import io.netty.channel.EventLoop;
 import io.netty.handler.codec.mqtt.MqttMessageType;
@@ -32,6 +33,8 @@ import org.jspecify.annotations.Nullable;
  * the session one causal order and one cursor. While the client is away only the cursor is kept.
  */
 final class SessionReader implements Subscriber.Sink {
+  private static final int MAX_REPORTED_LOSSES = 32;
+
   private final SessionServices services;
   private final EventLoop executor;
   private final OutboundFlow flow;
@@ -44,6 +47,9 @@ final class SessionReader implements Subscriber.Sink {
   private TopicSubscriptions subscriptions = new TopicSubscriptions();
   private Subscription.Start start = new Subscription.Start.Latest();
   private @Nullable Subscriber subscriber;
+
+  /** Declared losses, which the next message reports. */
+  private final List<LostRange> unreportedLosses = new ArrayList<>();
 
   SessionReader(
       MqttServer server,
@@ -166,6 +172,10 @@ final class SessionReader implements Subscriber.Sink {
         closeIfDetached();
       } else if (delivery instanceof Delivery.Selection selection) {
         send(selection);
+      } else if (delivery instanceof Delivery.Lost(Subscription.Lost loss)) {
+        if (unreportedLosses.size() < MAX_REPORTED_LOSSES) {
+          unreportedLosses.add(loss.range());
+        }
       } else if (delivery instanceof Delivery.Failure(SessionException cause)) {
         failureHandler.accept(cause);
       }
@@ -179,7 +189,13 @@ final class SessionReader implements Subscriber.Sink {
       TopicSubscriptions.Match match = match(message);
       if (match != null) {
         flow.add(
-            OutboundMessage.create(services.getConfig().clusterId(), selection, message, match));
+            OutboundMessage.create(
+                services.getConfig().clusterId(),
+                selection,
+                message,
+                match,
+                List.copyOf(unreportedLosses)));
+        unreportedLosses.clear();
       }
     }
     flow.sendMessages();

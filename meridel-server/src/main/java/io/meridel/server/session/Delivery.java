@@ -57,6 +57,9 @@ public sealed interface Delivery {
   /** A view change. */
   record View(Subscription.ViewChange change) implements Delivery {}
 
+  /** Messages that an operator declared lost. */
+  record Lost(Subscription.Lost loss) implements Delivery {}
+
   /** The cursor passed messages that do not match. */
   record Progress(Frontier cursor) implements Delivery {}
 

@@ -106,6 +106,7 @@ final class EventReader {
         readFromCache = slot.delivery != null;
       }
       case Subscription.ViewChange change -> complete(slot, new Delivery.View(change));
+      case Subscription.Lost loss -> complete(slot, new Delivery.Lost(loss));
       case Subscription.Trimmed _ ->
           complete(
               slot,

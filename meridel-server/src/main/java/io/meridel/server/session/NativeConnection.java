@@ -131,7 +131,7 @@ public final class NativeConnection extends SimpleChannelInboundHandler<ByteBuf>
         new Login(
             hello.producer(),
             permissions,
-            new NativeRequests(services, client, output, permissions));
+            new NativeRequests(services, client, output, permissions, hello.user()));
     decoder.setMaxFrameBytes(ClientProtocol.computeMaxClientFrameBytes(config.messageLimits()));
     client.setIdleTimeout(
         ClientProtocol.IDLE_TIMEOUT_MILLIS,

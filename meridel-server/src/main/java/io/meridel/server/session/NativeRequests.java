@@ -1,6 +1,9 @@
 package io.meridel.server.session;
 
 import io.meridel.core.Node;
+import io.meridel.core.Subscription;
+import io.meridel.core.admin.AdminException;
+import io.meridel.core.admin.DurableSubscriptions;
 import io.meridel.server.loop.NodeLoop;
 import io.meridel.server.security.Permissions;
 import io.meridel.wire.Frontier;
@@ -10,6 +13,7 @@ import io.meridel.wire.client.ClientProtocol;
 import io.meridel.wire.client.ErrorCode;
 import io.meridel.wire.client.GroupMember;
 import io.meridel.wire.client.ServerFrame;
+import io.meridel.wire.message.SubjectFilter;
 import io.meridel.wire.message.Subjects;
 import java.util.HashMap;
 import java.util.List;
@@ -35,6 +39,7 @@ final class NativeRequests {
   private final NativeOutput output;
   private final Permissions permissions;
   private final Executor executor;
+  private final DurableRequests durables;
   private final Map<Long, NativeSubscription> subscriptions = new HashMap<>();
 
   /** The action that ends each request or membership. */
@@ -44,9 +49,12 @@ final class NativeRequests {
       SessionServices services,
       ClientChannel client,
       NativeOutput output,
-      Permissions permissions) {
+      Permissions permissions,
+      String user) {
     this.services = services;
     this.loop = services.getLoop();
+    this.durables =
+        new DurableRequests(loop, new DurableSubscriptions.Caller(user, permissions.admin()));
     this.client = client;
     this.output = output;
     this.permissions = permissions;
@@ -86,10 +94,13 @@ final class NativeRequests {
               id,
               () -> services.getAdminCommands().execute(permissions, request),
               json -> new ServerFrame.Json(id, json));
-      case ClientFrame.Acknowledge request ->
-          begin(request.id(), () -> rejectDurable(request.durableName()));
-      case ClientFrame.DeleteDurable request ->
-          begin(request.id(), () -> rejectDurable(request.durableName()));
+      case ClientFrame.Acknowledge(long id, String name, Frontier cursor) ->
+          ask(
+              id,
+              () -> durables.acknowledge(name, checkToken(cursor)),
+              _ -> new ServerFrame.Done(id));
+      case ClientFrame.DeleteDurable(long id, String name) ->
+          ask(id, () -> durables.delete(name), _ -> new ServerFrame.Done(id));
       case ClientFrame.Hello _, ClientFrame.Ping _, ClientFrame.Publish _ ->
           throw new MalformedDataException(
               "unexpected " + frame.getClass().getSimpleName() + " frame after the handshake");
@@ -121,17 +132,58 @@ final class NativeRequests {
   }
 
   private void subscribe(ClientFrame.Subscribe request) {
+    long id = request.id();
+    // Parsed first, so that an invalid request creates no durable subscription.
+    List<SubjectFilter> filters =
+        (request.filters().isEmpty() ? List.of("#") : request.filters())
+            .stream()
+                .map(text -> Subscriber.parseFilter(text, services.getConfig(), permissions))
+                .toList();
+    Subscription.Start start =
+        switch (request.start()) {
+          case EARLIEST -> new Subscription.Start.Earliest();
+          case LATEST -> new Subscription.Start.Latest();
+          case AFTER_CURSOR -> new Subscription.Start.After(checkToken(request.cursor()));
+        };
+    if (request.durableName().isEmpty()) {
+      openSubscription(request, filters, start);
+      return;
+    }
+    reserve(id);
+    cancellations.put(
+        id,
+        durables.attach(
+            request.durableName(),
+            start,
+            cursor -> runIfPending(id, () -> openSubscription(request, filters, cursor)),
+            cause -> runIfPending(id, () -> fail(id, cause))));
+  }
+
+  /** Thread-safe. */
+  private void runIfPending(long id, Runnable action) {
+    executor.execute(
+        () -> {
+          try {
+            if (cancellations.containsKey(id)) {
+              action.run();
+            }
+          } catch (SessionException e) {
+            fail(id, e);
+          }
+        });
+  }
+
+  private void openSubscription(
+      ClientFrame.Subscribe request, List<SubjectFilter> filters, Subscription.Start start) {
     SessionException.checkLimit(
         "subscriptions in a connection",
         subscriptions.size() + 1,
         SessionConfig.MAX_SUBSCRIPTIONS_PER_CONNECTION);
-    if (!request.durableName().isEmpty()) {
-      rejectDurable(request.durableName());
-    }
+
     subscriptions.put(
         request.id(),
         new NativeSubscription(
-            services, client, output, permissions, request, cause -> fail(request.id(), cause)));
+            services, client, output, request, filters, start, cause -> fail(request.id(), cause)));
   }
 
   private void joinGroup(ClientFrame.JoinGroup request) {
@@ -225,6 +277,7 @@ final class NativeRequests {
     ErrorCode code =
         switch (cause) {
           case SessionException failure -> failure.getCode();
+          case AdminException refusal -> refusal.getCode();
           case IllegalArgumentException _ -> ErrorCode.INVALID_REQUEST;
           default -> {
             LOG.error("request from {} failed", client.getChannel().remoteAddress(), cause);
@@ -255,11 +308,5 @@ final class NativeRequests {
   private static Frontier checkToken(Frontier token) {
     SessionException.checkLimit("token entries", token.size(), SessionConfig.MAX_TOKEN_ENTRIES);
     return token;
-  }
-
-  private static void rejectDurable(String name) {
-    throw new SessionException(
-        ErrorCode.INVALID_REQUEST,
-        "this server does not support durable subscriptions, such as \"" + name + "\"");
   }
 }

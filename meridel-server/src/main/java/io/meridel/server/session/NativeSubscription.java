@@ -2,7 +2,6 @@ package io.meridel.server.session;
 
 import io.meridel.core.Subscription;
 import io.meridel.server.net.NettyBuffer;
-import io.meridel.server.security.Permissions;
 import io.meridel.wire.Batch;
 import io.meridel.wire.Frontier;
 import io.meridel.wire.client.ClientFrame;
@@ -39,25 +38,15 @@ final class NativeSubscription implements Subscriber.Sink {
       SessionServices services,
       ClientChannel client,
       NativeOutput output,
-      Permissions permissions,
       ClientFrame.Subscribe request,
+      List<SubjectFilter> filters,
+      Subscription.Start start,
       Consumer<SessionException> failureHandler) {
     this.id = request.id();
     this.client = client;
     this.output = output;
     this.failureHandler = failureHandler;
     this.creditBytes = Math.min(request.creditBytes(), MAX_CREDIT_BYTES);
-    List<SubjectFilter> filters =
-        (request.filters().isEmpty() ? List.of("#") : request.filters())
-            .stream()
-                .map(text -> Subscriber.parseFilter(text, services.getConfig(), permissions))
-                .toList();
-    Subscription.Start start =
-        switch (request.start()) {
-          case EARLIEST -> new Subscription.Start.Earliest();
-          case LATEST -> new Subscription.Start.Latest();
-          case AFTER_CURSOR -> new Subscription.Start.After(request.cursor());
-        };
     boolean wholeBatches = filters.stream().anyMatch(SubjectFilter::matchesEverything);
     this.subscriber =
         new Subscriber(
@@ -112,6 +101,8 @@ final class NativeSubscription implements Subscriber.Sink {
                   view.members(),
                   view.partial(),
                   view.cursor()));
+      case Delivery.Lost(Subscription.Lost loss) ->
+          sendEvent(new ServerFrame.Lost(id, loss.range(), loss.cursor()));
       case Delivery.Progress(Frontier cursor) -> sendEvent(new ServerFrame.Progress(id, cursor));
       case Delivery.Failure(SessionException cause) -> failureHandler.accept(cause);
     }

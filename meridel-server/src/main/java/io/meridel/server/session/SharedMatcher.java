@@ -117,7 +117,7 @@ final class SharedMatcher {
           evictAll();
         }
       }
-      // After a failure each feed's own reader finds and reports the cause.
+      // Each feed's own reader finds and reports a failure or a lost range.
       default -> evictAll();
     }
   }

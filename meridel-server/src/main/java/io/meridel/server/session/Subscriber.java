@@ -199,6 +199,7 @@ public final class Subscriber {
       case Delivery.Selection selection ->
           emit(delivery, Delivery.computeCursorAfter(selection.range()));
       case Delivery.View view -> emit(delivery, view.change().cursor());
+      case Delivery.Lost lost -> emit(delivery, lost.loss().cursor());
       case Delivery.Progress progress -> emit(delivery, progress.cursor());
       case Delivery.Failure _ -> {
         close();

@@ -212,6 +212,20 @@ public sealed interface ServerFrame {
   @Tag(15)
   record Json(long id, String text) implements ServerFrame, Reply {}
 
+  /** Messages that an operator declared lost. It is sent whatever the subscription's filters. */
+  @Tag(20)
+  record Lost(long id, LostRange range, Frontier cursor) implements ServerFrame, SubscriptionEvent {
+    @Override
+    public @Nullable SharedBuffer getAttachment() {
+      return null;
+    }
+
+    @Override
+    public Frontier computeCursorAfter() {
+      return cursor;
+    }
+  }
+
   /** The position and name of one message in a {@link FilteredDelivery}. */
   record SelectedMessage(long streamSequence, ProducerId producer, long producerSequence) {}
 }

@@ -269,4 +269,32 @@ public sealed interface PeerFrame {
 
   /** The highest sequence number of a producer that a baseline covers. */
   record BaselineMark(ProducerId producer, long sequence) {}
+
+  /** Asks how the receiver's drain stands, and with {@code start} begins it. */
+  @Tag(50)
+  record DrainQuery(long queryId, List<Long> leavingServers, boolean start) implements PeerFrame {}
+
+  /** {@code done}: no message depends on the copies of the query's leaving servers. */
+  @Tag(51)
+  record DrainProgress(
+      long queryId, boolean done, long transferredBytes, long remainingBytes, String obstacle)
+      implements PeerFrame {}
+
+  /** Asks what the receiver has of {@code stream} or, if that is none, of {@code producer}. */
+  @Tag(52)
+  record LossQuery(long queryId, long stream, ProducerId producer, long firstSequence)
+      implements PeerFrame {}
+
+  /**
+   * Answers a {@link LossQuery}.
+   *
+   * @param storedSequence the lowest queried sequence number that the sender can provide
+   * @param writing whether the sender may still append to the stream
+   */
+  @Tag(53)
+  record LossAnswer(
+      long queryId, long storedSequence, long received, boolean writing, Frontier opening)
+      implements PeerFrame {
+    public static final long NOT_STORED = Long.MAX_VALUE;
+  }
 }

@@ -12,6 +12,7 @@ import io.meridel.wire.Ids;
  * @param leader the leader of its cell, or none
  * @param cell the id of that cell, or none
  * @param solitary whether it leads a cell with no other member
+ * @param leaving whether it is draining or retired, and so takes no role
  */
 public record ServerState(
     boolean ready,
@@ -21,7 +22,8 @@ public record ServerState(
     int publishRate,
     long leader,
     long cell,
-    boolean solitary) {
+    boolean solitary,
+    boolean leaving) {
   public static final ServerState UNKNOWN =
-      new ServerState(false, false, 0, 0, 0, Ids.NONE, Ids.NONE, true);
+      new ServerState(false, false, 0, 0, 0, Ids.NONE, Ids.NONE, true, false);
 }

@@ -27,6 +27,7 @@ import java.util.Set;
 import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
+import java.util.function.Supplier;
 
 /**
  * Carries connections between the servers of a local cluster and applies {@link NetworkFaults}.
@@ -43,10 +44,11 @@ public final class FaultProxy implements AutoCloseable {
   /** A real link has no receive buffer in its middle, so the proxy's own is kept small. */
   private static final int SOCKET_BUFFER_BYTES = 256 << 10;
 
-  private final Topology topology;
+  private final Supplier<ClusterConfig> configSource;
+  private volatile Topology topology;
   private final Path faultsFile;
   private final IoThreads ioThreads;
-  private final Map<String, InetSocketAddress> addressByServer = new HashMap<>();
+  private final Map<String, InetSocketAddress> addressByServer = new ConcurrentHashMap<>();
   private final Map<String, Bottleneck> bottleneckBySitePair = new ConcurrentHashMap<>();
 
   /** Each set is confined to its event loop. */
@@ -54,13 +56,13 @@ public final class FaultProxy implements AutoCloseable {
 
   private volatile NetworkFaults faults;
 
-  public FaultProxy(ClusterConfig config, Path faultsFile, int cores) {
-    this.topology = new Topology(config);
+  /** {@code configSource} is read again at each reload, for servers that were added. */
+  public FaultProxy(Supplier<ClusterConfig> configSource, Path faultsFile, int cores) {
+    this.configSource = configSource;
+    topology = readTopology();
     this.faultsFile = faultsFile;
     faults = NetworkFaults.read(faultsFile, topology);
-    config
-        .getServers()
-        .forEach(server -> addressByServer.put(server.id(), server.peer().resolve()));
+
     ioThreads = new IoThreads(cores);
     ioThreads.getGroup().forEach(loop -> tunnelsByEventLoop.put((EventLoop) loop, new HashSet<>()));
   }
@@ -127,11 +129,21 @@ public final class FaultProxy implements AutoCloseable {
 
   /** The result completes when every tunnel follows the new faults. */
   private synchronized CompletableFuture<Void> reloadFaults() {
-    faults = NetworkFaults.read(faultsFile, topology);
+    Topology reloaded = readTopology();
+    faults = NetworkFaults.read(faultsFile, reloaded);
+    topology = reloaded;
     return CompletableFuture.allOf(
         tunnelsByEventLoop.keySet().stream()
             .map(loop -> CompletableFuture.runAsync(() -> applyFaults(loop), loop))
             .toArray(CompletableFuture<?>[]::new));
+  }
+
+  private Topology readTopology() {
+    ClusterConfig config = configSource.get();
+    config
+        .getServers()
+        .forEach(server -> addressByServer.put(server.id(), server.peer().resolve()));
+    return new Topology(config);
   }
 
   private void applyFaults(EventLoop eventLoop) {

@@ -55,6 +55,26 @@ public final class NetworkFaults {
         file, new Snapshot(wideAreaLink, linkBySitePair, jitterMicrosByServer, cutBits));
   }
 
+  /** Returns these faults for more servers. A new one has the cuts of its site's first server. */
+  public NetworkFaults extendTo(Topology extended) {
+    NetworkFaults faults = new NetworkFaults(extended, wideAreaLink);
+    faults.linkBySitePair.putAll(linkBySitePair);
+    faults.jitterMicrosByServer.putAll(jitterMicrosByServer);
+    UnaryOperator<String> model =
+        server ->
+            topology.hasServer(server)
+                ? server
+                : topology.resolveServers(extended.getSite(server)).getFirst();
+    for (String source : extended.getServers()) {
+      for (String destination : extended.getServers()) {
+        faults.cuts.set(
+            extended.getPairIndex(source, destination),
+            cuts.get(topology.getPairIndex(model.apply(source), model.apply(destination))));
+      }
+    }
+    return faults;
+  }
+
   public void cut(String first, String second) {
     setCut(first, second, true);
     setCut(second, first, true);

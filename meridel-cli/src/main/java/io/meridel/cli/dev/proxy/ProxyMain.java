@@ -24,7 +24,9 @@ public final class ProxyMain {
     try (PortReservations reservations = new PortReservations();
         FaultProxy proxy =
             new FaultProxy(
-                config, directory.getFaultsFile(), Runtime.getRuntime().availableProcessors())) {
+                () -> ClusterConfig.read(directory.getConfigFile()),
+                directory.getFaultsFile(),
+                Runtime.getRuntime().availableProcessors())) {
       // The proxies outlive every server, so they keep the ports of a killed server for its
       // restart.
       for (int server = index; server < servers.size(); server += proxies.size()) {

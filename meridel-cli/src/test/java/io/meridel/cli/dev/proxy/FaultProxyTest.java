@@ -69,7 +69,7 @@ class FaultProxyTest {
     faultsFile = directory.resolve("faults.json");
     faults = new NetworkFaults(new Topology(config), LinkSettings.UNIMPAIRED);
     faults.write(faultsFile);
-    proxy = new FaultProxy(config, faultsFile, 4);
+    proxy = new FaultProxy(() -> config, faultsFile, 4);
     control = new ProxyControl(reservations.reserveFreePort());
     proxy.listen(control.address());
   }

@@ -1,0 +1,111 @@
+package io.meridel.cli.admin;
+
+import io.meridel.cli.CommandException;
+import io.meridel.cli.ConnectionOptions;
+import io.meridel.core.log.LogInspector;
+import io.meridel.server.config.ByteSize;
+import io.meridel.server.config.ClusterConfig;
+import io.meridel.server.disk.DirectoryReader;
+import java.io.PrintWriter;
+import java.nio.file.Path;
+import java.util.List;
+import java.util.Map;
+import org.jspecify.annotations.Nullable;
+import picocli.CommandLine.Command;
+import picocli.CommandLine.Mixin;
+import picocli.CommandLine.Model.CommandSpec;
+import picocli.CommandLine.Option;
+import picocli.CommandLine.Parameters;
+import picocli.CommandLine.Spec;
+
+/** {@code meridel log}. */
+@Command(
+    name = "log",
+    description = "Inspect a data directory, change the log budget, declare data lost.")
+public final class LogCommand {
+  private static final String DIRECTORY =
+      "The data directory of a stopped server. It is only read.";
+  private static final String CONFIG =
+      "A cluster file, to print the names of servers instead of their ids.";
+
+  @Spec private CommandSpec spec;
+
+  @Command(
+      name = "verify",
+      description = "Check every checksum. Exits with 1 if anything is damaged.")
+  void verifyLog(@Parameters(paramLabel = "DIRECTORY", description = DIRECTORY) Path directory) {
+    LogTotals totals = new LogTotals(spec.commandLine().getOut());
+    scanLog(directory, totals);
+    spec.commandLine().getOut().println(totals.describe() + "; no damage");
+  }
+
+  @Command(name = "dump", description = "Print batch headers and journal records as JSON Lines.")
+  void dumpLog(@Parameters(paramLabel = "DIRECTORY", description = DIRECTORY) Path directory) {
+    PrintWriter output = spec.commandLine().getOut();
+    scanLog(directory, new LogDump(output, spec.commandLine().getErr()));
+  }
+
+  @Command(
+      name = "views",
+      description = "Print each view, its members and what was sent in it, as JSON Lines.")
+  void printViews(
+      @Parameters(paramLabel = "DIRECTORY", description = DIRECTORY) Path directory,
+      @Option(names = "--config", paramLabel = "FILE", description = CONFIG)
+          @Nullable Path clusterFile) {
+    ViewHistory history =
+        new ViewHistory(
+            spec.commandLine().getErr(),
+            clusterFile == null ? List.of() : ClusterConfig.read(clusterFile).getRoster());
+    LogInspector.inspect(new DirectoryReader(directory), history);
+    history.print(spec.commandLine().getOut());
+    requireIntact(directory, history);
+  }
+
+  @Command(
+      name = "set-budget",
+      description = "Change the log budget of the running server at --server.")
+  void setBudget(
+      @Mixin ConnectionOptions connection,
+      @Parameters(paramLabel = "SIZE", description = "Such as 500GiB.") ByteSize budget) {
+    try (AdminClient client = AdminClient.connectToOne(connection)) {
+      spec.commandLine()
+          .getOut()
+          .println(
+              client
+                  .send("set-budget", Map.of("budget", budget.toString()))
+                  .path("message")
+                  .asText());
+    }
+  }
+
+  @Command(
+      name = "declare-lost",
+      description = "Give up messages that no server has, and deliver their successors.")
+  void declareLost(
+      @Mixin ConnectionOptions connection,
+      @Option(names = "--dry-run", description = "Print the range and change nothing.")
+          boolean dryRun,
+      @Parameters(
+              paramLabel = "ID",
+              description = "The stream or producer in 'waitingFor' of the status of --server.")
+          String waitingFor) {
+    try (AdminClient client = new AdminClient(connection)) {
+      client.runOperation(
+          spec.commandLine(),
+          "declare-lost",
+          Map.of("id", waitingFor.replaceFirst(":[0-9]+$", ""), "dryRun", dryRun));
+    }
+  }
+
+  private static void scanLog(Path directory, LogTotals visitor) {
+    LogInspector.inspect(new DirectoryReader(directory), visitor);
+    requireIntact(directory, visitor);
+  }
+
+  private static void requireIntact(Path directory, LogTotals totals) {
+    if (totals.getDamageCount() > 0) {
+      throw new CommandException(
+          directory + " has " + totals.getDamageCount() + " damaged ranges; " + totals.describe());
+    }
+  }
+}

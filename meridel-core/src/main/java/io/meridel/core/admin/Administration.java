@@ -1,0 +1,171 @@
+package io.meridel.core.admin;
+
+import static io.meridel.core.runtime.Context.SECOND;
+
+import io.meridel.core.journal.JournalRecord;
+import io.meridel.core.link.Peer;
+import io.meridel.core.node.NodeParts;
+import io.meridel.core.runtime.Context;
+import io.meridel.wire.ControlRecord;
+import io.meridel.wire.Ids;
+import io.meridel.wire.client.ErrorCode;
+import io.meridel.wire.peer.PeerFrame;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+
+/** The operator's commands, and the state that they keep in the log. */
+public final class Administration {
+  private static final int MAX_OPERATION_COUNT = 16;
+
+  /**
+   * An operation that nobody polls for this long stops, so an interrupted command has no late
+   * effect.
+   */
+  private static final long OPERATION_LEASE = 10 * SECOND;
+
+  /** The local state in a checkpoint. A server that adopts the checkpoint ignores it. */
+  public record Snapshot(
+      List<ControlRecord.DurableCopy> durableCopies,
+      List<Long> leavingServers,
+      JournalRecord.BudgetChanged budget) {}
+
+  private record Lease(Operation operation, long polledAt) {}
+
+  public final DurableSubscriptions durableSubscriptions;
+  public final Drain drain;
+  private final NodeParts parts;
+  private final Context context;
+  private final RetirementRisk risk;
+  private final long configuredBudgetBytes;
+  private final Map<Long, Lease> leasesById = new LinkedHashMap<>();
+  private JournalRecord.BudgetChanged budget;
+
+  public Administration(NodeParts parts) {
+    this.parts = parts;
+    this.context = parts.context;
+    durableSubscriptions = new DurableSubscriptions(parts);
+    drain = new Drain(parts);
+    risk = new RetirementRisk(parts);
+    configuredBudgetBytes = context.getLog().getBudgetBytes();
+    budget = new JournalRecord.BudgetChanged(configuredBudgetBytes, configuredBudgetBytes);
+  }
+
+  /** Starts a roster change, and returns the id for {@link #pollOperation}. */
+  public long startRosterChange(RosterChange.Request request) {
+    return start(new RosterChange(parts, drain, risk, request));
+  }
+
+  public long startDrain() {
+    return start(drain.createOperation());
+  }
+
+  public long startLossDeclaration(LossDeclaration.Request request) {
+    return start(new LossDeclaration(parts, request));
+  }
+
+  /** Returns an operation's progress and renews its lease. A final result is returned once. */
+  public Operation.Progress pollOperation(long id) {
+    Lease lease = leasesById.remove(id);
+    if (lease == null) {
+      throw new AdminException(
+          ErrorCode.NOT_FOUND,
+          "operation "
+              + Ids.format(id)
+              + " has ended or its server restarted; check the status and repeat the command");
+    }
+    Operation.Progress progress = lease.operation().getProgress();
+    if (progress.state() == Operation.State.RUNNING) {
+      leasesById.put(id, new Lease(lease.operation(), context.getNow()));
+    }
+    return progress;
+  }
+
+  /** Changes the budget, also for later starts until the configured budget is changed. */
+  public void changeBudget(long budgetBytes, Runnable onDurable) {
+    long pinnedBytes = parts.budget.getPinnedBytes();
+    if (budgetBytes < context.getLog().getBudgetBytes() && pinnedBytes > budgetBytes / 4 * 3) {
+      throw AdminException.createConflict(
+          pinnedBytes
+              + " bytes cannot be freed, which is over 3/4 of a budget of "
+              + budgetBytes
+              + " bytes; see log.pinnedBy in the status");
+    }
+    budget = new JournalRecord.BudgetChanged(budgetBytes, configuredBudgetBytes);
+    context.getLog().setBudgetBytes(budgetBytes);
+    parts.journal.append(budget, onDurable);
+    context.logInfo("the log budget is now " + budgetBytes + " bytes");
+  }
+
+  public void onFrame(Peer sender, PeerFrame frame) {
+    switch (frame) {
+      case PeerFrame.DrainQuery query -> sender.send(drain.answer(query));
+      case PeerFrame.LossQuery query -> sender.send(LossDeclaration.answer(parts, query));
+      default ->
+          leasesById.values().forEach(lease -> lease.operation().onAnswer(sender.getId(), frame));
+    }
+  }
+
+  public void tick() {
+    drain.tick();
+    risk.tick();
+    durableSubscriptions.tick();
+    leasesById.values().removeIf(lease -> context.getAge(lease.polledAt()) > OPERATION_LEASE);
+    leasesById.values().forEach(lease -> lease.operation().tick());
+  }
+
+  /** Applies a delivered record. */
+  public void apply(ControlRecord record) {
+    durableSubscriptions.apply(record);
+  }
+
+  /** Returns the records from which {@link #apply} restores the replicated state. */
+  public List<ControlRecord> listRecords() {
+    return durableSubscriptions.listRecords();
+  }
+
+  /** Applies a journal record during recovery. Records of other parts have no effect. */
+  public void replay(JournalRecord.Event event) {
+    switch (event) {
+      case JournalRecord.DurableStored stored -> durableSubscriptions.setLocal(stored.copy());
+      case JournalRecord.DurableDeleted deleted -> durableSubscriptions.replay(deleted);
+      case JournalRecord.DrainChanged changed -> drain.restore(changed.leavingServers());
+      case JournalRecord.BudgetChanged changed -> budget = changed;
+      default -> {}
+    }
+  }
+
+  public Snapshot createSnapshot() {
+    return new Snapshot(durableSubscriptions.listLocalCopies(), drain.getLeavingServers(), budget);
+  }
+
+  public void restore(Snapshot snapshot) {
+    snapshot.durableCopies().forEach(durableSubscriptions::setLocal);
+    drain.restore(snapshot.leavingServers());
+    budget = snapshot.budget();
+  }
+
+  public void completeRecovery() {
+    if (budget.configuredBytes() != configuredBudgetBytes) {
+      budget = new JournalRecord.BudgetChanged(configuredBudgetBytes, configuredBudgetBytes);
+      parts.journal.append(budget);
+    } else if (budget.budgetBytes() != configuredBudgetBytes) {
+      context.getLog().setBudgetBytes(budget.budgetBytes());
+      context.logInfo(
+          "the log budget is " + budget.budgetBytes() + " bytes, as an operator set it");
+    }
+    durableSubscriptions.completeRecovery();
+    drain.tick();
+  }
+
+  private long start(Operation operation) {
+    if (leasesById.size() >= MAX_OPERATION_COUNT) {
+      throw new AdminException(
+          ErrorCode.LIMIT_EXCEEDED,
+          "this server runs the limit of " + MAX_OPERATION_COUNT + " operations");
+    }
+    long id = context.generateId();
+    leasesById.put(id, new Lease(operation, context.getNow()));
+    return id;
+  }
+}

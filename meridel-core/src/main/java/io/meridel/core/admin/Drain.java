@@ -1,0 +1,139 @@
+package io.meridel.core.admin;
+
+import io.meridel.core.journal.JournalRecord;
+import io.meridel.core.node.NodeParts;
+import io.meridel.core.retention.CustodyTransfer;
+import io.meridel.core.runtime.Context;
+import io.meridel.wire.Ids;
+import io.meridel.wire.peer.PeerFrame;
+import java.util.List;
+import java.util.Set;
+import java.util.stream.Stream;
+
+/**
+ * The state of a server that is about to leave: it refuses sends, takes no role and hands over its
+ * custody. A drain lasts, across restarts, until it is cancelled. A retired server always drains.
+ */
+public final class Drain {
+  private final NodeParts parts;
+  private final Context context;
+
+  /** The servers whose copies do not count, with this one, or none without a drain. */
+  private List<Long> leavingServers = List.of();
+
+  private List<Long> appliedServers = List.of();
+
+  Drain(NodeParts parts) {
+    this.parts = parts;
+    this.context = parts.context;
+  }
+
+  /** Returns whether this server is draining or retired. */
+  public boolean isLeaving() {
+    return !leavingServers.isEmpty() || parts.roster.isRetired(context.getSelfId());
+  }
+
+  /** Ends the drain, if there is one. */
+  public void cancel(Runnable onDurable) {
+    if (parts.roster.isRetired(context.getSelfId())) {
+      throw AdminException.createConflict(
+          context.getSelf().name() + " is retired, which is permanent");
+    }
+
+    setLeavingServers(List.of());
+    parts.syncQueue.runWhenDurable(onDurable);
+  }
+
+  /** Creates the operation that drains this server. */
+  Operation createOperation() {
+    List<Long> self = List.of(context.getSelfId());
+    return new Operation(parts) {
+      private boolean started;
+
+      @Override
+      void advance() {
+        if (!isLeaving()) {
+          if (started) {
+            throw AdminException.createConflict("the drain was cancelled");
+          }
+          requireTwoCustodians(self);
+        }
+        started = true;
+        PeerFrame.DrainProgress progress = answer(new PeerFrame.DrainQuery(Ids.NONE, self, true));
+        if (progress.done()) {
+          finish(
+              context.getSelf().name()
+                  + " is drained, and handed over "
+                  + progress.transferredBytes()
+                  + " bytes");
+        } else {
+          report(describe(context.getSelf().name(), progress));
+        }
+      }
+    };
+  }
+
+  PeerFrame.DrainProgress answer(PeerFrame.DrainQuery query) {
+    boolean included = leavingServers.containsAll(query.leavingServers());
+    if (query.start() && !included) {
+      setLeavingServers(
+          Stream.concat(leavingServers.stream(), query.leavingServers().stream())
+              .distinct()
+              .toList());
+    }
+    CustodyTransfer.Progress progress = parts.retention.custodyTransfer.getProgress();
+    return new PeerFrame.DrainProgress(
+        query.queryId(),
+        included && progress.done(),
+        progress.transferredBytes(),
+        progress.remainingBytes(),
+        progress.obstacle());
+  }
+
+  static String describe(String server, PeerFrame.DrainProgress progress) {
+    return "draining "
+        + server
+        + ": "
+        + progress.transferredBytes()
+        + " bytes handed over, at most "
+        + progress.remainingBytes()
+        + " left"
+        + (progress.obstacle().isEmpty() ? "" : "; " + progress.obstacle());
+  }
+
+  List<Long> getLeavingServers() {
+    return leavingServers;
+  }
+
+  void restore(List<Long> servers) {
+    leavingServers = servers;
+  }
+
+  void tick() {
+    boolean retired = parts.roster.isRetired(context.getSelfId());
+    List<Long> servers =
+        retired && leavingServers.isEmpty() ? List.of(context.getSelfId()) : leavingServers;
+    if (!servers.equals(appliedServers)) {
+      appliedServers = servers;
+      parts.admission.setDraining(!servers.isEmpty());
+      if (servers.isEmpty()) {
+        parts.retention.custodyTransfer.cancelHandOver();
+      } else {
+        parts.retention.custodyTransfer.startHandOver(Set.copyOf(servers));
+      }
+    }
+    if (retired && parts.view.getMembers().size() > 1) {
+      context.logWarning("this server is retired; it serves its data and takes no sends");
+      parts.installer.start();
+    }
+  }
+
+  private void setLeavingServers(List<Long> servers) {
+    if (!servers.equals(leavingServers)) {
+      leavingServers = servers;
+      parts.journal.append(new JournalRecord.DrainChanged(servers));
+      context.logInfo(servers.isEmpty() ? "the drain is cancelled" : "draining");
+      tick();
+    }
+  }
+}

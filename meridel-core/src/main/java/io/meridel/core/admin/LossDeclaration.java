@@ -1,0 +1,259 @@
+package io.meridel.core.admin;
+
+import static io.meridel.core.runtime.Context.MILLISECOND;
+import static io.meridel.core.runtime.Context.SECOND;
+
+import io.meridel.core.delivery.Deliverer;
+import io.meridel.core.delivery.DeliveryRule;
+import io.meridel.core.log.BatchLocation;
+import io.meridel.core.log.Log;
+import io.meridel.core.log.SegmentInfo;
+import io.meridel.core.node.NodeParts;
+import io.meridel.core.stream.StreamState;
+import io.meridel.wire.BatchHeader;
+import io.meridel.wire.ControlRecord;
+import io.meridel.wire.Frontier;
+import io.meridel.wire.Ids;
+import io.meridel.wire.ProducerId;
+import io.meridel.wire.client.ErrorCode;
+import io.meridel.wire.peer.PeerFrame;
+import java.util.Collection;
+import java.util.HexFormat;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.TreeMap;
+import java.util.stream.Stream;
+
+/**
+ * Declares the next messages of a stream or producer lost, at a server that waits for them. Every
+ * server of the roster must answer that it has no copy, and so must each retired one that answers.
+ * The answers also give the end of the range: it stops before the first batch that still exists.
+ */
+public final class LossDeclaration extends Operation {
+  private static final long ANSWER_TIMEOUT = 5 * SECOND;
+  private static final long QUERY_INTERVAL = 500 * MILLISECOND;
+  private static final int PRODUCER_ID_DIGITS = 32;
+
+  /** {@code id} is that of a stream or producer in hexadecimal, as the status shows it. */
+  public record Request(String id, boolean dryRun) {}
+
+  private final Request request;
+  private final PeerFrame.LossQuery query;
+  private final long awaitedSequence;
+  private final Map<Long, PeerFrame.LossAnswer> answersByServer = new TreeMap<>();
+  private long queriedAt;
+
+  LossDeclaration(NodeParts parts, Request request) {
+    super(parts);
+    this.request = request;
+    String id = request.id();
+    if (!id.matches("[0-9a-f]{16}|[0-9a-f]{32}")) {
+      throw new AdminException(
+          ErrorCode.INVALID_REQUEST,
+          "\"" + id + "\" is not the id of a stream (16 hexadecimal digits) or of a producer (32)");
+    }
+    long high = HexFormat.fromHexDigitsToLong(id, 0, PRODUCER_ID_DIGITS / 2);
+    if (id.length() == PRODUCER_ID_DIGITS) {
+      ProducerId producer =
+          new ProducerId(
+              high, HexFormat.fromHexDigitsToLong(id, PRODUCER_ID_DIGITS / 2, PRODUCER_ID_DIGITS));
+      query =
+          new PeerFrame.LossQuery(
+              context.generateId(),
+              Ids.NONE,
+              producer,
+              context.getLog().getProducerMark(producer) + 1);
+    } else {
+      StreamState stream = parts.streams.find(high);
+      query =
+          new PeerFrame.LossQuery(
+              context.generateId(),
+              high,
+              new ProducerId(0, 0),
+              stream == null ? 1 : stream.getLogged() + 1);
+    }
+    awaitedSequence = findAwaitedSequence();
+    if (awaitedSequence < query.firstSequence()) {
+      throw new AdminException(
+          ErrorCode.NOT_FOUND,
+          context.getSelf().name()
+              + " waits for no message of "
+              + id
+              + "; use a server whose status shows it as held");
+    }
+  }
+
+  /**
+   * Describes what this server has of the stream or producer, from the queried sequence number on.
+   */
+  static PeerFrame.LossAnswer answer(NodeParts parts, PeerFrame.LossQuery query) {
+    if (query.stream() == Ids.NONE) {
+      long mark = parts.context.getLog().getProducerMark(query.producer());
+      return new PeerFrame.LossAnswer(
+          query.queryId(),
+          mark >= query.firstSequence() ? query.firstSequence() : findHeldSequence(parts, query),
+          mark,
+          false,
+          Frontier.EMPTY);
+    }
+    StreamState stream = parts.streams.get(query.stream());
+    boolean inBaseline =
+        parts.retention.baselines.getSequence(query.stream()) >= query.firstSequence();
+    return new PeerFrame.LossAnswer(
+        query.queryId(),
+        inBaseline ? query.firstSequence() : findStoredSequence(parts.context.getLog(), query),
+        stream.getReceived(),
+        parts.sequencer.isWriting(query.stream()),
+        Objects.requireNonNullElse(stream.getOpening(), Frontier.EMPTY));
+  }
+
+  @Override
+  void onAnswer(long server, PeerFrame answer) {
+    if (answer instanceof PeerFrame.LossAnswer lossAnswer
+        && lossAnswer.queryId() == query.queryId()) {
+      answersByServer.put(server, lossAnswer);
+    }
+  }
+
+  @Override
+  void advance() {
+    answersByServer.computeIfAbsent(context.getSelfId(), _ -> answer(parts, query));
+    List<Long> holders =
+        answersByServer.entrySet().stream()
+            .filter(entry -> entry.getValue().storedSequence() == query.firstSequence())
+            .map(Map.Entry::getKey)
+            .toList();
+    if (!holders.isEmpty()) {
+      throw AdminException.createConflict(
+          request.id()
+              + ":"
+              + query.firstSequence()
+              + " is not lost: "
+              + formatNames(holders)
+              + " can provide it");
+    }
+    List<Long> silent =
+        Stream.concat(parts.roster.getMembers().stream(), parts.roster.listUndrained().stream())
+            .filter(server -> !answersByServer.containsKey(server))
+            .toList();
+    if (!silent.isEmpty() && context.getAge(startedAt) < ANSWER_TIMEOUT) {
+      if (context.getAge(queriedAt) >= QUERY_INTERVAL) {
+        queriedAt = context.getNow();
+        silent.stream()
+            .map(parts.links::require)
+            .filter(Objects::nonNull)
+            .forEach(peer -> peer.send(query));
+      }
+      report("asking " + silent.size() + " servers for a copy");
+      return;
+    }
+    List<Long> absent = silent.stream().filter(parts.roster::contains).toList();
+    if (!absent.isEmpty()) {
+      throw AdminException.createConflict(
+          formatNames(absent)
+              + " did not answer and may have the messages; reconnect them, or retire those that are destroyed");
+    }
+    declare();
+  }
+
+  private void declare() {
+    Collection<PeerFrame.LossAnswer> answers = answersByServer.values();
+    long stored =
+        answers.stream().mapToLong(PeerFrame.LossAnswer::storedSequence).min().orElseThrow();
+    long last = stored - 1;
+    if (stored == PeerFrame.LossAnswer.NOT_STORED) {
+      if (answers.stream().anyMatch(PeerFrame.LossAnswer::writing)) {
+        throw AdminException.createConflict(
+            "stream "
+                + request.id()
+                + " is still open, and its sequencer may yet write these messages; restart that server to close it");
+      }
+      last =
+          answers.stream()
+              .mapToLong(PeerFrame.LossAnswer::received)
+              .reduce(awaitedSequence, Math::max);
+    }
+    Frontier opening =
+        answers.stream().map(PeerFrame.LossAnswer::opening).reduce(Frontier.EMPTY, Frontier::join);
+    ControlRecord record =
+        query.stream() == Ids.NONE
+            ? new ControlRecord.LostProducerRange(query.producer(), query.firstSequence(), last)
+            : new ControlRecord.LostStreamRange(
+                query.stream(), query.firstSequence(), last, opening);
+    String range =
+        (query.stream() == Ids.NONE ? "producer " : "stream ")
+            + request.id()
+            + ":"
+            + query.firstSequence()
+            + ".."
+            + last;
+    requireTwoCustodians(List.of());
+    if (request.dryRun()) {
+      finish("dry run, nothing changed: would declare " + range + " lost");
+    } else {
+      context.logWarning("an operator declares " + range + " lost");
+      commit(List.of(record), "declared " + range + " lost");
+    }
+  }
+
+  /** Returns the highest sequence number that this server knows of or holds a message for, or 0. */
+  private long findAwaitedSequence() {
+    StreamState stream = parts.streams.find(query.stream());
+    long awaited = stream == null ? 0 : stream.getKnown();
+    for (Deliverer.HeldStream held : parts.deliverer.listHeld()) {
+      if (held.obstacle() instanceof DeliveryRule.MissingDependency missing
+          && missing.stream() == query.stream()) {
+        awaited = Math.max(awaited, missing.sequence());
+      } else if (held.obstacle() instanceof DeliveryRule.ProducerGap gap
+          && query.stream() == Ids.NONE
+          && gap.producer().equals(query.producer())) {
+        awaited = Math.max(awaited, gap.sequence());
+      }
+    }
+    return awaited;
+  }
+
+  /** Returns the start of the stream's first readable batch that starts in the queried range. */
+  private static long findStoredSequence(Log log, PeerFrame.LossQuery query) {
+    long lowest = PeerFrame.LossAnswer.NOT_STORED;
+    for (SegmentInfo segment : log.listSegments()) {
+      long limit = lowest;
+      if (segment.streams().stream()
+          .anyMatch(
+              range ->
+                  range.stream() == query.stream()
+                      && range.lastSequence() >= query.firstSequence()
+                      && range.firstSequence() < limit)) {
+        lowest =
+            log.listBatches(segment.id()).stream()
+                .filter(
+                    batch ->
+                        batch.stream() == query.stream()
+                            && batch.firstSequence() >= query.firstSequence()
+                            && log.findBatch(batch.stream(), batch.firstSequence()) != null)
+                .mapToLong(BatchLocation::firstSequence)
+                .reduce(lowest, Math::min);
+      }
+    }
+    return lowest;
+  }
+
+  /** Returns the producer's lowest queried sequence number that a held stream may contain. */
+  private static long findHeldSequence(NodeParts parts, PeerFrame.LossQuery query) {
+    Log log = parts.context.getLog();
+    long lowest = PeerFrame.LossAnswer.NOT_STORED;
+    for (Deliverer.HeldStream held : parts.deliverer.listHeld()) {
+      BatchLocation next = log.findBatch(held.stream().getId(), held.stream().getLogged() + 1);
+      BatchHeader header = next == null ? null : log.readHeader(next);
+      if (header != null) {
+        lowest =
+            header.runs().stream()
+                .filter(run -> run.producer().equals(query.producer()))
+                .mapToLong(run -> Math.max(run.firstSequence(), query.firstSequence()))
+                .reduce(lowest, Math::min);
+      }
+    }
+    return lowest;
+  }
+}

@@ -1,0 +1,94 @@
+package io.meridel.core.admin;
+
+import io.meridel.core.link.Peer;
+import io.meridel.core.node.NodeParts;
+import io.meridel.core.runtime.Context;
+import io.meridel.wire.ControlRecord;
+import io.meridel.wire.peer.PeerFrame;
+import java.util.Collection;
+import java.util.List;
+import java.util.stream.Stream;
+
+/** An operator's command that takes time. It changes the cluster by publishing control records. */
+public abstract class Operation {
+  /** Whether an operation has ended, and how. */
+  public enum State {
+    RUNNING,
+    DONE,
+    REFUSED
+  }
+
+  /** The state with a sentence for the operator. */
+  public record Progress(State state, String message) {}
+
+  final NodeParts parts;
+  final Context context;
+  final long startedAt;
+  private Progress progress = new Progress(State.RUNNING, "starting");
+  private boolean publishing;
+
+  Operation(NodeParts parts) {
+    this.parts = parts;
+    this.context = parts.context;
+    this.startedAt = context.getNow();
+  }
+
+  public final Progress getProgress() {
+    return progress;
+  }
+
+  /** Takes the next step, or throws an {@link AdminException} to refuse. */
+  abstract void advance();
+
+  /** Handles another server's answer. The default ignores it. */
+  void onAnswer(long server, PeerFrame answer) {}
+
+  final void tick() {
+    if (progress.state() == State.RUNNING && !publishing) {
+      try {
+        advance();
+      } catch (AdminException refusal) {
+        progress = new Progress(State.REFUSED, refusal.getMessage());
+      }
+    }
+  }
+
+  final void report(String message) {
+    progress = new Progress(State.RUNNING, message);
+  }
+
+  final void finish(String message) {
+    progress = new Progress(State.DONE, message);
+  }
+
+  /** Publishes one or more records in order, and finishes when two servers have stored them. */
+  final void commit(List<ControlRecord> records, String result) {
+    publishing = true;
+    report("waiting for two servers to store the change, which can no longer be withdrawn");
+    records
+        .subList(0, records.size() - 1)
+        .forEach(record -> parts.publishing.publishControl(record, _ -> {}));
+    parts.publishing.publishControl(records.getLast(), _ -> finish(result));
+  }
+
+  /** Refuses unless this server reaches two servers, itself included, that can be custodians. */
+  final void requireTwoCustodians(Collection<Long> excluded) {
+    long count =
+        Stream.concat(
+                Stream.of(context.getSelfId()),
+                parts.links.getLivePeers().stream().map(Peer::getId))
+            .filter(server -> !excluded.contains(server) && !parts.links.isLeaving(server))
+            .count();
+    if (count < 2) {
+      throw AdminException.createConflict(
+          context.getSelf().name()
+              + " reaches "
+              + count
+              + " servers, itself included, that would remain as custodians; storing anything needs 2");
+    }
+  }
+
+  final String formatNames(Collection<Long> servers) {
+    return String.join(", ", parts.roster.getSortedNames(servers));
+  }
+}

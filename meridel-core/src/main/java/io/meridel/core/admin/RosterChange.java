@@ -1,0 +1,212 @@
+package io.meridel.core.admin;
+
+import static io.meridel.core.runtime.Context.MILLISECOND;
+import static io.meridel.core.runtime.Context.SECOND;
+
+import io.meridel.core.link.Peer;
+import io.meridel.core.node.NodeParts;
+import io.meridel.core.roster.Roster;
+import io.meridel.wire.ControlRecord;
+import io.meridel.wire.Ids;
+import io.meridel.wire.ServerInfo;
+import io.meridel.wire.client.ErrorCode;
+import io.meridel.wire.peer.PeerFrame;
+import java.util.ArrayList;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.Set;
+import java.util.TreeMap;
+import java.util.stream.Stream;
+
+/**
+ * Adds and retires servers. A reachable server is drained before it is retired. An unreachable one
+ * is retired only if no acknowledged message can have both of its custodians out of reach.
+ */
+public final class RosterChange extends Operation {
+  private static final long ANSWER_TIMEOUT = 5 * SECOND;
+  private static final long QUERY_INTERVAL = 200 * MILLISECOND;
+
+  /** {@code force} accepts the loss of messages that only unreachable servers have. */
+  public record Request(
+      List<ServerInfo> added, List<String> retired, boolean force, boolean dryRun) {}
+
+  private record Answer(PeerFrame.DrainProgress progress, long receivedAt) {}
+
+  private final Request request;
+  private final Drain drain;
+  private final RetirementRisk risk;
+  private final long queryId;
+  private final List<Long> retiring;
+  private final Map<Long, Answer> answersByServer = new TreeMap<>();
+  private boolean draining;
+  private long queriedAt;
+
+  RosterChange(NodeParts parts, Drain drain, RetirementRisk risk, Request request) {
+    super(parts);
+    this.request = request;
+    this.drain = drain;
+    this.risk = risk;
+    this.queryId = context.generateId();
+    this.retiring =
+        request.retired().stream()
+            .map(Ids::hashName)
+            .distinct()
+            .filter(server -> !parts.roster.isRetired(server))
+            .toList();
+    validate();
+  }
+
+  @Override
+  void onAnswer(long server, PeerFrame answer) {
+    if (answer instanceof PeerFrame.DrainProgress progress && progress.queryId() == queryId) {
+      answersByServer.put(server, new Answer(progress, context.getNow()));
+    }
+  }
+
+  @Override
+  void advance() {
+    if (context.getAge(queriedAt) < QUERY_INTERVAL) {
+      return;
+    }
+    queriedAt = context.getNow();
+    retiring.forEach(this::query);
+    answersByServer
+        .values()
+        .removeIf(answer -> context.getAge(answer.receivedAt()) > ANSWER_TIMEOUT);
+    List<Long> silent =
+        retiring.stream().filter(server -> !answersByServer.containsKey(server)).toList();
+    if (!silent.isEmpty()) {
+      List<Long> others = risk.probeOtherHolders(retiring);
+      if (context.getAge(startedAt) < ANSWER_TIMEOUT) {
+        report("waiting for an answer from " + formatNames(silent));
+        return;
+      }
+      checkRisk(silent, others);
+    }
+    requireTwoCustodians(retiring);
+    if (request.dryRun()) {
+      finish("dry run, nothing changed: " + describeResult("would add", "would retire", silent));
+      return;
+    }
+    draining = true;
+    List<String> unfinished = new ArrayList<>();
+    answersByServer.forEach(
+        (server, answer) -> {
+          if (!answer.progress().done()) {
+            unfinished.add(Drain.describe(parts.roster.getName(server), answer.progress()));
+          }
+        });
+    if (!unfinished.isEmpty()) {
+      report(String.join("; ", unfinished));
+      return;
+    }
+    List<ControlRecord> records = new ArrayList<>();
+    request.added().forEach(server -> records.add(new ControlRecord.AddServer(server)));
+    for (long server : retiring) {
+      String name = parts.roster.getName(server);
+      if (!silent.contains(server)) {
+        records.add(new ControlRecord.CustodyReplaced(name));
+      }
+      records.add(new ControlRecord.RetireServer(name));
+    }
+    if (records.isEmpty()) {
+      finish("the roster is as requested already");
+    } else {
+      commit(records, describeResult("added", "retired", silent));
+    }
+  }
+
+  private void query(long server) {
+    PeerFrame.DrainQuery query = new PeerFrame.DrainQuery(queryId, retiring, draining);
+    Peer peer = parts.links.require(server);
+    if (peer != null) {
+      peer.send(query);
+    } else {
+      onAnswer(server, drain.answer(query));
+    }
+  }
+
+  private void checkRisk(List<Long> silent, List<Long> others) {
+    if (silent.size() + others.size() >= 2 && !request.force()) {
+      List<Long> holders = Stream.concat(silent.stream(), others.stream()).toList();
+      throw AdminException.createConflict(
+          formatNames(silent)
+              + " cannot be reached and drained. Acknowledged messages may exist only on two of "
+              + formatNames(holders)
+              + ", which are unreachable, catching up or retired without a drain. Such messages are lost if"
+              + " those disks never return. Reconnect the servers, run the command on their side of the split, or accept the loss with --force");
+    }
+  }
+
+  private void validate() {
+    Roster roster = parts.roster;
+    if (!parts.readiness.isEstablished() || !roster.contains(context.getSelfId())) {
+      throw AdminException.createConflict(
+          context.getSelf().name()
+              + " is retired or has not joined the cluster; use another server");
+    }
+    for (String name : request.retired()) {
+      if (roster.find(Ids.hashName(name)) == null) {
+        throw new AdminException(ErrorCode.NOT_FOUND, "the roster has no server \"" + name + "\"");
+      }
+    }
+    request.added().forEach(this::validateAddition);
+    Set<Long> remaining = new HashSet<>(roster.getMembers());
+    request.added().forEach(server -> remaining.add(server.computeId()));
+    retiring.forEach(remaining::remove);
+    if (remaining.size() < 2) {
+      throw AdminException.createConflict(
+          "the roster would have " + remaining.size() + " servers; an acknowledgement needs 2");
+    }
+  }
+
+  private void validateAddition(ServerInfo added) {
+    long id = added.computeId();
+    if (parts.roster.isRetired(id) || retiring.contains(id)) {
+      throw AdminException.createConflict("a retired name cannot be used again: " + added.name());
+    }
+    for (long member : parts.roster.getMembers()) {
+      ServerInfo other = Objects.requireNonNull(parts.roster.find(member));
+      if (member == id
+          ? !other.equals(added)
+          : other.address().equals(added.address()) && !retiring.contains(member)) {
+        throw AdminException.createConflict(
+            "the roster has "
+                + other.name()
+                + " in site "
+                + other.site()
+                + " at "
+                + other.address()
+                + " already");
+      }
+    }
+  }
+
+  private String describeResult(String addVerb, String retireVerb, List<Long> silent) {
+    List<String> steps = new ArrayList<>();
+    request
+        .added()
+        .forEach(
+            server ->
+                steps.add(
+                    addVerb
+                        + " "
+                        + server.name()
+                        + " to site "
+                        + server.site()
+                        + " at "
+                        + server.address()));
+    retiring.forEach(
+        server ->
+            steps.add(
+                retireVerb
+                    + " "
+                    + parts.roster.getName(server)
+                    + (silent.contains(server)
+                        ? " without a drain, since it is unreachable"
+                        : " after a drain")));
+    return steps.isEmpty() ? "the roster is as requested already" : String.join("; ", steps);
+  }
+}

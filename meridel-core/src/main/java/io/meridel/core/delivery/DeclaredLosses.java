@@ -1,0 +1,80 @@
+package io.meridel.core.delivery;
+
+import io.meridel.core.log.Log;
+import io.meridel.core.stream.StreamState;
+import io.meridel.core.stream.StreamTable;
+import io.meridel.wire.ControlRecord;
+import io.meridel.wire.ProducerId;
+import io.meridel.wire.ProducerRun;
+import java.util.LinkedHashSet;
+import java.util.List;
+import java.util.Set;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The ranges that an operator has declared lost. A declaration only permits a server to pass over
+ * messages that it lacks when their turn comes: a copy that it has by then is delivered.
+ */
+public final class DeclaredLosses {
+  private final Set<ControlRecord.LostStreamRange> streamRanges = new LinkedHashSet<>();
+  private final Set<ControlRecord.LostProducerRange> producerRanges = new LinkedHashSet<>();
+
+  /** Applies a delivered record. Records of other kinds and repeated records have no effect. */
+  public void apply(ControlRecord record) {
+    if (record instanceof ControlRecord.LostStreamRange range) {
+      streamRanges.add(range);
+    } else if (record instanceof ControlRecord.LostProducerRange range) {
+      producerRanges.add(range);
+    }
+  }
+
+  /** Returns the applied records, from which {@link #apply} restores this state. */
+  public List<ControlRecord> listRecords() {
+    return Stream.<ControlRecord>concat(streamRanges.stream(), producerRanges.stream()).toList();
+  }
+
+  /** Returns whether any message of {@code run} is declared lost. */
+  public boolean intersects(ProducerRun run) {
+    return !producerRanges.isEmpty()
+        && producerRanges.stream()
+            .anyMatch(
+                range ->
+                    range.producer().equals(run.producer())
+                        && range.firstSequence() <= run.getLastSequence()
+                        && run.firstSequence() <= range.lastSequence());
+  }
+
+  /**
+   * Returns whether one declaration covers the messages {@code first..last} of {@code producer}.
+   */
+  boolean covers(ProducerId producer, long first, long last) {
+    return producerRanges.stream()
+        .anyMatch(
+            range ->
+                range.producer().equals(producer)
+                    && range.firstSequence() <= first
+                    && last <= range.lastSequence());
+  }
+
+  /**
+   * Returns the rest of a declared range that is next in its stream and has no copy here, or null.
+   */
+  ControlRecord.@Nullable LostStreamRange findDue(StreamTable streams, Log log) {
+    for (ControlRecord.LostStreamRange range : streamRanges) {
+      long next = streams.get(range.stream()).getLogged() + 1;
+      if (next >= range.firstSequence()
+          && next <= range.lastSequence()
+          && streams.covers(StreamState::getLogged, range.opening())
+          && (next > streams.get(range.stream()).getReceived()
+              || log.findBatch(range.stream(), next) == null)) {
+        return new ControlRecord.LostStreamRange(
+            range.stream(),
+            next,
+            Math.min(range.lastSequence(), next + Integer.MAX_VALUE - 1),
+            range.opening());
+      }
+    }
+    return null;
+  }
+}

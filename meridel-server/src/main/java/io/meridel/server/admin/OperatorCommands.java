@@ -1,0 +1,142 @@
+package io.meridel.server.admin;
+
+import com.fasterxml.jackson.databind.JsonNode;
+import io.meridel.core.admin.Administration;
+import io.meridel.core.admin.LossDeclaration;
+import io.meridel.core.admin.RosterChange;
+import io.meridel.server.config.Address;
+import io.meridel.server.config.ByteSize;
+import io.meridel.server.config.ClusterConfig;
+import io.meridel.server.config.LocalConfig;
+import io.meridel.server.loop.NodeLoop;
+import io.meridel.server.session.AdminCommands;
+import io.meridel.wire.Ids;
+import io.meridel.wire.ServerInfo;
+import io.meridel.wire.client.Token;
+import java.util.HexFormat;
+import java.util.Map;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.ToLongFunction;
+import java.util.stream.Stream;
+
+/**
+ * The administrative requests. One that takes time returns {@code {"operation": ID}}, which the
+ * client passes to {@code poll} until the state is no longer {@code RUNNING}.
+ */
+public final class OperatorCommands {
+  private static final int MAX_LIST_SIZE = 1000;
+
+  private final LocalConfig config;
+  private final NodeLoop loop;
+
+  /** One copy of a durable subscription, with its cursor as text. */
+  public record DurableListing(
+      String name, String owner, String server, String cursor, boolean deleting) {}
+
+  public OperatorCommands(LocalConfig config, NodeLoop loop) {
+    this.config = config;
+    this.loop = loop;
+  }
+
+  public void registerWith(AdminCommands commands) {
+    commands.register("change-roster", this::changeRoster);
+    commands.register("drain", _ -> start(Administration::startDrain));
+    commands.register("cancel-drain", _ -> cancelDrain());
+    commands.register("declare-lost", this::declareLost);
+    commands.register("poll", this::poll);
+    commands.register("set-budget", this::setBudget);
+    commands.register("list-subscriptions", _ -> listSubscriptions());
+  }
+
+  private CompletableFuture<?> changeRoster(JsonNode request) {
+    RosterChange.Request change =
+        new RosterChange.Request(
+            readList(request, "add").map(OperatorCommands::readServer).toList(),
+            readList(request, "retire").map(name -> requireName("retire", name.asText())).toList(),
+            request.path("force").asBoolean(),
+            request.path("dryRun").asBoolean());
+    return start(administration -> administration.startRosterChange(change));
+  }
+
+  private CompletableFuture<?> declareLost(JsonNode request) {
+    LossDeclaration.Request declaration =
+        new LossDeclaration.Request(readText(request, "id"), request.path("dryRun").asBoolean());
+    return start(administration -> administration.startLossDeclaration(declaration));
+  }
+
+  private CompletableFuture<?> start(ToLongFunction<Administration> starter) {
+    return loop.call(
+        node -> Map.of("operation", Ids.format(starter.applyAsLong(node.getAdministration()))));
+  }
+
+  private CompletableFuture<?> poll(JsonNode request) {
+    long id = HexFormat.fromHexDigitsToLong(readText(request, "operation"));
+    return loop.call(node -> node.getAdministration().pollOperation(id));
+  }
+
+  private CompletableFuture<?> cancelDrain() {
+    return loop.callAndAwait((node, onDurable) -> node.getAdministration().drain.cancel(onDurable))
+        .thenApply(_ -> Map.of("message", config.server().id() + " is not draining"));
+  }
+
+  private CompletableFuture<?> setBudget(JsonNode request) {
+    ByteSize budget =
+        config.settings().override(Map.of("logBudget", readText(request, "budget"))).logBudget();
+    return loop.callAndAwait(
+            (node, onDurable) -> node.getAdministration().changeBudget(budget.bytes(), onDurable))
+        .thenApply(
+            _ -> Map.of("message", "the log budget of " + config.server().id() + " is " + budget));
+  }
+
+  private CompletableFuture<?> listSubscriptions() {
+    long clusterId = config.cluster().computeClusterId();
+    return loop.call(node -> node.getAdministration().durableSubscriptions.listCopies())
+        .thenApplyAsync(
+            copies ->
+                Map.of(
+                    "subscriptions",
+                    copies.stream()
+                        .map(
+                            copy ->
+                                new DurableListing(
+                                    copy.name(),
+                                    copy.owner(),
+                                    copy.server(),
+                                    new Token(clusterId, copy.cursor()).toString(),
+                                    copy.deleting()))
+                        .toList()));
+  }
+
+  private static ServerInfo readServer(JsonNode server) {
+    Address peer = Address.parse(readText(server, "address"));
+    if (peer.isWildcard()) {
+      throw new IllegalArgumentException(
+          "address " + peer + " must be one that other servers can reach");
+    }
+    return new ServerInfo(
+        requireName("name", readText(server, "name")),
+        requireName("site", readText(server, "site")),
+        peer.toString());
+  }
+
+  private static String requireName(String key, String name) {
+    ClusterConfig.requireName(key, name);
+    return name;
+  }
+
+  private static String readText(JsonNode object, String key) {
+    if (!object.path(key).isTextual()) {
+      throw new IllegalArgumentException("\"" + key + "\" must be a string");
+    }
+    return object.path(key).asText();
+  }
+
+  private static Stream<JsonNode> readList(JsonNode object, String key) {
+    JsonNode list = object.path(key);
+    if (!list.isMissingNode() && (!list.isArray() || list.size() > MAX_LIST_SIZE)) {
+      throw new IllegalArgumentException(
+          "\"" + key + "\" must be an array of at most " + MAX_LIST_SIZE + " elements");
+    }
+    return list.valueStream();
+  }
+}

@@ -1,0 +1,58 @@
+package io.meridel.server.session;
+
+import io.meridel.core.Subscription;
+import io.meridel.core.admin.AdminException;
+import io.meridel.core.admin.DurableSubscriptions;
+import io.meridel.core.admin.DurableSubscriptions.Attachment;
+import io.meridel.server.loop.NodeLoop;
+import io.meridel.wire.Frontier;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.Consumer;
+
+/** Passes one connection's requests about durable subscriptions to the node's thread. */
+record DurableRequests(NodeLoop loop, DurableSubscriptions.Caller caller) {
+  /**
+   * Attaches to {@code name}, and returns the action that detaches. {@code onEnded} gets a refusal
+   * or the later end of the attachment. The callbacks run on the node's thread.
+   */
+  Runnable attach(
+      String name,
+      Subscription.Start start,
+      Consumer<Subscription.Start> onAttached,
+      Consumer<AdminException> onEnded) {
+    Attachment attachment =
+        new Attachment() {
+          @Override
+          public void onAttached(Subscription.Start effectiveStart) {
+            onAttached.accept(effectiveStart);
+          }
+
+          @Override
+          public void onEnded(AdminException cause) {
+            onEnded.accept(cause);
+          }
+        };
+    loop.execute(
+        () -> {
+          try {
+            getSubscriptions().attach(name, caller, start, attachment);
+          } catch (AdminException refusal) {
+            onEnded.accept(refusal);
+          }
+        });
+    return () -> loop.execute(() -> getSubscriptions().detach(name, attachment));
+  }
+
+  CompletableFuture<Boolean> acknowledge(String name, Frontier cursor) {
+    return loop.callAndAwait(
+        (_, onDurable) -> getSubscriptions().acknowledge(name, caller, cursor, onDurable));
+  }
+
+  CompletableFuture<Boolean> delete(String name) {
+    return loop.callAndAwait((_, onDurable) -> getSubscriptions().delete(name, caller, onDurable));
+  }
+
+  private DurableSubscriptions getSubscriptions() {
+    return loop.getNode().getAdministration().durableSubscriptions;
+  }
+}
