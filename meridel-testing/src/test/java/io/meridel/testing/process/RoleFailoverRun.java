@@ -50,6 +50,8 @@ class RoleFailoverRun {
       cluster.waitForView(harness.getAllSites(), TIMEOUT);
       workload.waitForProgress(harness.getAllSites());
       window.end();
+      // The window's last messages must arrive before the next fault can hit their server.
+      workload.waitForProgress(harness.getAllSites());
       windowByRole.put(role, window);
     }
     harness.finishAndCheck();

@@ -52,6 +52,8 @@ class SlowServerTest {
       workload.waitForProgress(harness.getAllSites());
       cluster.waitForView(harness.getAllSites(), TIMEOUT);
       window.end();
+      // The window's last messages must arrive before the next fault can hit their server.
+      workload.waitForProgress(harness.getAllSites());
     }
     harness.finishAndCheck();
   }
