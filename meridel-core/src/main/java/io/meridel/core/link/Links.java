@@ -32,7 +32,7 @@ public final class Links {
   private static final long PAUSE_THRESHOLD = 100 * MILLISECOND;
   private static final long ALTERNATE_PROBE_DURATION = 3 * SECOND / 2;
   private static final int SLOW_SYNC_MILLIS = 250;
-  private static final int LARGE_SITE_SIZE = 32;
+  private static final long IDLE_PING_INTERVAL_PER_SERVER = 3 * MILLISECOND;
 
   private record Alternate(long server, int offset, long since) {}
 
@@ -90,6 +90,9 @@ public final class Links {
     if (state.cell() != ownState.cell()
         || state.ready() != ownState.ready()
         || state.leaving() != ownState.leaving()
+        || state.solitary() != ownState.solitary()
+        || (state.syncDelayMillis() > SLOW_SYNC_MILLIS)
+            != (ownState.syncDelayMillis() > SLOW_SYNC_MILLIS)
         || (state.freePermille() == 0) != (ownState.freePermille() == 0)) {
       peers.values().forEach(Peer::schedulePing);
     }
@@ -103,12 +106,20 @@ public final class Links {
         maintainSiteLink(site, rank);
       }
     }
-    long pingInterval = (siteMembers.size() > LARGE_SITE_SIZE ? 240 : 100) * MILLISECOND;
+    // Membership rests on the links of leaders, so the idle links of a large cluster can ping
+    // slowly.
+    long idleInterval =
+        Math.clamp(
+            roster.getMembers().size() * IDLE_PING_INTERVAL_PER_SERVER,
+            Peer.ACTIVE_PING_INTERVAL,
+            SECOND);
+    boolean leading = state.leader() == context.getSelfId();
     List<Peer> live = new ArrayList<>();
     List<Peer> liveInSite = new ArrayList<>();
     for (Iterator<Peer> iterator = peers.values().iterator(); iterator.hasNext(); ) {
       Peer peer = iterator.next();
-      if (!peer.tick(pingInterval, state)) {
+      boolean active = peer.isLocal() ? leading || peer.isLeader() : leading && peer.isLeader();
+      if (!peer.tick(active ? Peer.ACTIVE_PING_INTERVAL : idleInterval, state)) {
         iterator.remove();
         peersByName.remove(peer.getInfo().name());
       } else if (peer.isLive()) {
@@ -237,7 +248,8 @@ public final class Links {
 
   private static boolean isFit(Peer peer) {
     ServerState state = peer.getState();
-    return peer.isLive()
+    return peer.isSteady()
+        && peer.isResponsive()
         && state.ready()
         && !state.leaving()
         && state.syncDelayMillis() < 4 * SLOW_SYNC_MILLIS;

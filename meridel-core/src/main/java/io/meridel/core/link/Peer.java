@@ -12,9 +12,10 @@ import io.meridel.wire.peer.ServerState;
 
 /** The link to one other server, with its failure detector. */
 public final class Peer {
-  private static final long FAST_PING_INTERVAL = 40 * MILLISECOND;
+  static final long ACTIVE_PING_INTERVAL = 100 * MILLISECOND;
+  private static final long WIDE_AREA_FEED_PING_INTERVAL = 40 * MILLISECOND;
   private static final long MIN_FAILURE_TIMEOUT = 400 * MILLISECOND;
-  private static final long LEASE = 2 * SECOND;
+  private static final long LEASE = 5 * SECOND / 2;
   private static final long MIN_READMISSION_DELAY = 250 * MILLISECOND;
   private static final long MAX_READMISSION_DELAY = 2 * SECOND;
   private static final long FLAP_MEMORY = 10 * SECOND;
@@ -35,6 +36,7 @@ public final class Peer {
   private long peerSentMicros;
   private long peerPingInterval = 100 * MILLISECOND;
   private long pingSentAt;
+  private long announcedInterval;
   private long requiredUntil;
   private long requiredByPeerUntil;
   private long fastUntil;
@@ -105,6 +107,10 @@ public final class Peer {
     return live || (context.getAge(frameReceivedAt) < SECOND && context.getAge(failedAt) > LEASE);
   }
 
+  public long getPingReceivedAt() {
+    return pingReceivedAt;
+  }
+
   public long getLiveSince() {
     return liveSince;
   }
@@ -150,15 +156,17 @@ public final class Peer {
     network.send(info, lane, frame);
   }
 
-  /** Keeps the link open for two more seconds. */
+  /** Keeps the link open for the length of a lease. */
   public void require() {
     requiredUntil = context.getNow() + LEASE;
   }
 
-  /** Also pings faster, for a wide-area link whose failure or queueing delay must show quickly. */
+  /**
+   * Also pings faster, for a link that carries a stream, whose failure or queue must show quickly.
+   */
   public void requireFastPings() {
     require();
-    fastUntil = local ? 0 : requiredUntil;
+    fastUntil = requiredUntil;
   }
 
   /** Replaces the connections, rather than leaving them to TCP's retransmission backoff. */
@@ -230,10 +238,14 @@ public final class Peer {
     if (!live && now >= reconnectAt) {
       reconnect();
     }
-    long interval = now < fastUntil ? FAST_PING_INTERVAL : pingInterval;
+    long feedInterval = local ? ACTIVE_PING_INTERVAL : WIDE_AREA_FEED_PING_INTERVAL;
+    long interval = now < fastUntil ? feedInterval : pingInterval;
+    // The peer expects the next ping at the interval that the previous one announced.
     if (now <= Math.max(requiredUntil, requiredByPeerUntil)
-        && context.getAge(pingSentAt) >= interval - Links.TICK_INTERVAL / 2) {
+        && context.getAge(pingSentAt)
+            >= Math.min(interval, announcedInterval) - Links.TICK_INTERVAL / 2) {
       pingSentAt = now;
+      announcedInterval = interval;
       long echo = isHearing() ? peerSentMicros + context.getAge(pingReceivedAt) : 0;
       send(
           new PeerFrame.Ping(
@@ -260,7 +272,8 @@ public final class Peer {
   }
 
   private boolean isHearing() {
-    return context.getAge(pingReceivedAt) < Math.max(MIN_FAILURE_TIMEOUT, 4 * peerPingInterval);
+    return context.getAge(pingReceivedAt)
+        < Math.max(MIN_FAILURE_TIMEOUT, 2 * peerPingInterval + 2 * ACTIVE_PING_INTERVAL);
   }
 
   private void fail() {

@@ -154,19 +154,21 @@ public final class Election {
   }
 
   private boolean isBridgeNeeded() {
-    boolean bridgeable =
-        links.getLivePeers().stream()
-            .anyMatch(
-                peer ->
-                    peer.getState().cell() != Ids.NONE
-                        && peer.getState().cell() != cell
-                        && !reachableCells.contains(peer.getState().cell())
-                        && context.getAge(peer.getLiveSince()) > BRIDGE_DELAY
-                        && context.getAge(peer.getCellSince()) > BRIDGE_DELAY);
-    if (!bridgeable) {
+    long lastPingAt = 0;
+    for (Peer peer : links.getLivePeers()) {
+      long peerCell = peer.getState().cell();
+      if (peerCell != Ids.NONE
+          && peerCell != cell
+          && !reachableCells.contains(peerCell)
+          && context.getAge(Math.max(peer.getLiveSince(), peer.getCellSince())) > BRIDGE_DELAY) {
+        lastPingAt = Math.max(lastPingAt, peer.getPingReceivedAt());
+      }
+    }
+    if (lastPingAt == 0) {
       unbridgedSince = context.getNow();
     }
-    return context.getAge(unbridgedSince)
+    // Only a new ping proves the link, since an idle link is slower to fail than the leader's.
+    return lastPingAt - unbridgedSince
         > 2 * summaries.getReportInterval() + STAGGER + links.getRank() * STAGGER / 2;
   }
 
