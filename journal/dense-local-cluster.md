@@ -38,3 +38,9 @@ and whose classes the JVM does not archive. The root command now builds only the
 
 `dev up` first fetched the status of one server after another, and had not returned 12 s after the last was ready. It
 now polls one server until that is ready, and then the rest concurrently.
+
+## Nine servers on two cores
+
+Pinned to 2 cores, the demo at 300 messages a second used both of them, and its views did not settle in 90 s. Idle,
+the same 9 servers use 0.45 cores, so the cost is that of batches with one message each. At 30 a second the demo passes
+in 36 s. The demo and the untimed tests now publish at most 15 messages a second for each core.

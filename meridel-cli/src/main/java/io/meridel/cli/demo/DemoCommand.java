@@ -33,7 +33,7 @@ public final class DemoCommand implements Callable<Integer> {
       ClusterSpec.create(3, 3)
           .withLink(LinkSettings.UNIMPAIRED.withRtt(Duration.ofMillis(40)))
           .withSettings(Map.of("logBudget", "256MiB"));
-  private static final int MESSAGES_PER_SECOND = 300;
+  private static final int MESSAGES_PER_SECOND = WorkloadOptions.LIGHT_RATE;
   private static final Duration PHASE_DURATION = Duration.ofSeconds(3);
   private static final String ISOLATED_SITE = "site1";
   private static final String OTHER_SITES = "site2,site3";

@@ -49,7 +49,9 @@ public final class ProcessCluster implements AfterEachCallback {
   public static final Duration TIMEOUT = Workload.TIMEOUT;
 
   /** The rate of {@link #startWorkload()} in messages a second. */
-  public static final int DEFAULT_RATE = Integer.getInteger("meridel.rate", IS_TIMED ? 2_000 : 200);
+  public static final int DEFAULT_RATE =
+      Integer.getInteger(
+          "meridel.rate", IS_TIMED ? 2_000 : Math.min(200, WorkloadOptions.LIGHT_RATE));
 
   /** The {@code logBudget} of each server in a long run. */
   static final String LONG_RUN_LOG_BUDGET = System.getProperty("meridel.log-budget", "1GiB");
