@@ -34,7 +34,7 @@ import picocli.CommandLine.Option;
 public final class ClientsCommand implements Callable<Integer> {
   private static final int SERVER_COUNT = 3;
   private static final Duration START_TIMEOUT = Duration.ofSeconds(30);
-  private static final Duration WARM_UP_DURATION = Duration.ofSeconds(5);
+
   private static final long MAX_SUSTAINED_P99_MICROS = 1_000_000;
 
   @Option(
@@ -57,6 +57,14 @@ public final class ClientsCommand implements Callable<Integer> {
 
   @Option(names = "--duration", description = "The time at each rate. Default: 10s.")
   Duration duration = Duration.ofSeconds(10);
+
+  @Option(names = "--warm-up", description = "The time at half the first rate. Default: 15s.")
+  Duration warmUpDuration = Duration.ofSeconds(15);
+
+  @Option(
+      names = "--replay",
+      description = "Afterwards time one unfiltered subscriber that reads the retained history.")
+  boolean replay;
 
   @Option(
       names = "--payload-bytes",
@@ -121,11 +129,21 @@ public final class ClientsCommand implements Callable<Integer> {
     try (Cleanup _ = new Cleanup(cluster::stop)) {
       cluster.waitForView("site1", START_TIMEOUT);
       List<ServerListing> servers = cluster.listServers();
-      return measure(
-          system,
-          connector,
-          servers.stream().map(getAddress).toList(),
-          servers.stream().map(server -> ProcessHandle.of(server.pid()).orElseThrow()).toList());
+      boolean correct =
+          measure(
+              system,
+              connector,
+              servers.stream().map(getAddress).toList(),
+              servers.stream()
+                  .map(server -> ProcessHandle.of(server.pid()).orElseThrow())
+                  .toList());
+      if (replay) {
+        System.out.printf(
+            Locale.ROOT,
+            "replay: %.0f msg/s%n",
+            NativeApp.measureReplayRate(servers.getFirst().client()));
+      }
+      return correct;
     }
   }
 
@@ -163,7 +181,7 @@ public final class ClientsCommand implements Callable<Integer> {
       String system, App.Connector connector, List<String> addresses, List<ProcessHandle> servers) {
     try (RingLoad load = new RingLoad(connector, addresses, appCount)) {
       long misorderedCount =
-          load.run(Math.max(1, rates.getFirst() / 2), WARM_UP_DURATION, payloadBytes)
+          load.run(Math.max(1, rates.getFirst() / 2), warmUpDuration, payloadBytes)
               .misorderedCount();
       for (long rate : rates) {
         long cpuMicrosBefore = sumCpuMicros(servers);

@@ -18,12 +18,15 @@ import io.netty.handler.codec.mqtt.MqttProperties;
 import io.netty.handler.codec.mqtt.MqttPublishMessage;
 import io.netty.handler.codec.mqtt.MqttPublishVariableHeader;
 import io.netty.handler.codec.mqtt.MqttQoS;
+import io.netty.handler.codec.mqtt.MqttReasonCodeAndPropertiesVariableHeader;
 import io.netty.handler.codec.mqtt.MqttSubAckMessage;
 import io.netty.handler.codec.mqtt.MqttVersion;
 import java.io.IOException;
 import java.nio.ByteBuffer;
 import java.util.Queue;
+import java.util.Set;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.ConcurrentLinkedQueue;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicBoolean;
@@ -33,6 +36,8 @@ import java.util.function.Consumer;
 final class MqttApp extends SimpleChannelInboundHandler<MqttMessage> implements App {
   private static final int MAX_PACKET_BYTES = 2 << 20;
   private static final long CONNECT_TIMEOUT_SECONDS = 60;
+
+  private static final Set<String> REPORTED_REASONS = ConcurrentHashMap.newKeySet();
 
   private final String filter;
   private final Consumer<ByteBuffer> receiver;
@@ -126,6 +131,10 @@ final class MqttApp extends SimpleChannelInboundHandler<MqttMessage> implements 
                 MqttMessageBuilders.pubAck().packetId(message.variableHeader().packetId()).build(),
                 context.voidPromise());
       }
+      case MqttMessage _
+          when packet.variableHeader()
+              instanceof MqttReasonCodeAndPropertiesVariableHeader disconnect ->
+          reportDisconnect(disconnect);
       default -> sendQuota += packet.fixedHeader().messageType() == MqttMessageType.PUBACK ? 1 : 0;
     }
   }
@@ -133,6 +142,15 @@ final class MqttApp extends SimpleChannelInboundHandler<MqttMessage> implements 
   @Override
   public void channelReadComplete(ChannelHandlerContext context) {
     sendMessages(context.channel());
+  }
+
+  /** The app does not reconnect, so its later messages count as missing. */
+  private static void reportDisconnect(MqttReasonCodeAndPropertiesVariableHeader disconnect) {
+    if (disconnect.properties().getProperty(MqttProperties.REASON_STRING)
+            instanceof MqttProperties.StringProperty reason
+        && REPORTED_REASONS.add(reason.value())) {
+      System.err.println("the server disconnected an app: " + reason.value());
+    }
   }
 
   private void sendMessages(Channel channel) {

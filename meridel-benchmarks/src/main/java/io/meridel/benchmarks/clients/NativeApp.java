@@ -1,11 +1,15 @@
 package io.meridel.benchmarks.clients;
 
+import io.meridel.cli.CommandException;
 import io.meridel.client.ClientOptions;
 import io.meridel.client.MeridelClient;
 import io.meridel.client.OutgoingMessage;
+import io.meridel.client.PublishOutcome;
 import io.meridel.client.SubscriptionOptions;
 import java.nio.ByteBuffer;
 import java.time.Duration;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.TimeUnit;
 import java.util.function.Consumer;
 
 /** An app on the Java client. Virtual threads let one process hold thousands of them. */
@@ -18,6 +22,28 @@ record NativeApp(MeridelClient client) implements App {
         new SubscriptionOptions().addFilter(subject).setBorrowMessages(true),
         message -> receiver.accept(message.getPayloadView()));
     return new NativeApp(client);
+  }
+
+  /** Returns the messages a second at which a new subscriber reads up to a marker message. */
+  static double measureReplayRate(String address) {
+    try (MeridelClient client = MeridelClient.connect(address)) {
+      if (!(client.publish("marker", new byte[0]).join() instanceof PublishOutcome.Stored)) {
+        throw new CommandException("the marker message was not stored");
+      }
+      CompletableFuture<Long> endNanos = new CompletableFuture<>();
+      long[] count = new long[1];
+      long startNanos = System.nanoTime();
+      client.subscribe(
+          new SubscriptionOptions().setBorrowMessages(true),
+          message -> {
+            count[0]++;
+            if (!message.getPayloadView().hasRemaining()) {
+              endNanos.complete(System.nanoTime());
+            }
+          });
+      long elapsedNanos = endNanos.orTimeout(5, TimeUnit.MINUTES).join() - startNanos;
+      return count[0] * 1e9 / elapsedNanos;
+    }
   }
 
   /** A message that is not stored shows as missing at its subscriber. */
