@@ -2,6 +2,7 @@ package io.meridel.server.session;
 
 import io.meridel.wire.client.ErrorCode;
 import io.netty.channel.Channel;
+import io.netty.channel.ChannelFutureListener;
 import io.netty.channel.ChannelHandlerContext;
 import io.netty.channel.ChannelInboundHandlerAdapter;
 import io.netty.channel.WriteBufferWaterMark;
@@ -91,7 +92,9 @@ public final class ClientChannel {
       ReferenceCountUtil.release(message);
       return;
     }
-    var _ = channel.write(message, channel.voidPromise());
+    // A void promise would report a reset after the handlers are gone, with a warning for each
+    // write.
+    channel.write(message).addListener(ChannelFutureListener.CLOSE_ON_FAILURE);
     if (channel.bytesBeforeWritable() > MAX_UNSENT_BYTES) {
       abort();
     } else if (!flushScheduled) {
