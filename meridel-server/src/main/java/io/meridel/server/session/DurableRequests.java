@@ -7,6 +7,7 @@ import io.meridel.core.admin.DurableSubscriptions.Attachment;
 import io.meridel.server.loop.NodeLoop;
 import io.meridel.wire.Frontier;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.function.Consumer;
 
 /** Passes one connection's requests about durable subscriptions to the node's thread. */
@@ -32,15 +33,23 @@ record DurableRequests(NodeLoop loop, DurableSubscriptions.Caller caller) {
             onEnded.accept(cause);
           }
         };
+    AtomicBoolean accepted = new AtomicBoolean();
     loop.execute(
         () -> {
           try {
             getSubscriptions().attach(name, caller, start, attachment);
+            accepted.set(true);
           } catch (AdminException refusal) {
             onEnded.accept(refusal);
           }
         });
-    return () -> loop.execute(() -> getSubscriptions().detach(name, attachment));
+    return () ->
+        loop.execute(
+            () -> {
+              if (accepted.get()) {
+                getSubscriptions().detach(name, attachment);
+              }
+            });
   }
 
   CompletableFuture<Boolean> acknowledge(String name, Frontier cursor) {

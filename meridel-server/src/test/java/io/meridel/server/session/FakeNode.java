@@ -4,6 +4,7 @@ import io.meridel.core.Node;
 import io.meridel.core.NodeListener;
 import io.meridel.core.Publisher;
 import io.meridel.core.Subscription;
+import io.meridel.core.admin.AdminException;
 import io.meridel.server.loop.NodeLoop;
 import io.meridel.server.net.NettyBuffer;
 import io.meridel.wire.Batch;
@@ -14,6 +15,7 @@ import io.meridel.wire.ProducerId;
 import io.meridel.wire.ProducerRun;
 import io.meridel.wire.RefusalReason;
 import io.meridel.wire.SharedBuffer;
+import io.meridel.wire.client.ErrorCode;
 import io.meridel.wire.message.BatchAssembler;
 import io.meridel.wire.message.Compression;
 import io.netty.buffer.ByteBuf;
@@ -117,6 +119,9 @@ public final class FakeNode {
                     ((Runnable) arguments[0]).run();
                     yield null;
                   }
+                  case "getAdministration" ->
+                      throw new AdminException(
+                          ErrorCode.CONFLICT, "this node has no durable subscriptions");
                   default -> throw new UnsupportedOperationException(method.getName());
                 });
   }
