@@ -62,6 +62,7 @@ public final class ProtocolNode implements Node {
     }
     context.wakeAt(nextTickAt);
     parts.custody.runCycle(parts.retention.rangeFetcher);
+    parts.replicator.admitWaiting();
     parts.deliverer.runCycle();
     parts.installer.runCycle();
     parts.replicator.runCycle();
@@ -101,6 +102,7 @@ public final class ProtocolNode implements Node {
         parts.readiness.isReady(),
         parts.readiness.isEstablished(),
         parts.budget.getFreePermille(),
+        parts.budget.getOfferedRoomKibibytes(),
         syncDelayMillis,
         parts.publishing.getPublishRate(),
         parts.election.getLeaderId(),

@@ -1,6 +1,7 @@
 package io.meridel.core.checkpoint;
 
 import io.meridel.core.Rule;
+import io.meridel.core.group.Groups;
 import io.meridel.core.journal.JournalRecord;
 import io.meridel.core.log.DiskException;
 import io.meridel.core.node.NodeParts;
@@ -9,11 +10,14 @@ import io.meridel.core.node.RetentionParts;
 import io.meridel.core.runtime.Context;
 import io.meridel.core.stream.StreamRange;
 import io.meridel.core.stream.StreamState;
+import io.meridel.wire.ControlRecord;
 import io.meridel.wire.Frontier;
 import io.meridel.wire.peer.PeerFrame;
-import java.util.HashMap;
+import java.util.ArrayList;
 import java.util.List;
-import java.util.Map;
+import java.util.Set;
+import java.util.function.LongUnaryOperator;
+import java.util.stream.Collectors;
 
 /**
  * Joins a peer's baseline with what this server has delivered. One journal record moves the
@@ -78,10 +82,10 @@ public final class BaselineAdoption {
       }
     }
     if (record.coversOwn()) {
-      parts.groups.clearMemberships();
       parts.administration.durableSubscriptions.clearShared();
     }
     record.controlRecords().forEach(parts::applyControlRecord);
+    record.joinPositions().forEach(parts.groups::addPosition);
     resume(record.firstStagedIndex(), journalIndex + 1);
   }
 
@@ -110,8 +114,11 @@ public final class BaselineAdoption {
 
   void adopt(NodeSnapshot baseline, long firstStagedIndex) {
     Frontier delivered = baseline.position().delivered();
-    Map<Long, Long> loggedByStream = new HashMap<>();
-    baseline.streams().forEach(stream -> loggedByStream.put(stream.id(), stream.logged()));
+
+    Frontier logged =
+        Frontier.copyOf(
+            baseline.streams().stream()
+                .collect(Collectors.toMap(StreamState.Snapshot::id, StreamState.Snapshot::logged)));
     List<StreamState.Snapshot> advancing =
         baseline.streams().stream()
             .filter(stream -> stream.logged() > parts.streams.get(stream.id()).getLogged())
@@ -120,9 +127,10 @@ public final class BaselineAdoption {
         new JournalRecord.BaselineAdopted(
             firstStagedIndex,
             delivered,
-            Frontier.copyOf(loggedByStream).covers(parts.journal.getHead().delivered()),
+            logged.covers(parts.journal.getHead().delivered()),
             advancing,
-            baseline.controlRecords());
+            mergeControlRecords(baseline, logged),
+            baseline.joinPositions());
     long index = context.getLog().getJournalEnd();
     apply(record, index);
     parts.journal.append(
@@ -135,6 +143,33 @@ public final class BaselineAdoption {
           parts.stability.advance(delivered);
           retention.floor.advanceTo(index + 1);
         });
+  }
+
+  /** A member that only one side has, and whose join the other has delivered, has left. */
+  private List<ControlRecord> mergeControlRecords(NodeSnapshot baseline, Frontier logged) {
+    List<ControlRecord> records = new ArrayList<>(baseline.controlRecords());
+    addLeaves(records, parts.groups.listPositions(), baseline.joinPositions(), logged::get);
+    addLeaves(
+        records,
+        baseline.joinPositions(),
+        parts.groups.listPositions(),
+        stream -> parts.streams.get(stream).getLogged());
+    return records;
+  }
+
+  private static void addLeaves(
+      List<ControlRecord> records,
+      List<Groups.JoinPosition> joins,
+      List<Groups.JoinPosition> otherJoins,
+      LongUnaryOperator otherLogged) {
+    Set<Long> otherIds =
+        otherJoins.stream().map(Groups.JoinPosition::membershipId).collect(Collectors.toSet());
+    for (Groups.JoinPosition join : joins) {
+      if (!otherIds.contains(join.membershipId())
+          && join.sequence() <= otherLogged.applyAsLong(join.stream())) {
+        records.add(new ControlRecord.LeaveGroup(join.membershipId()));
+      }
+    }
   }
 
   /** Producers skip no numbers, so a mark's growth is the number of messages that are new here. */

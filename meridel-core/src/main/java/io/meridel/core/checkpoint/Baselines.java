@@ -10,13 +10,14 @@ import io.meridel.core.node.NodeSnapshot;
 import io.meridel.core.runtime.Context;
 import io.meridel.core.stream.StreamState;
 import io.meridel.wire.Frontier;
-import java.util.ArrayDeque;
 import java.util.ArrayList;
+import java.util.Comparator;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.TreeMap;
 import java.util.TreeSet;
+import java.util.stream.IntStream;
 
 /**
  * Writes the log's checkpoints, and tracks the <em>baseline</em>: the newest one whose delivered
@@ -27,16 +28,16 @@ public final class Baselines {
   /** The id of no checkpoint. */
   public static final long NONE = 0;
 
-  private static final int MAX_CANDIDATES = 8;
+  private static final int MAX_CANDIDATES = 12;
   private static final long IDLE_CHECKPOINT_INTERVAL = SECOND;
   private static final long LEASE_DURATION = 10 * SECOND;
 
-  private record Candidate(long id, Frontier delivered, long capturedAt) {}
+  private record Candidate(long id, Frontier delivered, long capturedAt, long messageCount) {}
 
   private final NodeParts parts;
   private final Context context;
   private final Log log;
-  private final ArrayDeque<Candidate> candidates = new ArrayDeque<>();
+  private final List<Candidate> candidates = new ArrayList<>();
   private final Map<Long, Long> leasedAtById = new TreeMap<>();
   private final List<Runnable> checkpointWaiters = new ArrayList<>();
   private Set<Long> retainedIds = Set.of();
@@ -77,7 +78,7 @@ public final class Baselines {
         setBaseline(id, captured);
         parts.stability.advance(captured);
       } else if (snapshot.retention().hasAllMarks()) {
-        addCandidate(new Candidate(id, captured, 0));
+        addCandidate(new Candidate(id, captured, 0, snapshot.counts().loggedCount()));
       }
     }
     appendedId = durableId;
@@ -98,7 +99,7 @@ public final class Baselines {
   public boolean isExpectedWithin(long duration) {
     return candidates.isEmpty()
         ? busy || appendedId != durableId || !captured.equals(parts.journal.getHead().delivered())
-        : context.getAge(candidates.element().capturedAt()) < duration;
+        : context.getAge(candidates.getFirst().capturedAt()) < duration;
   }
 
   /** Asks for a checkpoint: at once if {@code urgent}, else soon if there are new deliveries. */
@@ -165,18 +166,29 @@ public final class Baselines {
         id -> {
           busy = false;
           if (snapshot.retention().hasAllMarks()) {
-            addCandidate(new Candidate(id, captured, capturedAt));
+            addCandidate(new Candidate(id, captured, capturedAt, snapshot.counts().loggedCount()));
           }
           waiters.forEach(Runnable::run);
         });
   }
 
-  /** The oldest candidates stay, since they become stable first. */
+  /**
+   * Keeps the candidates evenly spaced, so that trimming follows stability through a long backlog.
+   */
   private void addCandidate(Candidate candidate) {
-    if (candidates.size() == MAX_CANDIDATES) {
-      candidates.removeLast();
-    }
     candidates.add(candidate);
+    if (candidates.size() > MAX_CANDIDATES) {
+      int closest =
+          IntStream.range(1, MAX_CANDIDATES)
+              .boxed()
+              .min(
+                  Comparator.comparingLong(
+                      index ->
+                          candidates.get(index + 1).messageCount()
+                              - candidates.get(index - 1).messageCount()))
+              .orElseThrow();
+      candidates.remove(closest);
+    }
     retainedIdsOutdated = true;
   }
 
@@ -186,8 +198,8 @@ public final class Baselines {
     }
     Candidate newest = null;
     while (!candidates.isEmpty()
-        && parts.streams.covers(StreamState::getStable, candidates.element().delivered())) {
-      newest = candidates.remove();
+        && parts.streams.covers(StreamState::getStable, candidates.getFirst().delivered())) {
+      newest = candidates.removeFirst();
     }
     if (newest != null) {
       Candidate promoted = newest;

@@ -72,6 +72,12 @@ public final class Deliverer {
     this.paused = paused;
   }
 
+  /** Drops the cached headers of a stream whose received prefix has shrunk. */
+  public void resetQueue(StreamState stream) {
+    queues.remove(stream.getId());
+    getQueue(stream);
+  }
+
   /** Exempts {@code frontier} and its causal past from pacing. */
   public void markUrgent(Frontier frontier) {
     frontier.forEach(this::markUrgent);

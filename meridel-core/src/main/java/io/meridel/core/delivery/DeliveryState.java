@@ -15,20 +15,21 @@ import io.meridel.wire.ProducerRun;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.List;
-import java.util.function.Consumer;
 
 /** Applies deliveries to the node's state, in the same way while running and during recovery. */
 public final class DeliveryState {
   private final Context context;
   private final StreamTable streams;
   private final MessageCounts counts;
-  private final Consumer<ControlRecord> controlHandler;
+  private final ControlHandler controlHandler;
+
+  /** Receives each delivered control record with its position. */
+  public interface ControlHandler {
+    void apply(ControlRecord record, long stream, long sequence);
+  }
 
   public DeliveryState(
-      Context context,
-      StreamTable streams,
-      MessageCounts counts,
-      Consumer<ControlRecord> controlHandler) {
+      Context context, StreamTable streams, MessageCounts counts, ControlHandler controlHandler) {
     this.context = context;
     this.streams = streams;
     this.counts = counts;
@@ -101,10 +102,10 @@ public final class DeliveryState {
               batch.stream(), sequence, run.count(), control ? run.count() : duplicateCount);
           if (control && !batch.isLoss()) {
             int offset = (int) (sequence - batch.firstSequence());
-            batch
-                .controlRecords()
-                .subList(offset + duplicateCount, offset + run.count())
-                .forEach(controlHandler);
+            for (int index = duplicateCount; index < run.count(); index++) {
+              controlHandler.apply(
+                  batch.controlRecords().get(offset + index), batch.stream(), sequence + index);
+            }
           }
         });
   }

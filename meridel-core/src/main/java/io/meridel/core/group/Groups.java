@@ -22,6 +22,12 @@ import org.jspecify.annotations.Nullable;
  * order with messages, and an app is visible wherever its server is in the view.
  */
 public final class Groups {
+  /**
+   * The position of a join, which tells whether a baseline without the member precedes the join or
+   * follows the leave.
+   */
+  public record JoinPosition(long membershipId, long stream, long sequence) {}
+
   private static final class LocalMember {
     final ControlRecord.JoinGroup join;
     final Consumer<List<Node.GroupMember>> listener;
@@ -38,6 +44,7 @@ public final class Groups {
   private final CurrentView view;
   private final Map<Long, ControlRecord.JoinGroup> delivered = new LinkedHashMap<>();
   private final Map<Long, LocalMember> local = new LinkedHashMap<>();
+  private final Map<Long, JoinPosition> positions = new LinkedHashMap<>();
   private final Set<Long> publishedJoins = new HashSet<>();
   private final Set<Long> publishedLeaves = new HashSet<>();
   private final Set<String> changedGroups = new HashSet<>();
@@ -72,16 +79,22 @@ public final class Groups {
     } else if (record instanceof ControlRecord.LeaveGroup leave) {
       ControlRecord.JoinGroup join = delivered.remove(leave.membershipId());
       publishedLeaves.remove(leave.membershipId());
+      positions.remove(leave.membershipId());
       if (join != null) {
         changedGroups.add(join.group());
       }
     }
   }
 
-  /** Forgets the delivered memberships, before those of an adopted baseline are applied. */
-  public void clearMemberships() {
-    delivered.values().forEach(join -> changedGroups.add(join.group()));
-    delivered.clear();
+  /** Notes where a delivered join is in its stream. */
+  public void addPosition(JoinPosition position) {
+    if (delivered.containsKey(position.membershipId())) {
+      positions.putIfAbsent(position.membershipId(), position);
+    }
+  }
+
+  public List<JoinPosition> listPositions() {
+    return List.copyOf(positions.values());
   }
 
   /** Returns the records from which {@link #apply} restores the delivered memberships. */

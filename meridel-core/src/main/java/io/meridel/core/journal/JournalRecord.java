@@ -1,5 +1,6 @@
 package io.meridel.core.journal;
 
+import io.meridel.core.group.Groups;
 import io.meridel.core.stream.StreamRange;
 import io.meridel.core.stream.StreamState;
 import io.meridel.wire.Codec;
@@ -60,6 +61,7 @@ public record JournalRecord(JournalPosition before, Event event) {
    * A peer's baseline counts as delivered, and history begins after this record.
    *
    * @param firstStagedIndex the index from which the journal holds the baseline's marks
+   * @param controlRecords the records that join the replicated state with that of the baseline
    * @param coversOwn whether the baseline covers all that this server had delivered
    * @param streams the streams in which the baseline is ahead
    */
@@ -69,7 +71,8 @@ public record JournalRecord(JournalPosition before, Event event) {
       Frontier delivered,
       boolean coversOwn,
       List<StreamState.Snapshot> streams,
-      List<ControlRecord> controlRecords)
+      List<ControlRecord> controlRecords,
+      List<Groups.JoinPosition> joinPositions)
       implements Event {}
 
   /** This server's copy of a durable subscription is created or advanced. */

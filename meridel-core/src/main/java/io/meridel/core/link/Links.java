@@ -89,6 +89,8 @@ public final class Links {
   public void tick(ServerState state) {
     if (state.cell() != ownState.cell()
         || state.ready() != ownState.ready()
+        || Integer.highestOneBit(state.roomKibibytes())
+            != Integer.highestOneBit(ownState.roomKibibytes())
         || state.leaving() != ownState.leaving()
         || state.solitary() != ownState.solitary()
         || (state.syncDelayMillis() > SLOW_SYNC_MILLIS)

@@ -1,5 +1,7 @@
 package io.meridel.core.log;
 
+import io.meridel.core.stream.StreamRange;
+
 /**
  * The index entry of one batch.
  *
@@ -13,4 +15,8 @@ public record BatchLocation(
     long segment,
     long offset,
     int length,
-    boolean custodian) {}
+    boolean custodian) {
+  public StreamRange getRange() {
+    return new StreamRange(stream, firstSequence, lastSequence);
+  }
+}

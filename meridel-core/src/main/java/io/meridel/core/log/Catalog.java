@@ -1,5 +1,6 @@
 package io.meridel.core.log;
 
+import io.meridel.core.stream.StreamRange;
 import java.util.ArrayList;
 import java.util.BitSet;
 import java.util.Comparator;
@@ -72,7 +73,7 @@ final class Catalog {
           damageBySegment.computeIfAbsent(
               location.segment(), segment -> new Damage(getFileName(segment), new BitSet()));
       damage.offsets().set(toBitIndex(location));
-      addFinding(StreamRange.of(location), damage.fileName());
+      addFinding(location.getRange(), damage.fileName());
     }
   }
 
@@ -83,7 +84,7 @@ final class Catalog {
     }
     Map<Long, List<StreamRange>> present =
         rebuilt.batches().stream()
-            .map(StreamRange::of)
+            .map(BatchLocation::getRange)
             .sorted(Comparator.comparingLong(StreamRange::firstSequence))
             .collect(Collectors.groupingBy(StreamRange::stream));
     for (StreamRange expected : summary.index().streams()) {

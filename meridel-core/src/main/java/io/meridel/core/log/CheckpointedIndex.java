@@ -1,6 +1,7 @@
 package io.meridel.core.log;
 
 import io.meridel.core.log.IndexFiles.BlockReference;
+import io.meridel.core.stream.StreamRange;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.HashSet;

@@ -1,6 +1,7 @@
 package io.meridel.core.log;
 
 import io.meridel.core.log.SegmentSummary.Index;
+import io.meridel.core.stream.StreamRange;
 import io.meridel.wire.Codec;
 import io.meridel.wire.Ids;
 import io.meridel.wire.SharedBuffer;
@@ -156,7 +157,7 @@ record IndexFiles(BlockFiles blocks, long serverId) {
 
   private static StreamRange computeRange(SegmentContent part) {
     return part.batches().stream()
-        .map(StreamRange::of)
+        .map(BatchLocation::getRange)
         .reduce(StreamRange::extend)
         .orElseGet(
             () ->

@@ -14,6 +14,10 @@ import org.jspecify.annotations.Nullable;
  */
 final class SegmentAllocator {
   private static final int MAX_FREE_FILES = 4;
+
+  /** Deletion takes time, so it starts before new segments and compactions need the space. */
+  private static final int DELETION_LEAD_FILES = 6;
+
   private static final int MAX_DOUBLINGS = 5;
 
   /** Below this size, one spare would not hold the appends that are in flight at a full disk. */
@@ -27,6 +31,7 @@ final class SegmentAllocator {
   private final Deque<String> freeFiles = new ArrayDeque<>();
   private int segmentBytes;
   private long lastSegment;
+  private long deletingBytes;
   private boolean preparing;
   private boolean diskFull;
 
@@ -112,19 +117,28 @@ final class SegmentAllocator {
         && freeFiles.size() < MAX_FREE_FILES) {
       freeFiles.add(name);
     } else {
-      deleteLater(name);
+      deleteLater(name, size);
     }
   }
 
-  /** Deletes files that wait for reuse until they occupy at most {@code allowedBytes}. */
+  /**
+   * Deletes the files that wait for reuse, unless {@code allowedBytes} has space for them to spare.
+   */
   void deleteFreeFiles(long allowedBytes) {
-    while (!freeFiles.isEmpty() && (long) freeFiles.size() * segmentBytes > allowedBytes) {
-      deleteLater(freeFiles.remove());
+    if ((long) (freeFiles.size() + DELETION_LEAD_FILES) * segmentBytes > allowedBytes) {
+      freeFiles.forEach(name -> deleteLater(name, segmentBytes));
+      freeFiles.clear();
     }
   }
 
-  private void deleteLater(String name) {
-    disk.execute(Disk.Queue.ALLOCATE, () -> disk.delete(name), () -> {});
+  /** Returns the size of the files whose deletion is queued. */
+  long getDeletingBytes() {
+    return deletingBytes;
+  }
+
+  private void deleteLater(String name, long size) {
+    deletingBytes += size;
+    disk.execute(Disk.Queue.ALLOCATE, () -> disk.delete(name), () -> deletingBytes -= size);
   }
 
   private void addSpares() {

@@ -119,7 +119,9 @@ final class SegmentRewriter {
         .update(
             manifest ->
                 manifest.withSegment(old.id(), compacted).advanceJournalStart(old.journalEnd()),
-            () -> finish(job));
+            // The queue runs in order, so the callback finds the old files deleted and their space
+            // free.
+            () -> parts.disk().execute(Disk.Queue.ALLOCATE, () -> {}, () -> finish(job)));
   }
 
   private void finish(Job job) {

@@ -314,6 +314,7 @@ public final class SegmentedLog implements Log {
         - tail.computeReservedBytes()
         - MarkRun.computeFileBytes(marks.getDirtyCount())
         - allocator.sumSpareBytes(false)
+        - allocator.getDeletingBytes()
         - allocator.getSegmentBytes();
   }
 

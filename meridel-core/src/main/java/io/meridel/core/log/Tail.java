@@ -1,5 +1,6 @@
 package io.meridel.core.log;
 
+import io.meridel.core.stream.StreamRange;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Collection;
@@ -89,7 +90,7 @@ final class Tail {
   void addBatch(BatchLocation location) {
     RangeIndex.addBatch(batches, location);
     getActive().content.batches().add(location);
-    getActive().streams.merge(location.stream(), StreamRange.of(location), StreamRange::extend);
+    getActive().streams.merge(location.stream(), location.getRange(), StreamRange::extend);
     countRecord(location.length(), 0);
   }
 

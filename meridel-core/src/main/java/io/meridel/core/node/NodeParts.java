@@ -81,7 +81,7 @@ public final class NodeParts {
     custody = new Custody(context, streams, journal);
     groups = new Groups(context, roster, view);
     subscriptions = new Subscriptions(context, journal, streams, roster, view);
-    deliveryState = new DeliveryState(context, streams, counts, this::applyControlRecord);
+    deliveryState = new DeliveryState(context, streams, counts, this::deliverControlRecord);
     DeliveryRule deliveryRule = new DeliveryRule(context, streams, links, view, budget, losses);
     deliverer = new Deliverer(context, streams, journal, deliveryRule, deliveryState, counts);
     grantPolicy = new GrantPolicy(context, streams, subscriptions);
@@ -111,5 +111,12 @@ public final class NodeParts {
     groups.apply(record);
     losses.apply(record);
     administration.apply(record);
+  }
+
+  private void deliverControlRecord(ControlRecord record, long stream, long sequence) {
+    applyControlRecord(record);
+    if (record instanceof ControlRecord.JoinGroup join) {
+      groups.addPosition(new Groups.JoinPosition(join.membershipId(), stream, sequence));
+    }
   }
 }

@@ -1,6 +1,7 @@
 package io.meridel.core.node;
 
 import io.meridel.core.admin.Administration;
+import io.meridel.core.group.Groups;
 import io.meridel.core.journal.JournalPosition;
 import io.meridel.core.journal.JournalRecord;
 import io.meridel.core.stream.MessageCounts;
@@ -24,6 +25,7 @@ public record NodeSnapshot(
     List<StreamState.Snapshot> streams,
     MessageCounts.Snapshot counts,
     List<ControlRecord> controlRecords,
+    List<Groups.JoinPosition> joinPositions,
     List<StreamRange> custody,
     RetentionParts.Snapshot retention,
     Administration.Snapshot administration) {
@@ -43,6 +45,7 @@ public record NodeSnapshot(
         parts.streams.createSnapshot(),
         parts.counts.createSnapshot(),
         controlRecords,
+        parts.groups.listPositions(),
         parts.custody.createSnapshot(parts.retention.baselines),
         parts.retention.createSnapshot(),
         parts.administration.createSnapshot());
@@ -57,6 +60,7 @@ public record NodeSnapshot(
     parts.streams.restore(streams);
     parts.counts.restore(counts);
     controlRecords.forEach(parts::applyControlRecord);
+    joinPositions.forEach(parts.groups::addPosition);
     custody.forEach(parts.custody::addRange);
     parts.retention.restore(retention);
     parts.administration.restore(administration);

@@ -29,6 +29,7 @@ public final class RetentionParts {
   public final BaselineServer baselineServer;
   public final BaselineAdoption adoption;
   public final BaselineDownload download;
+  private final NodeParts parts;
 
   /**
    * The state in a checkpoint.
@@ -45,6 +46,7 @@ public final class RetentionParts {
   }
 
   RetentionParts(NodeParts parts) {
+    this.parts = parts;
     Context context = parts.context;
     baselines = new Baselines(parts);
     pins = new HistoryPins(context, parts.journal, parts.streams);
@@ -67,6 +69,7 @@ public final class RetentionParts {
   }
 
   public void tick() {
+    parts.budget.setPeers(parts.links.getLivePeers());
     download.tick();
     adoption.tick();
     repair.tick();

@@ -34,7 +34,7 @@ public final class DamageRepair {
   private static final int MAX_REPORTED_RANGES = 20;
   private static final long READ_TIMEOUT = 5 * SECOND;
 
-  /** A stable batch that no server of a whole roster offers for this long is trimmed everywhere. */
+  /** A batch that no server of a whole roster offers for this long does not exist any more. */
   private static final long SEARCH_TIMEOUT = 10 * SECOND;
 
   private static final long SCRUB_INTERVAL = 5 * SECOND;
@@ -167,9 +167,27 @@ public final class DamageRepair {
       parts.syncQueue.runWhenDurable(this::limitClaims);
     } else if (parts.view.getDigest() != parts.roster.getDigest()) {
       progressAt = context.getNow();
-    } else if (first <= baseline && context.getAge(progressAt) > SEARCH_TIMEOUT) {
-      abandonHistory(new StreamRange(stream, first, Math.min(last, baseline)));
+    } else if (context.getAge(progressAt) > SEARCH_TIMEOUT) {
+      StreamState state = parts.streams.get(stream);
+      if (first <= state.getStable()) {
+        abandonHistory(new StreamRange(stream, first, Math.min(last, state.getStable())));
+      } else if (first > Math.max(state.getLogged(), state.getAcknowledged())
+          && state.getDurable() < first) {
+        abandonUndelivered(state, range);
+      }
     }
+  }
+
+  /** A send that was never acknowledged has no second copy. Its client sends it again. */
+  private void abandonUndelivered(StreamState stream, StreamRange range) {
+    context.logWarning(
+        "no server has the damaged, undelivered messages "
+            + formatRange(range)
+            + "; they are forgotten");
+    parts.streams.rewindReceived(stream, range.firstSequence() - 1);
+    parts.deliverer.resetQueue(stream);
+    damaged.remove(range);
+    limitClaims();
   }
 
   private void abandonHistory(StreamRange range) {

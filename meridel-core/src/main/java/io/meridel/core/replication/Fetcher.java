@@ -6,13 +6,12 @@ import io.meridel.core.delivery.Deliverer;
 import io.meridel.core.link.Links;
 import io.meridel.core.link.Peer;
 import io.meridel.core.log.Log;
-import io.meridel.core.retention.Budget;
 import io.meridel.core.runtime.Context;
 import io.meridel.core.runtime.SyncQueue;
 import io.meridel.core.stream.StreamState;
 import io.meridel.core.stream.StreamTable;
 import io.meridel.wire.Batch;
-import io.meridel.wire.Frontier;
+import io.meridel.wire.BatchHeader;
 import io.meridel.wire.peer.PeerFrame;
 import java.util.LinkedHashMap;
 import java.util.Map;
@@ -33,7 +32,7 @@ final class Fetcher {
   private final Links links;
   private final SyncQueue syncQueue;
   private final Deliverer deliverer;
-  private final Budget budget;
+  private final ReserveGate gate;
   private final Map<Long, StreamFetch> fetches = new LinkedHashMap<>();
 
   Fetcher(
@@ -42,13 +41,13 @@ final class Fetcher {
       Links links,
       SyncQueue syncQueue,
       Deliverer deliverer,
-      Budget budget) {
+      ReserveGate gate) {
     this.context = context;
     this.streams = streams;
     this.links = links;
     this.syncQueue = syncQueue;
     this.deliverer = deliverer;
-    this.budget = budget;
+    this.gate = gate;
   }
 
   StreamFetch activate(StreamState stream) {
@@ -81,8 +80,9 @@ final class Fetcher {
 
   /** Returns whether the transfer's batch is the next of its stream. */
   boolean acceptTransfer(StreamState stream, Peer sender, PeerFrame.Transfer transfer) {
-    activate(stream).onTransfer(sender, transfer);
-    return transfer.batch().header().firstSequence() == stream.getReceived() + 1;
+    long nextSequence = gate.getNextSequence(stream);
+    activate(stream).onTransfer(sender, transfer, nextSequence);
+    return transfer.batch().header().firstSequence() == nextSequence;
   }
 
   /** Notes an appended batch, and returns the time since the stream's previous one. */
@@ -92,14 +92,14 @@ final class Fetcher {
 
   /** Stops fetching until the log can admit {@code rejected}. */
   void suspend(StreamState stream, Batch rejected) {
-    Frontier dependencies = rejected.header().dependencies();
+    BatchHeader header = rejected.header();
     int length = rejected.bytes().size();
-    streams.advanceKnown(stream, rejected.header().computeLastSequence());
+
     activate(stream)
         .suspend(
             () ->
-                budget.hasReserve(length)
-                    && (budget.hasRoom() || streams.covers(StreamState::getLogged, dependencies)));
+                stream.getReceived() >= header.firstSequence()
+                    || gate.isAdmissible(stream, header, length));
   }
 
   void onOffer(Peer parent, PeerFrame.Offer offer) {
@@ -176,12 +176,17 @@ final class Fetcher {
   /** Bounds how far the transfer of a stream runs ahead of its delivery, and of the disk. */
   private int computeWindow(StreamState stream, boolean backlog) {
     long allHeldBytes = Math.min(context.getLog().getBudgetBytes() / 4, MAX_HELD_BYTES);
-    long heldLimit = Math.max(MIN_HELD_BYTES, allHeldBytes / Math.max(1, fetches.size()));
+    long heldLimit =
+        Math.max(
+            Math.min(MIN_HELD_BYTES, allHeldBytes / 16),
+            allHeldBytes / Math.max(1, fetches.size()));
     // A side stream is acknowledged while it is held, so its copies must not wait for delivery.
     long room = stream.isSideStream() ? heldLimit : heldLimit - deliverer.getHeldBytes(stream);
     boolean diskBusy = backlog && syncQueue.getCurrentDelay() > BACKLOG_SYNC_DELAY;
     Log log = context.getLog();
     boolean diskBehind = log.getAppendedPosition() - log.getDurablePosition() > MAX_UNSYNCED_BYTES;
-    return diskBusy || diskBehind ? 0 : Math.clamp(room, 0, MAX_WINDOW_BYTES);
+    return diskBusy || diskBehind || gate.hasWaiting(stream)
+        ? 0
+        : Math.clamp(room, 0, MAX_WINDOW_BYTES);
   }
 }

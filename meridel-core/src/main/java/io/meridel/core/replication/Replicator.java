@@ -31,7 +31,7 @@ public final class Replicator {
   private final Links links;
   private final SyncQueue syncQueue;
   private final Deliverer deliverer;
-  private final Budget budget;
+  private final ReserveGate gate;
   private final Fetcher fetcher;
   private final Feeder feeder;
   private final Set<StreamState> syncedStreams = new LinkedHashSet<>();
@@ -56,8 +56,8 @@ public final class Replicator {
     this.links = links;
     this.syncQueue = syncQueue;
     this.deliverer = deliverer;
-    this.budget = budget;
-    this.fetcher = new Fetcher(context, streams, links, syncQueue, deliverer, budget);
+    this.gate = new ReserveGate(context, streams, budget);
+    this.fetcher = new Fetcher(context, streams, links, syncQueue, deliverer, gate);
     this.feeder = new Feeder(context, fetcher);
   }
 
@@ -92,15 +92,20 @@ public final class Replicator {
       return;
     }
     requestDependencies(header);
-    // A held batch in the reserve could crowd out the very batches that it waits for.
-    boolean deliverable =
-        streams.covers(StreamState::getLogged, header.dependencies())
-            || !context.isEnabled(Rule.RESERVE_ADMITS_ONLY_DELIVERABLE);
-    if (budget.hasReserve(batch.bytes().size()) && (deliverable || budget.hasRoom())) {
-      append(stream, batch, sender, transfer.backlog());
-    } else {
+    ReserveGate.Arrival arrival = new ReserveGate.Arrival(sender, batch, transfer.backlog());
+    if (!gate.hasWaiting(stream) && gate.isAdmissible(stream, header, batch.bytes().size())) {
+      admit(stream, arrival);
+      return;
+    }
+    streams.advanceKnown(stream, header.computeLastSequence());
+    if (!gate.offer(stream, arrival)) {
       fetcher.suspend(stream, batch);
     }
+  }
+
+  /** Appends the batches that waited for room. Must precede delivery in a cycle. */
+  public void admitWaiting() {
+    gate.drain(this::admit);
   }
 
   public void onFetch(Peer child, PeerFrame.Fetch fetch) {
@@ -182,6 +187,11 @@ public final class Replicator {
     if (allPresent) {
       fetcher.forgetUnclaimed();
     }
+    gate.forEachWaiting(
+        header ->
+            header
+                .dependencies()
+                .forEach((id, sequence) -> fetcher.requestQuietly(streams.get(id), sequence)));
     fetcher.tick();
     feeder.tick();
   }
@@ -220,6 +230,11 @@ public final class Replicator {
 
   public boolean isRelay() {
     return feeder.isFeeding();
+  }
+
+  private void admit(StreamState stream, ReserveGate.Arrival arrival) {
+    gate.recordAdmission(stream, arrival.batch().header());
+    append(stream, arrival.batch(), arrival.parent(), arrival.backlog());
   }
 
   private void append(StreamState stream, Batch batch, @Nullable Peer parent, boolean backlog) {

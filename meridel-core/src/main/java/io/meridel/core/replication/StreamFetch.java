@@ -57,6 +57,7 @@ final class StreamFetch {
   private boolean searching;
   private boolean searchingOtherSites;
   private boolean parentLackedBatch;
+  private String lackingSite = "";
   private long probedAt;
   private long probedSequence;
   private long copySearchedAt;
@@ -140,12 +141,12 @@ final class StreamFetch {
     return idleDuration;
   }
 
-  void onTransfer(Peer sender, PeerFrame.Transfer transfer) {
+  void onTransfer(Peer sender, PeerFrame.Transfer transfer, long nextSequence) {
     sender.recordBatch(transfer.backlog() ? Lane.BACKLOG : Lane.LIVE);
     if (isCurrent(sender, transfer.requestId())) {
       backlog = transfer.backlog();
       cancelPreviousParent();
-      if (transfer.batch().header().firstSequence() > stream.getReceived() + 1) {
+      if (transfer.batch().header().firstSequence() > nextSequence) {
         fetchFrom(sender);
       }
     }
@@ -168,7 +169,8 @@ final class StreamFetch {
       parentLackedBatch = true;
       hotAt = context.getNow();
       waitingSince = context.getNow();
-      search(tree.gateway());
+      lackingSite = sender.getInfo().site();
+      search(tree.gateway() || !sender.isLocal());
     } else {
       fetchFrom(sender);
     }
@@ -316,7 +318,9 @@ final class StreamFetch {
           context.getAge(parent.getBatchReceivedAt(backlog ? Lane.BACKLOG : Lane.LIVE))
               < TRANSFER_TIMEOUT;
       if (stallDuration
-          > (backlog ? 2 : 1) * (busy ? 3 : 1) * (TRANSFER_TIMEOUT << Math.min(timeoutCount, 3))) {
+          > (backlog ? 2L : 1L)
+              * (busy ? 3 : 1)
+              * (TRANSFER_TIMEOUT << Math.min(timeoutCount, 3))) {
         timeoutCount++;
         parent.reconnect();
         fetchFrom(parent);
@@ -386,10 +390,12 @@ final class StreamFetch {
     if (otherSites || wide || stream.getSite().isEmpty()) {
       // A released batch is left only at its custodians, which are mostly in the stream's site.
       for (Peer peer : links.getSiteLinks()) {
-        peer.send(
-            createLocate(
-                (wide && otherSites)
-                    || (parentLackedBatch && peer.getInfo().site().equals(stream.getSite()))));
+        String site = peer.getInfo().site();
+        boolean likely =
+            site.equals(stream.getSite())
+                || site.equals(lackingSite)
+                || context.getAge(waitingSince) >= SEARCH_INTERVAL;
+        peer.send(createLocate((wide && otherSites) || (parentLackedBatch && likely)));
       }
     }
   }

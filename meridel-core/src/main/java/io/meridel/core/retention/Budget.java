@@ -2,9 +2,11 @@ package io.meridel.core.retention;
 
 import static io.meridel.core.runtime.Context.SECOND;
 
+import io.meridel.core.link.Peer;
 import io.meridel.core.log.Log;
 import io.meridel.core.runtime.Context;
 import io.meridel.wire.RefusalReason;
+import java.util.List;
 
 /**
  * Divides the log's free space. From the top, in 32nds of the budget: new sends stop at 4, sealing
@@ -22,6 +24,11 @@ public final class Budget {
   /** Other servers admit sends into the same room at the same time. */
   private static final int ADMISSION_DIVISOR = 4;
 
+  /**
+   * Freed segments that the log keeps for reuse count as appendable, but a copy cannot use them.
+   */
+  private static final int REUSED_SHARES = 2;
+
   private static final long MAX_WAIT_FOR_ROOM = 3 * SECOND;
   private static final long RATE_INTERVAL = SECOND / 10;
   private static final double HEADROOM_SECONDS = 0.3;
@@ -32,7 +39,9 @@ public final class Budget {
   private final Context context;
   private final Log log;
   private long submittedBytes;
+  private long copiedBytes;
   private long pinnedBytes;
+  private long peerRoomBytes = Long.MAX_VALUE;
   private long roomAt;
   private long sampledAt;
   private long sampledPosition = -1;
@@ -58,9 +67,10 @@ public final class Budget {
 
   /** Returns whether a run of {@code byteCount} may enter a stream now. */
   public boolean canSubmit(int byteCount) {
-    return hasRoom()
-        && (submittedBytes == 0
-            || submittedBytes + byteCount <= getRoomBytes() / ADMISSION_DIVISOR);
+    long roomBytes = Math.min(getOfferedRoomBytes(), peerRoomBytes);
+    return !log.isDiskFull()
+        && roomBytes > 0
+        && (submittedBytes == 0 || submittedBytes + byteCount <= roomBytes / ADMISSION_DIVISOR);
   }
 
   /** Changes the bytes that this server has submitted to streams and that have no outcome. */
@@ -70,12 +80,12 @@ public final class Budget {
 
   /** Returns whether accepted sends fit without using the space that a merge needs. */
   public boolean canSeal(int batchBytes) {
-    return log.getAppendableBytes() > batchBytes + SEAL_SHARES * getShareBytes();
+    return getAppendableBytes() > batchBytes + SEAL_SHARES * getShareBytes();
   }
 
   /** Returns whether a batch fits into the reserve and leaves room for journal records. */
   public boolean hasReserve(int batchBytes) {
-    return log.getAppendableBytes() > batchBytes + REPLICATION_SHARES * getShareBytes();
+    return getAppendableBytes() > batchBytes + REPLICATION_SHARES * getShareBytes();
   }
 
   /** Returns the reason for refusing sends while the log is full. */
@@ -100,6 +110,24 @@ public final class Budget {
         : Math.clamp(1000 - 1000 * pinnedBytes / log.getBudgetBytes(), 1, 1000);
   }
 
+  /** Returns the room that this server offers as a custodian. */
+  public int getOfferedRoomKibibytes() {
+    return getFreePermille() == 0
+        ? 0
+        : Math.clamp(getOfferedRoomBytes() >> 10, 0, Integer.MAX_VALUE);
+  }
+
+  /**
+   * Notes the neighbours' room. A send needs a second custodian, so the largest bounds admission.
+   */
+  public void setPeers(List<Peer> peers) {
+    peerRoomBytes =
+        peers.stream()
+            .mapToLong(peer -> (long) peer.getState().roomKibibytes() << 10)
+            .max()
+            .orElse(Long.MAX_VALUE);
+  }
+
   /** Returns whether the log holds only a few seconds of the current traffic. */
   public boolean isTurningOverFast() {
     return appendRate * FAST_TURNOVER_SECONDS > log.getBudgetBytes();
@@ -114,7 +142,7 @@ public final class Budget {
   long getRoomBytes() {
     // A file system that another program has filled is no reason to trim history.
     long freeBytes =
-        log.isDiskFull() ? log.getBudgetBytes() - log.getUsedBytes() : log.getAppendableBytes();
+        log.isDiskFull() ? log.getBudgetBytes() - log.getUsedBytes() : getAppendableBytes();
     return freeBytes - SEND_SHARES * getShareBytes();
   }
 
@@ -122,6 +150,19 @@ public final class Budget {
   long getHeadroomBytes() {
     long shareBytes = getShareBytes();
     return Math.clamp((long) (appendRate * HEADROOM_SECONDS), 3 * shareBytes, 8 * shareBytes);
+  }
+
+  /** Returns whether a compaction's output fits. The log keeps back the space for one. */
+  boolean canCopy(long byteCount) {
+    return log.getUsedBytes() + copiedBytes + byteCount + getShareBytes() / 8
+            <= log.getBudgetBytes()
+        && getAppendableBytes()
+            > (copiedBytes == 0 ? 0 : byteCount + REUSED_SHARES * getShareBytes());
+  }
+
+  /** Changes the bytes that compactions in progress write. */
+  void addCopiedBytes(long byteCount) {
+    copiedBytes += byteCount;
   }
 
   void setLeaving(boolean leaving) {
@@ -151,5 +192,16 @@ public final class Budget {
       sampledPosition = position;
       sampledAt = context.getNow();
     }
+  }
+
+  private long getAppendableBytes() {
+    return log.getAppendableBytes() - copiedBytes;
+  }
+
+  /** Trimming keeps the room small, so a log with few pinned bytes offers more than it has. */
+  private long getOfferedRoomBytes() {
+    long roomBytes = getRoomBytes();
+    return Math.max(
+        roomBytes, Math.min(ADMISSION_DIVISOR * roomBytes, (getLimitBytes() - pinnedBytes) / 2));
   }
 }

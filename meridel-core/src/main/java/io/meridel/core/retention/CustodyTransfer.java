@@ -61,7 +61,7 @@ public final class CustodyTransfer {
     long requestedAt;
 
     Transfer(BatchLocation first, Set<Long> excluded, int copyCount) {
-      this.range = new StreamRange(first.stream(), first.firstSequence(), first.lastSequence());
+      this.range = first.getRange();
       this.byteCount = first.length();
       this.chunkKey = ThirdCopyPolicy.computeChunkKey(first);
       this.excluded = excluded;
@@ -77,7 +77,7 @@ public final class CustodyTransfer {
               && requestedAt == 0
               && byteCount < MAX_TRANSFER_BYTES;
       if (continues) {
-        range = new StreamRange(range.stream(), range.firstSequence(), next.range.lastSequence());
+        range = range.extend(next.range);
         byteCount += next.byteCount;
       }
       return continues;

@@ -37,6 +37,11 @@ public final class Reclaimer {
   /** Refusal waits this long for the baseline. */
   private static final long REFUSAL_DELAY = 2 * SECOND;
 
+  /**
+   * A log that is still too large for a copy after this long is above its budget, and must shrink.
+   */
+  private static final long DELETION_TIMEOUT = SECOND;
+
   /** The delivery records of a segment's last batches follow in this many segments. */
   private static final int FLOOR_LOOKAHEAD = 2;
 
@@ -58,6 +63,7 @@ public final class Reclaimer {
     }
   }
 
+  /** {@code copiedBytes} bounds the size of the output. */
   private record Compaction(long freedBytes, long copiedBytes) {}
 
   private final Context context;
@@ -72,6 +78,7 @@ public final class Reclaimer {
   private final Map<Long, Compaction> compactions = new HashMap<>();
   private final Map<Long, Optional<HistoryFloor.Point>> pointsByIndex = new HashMap<>();
   private long plannedAt;
+  private long compactedAt;
   private long planInterval;
   private boolean waitsForSpace;
 
@@ -129,7 +136,7 @@ public final class Reclaimer {
       pinnedBytes +=
           pinned && segment.journalEnd() > pinIndex
               ? segment.sizeBytes()
-              : usages.estimateRequiredBytes(segment);
+              : usages.estimateRequiredBytes(segment, budget.hasRoom());
     }
     budget.update(pinnedBytes, waitsForSpace || !compactions.isEmpty());
   }
@@ -199,12 +206,13 @@ public final class Reclaimer {
         segment.compacted()
             ? usage.unneededBytes() + usage.thirdCopyBytes() - thirdCopyBytes
             : segment.sizeBytes() - copiedBytes;
-    long reservedBytes = compactions.values().stream().mapToLong(Compaction::copiedBytes).sum();
-    boolean fits =
-        compactions.isEmpty()
-            || reservedBytes + copiedBytes + budget.getShareBytes() < log.getAppendableBytes();
-    return fits && freedBytes >= step.minFreedShare * segment.sizeBytes()
-        ? new Compaction(freedBytes, copiedBytes)
+    if (freedBytes < step.minFreedShare * segment.sizeBytes()) {
+      return null;
+    }
+    waitsForSpace = true;
+    return budget.canCopy(segment.sizeBytes())
+            || (compactions.isEmpty() && context.getAge(compactedAt) > DELETION_TIMEOUT)
+        ? new Compaction(freedBytes, segment.sizeBytes())
         : null;
   }
 
@@ -250,6 +258,7 @@ public final class Reclaimer {
   private void start(
       long segment, Compaction compaction, HistoryFloor.Point point, boolean keepThirdCopies) {
     compactions.put(segment, compaction);
+    budget.addCopiedBytes(compaction.copiedBytes());
     Predicate<BatchLocation> keep =
         location ->
             !retention.floor.covers(location.stream(), location.lastSequence())
@@ -266,12 +275,16 @@ public final class Reclaimer {
                 keep,
                 () -> {
                   compactions.remove(segment);
+                  budget.addCopiedBytes(-compaction.copiedBytes());
+                  compactedAt = context.getNow();
                   usages.forget(segment);
                 }));
   }
 
   private long getExpectedRoomBytes() {
     return budget.getRoomBytes()
-        + compactions.values().stream().mapToLong(Compaction::freedBytes).sum();
+        + compactions.values().stream()
+            .mapToLong(compaction -> compaction.freedBytes() + compaction.copiedBytes())
+            .sum();
   }
 }

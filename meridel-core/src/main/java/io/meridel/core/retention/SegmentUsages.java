@@ -4,6 +4,7 @@ import io.meridel.core.checkpoint.Baselines;
 import io.meridel.core.log.BatchLocation;
 import io.meridel.core.log.Log;
 import io.meridel.core.log.SegmentInfo;
+import io.meridel.core.stream.StreamRange;
 import io.meridel.core.stream.StreamState;
 import io.meridel.core.stream.StreamTable;
 import java.util.EnumMap;
@@ -74,12 +75,13 @@ public final class SegmentUsages {
   /**
    * Returns the bytes of {@code segment} that cannot be freed, from what is known without a read.
    */
-  long estimateRequiredBytes(SegmentInfo segment) {
-    if (segment.streams().stream()
-        .allMatch(range -> range.lastSequence() <= streams.get(range.stream()).getStable())) {
+  long estimateRequiredBytes(SegmentInfo segment, boolean trustStability) {
+    if (trustStability
+        && segment.streams().stream()
+            .allMatch(range -> range.lastSequence() <= streams.get(range.stream()).getStable())) {
       return 0;
     }
-    Usage usage = segment.checkpointed() ? find(segment) : null;
+    Usage usage = segment.checkpointed() || baselines.covers(segment) ? find(segment) : null;
     CachedUsage outdated = cache.get(segment.id());
     if (usage == null && outdated != null) {
       usage = outdated.usage();
@@ -93,7 +95,7 @@ public final class SegmentUsages {
 
   private long computeSignature(SegmentInfo segment) {
     long signature = 0;
-    for (io.meridel.core.log.StreamRange range : segment.streams()) {
+    for (StreamRange range : segment.streams()) {
       StreamState stream = streams.get(range.stream());
       // Each term only grows, so an equal sum means that none has changed.
       for (long position :

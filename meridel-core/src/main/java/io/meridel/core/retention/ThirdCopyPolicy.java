@@ -10,6 +10,8 @@ import io.meridel.wire.Ids;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.NavigableMap;
+import java.util.TreeMap;
 
 /**
  * Chooses, with no coordination, the servers outside a stream's site that keep further copies of
@@ -18,7 +20,9 @@ import java.util.Map;
  * up without a wide-area link.
  */
 public final class ThirdCopyPolicy {
-  private static final int CHUNK_MESSAGE_BITS = 11;
+  /** Chunks have about a mebibyte or more. The classes are wide, so that a stream stays in one. */
+  private static final NavigableMap<Long, Integer> CHUNK_BITS_BY_MESSAGE_BYTES =
+      new TreeMap<>(Map.of(0L, 14, 256L, 10, 8L << 10, 5, 128L << 10, 1));
 
   private final Context context;
   private final Roster roster;
@@ -33,7 +37,10 @@ public final class ThirdCopyPolicy {
 
   /** Returns the rendezvous key of the chunk that contains the batch at {@code location}. */
   static long computeChunkKey(BatchLocation location) {
-    return Ids.mix(location.stream(), location.firstSequence() >>> CHUNK_MESSAGE_BITS);
+    long messageBytes =
+        location.length() / (location.lastSequence() - location.firstSequence() + 1);
+    int bits = CHUNK_BITS_BY_MESSAGE_BYTES.floorEntry(messageBytes).getValue();
+    return Ids.mix(location.stream(), location.firstSequence() >>> bits);
   }
 
   /** Returns whether this server keeps the chunk {@code chunkKey} of {@code stream}. */

@@ -63,15 +63,25 @@ final class CustodianSelector {
   }
 
   private boolean isFit(long server) {
-    return links.getServingSiteMembers().contains(server)
-        && links.getState(server).freePermille() > 0
+    List<Long> serving = links.getServingSiteMembers();
+    Peer peer = links.find(server);
+    // A remote custodian stays for a whole chunk too, since each change costs a reader of released
+    // data a search.
+    boolean remoteNeeded =
+        peer != null
+            && peer.isResponsive()
+            && serving.stream().filter(member -> links.getState(member).roomKibibytes() > 0).count()
+                < 2;
+    return (serving.contains(server) || remoteNeeded)
+        && links.getState(server).roomKibibytes() > 0
         && !links.isLeaving(server);
   }
 
   /** Each criterion outweighs all later ones; the last is a random share of the free space. */
   private double computeScore(long server, boolean local) {
     ServerState state = links.getState(server);
-    int score = state.freePermille() > 0 ? 16 : 0;
+    int score = state.roomKibibytes() > 0 ? 32 : 0;
+    score += state.freePermille() > 0 ? 16 : 0;
     score += links.getServingSiteMembers().contains(server) ? 8 : 0;
     score += state.ready() && state.syncDelayMillis() < 1000 ? 4 : 0;
     score += local ? 2 : 0;

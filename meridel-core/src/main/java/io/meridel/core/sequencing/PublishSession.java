@@ -124,8 +124,9 @@ final class PublishSession implements Publisher {
     while (!queued.isEmpty()) {
       Entry entry = queued.element();
       if (mustWaitForRoom(entry)) {
-        if (admission.getBudget().isFull()) {
-          refuseQueued(admission.getBudget().getRefusalReason());
+        RefusalReason refusal = admission.findRefusal();
+        if (refusal != null) {
+          refuseQueued(refusal);
         }
         break;
       } else if (sideWriter != null) {

@@ -101,7 +101,7 @@ final class StreamWriter {
     while (!pending.isEmpty()
         && tracker.getUnacknowledgedBytes() < maxUnacknowledgedBytes
         && log.getAppendedPosition() - log.getDurablePosition() < MAX_UNSYNCED_BYTES) {
-      if (pendingBytes < MAX_BATCH_BYTES
+      if (pendingBytes < getMaxBatchBytes()
           && pending.size() < MAX_BATCH_RUNS
           && context.getAge(sealedAt) < interval) {
         context.wakeAt(sealedAt + interval);
@@ -154,6 +154,11 @@ final class StreamWriter {
     tracker.clear();
   }
 
+  /** A batch must fit into the replication reserve with space to spare. */
+  private long getMaxBatchBytes() {
+    return Math.min(MAX_BATCH_BYTES, services.budget().getShareBytes() / 4);
+  }
+
   private boolean isOwnDiskResponsive() {
     return services.links().getState(context.getSelfId()).syncDelayMillis() < 1000;
   }
@@ -184,7 +189,7 @@ final class StreamWriter {
   }
 
   private boolean trySeal() {
-    List<Long> custodians = selector.selectPair((int) Math.min(pendingBytes, MAX_BATCH_BYTES));
+    List<Long> custodians = selector.selectPair((int) Math.min(pendingBytes, getMaxBatchBytes()));
     int firstLength = pending.element().submission().block().size();
     boolean control = pending.element().submission().isControl();
     int requiredBytes = firstLength + (int) tracker.getUnacknowledgedBytes();
@@ -201,7 +206,7 @@ final class StreamWriter {
         && submissions.size() < MAX_BATCH_RUNS
         && pending.element().submission().isControl() == control) {
       int blockSize = pending.element().submission().block().size();
-      if (!submissions.isEmpty() && length + blockSize > MAX_BATCH_BYTES) {
+      if (!submissions.isEmpty() && length + blockSize > getMaxBatchBytes()) {
         break;
       }
       Pending next = pending.remove();

@@ -158,6 +158,12 @@ public final class StreamState {
     advanceKnown(sequence);
   }
 
+  void rewindReceived(long sequence) {
+    received = sequence;
+    known = sequence;
+    durable = Math.min(durable, sequence);
+  }
+
   void advanceLogged(long sequence) {
     logged = Math.max(logged, sequence);
     advanceReceived(sequence);

@@ -55,6 +55,12 @@ public final class StreamTable {
     updateUnstable(stream);
   }
 
+  /** Forgets the undelivered messages above {@code sequence}, whose only copy was damaged. */
+  public void rewindReceived(StreamState stream, long sequence) {
+    stream.rewindReceived(sequence);
+    updateUnstable(stream);
+  }
+
   public void advanceLogged(StreamState stream, long sequence) {
     stream.advanceLogged(sequence);
     updateUnstable(stream);

@@ -55,7 +55,7 @@ final class JournalSubscription implements Subscription {
 
   private long scanIndex;
   private long viewId;
-  private long polledAt;
+  private long progressAt;
   private boolean ended;
 
   JournalSubscription(
@@ -92,21 +92,29 @@ final class JournalSubscription implements Subscription {
    * Returns the first journal index that the subscription needs, or the maximum if it is trimmed.
    */
   long getNeededIndex() {
-    long needed =
-        shown == null
-            ? journal.getFirstIndex()
-            : events.isEmpty() ? index : Math.max(index - 1, journal.getFirstIndex());
-    return ended || (shown != null && index < journal.getFirstIndex()) ? Long.MAX_VALUE : needed;
+    long firstIndex = journal.getFirstIndex();
+    if (shown == null && !ended) {
+      // This server is still catching up with the cursor, and may trim what the cursor covers.
+      Frontier covered = expand(startCursor);
+      long coveredIndex =
+          journal.findLastIndex(
+              Math.max(index, firstIndex), position -> covered.covers(position.delivered()));
+      progressAt = coveredIndex > Math.max(index, firstIndex) ? context.getNow() : progressAt;
+      index = coveredIndex;
+    }
+    return ended || index < firstIndex
+        ? Long.MAX_VALUE
+        : Math.max(firstIndex, events.isEmpty() ? index : index - 1);
   }
 
-  /** Returns when the subscriber last asked for an event. */
-  long getPolledAt() {
-    return polledAt;
+  /** Returns when the subscriber last took an event or was at the head. */
+  long getProgressAt() {
+    return progressAt;
   }
 
   @Override
   public @Nullable Event poll() {
-    polledAt = context.getNow();
+
     if (shown == null && !ended) {
       resumeIfDelivered();
     }
@@ -118,6 +126,9 @@ final class JournalSubscription implements Subscription {
       }
     }
     Event event = events.poll();
+    if (event != null || isAtHead()) {
+      progressAt = context.getNow();
+    }
     if (event instanceof Messages messages) {
       eventCursor =
           messages

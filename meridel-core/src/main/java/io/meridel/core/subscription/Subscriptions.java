@@ -26,7 +26,7 @@ public final class Subscriptions {
    */
   private static final long MAX_ACTIVE_LAG = 5 * SECOND;
 
-  private static final long MAX_POLL_INTERVAL = SECOND / 2;
+  private static final long MAX_ACTIVE_PAUSE = SECOND / 2;
 
   /** The journal's end at some time, which a subscription has yet to reach. */
   private record LagProbe(long index, long since) {}
@@ -92,8 +92,8 @@ public final class Subscriptions {
             .filter(
                 entry ->
                     catchingUp
-                        ? context.getAge(entry.getKey().getPolledAt()) < MAX_ACTIVE_LAG
-                        : context.getAge(entry.getKey().getPolledAt()) < MAX_POLL_INTERVAL
+                        ? context.getAge(entry.getKey().getProgressAt()) < MAX_ACTIVE_LAG
+                        : context.getAge(entry.getKey().getProgressAt()) < MAX_ACTIVE_PAUSE
                             && context.getAge(entry.getValue().since()) < MAX_ACTIVE_LAG)
             .map(Map.Entry::getKey));
   }

@@ -1,6 +1,7 @@
 package io.meridel.core.log;
 
 import io.meridel.core.log.simulated.SimulatedDisk;
+import io.meridel.core.stream.StreamRange;
 import io.meridel.wire.Batch;
 import io.meridel.wire.BatchHeader;
 import io.meridel.wire.Frontier;

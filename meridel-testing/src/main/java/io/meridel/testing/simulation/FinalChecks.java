@@ -60,6 +60,11 @@ final class FinalChecks {
     replayLogs();
     CHECKS.checkFinalRecord(mergeHistories());
     checkTokens();
+    servers.forEach(
+        server ->
+            environment
+                .counters()
+                .add("messages repaired", server.getStatus().log().repairedCount()));
     checkBuffersReleased();
     Objects.requireNonNull(servers.getFirst().getProcess()).countJournalRecords();
     return elapsedMicros;
@@ -113,6 +118,9 @@ final class FinalChecks {
     }
     if (!status.ready() || !status.acceptingSends()) {
       return status.id() + " refuses sends with " + status.refusalReason();
+    }
+    if (!status.log().damaged().isEmpty()) {
+      return status.id() + " has not repaired " + status.log().damaged();
     }
     if (!isRosterPresent()) {
       return null;

@@ -20,7 +20,7 @@ import java.util.function.Supplier;
  * trusts neither the log's positions nor its file format.
  */
 final class ObservedDisk implements Disk {
-  private final Disk disk;
+  private Disk disk;
   private final BatchCatalog catalog;
   private final Map<ProducerId, BitSet> syncedSequences = new HashMap<>();
   private long syncedMessageCount;
@@ -28,6 +28,11 @@ final class ObservedDisk implements Disk {
   ObservedDisk(Disk disk, BatchCatalog catalog) {
     this.disk = disk;
     this.catalog = catalog;
+  }
+
+  /** Continues with another disk. What the earlier one had synced still counts as once synced. */
+  void replaceDisk(Disk replacement) {
+    disk = replacement;
   }
 
   boolean hasSynced(ProducerId producer, long sequence) {

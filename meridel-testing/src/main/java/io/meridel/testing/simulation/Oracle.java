@@ -83,16 +83,12 @@ final class Oracle {
     checkStatus(server);
   }
 
-  /** A server with a new disk has no history that it could rewind. */
-  void recordWipe(SimulatedServer server) {
-    deliveredAtCrash.remove(server);
-    deliveredCounts.remove(server);
-  }
-
   /** P4: recovery alone, before any peer is heard, restores all that the server had delivered. */
   void checkRecovery(SimulatedServer server) {
     Frontier before = deliveredAtCrash.get(server);
-    if (before != null) {
+    if (server.hasLostData()) {
+      deliveredCounts.remove(server);
+    } else if (before != null) {
       environment.counters().increment("recoveries");
       if (!server.getNode().hasDelivered(before)) {
         FAIL.accept(
@@ -149,7 +145,7 @@ final class Oracle {
 
   private boolean mayHaveDelivered(String name, Frontier token) {
     SimulatedServer server = getServer(name);
-    return !server.isRunning() || server.getNode().hasDelivered(token);
+    return !server.isRunning() || server.hasLostData() || server.getNode().hasDelivered(token);
   }
 
   private SimulatedServer getServer(String name) {

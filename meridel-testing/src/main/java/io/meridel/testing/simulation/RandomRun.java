@@ -4,6 +4,7 @@ import static io.meridel.testing.simulation.EventQueue.MILLISECOND;
 import static io.meridel.testing.simulation.EventQueue.SECOND;
 
 import io.meridel.core.Rule;
+import io.meridel.wire.message.Compression;
 import java.util.Set;
 import java.util.SplittableRandom;
 import java.util.stream.Collectors;
@@ -11,14 +12,26 @@ import org.jspecify.annotations.Nullable;
 
 /** One seed: a drawn cluster, workload and fault mix, and then a quiet phase that must converge. */
 public final class RandomRun {
+  private static final long SMALL_BUDGET_BYTES = 2 << 20;
+
   private final long seed;
   private final Settings settings;
   private final Simulation simulation;
 
   public RandomRun(long seed, Set<Rule> disabledRules, Trace.Level traceLevel) {
+    this(seed, disabledRules, traceLevel, false);
+  }
+
+  /** With {@code diskFaults} the budgets are small, the traffic exceeds them, and disks go bad. */
+  public RandomRun(long seed, Set<Rule> disabledRules, Trace.Level traceLevel, boolean diskFaults) {
     SplittableRandom random = new SplittableRandom(seed);
     this.seed = seed;
     this.settings = Settings.draw(random);
+    if (diskFaults) {
+      settings.limitBudget(SMALL_BUDGET_BYTES);
+      settings.compression = Compression.NONE;
+      settings.bytesPerSecond = Math.max(settings.bytesPerSecond, 2 * SMALL_BUDGET_BYTES);
+    }
     settings.disabledRules = disabledRules;
     settings.traceLevel = traceLevel;
     this.simulation = new Simulation(random.nextLong(), settings);
@@ -55,6 +68,7 @@ public final class RandomRun {
   public String getReplayCommand() {
     return "bin/simulate --seed "
         + seed
+        + (settings.trimsHistory ? " --disk-faults" : "")
         + settings.disabledRules.stream()
             .map(rule -> " --disable " + rule)
             .sorted()
@@ -73,7 +87,14 @@ public final class RandomRun {
     RandomWorkload workload = new RandomWorkload(simulation, faults);
     workload.start();
     faults.start();
-    simulation.runFor(environment.drawBetween(2 * SECOND, 6 * SECOND));
+    if (settings.trimsHistory) {
+      DiskFaults diskFaults = new DiskFaults(simulation);
+      diskFaults.start();
+      simulation.runFor(environment.drawBetween(6 * SECOND, 14 * SECOND));
+      diskFaults.stop();
+    } else {
+      simulation.runFor(environment.drawBetween(2 * SECOND, 6 * SECOND));
+    }
     faults.stop();
     simulation.runFor(Settings.choose(environment.random(), 0L, SECOND));
     workload.stop();

@@ -23,6 +23,8 @@ public final class SentMessage {
   @Nullable Frontier token;
 
   List<String> storedOn = List.of();
+  long stream;
+  long streamSequence;
   boolean held;
   boolean refused;
 

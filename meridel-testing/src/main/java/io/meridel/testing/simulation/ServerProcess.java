@@ -76,7 +76,7 @@ final class ServerProcess implements NodeListener {
         new NodeConfig(
             server.getName(),
             cluster.roster(),
-            settings.bootstrap,
+            settings.bootstrap && !server.hasLostData(),
             settings.streamPerServer,
             settings.relayFanout,
             settings.pacedMerges,
@@ -140,6 +140,10 @@ final class ServerProcess implements NodeListener {
     }
   }
 
+  Log getLog() {
+    return log;
+  }
+
   boolean isAlive() {
     return alive;
   }
@@ -176,6 +180,9 @@ final class ServerProcess implements NodeListener {
 
   @Override
   public void onNotice(Severity severity, String message) {
+    environment
+        .counters()
+        .add("baselines adopted", message.contains("after the baseline of") ? 1 : 0);
     environment
         .trace()
         .record(Trace.Level.FAULTS, server.getName(), () -> severity + " " + message);

@@ -37,6 +37,10 @@ public final class Settings {
 
   public long maxDiskLatencyMicros = MILLISECOND;
   public long budgetBytes = 1L << 30;
+
+  /** Whether history may be trimmed or damaged, so that a subscriber may be told to start later. */
+  public boolean trimsHistory;
+
   public int maxSegmentBytes = 256 << 10;
   public long cacheBytes = 1 << 20;
   public int checkpointRecordCount = 4096;
@@ -54,6 +58,14 @@ public final class Settings {
 
   public static Settings createUniform(int siteCount, int serversPerSite) {
     return new Settings(Collections.nCopies(siteCount, serversPerSite));
+  }
+
+  /** Sets a budget of 64 segments, the proportion of a real log, which the traffic may exceed. */
+  public Settings limitBudget(long bytes) {
+    budgetBytes = bytes;
+    maxSegmentBytes = Math.toIntExact(bytes / 64);
+    trimsHistory = true;
+    return this;
   }
 
   /** Draws a topology and settings. Small clusters are the most likely, as they cost the least. */

@@ -72,6 +72,11 @@ public final class SimulateCommand implements Callable<Integer> {
   Set<Rule> disabledRules = new HashSet<>();
 
   @Option(
+      names = "--disk-faults",
+      description = "Use small budgets and add wipes, old backups, damage and full disks.")
+  boolean diskFaults;
+
+  @Option(
       names = {"-h", "--help"},
       usageHelp = true,
       description = "Show this help.")
@@ -105,7 +110,7 @@ public final class SimulateCommand implements Callable<Integer> {
   }
 
   private int runOneSeed(long number) {
-    RandomRun run = new RandomRun(number, disabledRules, traceLevel);
+    RandomRun run = new RandomRun(number, disabledRules, traceLevel, diskFaults);
     System.out.println(run.getSettings());
     Throwable failure = run.execute();
     if (failure != null) {
@@ -126,7 +131,7 @@ public final class SimulateCommand implements Callable<Integer> {
           for (long next = nextSeed.getAndIncrement();
               next <= last && !hasFailureLimit();
               next = nextSeed.getAndIncrement()) {
-            RandomRun run = new RandomRun(next, disabledRules, Trace.Level.OFF);
+            RandomRun run = new RandomRun(next, disabledRules, Trace.Level.OFF, diskFaults);
             recordResult(run, run.execute());
           }
           return ManagementFactory.getThreadMXBean().getCurrentThreadCpuTime();

@@ -151,6 +151,10 @@ public final class SimulatedClient {
     return server;
   }
 
+  public long getPendingCount() {
+    return outbox.size() - answeredSequence;
+  }
+
   public boolean hasPendingMessages() {
     return answeredSequence < outbox.size();
   }
@@ -296,6 +300,8 @@ public final class SimulatedClient {
         if (!message.isStored()) {
           message.token = stored.dependencies().advance(stored.stream(), streamSequence);
           message.storedOn = stored.storedOn();
+          message.stream = stored.stream();
+          message.streamSequence = streamSequence;
           message.held = stored.held();
           simulation.getOracle().recordStored(message);
           environment.counters().increment("messages stored");

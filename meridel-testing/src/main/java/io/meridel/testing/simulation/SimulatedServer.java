@@ -4,8 +4,10 @@ import io.meridel.core.Node;
 import io.meridel.core.NodeStatus;
 import io.meridel.core.log.simulated.SimulatedDisk;
 import io.meridel.wire.ServerInfo;
+import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.Optional;
 import org.jspecify.annotations.Nullable;
 
 /** A machine with a disk and a clock, on which a server process starts and fails. */
@@ -18,11 +20,13 @@ public final class SimulatedServer {
   private final ServerInfo info;
   private final int index;
   private final int siteIndex;
-  private final SimulatedDisk disk;
+  private SimulatedDisk disk;
   private final ObservedDisk observedDisk;
   private @Nullable ServerProcess process;
   private boolean hasPower = true;
   private boolean destroyed;
+  private boolean lostData;
+  private int diskFillCount;
   private long wallOffsetMillis;
   private long jitterMicros;
   private int diskStallCount;
@@ -65,18 +69,75 @@ public final class SimulatedServer {
     disk.losePower();
   }
 
-  /** Kills the process and deletes all of its files. */
-  public void wipeDisk() {
-    kill();
-    trace("disk is wiped");
-    disk.listFiles().keySet().forEach(disk::deleteFile);
-    cluster.oracle().recordWipe(this);
-  }
-
   /** Removes the machine and its disk for good. It stays on the roster. */
   public void destroy() {
     losePower();
     destroyed = true;
+  }
+
+  /** Stops the server and gives it an empty disk. */
+  public void wipeDisk() {
+    replaceDisk(
+        "is wiped", new SimulatedDisk(environment.random().split(), this::scheduleDiskEvent));
+  }
+
+  /**
+   * Copies the disk as a snapshot does. Running the result stops the server and restores the copy.
+   */
+  public Runnable createBackup() {
+    SimulatedDisk backup = disk.copy(environment.random().split(), this::scheduleDiskEvent);
+    return () -> replaceDisk("is restored from an old backup", backup);
+  }
+
+  /** Inverts one bit of a segment, while the server may be running. */
+  public void flipSegmentBit() {
+    drawSegmentFile()
+        .ifPresent(
+            file -> {
+              long offset = environment.random().nextLong(file.getValue());
+              trace("has a bit flipped at " + offset + " of " + file.getKey());
+              lostData = true;
+              disk.flipBit(file.getKey(), offset, environment.random().nextInt(Byte.SIZE));
+            });
+  }
+
+  /** Stops the server and deletes one of its segments or cuts it short. */
+  public void loseSegment() {
+    kill();
+    drawSegmentFile()
+        .ifPresent(
+            file -> {
+              long size =
+                  environment.drawChance(0.5) ? 0 : environment.random().nextLong(file.getValue());
+              trace("has " + size + " bytes left of " + file.getKey());
+              lostData = true;
+              if (size == 0) {
+                disk.deleteFile(file.getKey());
+              } else {
+                disk.truncateFile(file.getKey(), size);
+              }
+            });
+  }
+
+  /** Lets another program take all free space of the file system until the result is run. */
+  public Runnable fillDisk() {
+    if (process == null) {
+      return () -> {};
+    }
+    diskFillCount++;
+    disk.setCapacity(disk.getUsedBytes());
+    return traceFault(
+        "full disk",
+        () -> {
+          if (--diskFillCount == 0) {
+            disk.setCapacity(Long.MAX_VALUE);
+          }
+        });
+  }
+
+  /** Returns the total size of the server's files. */
+  public long getUsedBytes() {
+    return disk.getUsedBytes();
   }
 
   /** Stops the process as SIGSTOP does. Running the result ends this fault, as for those below. */
@@ -165,6 +226,11 @@ public final class SimulatedServer {
     return observedDisk;
   }
 
+  /** Returns whether a fault has ever destroyed synced data of this server. */
+  boolean hasLostData() {
+    return lostData;
+  }
+
   boolean hasPower() {
     return hasPower;
   }
@@ -179,6 +245,23 @@ public final class SimulatedServer {
 
   long getWallMillis() {
     return EPOCH_MILLIS + wallOffsetMillis + environment.getNowMicros() / 1000;
+  }
+
+  private void replaceDisk(String event, SimulatedDisk replacement) {
+    losePower();
+    trace(event);
+    lostData = true;
+    disk = replacement;
+    observedDisk.replaceDisk(replacement);
+    restoreDiskLatency();
+  }
+
+  private Optional<Map.Entry<String, Long>> drawSegmentFile() {
+    List<Map.Entry<String, Long>> files =
+        disk.listFiles().entrySet().stream()
+            .filter(file -> file.getKey().endsWith(".segment") && file.getValue() > 0)
+            .toList();
+    return files.isEmpty() ? Optional.empty() : Optional.of(environment.drawElement(files));
   }
 
   private void stopProcess(boolean closeSockets) {

@@ -26,12 +26,13 @@ import org.jspecify.annotations.Nullable;
  * by cursor after its server restarts or when it moves to another.
  */
 public final class SimulatedSubscriber {
+  private static final int MAX_REPLAYS = 3;
   private static final long RETRY_MICROS = 20 * EventQueue.MILLISECOND;
 
   private final Simulation simulation;
   private final Environment environment;
   private final boolean withViews;
-  private final SubscriberHistory history;
+  private SubscriberHistory history;
   private final Stamp stamp = new Stamp();
   private final List<Delivery> deliveries = new ArrayList<>();
   private final List<Subscription.ViewChange> views = new ArrayList<>();
@@ -42,6 +43,7 @@ public final class SimulatedSubscriber {
   private Consumer<Delivery> listener = delivery -> {};
   private long microsPerMessage;
   private long busyUntilMicros;
+  private int trimCount;
 
   /**
    * One message as it arrived.
@@ -61,7 +63,11 @@ public final class SimulatedSubscriber {
     this.simulation = simulation;
     this.environment = simulation.getEnvironment();
     this.server = server;
-    this.start = start;
+    // Starting after the empty cursor makes it an event if the beginning is trimmed.
+    this.start =
+        start instanceof Subscription.Start.Earliest && simulation.getSettings().trimsHistory
+            ? new Subscription.Start.After(Frontier.EMPTY)
+            : start;
     this.withViews = withViews;
     this.history =
         start instanceof Subscription.Start.Earliest
@@ -104,6 +110,11 @@ public final class SimulatedSubscriber {
     return losses;
   }
 
+  /** Returns how often the subscriber was told that messages after its cursor were trimmed. */
+  public int getTrimCount() {
+    return trimCount;
+  }
+
   public SimulatedServer getServer() {
     return server;
   }
@@ -122,6 +133,24 @@ public final class SimulatedSubscriber {
 
   boolean isAtHead() {
     return session != null && session.isAtHead();
+  }
+
+  /** Continues as a new app, whose history has a gap at its start. */
+  private void restartAtEarliest() {
+    environment.counters().increment("subscribers trimmed");
+    trimCount++;
+    history =
+        SubscriberHistory.createSparse(
+            history.getName(),
+            Simulation.MAX_CLIENTS,
+            Environment
+                .FAIL); // An app that keeps moving between servers with different floors would
+    // otherwise never finish.
+    start =
+        trimCount < MAX_REPLAYS
+            ? new Subscription.Start.Earliest()
+            : new Subscription.Start.Latest();
+    moveTo(server);
   }
 
   private void setCursor(Frontier cursor) {
@@ -191,6 +220,8 @@ public final class SimulatedSubscriber {
             losses.add(lost.range());
             setCursor(lost.cursor());
           }
+          case Subscription.Trimmed _ when simulation.getSettings().trimsHistory ->
+              restartAtEarliest();
           case Subscription.Trimmed trimmed ->
               throw new AssertionError(
                   history.getName() + " at " + server + " got " + trimmed + " for " + start);
@@ -226,6 +257,16 @@ public final class SimulatedSubscriber {
               batch -> {
                 if (batch == null) {
                   environment.counters().increment("batch reads retried");
+                  if (simulation.getSettings().trimsHistory) {
+                    resumeAfter(
+                        RETRY_MICROS,
+                        () -> {
+                          if (!closed) {
+                            moveTo(server);
+                          }
+                        });
+                    return;
+                  }
                   resumeAfter(RETRY_MICROS, () -> readMessages(messages));
                   return;
                 }

@@ -64,6 +64,9 @@ public final class Simulation {
       }
     }
     repeat(() -> RECONNECT_INTERVAL_MICROS, this::reconnectApps);
+    if (settings.trimsHistory) {
+      new RetentionOracle(this).start();
+    }
   }
 
   /** Starts all servers and waits until they are in one view and accept sends. */

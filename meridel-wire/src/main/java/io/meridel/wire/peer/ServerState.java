@@ -7,6 +7,7 @@ import io.meridel.wire.Ids;
  *
  * @param established whether its log belongs to a founded cluster
  * @param freePermille the unpinned share of its log budget, or 0 if it has no room for new sends
+ * @param roomKibibytes the space that it has for new sends now, which may be 0 while it frees more
  * @param syncDelayMillis the longest recent wait for its disk
  * @param publishRate kibibytes a second from its own clients
  * @param leader the leader of its cell, or none
@@ -18,6 +19,7 @@ public record ServerState(
     boolean ready,
     boolean established,
     int freePermille,
+    int roomKibibytes,
     int syncDelayMillis,
     int publishRate,
     long leader,
@@ -25,5 +27,5 @@ public record ServerState(
     boolean solitary,
     boolean leaving) {
   public static final ServerState UNKNOWN =
-      new ServerState(false, false, 0, 0, 0, Ids.NONE, Ids.NONE, true, false);
+      new ServerState(false, false, 0, 0, 0, 0, Ids.NONE, Ids.NONE, true, false);
 }

@@ -1,0 +1,89 @@
+package io.meridel.testing.simulation;
+
+import static io.meridel.testing.simulation.Environment.FAIL;
+import static io.meridel.testing.simulation.EventQueue.MILLISECOND;
+
+import io.meridel.checker.Promise;
+import io.meridel.checker.Violation;
+import java.util.List;
+import java.util.Map;
+import java.util.TreeMap;
+
+/**
+ * Checks, all through a run that trims, the size of each disk and what the custodians still have.
+ */
+final class RetentionOracle {
+  private static final long BUDGET_CHECK_INTERVAL_MICROS = 20 * MILLISECOND;
+  private static final int SAMPLED_MESSAGE_COUNT = 8;
+
+  private final Simulation simulation;
+  private final Environment environment;
+
+  RetentionOracle(Simulation simulation) {
+    this.simulation = simulation;
+    this.environment = simulation.getEnvironment();
+  }
+
+  void start() {
+    simulation.repeat(() -> BUDGET_CHECK_INTERVAL_MICROS, this::runChecks);
+  }
+
+  private void runChecks() {
+    for (SimulatedServer server : simulation.getServers()) {
+      long usedBytes = server.getUsedBytes();
+      if (usedBytes > simulation.getSettings().budgetBytes) {
+        FAIL.accept(
+            new Violation(
+                Promise.P9,
+                server
+                    + " has "
+                    + usedBytes
+                    + " bytes, more than its budget: "
+                    + sumFileSizesByKind(server)));
+      }
+    }
+    for (int count = 0;
+        count < SAMPLED_MESSAGE_COUNT && !simulation.getClients().isEmpty();
+        count++) {
+      List<SentMessage> messages = environment.drawElement(simulation.getClients()).getMessages();
+      if (!messages.isEmpty()) {
+        checkCustody(environment.drawElement(messages));
+      }
+    }
+  }
+
+  /** P2: until every server has synced a message, each acknowledging server alone can supply it. */
+  private void checkCustody(SentMessage message) {
+    if (!message.isStored()
+        || simulation.getServers().stream()
+            .allMatch(
+                server ->
+                    server
+                        .getObservedDisk()
+                        .hasSynced(message.producer, message.producerSequence))) {
+      return;
+    }
+    for (String name : message.storedOn) {
+      SimulatedServer server = simulation.getServer(name);
+      ServerProcess process = server.getProcess();
+      if (process != null && !server.hasLostData()) {
+        environment.counters().increment("custody checks");
+        if (process.getLog().findBatch(message.stream, message.streamSequence) == null) {
+          FAIL.accept(
+              new Violation(
+                  Promise.P2, name + " acknowledged " + message + " and freed it while unstable"));
+        }
+      }
+    }
+  }
+
+  private static Map<String, Long> sumFileSizesByKind(SimulatedServer server) {
+    Map<String, Long> sizes = new TreeMap<>();
+    server
+        .getObservedDisk()
+        .listFiles()
+        .forEach(
+            (name, size) -> sizes.merge(name.replaceAll("[0-9a-f]{16}", "*"), size, Long::sum));
+    return sizes;
+  }
+}
