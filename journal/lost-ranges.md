@@ -1,0 +1,23 @@
+# Declaring a range lost
+
+**Problem.** With both custodians destroyed, successors are held forever. Two cases differ: nobody ever received the range,
+or others delivered and released it while one server was away. In the second case later batches of the stream still exist.
+
+| Option | Why not |
+|---|---|
+| Close the stream at a sequence number | Discards the surviving later batches in the second case. |
+| Write a placeholder batch and replicate it | Two different batches would have one name, and their boundaries need not match a late real copy's. |
+| Declare while servers are absent | An absent server may hold the messages, and an operator cannot know. Retiring it first makes that decision explicit. |
+
+**Chosen.** A control record that *permits* a server to pass over a range when it is next and missing. The server logs an
+ordinary delivery record with no batch, so cursors, stability, checkpoints and recovery need no new state, and peers treat
+the range like a released one.
+
+- The declaration must come from a server that waits. From any other it would depend on the lost range itself.
+- The operator names only the stream. All servers answer with their first surviving batch, so the range ends on a batch boundary.
+- A lost first batch takes its opening frontier with it, and later batches omit what that implies. The record carries the
+  opening frontier if any server knows it.
+- A token can name a future position of an open stream. Declaring that would swallow real messages, so the writer refuses.
+- A producer gap does not raise the producer's mark. That would turn a copy that is still in time into a duplicate. The
+  declaration only waives the gap check. The first version looked only at the head of each held stream for the gap's messages,
+  and would have missed an acknowledged one deeper in a held stream.

@@ -1,0 +1,22 @@
+# Roster changes without a majority
+
+**Problem.** Each side of a split may add and retire servers. Stability must stay true, and a retirement must not strand the
+only two copies of a message.
+
+**Where the commands run.** A command-line tool that talks to each server in turn was the simple option. It cannot run in the
+simulator, and needs the client address of every server. The commands are state machines in the core instead, and the tool polls one server.
+
+**Which roster a stability report speaks for.** "The reporter's roster" was the first guess and is false: a server added
+after a message became stable does not have it yet. "The cluster file's servers" is true but would never count an added
+server. The rule that the simulator checks: the servers of the cluster file, plus each server whose addition one of the required
+servers had delivered before the message, less those whose retirement any server has delivered. It holds because a report
+counts only with an equal roster digest.
+
+**Retiring an unreachable server.** The unreachable side's messages are unknown by definition, so the check counts servers, not
+messages: two that are unreachable, catching up or retired without a drain could be a custodian pair. Counting an undrained
+retirement forever would make `--force` a habit. A record ends it once the retirement is stable and nothing known is missing.
+
+**Draining.** Reporting "not ready" would have moved most roles with no new field, but other servers could not have told a
+draining server from a restarting one, and it would have counted as a risk above. Pings carry a `leaving` flag. A leaving
+leader resigns, since followers never stand against a live leader. A drain outlasts restarts, so that a machine that reboots
+before its removal takes no new custody.
