@@ -37,7 +37,9 @@ and whose classes the JVM does not archive. The root command now builds only the
 ## Polling
 
 `dev up` first fetched the status of one server after another, and had not returned 12 s after the last was ready. It
-now polls one server until that is ready, and then the rest concurrently.
+now polls one server until that is ready, and then the rest concurrently. The next run returned after 63 s with one view
+of 322, and idled at 6 cores; other load differed too, so the gain is not this change's alone. An even split gave two
+views of 161 that both stored a message, and after the heal the view had 322 members again.
 
 ## Nine servers on two cores
 
