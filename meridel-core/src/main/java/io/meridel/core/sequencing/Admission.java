@@ -34,7 +34,9 @@ public final class Admission {
   private final DeclaredLosses losses;
   private boolean draining;
 
-  /** The tokens of runs acknowledged here that are not held, and not yet delivered here. */
+  /**
+   * The tokens of runs that a shared stream has acknowledged here, until they are delivered here.
+   */
   private Frontier acknowledged = Frontier.EMPTY;
 
   private Frontier dependencies = Frontier.EMPTY;
@@ -140,5 +142,13 @@ public final class Admission {
   void addAcknowledged(Frontier token) {
     acknowledged = acknowledged.join(token);
     dependenciesBase = null;
+  }
+
+  /** Stops sharing the acknowledged tokens, unless this server has received all that they name. */
+  void forgetUnreceivedAcknowledgements() {
+    if (!streams.covers(StreamState::getReceived, streams.expandUndelivered(acknowledged))) {
+      acknowledged = Frontier.EMPTY;
+      dependenciesBase = null;
+    }
   }
 }

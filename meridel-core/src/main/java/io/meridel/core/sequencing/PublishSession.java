@@ -169,7 +169,7 @@ final class PublishSession implements Publisher {
     if (writer != null) {
       restart();
       sideWriter = writer;
-      sideToken = entry.token();
+      sideToken = entry.token().join(lastStoredToken);
     } else if (entry.run().firstSequence() > highestSubmittedSequence) {
       refuseQueued(skipsNumbers ? RefusalReason.SEQUENCE_GAP : RefusalReason.TOO_MANY_SIDE_STREAMS);
     }
@@ -218,9 +218,9 @@ final class PublishSession implements Publisher {
         receipt
             .dependencies()
             .advance(receipt.stream(), receipt.streamSequence() + run.count() - 1);
-    boolean held =
-        sideWriter != null && (!admission.isShareable(receipt.dependencies()) || hasProducerGap());
-    if (!held) {
+    // The receipt cannot decide this: a later batch omits what the stream's first one waits for.
+    boolean held = sideWriter != null && (!admission.isShareable(sideToken) || hasProducerGap());
+    if (sideWriter == null) {
       admission.addAcknowledged(lastStoredToken);
     }
     listener.onStored(

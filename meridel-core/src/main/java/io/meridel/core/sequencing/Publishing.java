@@ -47,7 +47,8 @@ public final class Publishing {
     this.admission = admission;
     this.sequencer = sequencer;
     this.selector = new SequencerSelector(context, services.links(), services.view());
-    this.router = new Router(context, services.links(), sequencer, selector, this::resubmitAll);
+    this.router =
+        new Router(context, services.links(), admission, sequencer, selector, this::resubmitAll);
     this.controlProducer = ProducerId.generateControl(context.getRandom());
     this.controlSession =
         new PublishSession(this, context, admission, controlProducer, new ControlListener());

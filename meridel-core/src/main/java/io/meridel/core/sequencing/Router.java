@@ -24,6 +24,7 @@ final class Router {
 
   private final Context context;
   private final Links links;
+  private final Admission admission;
   private final Sequencer sequencer;
   private final SequencerSelector selector;
   private final Runnable onFailure;
@@ -41,11 +42,13 @@ final class Router {
   Router(
       Context context,
       Links links,
+      Admission admission,
       Sequencer sequencer,
       SequencerSelector selector,
       Runnable onFailure) {
     this.context = context;
     this.links = links;
+    this.admission = admission;
     this.sequencer = sequencer;
     this.selector = selector;
     this.onFailure = onFailure;
@@ -162,8 +165,14 @@ final class Router {
   }
 
   private void connect(long server) {
+    boolean sequencerLost = remote != null && !remote.isResponsive();
     target = server;
     remote = links.find(server);
+    // What the previous sequencer acknowledged may be unreachable now. A remote sequencer stalls on
+    // such a dependency, and this server's own writer would put it in front of every producer.
+    if (sequencerLost || remote == null || failureCount > 1) {
+      admission.forgetUnreceivedAcknowledgements();
+    }
     local = remote == null ? sequencer.getSharedWriter() : null;
     epoch = context.generateId();
     nextIndex = 0;

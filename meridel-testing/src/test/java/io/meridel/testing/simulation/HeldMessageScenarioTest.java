@@ -1,0 +1,95 @@
+package io.meridel.testing.simulation;
+
+import java.util.List;
+import io.meridel.wire.peer.PeerFrame;
+import org.junit.jupiter.api.Test;
+
+import static io.meridel.testing.simulation.EventQueue.MILLISECOND;
+import static io.meridel.testing.simulation.EventQueue.SECOND;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
+/** P5: a message whose predecessors are unreachable is reported as held and delays no other producer. */
+class HeldMessageScenarioTest {
+  /** Only the first batch of a side stream lists the unreachable predecessor. */
+  @ParameterizedTest
+  @ValueSource(strings = {"site2-1", "site2-2", "site2-3"})
+  void successorsOfHeldMessageAreHeldAndBlockNobody(String serverName) {
+    Scenario scenario = new Scenario(2, 3);
+    Simulation simulation = scenario.simulation;
+    List<SimulatedServer> isolated = simulation.getSite(2);
+    Runnable heal = scenario.isolate(isolated);
+    List<SimulatedClient> others = scenario.startTraffic(isolated, 50);
+    SentMessage hold = scenario.publishAndWait(simulation.addClient(simulation.getSite(1)));
+    scenario.runFor(2 * SECOND);
+
+    SimulatedClient releaser = simulation.addClient(scenario.getServer(serverName));
+    releaser.observe(hold, hold.getToken());
+    for (int count = 0; count < 3; count++) {
+      scenario.publishAndWait(releaser);
+    }
+    Scenario.Interval interval = scenario.runFor(3 * SECOND);
+    scenario.runFor(SECOND);
+
+    scenario.checkLatency(others, scenario.getSubscribers(isolated), interval, 100);
+    assertThat(releaser.getMessages()).allMatch(SentMessage::isHeld);
+    heal.run();
+    scenario.finish();
+  }
+
+  /** The accepting server has passed on an acknowledgement, and is cut off before it gets the batch. */
+  @Test
+  void acknowledgedBatchBehindCutBlocksOnlyItsProducer() {
+    Scenario scenario = new Scenario(1, 6);
+    Simulation simulation = scenario.simulation;
+    SentMessage first = scenario.publishAndWait(simulation.addClient(simulation.getServers()));
+    List<SimulatedServer> isolated =
+        simulation.getServers().stream()
+            .filter(server -> !first.getStoredOn().contains(server.getName()))
+            .filter(server -> !server.getStatus().roles().contains("sequencer"))
+            .limit(2)
+            .toList();
+    scenario.runFor(SECOND);
+    Runnable stopDropping =
+        scenario.network.dropFrames(
+            (receiver, frame) -> isolated.contains(receiver) && frame instanceof PeerFrame.Transfer);
+    SimulatedClient holder = simulation.addClient(isolated.getFirst());
+    scenario.publishAndWait(holder);
+    Runnable heal = scenario.isolate(isolated);
+    scenario.runFor(100 * MILLISECOND);
+    stopDropping.run();
+
+    SentMessage release = holder.publish();
+    List<SimulatedClient> others = scenario.startTraffic(isolated, 50);
+    scenario.runFor(2 * SECOND);
+    Scenario.Interval interval = scenario.runFor(3 * SECOND);
+    scenario.runFor(SECOND);
+
+    scenario.checkLatency(others, scenario.getSubscribers(isolated), interval, 100);
+    assertThat(release.isHeld()).isTrue();
+    heal.run();
+    scenario.finish();
+  }
+
+  /** Such a token can come from a cluster that was restored from backups. */
+  @Test
+  void tokenAheadOfLiveStreamBlocksOnlyItsProducer() {
+    Scenario scenario = new Scenario(2, 3);
+    Simulation simulation = scenario.simulation;
+    List<SimulatedServer> servers = simulation.getServers();
+    SimulatedClient client = simulation.addClient(servers.getFirst());
+    SentMessage first = scenario.publishAndWait(client);
+    List<SimulatedClient> others = scenario.startTraffic(servers, 50);
+
+    client.observe(first, first.getToken().map((stream, sequence) -> sequence + 1_000_000));
+    assertThat(scenario.publishAndWait(client).isHeld()).isTrue();
+    Scenario.Interval interval = scenario.runFor(8 * SECOND);
+    scenario.runFor(SECOND);
+
+    scenario.checkLatency(others, scenario.getSubscribers(servers), interval, 100);
+    assertThat(FinalChecks.findViewDisagreement(servers)).isNull();
+    
+  }
+}
