@@ -168,7 +168,12 @@ public final class ProtocolNode implements Node {
       case PeerFrame.RangeRequest request ->
           parts.retention.rangeServer.onRangeRequest(peer, request);
       case PeerFrame.RangeBatch batch -> parts.retention.rangeFetcher.onRangeBatch(peer, batch);
-      case PeerFrame.BaselineQuery query -> parts.retention.baselineServer.onQuery(query);
+      case PeerFrame.BaselineQuery query -> {
+        // A server that lacks a lost range passes over it, and keeps the history around it.
+        if (!parts.losses.contains(query.stream(), query.sequence())) {
+          parts.retention.baselineServer.onQuery(query);
+        }
+      }
       case PeerFrame.BaselineOffer offer -> parts.retention.download.onOffer(peer, offer);
       case PeerFrame.BaselineRequest request ->
           parts.retention.baselineServer.onRequest(peer, request);

@@ -62,8 +62,9 @@ public final class Drain {
         PeerFrame.DrainProgress progress = answer(new PeerFrame.DrainQuery(Ids.NONE, self, true));
         if (progress.done()) {
           finish(
-              context.getSelf().name()
-                  + " is drained, and handed over "
+              "drained "
+                  + context.getSelf().name()
+                  + ", which handed over "
                   + progress.transferredBytes()
                   + " bytes");
         } else {

@@ -33,6 +33,7 @@ import java.util.stream.Stream;
 public final class LossDeclaration extends Operation {
   private static final long ANSWER_TIMEOUT = 5 * SECOND;
   private static final long QUERY_INTERVAL = 500 * MILLISECOND;
+  private static final int MAX_HEADER_READS = 4096;
   private static final int PRODUCER_ID_DIGITS = 32;
 
   /** {@code id} is that of a stream or producer in hexadecimal, as the status shows it. */
@@ -239,19 +240,35 @@ public final class LossDeclaration extends Operation {
     return lowest;
   }
 
-  /** Returns the producer's lowest queried sequence number that a held stream may contain. */
+  /**
+   * Returns the producer's lowest queried sequence number that a held batch contains or may
+   * contain.
+   */
   private static long findHeldSequence(NodeParts parts, PeerFrame.LossQuery query) {
     Log log = parts.context.getLog();
     long lowest = PeerFrame.LossAnswer.NOT_STORED;
-    for (Deliverer.HeldStream held : parts.deliverer.listHeld()) {
-      BatchLocation next = log.findBatch(held.stream().getId(), held.stream().getLogged() + 1);
-      BatchHeader header = next == null ? null : log.readHeader(next);
-      if (header != null) {
+    int readCount = 0;
+    for (StreamState stream : parts.streams.getUnstable()) {
+      for (long next = stream.getLogged() + 1; next <= stream.getReceived(); ) {
+        BatchLocation location = log.findBatch(stream.getId(), next);
+        BatchHeader header = location == null ? null : log.readHeader(location);
+        if (header == null || ++readCount > MAX_HEADER_READS) {
+          return query.firstSequence();
+        }
         lowest =
             header.runs().stream()
-                .filter(run -> run.producer().equals(query.producer()))
+                .filter(
+                    run ->
+                        run.producer().equals(query.producer())
+                            && run.getLastSequence() >= query.firstSequence())
                 .mapToLong(run -> Math.max(run.firstSequence(), query.firstSequence()))
                 .reduce(lowest, Math::min);
+        // A side stream has one producer, in ascending order.
+        boolean decided =
+            header.sideStream()
+                && (!header.runs().getFirst().producer().equals(query.producer())
+                    || header.runs().getLast().getLastSequence() >= query.firstSequence());
+        next = decided ? Long.MAX_VALUE : header.computeLastSequence() + 1;
       }
     }
     return lowest;

@@ -34,6 +34,15 @@ public final class DeclaredLosses {
     return Stream.<ControlRecord>concat(streamRanges.stream(), producerRanges.stream()).toList();
   }
 
+  public boolean contains(long stream, long sequence) {
+    return streamRanges.stream()
+        .anyMatch(
+            range ->
+                range.stream() == stream
+                    && range.firstSequence() <= sequence
+                    && sequence <= range.lastSequence());
+  }
+
   /** Returns whether any message of {@code run} is declared lost. */
   public boolean intersects(ProducerRun run) {
     return !producerRanges.isEmpty()

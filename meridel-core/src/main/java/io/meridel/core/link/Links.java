@@ -73,7 +73,9 @@ public final class Links {
   }
 
   public void onPing(Peer peer, PeerFrame.Ping ping) {
-    peer.onPing(ping);
+    ServerState state = ping.state();
+    // Until its addition is delivered here, a server is in no cell and so in no view of this one.
+    peer.onPing(ping, roster.find(peer.getId()) == null ? state.withoutCell() : state);
   }
 
   /** Must precede the events that queued up while this process was paused. */
@@ -198,6 +200,12 @@ public final class Links {
   /** Returns whether this server or a neighbour is draining or retired. */
   public boolean isLeaving(long server) {
     return roster.isRetired(server) || getState(server).leaving();
+  }
+
+  /** Returns the name of a server, also of a neighbour whose addition is not delivered here. */
+  public String getName(long server) {
+    Peer peer = peers.get(server);
+    return peer == null ? roster.getName(server) : peer.getInfo().name();
   }
 
   /** Returns this server's index among the roster's servers of its site. */

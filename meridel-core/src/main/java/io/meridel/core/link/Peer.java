@@ -191,7 +191,7 @@ public final class Peer {
     return true;
   }
 
-  void onPing(PeerFrame.Ping ping) {
+  void onPing(PeerFrame.Ping ping, ServerState newState) {
     long now = context.getNow();
     if (!isHearing() || (ping.hearing() && !heardByPeer)) {
       pingSentAt = 0;
@@ -201,8 +201,8 @@ public final class Peer {
     peerSentMicros = ping.sentMicros();
     peerPingInterval = ping.intervalMillis() * MILLISECOND;
     heardByPeer = ping.hearing();
-    cellSince = ping.state().cell() == state.cell() ? cellSince : now;
-    state = ping.state();
+    cellSince = newState.cell() == state.cell() ? cellSince : now;
+    state = newState;
     if (ping.required()) {
       requiredByPeerUntil = now + LEASE;
     }

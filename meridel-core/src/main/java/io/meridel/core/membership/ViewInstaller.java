@@ -5,6 +5,7 @@ import io.meridel.core.delivery.Deliverer;
 import io.meridel.core.journal.Journal;
 import io.meridel.core.journal.JournalRecord;
 import io.meridel.core.replication.Replicator;
+import io.meridel.core.roster.Roster;
 import io.meridel.core.runtime.Context;
 import io.meridel.core.sequencing.Sequencer;
 import io.meridel.core.stream.StreamState;
@@ -30,6 +31,7 @@ public final class ViewInstaller {
   private final CurrentView view;
   private final Replicator replicator;
   private final Deliverer deliverer;
+  private final Roster roster;
   private long flushedViewId;
   private Frontier flushedFrontier = Frontier.EMPTY;
   private long deadline;
@@ -42,6 +44,7 @@ public final class ViewInstaller {
     this.replicator = services.replicator();
     this.journal = journal;
     this.deliverer = deliverer;
+    this.roster = services.roster();
   }
 
   /** Abandons a round that was open at the restart, and installs a view of this server alone. */
@@ -102,7 +105,10 @@ public final class ViewInstaller {
 
   public void runCycle() {
     boolean installable = isOpen() || !context.isEnabled(Rule.ABANDONMENT_IS_FINAL);
-    if (installable && decided != null && streams.covers(StreamState::getLogged, decided.cut())) {
+    if (installable
+        && decided != null
+        && streams.covers(StreamState::getLogged, decided.cut())
+        && decided.members().stream().allMatch(member -> roster.find(member) != null)) {
       install(decided);
     } else if (context.getNow() > deadline) {
       abandon();

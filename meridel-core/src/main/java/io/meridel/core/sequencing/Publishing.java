@@ -3,8 +3,8 @@ package io.meridel.core.sequencing;
 import static io.meridel.core.runtime.Context.SECOND;
 
 import io.meridel.core.Publisher;
+import io.meridel.core.link.Links;
 import io.meridel.core.link.Peer;
-import io.meridel.core.roster.Roster;
 import io.meridel.core.runtime.Context;
 import io.meridel.wire.ControlRecord;
 import io.meridel.wire.Frontier;
@@ -26,7 +26,7 @@ public final class Publishing {
   private static final long RATE_INTERVAL = SECOND / 2;
 
   private final Context context;
-  private final Roster roster;
+  private final Links links;
   private final Admission admission;
   private final Sequencer sequencer;
   private final SequencerSelector selector;
@@ -43,7 +43,7 @@ public final class Publishing {
 
   public Publishing(Sequencer.Services services, Admission admission, Sequencer sequencer) {
     this.context = services.context();
-    this.roster = services.roster();
+    this.links = services.links();
     this.admission = admission;
     this.sequencer = sequencer;
     this.selector = new SequencerSelector(context, services.links(), services.view());
@@ -128,7 +128,7 @@ public final class Publishing {
   }
 
   List<String> getNames(List<Long> servers) {
-    return servers.stream().map(roster::getName).toList();
+    return servers.stream().map(links::getName).toList();
   }
 
   private void resubmitAll() {

@@ -16,7 +16,6 @@ import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
-import java.util.Objects;
 import java.util.TreeMap;
 
 /** The checks that no client could make, because they compare a claim with all disks and nodes. */
@@ -31,7 +30,13 @@ final class Oracle {
   private final Map<SimulatedServer, Long> deliveredCounts = new HashMap<>();
   private final Map<Long, List<String>> membersByView = new HashMap<>();
 
-  Oracle(Environment environment, Map<String, SimulatedServer> serversByName) {
+  private final RosterOracle rosterOracle;
+
+  Oracle(
+      Environment environment,
+      Map<String, SimulatedServer> serversByName,
+      RosterOracle rosterOracle) {
+    this.rosterOracle = rosterOracle;
     this.environment = environment;
     this.serversByName = serversByName;
   }
@@ -66,12 +71,18 @@ final class Oracle {
         SentMessage message = messages.remove();
         CHECKS.checkStability(
             message.toString(),
-            serversByName.keySet(),
+            rosterOracle.listRequired(message),
             name ->
                 hasSynced(name, message.producer, message.producerSequence)
-                    && mayHaveDelivered(name, message.getToken()));
+                    && mayHaveDelivered(name, message.getToken())
+                    && (getServer(name).hasLostData()
+                        || rosterOracle.mayHaveLogged(name, message)));
       }
     }
+  }
+
+  RosterOracle getRosterOracle() {
+    return rosterOracle;
   }
 
   boolean areAllMessagesStable() {
@@ -123,7 +134,7 @@ final class Oracle {
     }
     CHECKS.checkStability(
         "each of " + status.stableCount() + " messages in the status of " + server,
-        serversByName.keySet(),
+        rosterOracle.listConfigured(),
         name -> getServer(name).getObservedDisk().getSyncedMessageCount() >= status.stableCount());
     return status;
   }
@@ -149,6 +160,13 @@ final class Oracle {
   }
 
   private SimulatedServer getServer(String name) {
-    return Objects.requireNonNull(serversByName.get(name), () -> "no server is named " + name);
+    SimulatedServer server = serversByName.get(name);
+    // A server shows the id of one that it has neither met nor learned of from the log.
+    return server != null
+        ? server
+        : serversByName.values().stream()
+            .filter(other -> Ids.format(other.getInfo().computeId()).equals(name))
+            .findFirst()
+            .orElseThrow(() -> new AssertionError("no server is named " + name));
   }
 }

@@ -14,20 +14,29 @@ import org.jspecify.annotations.Nullable;
 public final class RandomRun {
   private static final long SMALL_BUDGET_BYTES = 2 << 20;
 
+  /** What a run has besides the network and process faults. */
+  public enum Mix {
+    BASIC,
+    /** The budgets are small, the traffic exceeds them, and disks go bad. */
+    DISK_FAULTS,
+    /** See {@link RandomOperations}. */
+    OPERATIONS
+  }
+
   private final long seed;
   private final Settings settings;
   private final Simulation simulation;
 
   public RandomRun(long seed, Set<Rule> disabledRules, Trace.Level traceLevel) {
-    this(seed, disabledRules, traceLevel, false);
+    this(seed, disabledRules, traceLevel, Mix.BASIC);
   }
 
-  /** With {@code diskFaults} the budgets are small, the traffic exceeds them, and disks go bad. */
-  public RandomRun(long seed, Set<Rule> disabledRules, Trace.Level traceLevel, boolean diskFaults) {
+  public RandomRun(long seed, Set<Rule> disabledRules, Trace.Level traceLevel, Mix mix) {
     SplittableRandom random = new SplittableRandom(seed);
     this.seed = seed;
     this.settings = Settings.draw(random);
-    if (diskFaults) {
+    settings.changesRoster = mix == Mix.OPERATIONS;
+    if (mix == Mix.DISK_FAULTS) {
       settings.limitBudget(SMALL_BUDGET_BYTES);
       settings.compression = Compression.NONE;
       settings.bytesPerSecond = Math.max(settings.bytesPerSecond, 2 * SMALL_BUDGET_BYTES);
@@ -69,6 +78,7 @@ public final class RandomRun {
     return "bin/simulate --seed "
         + seed
         + (settings.trimsHistory ? " --disk-faults" : "")
+        + (settings.changesRoster ? " --operations" : "")
         + settings.disabledRules.stream()
             .map(rule -> " --disable " + rule)
             .sorted()
@@ -87,17 +97,25 @@ public final class RandomRun {
     RandomWorkload workload = new RandomWorkload(simulation, faults);
     workload.start();
     faults.start();
+    RandomOperations operations = settings.changesRoster ? new RandomOperations(simulation) : null;
     if (settings.trimsHistory) {
       DiskFaults diskFaults = new DiskFaults(simulation);
       diskFaults.start();
       simulation.runFor(environment.drawBetween(6 * SECOND, 14 * SECOND));
       diskFaults.stop();
+    } else if (operations != null) {
+      operations.start();
+      simulation.runFor(environment.drawBetween(4 * SECOND, 12 * SECOND));
+      operations.stop();
     } else {
       simulation.runFor(environment.drawBetween(2 * SECOND, 6 * SECOND));
     }
     faults.stop();
     simulation.runFor(Settings.choose(environment.random(), 0L, SECOND));
     workload.stop();
+    if (operations != null) {
+      operations.finish();
+    }
     simulation.getCounters().add("convergence ms", simulation.converge() / MILLISECOND);
   }
 }

@@ -19,6 +19,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Objects;
 import java.util.function.Consumer;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -75,8 +76,12 @@ final class ServerProcess implements NodeListener {
     NodeConfig config =
         new NodeConfig(
             server.getName(),
-            cluster.roster(),
-            settings.bootstrap && !server.hasLostData(),
+            Stream.concat(cluster.roster().stream(), Stream.of(server.getInfo()))
+                .distinct()
+                .toList(),
+            settings.bootstrap
+                && cluster.roster().contains(server.getInfo())
+                && !server.hasLostData(),
             settings.streamPerServer,
             settings.relayFanout,
             settings.pacedMerges,
@@ -221,6 +226,9 @@ final class ServerProcess implements NodeListener {
       tasks.remove().run();
     }
     long waitMicros = Math.clamp(running.runCycle() - getMonotonicMicros(), 0, EventQueue.SECOND);
+    if (cluster.settings().changesRoster) {
+      cluster.oracle().getRosterOracle().observe(server.getName(), log);
+    }
     if (delivered) {
       delivered = false;
       List.copyOf(deliveryHooks).forEach(Runnable::run);

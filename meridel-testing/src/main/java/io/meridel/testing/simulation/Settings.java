@@ -45,6 +45,10 @@ public final class Settings {
   public long cacheBytes = 1 << 20;
   public int checkpointRecordCount = 4096;
   public Compression compression = Compression.NONE;
+
+  /** Whether the oracle reads all journals, to know which servers a stability report covers. */
+  public boolean changesRoster;
+
   public boolean bootstrap;
   public boolean streamPerServer;
   public int relayFanout = 2;

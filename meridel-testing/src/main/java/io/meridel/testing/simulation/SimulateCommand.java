@@ -77,6 +77,11 @@ public final class SimulateCommand implements Callable<Integer> {
   boolean diskFaults;
 
   @Option(
+      names = "--operations",
+      description = "Add roster changes, drains, durable subscriptions and lost ranges.")
+  boolean operations;
+
+  @Option(
       names = {"-h", "--help"},
       usageHelp = true,
       description = "Show this help.")
@@ -93,6 +98,10 @@ public final class SimulateCommand implements Callable<Integer> {
 
   @Override
   public Integer call() throws InterruptedException, ExecutionException {
+    if (diskFaults && operations) {
+      throw new ParameterException(
+          spec.commandLine(), "Give at most one of --disk-faults and --operations.");
+    }
     if (seed != null && seeds == null) {
       return runOneSeed(seed);
     }
@@ -109,8 +118,14 @@ public final class SimulateCommand implements Callable<Integer> {
     return runSeedRange(Long.parseLong(range.group(1)), Long.parseLong(range.group(2)));
   }
 
+  private RandomRun.Mix selectMix() {
+    return diskFaults
+        ? RandomRun.Mix.DISK_FAULTS
+        : operations ? RandomRun.Mix.OPERATIONS : RandomRun.Mix.BASIC;
+  }
+
   private int runOneSeed(long number) {
-    RandomRun run = new RandomRun(number, disabledRules, traceLevel, diskFaults);
+    RandomRun run = new RandomRun(number, disabledRules, traceLevel, selectMix());
     System.out.println(run.getSettings());
     Throwable failure = run.execute();
     if (failure != null) {
@@ -131,7 +146,7 @@ public final class SimulateCommand implements Callable<Integer> {
           for (long next = nextSeed.getAndIncrement();
               next <= last && !hasFailureLimit();
               next = nextSeed.getAndIncrement()) {
-            RandomRun run = new RandomRun(next, disabledRules, Trace.Level.OFF, diskFaults);
+            RandomRun run = new RandomRun(next, disabledRules, Trace.Level.OFF, selectMix());
             recordResult(run, run.execute());
           }
           return ManagementFactory.getThreadMXBean().getCurrentThreadCpuTime();

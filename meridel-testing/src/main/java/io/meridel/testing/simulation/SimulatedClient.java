@@ -49,7 +49,7 @@ public final class SimulatedClient {
   SimulatedClient(Simulation simulation, int index, List<SimulatedServer> servers) {
     this.simulation = simulation;
     this.environment = simulation.getEnvironment();
-    this.servers = List.copyOf(servers);
+    this.servers = new ArrayList<>(servers);
     this.server = servers.getFirst();
     this.producer = ProducerId.generate(environment.random());
     this.history = new SenderHistory(index, Simulation.MAX_CLIENTS, Environment.FAIL);
@@ -95,6 +95,18 @@ public final class SimulatedClient {
     context.include(token);
     history.recordObservation(message.client, message.counter);
     newCauseTokens.add(token);
+  }
+
+  /** Makes later messages depend on {@code token}, which names no message of the run. */
+  void includeToken(Frontier token) {
+    context.include(token);
+  }
+
+  void replaceServer(SimulatedServer removed, SimulatedServer successor) {
+    servers.replaceAll(candidate -> candidate.equals(removed) ? successor : candidate);
+    if (server.equals(removed)) {
+      moveTo(successor);
+    }
   }
 
   /** Drops the connection and resends at {@code target} whatever has no outcome. */

@@ -19,6 +19,7 @@ import java.util.function.BooleanSupplier;
 import java.util.function.LongSupplier;
 import java.util.function.Supplier;
 import java.util.stream.Collectors;
+import java.util.stream.Stream;
 
 /**
  * A cluster of production nodes with simulated time, network, disks and apps, on one thread. The
@@ -32,7 +33,10 @@ public final class Simulation {
 
   private final Environment environment;
   private final Cluster cluster;
-  private final List<SimulatedServer> servers = new ArrayList<>();
+
+  /** Replaced, never changed, because faults in progress keep parts of it. */
+  private List<SimulatedServer> servers;
+
   private final List<SimulatedClient> clients = new ArrayList<>();
   private final List<SimulatedSubscriber> subscribers = new ArrayList<>();
   private final List<SimulatedMember> members = new ArrayList<>();
@@ -43,15 +47,17 @@ public final class Simulation {
     Trace trace = new Trace(events, settings.traceLevel, System.out);
     environment = new Environment(events, new SplittableRandom(seed), trace, new Counters());
     Map<String, SimulatedServer> serversByName = new LinkedHashMap<>();
+    List<ServerInfo> roster = new ArrayList<>();
+    servers = new ArrayList<>();
     cluster =
         new Cluster(
             environment,
             settings,
             new SimulatedNetwork(environment, settings),
             serversByName,
-            new ArrayList<>(),
+            roster,
             new BatchCatalog(environment.counters()),
-            new Oracle(environment, serversByName));
+            new Oracle(environment, serversByName, new RosterOracle(roster)));
     for (int siteIndex = 0; siteIndex < settings.siteSizes.size(); siteIndex++) {
       String site = "site" + (siteIndex + 1);
       for (int number = 1; number <= settings.siteSizes.get(siteIndex); number++) {
@@ -77,6 +83,41 @@ public final class Simulation {
         "all servers accept sends",
         10 * SECOND,
         () -> servers.stream().allMatch(server -> server.getStatus().acceptingSends()));
+  }
+
+  /**
+   * Creates a stopped server outside the roster, in the site of {@code neighbour} and behind its
+   * cuts.
+   */
+  public SimulatedServer addServer(SimulatedServer neighbour) {
+    String site = neighbour.getInfo().site();
+    String name = site + "-added" + cluster.serversByName().size();
+    SimulatedServer server =
+        new SimulatedServer(
+            cluster,
+            new ServerInfo(name, site, name + ":7000"),
+            neighbour.getIndex(),
+            neighbour.getSiteIndex());
+    cluster.serversByName().put(name, server);
+    servers = Stream.concat(servers.stream(), Stream.of(server)).toList();
+    return server;
+  }
+
+  /** Destroys a retired server, and moves its apps to another. */
+  public void removeServer(SimulatedServer server) {
+    if (!servers.contains(server)) {
+      return;
+    }
+    server.destroy();
+    servers = getServersExcept(List.of(server));
+    SimulatedServer successor = environment.drawElement(servers);
+    clients.forEach(client -> client.replaceServer(server, successor));
+    subscribers.stream()
+        .filter(app -> app.getServer().equals(server))
+        .forEach(app -> app.moveTo(successor));
+    members.stream()
+        .filter(app -> app.getIdentity().server().equals(server.getName()))
+        .forEach(app -> app.moveTo(successor));
   }
 
   /** Adds a publisher that starts at the first of {@code candidates} and fails over among them. */

@@ -28,4 +28,19 @@ public record ServerState(
     boolean leaving) {
   public static final ServerState UNKNOWN =
       new ServerState(false, false, 0, 0, 0, 0, Ids.NONE, Ids.NONE, true, false);
+
+  /** Returns this state as that of a server that neither leads nor follows. */
+  public ServerState withoutCell() {
+    return new ServerState(
+        ready,
+        established,
+        freePermille,
+        roomKibibytes,
+        syncDelayMillis,
+        publishRate,
+        Ids.NONE,
+        Ids.NONE,
+        true,
+        leaving);
+  }
 }

@@ -1,0 +1,156 @@
+package io.meridel.testing.process;
+
+import static io.meridel.testing.process.ProcessCluster.TIMEOUT;
+import static io.meridel.testing.process.ProcessCluster.waitUntil;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.meridel.cli.dev.LocalCluster;
+import io.meridel.cli.dev.proxy.NetworkFaults;
+import io.meridel.cli.workload.Workload;
+import io.meridel.cli.workload.WorkloadOptions;
+import io.meridel.client.MeridelClient;
+import io.meridel.client.Message;
+import io.meridel.client.SubscriptionListener;
+import io.meridel.client.SubscriptionOptions;
+import io.meridel.wire.client.LostRange;
+import io.meridel.wire.client.Token;
+import java.io.IOException;
+import java.nio.charset.StandardCharsets;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.CopyOnWriteArrayList;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.extension.RegisterExtension;
+
+/** Additions, retirements and lost ranges through the command line. */
+class RosterChangeTest {
+  @RegisterExtension final ProcessCluster harness = new ProcessCluster();
+
+  @Test
+  void eachSideOfASplitAddsOneServerAndRetiresAnother() throws IOException {
+    LocalCluster cluster = harness.start(2, 3);
+    Operator operator = new Operator(cluster);
+    Workload workload =
+        harness.startWorkload(WorkloadOptions.create(ProcessCluster.DEFAULT_RATE).enableFailover());
+    cluster.changeNetwork(network -> network.cut("site1", "site2"));
+    cluster.waitForView("site1", TIMEOUT);
+    cluster.waitForView("site2", TIMEOUT);
+    MeridelClient client = harness.connectClient(harness.createClientOptions("site1-1"));
+    CompletableFuture<Void> stable =
+        client.awaitStable(
+            Workload.requireStored(workload.getApp("site1-1").publishHold()).getToken());
+
+    assertThat(operator.run("site1-1", "roster add " + operator.startNewServer("site1")))
+        .contains("added site1-4");
+    assertThat(operator.run("site1-1", "roster retire site1-3 --dry-run"))
+        .contains("would retire site1-3 after a drain");
+    assertThat(cluster.fetchStatus("site1-3").path("acceptingSends").asBoolean()).isTrue();
+    assertThat(operator.run("site1-1", "roster retire site1-3"))
+        .contains("retired site1-3 after a drain");
+    assertThat(
+            operator.run("site2-3", "roster replace site2-3 " + operator.startNewServer("site2")))
+        .contains("added site2-4", "retired site2-3");
+    cluster.waitForView("site1-1,site1-2,site1-4", TIMEOUT);
+    cluster.waitForView("site2-1,site2-2,site2-4", TIMEOUT);
+    cluster.waitForView("site1-3", TIMEOUT);
+    assertThat(cluster.fetchStatus("site1-3").path("refusalReason").asText()).isEqualTo("retired");
+    assertThat(
+            operator.runRefused(
+                "site1-1", "roster add site1-3 --site site1 --peer 127.0.0.1:1 --dry-run"))
+        .contains("retired name");
+    assertThat(stable).isNotDone();
+
+    cluster.killServers("site1-3");
+    cluster.changeNetwork(NetworkFaults::healAll);
+    String members = "site1-1,site1-2,site1-4,site2-1,site2-2,site2-4";
+    cluster.waitForView(members, TIMEOUT);
+    long messageCount = workload.finish().deliveredSets().getFirst().messageCount();
+    assertThat(workload.getViolations().getExamples()).isEmpty();
+    assertThat(stable).succeedsWithin(TIMEOUT);
+    operator.waitForStatus(
+        members,
+        "the rosters agree and all is stable",
+        status ->
+            String.join(",", status.path("roster").findValuesAsText("name")).equals(members)
+                && status.path("stableCount").asLong() == messageCount);
+  }
+
+  @Test
+  void retiringBothHoldersCopiesTheirMessagesFirst() throws IOException {
+    LocalCluster cluster = harness.start(2, 2);
+    Operator operator = new Operator(cluster);
+    cluster.changeNetwork(network -> network.cut("site1", "site2"));
+    Operator.publishStored(harness.connectClient(harness.createClientOptions("site1")), "hold");
+    assertThat(operator.runRefused("site2-1", "roster retire site1-1 site1-2"))
+        .contains("only on two of site1-1, site1-2", "--force");
+    assertThat(operator.runRefused("site1-1", "roster retire site1-2"))
+        .contains("would remain as custodians");
+
+    cluster.changeNetwork(NetworkFaults::healAll);
+    cluster.waitForView(harness.getAllSites(), TIMEOUT);
+    operator.run("site2-1", "roster retire site1-1 site1-2");
+    cluster.killServers("site1");
+    List<String> payloads = harness.collectPayloads("site2-2", "#");
+    waitUntil("the hold is delivered", () -> payloads.equals(List.of("hold")));
+    operator.waitForStatus(
+        "site2", "the hold is stable", status -> status.path("stableCount").asLong() == 1);
+  }
+
+  @Test
+  void declarationOfALostRangeReleasesItsSuccessors() throws IOException {
+    LocalCluster cluster = harness.start(2, 2);
+    Operator operator = new Operator(cluster);
+    cluster.changeNetwork(network -> network.cut("site1", "site2"));
+    Token hold =
+        Operator.publishStored(harness.connectClient(harness.createClientOptions("site1")), "hold");
+    MeridelClient client = harness.connectClient(harness.createClientOptions("site2"));
+    client.includeToken(hold);
+    Operator.publishStored(client, "release");
+    operator.waitForStatus(
+        "site2", "the release is held", status -> status.path("heldCount").asLong() > 0);
+    String declaration =
+        "log declare-lost " + cluster.fetchStatus("site2-1").at("/held/0/waitingFor").asText();
+    List<String> filteredEvents =
+        subscribe("site2-2", new SubscriptionOptions().addFilter("track/+"));
+
+    cluster.killServers("site1");
+    assertThat(operator.runRefused("site2-1", declaration))
+        .contains("site1-1, site1-2 did not answer");
+    operator.run("site2-1", "roster retire site1-1,site1-2 --force");
+    assertThat(operator.run("site2-1", declaration)).contains("declared stream");
+    waitUntil(
+        "the release follows the loss",
+        () -> filteredEvents.equals(List.of("lost 1..1", "release")));
+
+    operator.restart("site2");
+    List<String> events = subscribe("site2-1", new SubscriptionOptions());
+    waitUntil("the history has the loss", () -> events.equals(filteredEvents));
+    operator.waitForStatus(
+        "site2",
+        "only the release counts",
+        status ->
+            status.path("deliveredCount").asLong() == 1
+                && status.path("stableCount").asLong() == 1);
+    assertThat(operator.runRefused("site2-1", declaration)).contains("waits for no message");
+  }
+
+  private List<String> subscribe(String server, SubscriptionOptions options) {
+    List<String> events = new CopyOnWriteArrayList<>();
+    harness
+        .connectClient(harness.createClientOptions(server))
+        .subscribe(
+            options,
+            new SubscriptionListener() {
+              @Override
+              public void onMessage(Message message) {
+                events.add(new String(message.getPayload(), StandardCharsets.UTF_8));
+              }
+
+              @Override
+              public void onLost(LostRange range, Token cursor) {
+                events.add("lost " + range.firstSequence() + ".." + range.lastSequence());
+              }
+            });
+    return events;
+  }
+}

@@ -1,0 +1,278 @@
+package io.meridel.testing.simulation;
+
+import static io.meridel.testing.simulation.EventQueue.SECOND;
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import io.meridel.checker.Promise;
+import io.meridel.core.Publisher;
+import io.meridel.core.Rule;
+import io.meridel.core.admin.Operation;
+import io.meridel.wire.Frontier;
+import io.meridel.wire.Ids;
+import io.meridel.wire.ProducerId;
+import io.meridel.wire.RefusalReason;
+import io.meridel.wire.SharedBuffer;
+import io.meridel.wire.peer.PeerFrame;
+import java.nio.ByteBuffer;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Objects;
+import java.util.Set;
+import org.junit.jupiter.api.Test;
+
+/** Roster changes, lost ranges and durable subscriptions under scripted faults. */
+class OperationsScenarioTest {
+  @Test
+  void randomOperationsKeepEveryPromise() {
+    for (long seed = 1; seed <= 20; seed++) {
+      RandomRun run = new RandomRun(seed, Set.of(), Trace.Level.OFF, RandomRun.Mix.OPERATIONS);
+      assertThat(run.execute()).as(run.getReplayCommand()).isNull();
+    }
+  }
+
+  @Test
+  void reportOfAnotherRosterDoesNotCount() {
+    publishAfterUnseenAddition(Set.of());
+    assertThatThrownBy(() -> publishAfterUnseenAddition(Set.of(Rule.REPORT_NEEDS_SAME_ROSTER)))
+        .isInstanceOfSatisfying(
+            PromiseViolatedError.class,
+            error -> assertThat(error.getPromise()).isEqualTo(Promise.P8));
+  }
+
+  /** Both disks vanish at the moment at which their retirement is stored. */
+  @Test
+  void retirementCopiesMessagesThatHaveNotSpread() {
+    Scenario scenario = createScenario(Settings.createUniform(2, 2));
+    Simulation simulation = scenario.simulation;
+    List<SimulatedServer> holders = simulation.getSite(1);
+    SimulatedServer other = scenario.getServer("site2-1");
+    Runnable heal = scenario.isolate(holders);
+    scenario.publishAndWait(simulation.addClient(holders.getFirst()));
+    assertThat(SimulatedCommand.retireServers(simulation, other, holders, false).await().message())
+        .contains("only on two of site1-1, site1-2");
+    assertThat(
+            SimulatedCommand.retireServers(simulation, other, holders.subList(0, 1), false)
+                .await()
+                .message())
+        .contains("--force");
+
+    heal.run();
+    assertThat(SimulatedCommand.retireServers(simulation, other, holders, false).await().state())
+        .isEqualTo(Operation.State.DONE);
+    holders.forEach(simulation::removeServer);
+    scenario.finish();
+  }
+
+  @Test
+  void undrainedRetirementCountsAsARiskUntilTheOthersHaveMet() {
+    Scenario scenario = createScenario(Settings.createUniform(1, 5));
+    Simulation simulation = scenario.simulation;
+    List<SimulatedServer> servers = simulation.getServers();
+    Runnable heal = scenario.isolate(servers.subList(3, 5));
+    assertThat(
+            SimulatedCommand.retireServers(
+                    simulation, servers.getFirst(), servers.subList(4, 5), true)
+                .await()
+                .message())
+        .contains("without a drain");
+    simulation.removeServer(servers.get(4));
+    assertThat(
+            SimulatedCommand.retireServers(
+                    simulation, servers.getFirst(), servers.subList(3, 4), false)
+                .await()
+                .message())
+        .contains("site1-4, site1-5");
+
+    heal.run();
+    scenario.runFor(10 * SECOND);
+    servers.get(3).destroy();
+    assertThat(
+            SimulatedCommand.retireServers(
+                    simulation, servers.getFirst(), servers.subList(3, 4), false)
+                .await()
+                .state())
+        .isEqualTo(Operation.State.DONE);
+  }
+
+  /**
+   * A server was away while the others released a range, and then both custodians are destroyed.
+   */
+  @Test
+  void serverThatMissedDestroyedBatchesPassesOverOnlyThose() {
+    Settings settings = Settings.createUniform(1, 7);
+    settings.limitBudget(4 << 20);
+    Scenario scenario = createScenario(settings);
+    Simulation simulation = scenario.simulation;
+    SimulatedServer absent = scenario.getServer("site1-7");
+    absent.kill();
+    SimulatedClient client = scenario.startTraffic(scenario.getServer("site1-1"), 50, 1, 20_000);
+    scenario.runFor(6 * SECOND);
+    scenario.stopTraffic();
+    scenario.runFor(2 * SECOND);
+    SentMessage lost =
+        client.getMessages().stream()
+            .filter(message -> message.isStored() && countCopies(simulation, message) == 2)
+            .findFirst()
+            .orElseThrow();
+    List<SimulatedServer> custodians =
+        lost.getStoredOn().stream().map(simulation::getServer).toList();
+    custodians.forEach(SimulatedServer::destroy);
+    SimulatedServer survivor = simulation.getServersExcept(custodians).getFirst();
+    SimulatedCommand.retireServers(simulation, survivor, custodians, true).await();
+    // The history checker treats any gap as a violation, so the returning server is read directly.
+    scenario.getSubscriber(absent).moveTo(survivor);
+    absent.start();
+    long survivingCount =
+        client.getMessages().stream()
+            .filter(message -> message.isStored() && countCopies(simulation, message) > 0)
+            .count();
+
+    List<String> results = new ArrayList<>();
+    while (!absent.getNode().hasDelivered(survivor.getNode().getDelivered())
+        && results.size() < 200) {
+      scenario.runFor(SECOND);
+      results.add(
+          SimulatedCommand.declareLost(simulation, absent, Ids.format(lost.stream) + ":0")
+              .await()
+              .message());
+    }
+    assertThat(absent.getNode().hasDelivered(survivor.getNode().getDelivered()))
+        .as("%s", results)
+        .isTrue();
+    assertThat(results).anyMatch(result -> result.startsWith("declared"));
+    assertThat(absent.getStatus().deliveredCount())
+        .isEqualTo(survivingCount)
+        .isLessThan(survivor.getStatus().deliveredCount());
+  }
+
+  @Test
+  void declaredProducerGapReleasesItsSuccessorAndRefusesLateMessages() {
+    Scenario scenario = createScenario(Settings.createUniform(1, 3));
+    Simulation simulation = scenario.simulation;
+    SimulatedServer server = scenario.getServer("site1-1");
+    simulation
+        .getSubscribers()
+        .forEach(subscriber -> subscriber.moveTo(scenario.getServer("site1-3")));
+    scenario.getServer("site1-3").destroy();
+    scenario.runFor(2 * SECOND);
+    List<Object> outcomes = new ArrayList<>();
+    publishRaw(server, 5, outcomes);
+    simulation.waitUntil(
+        "the message is held",
+        5 * SECOND,
+        () -> server.getStatus().heldCount() == 1 && !outcomes.isEmpty());
+    String waitingFor = server.getStatus().held().getFirst().waitingFor();
+    assertThat(SimulatedCommand.declareLost(simulation, server, waitingFor).await().message())
+        .contains("site1-3 did not answer");
+
+    SimulatedCommand.retireServers(
+            simulation, server, List.of(scenario.getServer("site1-3")), false)
+        .await();
+    assertThat(SimulatedCommand.declareLost(simulation, server, waitingFor).await().message())
+        .contains(":1..4 lost");
+    scenario.runFor(SECOND);
+    publishRaw(server, 1, outcomes);
+    scenario.runFor(SECOND);
+    assertThat(outcomes.getLast()).isEqualTo(RefusalReason.SEQUENCE_GAP);
+    assertThat(
+            scenario.getServer("site1-2").getNode().hasDelivered(server.getNode().getDelivered()))
+        .isTrue();
+    assertThat(server.getStatus().deliveredCount()).isEqualTo(1);
+  }
+
+  @Test
+  void durableSubscriptionPinsHistoryAcrossAPowerLossUntilItIsDeleted() {
+    Settings settings = Settings.createUniform(1, 2);
+    settings.limitBudget(4 << 20);
+    Scenario scenario = createScenario(settings);
+    Simulation simulation = scenario.simulation;
+    SimulatedServer server = scenario.getServer("site1-1");
+    SimulatedDurable durable = new SimulatedDurable(simulation, "billing");
+    durable.visit(server);
+    scenario.runFor(SECOND);
+    server.losePower();
+    server.start();
+    scenario.startTraffic(server, 50, 1, 20_000);
+    simulation.waitUntil(
+        "the budget is full",
+        20 * SECOND,
+        () -> "budget_full".equals(server.getStatus().refusalReason()));
+    assertThat(server.getStatus().log().pinnedBy()).contains("durable subscription billing");
+    assertThat(server.getStatus().log().historyStartsAfter()).isEmpty();
+
+    durable.deleteEverywhere();
+    simulation.waitUntil(
+        "sends are accepted", 5 * SECOND, () -> server.getStatus().acceptingSends());
+  }
+
+  /**
+   * The first site adds a server that never starts, and the second site does not get that record.
+   */
+  private static void publishAfterUnseenAddition(Set<Rule> disabledRules) {
+    Settings settings = Settings.createUniform(2, 2);
+    settings.disabledRules = disabledRules;
+    settings.changesRoster = true;
+    Scenario scenario = new Scenario(settings);
+    SimulatedServer first = scenario.getServer("site1-1");
+    scenario.network.dropFrames(
+        (receiver, frame) -> receiver.getSiteIndex() == 1 && frame instanceof PeerFrame.Transfer);
+    assertThat(
+            SimulatedCommand.addServer(
+                    scenario.simulation, first, scenario.simulation.addServer(first))
+                .await()
+                .state())
+        .isEqualTo(Operation.State.DONE);
+    SentMessage message =
+        scenario.publishAndWait(scenario.simulation.addClient(scenario.getServer("site2-1")));
+    scenario.waitForDelivery(message, List.of(first), 5 * SECOND);
+    scenario.runFor(5 * SECOND);
+  }
+
+  private static Scenario createScenario(Settings settings) {
+    settings.changesRoster = true;
+    return new Scenario(settings);
+  }
+
+  private static long countCopies(Simulation simulation, SentMessage message) {
+    return simulation.getServers().stream()
+        .map(SimulatedServer::getProcess)
+        .filter(
+            process ->
+                process != null
+                    && process.getLog().findBatch(message.stream, message.streamSequence) != null)
+        .count();
+  }
+
+  /** Publishes one message of a producer that has sent no other, and records the outcome. */
+  private static void publishRaw(SimulatedServer server, long sequence, List<Object> outcomes) {
+    Publisher.Listener listener =
+        new Publisher.Listener() {
+          @Override
+          public void onStored(Publisher.Stored stored) {
+            outcomes.add(stored);
+          }
+
+          @Override
+          public void onRefused(long firstSequence, RefusalReason reason) {
+            outcomes.add(reason);
+          }
+        };
+    SharedBuffer block =
+        SharedBuffer.wrap(
+            ByteBuffer.allocate(13)
+                .putInt(9)
+                .putShort((short) 1)
+                .putShort((short) 0)
+                .putInt(0)
+                .put((byte) 'a')
+                .flip());
+    Objects.requireNonNull(server.getProcess())
+        .execute(
+            () ->
+                server
+                    .getNode()
+                    .openPublisher(ProducerId.hashName("outbox"), listener)
+                    .publish(sequence, 1, Frontier.EMPTY, block));
+  }
+}
