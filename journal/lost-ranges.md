@@ -21,3 +21,6 @@ the range like a released one.
 - A producer gap does not raise the producer's mark. That would turn a copy that is still in time into a duplicate. The
   declaration only waives the gap check. The first version looked only at the head of each held stream for the gap's messages,
   and would have missed an acknowledged one deeper in a held stream.
+- The first version deadlocked in the second case. The retirement of the destroyed custodians follows the lost range, so the
+  waiting server never delivered it and kept asking them. Answers now carry the roster changes that their senders have delivered.
+- In that case no batch is held either, since a server fetches nothing past a gap. The status lists such a gap as `missing`.

@@ -20,3 +20,8 @@ retirement forever would make `--force` a habit. A record ends it once the retir
 draining server from a restarting one, and it would have counted as a risk above. Pings carry a `leaving` flag. A leaving
 leader resigns, since followers never stand against a live leader. A drain outlasts restarts, so that a machine that reboots
 before its removal takes no new custody.
+
+**What the simulator found.** Both were servers that run before their `roster add`. Such a server lists itself, led a cell
+of its own and joined views, whose members then showed an id in place of its name (3 of the first 68 seeds). Its cell is now
+ignored until its addition is delivered. It also took sends into a stream that no member had a link to fetch (1 of 1,000
+seeds). Pings now say whether the sender lists the receiver, and only such a peer counts as a second server.

@@ -65,7 +65,7 @@ public record NodeStatus(
    * The received, undelivered messages of one stream.
    *
    * @param reason {@code partition}, {@code backlog}, {@code pacing}, {@code lost}, {@code
-   *     second_copy} or {@code producer_gap}
+   *     second_copy} , {@code producer_gap}, or {@code missing} with a count of 0
    * @param waitingFor the missing predecessor, as {@code stream:sequence} or {@code
    *     producer:sequence}
    * @param holders servers or sites that are known to have the predecessor

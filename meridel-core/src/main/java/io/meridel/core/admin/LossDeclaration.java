@@ -43,11 +43,16 @@ public final class LossDeclaration extends Operation {
   private final PeerFrame.LossQuery query;
   private final long awaitedSequence;
   private final Map<Long, PeerFrame.LossAnswer> answersByServer = new TreeMap<>();
-  private long queriedAt;
+  
+/** This server's roster with the changes in the answers, which it cannot deliver yet. */
+private final Roster roster;
+
+private long queriedAt;
 
   LossDeclaration(NodeParts parts, Request request) {
     super(parts);
     this.request = request;
+this.roster = parts.roster.copy();
     String id = request.id();
     if (!id.matches("[0-9a-f]{16}|[0-9a-f]{32}")) {
       throw new AdminException(
@@ -96,7 +101,7 @@ public final class LossDeclaration extends Operation {
           mark >= query.firstSequence() ? query.firstSequence() : findHeldSequence(parts, query),
           mark,
           false,
-          Frontier.EMPTY);
+          Frontier.EMPTY, parts.roster.listChanges());
     }
     StreamState stream = parts.streams.get(query.stream());
     boolean inBaseline =
@@ -106,7 +111,7 @@ public final class LossDeclaration extends Operation {
         inBaseline ? query.firstSequence() : findStoredSequence(parts.context.getLog(), query),
         stream.getReceived(),
         parts.sequencer.isWriting(query.stream()),
-        Objects.requireNonNullElse(stream.getOpening(), Frontier.EMPTY));
+        Objects.requireNonNullElse(stream.getOpening(), Frontier.EMPTY), parts.roster.listChanges());
   }
 
   @Override
@@ -114,6 +119,7 @@ public final class LossDeclaration extends Operation {
     if (answer instanceof PeerFrame.LossAnswer lossAnswer
         && lossAnswer.queryId() == query.queryId()) {
       answersByServer.put(server, lossAnswer);
+lossAnswer.rosterChanges().forEach(roster::apply);
     }
   }
 
@@ -135,24 +141,22 @@ public final class LossDeclaration extends Operation {
               + " can provide it");
     }
     List<Long> silent =
-        Stream.concat(parts.roster.getMembers().stream(), parts.roster.listUndrained().stream())
+        Stream.concat(roster.getMembers().stream(), roster.listUndrained().stream())
             .filter(server -> !answersByServer.containsKey(server))
             .toList();
     if (!silent.isEmpty() && context.getAge(startedAt) < ANSWER_TIMEOUT) {
       if (context.getAge(queriedAt) >= QUERY_INTERVAL) {
         queriedAt = context.getNow();
         silent.stream()
-            .map(parts.links::require)
-            .filter(Objects::nonNull)
-            .forEach(peer -> peer.send(query));
+            .map(roster::find).filter(Objects::nonNull).forEach(server -> parts.links.require(server).send(query));
       }
       report("asking " + silent.size() + " servers for a copy");
       return;
     }
-    List<Long> absent = silent.stream().filter(parts.roster::contains).toList();
+    List<Long> absent = silent.stream().filter(roster::contains).toList();
     if (!absent.isEmpty()) {
       throw AdminException.createConflict(
-          formatNames(absent)
+          String.join(", ", roster.getSortedNames(absent))
               + " did not answer and may have the messages; reconnect them, or retire those that are destroyed");
     }
     declare();

@@ -123,7 +123,7 @@ public final class Links {
     for (Iterator<Peer> iterator = peers.values().iterator(); iterator.hasNext(); ) {
       Peer peer = iterator.next();
       boolean active = peer.isLocal() ? leading || peer.isLeader() : leading && peer.isLeader();
-      if (!peer.tick(active ? Peer.ACTIVE_PING_INTERVAL : idleInterval, state)) {
+      if (!peer.tick(active ? Peer.ACTIVE_PING_INTERVAL : idleInterval, state, roster.find(peer.getId()) != null)) {
         iterator.remove();
         peersByName.remove(peer.getInfo().name());
       } else if (peer.isLive()) {
@@ -160,7 +160,12 @@ public final class Links {
     return peer;
   }
 
-  public @Nullable Peer find(long server) {
+  /** Opens or keeps a link to another server, which need not be in the roster. */
+public Peer require(ServerInfo server) { Peer peer = getOrCreate(server);
+peer.require();
+return peer; }
+
+public @Nullable Peer find(long server) {
     return peers.get(server);
   }
 
@@ -208,7 +213,10 @@ public final class Links {
     return peer == null ? roster.getName(server) : peer.getInfo().name();
   }
 
-  /** Returns this server's index among the roster's servers of its site. */
+  /** Returns whether {@code peer} can keep this server's sends, and others can fetch them from it. */
+public boolean isSecondServer(Peer peer) { return peer.isListingSelf() && !isLeaving(peer.getId()); }
+
+/** Returns this server's index among the roster's servers of its site. */
   public int getRank() {
     return Math.max(
         0, roster.getSiteMembers(context.getSelf().site()).indexOf(context.getSelfId()));

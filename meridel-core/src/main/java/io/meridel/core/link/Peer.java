@@ -30,6 +30,7 @@ public final class Peer {
   private ServerState state = ServerState.UNKNOWN;
   private boolean live;
   private boolean heardByPeer;
+private boolean listedByPeer;
   private long epoch;
   private long frameReceivedAt;
   private long pingReceivedAt;
@@ -85,7 +86,10 @@ public final class Peer {
     return state.leader() == id;
   }
 
-  /** Returns whether pings pass in both directions. */
+  /** Returns false while the peer has not delivered the addition of this server. */
+public boolean isListingSelf() { return listedByPeer; }
+
+/** Returns whether pings pass in both directions. */
   public boolean isLive() {
     return live;
   }
@@ -201,6 +205,7 @@ public final class Peer {
     peerSentMicros = ping.sentMicros();
     peerPingInterval = ping.intervalMillis() * MILLISECOND;
     heardByPeer = ping.hearing();
+listedByPeer = ping.listed();
     cellSince = newState.cell() == state.cell() ? cellSince : now;
     state = newState;
     if (ping.required()) {
@@ -224,7 +229,7 @@ public final class Peer {
   }
 
   /** Detects failure and sends a due ping. Returns false once neither side needs the link. */
-  boolean tick(long pingInterval, ServerState ownState) {
+  boolean tick(long pingInterval, ServerState ownState, boolean listed) {
     long now = context.getNow();
     if (now > Math.max(requiredUntil, requiredByPeerUntil)
         && context.getAge(frameReceivedAt) > LEASE) {
@@ -253,8 +258,7 @@ public final class Peer {
               echo,
               (int) (interval / MILLISECOND),
               now < requiredUntil,
-              isHearing(),
-              ownState));
+              isHearing(), listed, ownState));
     }
     return true;
   }

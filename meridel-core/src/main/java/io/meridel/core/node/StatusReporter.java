@@ -23,10 +23,16 @@ import java.util.TreeMap;
 public final class StatusReporter {
   private static final long SAMPLE_INTERVAL = SECOND;
 
-  private final NodeParts parts;
+  private static final long MISSING_AFTER = 10 * SECOND;
+
+private final NodeParts parts;
   private final Map<String, Trend> backlogTrends = new HashMap<>();
   private final Trend pinnedTrend = new Trend();
-  private long sampledAt;
+  private Map<StreamState, Stall> stallsByStream = Map.of();
+private long sampledAt;
+
+/** Since when a stream has known messages after {@code received} and has received none. */
+private record Stall(long received, long since) {}
 
   /** The smoothed rate of change of a quantity. */
   private static final class Trend {
@@ -57,6 +63,7 @@ public final class StatusReporter {
                       .computeIfAbsent(site, key -> new Trend())
                       .sample(countBacklog(site), seconds));
       pinnedTrend.sample(parts.budget.getPinnedBytes(), seconds);
+sampleStalls();
     }
   }
 
@@ -64,9 +71,9 @@ public final class StatusReporter {
     Roster roster = parts.roster;
     RefusalReason refusal = parts.admission.findRefusal();
     List<NodeStatus.HeldStatus> held =
-        parts.deliverer.listHeld().stream()
+        Stream.concat(parts.deliverer.listHeld().stream()
             .filter(entry -> entry.obstacle() != null)
-            .map(this::describeHeld)
+            .map(this::describeHeld), listMissing())
             .toList();
     List<String> blockers = roster.getSortedNames(parts.stability.getBlockers());
     return new NodeStatus(
@@ -91,7 +98,23 @@ public final class StatusReporter {
             .toList());
   }
 
-  private List<String> listRoles() {
+  private void sampleStalls() {
+Map<StreamState, Stall> stalls = new LinkedHashMap<>();
+for (StreamState stream : parts.streams.getUnstable()) {
+if (stream.getKnown() > stream.getReceived() && stream.getLogged() == stream.getReceived()) {
+Stall previous = stallsByStream.get(stream);
+stalls.put(stream, previous != null && previous.received() == stream.getReceived() ? previous : new Stall(stream.getReceived(), parts.context.getNow())); } }
+stallsByStream = stalls; }
+
+/** Lists the gaps that stop their own streams, whose later batches are not fetched and so not held. */
+private Stream<NodeStatus.HeldStatus> listMissing() {
+return stallsByStream.entrySet().stream()
+.filter(entry -> parts.context.getAge(entry.getValue().since()) > MISSING_AFTER && entry.getKey().getReceived() == entry.getValue().received())
+.map(Map.Entry::getKey)
+.filter(parts.replicator::isOffered)
+.map(stream -> createHeldStatus(stream, "missing", Ids.format(stream.getId()) + ":" + (stream.getReceived() + 1), List.of())); }
+
+private List<String> listRoles() {
     Map<String, Boolean> roles =
         new TreeMap<>(
             Map.of(

@@ -76,7 +76,7 @@ public final class Admission {
     }
     boolean hasSecondServer = false;
     for (Peer peer : links.getLivePeers()) {
-      if (links.isLeaving(peer.getId())) {
+      if (!links.isSecondServer(peer)) {
         continue;
       }
       hasSecondServer = true;

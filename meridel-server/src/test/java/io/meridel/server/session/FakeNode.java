@@ -1,4 +1,5 @@
 package io.meridel.server.session;
+import io.meridel.wire.client.LostRange;
 
 import io.meridel.core.Node;
 import io.meridel.core.NodeListener;
@@ -50,7 +51,8 @@ public final class FakeNode {
   private final NodeListener listener;
   private final BatchAssembler assembler = new BatchAssembler(Compression.ZSTD);
   private final TreeMap<Long, Batch> batches = new TreeMap<>();
-  private final List<Runnable> pendingReads = new ArrayList<>();
+  private final List<Long> lostSequences = new ArrayList<>();
+private final List<Runnable> pendingReads = new ArrayList<>();
   private final List<Runnable> pausedWrites = new ArrayList<>();
   private final Random random = new Random(1);
   private boolean writesPaused;
@@ -81,7 +83,11 @@ public final class FakeNode {
     trimmedSequence = lastSequence;
   }
 
-  void stabilizeAll() {
+  /** Passes over one sequence number as lost. */
+public void declareLost() { lostSequences.add(++lastSequence);
+listener.onDelivered(); }
+
+void stabilizeAll() {
     stableSequence = lastSequence;
     listener.onStable();
   }
@@ -220,7 +226,9 @@ public final class FakeNode {
       if (sequence >= lastSequence) {
         return null;
       }
-      long last = batches.floorEntry(sequence + 1).getValue().header().computeLastSequence();
+      if (lostSequences.contains(sequence + 1)) { sequence++;
+return new Lost(new LostRange(LostRange.Kind.STREAM, "7", sequence, sequence), getCursor()); }
+long last = batches.floorEntry(sequence + 1).getValue().header().computeLastSequence();
       Event event = new Messages(STREAM, sequence + 1, (int) (last - sequence), getCursor(), 1, 1);
       sequence = last;
       return event;

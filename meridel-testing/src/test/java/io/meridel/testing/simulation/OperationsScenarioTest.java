@@ -129,13 +129,9 @@ class OperationsScenarioTest {
             .count();
 
     List<String> results = new ArrayList<>();
-    while (!absent.getNode().hasDelivered(survivor.getNode().getDelivered())
-        && results.size() < 200) {
+    for (int second = 0; second < 300 && !absent.getNode().hasDelivered(survivor.getNode().getDelivered()); second++) {
       scenario.runFor(SECOND);
-      results.add(
-          SimulatedCommand.declareLost(simulation, absent, Ids.format(lost.stream) + ":0")
-              .await()
-              .message());
+      for (NodeStatus.HeldStatus held : absent.getStatus().held()) { results.add(SimulatedCommand.declareLost(simulation, absent, held.waitingFor()).await().message()); }
     }
     assertThat(absent.getNode().hasDelivered(survivor.getNode().getDelivered()))
         .as("%s", results)
@@ -216,7 +212,7 @@ class OperationsScenarioTest {
     Scenario scenario = new Scenario(settings);
     SimulatedServer first = scenario.getServer("site1-1");
     scenario.network.dropFrames(
-        (receiver, frame) -> receiver.getSiteIndex() == 1 && frame instanceof PeerFrame.Transfer);
+        (receiver, frame) -> receiver.getSiteIndex() == 1 && frame instanceof PeerFrame.Transfer transfer && !transfer.batch().header().controlRecords().isEmpty());
     assertThat(
             SimulatedCommand.addServer(
                     scenario.simulation, first, scenario.simulation.addServer(first))
