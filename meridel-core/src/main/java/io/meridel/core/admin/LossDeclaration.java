@@ -9,6 +9,7 @@ import io.meridel.core.log.BatchLocation;
 import io.meridel.core.log.Log;
 import io.meridel.core.log.SegmentInfo;
 import io.meridel.core.node.NodeParts;
+import io.meridel.core.roster.Roster;
 import io.meridel.core.stream.StreamState;
 import io.meridel.wire.BatchHeader;
 import io.meridel.wire.ControlRecord;
@@ -43,16 +44,16 @@ public final class LossDeclaration extends Operation {
   private final PeerFrame.LossQuery query;
   private final long awaitedSequence;
   private final Map<Long, PeerFrame.LossAnswer> answersByServer = new TreeMap<>();
-  
-/** This server's roster with the changes in the answers, which it cannot deliver yet. */
-private final Roster roster;
 
-private long queriedAt;
+  /** This server's roster with the changes in the answers, which it cannot deliver yet. */
+  private final Roster roster;
+
+  private long queriedAt;
 
   LossDeclaration(NodeParts parts, Request request) {
     super(parts);
     this.request = request;
-this.roster = parts.roster.copy();
+    this.roster = parts.roster.copy();
     String id = request.id();
     if (!id.matches("[0-9a-f]{16}|[0-9a-f]{32}")) {
       throw new AdminException(
@@ -101,7 +102,8 @@ this.roster = parts.roster.copy();
           mark >= query.firstSequence() ? query.firstSequence() : findHeldSequence(parts, query),
           mark,
           false,
-          Frontier.EMPTY, parts.roster.listChanges());
+          Frontier.EMPTY,
+          parts.roster.listChanges());
     }
     StreamState stream = parts.streams.get(query.stream());
     boolean inBaseline =
@@ -111,7 +113,8 @@ this.roster = parts.roster.copy();
         inBaseline ? query.firstSequence() : findStoredSequence(parts.context.getLog(), query),
         stream.getReceived(),
         parts.sequencer.isWriting(query.stream()),
-        Objects.requireNonNullElse(stream.getOpening(), Frontier.EMPTY), parts.roster.listChanges());
+        Objects.requireNonNullElse(stream.getOpening(), Frontier.EMPTY),
+        parts.roster.listChanges());
   }
 
   @Override
@@ -119,7 +122,7 @@ this.roster = parts.roster.copy();
     if (answer instanceof PeerFrame.LossAnswer lossAnswer
         && lossAnswer.queryId() == query.queryId()) {
       answersByServer.put(server, lossAnswer);
-lossAnswer.rosterChanges().forEach(roster::apply);
+      lossAnswer.rosterChanges().forEach(roster::apply);
     }
   }
 
@@ -148,7 +151,9 @@ lossAnswer.rosterChanges().forEach(roster::apply);
       if (context.getAge(queriedAt) >= QUERY_INTERVAL) {
         queriedAt = context.getNow();
         silent.stream()
-            .map(roster::find).filter(Objects::nonNull).forEach(server -> parts.links.require(server).send(query));
+            .map(roster::find)
+            .filter(Objects::nonNull)
+            .forEach(server -> parts.links.require(server).send(query));
       }
       report("asking " + silent.size() + " servers for a copy");
       return;

@@ -76,7 +76,9 @@ public abstract class Operation {
     long count =
         Stream.concat(
                 Stream.of(context.getSelfId()),
-                parts.links.getLivePeers().stream().filter(parts.links::isSecondServer).map(Peer::getId))
+                parts.links.getLivePeers().stream()
+                    .filter(parts.links::isSecondServer)
+                    .map(Peer::getId))
             .filter(server -> !excluded.contains(server) && !parts.links.isLeaving(server))
             .count();
     if (count < 2) {

@@ -123,7 +123,10 @@ public final class Links {
     for (Iterator<Peer> iterator = peers.values().iterator(); iterator.hasNext(); ) {
       Peer peer = iterator.next();
       boolean active = peer.isLocal() ? leading || peer.isLeader() : leading && peer.isLeader();
-      if (!peer.tick(active ? Peer.ACTIVE_PING_INTERVAL : idleInterval, state, roster.find(peer.getId()) != null)) {
+      if (!peer.tick(
+          active ? Peer.ACTIVE_PING_INTERVAL : idleInterval,
+          state,
+          roster.find(peer.getId()) != null)) {
         iterator.remove();
         peersByName.remove(peer.getInfo().name());
       } else if (peer.isLive()) {
@@ -161,11 +164,13 @@ public final class Links {
   }
 
   /** Opens or keeps a link to another server, which need not be in the roster. */
-public Peer require(ServerInfo server) { Peer peer = getOrCreate(server);
-peer.require();
-return peer; }
+  public Peer require(ServerInfo server) {
+    Peer peer = getOrCreate(server);
+    peer.require();
+    return peer;
+  }
 
-public @Nullable Peer find(long server) {
+  public @Nullable Peer find(long server) {
     return peers.get(server);
   }
 
@@ -213,10 +218,14 @@ public @Nullable Peer find(long server) {
     return peer == null ? roster.getName(server) : peer.getInfo().name();
   }
 
-  /** Returns whether {@code peer} can keep this server's sends, and others can fetch them from it. */
-public boolean isSecondServer(Peer peer) { return peer.isListingSelf() && !isLeaving(peer.getId()); }
+  /**
+   * Returns whether {@code peer} can keep this server's sends, and others can fetch them from it.
+   */
+  public boolean isSecondServer(Peer peer) {
+    return peer.isListingSelf() && !isLeaving(peer.getId());
+  }
 
-/** Returns this server's index among the roster's servers of its site. */
+  /** Returns this server's index among the roster's servers of its site. */
   public int getRank() {
     return Math.max(
         0, roster.getSiteMembers(context.getSelf().site()).indexOf(context.getSelfId()));

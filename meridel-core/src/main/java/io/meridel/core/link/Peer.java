@@ -30,7 +30,7 @@ public final class Peer {
   private ServerState state = ServerState.UNKNOWN;
   private boolean live;
   private boolean heardByPeer;
-private boolean listedByPeer;
+  private boolean listedByPeer;
   private long epoch;
   private long frameReceivedAt;
   private long pingReceivedAt;
@@ -87,9 +87,11 @@ private boolean listedByPeer;
   }
 
   /** Returns false while the peer has not delivered the addition of this server. */
-public boolean isListingSelf() { return listedByPeer; }
+  public boolean isListingSelf() {
+    return listedByPeer;
+  }
 
-/** Returns whether pings pass in both directions. */
+  /** Returns whether pings pass in both directions. */
   public boolean isLive() {
     return live;
   }
@@ -205,7 +207,7 @@ public boolean isListingSelf() { return listedByPeer; }
     peerSentMicros = ping.sentMicros();
     peerPingInterval = ping.intervalMillis() * MILLISECOND;
     heardByPeer = ping.hearing();
-listedByPeer = ping.listed();
+    listedByPeer = ping.listed();
     cellSince = newState.cell() == state.cell() ? cellSince : now;
     state = newState;
     if (ping.required()) {
@@ -258,7 +260,9 @@ listedByPeer = ping.listed();
               echo,
               (int) (interval / MILLISECOND),
               now < requiredUntil,
-              isHearing(), listed, ownState));
+              isHearing(),
+              listed,
+              ownState));
     }
     return true;
   }

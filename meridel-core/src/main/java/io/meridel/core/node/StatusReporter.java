@@ -14,10 +14,12 @@ import io.meridel.wire.ServerInfo;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.HashMap;
+import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.TreeMap;
+import java.util.stream.Stream;
 
 /** Describes a node's state, and estimates catch-up times from how its backlogs change. */
 public final class StatusReporter {
@@ -25,14 +27,14 @@ public final class StatusReporter {
 
   private static final long MISSING_AFTER = 10 * SECOND;
 
-private final NodeParts parts;
+  private final NodeParts parts;
   private final Map<String, Trend> backlogTrends = new HashMap<>();
   private final Trend pinnedTrend = new Trend();
   private Map<StreamState, Stall> stallsByStream = Map.of();
-private long sampledAt;
+  private long sampledAt;
 
-/** Since when a stream has known messages after {@code received} and has received none. */
-private record Stall(long received, long since) {}
+  /** Since when a stream has known messages after {@code received} and has received none. */
+  private record Stall(long received, long since) {}
 
   /** The smoothed rate of change of a quantity. */
   private static final class Trend {
@@ -63,7 +65,7 @@ private record Stall(long received, long since) {}
                       .computeIfAbsent(site, key -> new Trend())
                       .sample(countBacklog(site), seconds));
       pinnedTrend.sample(parts.budget.getPinnedBytes(), seconds);
-sampleStalls();
+      sampleStalls();
     }
   }
 
@@ -71,9 +73,11 @@ sampleStalls();
     Roster roster = parts.roster;
     RefusalReason refusal = parts.admission.findRefusal();
     List<NodeStatus.HeldStatus> held =
-        Stream.concat(parts.deliverer.listHeld().stream()
-            .filter(entry -> entry.obstacle() != null)
-            .map(this::describeHeld), listMissing())
+        Stream.concat(
+                parts.deliverer.listHeld().stream()
+                    .filter(entry -> entry.obstacle() != null)
+                    .map(this::describeHeld),
+                listMissing())
             .toList();
     List<String> blockers = roster.getSortedNames(parts.stability.getBlockers());
     return new NodeStatus(
@@ -99,22 +103,42 @@ sampleStalls();
   }
 
   private void sampleStalls() {
-Map<StreamState, Stall> stalls = new LinkedHashMap<>();
-for (StreamState stream : parts.streams.getUnstable()) {
-if (stream.getKnown() > stream.getReceived() && stream.getLogged() == stream.getReceived()) {
-Stall previous = stallsByStream.get(stream);
-stalls.put(stream, previous != null && previous.received() == stream.getReceived() ? previous : new Stall(stream.getReceived(), parts.context.getNow())); } }
-stallsByStream = stalls; }
+    Map<StreamState, Stall> stalls = new LinkedHashMap<>();
+    for (StreamState stream : parts.streams.getUnstable()) {
+      if (stream.getKnown() > stream.getReceived() && stream.getLogged() == stream.getReceived()) {
+        Stall previous = stallsByStream.get(stream);
+        stalls.put(
+            stream,
+            previous != null && previous.received() == stream.getReceived()
+                ? previous
+                : new Stall(stream.getReceived(), parts.context.getNow()));
+      }
+    }
+    stallsByStream = stalls;
+  }
 
-/** Lists the gaps that stop their own streams, whose later batches are not fetched and so not held. */
-private Stream<NodeStatus.HeldStatus> listMissing() {
-return stallsByStream.entrySet().stream()
-.filter(entry -> parts.context.getAge(entry.getValue().since()) > MISSING_AFTER && entry.getKey().getReceived() == entry.getValue().received())
-.map(Map.Entry::getKey)
-.filter(parts.replicator::isOffered)
-.map(stream -> createHeldStatus(stream, "missing", Ids.format(stream.getId()) + ":" + (stream.getReceived() + 1), List.of())); }
+  /**
+   * Lists the gaps that stop their own streams, whose later batches are not fetched and so not
+   * held.
+   */
+  private Stream<NodeStatus.HeldStatus> listMissing() {
+    return stallsByStream.entrySet().stream()
+        .filter(
+            entry ->
+                parts.context.getAge(entry.getValue().since()) > MISSING_AFTER
+                    && entry.getKey().getReceived() == entry.getValue().received())
+        .map(Map.Entry::getKey)
+        .filter(parts.replicator::isOffered)
+        .map(
+            stream ->
+                createHeldStatus(
+                    stream,
+                    "missing",
+                    Ids.format(stream.getId()) + ":" + (stream.getReceived() + 1),
+                    List.of()));
+  }
 
-private List<String> listRoles() {
+  private List<String> listRoles() {
     Map<String, Boolean> roles =
         new TreeMap<>(
             Map.of(

@@ -36,11 +36,13 @@ public final class Roster {
     rebuildMembers();
   }
 
-  public Roster copy() { Roster copy = new Roster(List.copyOf(known.values()));
-changes.forEach(copy::apply);
-return copy; }
+  public Roster copy() {
+    Roster copy = new Roster(List.copyOf(known.values()));
+    changes.forEach(copy::apply);
+    return copy;
+  }
 
-/** Returns an order-free digest of a set of server ids. */
+  /** Returns an order-free digest of a set of server ids. */
   public static long computeDigest(Collection<Long> servers) {
     return servers.stream().mapToLong(server -> Ids.mix(server, 0)).sum();
   }

@@ -144,16 +144,20 @@ class MqttSubscribeTest {
         .containsEntry("note", "a?b");
   }
 
-  @Test void nextMessageReportsALostRange() throws IOException {
-RawMqttClient client = connect(createConnect("a"));
-client.subscribe("a/#", 0);
-server.changeNode(FakeNode::declareLost);
-server.deliver("a/1", "a/2");
+  @Test
+  void nextMessageReportsALostRange() throws IOException {
+    RawMqttClient client = connect(createConnect("a"));
+    client.subscribe("a/#", 0);
+    server.changeNode(FakeNode::declareLost);
+    server.deliver("a/1", "a/2");
 
-assertThat(getUserProperties(client.receivePublish("a/1").variableHeader().properties())).containsEntry("lost", "stream 7:1..1");
-assertThat(getUserProperties(client.receivePublish("a/2").variableHeader().properties())).doesNotContainKey("lost"); }
+    assertThat(getUserProperties(client.receivePublish("a/1").variableHeader().properties()))
+        .containsEntry("lost", "stream 7:1..1");
+    assertThat(getUserProperties(client.receivePublish("a/2").variableHeader().properties()))
+        .doesNotContainKey("lost");
+  }
 
-@Test
+  @Test
   void overlappingFiltersGiveOneMessageAndUnsubscribeEndsThem() throws IOException {
     RawMqttClient client = connect(createConnect("a"));
     assertThat(client.subscribe("$share/group/a", 1)).isEqualTo(0x9E);

@@ -1,5 +1,4 @@
 package io.meridel.server.session;
-import io.meridel.wire.client.LostRange;
 
 import io.meridel.core.Node;
 import io.meridel.core.NodeListener;
@@ -17,6 +16,7 @@ import io.meridel.wire.ProducerRun;
 import io.meridel.wire.RefusalReason;
 import io.meridel.wire.SharedBuffer;
 import io.meridel.wire.client.ErrorCode;
+import io.meridel.wire.client.LostRange;
 import io.meridel.wire.message.BatchAssembler;
 import io.meridel.wire.message.Compression;
 import io.netty.buffer.ByteBuf;
@@ -52,7 +52,7 @@ public final class FakeNode {
   private final BatchAssembler assembler = new BatchAssembler(Compression.ZSTD);
   private final TreeMap<Long, Batch> batches = new TreeMap<>();
   private final List<Long> lostSequences = new ArrayList<>();
-private final List<Runnable> pendingReads = new ArrayList<>();
+  private final List<Runnable> pendingReads = new ArrayList<>();
   private final List<Runnable> pausedWrites = new ArrayList<>();
   private final Random random = new Random(1);
   private boolean writesPaused;
@@ -84,10 +84,12 @@ private final List<Runnable> pendingReads = new ArrayList<>();
   }
 
   /** Passes over one sequence number as lost. */
-public void declareLost() { lostSequences.add(++lastSequence);
-listener.onDelivered(); }
+  public void declareLost() {
+    lostSequences.add(++lastSequence);
+    listener.onDelivered();
+  }
 
-void stabilizeAll() {
+  void stabilizeAll() {
     stableSequence = lastSequence;
     listener.onStable();
   }
@@ -226,9 +228,11 @@ void stabilizeAll() {
       if (sequence >= lastSequence) {
         return null;
       }
-      if (lostSequences.contains(sequence + 1)) { sequence++;
-return new Lost(new LostRange(LostRange.Kind.STREAM, "7", sequence, sequence), getCursor()); }
-long last = batches.floorEntry(sequence + 1).getValue().header().computeLastSequence();
+      if (lostSequences.contains(sequence + 1)) {
+        sequence++;
+        return new Lost(new LostRange(LostRange.Kind.STREAM, "7", sequence, sequence), getCursor());
+      }
+      long last = batches.floorEntry(sequence + 1).getValue().header().computeLastSequence();
       Event event = new Messages(STREAM, sequence + 1, (int) (last - sequence), getCursor(), 1, 1);
       sequence = last;
       return event;

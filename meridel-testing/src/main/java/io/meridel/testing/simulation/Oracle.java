@@ -30,6 +30,7 @@ final class Oracle {
   private final Map<SimulatedServer, Long> deliveredCounts = new HashMap<>();
   private final Map<Long, List<String>> membersByView = new HashMap<>();
 
+  private final Map<String, Long> lostCountsByServer = new HashMap<>();
   private final RosterOracle rosterOracle;
 
   Oracle(
@@ -69,9 +70,14 @@ final class Oracle {
     for (ArrayDeque<SentMessage> messages : unstableMessages.values()) {
       while (!messages.isEmpty() && reporter.isStable(messages.element().getToken())) {
         SentMessage message = messages.remove();
+        List<String> required = rosterOracle.listRequired(message);
+        List<String> exempt =
+            required.stream().filter(name -> rosterOracle.hasPassedOver(name, message)).toList();
+        exempt.forEach(name -> lostCountsByServer.merge(name, 1L, Long::sum));
+        required.removeAll(exempt);
         CHECKS.checkStability(
             message.toString(),
-            rosterOracle.listRequired(message),
+            required,
             name ->
                 hasSynced(name, message.producer, message.producerSequence)
                     && mayHaveDelivered(name, message.getToken())
@@ -135,7 +141,10 @@ final class Oracle {
     CHECKS.checkStability(
         "each of " + status.stableCount() + " messages in the status of " + server,
         rosterOracle.listConfigured(),
-        name -> getServer(name).getObservedDisk().getSyncedMessageCount() >= status.stableCount());
+        name ->
+            getServer(name).getObservedDisk().getSyncedMessageCount()
+                    + lostCountsByServer.getOrDefault(name, 0L)
+                >= status.stableCount());
     return status;
   }
 

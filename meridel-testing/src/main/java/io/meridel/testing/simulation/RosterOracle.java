@@ -3,6 +3,8 @@ package io.meridel.testing.simulation;
 import io.meridel.core.journal.DeliveredBatch;
 import io.meridel.core.journal.JournalRecord;
 import io.meridel.core.log.Log;
+import io.meridel.core.stream.RangeSet;
+import io.meridel.core.stream.StreamRange;
 import io.meridel.wire.ControlRecord;
 import io.meridel.wire.ServerInfo;
 import java.util.ArrayList;
@@ -30,6 +32,7 @@ final class RosterOracle {
     final Log log;
     final Map<Long, Long> delivered = new HashMap<>();
     final Map<String, Map<Long, Long>> deliveredAtAddition = new TreeMap<>();
+    final RangeSet passedOver = new RangeSet();
     long nextIndex;
 
     History(Log log) {
@@ -90,8 +93,22 @@ final class RosterOracle {
     return history == null || covers(history.delivered, message);
   }
 
+  /**
+   * Returns whether {@code server} passed over {@code message}, which an operator declared lost.
+   */
+  boolean hasPassedOver(String server, SentMessage message) {
+    History history = historiesByServer.get(server);
+    return history != null
+        && history.passedOver.intersects(
+            message.stream, message.streamSequence, message.streamSequence);
+  }
+
   private void apply(History history, DeliveredBatch batch) {
     history.delivered.put(batch.stream(), batch.lastSequence());
+    if (batch.isLoss()) {
+      history.passedOver.add(
+          new StreamRange(batch.stream(), batch.firstSequence(), batch.lastSequence()));
+    }
     for (ControlRecord record : batch.controlRecords()) {
       if (record instanceof ControlRecord.AddServer addition) {
         history.deliveredAtAddition.putIfAbsent(

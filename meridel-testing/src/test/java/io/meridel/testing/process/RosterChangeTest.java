@@ -1,11 +1,10 @@
 package io.meridel.testing.process;
-import java.nio.file.Path;
-import io.meridel.cli.Main;
 
 import static io.meridel.testing.process.ProcessCluster.TIMEOUT;
 import static io.meridel.testing.process.ProcessCluster.waitUntil;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.meridel.cli.Main;
 import io.meridel.cli.dev.LocalCluster;
 import io.meridel.cli.dev.proxy.NetworkFaults;
 import io.meridel.cli.workload.Workload;
@@ -18,6 +17,7 @@ import io.meridel.wire.client.LostRange;
 import io.meridel.wire.client.Token;
 import java.io.IOException;
 import java.nio.charset.StandardCharsets;
+import java.nio.file.Path;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CopyOnWriteArrayList;
@@ -125,8 +125,22 @@ class RosterChangeTest {
         () -> filteredEvents.equals(List.of("lost 1..1", "release")));
 
     operator.restart("site2");
-String lines = Commands.runCommand(Commands.CHECKOUT, Path.of(System.getProperty("java.home"), "bin", "java"), "-cp", System.getProperty("java.class.path"), Main.class.getName(), "subscribe", "--jsonl", "--count=1", "--connect-timeout=90s", "--server", cluster.describeServer("site2-2").client());
-assertThat(Operator.parseLines(lines)).map(line -> line.path("type").asText()).containsExactly("lost", "message");
+    String lines =
+        Commands.runCommand(
+            Commands.CHECKOUT,
+            Path.of(System.getProperty("java.home"), "bin", "java"),
+            "-cp",
+            System.getProperty("java.class.path"),
+            Main.class.getName(),
+            "subscribe",
+            "--jsonl",
+            "--count=1",
+            "--connect-timeout=90s",
+            "--server",
+            cluster.describeServer("site2-2").client());
+    assertThat(Operator.parseLines(lines))
+        .map(line -> line.path("type").asText())
+        .containsExactly("lost", "message");
     List<String> events = subscribe("site2-1", new SubscriptionOptions());
     waitUntil("the history has the loss", () -> events.equals(filteredEvents));
     operator.waitForStatus(

@@ -5,11 +5,11 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.meridel.checker.Promise;
+import io.meridel.core.NodeStatus;
 import io.meridel.core.Publisher;
 import io.meridel.core.Rule;
 import io.meridel.core.admin.Operation;
 import io.meridel.wire.Frontier;
-import io.meridel.wire.Ids;
 import io.meridel.wire.ProducerId;
 import io.meridel.wire.RefusalReason;
 import io.meridel.wire.SharedBuffer;
@@ -129,9 +129,14 @@ class OperationsScenarioTest {
             .count();
 
     List<String> results = new ArrayList<>();
-    for (int second = 0; second < 300 && !absent.getNode().hasDelivered(survivor.getNode().getDelivered()); second++) {
+    for (int second = 0;
+        second < 300 && !absent.getNode().hasDelivered(survivor.getNode().getDelivered());
+        second++) {
       scenario.runFor(SECOND);
-      for (NodeStatus.HeldStatus held : absent.getStatus().held()) { results.add(SimulatedCommand.declareLost(simulation, absent, held.waitingFor()).await().message()); }
+      for (NodeStatus.HeldStatus held : absent.getStatus().held()) {
+        results.add(
+            SimulatedCommand.declareLost(simulation, absent, held.waitingFor()).await().message());
+      }
     }
     assertThat(absent.getNode().hasDelivered(survivor.getNode().getDelivered()))
         .as("%s", results)
@@ -212,7 +217,10 @@ class OperationsScenarioTest {
     Scenario scenario = new Scenario(settings);
     SimulatedServer first = scenario.getServer("site1-1");
     scenario.network.dropFrames(
-        (receiver, frame) -> receiver.getSiteIndex() == 1 && frame instanceof PeerFrame.Transfer transfer && !transfer.batch().header().controlRecords().isEmpty());
+        (receiver, frame) ->
+            receiver.getSiteIndex() == 1
+                && frame instanceof PeerFrame.Transfer transfer
+                && !transfer.batch().header().controlRecords().isEmpty());
     assertThat(
             SimulatedCommand.addServer(
                     scenario.simulation, first, scenario.simulation.addServer(first))

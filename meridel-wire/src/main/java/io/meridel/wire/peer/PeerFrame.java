@@ -45,7 +45,7 @@ public sealed interface PeerFrame {
    * @param echoMicros the receiver's last {@code sentMicros} plus the time since it arrived, or 0
    * @param required whether the sender needs this link, so that the receiver must keep answering
    * @param hearing whether the sender gets the receiver's pings
- * @param listed whether the sender's roster has or has had the receiver
+   * @param listed whether the sender's roster has or has had the receiver
    */
   @Tag(2)
   record Ping(
@@ -53,7 +53,8 @@ public sealed interface PeerFrame {
       long echoMicros,
       int intervalMillis,
       boolean required,
-      boolean hearing, boolean listed,
+      boolean hearing,
+      boolean listed,
       ServerState state)
       implements PeerFrame {}
 
@@ -291,11 +292,16 @@ public sealed interface PeerFrame {
    *
    * @param storedSequence the lowest queried sequence number that the sender can provide
    * @param writing whether the sender may still append to the stream
- * @param rosterChanges those that the sender has delivered, which may follow the lost messages
+   * @param rosterChanges those that the sender has delivered, which may follow the lost messages
    */
   @Tag(53)
   record LossAnswer(
-      long queryId, long storedSequence, long received, boolean writing, Frontier opening, List<ControlRecord> rosterChanges)
+      long queryId,
+      long storedSequence,
+      long received,
+      boolean writing,
+      Frontier opening,
+      List<ControlRecord> rosterChanges)
       implements PeerFrame {
     public static final long NOT_STORED = Long.MAX_VALUE;
   }
