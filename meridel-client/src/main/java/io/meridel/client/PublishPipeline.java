@@ -36,7 +36,7 @@ import org.jspecify.annotations.Nullable;
  */
 final class PublishPipeline {
   private static final int MAX_EAGER_RUNS = 2;
-  private static final long MAX_LINGER_NANOS = TimeUnit.MILLISECONDS.toNanos(1);
+  private static final long MAX_LINGER_NANOS = Long.getLong("x.linger", 1000) * 1000;
   private static final long MIN_RETRY_NANOS = TimeUnit.MILLISECONDS.toNanos(100);
   private static final long MAX_RETRY_NANOS = TimeUnit.SECONDS.toNanos(2);
   private static final Refusal CLOSED = new Refusal("client_closed", "the client was closed");

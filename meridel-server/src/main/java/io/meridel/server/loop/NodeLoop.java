@@ -29,6 +29,9 @@ public final class NodeLoop implements Executor, AutoCloseable {
   private static final Logger LOG = LoggerFactory.getLogger("node");
   private static final int MAX_TASKS_PER_CYCLE = 1024;
   private static final long MAX_PARK_NANOS = 1_000_000_000;
+  private static final long MAX_PARK_MICROS = 1_000_000;
+  private static final long CYCLE_INTERVAL_MICROS = Long.getLong("x.cycle", 500);
+  private static final int CYCLE_BURST = 16;
 
   private final Queue<Runnable> tasks = new MpscUnboundedAtomicArrayQueue<>(1024);
   private final List<NodeListener> listeners = new CopyOnWriteArrayList<>();
@@ -40,6 +43,8 @@ public final class NodeLoop implements Executor, AutoCloseable {
   private final Thread thread;
   private final CompletableFuture<NodeFactory> factory = new CompletableFuture<>();
   private final CompletableFuture<Node> started = new CompletableFuture<>();
+  private long nextCycleMicros;
+  private boolean backlogged;
   private volatile boolean closed;
   private volatile long lastCycleMicros;
   private volatile long cycleCount;
@@ -154,7 +159,9 @@ public final class NodeLoop implements Executor, AutoCloseable {
       Node node = factory.resultNow().create(new FanOutListener(), getMonotonicMicros());
       started.complete(node);
       while (!closed) {
-        parkUntil(runCycle(node));
+        long deadlineMicros = runCycle(node);
+        moderateCycleRate();
+        parkUntil(deadlineMicros);
       }
     } catch (Throwable error) {
       if (!started.completeExceptionally(error)) {
@@ -169,12 +176,30 @@ public final class NodeLoop implements Executor, AutoCloseable {
     cycleCount++;
     node.setTime(getMonotonicMicros(), System.currentTimeMillis());
     Runnable task;
-    for (int count = 0; count < MAX_TASKS_PER_CYCLE && (task = tasks.poll()) != null; count++) {
+    int count = 0;
+    for (; count < MAX_TASKS_PER_CYCLE && (task = tasks.poll()) != null; count++) {
       task.run();
     }
+    backlogged = count == MAX_TASKS_PER_CYCLE;
     long deadlineMicros = node.runCycle();
     cycleHooks.forEach(Runnable::run);
     return deadlineMicros;
+  }
+
+  /**
+   * Under load, lets tasks collect instead of waking for each one. Every cycle wakes the disk's and
+   * the sockets' threads, so fewer cycles save most of the CPU time at moderate rates. The burst
+   * allowance keeps an idle server's latency. See journal/cycle-moderation.md.
+   */
+  private void moderateCycleRate() {
+    long now = getMonotonicMicros();
+    nextCycleMicros =
+        Math.max(nextCycleMicros, now - CYCLE_BURST * CYCLE_INTERVAL_MICROS)
+            + CYCLE_INTERVAL_MICROS;
+    if (nextCycleMicros > now && !backlogged) {
+      LockSupport.parkNanos(1000 * (nextCycleMicros - now));
+    }
+    nextCycleMicros = Math.min(nextCycleMicros, now + CYCLE_INTERVAL_MICROS);
   }
 
   private void parkUntil(long deadlineMicros) {

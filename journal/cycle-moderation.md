@@ -1,0 +1,38 @@
+# Fewer, larger cycles under load
+
+## Problem
+
+At 50,000 msg/s three servers used about 120 µs of CPU a message, against 21 µs at 500,000. A
+profile was flat. Most samples were in `epoll_wait`, futex wakes and small socket writes: each batch
+wakes about a dozen threads on each server, and each wake costs 10 to 20 µs on a virtual machine.
+
+## Options and measurements
+
+`bin/benchmark --dir /dev/shm --log-budget 2GiB --size 2KiB --warmup 2s --duration 4s --trials 5`
+on an otherwise idle 32-core virtual machine, three servers, TLS off. One run each, so only large
+differences count.
+
+| Variant | CPU µs/msg at 50,000 | p50 / p99 ms at 50,000 | Best trial under 1 s, msg/s |
+|---|---|---|---|
+| A cycle for each event; seal and client linger 1 ms | 120.7 | 2.8 / 5.7 | 512,000 (666,000 failed; nothing between was tried) |
+| At most one cycle in 500 µs | 75.7 | 4.1 / 6.9 | 577,000 |
+| That, seal and linger 2 ms, and the parallel collector | 55.2 | 4.7 / 7.9 | 601,000 |
+| Kafka without fsync, for comparison | 89.9 | 8.2 / 12.9 | 512,000 |
+| JGroups in memory (CPU includes the load generator) | 121.9 | 0.25 / 0.5 | 580,000 |
+
+The third row changes three things at once, so the gain of each is not known.
+
+## Decision
+
+The 500 µs cycle and the 2 ms intervals, with the default collector. That halves the CPU time at
+moderate rates for 2 ms of latency. A burst of 16 cycles and the first batch after a pause are not
+delayed, so an idle cluster is as quick as before.
+
+## What failed
+
+- The same comparison on 8-core virtual machines showed nothing (63 to 71 µs with and without
+  moderation). Three servers and the generator saturated them, and compilation had not finished.
+- Moderation does not raise the highest rate. At 700,000 msg/s the I/O thread that feeds each
+  server's one subscriber is 80 to 90% busy, mostly in the kernel's copy and loopback receive path.
+- Offered 700,000 msg/s from a cold start with a 2 GiB budget, the cluster delivered 139,000 msg/s
+  or less in three runs of three. The cause was not established.
