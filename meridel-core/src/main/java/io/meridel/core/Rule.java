@@ -42,6 +42,8 @@ public enum Rule {
   ADOPT_BASELINE,
   /** An adopted baseline brings its producer marks. */
   BASELINE_CARRIES_MARKS,
+  /** A message depends on a delivery of its accepting server only once that is durable. */
+  DEPEND_ONLY_ON_TWO_COPIES,
   /** A damaged batch that is not delivered is not claimed as a copy. */
   DAMAGED_BATCH_IS_NO_COPY
 }

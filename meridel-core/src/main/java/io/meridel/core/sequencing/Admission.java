@@ -2,6 +2,7 @@ package io.meridel.core.sequencing;
 
 import static io.meridel.core.runtime.Context.SECOND;
 
+import io.meridel.core.Rule;
 import io.meridel.core.delivery.DeclaredLosses;
 import io.meridel.core.journal.Journal;
 import io.meridel.core.link.Links;
@@ -127,13 +128,32 @@ public final class Admission {
             .noneMatch(stream -> stream.isSideStream() && stream.getLogged() < stream.getKnown());
   }
 
-  /** Returns what this server has delivered or acknowledged, which covers every shareable token. */
+  /** Returns whether the journal records before {@code index} are durable. */
+  boolean isJournalDurable(long index) {
+    return journal.getDurableEnd() >= index;
+  }
+
+  /** Returns {@link #getDependencies()} with what a shareable {@code token} adds to it. */
+  Frontier getDependencies(Frontier token) {
+    return streams.covers(StreamState::getDelivered, token)
+        ? getDependencies()
+        : getDependencies().join(selectUndelivered(token));
+  }
+
+  /**
+   * Returns what this server has delivered or acknowledged. A delivery counts only once it is
+   * durable: until then its batch may be on one disk, whose loss would hold every dependent message
+   * forever.
+   */
   Frontier getDependencies() {
-    Frontier delivered = journal.getHead().delivered();
+    Frontier delivered =
+        (context.isEnabled(Rule.DEPEND_ONLY_ON_TWO_COPIES)
+                ? journal.getDurableHead()
+                : journal.getHead())
+            .delivered();
     if (!delivered.equals(dependenciesBase)) {
       dependenciesBase = delivered;
-      acknowledged =
-          acknowledged.map((id, sequence) -> streams.get(id).getLogged() < sequence ? sequence : 0);
+      acknowledged = selectUndelivered(acknowledged);
       dependencies = delivered.join(acknowledged);
     }
     return dependencies;
@@ -150,5 +170,9 @@ public final class Admission {
       acknowledged = Frontier.EMPTY;
       dependenciesBase = null;
     }
+  }
+
+  private Frontier selectUndelivered(Frontier frontier) {
+    return frontier.map((id, sequence) -> streams.get(id).getDelivered() < sequence ? sequence : 0);
   }
 }

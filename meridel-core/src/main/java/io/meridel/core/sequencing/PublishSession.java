@@ -32,7 +32,8 @@ final class PublishSession implements Publisher {
       Frontier token,
       List<ControlRecord> controlRecords,
       SharedBuffer block,
-      long acceptedAt) {}
+      long acceptedAt,
+      long journalEnd) {}
 
   private final Publishing publishing;
   private final Context context;
@@ -47,6 +48,7 @@ final class PublishSession implements Publisher {
   private Frontier sideToken = Frontier.EMPTY;
   private long nextSequence;
   private long highestSubmittedSequence;
+  private long predecessorJournalEnd = -1;
   private long generation;
   private long blockedSince;
   private boolean refusing;
@@ -93,7 +95,14 @@ final class PublishSession implements Publisher {
     block.retain();
     firstRun = Objects.requireNonNullElse(firstRun, run);
     nextSequence = run.getLastSequence() + 1;
-    queued.add(new Entry(run, token, controlRecords, block, context.getNow()));
+    queued.add(
+        new Entry(
+            run,
+            token,
+            controlRecords,
+            block,
+            context.getNow(),
+            controlRecords.isEmpty() ? 0 : context.getLog().getJournalEnd()));
     publishing.schedule(this, block.size());
   }
 
@@ -134,10 +143,13 @@ final class PublishSession implements Publisher {
         sideWriter.append(
             createSubmission(), admission.getDependencies().join(sideToken).join(lastStoredToken));
       } else if (isShareable(entry.token())) {
-        if (!publishing.getRouter().isOpen()) {
+        if (!publishing.getRouter().isOpen() || !isImplicitPastDurable(entry)) {
           break;
         }
-        publishing.getRouter().submit(createSubmission(), admission.getDependencies());
+        publishing
+            .getRouter()
+            .submit(
+                createSubmission(), admission.getDependencies(entry.token().join(lastStoredToken)));
       } else if (!tryOpenSideStream(entry)) {
         break;
       }
@@ -149,6 +161,18 @@ final class PublishSession implements Publisher {
     return admission.isShareable(token)
         && admission.isShareable(lastStoredToken)
         && !hasProducerGap();
+  }
+
+  /**
+   * No token names the deliveries that a control record follows, or a producer's previous message.
+   * The dependencies cover them once they are durable.
+   */
+  private boolean isImplicitPastDurable(Entry entry) {
+    if (predecessorJournalEnd < 0) {
+      predecessorJournalEnd =
+          entry.run().firstSequence() == 1 ? 0 : context.getLog().getJournalEnd();
+    }
+    return admission.isJournalDurable(Math.max(entry.journalEnd(), predecessorJournalEnd));
   }
 
   /** Later runs follow the session's first one, so only its predecessor can be missing. */

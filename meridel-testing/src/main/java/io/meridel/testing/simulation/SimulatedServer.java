@@ -2,6 +2,7 @@ package io.meridel.testing.simulation;
 
 import io.meridel.core.Node;
 import io.meridel.core.NodeStatus;
+import io.meridel.core.log.DiskException;
 import io.meridel.core.log.simulated.SimulatedDisk;
 import io.meridel.wire.ServerInfo;
 import java.util.List;
@@ -49,7 +50,14 @@ public final class SimulatedServer {
       hasPower = true;
       ServerProcess started = new ServerProcess(cluster, this);
       process = started;
-      started.start();
+      try {
+        started.start();
+      } catch (DiskException refusal) {
+        started.stop(true);
+        process = null;
+        disk.killProcess();
+        throw refusal;
+      }
       cluster.oracle().checkRecovery(this);
     }
   }
@@ -224,6 +232,11 @@ public final class SimulatedServer {
 
   ObservedDisk getObservedDisk() {
     return observedDisk;
+  }
+
+  /** Notes that the caller has damaged files through {@link #getObservedDisk}. */
+  void markDataLost() {
+    lostData = true;
   }
 
   /** Returns whether a fault has ever destroyed synced data of this server. */

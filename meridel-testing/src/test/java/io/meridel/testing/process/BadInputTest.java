@@ -68,13 +68,13 @@ class BadInputTest {
   }
 
   /** The block has one message, whatever {@code count} claims. */
-  private static ClientFrame createPublish(long session, int count, int payloadBytes) {
+  static ClientFrame createPublish(long session, int count, int payloadBytes) {
     MessageBlockBuilder builder = new MessageBlockBuilder();
     builder.add("track/1", List.of(), new byte[payloadBytes]);
     return new ClientFrame.Publish(session, 1, count, Frontier.EMPTY, builder.build());
   }
 
-  private static Socket connect(Address address) throws IOException {
+  static Socket connect(Address address) throws IOException {
     Socket socket = new Socket(InetAddress.getLoopbackAddress(), address.port());
     socket.setSoTimeout((int) ProcessCluster.TIMEOUT.toMillis());
     return socket;
@@ -87,7 +87,7 @@ class BadInputTest {
     return socket;
   }
 
-  private static void send(Socket socket, ClientFrame frame) throws IOException {
+  static void send(Socket socket, ClientFrame frame) throws IOException {
     WireWriter writer = new WireWriter();
     ClientFrame.CODEC.write(writer, frame);
     byte[] attachment =
@@ -101,7 +101,7 @@ class BadInputTest {
     output.write(attachment);
   }
 
-  private static ServerFrame receive(Socket socket) throws IOException {
+  static ServerFrame receive(Socket socket) throws IOException {
     DataInputStream input = new DataInputStream(socket.getInputStream());
     return ServerFrame.CODEC.decode(input.readNBytes(input.readInt()));
   }

@@ -29,6 +29,7 @@ class DisabledRuleTest {
       mode = EnumSource.Mode.EXCLUDE,
       names = {
         "DELIVERY_ELSEWHERE_PROVES_COPY",
+        "DEPEND_ONLY_ON_TWO_COPIES",
         "RESERVE_ADMITS_ONLY_DELIVERABLE",
         "CUSTODIANS_KEEP_UNSTABLE",
         "THIRD_COPY_IN_ABSENT_SITE",
@@ -105,6 +106,32 @@ class DisabledRuleTest {
           for (SimulatedSubscriber subscriber : scenario.getSubscribers(fullSite)) {
             Environment.CHECKS.checkRelay(hold.client, hold.counter, subscriber.getHistory());
           }
+        });
+  }
+
+  /** A server with a stalled disk has seen a message that only its origin has synced. */
+  @Test
+  void acknowledgedMessageDependsOnNoSingleCopy() {
+    assertNeeded(
+        Rule.DEPEND_ONLY_ON_TWO_COPIES,
+        Promise.P7,
+        Settings.createUniform(3, 1),
+        scenario -> {
+          SimulatedServer origin = scenario.getServer("site1-1");
+          SimulatedServer stalled = scenario.getServer("site2-1");
+          SimulatedServer third = scenario.getServer("site3-1");
+          Runnable resumeDisk = stalled.stallDisk();
+          scenario.network.dropFrames(
+              (receiver, frame) -> receiver.equals(third) && isTransferFrom("site1", frame));
+          scenario.simulation.addClient(List.of(origin, third)).publish();
+          scenario.runFor(SECOND / 5);
+          scenario.publishAndWait(scenario.simulation.addClient(stalled));
+          origin.destroy();
+          stalled.losePower();
+          resumeDisk.run();
+          stalled.start();
+          scenario.network.dropFrames((_, _) -> false);
+          scenario.finish();
         });
   }
 

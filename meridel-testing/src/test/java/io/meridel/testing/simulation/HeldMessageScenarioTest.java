@@ -1,17 +1,19 @@
 package io.meridel.testing.simulation;
 
-import java.util.List;
-import io.meridel.wire.peer.PeerFrame;
-import org.junit.jupiter.api.Test;
-
 import static io.meridel.testing.simulation.EventQueue.MILLISECOND;
 import static io.meridel.testing.simulation.EventQueue.SECOND;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.meridel.wire.peer.PeerFrame;
+import java.util.List;
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 
-/** P5: a message whose predecessors are unreachable is reported as held and delays no other producer. */
+/**
+ * P5: a message whose predecessors are unreachable is reported as held and delays no other
+ * producer.
+ */
 class HeldMessageScenarioTest {
   /** Only the first batch of a side stream lists the unreachable predecessor. */
   @ParameterizedTest
@@ -39,7 +41,9 @@ class HeldMessageScenarioTest {
     scenario.finish();
   }
 
-  /** The accepting server has passed on an acknowledgement, and is cut off before it gets the batch. */
+  /**
+   * The accepting server has passed on an acknowledgement, and is cut off before it gets the batch.
+   */
   @Test
   void acknowledgedBatchBehindCutBlocksOnlyItsProducer() {
     Scenario scenario = new Scenario(1, 6);
@@ -54,7 +58,8 @@ class HeldMessageScenarioTest {
     scenario.runFor(SECOND);
     Runnable stopDropping =
         scenario.network.dropFrames(
-            (receiver, frame) -> isolated.contains(receiver) && frame instanceof PeerFrame.Transfer);
+            (receiver, frame) ->
+                isolated.contains(receiver) && frame instanceof PeerFrame.Transfer);
     SimulatedClient holder = simulation.addClient(isolated.getFirst());
     scenario.publishAndWait(holder);
     Runnable heal = scenario.isolate(isolated);
@@ -90,6 +95,5 @@ class HeldMessageScenarioTest {
 
     scenario.checkLatency(others, scenario.getSubscribers(servers), interval, 100);
     assertThat(FinalChecks.findViewDisagreement(servers)).isNull();
-    
   }
 }

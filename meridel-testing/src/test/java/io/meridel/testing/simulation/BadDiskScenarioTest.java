@@ -1,0 +1,240 @@
+package io.meridel.testing.simulation;
+
+import static io.meridel.testing.simulation.EventQueue.SECOND;
+import static io.meridel.testing.simulation.RetentionScenarioTest.publishBudgets;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.meridel.core.Rule;
+import io.meridel.core.log.Disk;
+import io.meridel.core.log.DiskException;
+import io.meridel.wire.peer.PeerFrame;
+import java.nio.ByteBuffer;
+import java.nio.charset.StandardCharsets;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Set;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.EnumSource;
+import org.junit.jupiter.params.provider.ValueSource;
+
+/** Damaged, old, empty and full disks. */
+class BadDiskScenarioTest {
+  private static final long BUDGET_BYTES = 2 << 20;
+  private static final int PAYLOAD_BYTES = 2000;
+
+  enum Damage {
+    CORRUPTED,
+    EMPTIED,
+    REMOVED
+  }
+
+  @ParameterizedTest
+  @EnumSource
+  void damagedSegmentOnOnlySourceIsNeverPassedOnAndIsRepaired(Damage damage) {
+    Scenario scenario = createScenario(3, 1);
+    SimulatedServer origin = scenario.getServer("site1-1");
+    SimulatedServer source = scenario.getServer("site2-1");
+    SimulatedServer lagging = scenario.getServer("site3-1");
+    lagging.kill();
+    SimulatedClient client = scenario.startTraffic(origin, 100, 1, PAYLOAD_BYTES);
+    scenario.runFor(3 * SECOND);
+    scenario.stopTraffic();
+    scenario.runFor(SECOND);
+    Runnable heal = scenario.isolate(List.of(origin));
+    source.kill();
+    applyDamage(source, listFiles(source, ".segment").get(3), damage);
+    source.start();
+    lagging.start();
+    scenario.runFor(15 * SECOND);
+    assertThat(source.getStatus().log().damaged()).isNotEmpty();
+    assertThat(lagging.getStatus().deliveredCount())
+        .isBetween(1L, client.getMessages().size() / 2L);
+
+    Runnable healLagging = scenario.network.cut(List.of(origin), List.of(lagging));
+    heal.run();
+    scenario.waitForDelivery(client.getMessages().getLast(), List.of(lagging), 20 * SECOND);
+    assertThat(source.getStatus().log().repairedCount()).isPositive();
+    healLagging.run();
+    scenario.finish();
+  }
+
+  @ParameterizedTest
+  @EnumSource
+  void damageToOtherFilesIsRebuiltOrRefusedByName(Damage damage) {
+    Scenario scenario = createScenario(1, 3);
+    SimulatedServer server = scenario.getServer("site1-3");
+    publishBudgets(scenario, List.of(server), 2, 2 * SECOND);
+    long deliveredCount = server.getStatus().deliveredCount();
+    server.kill();
+    List<String> files = new ArrayList<>(listFiles(server, ""));
+    files.removeIf(name -> name.endsWith(".segment") || name.endsWith(".tmp"));
+    assertThat(files).hasSizeGreaterThan(3);
+    for (String file : files) {
+      Runnable restore = server.createBackup();
+      List<String> segments = listFiles(server, ".segment");
+      applyDamage(server, file, damage);
+      try {
+        server.start();
+        assertThat(server.getStatus().deliveredCount()).as(file).isEqualTo(deliveredCount);
+        scenario.runFor(SECOND / 10);
+      } catch (DiskException refusal) {
+        assertThat(refusal).hasMessageContaining(file);
+        // Up to four freed segments wait for reuse, and a start deletes them.
+        assertThat(listFiles(server, ".segment")).containsAll(segments.subList(4, segments.size()));
+      }
+      restore.run();
+    }
+    server.start();
+    scenario.finish();
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {true, false})
+  void emptyOrOldDiskAdoptsBaselineAndCountsLikeItsPeers(boolean empty) {
+    Scenario scenario = createScenario(2, 2);
+    SimulatedServer server = scenario.getServer("site2-2");
+    List<SimulatedServer> senders = List.of(server, scenario.getServer("site1-1"));
+    publishBudgets(scenario, senders, 1, 2 * SECOND);
+    Runnable replaceDisk = empty ? server::wipeDisk : server.createBackup();
+    publishBudgets(scenario, senders, 3, 4 * SECOND);
+    replaceDisk.run();
+    server.start();
+    scenario.startTraffic(senders, 20);
+    assertThat(server.getStatus().refusalReason()).isEqualTo("catching_up");
+    // A crash at any stage of the download or the adoption must leave marks and frontier
+    // consistent.
+    scenario.network.setArrivalObserver(
+        (receiver, frame) -> {
+          if (frame instanceof PeerFrame.BaselinePage
+              && scenario.simulation.getRandom().nextInt(3) == 0) {
+            scenario.simulation.schedule(
+                scenario.simulation.getRandom().nextLong(30_000),
+                () -> {
+                  receiver.losePower();
+                  receiver.start();
+                });
+          }
+        });
+    scenario.runFor(10 * SECOND);
+    scenario.finish();
+    assertThat(scenario.simulation.getCounters().get("baselines adopted")).isPositive();
+    assertThat(server.getStatus().log().historyStartsAfter()).isNotEmpty();
+  }
+
+  @Test
+  void emptyDiskReplaysAllWhileNothingIsTrimmed() {
+    Scenario scenario = createScenario(1, 3);
+    scenario.startTraffic(scenario.getServer("site1-1"), 100, 1, PAYLOAD_BYTES);
+    scenario.runFor(3 * SECOND);
+    SimulatedServer server = scenario.getServer("site1-2");
+    server.wipeDisk();
+    server.start();
+    scenario.finish();
+    assertThat(server.getStatus().log().historyStartsAfter()).isEmpty();
+  }
+
+  @Test
+  void fullFileSystemRefusesSendsKeepsHistoryAndRecovers() {
+    Scenario scenario = createScenario(1, 3);
+    SimulatedServer server = scenario.getServer("site1-1");
+    SimulatedClient client = scenario.startTraffic(server, 100, 1, PAYLOAD_BYTES);
+    scenario.runFor(SECOND);
+    Runnable freeDisk = server.fillDisk();
+    scenario.runFor(3 * SECOND);
+    assertThat(client.getMessages().getLast().isStored()).isFalse();
+    assertThat(server.getStatus().refusalReason()).isEqualTo("disk_full");
+    SimulatedSubscriber reader = scenario.simulation.addSubscriber(server, false);
+    scenario.runFor(SECOND);
+    assertThat(reader.getDeliveries()).hasSize((int) server.getStatus().deliveredCount());
+    assertThat(reader.getTrimCount()).isZero();
+    freeDisk.run();
+    scenario.runFor(2 * SECOND);
+    scenario.finish();
+    assertThat(client.getMessages().getLast().isStored()).isTrue();
+  }
+
+  @Test
+  void damagedBatchIsNoSecondCopy() {
+    assertThat(countDeliveriesBesideDamagedCopy(Set.of())).isZero();
+    assertThat(countDeliveriesBesideDamagedCopy(Set.of(Rule.DAMAGED_BATCH_IS_NO_COPY))).isOne();
+  }
+
+  /**
+   * Two servers sync a batch without hearing of each other's copy, and then one copy is damaged.
+   */
+  private static long countDeliveriesBesideDamagedCopy(Set<Rule> disabledRules) {
+    Settings settings = Settings.createUniform(1, 2).limitBudget(BUDGET_BYTES);
+    settings.checkpointRecordCount = 1;
+    settings.disabledRules = disabledRules;
+    Scenario scenario = new Scenario(settings);
+    SimulatedServer damaged = scenario.getServer("site1-1");
+    SimulatedServer intact = scenario.getServer("site1-2");
+    SimulatedClient client = scenario.simulation.addClient(damaged);
+    scenario.publishAndWait(client);
+    scenario.runFor(SECOND);
+    Runnable resumeDisk = intact.stallDisk();
+    Runnable resumeOtherDisk = damaged.stallDisk();
+    client.publish(1, PAYLOAD_BYTES);
+    scenario.runFor(SECOND / 20);
+    Runnable heal = scenario.isolate(List.of(damaged));
+    resumeDisk.run();
+    resumeOtherDisk.run();
+    scenario.runFor(SECOND / 5);
+    scenario.network.dropFrames((_, frame) -> frame.getAttachment() != null);
+    damaged.kill();
+    for (String segment : listFiles(damaged, ".segment")) {
+      ByteBuffer content =
+          damaged.getObservedDisk().read(segment, 0, settings.maxSegmentBytes).getView();
+      int payloadOffset =
+          StandardCharsets.ISO_8859_1.decode(content).toString().indexOf("xxxxxxxx");
+      if (payloadOffset >= 0) {
+        overwriteBytes(damaged, segment, payloadOffset - 64, 64);
+      }
+    }
+
+    damaged.start();
+    heal.run();
+    scenario.runFor(3 * SECOND);
+    assertThat(damaged.getStatus().log().damaged()).hasSize(1);
+    return intact.getStatus().deliveredCount() - 1;
+  }
+
+  private static Scenario createScenario(int siteCount, int serversPerSite) {
+    return new Scenario(
+        Settings.createUniform(siteCount, serversPerSite).limitBudget(BUDGET_BYTES));
+  }
+
+  private static List<String> listFiles(SimulatedServer server, String suffix) {
+    return server.getObservedDisk().listFiles().keySet().stream()
+        .filter(name -> name.endsWith(suffix))
+        .toList();
+  }
+
+  private static void applyDamage(SimulatedServer server, String file, Damage damage) {
+    Disk disk = server.getObservedDisk();
+    server.markDataLost();
+    if (damage == Damage.CORRUPTED) {
+      overwriteBytes(server, file, disk.listFiles().getOrDefault(file, 0L) / 2, 1);
+      return;
+    }
+    disk.delete(file);
+    if (damage == Damage.EMPTIED) {
+      disk.open(file).close();
+    }
+    disk.syncDirectory();
+  }
+
+  private static void overwriteBytes(SimulatedServer server, String file, long offset, int length) {
+    Disk disk = server.getObservedDisk();
+    ByteBuffer original = disk.read(file, offset, length).getView();
+    ByteBuffer inverted = ByteBuffer.allocate(length);
+    while (original.hasRemaining()) {
+      inverted.put((byte) ~original.get());
+    }
+    try (Disk.Output output = disk.open(file)) {
+      output.write(offset, inverted.flip());
+      output.sync();
+    }
+  }
+}

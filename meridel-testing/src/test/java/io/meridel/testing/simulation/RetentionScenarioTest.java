@@ -1,0 +1,201 @@
+package io.meridel.testing.simulation;
+
+import static io.meridel.testing.simulation.EventQueue.MILLISECOND;
+import static io.meridel.testing.simulation.EventQueue.SECOND;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.util.List;
+import java.util.Locale;
+import java.util.LongSummaryStatistics;
+import java.util.Set;
+import java.util.stream.IntStream;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.condition.EnabledIfSystemProperty;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
+/** Logs that are smaller than the traffic. Every run also checks budgets and custody throughout. */
+class RetentionScenarioTest {
+  private static final long BUDGET_BYTES = 2 << 20;
+  private static final int PAYLOAD_BYTES = 4000;
+
+  @Test
+  void quickSeedsWithBadDisksPass() {
+    Counters totals = new Counters();
+    for (long seed = 1; seed <= 12; seed++) {
+      RandomRun run = new RandomRun(seed, Set.of(), Trace.Level.OFF, RandomRun.Mix.DISK_FAULTS);
+      assertThat(run.execute()).as(run.getReplayCommand()).isNull();
+      totals.addAll(run.getSimulation().getCounters());
+    }
+    assertThat(List.of("custody checks", "journal HistoryTrimmed", "subscribers trimmed"))
+        .allMatch(name -> totals.get(name) > 0);
+  }
+
+  @Test
+  void stableTrafficOfManyBudgetsIsNeverRefusedAndCutsOffNoSubscriber() {
+    Scenario scenario = createScenario(1, 3);
+    publishBudgets(scenario, scenario.simulation.getServers(), 8, 4 * SECOND);
+    List<SimulatedSubscriber> subscribers = List.copyOf(scenario.simulation.getSubscribers());
+    scenario.finish();
+    assertThat(subscribers).allMatch(subscriber -> subscriber.getTrimCount() == 0);
+    assertThat(scenario.getServer("site1-1").getStatus().log().historyStartsAfter()).isNotEmpty();
+  }
+
+  @Test
+  void stalledSubscriberIsCutOffAndBlocksNoSend() {
+    Scenario scenario = createScenario(1, 3);
+    SimulatedSubscriber slow =
+        scenario.simulation.addSubscriber(scenario.getServer("site1-1"), false);
+    slow.setMessagesPerSecond(1);
+    publishBudgets(scenario, scenario.simulation.getServers(), 3, 6 * SECOND);
+    slow.setMessagesPerSecond(1_000_000);
+    scenario.finish();
+    assertThat(slow.getTrimCount()).isPositive();
+  }
+
+  @Test
+  void bothSidesOfSplitFillUpAndRecoverWithNoTraffic() {
+    Scenario scenario = createScenario(2, 2);
+    Simulation simulation = scenario.simulation;
+    for (int round = 0; round < 3; round++) {
+      Runnable heal = scenario.isolate(simulation.getSite(1));
+      List<SimulatedServer> senders =
+          List.of(simulation.getSite(1).getFirst(), simulation.getSite(2).getLast());
+      List<SimulatedClient> clients =
+          senders.stream()
+              .map(server -> scenario.startTraffic(server, 100, 3, PAYLOAD_BYTES))
+              .toList();
+      simulation.waitUntil(
+          "both sides refuse",
+          10 * SECOND,
+          () ->
+              clients.stream()
+                  .allMatch(
+                      client -> client.getMessages().stream().anyMatch(SentMessage::isRefused)));
+      scenario.runFor(SECOND);
+      scenario.stopTraffic();
+      scenario.runFor(100 * MILLISECOND);
+      assertThat(clients).noneMatch(SimulatedClient::hasPendingMessages);
+      assertThat(senders)
+          .allMatch(server -> "budget_full".equals(server.getStatus().refusalReason()));
+      heal.run();
+      scenario.finish();
+    }
+    assertThat(scenario.getSubscribers(simulation.getServers()))
+        .allMatch(subscriber -> subscriber.getTrimCount() == 0);
+  }
+
+  /**
+   * The spare copies are released while a server is away, and then one of the others is destroyed.
+   */
+  @ParameterizedTest
+  @ValueSource(
+      strings = {"site1-1", "site1-2", "site1-3", "site1-4", "site2-1", "site2-2", "site2-3"})
+  void destroyingAnyServerAfterReleaseLosesNothing(String name) {
+    Scenario scenario = createScenario(2, 4);
+    SimulatedServer absent = scenario.getServer("site2-4");
+    absent.kill();
+    publishBudgets(
+        scenario,
+        List.of(scenario.getServer("site1-1"), scenario.getServer("site2-1")),
+        2,
+        4 * SECOND);
+    scenario.getServer(name).destroy();
+    absent.start();
+    scenario.finish();
+    assertThat(scenario.getSubscriber(absent).getTrimCount()).isZero();
+  }
+
+  @Test
+  void releasedHistoryStillTravelsByRelay() {
+    Scenario scenario = new Scenario(new Settings(List.of(6, 1, 1)).limitBudget(BUDGET_BYTES));
+    Simulation simulation = scenario.simulation;
+    SimulatedServer remote = scenario.getServer("site3-1");
+    Runnable heal = scenario.isolate(List.of(remote));
+    SimulatedClient client =
+        publishBudgets(scenario, List.of(scenario.getServer("site1-1")), 2, 4 * SECOND).getFirst();
+    Runnable healOrigin = scenario.network.cut(simulation.getSite(1), List.of(remote));
+    heal.run();
+    scenario.waitForDelivery(client.getMessages().getLast(), List.of(remote), 60 * SECOND);
+    healOrigin.run();
+    scenario.finish();
+  }
+
+  @Test
+  void absentServerReturnsToEightBudgets() {
+    runAbsence(Settings.createUniform(4, 8), 8, 16 * SECOND);
+  }
+
+  /** Two days of the railway's peak are 53 TB; here they are 32 MiB and 32 s. */
+  @Test
+  @EnabledIfSystemProperty(named = "meridel.scale", matches = "true")
+  void absentServerOf320ReturnsAfterTwoScaledDays() {
+    runAbsence(
+        new Settings(IntStream.range(0, 14).mapToObj(site -> (320 + site) / 14).toList()),
+        16,
+        32 * SECOND);
+  }
+
+  private static void runAbsence(Settings settings, int budgetCount, long durationMicros) {
+    Scenario scenario = new Scenario(settings.limitBudget(BUDGET_BYTES));
+    Simulation simulation = scenario.simulation;
+    SimulatedServer absent = simulation.getSite(1).getLast();
+    absent.kill();
+    List<SimulatedServer> senders =
+        IntStream.rangeClosed(1, settings.siteSizes.size())
+            .mapToObj(site -> simulation.getSite(site).getFirst())
+            .toList();
+    publishBudgets(scenario, senders, budgetCount, durationMicros);
+    LongSummaryStatistics pinned =
+        simulation.getServersExcept(List.of(absent)).stream()
+            .mapToLong(server -> server.getStatus().log().pinnedBytes())
+            .summaryStatistics();
+    long formulaBytes = 2L * budgetCount * BUDGET_BYTES / pinned.getCount();
+    absent.start();
+    long catchUpMicros =
+        simulation.waitUntil(
+            "the absent server is ready", 300 * SECOND, () -> absent.getStatus().ready());
+    scenario.finish();
+    System.out.printf(
+        Locale.ROOT,
+        "simulated: %d servers, %d budgets: pinned bytes mean %.0f, highest %d, formula %d; caught up in %d ms%n",
+        simulation.getServers().size(),
+        budgetCount,
+        pinned.getAverage(),
+        pinned.getMax(),
+        formulaBytes,
+        catchUpMicros / MILLISECOND);
+    assertThat(scenario.getSubscriber(absent).getTrimCount()).isZero();
+    // The open segment and the batches' headers come on top of the formula.
+    assertThat(pinned.getAverage())
+        .isBetween(0.95 * formulaBytes, 1.15 * formulaBytes + BUDGET_BYTES / 32.0);
+  }
+
+  private static Scenario createScenario(int siteCount, int serversPerSite) {
+    return new Scenario(
+        Settings.createUniform(siteCount, serversPerSite).limitBudget(BUDGET_BYTES));
+  }
+
+  /** Publishes {@code budgetCount} times one server's budget, all of which must be stored. */
+  static List<SimulatedClient> publishBudgets(
+      Scenario scenario, List<SimulatedServer> senders, int budgetCount, long durationMicros) {
+    long totalBytes = budgetCount * scenario.simulation.getSettings().budgetBytes;
+    int runsPerSecond =
+        (int)
+            Math.ceilDiv(
+                totalBytes * SECOND / durationMicros, (long) PAYLOAD_BYTES * senders.size());
+    List<SimulatedClient> clients =
+        senders.stream()
+            .map(server -> scenario.startTraffic(server, runsPerSecond, 1, PAYLOAD_BYTES))
+            .toList();
+    scenario.runFor(durationMicros);
+    scenario.stopTraffic();
+    scenario.simulation.waitUntil(
+        "all sends have an outcome",
+        10 * SECOND,
+        () -> clients.stream().noneMatch(SimulatedClient::hasPendingMessages));
+    scenario.runFor(2 * SECOND);
+    clients.forEach(client -> assertThat(client.getMessages()).noneMatch(SentMessage::isRefused));
+    return clients;
+  }
+}
