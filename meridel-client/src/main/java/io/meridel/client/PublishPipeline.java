@@ -32,11 +32,11 @@ import org.jspecify.annotations.Nullable;
  * Batches the app's messages into runs, bounds their memory and reports their outcomes.
  *
  * <p>The open run is sent at once while few runs are in flight. Otherwise it collects messages
- * until it is full or 1 ms old, so batches grow with the load and an idle client adds no delay.
+ * until it is full or 2 ms old, so batches grow with the load and an idle client adds no delay.
  */
 final class PublishPipeline {
   private static final int MAX_EAGER_RUNS = 2;
-  private static final long MAX_LINGER_NANOS = Long.getLong("x.linger", 1000) * 1000;
+  private static final long MAX_LINGER_NANOS = TimeUnit.MILLISECONDS.toNanos(2);
   private static final long MIN_RETRY_NANOS = TimeUnit.MILLISECONDS.toNanos(100);
   private static final long MAX_RETRY_NANOS = TimeUnit.SECONDS.toNanos(2);
   private static final Refusal CLOSED = new Refusal("client_closed", "the client was closed");

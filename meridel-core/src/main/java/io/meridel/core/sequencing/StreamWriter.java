@@ -25,7 +25,7 @@ final class StreamWriter {
   private static final long MAX_UNACKNOWLEDGED_BYTES = 32 << 20;
   private static final long MAX_UNSYNCED_BYTES = 128 << 20;
   private static final long SEAL_INTERVAL_PER_SERVER = 50;
-  private static final long MIN_SEAL_INTERVAL = Long.getLong("x.seal", 1000);
+  private static final long MIN_SEAL_INTERVAL = 2 * MILLISECOND;
   private static final long MAX_SEAL_INTERVAL = 40 * MILLISECOND;
   private static final long ABANDON_TIMEOUT = 3 * SECOND;
   private static final int MAX_IDLE_DEPENDENCIES = 8;

@@ -29,8 +29,7 @@ public final class NodeLoop implements Executor, AutoCloseable {
   private static final Logger LOG = LoggerFactory.getLogger("node");
   private static final int MAX_TASKS_PER_CYCLE = 1024;
   private static final long MAX_PARK_NANOS = 1_000_000_000;
-  private static final long MAX_PARK_MICROS = 1_000_000;
-  private static final long CYCLE_INTERVAL_MICROS = Long.getLong("x.cycle", 500);
+  private static final long CYCLE_INTERVAL_MICROS = 500;
   private static final int CYCLE_BURST = 16;
 
   private final Queue<Runnable> tasks = new MpscUnboundedAtomicArrayQueue<>(1024);
@@ -197,7 +196,7 @@ public final class NodeLoop implements Executor, AutoCloseable {
         Math.max(nextCycleMicros, now - CYCLE_BURST * CYCLE_INTERVAL_MICROS)
             + CYCLE_INTERVAL_MICROS;
     if (nextCycleMicros > now && !backlogged) {
-      LockSupport.parkNanos(1000 * (nextCycleMicros - now));
+      LockSupport.parkNanos(nanosPerMicro * (nextCycleMicros - now));
     }
     nextCycleMicros = Math.min(nextCycleMicros, now + CYCLE_INTERVAL_MICROS);
   }
