@@ -227,7 +227,7 @@ public final class ProtocolNode implements Node {
 
   @Override
   public Frontier compactToken(Frontier token) {
-    return parts.streams.compact(token);
+    return parts.streams.compactFully(token);
   }
 
   @Override

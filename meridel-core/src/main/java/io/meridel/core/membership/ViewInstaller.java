@@ -86,7 +86,9 @@ public final class ViewInstaller {
             .filter(set -> set.previousViewId() == view.getId())
             .flatMap(set -> set.members().stream())
             .toList();
-    if (!transitionalMembers.contains(context.getSelfId())) {
+    // A round can open twice, through two leaders, and the decision may have only the first report.
+    if (!transitionalMembers.contains(context.getSelfId())
+        || !result.cut().covers(flushedFrontier)) {
       abandon();
       return;
     }

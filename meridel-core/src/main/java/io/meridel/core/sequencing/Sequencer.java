@@ -10,6 +10,7 @@ import io.meridel.core.retention.Custody;
 import io.meridel.core.roster.Roster;
 import io.meridel.core.runtime.Context;
 import io.meridel.core.stream.StreamRange;
+import io.meridel.core.stream.StreamState;
 import io.meridel.core.stream.StreamTable;
 import io.meridel.wire.Frontier;
 import io.meridel.wire.peer.PeerFrame;
@@ -23,7 +24,10 @@ import org.jspecify.annotations.Nullable;
 
 /** Owns this server's stream writers, and admits the runs that other servers forward to it. */
 public final class Sequencer {
-  private static final int MAX_SIDE_STREAMS = 256;
+  private static final int MAX_OPEN_SIDE_STREAMS = 256;
+
+  /** Each becomes an entry of the tokens after a heal, and a token has at most 4,096 entries. */
+  private static final int MAX_HELD_SIDE_STREAMS = 1024;
 
   /** The parts of a node that sequencing uses. */
   public record Services(
@@ -117,11 +121,29 @@ public final class Sequencer {
 
   /** Opens a writer for one producer's held messages, or returns null at the limit. */
   @Nullable StreamWriter openSideWriter() {
-    if (sideWriters.size() >= MAX_SIDE_STREAMS) {
+    if (sideWriters.size() >= MAX_OPEN_SIDE_STREAMS
+        || countHeldSideStreams() >= MAX_HELD_SIDE_STREAMS) {
       return null;
     }
     sideWriters.add(new StreamWriter(services, true));
     return sideWriters.getLast();
+  }
+
+  /** Counts the side streams of all sequencers that are held here, or are about to be. */
+  private long countHeldSideStreams() {
+    StreamTable streams = services.streams();
+    long heldCount =
+        streams.getUnstable().stream()
+            .filter(stream -> stream.isSideStream() && stream.getLogged() < stream.getReceived())
+            .count();
+    return heldCount
+        + sideWriters.stream()
+            .filter(
+                writer -> {
+                  StreamState stream = streams.find(writer.getTracker().getStream());
+                  return stream == null || stream.getReceived() == 0;
+                })
+            .count();
   }
 
   private void withTracker(long stream, Consumer<AcknowledgementTracker> action) {

@@ -106,6 +106,18 @@ public final class StreamTable {
     return compacted;
   }
 
+  /**
+   * Also removes the entries that only a chain of opening frontiers implies, in time linear in the
+   * number of streams.
+   */
+  public Frontier compactFully(Frontier closed) {
+    Frontier openings = Frontier.EMPTY;
+    for (int index = 0; index < closed.size(); index++) {
+      openings = openings.join(getOpening(closed.getStreamAt(index)));
+    }
+    return closed.subtract(expandFully(openings));
+  }
+
   /** Extends a compact frontier by one batch whose dependencies it covers. */
   public Frontier extend(Frontier compact, long stream, long firstSequence, long lastSequence) {
     Frontier base = firstSequence == 1 ? compact.subtract(getOpening(stream)) : compact;

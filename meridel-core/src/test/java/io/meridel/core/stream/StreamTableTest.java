@@ -45,6 +45,18 @@ class StreamTableTest {
     assertThat(streams.expand(delivered).size()).isEqualTo(1000);
   }
 
+  /** A subscriber with a narrow filter gets tokens of only some streams in a chain. */
+  @Test
+  void fullCompactionFollowsStreamsThatTheFrontierOmits() {
+    StreamTable streams = new StreamTable();
+    streams.markFirstDelivery(streams.get(1), Frontier.EMPTY, 0);
+    streams.markFirstDelivery(streams.get(2), Frontier.of(1, 5), 1);
+    streams.markFirstDelivery(streams.get(3), Frontier.of(2, 5), 2);
+    assertThat(streams.compactFully(Frontier.of(1, 5).advance(3, 1))).isEqualTo(Frontier.of(3, 1));
+    Frontier concurrent = Frontier.of(1, 6).advance(3, 1);
+    assertThat(streams.compactFully(concurrent)).isEqualTo(concurrent);
+  }
+
   @Test
   void comparisonWaitsForUnknownOpeningFrontiers() {
     StreamTable streams = new StreamTable();

@@ -126,6 +126,11 @@ public final class NativeConnection extends SimpleChannelInboundHandler<ByteBuf>
               + ", and this server's is "
               + Ids.format(config.clusterId()));
     }
+    if (hello.producer().isControl()) {
+      throw new SessionException(
+          ErrorCode.INVALID_REQUEST,
+          "producer id " + hello.producer() + " is reserved for servers");
+    }
     client.checkAdmission();
     login =
         new Login(

@@ -41,6 +41,8 @@ class NativeProtocolTest {
         .expectFailure(0, ErrorCode.UNSUPPORTED_VERSION, "99");
     sendFirst(new ClientFrame.Hello(ClientProtocol.VERSION, 5, producer, "", ""))
         .expectFailure(0, ErrorCode.WRONG_CLUSTER, "another cluster");
+    sendFirst(new ClientFrame.Hello(ClientProtocol.VERSION, 0, ProducerId.createControl(0), "", ""))
+        .expectFailure(0, ErrorCode.INVALID_REQUEST, "reserved");
     sendFirst(createHello("stranger"))
         .expectFailure(0, ErrorCode.AUTHENTICATION_FAILED, "password");
     sendFirst(new ClientFrame.Ping()).expectFailure(0, ErrorCode.MALFORMED_FRAME, "expected Hello");

@@ -6,6 +6,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import io.meridel.wire.peer.PeerFrame;
 import java.util.List;
+import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
@@ -95,5 +96,36 @@ class HeldMessageScenarioTest {
 
     scenario.checkLatency(others, scenario.getSubscribers(servers), interval, 100);
     assertThat(FinalChecks.findViewDisagreement(servers)).isNull();
+  }
+
+  /**
+   * Each connection opens a side stream, and each one adds an entry to every frontier after the
+   * heal.
+   */
+  @Test
+  void heldSideStreamsOfClosedSessionsCountAgainstTheLimit() {
+    Scenario scenario = new Scenario(2, 2);
+    Simulation simulation = scenario.simulation;
+    Runnable heal = scenario.isolate(simulation.getSite(2));
+    SentMessage hold = scenario.publishAndWait(simulation.addClient(simulation.getSite(1)));
+    SimulatedServer server = scenario.getServer("site2-1");
+    List<SimulatedClient> releasers =
+        Stream.generate(() -> simulation.addClient(server)).limit(60).toList();
+    releasers.forEach(releaser -> releaser.observe(hold, hold.getToken()));
+
+    for (int round = 0; round < 20; round++) {
+      for (SimulatedClient releaser : releasers) {
+        releaser.moveTo(server);
+        releaser.publish();
+      }
+      scenario.runFor(500 * MILLISECOND);
+    }
+
+    assertThat(server.getStatus().held()).hasSize(1024);
+    assertThat(simulation.getCounters().get("refusals too_many_side_streams")).isPositive();
+    scenario.waitForDelivery(
+        scenario.publishAndWait(simulation.addClient(server)), simulation.getSite(2), SECOND);
+    heal.run();
+    scenario.finish();
   }
 }
