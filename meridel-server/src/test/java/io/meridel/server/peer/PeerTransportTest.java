@@ -68,6 +68,20 @@ class PeerTransportTest {
     }
   }
 
+  /** One connection's window limits its rate over a long round trip. */
+  @Test
+  void spreadsStreamsOverSeveralConnections() throws Exception {
+    try (var receiver = new TransportFixture("b");
+        var proxy = new RecordingProxy(receiver.info);
+        var sender = new TransportFixture("rail", "a", null, proxy.getProxies())) {
+      for (int stream = 1; stream <= 2; stream++) {
+        sender.send(receiver.info, Lane.LIVE, stream, TransportFixture.createBatch(stream, 100));
+        assertThat(receiver.takeEvent()).isEqualTo("a:" + stream);
+      }
+      assertThat(proxy.events).containsExactly("a b", "a b");
+    }
+  }
+
   @Test
   void keepsOrderWhenBothSidesConnectAtOnce() throws Exception {
     try (var first = new TransportFixture("a");

@@ -18,13 +18,14 @@ import java.util.Comparator;
 import java.util.List;
 import java.util.Objects;
 import java.util.Set;
+import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
 
 /** The quiet phase that ends every run, and the checks of the state that it converges to. */
 final class FinalChecks {
   private static final long CONVERGENCE_TIMEOUT_MICROS = 30 * SECOND;
   private static final long POLL_INTERVAL_MICROS = 100 * MILLISECOND;
-  private static final int MAX_REPLAYED_SERVERS = 3;
+  private static final int MAX_REPLAYED_SERVERS = 16;
   private static final int COMPARED_PAIR_COUNT = 40;
 
   private final Simulation simulation;
@@ -166,12 +167,15 @@ final class FinalChecks {
   private void replayLogs() {
     List<SimulatedServer> shuffled = new ArrayList<>(servers);
     Collections.shuffle(shuffled, environment.random());
-    shuffled.stream()
-        .limit(MAX_REPLAYED_SERVERS)
-        .forEach(server -> simulation.addSubscriber(server, true));
+    List<SimulatedSubscriber> readers =
+        shuffled.stream()
+            .limit(MAX_REPLAYED_SERVERS)
+            .map(server -> simulation.addSubscriber(server, true))
+            .toList();
     simulation.runFor(MILLISECOND);
     simulation.waitUntil(
         "new subscribers have read the logs", 60 * SECOND, () -> findLaggingApp() == null);
+    countComparedViews(readers);
   }
 
   private HistoryRecord mergeHistories() {
@@ -183,6 +187,22 @@ final class FinalChecks {
       }
     }
     return HistoryRecord.merge(records);
+  }
+
+  /** Counts the views with messages that the P12 check compares between servers. */
+  private void countComparedViews(List<SimulatedSubscriber> readers) {
+    long count =
+        readers.stream()
+            .flatMap(reader -> reader.getHistory().toRecord().viewSets().stream())
+            .filter(set -> set.messageCount() > 0)
+            .collect(
+                Collectors.groupingBy(
+                    set -> List.of(set.viewId(), set.nextViewId()), Collectors.counting()))
+            .values()
+            .stream()
+            .filter(subscriberCount -> subscriberCount > 1)
+            .count();
+    environment.counters().add("views compared", count);
   }
 
   /** Compares token order with what clients saw before they sent, and with real time. */

@@ -8,11 +8,13 @@ import io.meridel.checker.Violation;
 import io.meridel.core.Node;
 import io.meridel.core.NodeStatus;
 import io.meridel.core.Publisher;
+import io.meridel.core.Subscription;
 import io.meridel.wire.Frontier;
 import io.meridel.wire.Ids;
 import io.meridel.wire.ProducerId;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
+import java.util.Collections;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -29,6 +31,9 @@ final class Oracle {
   private final Map<SimulatedServer, Frontier> deliveredAtCrash = new HashMap<>();
   private final Map<SimulatedServer, Long> deliveredCounts = new HashMap<>();
   private final Map<Long, List<String>> membersByView = new HashMap<>();
+  private final Map<Long, Map<String, Transition>> transitionsByView = new HashMap<>();
+
+  private record Transition(long previousViewId, List<String> members) {}
 
   private final Map<String, Long> lostCountsByServer = new HashMap<>();
   private final RosterOracle rosterOracle;
@@ -157,6 +162,34 @@ final class Oracle {
     Environment.require(
         known == null || known.equals(members),
         () -> "view " + Ids.format(viewId) + " has the members " + known + " and also " + members);
+  }
+
+  /**
+   * Two servers that install a view are in each other's transitional set exactly if they come from
+   * one view.
+   */
+  void checkTransition(String server, long previousViewId, Subscription.ViewChange transitional) {
+    Map<String, Transition> transitions =
+        transitionsByView.computeIfAbsent(transitional.viewId(), viewId -> new TreeMap<>());
+    Transition own = new Transition(previousViewId, transitional.members());
+    transitions.forEach(
+        (otherServer, other) -> {
+          boolean consistent =
+              other.previousViewId() == previousViewId
+                  ? other.members().equals(own.members())
+                  : Collections.disjoint(other.members(), own.members());
+          if (!consistent) {
+            FAIL.accept(
+                new Violation(
+                    Promise.P12,
+                    "%s enters view %s by %s, and %s by %s"
+                        .formatted(
+                            server, Ids.format(transitional.viewId()), own, otherServer, other)));
+          }
+        });
+    if (transitions.put(server, own) == null && own.members().size() > 1) {
+      environment.counters().increment("transitions with other servers");
+    }
   }
 
   private boolean hasSynced(String name, ProducerId producer, long sequence) {

@@ -185,6 +185,9 @@ final class ServerProcess implements NodeListener {
 
   @Override
   public void onNotice(Severity severity, String message) {
+    if (node == null && message.startsWith("abandoning the change to view")) {
+      environment.counters().increment("restarts in an open round");
+    }
     environment
         .counters()
         .add("baselines adopted", message.contains("after the baseline of") ? 1 : 0);

@@ -2,8 +2,10 @@ package io.meridel.testing.simulation;
 
 import static io.meridel.testing.simulation.Environment.require;
 
+import io.meridel.checker.Promise;
 import io.meridel.checker.Stamp;
 import io.meridel.checker.SubscriberHistory;
+import io.meridel.checker.Violation;
 import io.meridel.core.Subscription;
 import io.meridel.wire.Batch;
 import io.meridel.wire.BatchHeader;
@@ -168,6 +170,12 @@ public final class SimulatedSubscriber {
     private @Nullable Subscription subscription;
     private Subscription.@Nullable ViewChange regularView;
     private Subscription.@Nullable ViewChange transitionalView;
+
+    /**
+     * Whether the session has shown a view from its start, so that it must show later ones whole.
+     */
+    private boolean seesWholeViews;
+
     private boolean waiting;
     private boolean polling;
     private boolean closed;
@@ -315,6 +323,23 @@ public final class SimulatedSubscriber {
       return message;
     }
 
+    /** The P12 check skips partial views, so the server's claim that one is partial is checked. */
+    private void checkViewChange(
+        Subscription.ViewChange view, Subscription.@Nullable ViewChange transitional) {
+      if (view.partial() && seesWholeViews) {
+        Environment.FAIL.accept(
+            new Violation(
+                Promise.P12, history.getName() + " got a message beyond the cut before " + view));
+      }
+      seesWholeViews |=
+          !view.partial() && (transitional != null || start instanceof Subscription.Start.Earliest);
+      if (regularView != null && transitional != null) {
+        simulation
+            .getOracle()
+            .checkTransition(process.getServer().getName(), regularView.viewId(), transitional);
+      }
+    }
+
     private void handleView(Subscription.ViewChange view) {
       trace(() -> "gets view " + Ids.format(view.viewId()) + " " + view);
       String serverName = process.getServer().getName();
@@ -348,6 +373,7 @@ public final class SimulatedSubscriber {
                     + " after the transitional view "
                     + transitional);
         simulation.getOracle().checkView(view.viewId(), view.members());
+        checkViewChange(view, transitional);
         history.recordView(Ids.format(view.viewId()), view.partial());
         regularView = view;
         transitionalView = null;

@@ -12,7 +12,7 @@ import org.junit.jupiter.params.provider.ValueSource;
 
 /** What survives when power, disks and acknowledgements are lost. */
 class DurabilityScenarioTest {
-  private final Scenario scenario = new Scenario(createSettings());
+  private final Scenario scenario = new Scenario(2, 3);
   private final Simulation simulation = scenario.simulation;
   private final List<SimulatedServer> servers = simulation.getServers();
 
@@ -146,13 +146,6 @@ class DurabilityScenarioTest {
     scenario.finish();
     scenario.checkLatency(clients, scenario.getSubscribers(servers), interval, 250);
     assertThat(servers.getFirst().getStatus().view().id()).isEqualTo(viewId);
-  }
-
-  /** A quarter of the budget bounds what a stream may send to a server that does not sync it. */
-  private static Settings createSettings() {
-    Settings settings = Settings.createUniform(2, 3);
-    settings.budgetBytes = 64 << 20;
-    return settings;
   }
 
   private long countLiveBytes() {

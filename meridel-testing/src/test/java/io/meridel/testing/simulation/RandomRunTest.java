@@ -24,6 +24,9 @@ class RandomRunTest {
     assertThat(
             List.of(
                 "journal Abandoned",
+                "views compared",
+                "transitions with other servers",
+                "restarts in an open round",
                 "side streams",
                 "messages stored as held",
                 "messages refused",
