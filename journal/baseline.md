@@ -1,0 +1,42 @@
+# The baseline
+
+Later versions are measured against the tag `baseline`, commit
+`98328bc1c6442c26926d1b563b8eff78b4a3602e`: the first version that did the main job.
+
+```
+bin/benchmark --dir /dev/shm --log-budget 8GiB --warmup 1s --duration 4s --trials 3
+```
+
+The machine was an otherwise idle virtual machine with 32 AMD EPYC cores and 125 GiB of memory. Three
+servers and the load generator shared it. Logs were on tmpfs, with fsync on and TLS off. Traffic was
+the default: incompressible, 100 B to 256 KiB with a mean of 2 KiB, Zipf keys and bursts. All checks
+passed in all runs.
+
+The trials are short, 4 s after 1 s of warm-up (5 s at 50,000 msg/s), and three trials bracket the
+rate only to between 14 and 30%. `>` means that no trial failed.
+
+## Runs
+
+The two versions ran alternately, the baseline first.
+
+| Version | Run | Sustained msg/s | p50 / p99 ms at that rate | CPU µs/msg at that rate | p50 / p99 ms at 50,000 | CPU µs/msg at 50,000 |
+|---|---|---|---|---|---|---|
+| `baseline` | 1 | 120,353 | 713 / 934 | 55.4 | 4.45 / 78.3 | 141.6 |
+| `baseline` | 2 | 469,830 | 157 / 430 | 23.7 | 2.88 / 7.94 | 133.2 |
+| `baseline` | 3 | >561,343 | 494 / 676 | 23.2 | 2.56 / 6.18 | 129.4 |
+| `ad226f4` | 1 | >592,835 | 319 / 631 | 20.3 | 4.74 / 9.34 | 95.9 |
+| `ad226f4` | 2 | >554,722 | 173 / 416 | 21.7 | 4.22 / 8.32 | 88.1 |
+| `ad226f4` | 3 | 595,163 | 204 / 446 | 21.2 | 4.06 / 6.18 | 79.4 |
+
+The baseline's medians are **469,830 msg/s** at 23.7 µs of server CPU a message, and at 50,000 msg/s
+a p50 of 2.9 ms, a p99 of 7.9 ms and 133 µs.
+
+## Reading them
+
+- The baseline's first run was the first on a new virtual machine. Its probe wrote to tmpfs at
+  2.5 GB/s, against 14.7 to 20.2 GB/s in the other five runs, most likely because the host had yet to
+  back the guest's memory. It is not evidence against the baseline.
+- The higher sustained rate of `ad226f4` is not established. The other two baseline runs are within
+  the search's resolution of it, and its search makes one more overload run, which warms the JVMs.
+- The lower CPU time and the higher p50 at 50,000 msg/s are outside the spread. They are the trade of
+  [cycle-moderation.md](cycle-moderation.md).
