@@ -21,7 +21,7 @@ public sealed interface ControlRecord {
   @Tag(4)
   record LeaveGroup(long membershipId) implements ControlRecord {}
 
-  /** No message depends on the copies of the server {@code name}, which is or will be retired. */
+  /** No message depends on the copies of the server {@code name}, which is retired. */
   @Tag(5)
   record CustodyReplaced(String name) implements ControlRecord {}
 

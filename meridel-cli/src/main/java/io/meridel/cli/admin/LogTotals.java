@@ -45,7 +45,7 @@ class LogTotals implements LogInspector.Visitor {
   }
 
   String describe() {
-    return "server %s has %d intact batches with %d messages, and %d journal records"
+    return "server %s has %d intact batches with %d message copies, and %d journal records"
         .formatted(owner, batchCount, messageCount, journalCount);
   }
 }

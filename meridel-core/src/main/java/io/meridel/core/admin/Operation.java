@@ -84,9 +84,9 @@ public abstract class Operation {
     if (count < 2) {
       throw AdminException.createConflict(
           context.getSelf().name()
-              + " reaches "
+              + " reaches only "
               + count
-              + " servers, itself included, that would remain as custodians; storing anything needs 2");
+              + " of the 2 servers, itself included, that must remain as custodians");
     }
   }
 

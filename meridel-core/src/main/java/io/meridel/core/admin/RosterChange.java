@@ -106,10 +106,11 @@ public final class RosterChange extends Operation {
     request.added().forEach(server -> records.add(new ControlRecord.AddServer(server)));
     for (long server : retiring) {
       String name = parts.roster.getName(server);
+      // In this order, so that an interruption cannot leave a member marked as drained.
+      records.add(new ControlRecord.RetireServer(name));
       if (!silent.contains(server)) {
         records.add(new ControlRecord.CustodyReplaced(name));
       }
-      records.add(new ControlRecord.RetireServer(name));
     }
     if (records.isEmpty()) {
       finish("the roster is as requested already");

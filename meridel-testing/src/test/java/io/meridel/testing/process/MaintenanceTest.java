@@ -74,6 +74,7 @@ class MaintenanceTest {
   void drainAndBudgetOutlastARestartAndTheLogCanBeInspected() throws IOException {
     LocalCluster cluster = harness.start(1, 3);
     Operator operator = new Operator(cluster);
+    String sentViewId = cluster.fetchStatus("site1-1").at("/view/id").asText();
     Operator.publishStored(harness.connectClient(harness.createClientOptions("site1")), "hold");
     String leader = harness.waitForRoleHolder("site1", "leader");
     assertThat(operator.run(leader, "drain")).contains("drained " + leader);
@@ -89,21 +90,24 @@ class MaintenanceTest {
 
     cluster.killServers(leader);
     Path directory = Path.of(cluster.describeServer(leader).dataDir());
-    assertThat(Operator.execute(0, "log verify " + directory))
-        .contains("with 1 messages", "no damage");
-    assertThat(
-            Operator.parseLines(Operator.execute(0, "log dump " + directory)).stream()
-                .map(line -> line.path("type").asText()))
+    List<JsonNode> records = Operator.parseLines(Operator.execute(0, "log dump " + directory));
+    assertThat(records)
+        .map(line -> line.path("type").asText())
         .contains("Batch", "Delivered", "Installed", "DrainChanged", "BudgetChanged");
-    assertThat(
-            Operator.parseLines(
-                Operator.execute(
-                    0,
-                    "log views "
-                        + directory
-                        + " --config "
-                        + cluster.getDirectory().getConfigFile())))
-        .filteredOn(view -> view.path("messageCount").asLong() == 1)
+    // Each resend after a timeout leaves another copy of the one message.
+    long copyCount =
+        records.stream().filter(line -> line.path("type").asText().equals("Batch")).count();
+    assertThat(Operator.execute(0, "log verify " + directory))
+        .contains(copyCount + " intact batches with " + copyCount + " message copies", "no damage");
+    List<JsonNode> views =
+        Operator.parseLines(
+            Operator.execute(
+                0,
+                "log views " + directory + " --config " + cluster.getDirectory().getConfigFile()));
+    assertThat(views.stream().mapToLong(view -> view.path("messageCount").asLong()).sum())
+        .isEqualTo(copyCount);
+    assertThat(views)
+        .filteredOn(view -> view.path("id").asText().equals(sentViewId))
         .singleElement()
         .satisfies(
             view ->

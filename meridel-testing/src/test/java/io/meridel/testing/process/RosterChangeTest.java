@@ -86,7 +86,7 @@ class RosterChangeTest {
     assertThat(operator.runRefused("site2-1", "roster retire site1-1 site1-2"))
         .contains("only on two of site1-1, site1-2", "--force");
     assertThat(operator.runRefused("site1-1", "roster retire site1-2"))
-        .contains("would remain as custodians");
+        .contains("must remain as custodians");
 
     cluster.changeNetwork(NetworkFaults::healAll);
     cluster.waitForView(harness.getAllSites(), TIMEOUT);
