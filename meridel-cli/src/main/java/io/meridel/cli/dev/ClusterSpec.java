@@ -6,6 +6,7 @@ import io.meridel.server.config.Settings;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.stream.Stream;
 
 /**
  * What {@code dev up} builds.
@@ -73,6 +74,13 @@ public record ClusterSpec(
       newSettings.putIfAbsent("timeScale", timeScale);
     }
     return withSettings(newSettings);
+  }
+
+  /** Returns this spec with {@code options} before its own JVM options, which take precedence. */
+  public ClusterSpec addJvmOptions(List<String> options) {
+    List<String> allOptions = Stream.concat(options.stream(), jvmOptions.stream()).toList();
+    return new ClusterSpec(
+        siteCount, serversPerSite, link, useProxy, settings, allOptions, environment);
   }
 
   public ClusterSpec withEnvironment(Map<String, String> newEnvironment) {

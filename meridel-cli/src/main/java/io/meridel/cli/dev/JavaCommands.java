@@ -59,12 +59,13 @@ public final class JavaCommands {
     command.add("--enable-native-access=ALL-UNNAMED");
     command.add("--sun-misc-unsafe-memory-access=allow");
     command.add("-XX:+ExitOnOutOfMemoryError");
-    command.addAll(options);
     command.add("-cp");
     command.add(
         Stream.of(System.getProperty("java.class.path").split(File.pathSeparator, -1))
             .map(entry -> Path.of(entry).toAbsolutePath().toString())
             .collect(Collectors.joining(File.pathSeparator)));
+    // The last occurrence of an option counts, so options can replace the class path too.
+    command.addAll(options);
     command.add(mainClass.getName());
     command.addAll(arguments);
     return command;

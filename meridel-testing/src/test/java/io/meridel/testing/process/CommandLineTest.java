@@ -6,7 +6,6 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import com.fasterxml.jackson.databind.JsonNode;
 import com.fasterxml.jackson.databind.ObjectMapper;
-import io.meridel.cli.Main;
 import io.meridel.cli.dev.LocalCluster;
 import java.io.BufferedWriter;
 import java.io.IOException;
@@ -18,7 +17,6 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
-import java.util.stream.Stream;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.extension.RegisterExtension;
@@ -136,15 +134,7 @@ class CommandLineTest {
   }
 
   private RunningCommand startCommand(Object... arguments) throws IOException {
-    List<String> command =
-        new ArrayList<>(
-            List.of(
-                Path.of(System.getProperty("java.home"), "bin", "java").toString(),
-                "--enable-native-access=ALL-UNNAMED",
-                "-cp",
-                System.getProperty("java.class.path"),
-                Main.class.getName()));
-    Stream.of(arguments).map(Object::toString).forEach(command::add);
+    List<String> command = new ArrayList<>(Commands.createMeridelCommand(arguments));
     command.add("--connect-timeout=" + TIMEOUT.toSeconds() + "s");
     Path outputFile = Files.createTempFile(outputDirectory, "command", ".stdout");
     Path errorFile = Files.createTempFile(outputDirectory, "command", ".stderr");

@@ -2,11 +2,14 @@ package io.meridel.testing.process;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.meridel.cli.Main;
+import io.meridel.cli.dev.JavaCommands;
 import java.io.File;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
+import java.util.List;
 import java.util.stream.Stream;
 
 /** Runs programs to completion. */
@@ -14,9 +17,18 @@ public final class Commands {
   /** Surefire runs tests in the module's directory. */
   public static final Path CHECKOUT = Path.of("..").toAbsolutePath().normalize();
 
+  static final List<String> SHORT_RUN_JVM_OPTIONS =
+      List.of("-XX:+UseSerialGC", "-XX:TieredStopAtLevel=1");
+
   private static final Duration TIMEOUT = Duration.ofMinutes(10);
 
   private Commands() {}
+
+  /** Returns the command line of a short {@code meridel} command, from the classes under test. */
+  static List<String> createMeridelCommand(Object... arguments) {
+    return JavaCommands.createCommand(
+        SHORT_RUN_JVM_OPTIONS, Main.class, Stream.of(arguments).map(Object::toString).toList());
+  }
 
   /** Returns the standard output of {@code command}, which must exit with 0. */
   public static String runCommand(Path workingDirectory, Object... command) {

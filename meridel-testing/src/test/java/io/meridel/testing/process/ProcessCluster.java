@@ -74,7 +74,9 @@ public final class ProcessCluster implements AfterEachCallback {
 
   public LocalCluster start(ClusterSpec spec) throws IOException {
     slowDisk = new SlowDisk();
-    temporaryCluster = TemporaryCluster.start(spec.withEnvironment(slowDisk.getEnvironment()));
+    temporaryCluster =
+        TemporaryCluster.start(
+            ServerClassArchive.applyTo(spec).withEnvironment(slowDisk.getEnvironment()));
     cluster = temporaryCluster.getCluster();
     cluster.waitForView(getAllSites(), TIMEOUT);
     return cluster;
@@ -162,6 +164,12 @@ public final class ProcessCluster implements AfterEachCallback {
         .isTrue();
   }
 
+  /** Sends SIGTERM and returns when the process has exited. */
+  static void terminateServer(LocalCluster cluster, String server) {
+    ProcessHandle.of(cluster.describeServer(server).pid()).orElseThrow().destroy();
+    waitUntil(server + " has stopped", () -> !cluster.isRunning(server));
+  }
+
   /** Lets the workload run. The duration is the length of a fault, never a wait for a result. */
   public static void keepFaultFor(Duration duration) {
     Polling.sleep(duration);
@@ -175,6 +183,17 @@ public final class ProcessCluster implements AfterEachCallback {
         false,
         LatencyHistory.PROMISED_LIMIT,
         (sender, receiver, _, _) -> servers.contains(sender) && servers.contains(receiver));
+  }
+
+  /**
+   * Opens a window among all servers but {@code faultyServer}, and waits until all earlier messages
+   * have arrived. Every message that is in flight when the caller starts the fault then belongs to
+   * this window, and none to an earlier one.
+   */
+  public LatencyWindow openFaultWindow(String windowName, String faultyServer) {
+    LatencyWindow window = expectPromisedLatency(windowName, getServersExcept(faultyServer));
+    workload.waitForProgress(getAllSites());
+    return window;
   }
 
   /** Opens a window whose p99 {@link #finishAndCheck} prints, and asserts if timed. */

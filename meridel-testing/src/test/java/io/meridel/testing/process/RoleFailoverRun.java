@@ -43,15 +43,12 @@ class RoleFailoverRun {
     for (String role : harness.findRoleHolders("site1").keySet()) {
       String holder = harness.waitForRoleHolder("site1", role);
       LatencyWindow window =
-          harness.expectPromisedLatency(
-              "%s on %s (%s)".formatted(fault, holder, role), harness.getServersExcept(holder));
+          harness.openFaultWindow("%s on %s (%s)".formatted(fault, holder, role), holder);
       fault.applyDuring(harness, cluster, holder, () -> keepFaultFor(FAULT_DURATION));
       // The holder's return is part of the window, because roles may move back to it.
       cluster.waitForView(harness.getAllSites(), TIMEOUT);
       workload.waitForProgress(harness.getAllSites());
       window.end();
-      // The window's last messages must arrive before the next fault can hit their server.
-      workload.waitForProgress(harness.getAllSites());
       windowByRole.put(role, window);
     }
     harness.finishAndCheck();

@@ -1,7 +1,6 @@
 package io.meridel.testing.process;
 
 import static io.meridel.testing.process.ProcessCluster.TIMEOUT;
-import static io.meridel.testing.process.ProcessCluster.waitUntil;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.meridel.cli.dev.LocalCluster;
@@ -31,9 +30,7 @@ class RollingRestartTest {
     LatencyWindow window = harness.expectPromisedLatency("rolling restart", harness.getAllSites());
     for (String server : cluster.getTopology().getServers()) {
       operator.run(server, "drain");
-      ProcessHandle process = ProcessHandle.of(cluster.describeServer(server).pid()).orElseThrow();
-      process.destroy();
-      waitUntil(server + " has stopped", () -> !cluster.isRunning(server));
+      ProcessCluster.terminateServer(cluster, server);
       cluster.startServers(server);
       cluster.waitForView(harness.getAllSites(), TIMEOUT);
       operator.run(server, "drain --cancel");

@@ -4,7 +4,6 @@ import static io.meridel.testing.process.ProcessCluster.TIMEOUT;
 import static io.meridel.testing.process.ProcessCluster.waitUntil;
 import static org.assertj.core.api.Assertions.assertThat;
 
-import io.meridel.cli.Main;
 import io.meridel.cli.dev.LocalCluster;
 import io.meridel.cli.dev.proxy.NetworkFaults;
 import io.meridel.cli.workload.Workload;
@@ -17,7 +16,6 @@ import io.meridel.wire.client.LostRange;
 import io.meridel.wire.client.Token;
 import java.io.IOException;
 import java.nio.charset.StandardCharsets;
-import java.nio.file.Path;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CopyOnWriteArrayList;
@@ -128,16 +126,14 @@ class RosterChangeTest {
     String lines =
         Commands.runCommand(
             Commands.CHECKOUT,
-            Path.of(System.getProperty("java.home"), "bin", "java"),
-            "-cp",
-            System.getProperty("java.class.path"),
-            Main.class.getName(),
-            "subscribe",
-            "--jsonl",
-            "--count=1",
-            "--connect-timeout=90s",
-            "--server",
-            cluster.describeServer("site2-2").client());
+            Commands.createMeridelCommand(
+                    "subscribe",
+                    "--jsonl",
+                    "--count=1",
+                    "--connect-timeout=90s",
+                    "--server",
+                    cluster.describeServer("site2-2").client())
+                .toArray());
     assertThat(Operator.parseLines(lines))
         .map(line -> line.path("type").asText())
         .containsExactly("lost", "message");

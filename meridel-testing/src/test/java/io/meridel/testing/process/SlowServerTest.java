@@ -34,7 +34,7 @@ class SlowServerTest {
       String others = harness.getServersExcept(holder);
       String sitePeers = others.substring(0, others.indexOf(",site2"));
       long viewCount = workload.countViews();
-      LatencyWindow window = harness.expectPromisedLatency(fault + " on the " + role, others);
+      LatencyWindow window = harness.openFaultWindow(fault + " on the " + role, holder);
       fault.applyDuring(
           harness,
           cluster,
@@ -52,8 +52,6 @@ class SlowServerTest {
       workload.waitForProgress(harness.getAllSites());
       cluster.waitForView(harness.getAllSites(), TIMEOUT);
       window.end();
-      // The window's last messages must arrive before the next fault can hit their server.
-      workload.waitForProgress(harness.getAllSites());
     }
     harness.finishAndCheck();
   }

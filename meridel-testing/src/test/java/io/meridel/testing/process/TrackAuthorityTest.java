@@ -84,7 +84,9 @@ class TrackAuthorityTest {
   private void startAuthority(String address) throws IOException {
     List<String> arguments = List.of(address, directory.resolve("state").toString());
     authority =
-        new ProcessBuilder(JavaCommands.createCommand(List.of(), TrackAuthority.class, arguments))
+        new ProcessBuilder(
+                JavaCommands.createCommand(
+                    Commands.SHORT_RUN_JVM_OPTIONS, TrackAuthority.class, arguments))
             .redirectErrorStream(true)
             .redirectOutput(ProcessBuilder.Redirect.appendTo(directory.resolve("output").toFile()))
             .start();
