@@ -9,6 +9,12 @@
   <artifactId>meridel-testing</artifactId>
   <description>The simulator and the process-level fault tests</description>
 
+  <properties>
+    <meridel.testJvmOptions>-XX:+UseG1GC</meridel.testJvmOptions>
+    <!-- bin/test raises this. Timed runs need the machine to themselves. -->
+    <meridel.forkCount>1</meridel.forkCount>
+  </properties>
+
   <dependencies>
     <dependency>
       <groupId>io.meridel</groupId>
@@ -27,4 +33,15 @@
       <scope>test</scope>
     </dependency>
   </dependencies>
+
+  <build>
+    <plugins>
+      <plugin>
+        <artifactId>maven-surefire-plugin</artifactId>
+        <configuration>
+          <forkCount>${meridel.forkCount}</forkCount>
+        </configuration>
+      </plugin>
+    </plugins>
+  </build>
 </project>

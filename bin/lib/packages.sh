@@ -10,6 +10,7 @@ readonly TEST_PACKAGES=(
   "black:black --version"
   "flake8:flake8 --version"
   "mypy:mypy --version"
+  "chromium:command -v chromium"
   "mosquitto-clients:command -v mosquitto_pub"
   "python3-paho-mqtt:/usr/bin/python3 -c 'import paho.mqtt.client'"
 )
