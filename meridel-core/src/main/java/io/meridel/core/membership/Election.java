@@ -12,8 +12,8 @@ import java.util.List;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Places this server in a cell: a leader and the servers of its site that are linked and level with
- * it. A healthy site is one cell. Several leaders in a site are safe, so this needs no vote.
+ * Assigns this server to a cell: a leader and the servers of its site that are linked and level
+ * with it. A healthy site is one cell. Several leaders in a site are safe, so this needs no vote.
  *
  * <p>A server leads if it finds no level leader, or if it has a link to a cell that its leader
  * cannot reach. A leader yields to a better one unless other cells are connected only through it.

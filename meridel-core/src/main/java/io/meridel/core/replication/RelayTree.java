@@ -11,7 +11,7 @@ import java.util.List;
 import org.jspecify.annotations.Nullable;
 
 /**
- * This server's place in the tree that spreads one stream through its site.
+ * This server's position in the tree that spreads one stream through its site.
  *
  * <p>The serving servers are ordered by a hash with the stream's id, so each stream has other
  * interior servers. The root is the sequencer, or else the gateway that fetches from another site.

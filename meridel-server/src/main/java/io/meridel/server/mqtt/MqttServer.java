@@ -49,11 +49,6 @@ public final class MqttServer {
         .addLast(decoder, MqttEncoder.INSTANCE, new MqttConnection(this, channel, decoder));
   }
 
-  /** Returns the number of sessions, connected or not. */
-  public int getSessionCount() {
-    return sessions.size();
-  }
-
   /** MQTT 3.1.1 cannot tell a client the cause, so it is logged, at most once a second. */
   void closeConnection(PacketWriter writer, MqttException cause) {
     long now = System.nanoTime();

@@ -53,47 +53,15 @@ final class StockClients implements AutoCloseable {
   /** Returns once the subscription is acknowledged. Each message is a line "> qos payload". */
   Program startMosquittoSub(String server, String version, int qos, String filter)
       throws IOException {
-    Address address = getAddress(server);
     Program program =
-        start(
-            "stdbuf",
-            "-oL",
-            "mosquitto_sub",
-            "-d",
-            "-h",
-            address.host(),
-            "-p",
-            address.port(),
-            "-V",
-            version,
-            "-q",
-            qos,
-            "-t",
-            filter,
-            "-F",
-            "> %q %p");
+        startMosquitto("mosquitto_sub", server, version, qos, filter, "-F", "> %q %p");
     program.waitForLines("Subscribed", 1);
     return program;
   }
 
   Program startMosquittoPub(String server, String version, int qos, String topic, String payload)
       throws IOException {
-    Address address = getAddress(server);
-    return start(
-        "mosquitto_pub",
-        "-d",
-        "-h",
-        address.host(),
-        "-p",
-        address.port(),
-        "-V",
-        version,
-        "-q",
-        qos,
-        "-t",
-        topic,
-        "-m",
-        payload);
+    return startMosquitto("mosquitto_pub", server, version, qos, topic, "-m", payload);
   }
 
   /** Returns the payloads that Paho reported as sent. */
@@ -137,6 +105,35 @@ final class StockClients implements AutoCloseable {
 
   private Address getAddress(String server) {
     return Address.parse(cluster.describeServer(server).mqtt());
+  }
+
+  private Program startMosquitto(
+      String executable,
+      String server,
+      String version,
+      int qos,
+      String topic,
+      String option,
+      String value)
+      throws IOException {
+    Address address = getAddress(server);
+    return start(
+        "stdbuf",
+        "-oL",
+        executable,
+        "-d",
+        "-h",
+        address.host(),
+        "-p",
+        address.port(),
+        "-V",
+        version,
+        "-q",
+        qos,
+        "-t",
+        topic,
+        option,
+        value);
   }
 
   private Program start(Object... command) throws IOException {

@@ -69,20 +69,12 @@ public final class MessageReader {
     return filter.matches(index, subjectOffset, subjectLength);
   }
 
-  public ByteBuffer getSubjectView() {
-    return index.slice(subjectOffset, subjectLength);
-  }
-
   public byte[] copySubject() {
     return copyRange(index, subjectOffset, subjectLength);
   }
 
   public String getSubject() {
     return new String(copySubject(), StandardCharsets.UTF_8);
-  }
-
-  public int getSubjectLength() {
-    return subjectLength;
   }
 
   public int getHeadersLength() {
