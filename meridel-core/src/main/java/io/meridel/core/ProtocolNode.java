@@ -165,6 +165,10 @@ public final class ProtocolNode implements Node {
               report -> peer.send(new PeerFrame.FlushReply(report)));
       case PeerFrame.FlushReply reply -> parts.flusher.onReport(peer.getId(), reply.result());
       case PeerFrame.FlushDecision decision -> parts.installer.onDecision(decision.result());
+      case PeerFrame.CustodyWithdrawal withdrawal ->
+          parts.custody.withdraw(
+              new StreamRange(
+                  withdrawal.stream(), withdrawal.firstSequence(), withdrawal.lastSequence()));
       case PeerFrame.RangeRequest request ->
           parts.retention.rangeServer.onRangeRequest(peer, request);
       case PeerFrame.RangeBatch batch -> parts.retention.rangeFetcher.onRangeBatch(peer, batch);

@@ -29,7 +29,7 @@ public final class Baselines {
   public static final long NONE = 0;
 
   private static final int MAX_CANDIDATES = 12;
-  private static final long IDLE_CHECKPOINT_INTERVAL = SECOND;
+  private static final long RETENTION_UPDATE_DELAY = SECOND;
   private static final long LEASE_DURATION = 10 * SECOND;
 
   private record Candidate(long id, Frontier delivered, long capturedAt, long messageCount) {}
@@ -67,7 +67,7 @@ public final class Baselines {
   }
 
   public void completeRecovery() {
-    capturedPosition = log.getAppendedPosition();
+    capturedPosition = log.getAppendedPosition() - parts.budget.getShareBytes() / 2;
     for (long id : log.listCheckpoints()) {
       if (id < appendedId) {
         continue;
@@ -98,18 +98,16 @@ public final class Baselines {
   /** Returns whether the next baseline has waited for stability for less than {@code duration}. */
   public boolean isExpectedWithin(long duration) {
     return candidates.isEmpty()
-        ? busy || appendedId != durableId || !captured.equals(parts.journal.getHead().delivered())
+        ? busy || appendedId != durableId || isWorthCapturing()
         : context.getAge(candidates.getFirst().capturedAt()) < duration;
   }
 
-  /** Asks for a checkpoint: at once if {@code urgent}, else soon if there are new deliveries. */
+  /**
+   * Asks for a checkpoint if it is {@code urgent}, or if the baseline has no successor and needs
+   * one.
+   */
   public void requestCheckpoint(boolean urgent) {
-    requested |=
-        !busy
-            && (urgent
-                || (!captured.equals(parts.journal.getHead().delivered())
-                    && (candidates.isEmpty()
-                        || context.getAge(capturedAt) > IDLE_CHECKPOINT_INTERVAL)));
+    requested |= !busy && (urgent || (candidates.isEmpty() && isWorthCapturing()));
   }
 
   /** Runs {@code action} when a checkpoint of the current state or a later one is durable. */
@@ -125,7 +123,7 @@ public final class Baselines {
     if (busy) {
       return;
     }
-    if (retainedIdsOutdated && context.getAge(capturedAt) > IDLE_CHECKPOINT_INTERVAL) {
+    if (retainedIdsOutdated && context.getAge(capturedAt) > RETENTION_UPDATE_DELAY) {
       retainCheckpoints();
     }
     if (requested
@@ -190,6 +188,14 @@ public final class Baselines {
       candidates.remove(closest);
     }
     retainedIdsOutdated = true;
+  }
+
+  /**
+   * Each checkpoint extends the open segment's index, so a trickle of appends does not justify one.
+   */
+  private boolean isWorthCapturing() {
+    return !captured.equals(parts.journal.getHead().delivered())
+        && log.getAppendedPosition() - capturedPosition > parts.budget.getShareBytes() / 8;
   }
 
   private void promoteStableCandidate() {

@@ -177,7 +177,11 @@ public final class Budget {
       roomAt = context.getNow();
       full &= roomBytes < getShareBytes() / 2;
     } else {
-      full |= !freeing || context.getAge(roomAt) > MAX_WAIT_FOR_ROOM;
+      // A server that releases other servers' traffic as it arrives is always freeing something.
+      full |=
+          !freeing
+              || (context.getAge(roomAt) > MAX_WAIT_FOR_ROOM
+                  && pinnedBytes > getLimitBytes() / 4 * 3);
     }
   }
 

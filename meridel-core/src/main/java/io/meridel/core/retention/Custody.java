@@ -72,6 +72,30 @@ public final class Custody {
     }
   }
 
+  /**
+   * Ends the custody of an acknowledged range. A restart may bring it back, which only costs space.
+   */
+  public void withdraw(StreamRange withdrawn) {
+    ranges.remove(withdrawn);
+    for (int remaining = waiting.size(); remaining > 0; remaining--) {
+      Request request = waiting.remove();
+      StreamRange range = request.range();
+      long next = withdrawn.lastSequence() + 1;
+      if (range.stream() != withdrawn.stream()
+          || range.firstSequence() < withdrawn.firstSequence()
+          || range.firstSequence() >= next) {
+        waiting.add(request);
+      } else if (next <= range.lastSequence()) {
+        waiting.add(
+            new Request(
+                new StreamRange(range.stream(), next, range.lastSequence()),
+                Math.max(next, request.nextSequence()),
+                request.requestedAt(),
+                request.onGranted()));
+      }
+    }
+  }
+
   /** Returns whether a custody record covers any message of the batch at {@code location}. */
   public boolean hasRecord(BatchLocation location) {
     return ranges.intersects(location.stream(), location.firstSequence(), location.lastSequence());

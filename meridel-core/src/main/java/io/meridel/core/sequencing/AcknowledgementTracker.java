@@ -23,6 +23,8 @@ import java.util.function.Consumer;
 /** Acknowledges a stream's batches, in order, once two custodians have each synced them. */
 final class AcknowledgementTracker {
   private static final long EXTRA_CUSTODIAN_DELAY = 100 * MILLISECOND;
+  private static final long MAX_EXTRA_CUSTODIAN_DELAY = 400 * MILLISECOND;
+  private static final int LATENCY_SAMPLE_COUNT = 32;
 
   private record SealedBatch(
       BatchHeader header,
@@ -45,8 +47,10 @@ final class AcknowledgementTracker {
   private final Set<Long> askedServers = new LinkedHashSet<>();
   private long acknowledgedSequence;
   private final Map<Long, Long> epochByServer = new HashMap<>();
+  private final Map<Long, Long> requestedByServer = new TreeMap<>();
   private long byteCount;
   private long askedAt;
+  private long typicalLatency;
   private long progressAt;
 
   AcknowledgementTracker(
@@ -125,6 +129,8 @@ final class AcknowledgementTracker {
     long delay =
         EXTRA_CUSTODIAN_DELAY
             + (links.getLiveSitePeers().isEmpty() ? 2 * links.getMaxRoundTrip() : 0);
+    // While every batch is slow, the site is overloaded and more custodians only use more space.
+    delay = Math.max(delay, Math.min(MAX_EXTRA_CUSTODIAN_DELAY, 2 * typicalLatency));
     if (context.getAge(Math.max(oldest.sealedAt(), askedAt)) < delay) {
       return;
     }
@@ -144,6 +150,7 @@ final class AcknowledgementTracker {
     StreamRange range =
         new StreamRange(stream, oldest.header().firstSequence(), batches.getLast().lastSequence());
     for (long server : servers) {
+      requestedByServer.put(server, range.lastSequence());
       Peer peer = links.find(server);
       if (peer != null) {
         peer.send(
@@ -165,6 +172,29 @@ final class AcknowledgementTracker {
     }
   }
 
+  /**
+   * Lets the servers that were asked in vain release the batch, or a slow site would keep many
+   * copies. A leaving custodian may have handed the batch over to one of them.
+   */
+  private void withdrawRequests(SealedBatch batch, List<Long> storedOn) {
+    long firstSequence = batch.header().firstSequence();
+    requestedByServer.values().removeIf(lastSequence -> lastSequence < firstSequence);
+    if (requestedByServer.isEmpty() || storedOn.stream().anyMatch(links::isLeaving)) {
+      return;
+    }
+    for (long server : requestedByServer.keySet()) {
+      Peer peer = links.find(server);
+      if (storedOn.contains(server)) {
+        continue;
+      }
+      if (peer != null) {
+        peer.send(new PeerFrame.CustodyWithdrawal(stream, firstSequence, batch.lastSequence()));
+      } else if (server == context.getSelfId()) {
+        custody.withdraw(new StreamRange(stream, firstSequence, batch.lastSequence()));
+      }
+    }
+  }
+
   private void acknowledgeReady() {
     while (!batches.isEmpty()) {
       SealedBatch batch = batches.element();
@@ -175,9 +205,13 @@ final class AcknowledgementTracker {
       batches.remove();
       byteCount -= batch.length();
       acknowledgedSequence = batch.lastSequence();
+      typicalLatency +=
+          (Math.min(context.getAge(batch.sealedAt()), MAX_EXTRA_CUSTODIAN_DELAY) - typicalLatency)
+              / LATENCY_SAMPLE_COUNT;
       progressAt = context.getNow();
       askedServers.clear();
       List<Long> storedOn = List.copyOf(holders.subList(0, 2));
+      withdrawRequests(batch, storedOn);
       long sequence = batch.header().firstSequence();
       for (int index = 0; index < batch.callbacks().size(); index++) {
         batch

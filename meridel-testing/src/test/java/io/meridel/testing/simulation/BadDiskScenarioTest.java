@@ -165,7 +165,7 @@ class BadDiskScenarioTest {
    */
   private static long countDeliveriesBesideDamagedCopy(Set<Rule> disabledRules) {
     Settings settings = Settings.createUniform(1, 2).limitBudget(BUDGET_BYTES);
-    settings.checkpointRecordCount = 1;
+    settings.checkpointRecordCount = 3;
     settings.disabledRules = disabledRules;
     Scenario scenario = new Scenario(settings);
     SimulatedServer damaged = scenario.getServer("site1-1");
@@ -180,7 +180,7 @@ class BadDiskScenarioTest {
     Runnable heal = scenario.isolate(List.of(damaged));
     resumeDisk.run();
     resumeOtherDisk.run();
-    scenario.runFor(SECOND / 5);
+    scenario.runFor(5 * SECOND / 2);
     scenario.network.dropFrames((_, frame) -> frame.getAttachment() != null);
     damaged.kill();
     for (String segment : listFiles(damaged, ".segment")) {

@@ -21,8 +21,8 @@ class DisabledRuleTest {
   private static final int MAX_SEED = 5000;
 
   /**
-   * A new rule is covered by default. The excluded ones have scripts below, except the last two,
-   * which need rosters that differ and a damaged disk.
+   * A new rule is covered by default. The excluded ones have scripts, below or in the scenarios of
+   * their subject.
    */
   @ParameterizedTest
   @EnumSource(

@@ -269,6 +269,14 @@ public sealed interface PeerFrame {
   record BaselinePage(long requestId, byte[] statePart, List<BaselineMark> marks)
       implements PeerFrame {}
 
+  /**
+   * Two other servers acknowledged the range, so the sequencer withdraws its {@link
+   * CustodyRequest}.
+   */
+  @Tag(36)
+  record CustodyWithdrawal(long stream, long firstSequence, long lastSequence)
+      implements PeerFrame {}
+
   /** The highest sequence number of a producer that a baseline covers. */
   record BaselineMark(ProducerId producer, long sequence) {}
 
