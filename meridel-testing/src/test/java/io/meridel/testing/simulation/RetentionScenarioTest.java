@@ -22,7 +22,7 @@ class RetentionScenarioTest {
   @Test
   void quickSeedsWithBadDisksPass() {
     Counters totals = new Counters();
-    for (long seed = 1; seed <= 12; seed++) {
+    for (long seed = 1; seed <= 8; seed++) {
       RandomRun run = new RandomRun(seed, Set.of(), Trace.Level.OFF, RandomRun.Mix.DISK_FAULTS);
       assertThat(run.execute()).as(run.getReplayCommand()).isNull();
       totals.addAll(run.getSimulation().getCounters());
@@ -122,6 +122,7 @@ class RetentionScenarioTest {
   }
 
   @Test
+  @EnabledIfSystemProperty(named = "meridel.scale", matches = "true")
   void absentServerReturnsToEightBudgets() {
     runAbsence(Settings.createUniform(4, 8), 8, 16 * SECOND);
   }

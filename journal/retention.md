@@ -1,0 +1,49 @@
+# Trimming, release and baselines
+
+**Problem.** The log must stay within its budget while a server is away for days, and a server with an empty disk must be
+able to start after the beginning of history is gone.
+
+## Decisions
+
+- **Trim only below a stable checkpoint.** Trimming at the stable frontier itself would need producer marks as of exactly
+  that frontier, which no server has. A checkpoint has them, so custodians keep the small gap between the baseline and
+  the stable frontier. Up to 12 checkpoints wait to become the baseline.
+- **Stage a peer's marks in the journal.** Marks first and frontier later lets a crash leave marks ahead, which drops
+  messages as duplicates. Frontier first needs the same peer to come back. Staged pages and one commit record need neither.
+- **Counts after an adoption come from the marks.** The union of two concurrent frontiers has no known count, but producers
+  skip no numbers, so the growth of the marks is the number of new messages.
+- **No disk id in pings.** It would not show a restored backup. The sequencer forgets a server's copies whenever its link
+  fails or it restarts, and a stability report replaces the previous one even if it is lower.
+- **A full file system trims nothing.** Trimming would let another program erase the replay history.
+
+## What the seeds found
+
+`bin/simulate --disk-faults` uses 2 MiB budgets, traffic of several budgets, wipes, backups, damage and full disks. The
+first version failed 35 of 74 seeds; later ones 26, 17, 19 and 5 of 200, and then 1 of 800. The changes were not
+measured one by one.
+
+| Finding | Change |
+|---|---|
+| Files exceeded the budget by up to 14%: compaction wrote into space whose deletion was only queued | The log counts queued deletions, and deletes files kept for reuse earlier. Two attempts to bound this from outside the log failed. |
+| The reserve cancelled a transfer for each batch that came before its dependency | Such batches wait in memory, up to 64 MiB |
+| Both sides stayed full after a heal. A server with room could keep naming a full peer as custodian. | Pings carry the room, and admission follows the best peer's |
+| A batch could be larger than the reserve | Batches are at most 1/128 of the budget |
+| Keeping the 7 oldest checkpoints and the newest left none that partial stability could reach | They are thinned evenly |
+| A subscription that waited for its cursor pinned the whole log of a server that was catching up | It pins only what its cursor does not cover, and only progress counts as activity |
+| A site of one server chose a remote custodian for each batch, so catch-up searched for each batch | Remote custodians stay for a chunk |
+| A member that had left stayed in its group after an adoption | Joins keep their stream position |
+| Seed 727 lost a predecessor of acknowledged messages with one wiped disk. A server with a stalled disk had appended the delivery of a batch with one copy, and its next batch depended on it. | Dependencies are durable deliveries only |
+| With a checkpoint after every record, the open segment's index filled the budget | Retention asks for none until 1/256 of the budget is appended |
+
+Third-copy chunks of 2,048 messages put 10 MB of 30 KB messages on one server; the chunk length now follows the mean
+message size.
+
+## Real processes
+
+Three servers with 256 MiB each took 10.3 million messages of 2 KB at up to 159,000 msg/s with no refusal.
+
+The first two runs of 48 servers with one absent, closed loop on an overloaded machine, were refused. In the first, servers
+outside the absent one's site had 34 to 48 MiB pinned where the formula gives about 17. The suspected cause is that every
+acknowledgement took over 100 ms, so that each batch got extra custodians. Servers with 15 to 24 MiB pinned also counted as
+full, because they had found no room for 3 s. The sequencer now withdraws requests that were not needed and waits longer
+when all batches are slow, and the 3 s rule applies only to a log that is mostly pinned.
