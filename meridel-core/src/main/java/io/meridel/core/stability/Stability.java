@@ -148,7 +148,10 @@ public final class Stability implements Backbone.Listener {
     }
     updateBlockers(own);
     PeerFrame frame = new PeerFrame.Stable(stable, blockers);
-    links.getLiveSitePeers().forEach(peer -> exchange.sendIfChanged(peer, frame));
+    // A full leader may lack the opening frontiers that it needs to compare this cell's report.
+    links.getLivePeers().stream()
+        .filter(peer -> peer.isLocal() || peer.getState().freePermille() == 0)
+        .forEach(peer -> exchange.sendIfChanged(peer, frame));
   }
 
   private void announceMinimum(PeerFrame.Summary own) {
