@@ -47,3 +47,16 @@ outside the absent one's site had 34 to 48 MiB pinned where the formula gives ab
 acknowledgement took over 100 ms, so that each batch got extra custodians. Servers with 15 to 24 MiB pinned also counted as
 full, because they had found no room for 3 s. The sequencer now withdraws requests that were not needed and waits longer
 when all batches are slow, and the 3 s rule applies only to a log that is mostly pinned.
+
+A third run, at a load average of up to 213, was refused earlier, so it does not show whether those changes help. The sites
+had fallen into separate views, and each server held 11,000 to 16,000 undelivered messages, 22 to 32 MiB, although transfer
+should run at most a quarter of the budget ahead of delivery. Not tried: admitting a batch that cannot be delivered only
+while the pinned bytes are below half of the budget, since it can wait in memory like one that meets the reserve.
+
+## Open seeds
+
+After the change to dependencies, 10 of about 1,000 seeds failed. Four exceeded the budget by 0.06% to 2.5%; the cause is not
+found. In two, a full leader could not receive a new stream's first batch, so it could not expand the other cells' reports
+and never trimmed; leaders now send the stable frontier to full servers of other sites, which was not checked against those
+seeds. Four did not converge after a damaged segment and are not explained. In one of them the only copy of an
+unacknowledged batch was damaged while its sequencer was running.
