@@ -56,7 +56,8 @@ final class InboundRoute {
       writer.append(
           new Submission(
               forward.run(), forward.controlRecords(), forward.block(), this::addReceipt),
-          dependencies);
+          dependencies,
+          epoch);
       forward.block().release();
     }
   }
@@ -72,6 +73,7 @@ final class InboundRoute {
 
   void close() {
     closed = true;
+    writer.discardRoute(epoch);
     waiting.forEach(forward -> forward.block().release());
     waiting.clear();
   }

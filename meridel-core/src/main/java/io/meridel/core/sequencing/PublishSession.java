@@ -7,6 +7,7 @@ import io.meridel.core.Rule;
 import io.meridel.core.runtime.Context;
 import io.meridel.wire.ControlRecord;
 import io.meridel.wire.Frontier;
+import io.meridel.wire.Ids;
 import io.meridel.wire.ProducerId;
 import io.meridel.wire.ProducerRun;
 import io.meridel.wire.RefusalReason;
@@ -141,7 +142,9 @@ final class PublishSession implements Publisher {
       } else if (sideWriter != null) {
         sideToken = sideToken.join(entry.token());
         sideWriter.append(
-            createSubmission(), admission.getDependencies().join(sideToken).join(lastStoredToken));
+            createSubmission(),
+            admission.getDependencies().join(sideToken).join(lastStoredToken),
+            Ids.NONE);
       } else if (isShareable(entry.token())) {
         if (!publishing.getRouter().isOpen() || !isImplicitPastDurable(entry)) {
           break;

@@ -22,13 +22,19 @@ import org.jspecify.annotations.Nullable;
 final class Router {
   private static final long PROGRESS_TIMEOUT = 300 * MILLISECOND;
 
+  /** Closed sessions leave their runs in the route, so the limits on sessions do not bound it. */
+  private static final long MAX_OUTSTANDING_BYTES = 64 << 20;
+
+  private record Outstanding(int byteCount, Consumer<Submission.Receipt> onStored) {}
+
   private final Context context;
   private final Links links;
   private final Admission admission;
   private final Sequencer sequencer;
   private final SequencerSelector selector;
   private final Runnable onFailure;
-  private final ArrayDeque<Consumer<Submission.Receipt>> outstanding = new ArrayDeque<>();
+  private final ArrayDeque<Outstanding> outstanding = new ArrayDeque<>();
+  private long outstandingBytes;
   private long target;
   private @Nullable Peer remote;
   private @Nullable StreamWriter local;
@@ -57,14 +63,15 @@ final class Router {
 
   /** Returns whether runs may be submitted now. */
   boolean isOpen() {
-    return !draining;
+    return !draining && outstandingBytes < MAX_OUTSTANDING_BYTES;
   }
 
   void submit(Submission submission, Frontier dependencies) {
     if (outstanding.isEmpty()) {
       progressAt = context.getNow();
     }
-    outstanding.add(submission.onStored());
+    outstanding.add(new Outstanding(submission.block().size(), submission.onStored()));
+    outstandingBytes += submission.block().size();
     if (remote != null) {
       Frontier changed = dependencies.equals(sentDependencies) ? Frontier.EMPTY : dependencies;
       sentDependencies = dependencies;
@@ -89,7 +96,8 @@ final class Router {
                   complete(receipt);
                 }
               }),
-          dependencies);
+          dependencies,
+          epoch);
     }
   }
 
@@ -141,7 +149,9 @@ final class Router {
   private void complete(Submission.Receipt receipt) {
     progressAt = context.getNow();
     failureCount = 0;
-    outstanding.remove().accept(receipt);
+    Outstanding run = outstanding.remove();
+    outstandingBytes -= run.byteCount();
+    run.onStored().accept(receipt);
     if (draining && outstanding.isEmpty()) {
       connect(selector.select());
     }
@@ -157,6 +167,10 @@ final class Router {
     }
     boolean resubmit = !outstanding.isEmpty();
     outstanding.clear();
+    outstandingBytes = 0;
+    if (local != null) {
+      local.discardRoute(epoch);
+    }
     connect(selector.select());
     if (resubmit) {
       context.logDebug("resending unacknowledged runs to sequencer " + Ids.format(target));

@@ -30,7 +30,7 @@ final class StreamWriter {
   private static final long ABANDON_TIMEOUT = 3 * SECOND;
   private static final int MAX_IDLE_DEPENDENCIES = 8;
 
-  private record Pending(Submission submission, Frontier dependencies) {}
+  private record Pending(Submission submission, Frontier dependencies, long routeEpoch) {}
 
   private final Sequencer.Services services;
   private final Context context;
@@ -76,11 +76,24 @@ final class StreamWriter {
   }
 
   /** Queues a run that depends on the causally closed frontier {@code runDependencies}. */
-  void append(Submission submission, Frontier runDependencies) {
+  void append(Submission submission, Frontier runDependencies, long routeEpoch) {
     if (!closed) {
       submission.block().retain();
-      pending.add(new Pending(submission, runDependencies));
+      pending.add(new Pending(submission, runDependencies, routeEpoch));
       pendingBytes += submission.block().size();
+    }
+  }
+
+  /** Drops the unsealed runs of a route that has failed, since their sessions submit them again. */
+  void discardRoute(long routeEpoch) {
+    for (int remaining = pending.size(); remaining > 0; remaining--) {
+      Pending entry = pending.remove();
+      if (entry.routeEpoch() == routeEpoch) {
+        pendingBytes -= entry.submission().block().size();
+        entry.submission().block().release();
+      } else {
+        pending.add(entry);
+      }
     }
   }
 

@@ -5,6 +5,7 @@ import static io.meridel.testing.simulation.EventQueue.SECOND;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import java.util.List;
+import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.EnumSource;
@@ -128,6 +129,30 @@ class DurabilityScenarioTest {
     }
     resume.run();
     scenario.finish();
+  }
+
+  /** Nothing can be acknowledged, and each reconnection leaves a window of runs at the server. */
+  @ParameterizedTest
+  @ValueSource(strings = {"site1-1", "site1-2"})
+  void resendsOfClosedSessionsDoNotAccumulate(String serverName) {
+    Scenario pair = new Scenario(1, 2);
+    SimulatedServer server = pair.getServer(serverName);
+    pair.getServer("site1-2").stallDisk();
+    List<SimulatedClient> clients =
+        Stream.generate(() -> pair.simulation.addClient(server)).limit(4).toList();
+    clients.forEach(client -> client.publish(1, 1_000_000));
+
+    for (int round = 0; round < 60; round++) {
+      pair.runFor(500 * MILLISECOND);
+      clients.forEach(client -> client.moveTo(server));
+    }
+
+    // The clients have sent 240 MB. A route holds 64 MiB, and a writer 32 MiB of sealed batches.
+    for (SimulatedServer holder : pair.simulation.getServers()) {
+      assertThat(holder.countLiveBytes().values().stream().mapToLong(Long::longValue).sum())
+          .as("bytes at %s", holder)
+          .isLessThan(112 << 20);
+    }
   }
 
   @Test
