@@ -38,6 +38,7 @@ class NetworkFaultTest {
     LocalCluster cluster = harness.start(siteCount, serversPerSite);
     Workload workload = harness.startWorkload();
     LatencyWindow window = harness.expectPromisedLatency("partial cut", harness.getAllSites());
+    harness.publishBurst();
     cluster.changeNetwork(
         isOneWay
             ? network -> network.cutOneWay(first, second)
@@ -96,7 +97,9 @@ class NetworkFaultTest {
     Workload workload = harness.startWorkload();
     for (String isolated : List.of("site1", "site2-1")) {
       for (int millis : List.of(50, 250, 700, 3_000)) {
+        harness.publishBurst();
         cluster.changeNetwork(network -> network.cut(isolated, "site2"));
+        harness.publishBurst();
         keepFaultFor(Duration.ofMillis(millis));
         cluster.changeNetwork(NetworkFaults::healAll);
         workload.waitForProgress(harness.getAllSites());

@@ -24,19 +24,23 @@ class PartitionTest {
     LocalCluster cluster = harness.start(3, 3);
     Workload workload = harness.startWorkload();
 
+    harness.publishBurst();
     cluster.changeNetwork(network -> network.cut("site1", "site2,site3"));
     workload.waitForProgress("site1");
     workload.waitForProgress("site2,site3");
+    harness.publishBurst();
     cluster.killServers("site1-1,site2-2");
     workload.waitForProgress("site1-2,site1-3");
     workload.waitForProgress("site2-1,site2-3,site3");
     cluster.startServers("site1-1,site2-2");
     workload.waitForProgress("site1");
+    harness.publishBurst();
     cluster.killServers("site3");
     cluster.startServers("site3");
     workload.waitForProgress("site2,site3");
 
     cluster.changeNetwork(NetworkFaults::healAll);
+    harness.publishBurst();
     cluster.killServers("site1-2");
     cluster.startServers("site1-2");
     workload.waitForProgress(harness.getAllSites());

@@ -56,6 +56,7 @@ public final class ProcessCluster implements AfterEachCallback {
   /** The {@code logBudget} of each server in a long run. */
   static final String LONG_RUN_LOG_BUDGET = System.getProperty("meridel.log-budget", "1GiB");
 
+  private static final int BURST_MESSAGES_PER_APP = 10;
   private static final Duration WARM_UP_DURATION = Duration.ofSeconds(5);
 
   private final List<MeridelClient> clients = new ArrayList<>();
@@ -95,6 +96,16 @@ public final class ProcessCluster implements AfterEachCallback {
     }
     workload.waitForProgress(getAllSites());
     return workload;
+  }
+
+  /**
+   * Publishes at every server without waiting for outcomes, so that a fault hits messages in flight
+   * even at the low rate of a small machine.
+   */
+  public void publishBurst() {
+    for (int index = 0; index < BURST_MESSAGES_PER_APP; index++) {
+      cluster.getTopology().getServers().forEach(server -> workload.getApp(server).publishHold());
+    }
   }
 
   public String getAllSites() {
@@ -193,6 +204,7 @@ public final class ProcessCluster implements AfterEachCallback {
   public LatencyWindow openFaultWindow(String windowName, String faultyServer) {
     LatencyWindow window = expectPromisedLatency(windowName, getServersExcept(faultyServer));
     workload.waitForProgress(getAllSites());
+    publishBurst();
     return window;
   }
 
