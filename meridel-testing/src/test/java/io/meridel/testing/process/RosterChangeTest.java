@@ -4,6 +4,7 @@ import static io.meridel.testing.process.ProcessCluster.TIMEOUT;
 import static io.meridel.testing.process.ProcessCluster.waitUntil;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import com.fasterxml.jackson.databind.JsonNode;
 import io.meridel.cli.dev.LocalCluster;
 import io.meridel.cli.dev.proxy.NetworkFaults;
 import io.meridel.cli.workload.Workload;
@@ -16,9 +17,12 @@ import io.meridel.wire.client.LostRange;
 import io.meridel.wire.client.Token;
 import java.io.IOException;
 import java.nio.charset.StandardCharsets;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CopyOnWriteArrayList;
+import java.util.regex.Matcher;
+import java.util.regex.Pattern;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.extension.RegisterExtension;
 
@@ -117,10 +121,11 @@ class RosterChangeTest {
     assertThat(operator.runRefused("site2-1", declaration))
         .contains("site1-1, site1-2 did not answer");
     operator.run("site2-1", "roster retire site1-1,site1-2 --force");
-    assertThat(operator.run("site2-1", declaration)).contains("declared stream");
-    waitUntil(
-        "the release follows the loss",
-        () -> filteredEvents.equals(List.of("lost 1..1", "release")));
+    List<String> expectedEvents = declareAwaitedRangesLost(operator);
+    assertThat(expectedEvents).isNotEmpty();
+    expectedEvents.add("release");
+    waitUntil("the release is delivered", () -> filteredEvents.contains("release"));
+    assertThat(filteredEvents).isEqualTo(expectedEvents);
 
     operator.restart("site2");
     String lines =
@@ -136,7 +141,10 @@ class RosterChangeTest {
                 .toArray());
     assertThat(Operator.parseLines(lines))
         .map(line -> line.path("type").asText())
-        .containsExactly("lost", "message");
+        .isEqualTo(
+            expectedEvents.stream()
+                .map(event -> event.equals("release") ? "message" : "lost")
+                .toList());
     List<String> events = subscribe("site2-1", new SubscriptionOptions());
     waitUntil("the history has the loss", () -> events.equals(filteredEvents));
     operator.waitForStatus(
@@ -146,6 +154,38 @@ class RosterChangeTest {
             status.path("deliveredCount").asLong() == 1
                 && status.path("stableCount").asLong() == 1);
     assertThat(operator.runRefused("site2-1", declaration)).contains("waits for no message");
+  }
+
+  /**
+   * Declares each range that site2 waits for, and returns the events that subscribers must get. A
+   * hold that was resent after a timeout has several copies, in one stream or in several.
+   */
+  private static List<String> declareAwaitedRangesLost(Operator operator) {
+    List<String> events = new ArrayList<>();
+    while (true) {
+      List<String> awaitedIds = listAwaitedIds(operator.cluster().fetchStatus("site2-1"));
+      if (awaitedIds.isEmpty()) {
+        return events;
+      }
+      String id = awaitedIds.getFirst();
+      String output = operator.run("site2-1", "log declare-lost " + id);
+      Matcher range = Pattern.compile("declared stream \\w+:(1\\.\\.\\d+)").matcher(output);
+      assertThat(range.find()).as(output).isTrue();
+      events.add("lost " + range.group(1));
+      operator.waitForStatus(
+          "site2",
+          id + " is passed over",
+          status -> status.has("held") && !listAwaitedIds(status).contains(id));
+    }
+  }
+
+  private static List<String> listAwaitedIds(JsonNode status) {
+    return status
+        .required("held")
+        .valueStream()
+        .filter(entry -> entry.path("reason").asText().matches("lost|partition"))
+        .map(entry -> entry.path("waitingFor").asText())
+        .toList();
   }
 
   private List<String> subscribe(String server, SubscriptionOptions options) {
