@@ -39,6 +39,7 @@ public final class MeridelDriver implements Driver, AutoCloseable {
   private final List<LoadPlan.Server> servers;
   private final Function<List<String>, ClientOptions> optionsFactory;
   private final Mode mode;
+  private final Supplier<SubscriptionOptions> subscriptionFactory;
   private final Map<Integer, MeridelClient> statusClients = new ConcurrentHashMap<>();
 
   /** {@code optionsFactory} creates the options for a list of addresses. */
@@ -46,6 +47,19 @@ public final class MeridelDriver implements Driver, AutoCloseable {
       List<LoadPlan.Server> servers,
       Function<List<String>, ClientOptions> optionsFactory,
       Mode mode) {
+    this(servers, optionsFactory, mode, () -> new SubscriptionOptions().startAtLatest());
+  }
+
+  /**
+   * {@code subscriptionFactory} creates the options of a server's subscriber, once that is
+   * connected. A checkpoint's cursor overrides their start.
+   */
+  public MeridelDriver(
+      List<LoadPlan.Server> servers,
+      Function<List<String>, ClientOptions> optionsFactory,
+      Mode mode,
+      Supplier<SubscriptionOptions> subscriptionFactory) {
+    this.subscriptionFactory = subscriptionFactory;
     this.servers = servers;
     this.optionsFactory = optionsFactory;
     this.mode = mode;
@@ -90,14 +104,12 @@ public final class MeridelDriver implements Driver, AutoCloseable {
   @Override
   public Resource subscribe(
       int serverIndex, @Nullable String cursor, Supplier<Receiver> receivers) {
-    SubscriptionOptions options = new SubscriptionOptions();
-    if (cursor != null) {
-      options.startAfter(Token.parse(cursor));
-    } else if (mode != Mode.FAULT_TOLERANT) {
-      options.startAtLatest();
-    }
     MeridelClient client = MeridelClient.connect(createOptions(serverIndex));
     try {
+      SubscriptionOptions options = subscriptionFactory.get();
+      if (cursor != null) {
+        options.startAfter(Token.parse(cursor));
+      }
       openSubscription(client, options, receivers.get());
     } catch (MeridelException e) {
       client.close();
@@ -150,14 +162,11 @@ public final class MeridelDriver implements Driver, AutoCloseable {
 
   /** How clients are connected. */
   public enum Mode {
-    /** Each client stays with one server, and subscriptions start at the latest message. */
+    /** Each client stays with one server. */
     THROUGHPUT,
     /** As {@link #THROUGHPUT}, on virtual threads. */
     MANY_CONNECTIONS,
-    /**
-     * Publishers fail over inside their site. Subscriptions start at the earliest message, so that
-     * a process that starts late misses nothing.
-     */
+    /** Publishers fail over inside their site. */
     FAULT_TOLERANT;
 
     public static Mode selectFor(LoadPlan plan) {

@@ -173,13 +173,15 @@ public final class NodeLoop implements Executor, AutoCloseable {
   private long runCycle(Node node) {
     lastCycleMicros = getUptimeMicros();
     cycleCount++;
+    // Counted before the clock is read, so that no task runs with a time before its arrival. A
+    // ping that did would give a round trip that is too short, and later ones would seem queued.
+    int taskCount = Math.min(tasks.size(), MAX_TASKS_PER_CYCLE);
     node.setTime(getMonotonicMicros(), System.currentTimeMillis());
     Runnable task;
-    int count = 0;
-    for (; count < MAX_TASKS_PER_CYCLE && (task = tasks.poll()) != null; count++) {
+    for (int count = 0; count < taskCount && (task = tasks.poll()) != null; count++) {
       task.run();
     }
-    backlogged = count == MAX_TASKS_PER_CYCLE;
+    backlogged = taskCount == MAX_TASKS_PER_CYCLE;
     long deadlineMicros = node.runCycle();
     cycleHooks.forEach(Runnable::run);
     return deadlineMicros;

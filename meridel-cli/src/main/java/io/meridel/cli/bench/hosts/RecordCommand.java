@@ -8,6 +8,7 @@ import io.meridel.cli.bench.WorkloadOptions;
 import io.meridel.cli.bench.load.AgentRecord;
 import io.meridel.cli.bench.load.LoadPlan;
 import io.meridel.client.ClientOptions;
+import io.meridel.client.SubscriptionOptions;
 import io.meridel.server.config.ClusterConfig;
 import java.io.IOException;
 import java.nio.file.Files;
@@ -34,6 +35,9 @@ import picocli.CommandLine.Option;
     })
 final class RecordCommand implements Callable<Integer> {
   private static final Pattern SPLIT_SYNTAX = Pattern.compile("([^-:]+)-([^-:]+):(.+)");
+
+  /** Covers the subscription's round trip and the differences between the hosts' clocks. */
+  private static final int MIN_SECONDS_TO_SKIP_HISTORY = 2;
 
   @Mixin HostOptions hostOptions;
   @Mixin WorkloadOptions workloadOptions;
@@ -104,6 +108,11 @@ final class RecordCommand implements Callable<Integer> {
           "A planned partition, such as 30s-90s:site1,site2, timed from --start. Messages across it count as held. Repeatable.")
   List<String> splits = new ArrayList<>();
 
+  @Option(
+      names = "--views",
+      description = "This host's subscribers ask for views, so they wait during view changes.")
+  boolean withViews;
+
   @Override
   public Integer call() throws IOException, InterruptedException, ExecutionException {
     ClusterConfig config = ClusterConfig.read(hostOptions.configFile);
@@ -129,7 +138,8 @@ final class RecordCommand implements Callable<Integer> {
             plan.servers(),
             addresses ->
                 credentials.applyTo(new ClientOptions(addresses).setConnectTimeout(connectTimeout)),
-            MeridelDriver.Mode.FAULT_TOLERANT)) {
+            MeridelDriver.Mode.FAULT_TOLERANT,
+ this::createSubscriptionOptions)) {
       HostRecorder.recordRun(new HostRecord(plan, startEpochSecond, false, agents), driver, file);
     }
     return 0;
@@ -157,6 +167,13 @@ final class RecordCommand implements Callable<Integer> {
             .toList();
     sides.forEach(side -> LoadPlan.requireKnownNames(servers, side));
     return new LoadPlan.Split(startSecond, endSecond, sides);
+  }
+
+  /** Skips the history of earlier runs, unless a message of this run may already be delivered. */
+  private SubscriptionOptions createSubscriptionOptions() {
+    SubscriptionOptions options = new SubscriptionOptions().setWithViews(withViews);
+    long secondsUntilStart = startEpochSecond - Instant.now().getEpochSecond();
+    return secondsUntilStart > MIN_SECONDS_TO_SKIP_HISTORY ? options.startAtLatest() : options;
   }
 
   private LoadPlan createPlan(ClusterConfig config) {
