@@ -25,6 +25,8 @@ final class StreamWriter {
   private static final long MAX_UNACKNOWLEDGED_BYTES = 32 << 20;
   private static final long MAX_UNSYNCED_BYTES = 128 << 20;
   private static final long SEAL_INTERVAL_PER_SERVER = 50;
+  private static final long SEAL_INTERVAL_PER_REMOTE_STREAM = 3 * MILLISECOND;
+  private static final long ACTIVITY_SAMPLE_INTERVAL = 250 * MILLISECOND;
   private static final long MIN_SEAL_INTERVAL = 2 * MILLISECOND;
   private static final long MAX_SEAL_INTERVAL = 40 * MILLISECOND;
   private static final long ABANDON_TIMEOUT = 3 * SECOND;
@@ -47,6 +49,9 @@ final class StreamWriter {
   private Frontier dependencies = Frontier.EMPTY;
   private Frontier sampledDependencies = Frontier.EMPTY;
   private long nextSampleAt;
+  private Frontier activitySample = Frontier.EMPTY;
+  private long activitySampledAt;
+  private int activeRemoteStreamCount;
   private boolean rollDue;
   private long sealedAt;
   private long timestampMillis;
@@ -97,15 +102,9 @@ final class StreamWriter {
     }
   }
 
-  /**
-   * Seals full batches, and a partial one at most once in an interval that grows with the roster.
-   */
+  /** Seals full batches, and a partial one at most once in the seal interval. */
   void runCycle() {
-    long interval =
-        Math.clamp(
-            services.roster().getMembers().size() * SEAL_INTERVAL_PER_SERVER,
-            MIN_SEAL_INTERVAL,
-            MAX_SEAL_INTERVAL);
+    long interval = computeSealInterval();
     Log log = context.getLog();
     // No server can release an unacknowledged batch, so the last ones of a dead stream must fit a
     // reserve.
@@ -149,6 +148,9 @@ final class StreamWriter {
               + ": no two servers have stored its next batch in 3 s");
       close();
     }
+    if (context.getAge(activitySampledAt) >= ACTIVITY_SAMPLE_INTERVAL) {
+      sampleActivity();
+    }
     if (context.getNow() >= nextSampleAt) {
       // Random intervals let one writer roll first, and its opening frontier relieves the others.
       nextSampleAt = context.getNow() + context.getRandom().nextLong(4 * SECOND, 12 * SECOND);
@@ -170,6 +172,31 @@ final class StreamWriter {
   /** A batch must fit into the replication reserve with space to spare. */
   private long getMaxBatchBytes() {
     return Math.min(MAX_BATCH_BYTES, services.budget().getShareBytes() / 4);
+  }
+
+  /**
+   * Each batch costs every server a frame, a sync and a delivery record, so the cluster's batch
+   * rate must not grow with its number of busy streams. See journal/first-runs-on-machines.md.
+   */
+  private long computeSealInterval() {
+    return Math.clamp(
+        Math.max(
+            services.roster().getMembers().size() * SEAL_INTERVAL_PER_SERVER,
+            activeRemoteStreamCount * SEAL_INTERVAL_PER_REMOTE_STREAM),
+        MIN_SEAL_INTERVAL,
+        MAX_SEAL_INTERVAL);
+  }
+
+  /** Counts the streams of other sites that have advanced since the previous sample. */
+  private void sampleActivity() {
+    String site = context.getSelf().site();
+    activeRemoteStreamCount =
+        dependencies
+            .subtract(activitySample)
+            .map((id, sequence) -> services.streams().get(id).getSite().equals(site) ? 0 : sequence)
+            .size();
+    activitySample = dependencies;
+    activitySampledAt = context.getNow();
   }
 
   private boolean isOwnDiskResponsive() {

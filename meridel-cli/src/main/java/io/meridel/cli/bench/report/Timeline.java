@@ -10,17 +10,17 @@ import java.util.Locale;
 public record Timeline(List<Point> points) {
   public void writeCsv(Path file) throws IOException {
     StringBuilder text =
-        new StringBuilder("second,scheduledCount,deliveredCount,liveP99Ms,backlogCount\n");
+        new StringBuilder("second,scheduledCount,deliveredCount,liveP99Ms,backlogCount,liveMaxMs\n");
     for (Point point : points) {
       text.append(
           String.format(
               Locale.ROOT,
-              "%d,%d,%d,%.3f,%d\n",
+              "%d,%d,%d,%.3f,%d,%.3f\n",
               point.second,
               point.scheduledCount,
               point.deliveredCount,
               point.liveP99Ms,
-              point.backlogCount));
+              point.backlogCount, point.liveMaxMs));
     }
     Files.writeString(file, text);
   }
@@ -32,5 +32,5 @@ public record Timeline(List<Point> points) {
    * @param backlogCount the messages that were due by the end of this second and had not arrived
    */
   public record Point(
-      int second, long scheduledCount, long deliveredCount, double liveP99Ms, long backlogCount) {}
+      int second, long scheduledCount, long deliveredCount, double liveP99Ms, long backlogCount, double liveMaxMs) {}
 }
