@@ -279,6 +279,7 @@ public final class Links {
         && peer.isResponsive()
         && state.ready()
         && !state.leaving()
+        && state.freePermille() > 0
         && state.syncDelayMillis() < 4 * SLOW_SYNC_MILLIS;
   }
 
@@ -295,6 +296,7 @@ public final class Links {
     retainIfAny(members, roster::contains);
     retainIfAny(members, server -> !isLeaving(server));
     retainIfAny(members, server -> getState(server).ready());
+    retainIfAny(members, server -> getState(server).freePermille() > 0);
     retainIfAny(members, server -> !getState(server).solitary());
     // A disk is slow only relative to the others, so that a busy site keeps its roles.
     int[] delays =

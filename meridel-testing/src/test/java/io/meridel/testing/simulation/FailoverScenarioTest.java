@@ -23,7 +23,8 @@ class FailoverScenarioTest {
     KILL,
     POWER_LOSS,
     PAUSE,
-    STALLED_DISK
+    STALLED_DISK,
+    FULL_DISK
   }
 
   enum Degradation {
@@ -64,6 +65,7 @@ class FailoverScenarioTest {
           }
           case PAUSE -> victim.pause();
           case STALLED_DISK -> victim.stallDisk();
+          case FULL_DISK -> victim.fillDisk();
         };
     scenario.runFor(4 * SECOND);
     end.run();

@@ -139,7 +139,7 @@ final class RecordCommand implements Callable<Integer> {
             addresses ->
                 credentials.applyTo(new ClientOptions(addresses).setConnectTimeout(connectTimeout)),
             MeridelDriver.Mode.FAULT_TOLERANT,
- this::createSubscriptionOptions)) {
+            this::createSubscriptionOptions)) {
       HostRecorder.recordRun(new HostRecord(plan, startEpochSecond, false, agents), driver, file);
     }
     return 0;

@@ -134,7 +134,8 @@ public final class Analysis {
               combineCounts(server -> server.countExpected(second, second + 1), Math::max),
               combineCounts(server -> server.countArrivals(second, second + 1), Math::min),
               computeWorstPercentileMs(second, second + 1, 99),
-              Arrays.stream(backlogCounts).max().orElseThrow(), computeWorstPercentileMs(second, second + 1, 100)));
+              Arrays.stream(backlogCounts).max().orElseThrow(),
+              computeWorstPercentileMs(second, second + 1, 100)));
     }
     return new Timeline(points);
   }

@@ -10,7 +10,8 @@ import java.util.Locale;
 public record Timeline(List<Point> points) {
   public void writeCsv(Path file) throws IOException {
     StringBuilder text =
-        new StringBuilder("second,scheduledCount,deliveredCount,liveP99Ms,backlogCount,liveMaxMs\n");
+        new StringBuilder(
+            "second,scheduledCount,deliveredCount,liveP99Ms,backlogCount,liveMaxMs\n");
     for (Point point : points) {
       text.append(
           String.format(
@@ -20,7 +21,8 @@ public record Timeline(List<Point> points) {
               point.scheduledCount,
               point.deliveredCount,
               point.liveP99Ms,
-              point.backlogCount, point.liveMaxMs));
+              point.backlogCount,
+              point.liveMaxMs));
     }
     Files.writeString(file, text);
   }
@@ -32,5 +34,10 @@ public record Timeline(List<Point> points) {
    * @param backlogCount the messages that were due by the end of this second and had not arrived
    */
   public record Point(
-      int second, long scheduledCount, long deliveredCount, double liveP99Ms, long backlogCount, double liveMaxMs) {}
+      int second,
+      long scheduledCount,
+      long deliveredCount,
+      double liveP99Ms,
+      long backlogCount,
+      double liveMaxMs) {}
 }
