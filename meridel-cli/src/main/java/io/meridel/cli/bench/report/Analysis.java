@@ -78,6 +78,11 @@ public final class Analysis {
     AgentRecord.Findings findings = checkPromises();
     long deliveredCount =
         combineCounts(server -> server.countReceived(startSecond, endSecond), Math::min);
+    long arrivedCount =
+        combineCounts(server -> server.countArrivals(startSecond, endSecond), Math::min);
+    // The counters run until the last arrival.
+    long processedCount =
+        combineCounts(server -> server.countArrivals(startSecond, Integer.MAX_VALUE), Math::min);
     long lastArrivalMicros = findMaximum(server -> server.record.received().lastArrivalMicros());
     long cpuMicros = records.stream().mapToLong(record -> record.counters().cpuMicros()).sum();
     return new Report(
@@ -85,6 +90,7 @@ public final class Analysis {
         plan.ratePerSecond(),
         endSecond - startSecond,
         deliveredCount / (Math.max(endSecond, lastArrivalMicros / 1e6) - startSecond),
+        (double) arrivedCount / (endSecond - startSecond),
         computeWorstPercentileMs(startSecond, endSecond, 50),
         worst.p99Ms(),
         worst.worstServer(),
@@ -98,7 +104,7 @@ public final class Analysis {
         held.getTotalCount(),
         Histograms.computePercentileMs(held, 0, 50),
         Histograms.computePercentileMs(held, 0, 99),
-        (double) cpuMicros / Math.max(1, deliveredCount),
+        (double) cpuMicros / Math.max(1, processedCount),
         Histograms.computePercentileMs(slip, 0, 99),
         slip.getMaxValue() / 1000.0,
         intervals,

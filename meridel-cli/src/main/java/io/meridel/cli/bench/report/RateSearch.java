@@ -56,7 +56,7 @@ public final class RateSearch {
       } else {
         failedRate = rate;
       }
-      rate = chooseNextRate(passedRate, failedRate, report.deliveredPerSecond());
+      rate = chooseNextRate(passedRate, failedRate, report.arrivedPerSecond());
     }
     Report best =
         trials.stream()
@@ -67,13 +67,13 @@ public final class RateSearch {
     return new Result(best, List.copyOf(trials), Double.isFinite(failedRate));
   }
 
-  private static double chooseNextRate(double passedRate, double failedRate, double deliveredRate) {
+  private static double chooseNextRate(double passedRate, double failedRate, double arrivalRate) {
     if (Double.isInfinite(failedRate)) {
       return passedRate * GROWTH_FACTOR;
     }
-    // What an overloaded trial delivered is near the capacity, which beats a blind reduction.
+    // The throughput of an overloaded trial is near the capacity, which beats a blind reduction.
     return passedRate == 0
-        ? Math.clamp(deliveredRate * 0.95, failedRate * 0.5, failedRate * 0.85)
+        ? Math.clamp(arrivalRate * 0.95, failedRate * 0.5, failedRate * 0.85)
         : Math.sqrt(passedRate * failedRate);
   }
 

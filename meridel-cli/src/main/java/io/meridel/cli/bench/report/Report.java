@@ -11,6 +11,9 @@ import java.util.Locale;
  *
  * @param deliveredPerSecond the messages that the slowest subscriber got, divided by the measured
  *     time up to its last arrival. In a filtered run, the sum over all subscribers.
+ * @param arrivedPerSecond the slowest subscriber's throughput in the measured time. Unlike {@code
+ *     deliveredPerSecond} it counts messages that were scheduled in the warm-up, which in an
+ *     overload can be all that arrive.
  * @param p50Ms the median over the measured time, at the worst server
  * @param p99Ms the highest p99 of any 10 s interval at any server, held messages excluded
  * @param missingCount the scheduled messages that did not arrive, at the worst server
@@ -23,6 +26,7 @@ public record Report(
     double offeredPerSecond,
     int durationSeconds,
     double deliveredPerSecond,
+    double arrivedPerSecond,
     double p50Ms,
     double p99Ms,
     String worstServer,
@@ -52,10 +56,11 @@ public record Report(
   public String formatSummary() {
     return String.format(
         Locale.ROOT,
-        "offered %,.0f msg/s for %d s: delivered %,.0f msg/s, p50 %.2f ms, p99 %.2f ms, server CPU %.2f us/msg, slip p99 %.2f ms, %d violations",
+        "offered %,.0f msg/s for %d s: delivered %,.0f msg/s, throughput %,.0f msg/s, p50 %.2f ms, p99 %.2f ms, server CPU %.2f us/msg, slip p99 %.2f ms, %d violations",
         offeredPerSecond,
         durationSeconds,
         deliveredPerSecond,
+        arrivedPerSecond,
         p50Ms,
         p99Ms,
         serverCpuMicrosPerMessage,

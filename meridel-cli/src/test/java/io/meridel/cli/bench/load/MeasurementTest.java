@@ -66,6 +66,7 @@ class MeasurementTest {
         rate,
         10,
         Math.min(rate, capacity),
+        Math.min(rate, capacity),
         1,
         rate > capacity ? 2000 : 5,
         "a-1",
