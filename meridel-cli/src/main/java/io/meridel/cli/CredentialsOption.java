@@ -3,6 +3,8 @@ package io.meridel.cli;
 import io.meridel.client.ClientOptions;
 import io.meridel.server.config.JsonFiles;
 import io.meridel.server.security.Credentials;
+import io.netty.buffer.ByteBufAllocator;
+import io.netty.handler.ssl.SslContext;
 import java.nio.file.Path;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Option;
@@ -22,9 +24,17 @@ public final class CredentialsOption {
     if (file == null || file.toString().isEmpty()) {
       return options;
     }
-    Credentials credentials = JsonFiles.read(file, Credentials.class);
+    return apply(JsonFiles.read(file, Credentials.class), options);
+  }
+
+  /**
+   * Adds TLS and the user of {@code credentials} to {@code options}, and returns {@code options}.
+   */
+  public static ClientOptions apply(Credentials credentials, ClientOptions options) {
+    SslContext context = credentials.createNativeSslContext();
     return options
-        .setSslContext(credentials.createSslContext())
+        .setSslEngineFactory(
+            (host, port) -> context.newEngine(ByteBufAllocator.DEFAULT, host, port))
         .setCredentials(credentials.user(), credentials.password());
   }
 }

@@ -13,7 +13,7 @@ import org.jspecify.annotations.Nullable;
 /** The settings of a client. {@link MeridelClient#connect(ClientOptions)} takes a copy. */
 public final class ClientOptions {
   final List<InetSocketAddress> servers;
-  @Nullable SSLContext sslContext;
+  @Nullable SslEngineFactory sslEngineFactory;
   String user = "";
   String password = "";
   @Nullable String producerName;
@@ -40,7 +40,7 @@ public final class ClientOptions {
 
   ClientOptions(ClientOptions source) {
     servers = source.servers;
-    sslContext = source.sslContext;
+    sslEngineFactory = source.sslEngineFactory;
     user = source.user;
     password = source.password;
     producerName = source.producerName;
@@ -55,7 +55,16 @@ public final class ClientOptions {
 
   /** Enables TLS. Each server's certificate must match the host in its address. */
   public ClientOptions setSslContext(SSLContext sslContext) {
-    this.sslContext = sslContext;
+    return setSslEngineFactory(sslContext::createSSLEngine);
+  }
+
+  /**
+   * Enables TLS with engines from another provider, such as Netty's BoringSSL. It is not the
+   * default because it needs a native library. Use it for a subscriber above about 500 MB/s, where
+   * the JDK's decryption becomes the limit (journal/tls.md).
+   */
+  public ClientOptions setSslEngineFactory(SslEngineFactory factory) {
+    sslEngineFactory = factory;
     return this;
   }
 

@@ -16,7 +16,6 @@ import java.util.concurrent.ConcurrentLinkedQueue;
 import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.concurrent.atomic.AtomicReference;
 import java.util.concurrent.locks.LockSupport;
-import javax.net.ssl.SSLContext;
 import org.jspecify.annotations.Nullable;
 
 /** The frames of one connection. One thread reads, one writes, and any thread may send or close. */
@@ -37,9 +36,11 @@ final class Connection {
 
   /** Connects and exchanges greetings. Throws {@link MeridelException} if the server declines. */
   ServerFrame.Welcome open(
-      InetSocketAddress address, @Nullable SSLContext sslContext, ClientFrame.Hello hello)
+      InetSocketAddress address,
+      @Nullable SslEngineFactory sslEngineFactory,
+      ClientFrame.Hello hello)
       throws IOException {
-    transport.connect(address, sslContext);
+    transport.connect(address, sslEngineFactory);
     transport.write(List.of(encodeFrame(hello, 0)));
     ServerFrame frame = decodeFrame(readFrame(ClientProtocol.MAX_HELLO_BYTES));
     if (frame instanceof ServerFrame.Welcome welcome) {

@@ -196,7 +196,7 @@ final class ConnectionManager {
             producer,
             options.user,
             options.password);
-    ServerFrame.Welcome greeting = attempt.open(address, options.sslContext, hello);
+    ServerFrame.Welcome greeting = attempt.open(address, options.sslEngineFactory, hello);
     welcome = greeting;
     setConnection(attempt, true);
     Thread writer =

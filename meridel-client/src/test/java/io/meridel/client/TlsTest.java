@@ -7,12 +7,25 @@ import io.meridel.wire.client.ClientFrame;
 import io.meridel.wire.client.ErrorCode;
 import io.meridel.wire.message.MessageBlock;
 import io.meridel.wire.message.MessageReader;
+import java.io.EOFException;
+import java.io.IOException;
+import java.net.InetAddress;
+import java.net.InetSocketAddress;
+import java.nio.ByteBuffer;
 import java.nio.file.Path;
 import java.security.KeyStore;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.List;
 import java.util.Random;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ExecutorService;
+import java.util.concurrent.Executors;
+import java.util.concurrent.Future;
 import javax.net.ssl.KeyManagerFactory;
 import javax.net.ssl.SSLContext;
+import javax.net.ssl.SSLServerSocket;
+import javax.net.ssl.SSLSocket;
 import javax.net.ssl.TrustManagerFactory;
 import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.Test;
@@ -73,6 +86,16 @@ class TlsTest {
   }
 
   @Test
+  void echoesBytesAcrossKeyUpdatesInTls13() throws Exception {
+    assertEcho("TLSv1.3");
+  }
+
+  @Test
+  void echoesBytesInTls12() throws Exception {
+    assertEcho("TLSv1.2");
+  }
+
+  @Test
   void rejectsACertificateForAnotherHost() throws Exception {
     try (ScriptedServer server = new ScriptedServer(sslContext.getServerSocketFactory())) {
       ClientOptions options =
@@ -83,5 +106,73 @@ class TlsTest {
               MeridelException.class,
               error -> assertThat(error.getCode()).isEqualTo(ErrorCode.AUTHENTICATION_FAILED));
     }
+  }
+
+  /** Writes and reads concurrently, in pieces that are both shorter and longer than a record. */
+  private static void assertEcho(String protocol) throws Exception {
+    byte[] expected = new byte[8 << 20];
+    new Random(2).nextBytes(expected);
+    ExecutorService threads = Executors.newCachedThreadPool();
+    Transport transport = new Transport();
+    try (SSLServerSocket listener =
+        (SSLServerSocket)
+            sslContext
+                .getServerSocketFactory()
+                .createServerSocket(0, 1, InetAddress.getByAddress(new byte[] {127, 0, 0, 1}))) {
+      listener.setEnabledProtocols(new String[] {protocol});
+      Future<?> server = threads.submit(() -> runEchoServer(listener, expected.length));
+      transport.connect(
+          new InetSocketAddress(listener.getInetAddress(), listener.getLocalPort()),
+          sslContext::createSSLEngine);
+      Future<?> writer = threads.submit(() -> writeInPieces(transport, expected));
+      Random random = new Random(3);
+      ByteBuffer actual = ByteBuffer.allocate(expected.length);
+      while (actual.position() < expected.length) {
+        transport.read(
+            actual.limit(Math.min(expected.length, actual.position() + drawLength(random))));
+      }
+      assertThat(Arrays.mismatch(actual.array(), expected)).isEqualTo(-1);
+      writer.get();
+      transport.write(List.of(ByteBuffer.allocate(1)));
+      server.get();
+      assertThatThrownBy(() -> transport.read(ByteBuffer.allocate(1)))
+          .isInstanceOf(EOFException.class);
+    } finally {
+      transport.close();
+      threads.shutdownNow();
+    }
+  }
+
+  private static int writeInPieces(Transport transport, byte[] bytes) throws IOException {
+    Random random = new Random(4);
+    int offset = 0;
+    while (offset < bytes.length) {
+      List<ByteBuffer> pieces = new ArrayList<>();
+      for (int count = 0; count < 3; count++) {
+        int length = Math.min(bytes.length - offset, drawLength(random) - 1);
+        pieces.add(ByteBuffer.wrap(bytes, offset, length));
+        offset += length;
+      }
+      transport.write(pieces);
+    }
+    return offset;
+  }
+
+  /** Echoes {@code length} bytes, and closes after one more. */
+  private static int runEchoServer(SSLServerSocket listener, int length) throws IOException {
+    try (SSLSocket socket = (SSLSocket) listener.accept()) {
+      for (int offset = 0; offset < length; offset += 1 << 20) {
+        socket.getOutputStream().write(socket.getInputStream().readNBytes(1 << 20));
+        if (socket.getSession().getProtocol().equals("TLSv1.3")) {
+          // After the first handshake, this requests a key update from the client.
+          socket.startHandshake();
+        }
+      }
+      return socket.getInputStream().read();
+    }
+  }
+
+  private static int drawLength(Random random) {
+    return 1 + random.nextInt(1 << random.nextInt(20));
   }
 }

@@ -2,6 +2,9 @@ package io.meridel.server.security;
 
 import io.meridel.server.config.ConfigException;
 import io.meridel.server.config.JsonFiles;
+import io.netty.handler.ssl.SslContext;
+import io.netty.handler.ssl.SslContextBuilder;
+import io.netty.handler.ssl.SslProvider;
 import java.io.ByteArrayInputStream;
 import java.io.IOException;
 import java.io.InputStream;
@@ -13,6 +16,7 @@ import java.security.cert.CertificateFactory;
 import java.util.HexFormat;
 import java.util.Objects;
 import javax.net.ssl.SSLContext;
+import javax.net.ssl.SSLException;
 import javax.net.ssl.TrustManagerFactory;
 
 /**
@@ -36,8 +40,30 @@ public record Credentials(String user, String password, String caCertificate) {
     return new Credentials(user, HexFormat.of().formatHex(password), caCertificate);
   }
 
-  /** Returns a client context that trusts only the cluster's CA. */
+  /** Returns a JDK client context that trusts only the cluster's CA. */
   public SSLContext createSslContext() {
+    try {
+      SSLContext context = SSLContext.getInstance("TLS");
+      context.init(null, createTrustManagers().getTrustManagers(), null);
+      return context;
+    } catch (GeneralSecurityException e) {
+      throw new IllegalStateException("the JDK has no TLS provider", e);
+    }
+  }
+
+  /** Returns a BoringSSL client context that trusts only the cluster's CA. */
+  public SslContext createNativeSslContext() {
+    try {
+      return SslContextBuilder.forClient()
+          .sslProvider(SslProvider.OPENSSL)
+          .trustManager(createTrustManagers())
+          .build();
+    } catch (SSLException e) {
+      throw new IllegalStateException("cannot create a BoringSSL context", e);
+    }
+  }
+
+  private TrustManagerFactory createTrustManagers() {
     try {
       InputStream pem = new ByteArrayInputStream(caCertificate.getBytes(StandardCharsets.US_ASCII));
       KeyStore trusted = KeyStore.getInstance(KeyStore.getDefaultType());
@@ -47,9 +73,7 @@ public record Credentials(String user, String password, String caCertificate) {
       TrustManagerFactory trustManagers =
           TrustManagerFactory.getInstance(TrustManagerFactory.getDefaultAlgorithm());
       trustManagers.init(trusted);
-      SSLContext context = SSLContext.getInstance("TLS");
-      context.init(null, trustManagers.getTrustManagers(), null);
-      return context;
+      return trustManagers;
     } catch (GeneralSecurityException | IOException e) {
       throw new ConfigException(
           "caCertificate in the credentials of "

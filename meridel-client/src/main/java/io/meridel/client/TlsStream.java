@@ -1,0 +1,163 @@
+package io.meridel.client;
+
+import java.io.EOFException;
+import java.io.IOException;
+import java.nio.ByteBuffer;
+import java.nio.channels.SocketChannel;
+import java.util.concurrent.locks.ReentrantLock;
+import javax.net.ssl.SSLEngine;
+import javax.net.ssl.SSLEngineResult;
+import javax.net.ssl.SSLEngineResult.HandshakeStatus;
+import javax.net.ssl.SSLEngineResult.Status;
+import javax.net.ssl.SSLException;
+import javax.net.ssl.SSLParameters;
+
+/**
+ * TLS on a blocking channel, for one reading and one writing thread. It moves many records in each
+ * system call, where an {@code SSLSocket} makes at least one for each record (journal/tls.md).
+ *
+ * <p>Ciphertext is on the heap, because the JDK's AES-GCM copies direct buffers in small pieces.
+ */
+final class TlsStream {
+  private static final int INITIAL_BUFFER_BYTES = 1 << 10;
+  private static final int MAX_BUFFER_BYTES = 256 << 10;
+
+  private final SocketChannel channel;
+  private final SSLEngine engine;
+  private final ReentrantLock writeLock = new ReentrantLock();
+  private ByteBuffer receivedCiphertext = ByteBuffer.allocate(INITIAL_BUFFER_BYTES).flip();
+  private ByteBuffer unsentCiphertext = ByteBuffer.allocate(0);
+
+  /** The rest of a record that did not fit the caller's buffer. */
+  private ByteBuffer unreadPlaintext = ByteBuffer.allocate(0);
+
+  /**
+   * Completes the handshake, in which the certificate must match the peer host of {@code engine}.
+   */
+  TlsStream(SocketChannel channel, SSLEngine engine) throws IOException {
+    this.channel = channel;
+    this.engine = engine;
+    engine.setUseClientMode(true);
+    SSLParameters parameters = engine.getSSLParameters();
+    parameters.setEndpointIdentificationAlgorithm("HTTPS");
+    engine.setSSLParameters(parameters);
+    engine.beginHandshake();
+    runHandshakeSteps();
+    while (engine.getHandshakeStatus() != HandshakeStatus.NOT_HANDSHAKING) {
+      decryptRecord(ByteBuffer.allocate(0));
+    }
+  }
+
+  /** Reads at least one byte, and at most one record. */
+  void read(ByteBuffer target) throws IOException {
+    int start = target.position();
+    while (target.position() == start && !unreadPlaintext.hasRemaining()) {
+      decryptRecord(target);
+    }
+    int length = Math.min(target.remaining(), unreadPlaintext.remaining());
+    target.put(unreadPlaintext.slice(unreadPlaintext.position(), length));
+    unreadPlaintext.position(unreadPlaintext.position() + length);
+  }
+
+  /** Writes all of one or more {@code buffers}, after any handshake record that is due. */
+  void write(ByteBuffer... buffers) throws IOException {
+    writeLock.lock();
+    try {
+      int index = 0;
+      do {
+        SSLEngineResult result =
+            engine.wrap(buffers, index, buffers.length - index, unsentCiphertext);
+        if (result.getStatus() == Status.CLOSED) {
+          throw new SSLException("the TLS session is closed");
+        }
+        if (result.getStatus() == Status.BUFFER_OVERFLOW) {
+          flushCiphertext();
+          if (unsentCiphertext.capacity() < MAX_BUFFER_BYTES) {
+            int recordBytes = engine.getSession().getPacketBufferSize();
+            unsentCiphertext =
+                ByteBuffer.allocate(
+                    Math.min(MAX_BUFFER_BYTES, 2 * unsentCiphertext.capacity() + recordBytes));
+          }
+        }
+        while (index < buffers.length - 1 && !buffers[index].hasRemaining()) {
+          index++;
+        }
+      } while (buffers[index].hasRemaining()
+          || engine.getHandshakeStatus() == HandshakeStatus.NEED_WRAP);
+      flushCiphertext();
+    } finally {
+      writeLock.unlock();
+    }
+  }
+
+  /**
+   * Decrypts one record into {@code target}, or into {@link #unreadPlaintext} if it is too long.
+   */
+  private void decryptRecord(ByteBuffer target) throws IOException {
+    Status status = unwrapRecord(target);
+    if (status == Status.BUFFER_OVERFLOW) {
+      int recordBytes = engine.getSession().getApplicationBufferSize();
+      if (unreadPlaintext.capacity() < recordBytes) {
+        unreadPlaintext = ByteBuffer.allocate(recordBytes);
+      }
+      status = unwrapRecord(unreadPlaintext.clear());
+      unreadPlaintext.flip();
+    }
+    if (status == Status.CLOSED) {
+      throw new EOFException(Transport.CLOSED_BY_SERVER);
+    }
+    if (status == Status.BUFFER_OVERFLOW) {
+      throw new SSLException("a record exceeds " + unreadPlaintext.capacity() + " bytes");
+    }
+    runHandshakeSteps();
+  }
+
+  /** Receives until a record is complete. The JDK reports an overflow from its header alone. */
+  private Status unwrapRecord(ByteBuffer target) throws IOException {
+    Status status = engine.unwrap(receivedCiphertext, target).getStatus();
+    while (status == Status.BUFFER_UNDERFLOW) {
+      receiveCiphertext();
+      status = engine.unwrap(receivedCiphertext, target).getStatus();
+    }
+    return status;
+  }
+
+  private void runHandshakeSteps() throws IOException {
+    for (Runnable task = engine.getDelegatedTask();
+        task != null;
+        task = engine.getDelegatedTask()) {
+      task.run();
+    }
+    // A writer that holds the lock may be blocked until this thread reads. The record that is due
+    // then precedes its next one.
+    if (engine.getHandshakeStatus() == HandshakeStatus.NEED_WRAP && writeLock.tryLock()) {
+      try {
+        write(ByteBuffer.allocate(0));
+      } finally {
+        writeLock.unlock();
+      }
+    }
+  }
+
+  private void receiveCiphertext() throws IOException {
+    int capacity = receivedCiphertext.capacity();
+    // A full buffer grows, so that only busy connections have large ones.
+    if (receivedCiphertext.limit() == capacity && capacity < MAX_BUFFER_BYTES) {
+      receivedCiphertext = ByteBuffer.allocate(2 * capacity).put(receivedCiphertext);
+    } else {
+      receivedCiphertext.compact();
+    }
+    if (channel.read(receivedCiphertext) < 0) {
+      throw new EOFException(Transport.CLOSED_BY_SERVER);
+    }
+    receivedCiphertext.flip();
+  }
+
+  private void flushCiphertext() throws IOException {
+    unsentCiphertext.flip();
+    while (unsentCiphertext.hasRemaining()) {
+      channel.write(unsentCiphertext);
+    }
+    unsentCiphertext.clear();
+  }
+}
