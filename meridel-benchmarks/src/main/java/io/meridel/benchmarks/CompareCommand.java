@@ -51,7 +51,7 @@ public final class CompareCommand implements Callable<Integer> {
       paramLabel = "NAME",
       defaultValue = "meridel",
       description =
-          "meridel (default), kafka[-fsync][-zstd|-lz4], jgroups, or generator for the load generator alone.")
+          "meridel (default), meridel-tls[-jdk], kafka[-fsync][-zstd|-lz4], jgroups, or generator for the load generator alone.")
   List<SystemKind> systems;
 
   @Option(
@@ -135,7 +135,7 @@ public final class CompareCommand implements Callable<Integer> {
       DiskProbe.Result disk = DiskProbe.measureBandwidth(directory, byteLimit);
       output.printf(
           Locale.ROOT,
-          "%s, synced: %.0f MB/s buffered, %.0f MB/s direct; %d cores; TLS off; %s payloads of %d bytes on average, compression ratio %.2f; seed %d%n",
+          "%s, synced: %.0f MB/s buffered, %.0f MB/s direct; %d cores; %s payloads of %d bytes on average, compression ratio %.2f; seed %d%n",
           disk.fileSystem(),
           disk.bufferedBytesPerSecond() / 1e6,
           disk.directBytesPerSecond() / 1e6,

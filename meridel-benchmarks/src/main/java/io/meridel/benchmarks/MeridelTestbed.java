@@ -14,9 +14,11 @@ import org.jspecify.annotations.Nullable;
 /** One site of Meridel servers, connected directly. */
 final class MeridelTestbed implements Testbed {
   private final TestbedSpec spec;
+  private final TlsMode tlsMode;
   private @Nullable RunningCluster cluster;
 
-  MeridelTestbed(TestbedSpec spec) {
+  MeridelTestbed(TestbedSpec spec, TlsMode tlsMode) {
+    this.tlsMode = tlsMode;
     this.spec = spec;
   }
 
@@ -37,9 +39,10 @@ final class MeridelTestbed implements Testbed {
                   false,
                   settings,
                   spec.jvmOptions(),
-                  Map.of()));
+                  Map.of(),
+                  tlsMode != TlsMode.OFF));
     }
-    try (MeridelDriver driver = cluster.createDriver(plan)) {
+    try (MeridelDriver driver = cluster.createDriver(plan, tlsMode)) {
       return LoadRun.runPlan(plan, driver);
     } finally {
       if (spec.logBudget() == null) {

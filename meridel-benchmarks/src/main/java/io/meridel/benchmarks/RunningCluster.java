@@ -1,10 +1,12 @@
 package io.meridel.benchmarks;
 
+import io.meridel.cli.CredentialsOption;
 import io.meridel.cli.bench.MeridelDriver;
 import io.meridel.cli.bench.load.LoadPlan;
 import io.meridel.cli.dev.ClusterSpec;
 import io.meridel.cli.dev.LocalCluster;
 import io.meridel.client.ClientOptions;
+import io.meridel.server.security.Credentials;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.util.List;
@@ -36,11 +38,30 @@ public final class RunningCluster implements AutoCloseable {
   }
 
   public MeridelDriver createDriver(LoadPlan plan) {
-    return new MeridelDriver(listServers(), ClientOptions::new, MeridelDriver.Mode.selectFor(plan));
+    return createDriver(plan, TlsMode.OFF);
+  }
+
+  MeridelDriver createDriver(LoadPlan plan, TlsMode tlsMode) {
+    return new MeridelDriver(
+        listServers(),
+        addresses -> createClientOptions(addresses, tlsMode),
+        MeridelDriver.Mode.selectFor(plan));
   }
 
   @Override
   public void close() {
     cleanup.close();
+  }
+
+  private ClientOptions createClientOptions(List<String> addresses, TlsMode tlsMode) {
+    ClientOptions options = new ClientOptions(addresses);
+    if (tlsMode == TlsMode.OFF) {
+      return options;
+    }
+    Credentials credentials = cluster.getDirectory().readCredentials();
+    CredentialsOption.apply(credentials, options);
+    return tlsMode == TlsMode.JDK_CLIENTS
+        ? options.setSslContext(credentials.createSslContext())
+        : options;
   }
 }

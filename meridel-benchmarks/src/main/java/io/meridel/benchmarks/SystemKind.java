@@ -10,6 +10,8 @@ import picocli.CommandLine;
 /** The systems that can be compared. */
 enum SystemKind {
   MERIDEL("fsync, compresses when it pays"),
+  MERIDEL_TLS("TLS and authentication; clients use BoringSSL"),
+  MERIDEL_TLS_JDK("TLS and authentication; clients use the JDK"),
   KAFKA("no fsync"),
   KAFKA_FSYNC("flush.messages=1"),
   KAFKA_ZSTD("no fsync, zstd 1"),
@@ -42,13 +44,16 @@ enum SystemKind {
     return switch (this) {
       case JGROUPS, GENERATOR -> 0;
       case KAFKA, KAFKA_FSYNC, KAFKA_LZ4, KAFKA_FSYNC_LZ4 -> 1;
-      case MERIDEL, KAFKA_ZSTD, KAFKA_FSYNC_ZSTD -> 1 / compressionRatio;
+      case MERIDEL, MERIDEL_TLS, MERIDEL_TLS_JDK, KAFKA_ZSTD, KAFKA_FSYNC_ZSTD ->
+          1 / compressionRatio;
     };
   }
 
   Testbed startTestbed(TestbedSpec spec) throws Exception {
     return switch (this) {
-      case MERIDEL -> new MeridelTestbed(spec);
+      case MERIDEL -> new MeridelTestbed(spec, TlsMode.OFF);
+      case MERIDEL_TLS -> new MeridelTestbed(spec, TlsMode.BORINGSSL_CLIENTS);
+      case MERIDEL_TLS_JDK -> new MeridelTestbed(spec, TlsMode.JDK_CLIENTS);
       case KAFKA -> KafkaTestbed.start(spec, false, "none");
       case KAFKA_FSYNC -> KafkaTestbed.start(spec, true, "none");
       case KAFKA_ZSTD -> KafkaTestbed.start(spec, false, "zstd");

@@ -1,6 +1,10 @@
 package io.meridel.cli.dev;
 
 import io.meridel.cli.CommandException;
+import io.meridel.cli.setup.SecuritySetup;
+import io.meridel.server.config.JsonFiles;
+import io.meridel.server.security.Credentials;
+import io.meridel.server.security.SecurityDirectory;
 import java.io.IOException;
 import java.nio.channels.FileChannel;
 import java.nio.channels.FileLock;
@@ -11,6 +15,8 @@ import java.util.List;
 
 /** The files of a local cluster. */
 public record ClusterDirectory(Path root) {
+  static final String SECURITY_DIRECTORY = "security";
+
   public ClusterDirectory {
     root = root.toAbsolutePath().normalize();
   }
@@ -31,6 +37,16 @@ public record ClusterDirectory(Path root) {
 
   public Path getFaultsFile() {
     return getStateFile("faults.json");
+  }
+
+  /** Returns the credentials of an app. They exist only if the cluster uses TLS. */
+  public Credentials readCredentials() {
+    return JsonFiles.read(
+        getSecurity().getCredentialsFile(SecuritySetup.APP_USER), Credentials.class);
+  }
+
+  SecurityDirectory getSecurity() {
+    return new SecurityDirectory(root.resolve(SECURITY_DIRECTORY));
   }
 
   Path getSpecFile() {

@@ -47,7 +47,9 @@ public final class ClusterLayout {
     return new ClusterConfig(
         ClusterConfig.VERSION,
         clusterId,
-        SecurityConfig.LOOPBACK_ONLY,
+        spec.useTls()
+            ? new SecurityConfig(ClusterDirectory.SECURITY_DIRECTORY, null)
+            : SecurityConfig.LOOPBACK_ONLY,
         spec.settings(),
         layout.createSites());
   }

@@ -17,6 +17,7 @@ import java.util.stream.Stream;
  * @param settings the {@code settings} of the cluster file
  * @param jvmOptions options of each server's JVM, which follow the computed ones
  * @param environment additional environment variables of each server
+ * @param useTls whether all listeners require TLS and authentication, as after {@code meridel init}
  */
 public record ClusterSpec(
     int siteCount,
@@ -25,7 +26,8 @@ public record ClusterSpec(
     boolean useProxy,
     Map<String, Object> settings,
     List<String> jvmOptions,
-    Map<String, String> environment) {
+    Map<String, String> environment,
+    boolean useTls) {
   private static final int MAX_SERVER_COUNT = 1_000;
   private static final long MIN_LOG_BUDGET_MIB = 64;
   private static final int FULL_RATE_LINKS_PER_CORE = 38;
@@ -44,6 +46,18 @@ public record ClusterSpec(
     Settings.DEFAULTS.override(settings);
   }
 
+  /** Creates a spec without TLS. */
+  public ClusterSpec(
+      int siteCount,
+      int serversPerSite,
+      LinkSettings link,
+      boolean useProxy,
+      Map<String, Object> settings,
+      List<String> jvmOptions,
+      Map<String, String> environment) {
+    this(siteCount, serversPerSite, link, useProxy, settings, jvmOptions, environment, false);
+  }
+
   public static ClusterSpec create(int siteCount, int serversPerSite) {
     return new ClusterSpec(
         siteCount, serversPerSite, LinkSettings.UNIMPAIRED, true, Map.of(), List.of(), Map.of());
@@ -51,12 +65,12 @@ public record ClusterSpec(
 
   public ClusterSpec withLink(LinkSettings newLink) {
     return new ClusterSpec(
-        siteCount, serversPerSite, newLink, useProxy, settings, jvmOptions, environment);
+        siteCount, serversPerSite, newLink, useProxy, settings, jvmOptions, environment, useTls);
   }
 
   public ClusterSpec withSettings(Map<String, Object> newSettings) {
     return new ClusterSpec(
-        siteCount, serversPerSite, link, useProxy, newSettings, jvmOptions, environment);
+        siteCount, serversPerSite, link, useProxy, newSettings, jvmOptions, environment, useTls);
   }
 
   /** Fills in the unset settings whose defaults assume that a server has a machine to itself. */
@@ -85,6 +99,6 @@ public record ClusterSpec(
 
   public ClusterSpec withEnvironment(Map<String, String> newEnvironment) {
     return new ClusterSpec(
-        siteCount, serversPerSite, link, useProxy, settings, jvmOptions, newEnvironment);
+        siteCount, serversPerSite, link, useProxy, settings, jvmOptions, newEnvironment, useTls);
   }
 }

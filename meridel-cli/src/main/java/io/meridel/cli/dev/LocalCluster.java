@@ -4,12 +4,14 @@ import com.fasterxml.jackson.databind.JsonNode;
 import io.meridel.cli.CommandException;
 import io.meridel.cli.dev.proxy.NetworkFaults;
 import io.meridel.cli.dev.proxy.ProxyControl;
+import io.meridel.cli.setup.SecuritySetup;
 import io.meridel.server.config.Address;
 import io.meridel.server.config.ClusterConfig;
 import io.meridel.server.config.ServerConfig;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.nio.file.Path;
+import java.security.GeneralSecurityException;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
@@ -115,7 +117,9 @@ public final class LocalCluster {
 
   /** Returns the server's JSON status, or a missing node if it does not answer. */
   public JsonNode fetchStatus(String server) {
-    return StatusProbe.fetchStatus(String.valueOf(findServerConfig(server).http()));
+    return StatusProbe.fetchStatus(
+        String.valueOf(findServerConfig(server).http()),
+        spec.useTls() ? directory.readCredentials() : null);
   }
 
   /** Applies all of {@code change} at once, and returns when every connection is subject to it. */
@@ -279,7 +283,15 @@ public final class LocalCluster {
       previous.processes.stopAllProcesses();
       previousConfig = previous.config;
     }
-    writeConfig(ClusterLayout.createConfig(spec, previousConfig, reservations), directory);
+    ClusterConfig config = ClusterLayout.createConfig(spec, previousConfig, reservations);
+    if (spec.useTls() && previousConfig == null) {
+      try {
+        SecuritySetup.writeFiles(config, directory.getSecurity());
+      } catch (IOException | GeneralSecurityException e) {
+        throw new CommandException("cannot write " + directory.getSecurity().root() + ": " + e, e);
+      }
+    }
+    writeConfig(config, directory);
     StateFiles.write(directory.getSpecFile(), spec);
   }
 

@@ -1,11 +1,16 @@
 package io.meridel.cli.dev;
 
 import com.fasterxml.jackson.databind.JsonNode;
+import io.meridel.server.security.Credentials;
 import java.io.IOException;
 import java.io.InputStream;
 import java.net.Proxy;
 import java.net.URI;
 import java.net.URLConnection;
+import java.nio.charset.StandardCharsets;
+import java.util.Base64;
+import javax.net.ssl.HttpsURLConnection;
+import org.jspecify.annotations.Nullable;
 
 /** Reads a server's status from its HTTP listener. */
 final class StatusProbe {
@@ -14,10 +19,20 @@ final class StatusProbe {
   private StatusProbe() {}
 
   /** Returns a missing node if the server does not answer. */
-  static JsonNode fetchStatus(String httpAddress) {
+  static JsonNode fetchStatus(String httpAddress, @Nullable Credentials credentials) {
     try {
       URLConnection connection =
-          URI.create("http://" + httpAddress + "/status").toURL().openConnection(Proxy.NO_PROXY);
+          URI.create((credentials == null ? "http://" : "https://") + httpAddress + "/status")
+              .toURL()
+              .openConnection(Proxy.NO_PROXY);
+      if (credentials != null) {
+        ((HttpsURLConnection) connection)
+            .setSSLSocketFactory(credentials.createSslContext().getSocketFactory());
+        byte[] userAndPassword =
+            (credentials.user() + ":" + credentials.password()).getBytes(StandardCharsets.UTF_8);
+        connection.setRequestProperty(
+            "Authorization", "Basic " + Base64.getEncoder().encodeToString(userAndPassword));
+      }
       connection.setConnectTimeout(TIMEOUT_MILLIS);
       connection.setReadTimeout(TIMEOUT_MILLIS);
       connection.setRequestProperty("Accept", "application/json");

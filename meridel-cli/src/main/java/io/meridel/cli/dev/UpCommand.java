@@ -108,6 +108,7 @@ final class UpCommand implements Callable<Integer> {
         isProxyDisabled == null ? base.useProxy() : !isProxyDisabled,
         mergedSettings,
         Objects.requireNonNullElse(jvmOptions, base.jvmOptions()),
-        base.environment());
+        base.environment(),
+        base.useTls());
   }
 }

@@ -9,10 +9,7 @@ import io.meridel.server.config.SecurityConfig;
 import io.meridel.server.config.ServerConfig;
 import io.meridel.server.config.Settings;
 import io.meridel.server.config.SiteConfig;
-import io.meridel.server.security.CertificateAuthority;
-import io.meridel.server.security.Permissions;
 import io.meridel.server.security.SecurityDirectory;
-import io.meridel.server.security.UsersFile;
 import io.meridel.wire.Ids;
 import java.io.IOException;
 import java.io.PrintWriter;
@@ -109,7 +106,7 @@ public final class InitCommand implements Callable<Integer> {
     Files.createDirectories(outputDirectory);
     SecurityDirectory security = new SecurityDirectory(outputDirectory.resolve(SECURITY_DIRECTORY));
     if (!insecure) {
-      writeSecurityFiles(cluster, security);
+      SecuritySetup.writeFiles(cluster, security);
     }
     cluster.write(clusterFile);
     printInstructions(cluster, clusterFile, security);
@@ -164,19 +161,6 @@ public final class InitCommand implements Callable<Integer> {
         bindHost,
         dataDirectory.resolve(id).toString(),
         Map.of());
-  }
-
-  private static void writeSecurityFiles(ClusterConfig cluster, SecurityDirectory security)
-      throws IOException, GeneralSecurityException {
-    CertificateAuthority authority = CertificateAuthority.create(security, cluster.clusterId());
-    for (ServerConfig server : cluster.getServers()) {
-      authority.issue(server, CertificateAuthority.DEFAULT_SERVER_VALIDITY);
-    }
-    new UsersFile(List.of()).saveWith(security, "admin", Permissions.ALL);
-    UsersFile.read(security)
-        .saveWith(security, "app", new Permissions(false, List.of("#"), List.of("#")));
-    UsersFile.read(security)
-        .saveWith(security, "monitor", new Permissions(false, List.of(), List.of()));
   }
 
   private void printInstructions(
