@@ -15,7 +15,7 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * Waits until this server has delivered what its component had acknowledged at some moment, for
- * clients that carry no token. Progress reports bring news of such a batch within three intervals.
+ * clients that carry no token. Progress reports bring news of such a batch within a bounded time.
  */
 public final class ComponentBarrier {
   private static final long MAX_WAIT = 3 * SECOND;
@@ -56,7 +56,9 @@ public final class ComponentBarrier {
       return;
     }
     long newsDelay =
-        3 * (summaries.getReportInterval() + Links.TICK_INTERVAL) + links.getMaxRoundTrip();
+        summaries.getQuietReportInterval()
+            + 3 * (summaries.getReportInterval() + Links.TICK_INTERVAL)
+            + links.getMaxRoundTrip();
     Frontier known =
         streams.collect(
             stream ->

@@ -117,16 +117,18 @@ public final class Links {
             roster.getMembers().size() * IDLE_PING_INTERVAL_PER_SERVER,
             Peer.ACTIVE_PING_INTERVAL,
             SECOND);
+    long followerInterval =
+        Math.max(Peer.ACTIVE_PING_INTERVAL, siteMembers.size() * IDLE_PING_INTERVAL_PER_SERVER);
     boolean leading = state.leader() == context.getSelfId();
     List<Peer> live = new ArrayList<>();
     List<Peer> liveInSite = new ArrayList<>();
     for (Iterator<Peer> iterator = peers.values().iterator(); iterator.hasNext(); ) {
       Peer peer = iterator.next();
+      long activeInterval =
+          peer.isLocal() && leading ? followerInterval : Peer.ACTIVE_PING_INTERVAL;
       boolean active = peer.isLocal() ? leading || peer.isLeader() : leading && peer.isLeader();
       if (!peer.tick(
-          active ? Peer.ACTIVE_PING_INTERVAL : idleInterval,
-          state,
-          roster.find(peer.getId()) != null)) {
+          active ? activeInterval : idleInterval, state, roster.find(peer.getId()) != null)) {
         iterator.remove();
         peersByName.remove(peer.getInfo().name());
       } else if (peer.isLive()) {

@@ -99,20 +99,28 @@ public final class ProgressExchange {
       return;
     }
     reportedAt = context.getNow();
-    sentFrames.values().removeIf(sent -> context.getAge(sent.sentAt()) > SECOND);
+    sentFrames
+        .values()
+        .removeIf(
+            sent ->
+                context.getAge(sent.sentAt())
+                    > (sent.frame() instanceof PeerFrame.Reachability ? 3 * SECOND : SECOND));
     if (election.isLeader()) {
       lead();
     }
+    boolean leaderReportDue = summaries.isReportToLeaderDue();
     for (Peer peer : links.getLivePeers()) {
       if (peer.isLocal()
-          ? !election.isLeader() && (peer.isLeader() || !peer.getState().ready())
+          ? !election.isLeader()
+              && ((peer.isLeader() && (leaderReportDue || !election.isLedBy(peer)))
+                  || !peer.getState().ready())
           : !peer.getState().ready()) {
         sendIfChanged(peer, summaries.createOwn(peer));
       }
     }
   }
 
-  /** Sends a state that differs from the last one sent, and an unchanged one once a second. */
+  /** Sends a state that differs from the last one sent, and an unchanged one now and then. */
   public void sendIfChanged(Peer peer, PeerFrame frame) {
     Channel channel = new Channel(peer, frame.getClass());
     SentFrame previous = sentFrames.get(channel);
@@ -210,7 +218,7 @@ public final class ProgressExchange {
               Frontier.EMPTY,
               Frontier.EMPTY);
       sendIfChanged(peer, new PeerFrame.Briefing(summary, undeliveredAvailable, undeliveredGrant));
-      if (peer.getState().cell() == election.getCell()) {
+      if (election.getFollowers().contains(peer)) {
         sendIfChanged(peer, reachability);
       }
     }

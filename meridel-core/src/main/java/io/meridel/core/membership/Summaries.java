@@ -9,6 +9,7 @@ import io.meridel.core.journal.Journal;
 import io.meridel.core.link.Peer;
 import io.meridel.core.roster.Roster;
 import io.meridel.core.runtime.Context;
+import io.meridel.core.stream.StreamState;
 import io.meridel.core.stream.StreamTable;
 import io.meridel.wire.Frontier;
 import io.meridel.wire.peer.PeerFrame;
@@ -21,6 +22,7 @@ import org.jspecify.annotations.Nullable;
 public final class Summaries {
   private static final long REPORT_INTERVAL_PER_SERVER = 400;
   private static final long MIN_REPORT_INTERVAL = 40 * MILLISECOND;
+  private static final long QUIET_REPORT_INTERVAL = 400 * MILLISECOND;
 
   /** One neighbour's summary, valid for one epoch of its link. */
   private static final class Report {
@@ -44,6 +46,10 @@ public final class Summaries {
   private final CurrentView view;
   private final GrantPolicy grantPolicy;
   private final Map<Peer, Report> reports = new LinkedHashMap<>();
+  private Frontier sampledPending = Frontier.EMPTY;
+  private long sampledViewId;
+  private long unsettledAt;
+  private long reportedToLeaderAt;
 
   public Summaries(
       Context context,
@@ -67,12 +73,40 @@ public final class Summaries {
     return Math.max(MIN_REPORT_INTERVAL, roster.getMembers().size() * REPORT_INTERVAL_PER_SERVER);
   }
 
+  /** Returns the longest time between a member's reports to its leader. */
+  public long getQuietReportInterval() {
+    return getReportInterval() == MIN_REPORT_INTERVAL
+        ? MIN_REPORT_INTERVAL
+        : Math.max(QUIET_REPORT_INTERVAL, getReportInterval());
+  }
+
+  /**
+   * Called once in each report interval. In a large cluster a member reports that often only while
+   * batches are held or its view changes, and otherwise as often as stability needs it.
+   */
+  boolean isReportToLeaderDue() {
+    if (!streams.covers(StreamState::getDelivered, sampledPending)
+        || sampledViewId != view.getId()) {
+      unsettledAt = context.getNow();
+    }
+    sampledPending = collectPending();
+    sampledViewId = view.getId();
+    boolean due =
+        context.getAge(unsettledAt) < SECOND
+            || context.getAge(reportedToLeaderAt) >= getQuietReportInterval();
+    reportedToLeaderAt = due ? context.getNow() : reportedToLeaderAt;
+    return due;
+  }
+
+  private Frontier collectPending() {
+    return streams.collect(
+        stream -> stream.getDurable() > stream.getDelivered() ? stream.getDurable() : 0);
+  }
+
   /** Describes this server to {@code receiver}, or to itself if that is null. */
   public PeerFrame.Summary createOwn(@Nullable Peer receiver) {
     Frontier delivered = journal.getDurableHead().delivered();
-    Frontier pending =
-        streams.collect(
-            stream -> stream.getDurable() > stream.getDelivered() ? stream.getDurable() : 0);
+    Frontier pending = collectPending();
     if (!context.isEnabled(Rule.EXPAND_ONLY_CLOSED_FRONTIERS)) {
       delivered = streams.compact(delivered.join(pending));
     }

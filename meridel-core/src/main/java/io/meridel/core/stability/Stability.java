@@ -43,6 +43,7 @@ public final class Stability implements Backbone.Listener {
   private static final long FAST_ROUND_INTERVAL = 60 * MILLISECOND;
 
   private static final long REFRESH_INTERVAL = 2 * SECOND;
+  private static final int SERVERS_PER_ROUND = 20;
 
   /** A server holds stability back once it has lacked a message of this server for this long. */
   private static final long BLOCKER_LAG = 3 * SECOND;
@@ -68,6 +69,7 @@ public final class Stability implements Backbone.Listener {
   private long blockerProbedAt;
   private long clock;
   private long roundAt;
+  private long roundCount;
 
   public Stability(
       Sequencer.Services services,
@@ -131,9 +133,7 @@ public final class Stability implements Backbone.Listener {
   }
 
   public void tick() {
-    if (!election.isLeader()
-        || context.getAge(roundAt)
-            < (budget.isTurningOverFast() ? FAST_ROUND_INTERVAL : ROUND_INTERVAL)) {
+    if (!election.isLeader() || context.getAge(roundAt) < computeRoundInterval()) {
       return;
     }
     roundAt = context.getNow();
@@ -147,11 +147,19 @@ public final class Stability implements Backbone.Listener {
           .ifPresent(this::advance);
     }
     updateBlockers(own);
-    PeerFrame frame = new PeerFrame.Stable(stable, blockers);
-    // A full leader may lack the opening frontiers that it needs to compare this cell's report.
-    links.getLivePeers().stream()
-        .filter(peer -> peer.isLocal() || peer.getState().freePermille() == 0)
-        .forEach(peer -> exchange.sendIfChanged(peer, frame));
+    // In a large site this is the larger part of a leader's traffic, so it skips rounds.
+    if (++roundCount % (1 + links.getLiveSitePeers().size() / SERVERS_PER_ROUND) == 0
+        || budget.isTurningOverFast()) {
+      PeerFrame frame = new PeerFrame.Stable(stable, blockers);
+      // A full leader may lack the opening frontiers that it needs to compare this cell's report.
+      links.getLivePeers().stream()
+          .filter(peer -> peer.isLocal() || peer.getState().freePermille() == 0)
+          .forEach(peer -> exchange.sendIfChanged(peer, frame));
+    }
+  }
+
+  private long computeRoundInterval() {
+    return budget.isTurningOverFast() ? FAST_ROUND_INTERVAL : ROUND_INTERVAL;
   }
 
   private void announceMinimum(PeerFrame.Summary own) {

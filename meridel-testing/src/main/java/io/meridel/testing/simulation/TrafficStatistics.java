@@ -54,7 +54,9 @@ public final class TrafficStatistics {
   void record(SimulatedServer sender, Lane lane, PeerFrame frame, byte[] bytes, long nowMicros) {
     int length = bytes.length;
     digest = 31 * (31 * digest + nowMicros) + Arrays.hashCode(bytes);
-    Totals totals = totalsByType.computeIfAbsent(frame.getClass(), type -> new Totals());
+    Class<?> frameType =
+        frame instanceof PeerFrame.Flood flood ? flood.announcement().getClass() : frame.getClass();
+    Totals totals = totalsByType.computeIfAbsent(frameType, type -> new Totals());
     totals.frameCount++;
     totals.byteCount += length;
     getLaneBytes(sender)[lane.ordinal()] += length;

@@ -9,7 +9,9 @@ import io.meridel.wire.peer.Lane;
 import java.util.List;
 import java.util.Locale;
 import java.util.LongSummaryStatistics;
+import java.util.Map;
 import java.util.stream.IntStream;
+import java.util.stream.Stream;
 import org.junit.jupiter.api.condition.EnabledIfSystemProperty;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
@@ -69,6 +71,9 @@ class ScaleScenarioTest {
                     totals.byteCount / MEASURED_SECONDS,
                     totals.frontierEntryCount / MEASURED_SECONDS));
 
+    long entriesPerRound = countStabilityEntriesPerRound(statistics);
+    System.out.printf(Locale.ROOT, "stability entries in a round: %d%n", entriesPerRound);
+
     long sentMicros = simulation.getNowMicros();
     Frontier token = scenario.publishAndWait(clients.getFirst()).getToken();
     simulation.waitUntil(
@@ -100,5 +105,16 @@ class ScaleScenarioTest {
     assertThat(stableMillis).isLessThan(3000);
     assertThat(mergeMillis).isLessThan(10_000);
     assertThat(controlRates.getMax()).isLessThan(100_000);
+    assertThat(entriesPerRound).isLessThan(10_000L * serverCount / 320);
+  }
+
+  /** In one round each leader sends its minimum to each other leader. */
+  private static long countStabilityEntriesPerRound(TrafficStatistics statistics) {
+    Map<String, TrafficStatistics.Totals> totals = statistics.getTotalsByType();
+    long entryCount =
+        Stream.of("Summary", "Minimum", "Stable")
+            .mapToLong(type -> totals.get(type).frontierEntryCount)
+            .sum();
+    return entryCount * SITE_COUNT * (SITE_COUNT - 1) / totals.get("Minimum").frameCount;
   }
 }
