@@ -282,7 +282,7 @@ public final class Links {
         && state.ready()
         && !state.leaving()
         && state.freePermille() > 0
-        && state.syncDelayMillis() < 4 * SLOW_SYNC_MILLIS;
+        && state.syncDelayMillis() <= SLOW_SYNC_MILLIS;
   }
 
   /** Applies each preference in turn, unless it would leave nobody. */
