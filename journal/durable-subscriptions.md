@@ -18,3 +18,5 @@ acknowledged cursors, so a forgotten one advances by itself, and any server list
 - A start position is not an acknowledgement. A copy created after a failover starts at what the client had *received*.
   Joining that into the first copy would skip messages that were never processed, so only acknowledged cursors spread.
 - What remains: up to a second of repeats at a server that had no copy, and a fresh start across a split.
+- That fresh start was first placed at the received cursor too. An app that failed over across a split and then crashed
+  skipped what it had received and not acknowledged. The client now sends its acknowledged cursor with each resumed subscription.

@@ -34,3 +34,28 @@ one parent, and there is no reassembly buffer.
 The record of a view travels in the first batch that each stream sends in it. A separate control
 message would have needed two disks and budget of its own, and could have been separated from what
 was sent in the view.
+
+## Control traffic, simulated
+
+The first version pinged every link every 100 ms (240 ms in sites of over 32). Pings were two thirds
+of the control bytes, and saturated a 32-core machine that ran 322 servers.
+
+| Change, each on top of the previous | 320 servers: mean, highest bytes/s | 1,000 servers |
+|---|---|---|
+| First version | 27,805, 89,529 | 21,975, 117,007 |
+| Idle links ping at 3 ms a server, up to 1 s; links of leaders and streams at 100 ms | 18,421, 86,826 | 19,818, 134,198 |
+| Members report once a stability round unless batches are held; large sites get the stable frontier and the leader's pings less often | 18,413, 82,989 | 20,629, 102,704 |
+
+The second row made the busiest server worse at 1,000: a leader's 70 links went from 240 to 100 ms.
+The mean gained less than expected, because with 14 active streams most links of a site carry one.
+What remains at a leader is briefings (26 KB/s), and minimums (24 KB/s) that repeat the list of the
+cell's servers in every round.
+
+## Faults that the simulator found
+
+- A parent offers batches before it syncs them. After a power loss, children searched for those
+  forever and reported a backlog (4 of the first 5,000 seeds). Such a need is now forgotten when the
+  whole roster is in the view and nobody claims it.
+- A sequencer that lost its unsynced tail looked for it only in its own site, and the others' compact
+  frontiers no longer named the stream (3 of the next 15,000 seeds). Reported frontiers are now
+  expanded before they are compared, and a long search asks other sites.

@@ -30,6 +30,7 @@ public final class ClientSubscription implements AutoCloseable {
   private final String durableName;
   private final Receiver receiver;
   private final CompletableFuture<Frontier> started = new CompletableFuture<>();
+  private volatile Frontier acknowledgedCursor = Frontier.EMPTY;
   private volatile long id;
   private volatile boolean closed;
   private volatile Frontier processedCursor = Frontier.EMPTY;
@@ -69,6 +70,9 @@ public final class ClientSubscription implements AutoCloseable {
       throw new IllegalStateException("acknowledge requires a subscription with a durable name");
     }
     Frontier frontier = cursor.requireCluster(clusterId);
+    // A join would grow forever, and an earlier cursor in place of a later one only repeats
+    // messages.
+    acknowledgedCursor = frontier;
     return Request.sendWithoutResult(
         table, threads, requestId -> new ClientFrame.Acknowledge(requestId, durableName, frontier));
   }
@@ -183,6 +187,7 @@ public final class ClientSubscription implements AutoCloseable {
       start = options.start;
       receivedCursor =
           options.cursor == null ? Frontier.EMPTY : options.cursor.requireCluster(clusterId);
+      acknowledgedCursor = receivedCursor;
     }
 
     @Override
@@ -195,6 +200,7 @@ public final class ClientSubscription implements AutoCloseable {
           receivedCursor,
           withViews,
           durableName,
+          durableName.isEmpty() ? Frontier.EMPTY : acknowledgedCursor,
           windowBytes - queuedBytes);
     }
 
@@ -205,6 +211,7 @@ public final class ClientSubscription implements AutoCloseable {
           start = ClientFrame.StartPosition.AFTER_CURSOR;
           receivedCursor = subscribed.cursor();
           processedCursor = receivedCursor;
+          acknowledgedCursor = receivedCursor;
           started.complete(receivedCursor);
         }
         return false;

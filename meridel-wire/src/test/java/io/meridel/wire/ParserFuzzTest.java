@@ -44,6 +44,7 @@ class ParserFuzzTest {
                 FRONTIER,
                 true,
                 "name",
+                FRONTIER,
                 -5),
             new ClientFrame.Compare(1, FRONTIER, FRONTIER))) {
       byte[] bytes = ClientFrame.CODEC.encode(frame);

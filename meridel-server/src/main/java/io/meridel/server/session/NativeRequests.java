@@ -150,12 +150,15 @@ final class NativeRequests {
       return;
     }
     reserve(id);
+    boolean resumed = start instanceof Subscription.Start.After;
     cancellations.put(
         id,
         durables.attach(
             request.durableName(),
-            start,
-            cursor -> runIfPending(id, () -> openSubscription(request, filters, cursor)),
+            resumed ? new Subscription.Start.After(request.acknowledgedCursor()) : start,
+            stored ->
+                runIfPending(
+                    id, () -> openSubscription(request, filters, resumed ? start : stored)),
             cause -> runIfPending(id, () -> fail(id, cause))));
   }
 

@@ -53,6 +53,7 @@ record RawClient(Socket socket) {
         Frontier.of(FakeNode.STREAM, afterSequence),
         false,
         "",
+        Frontier.EMPTY,
         creditBytes);
   }
 

@@ -20,6 +20,7 @@ import java.nio.file.Path;
 import java.util.Collections;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.extension.RegisterExtension;
@@ -68,6 +69,27 @@ class MaintenanceTest {
             listCopies(operator, "site1-1").isEmpty() && listCopies(operator, "site1-2").isEmpty());
     assertThat(operator.runRefused("site1-1", "subscriptions delete billing"))
         .contains("does not exist");
+  }
+
+  @Test
+  void failoverAcrossASplitKeepsUnacknowledgedMessages() throws IOException {
+    LocalCluster cluster = harness.start(2, 1);
+    Operator operator = new Operator(cluster);
+    MeridelClient publisher = harness.connectClient(harness.createClientOptions("site1"));
+    Operator.publishStored(publisher, "1");
+    assertThat(publisher.awaitStable(Operator.publishStored(publisher, "2")))
+        .succeedsWithin(TIMEOUT);
+    cluster.changeNetwork(network -> network.cut("site1", "site2"));
+    MeridelClient client = harness.connectClient(harness.createClientOptions("site1,site2"));
+    List<Message> received = new CopyOnWriteArrayList<>();
+    client.subscribe(new SubscriptionOptions().setDurableName("billing"), received::add);
+    waitUntil("both messages arrive", () -> received.size() == 2);
+    boolean atSite1 = !listCopies(operator, "site1-1").isEmpty();
+    String survivor = atSite1 ? "site2-1" : "site1-1";
+    cluster.killServers(atSite1 ? "site1-1" : "site2-1");
+    waitUntil("the subscription moves", () -> !listCopies(operator, survivor).isEmpty());
+    client.close();
+    assertThat(acknowledgeNext(survivor)).isEqualTo("1");
   }
 
   @Test

@@ -83,6 +83,9 @@ public sealed interface ClientFrame {
    * @param durableName empty, or the durable subscription to attach to. If it does not exist, it is
    *     created at {@code start}. If it does, its acknowledged cursor replaces {@code EARLIEST} and
    *     {@code LATEST}. A new attachment ends an older one with {@code CONFLICT}.
+   * @param acknowledgedCursor with {@code AFTER_CURSOR}, where a durable subscription that does not
+   *     exist is created: after a failover the app may not have processed all that precedes {@code
+   *     cursor}
    * @param creditBytes the initial credit, which may be zero or negative
    */
   @Tag(4)
@@ -93,6 +96,7 @@ public sealed interface ClientFrame {
       Frontier cursor,
       boolean withViews,
       String durableName,
+      Frontier acknowledgedCursor,
       long creditBytes)
       implements ClientFrame {}
 
