@@ -265,6 +265,7 @@ public final class ProtocolNode implements Node {
           new StreamRange(stream, firstSequence, lastSequence), description);
     }
 
+    /** {@link Recovery} has left the lost records out of the state, or queued their repair. */
     @Override
     public void onUnidentifiedDamage(String description) {
       context.logWarning("the log is damaged, and what it lost is fetched again: " + description);

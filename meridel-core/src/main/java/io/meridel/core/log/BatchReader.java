@@ -20,6 +20,9 @@ final class BatchReader {
   private static final int HEADER_HEAP_BYTES = 512;
   private static final int RUN_HEAP_BYTES = 80;
 
+  /** Payloads are outside the heap, and the headers of small batches can outweigh them. */
+  private static final int HEAP_SHARE_DIVISOR = 8;
+
   private final Disk disk;
   private final Catalog catalog;
   private final long maxRecentBytes;
@@ -27,6 +30,7 @@ final class BatchReader {
   private final LruCache<BatchLocation, Batch> loaded;
   private final Map<BatchLocation, List<Consumer<@Nullable Batch>>> waiting = new HashMap<>();
   private long recentBytes;
+  private long recentHeapBytes;
 
   private record Recent(Batch batch, long position) {}
 
@@ -42,14 +46,16 @@ final class BatchReader {
     batch.bytes().retain();
     recent.put(location, new Recent(batch, position));
     recentBytes += weigh(batch);
+    recentHeapBytes += estimateHeapBytes(batch);
   }
 
   /** Shrinks the cache to its bound, except for batches that are not in their files yet. */
   void evictRecent(long writtenPosition) {
-    while (recentBytes > maxRecentBytes
+    while ((recentBytes > maxRecentBytes || recentHeapBytes > maxRecentBytes / HEAP_SHARE_DIVISOR)
         && recent.firstEntry().getValue().position() <= writtenPosition) {
       Batch batch = recent.pollFirstEntry().getValue().batch();
       recentBytes -= weigh(batch);
+      recentHeapBytes -= estimateHeapBytes(batch);
       batch.bytes().release();
     }
   }
@@ -122,8 +128,10 @@ final class BatchReader {
   }
 
   private static long weigh(Batch batch) {
-    return batch.bytes().size()
-        + HEADER_HEAP_BYTES
-        + (long) RUN_HEAP_BYTES * batch.header().runs().size();
+    return batch.bytes().size() + estimateHeapBytes(batch);
+  }
+
+  private static long estimateHeapBytes(Batch batch) {
+    return HEADER_HEAP_BYTES + (long) RUN_HEAP_BYTES * batch.header().runs().size();
   }
 }

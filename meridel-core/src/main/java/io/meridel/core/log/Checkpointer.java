@@ -30,7 +30,7 @@ final class Checkpointer {
       ByteBuffer state,
       LongConsumer callback) {}
 
-  /** {@code rebuilt} is the earlier content of the first segment, if its index was damaged. */
+  /** {@code rebuilt} is the earlier content of the first segment, if its index was rewritten. */
   private record Result(
       List<SegmentSummary> summaries,
       @Nullable SegmentContent rebuilt,
@@ -102,6 +102,12 @@ final class Checkpointer {
     Disk disk = parts.disk();
     IndexFiles indexFiles = parts.indexFiles();
     IndexFiles.Directory directory = previous == null ? null : indexFiles.readDirectory(previous);
+    // Each extension repeats the directory, so a file that is only extended grows quadratically.
+    if (previous != null
+        && directory != null
+        && IndexFiles.isMostlyObsolete(previous.index(), directory)) {
+      directory = null;
+    }
     SegmentContent rebuilt =
         previous != null && directory == null ? indexFiles.load(previous).content() : null;
     List<SegmentSummary> summaries = new ArrayList<>();

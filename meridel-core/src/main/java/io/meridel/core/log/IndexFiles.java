@@ -34,6 +34,14 @@ record IndexFiles(BlockFiles blocks, long serverId) {
 
   record Directory(List<BlockReference> blocks) {}
 
+  /** Returns whether the superseded directories of {@code index} outweigh the rest of the file. */
+  static boolean isMostlyObsolete(Index index, Directory directory) {
+    long liveBytes =
+        index.directoryBytes()
+            + directory.blocks().stream().mapToLong(BlockReference::length).sum();
+    return index.fileBytes() - liveBytes > liveBytes;
+  }
+
   /** {@code indexIntact} is false if part of {@code content} had to come from the segment. */
   record Loaded(SegmentContent content, boolean indexIntact) {}
 

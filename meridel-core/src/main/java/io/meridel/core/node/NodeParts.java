@@ -78,7 +78,7 @@ public final class NodeParts {
     syncQueue = new SyncQueue(context);
     journal = new Journal(context, syncQueue, streams);
     budget = new Budget(context);
-    custody = new Custody(context, streams, journal);
+    custody = new Custody(context, streams, journal, syncQueue);
     groups = new Groups(context, roster, view);
     subscriptions = new Subscriptions(context, journal, streams, roster, view);
     deliveryState = new DeliveryState(context, streams, counts, this::deliverControlRecord);

@@ -1,8 +1,11 @@
 package io.meridel.core.node;
 
 import io.meridel.core.Rule;
+import io.meridel.core.journal.DeliveredBatch;
 import io.meridel.core.journal.JournalRecord;
 import io.meridel.core.log.Log;
+import io.meridel.core.stream.RangeSet;
+import io.meridel.core.stream.StreamRange;
 import io.meridel.core.stream.StreamState;
 import io.meridel.wire.BatchHeader;
 import org.jspecify.annotations.Nullable;
@@ -10,6 +13,7 @@ import org.jspecify.annotations.Nullable;
 /** Rebuilds a node's state from its log. */
 public final class Recovery implements Log.Replay {
   private final NodeParts parts;
+  private final RangeSet missingDeliveries = new RangeSet();
   private boolean journalDamaged;
 
   private Recovery(NodeParts parts) {
@@ -29,6 +33,9 @@ public final class Recovery implements Log.Replay {
       parts.journal.advanceStart(log.getJournalEnd());
     }
     parts.retention.completeRecovery();
+    for (StreamRange range : recovery.missingDeliveries.listRanges()) {
+      parts.retention.repair.onDamage(range, "their delivery is logged and their batch is missing");
+    }
     if (recovery.journalDamaged) {
       parts.retention.baselines.writeCheckpoint();
     }
@@ -66,7 +73,7 @@ public final class Recovery implements Log.Replay {
         return;
       }
       case JournalRecord.Delivered delivery ->
-          delivery.batches().forEach(batch -> parts.deliveryState.replay(batch, index));
+          delivery.batches().forEach(batch -> replayDelivery(batch, index));
       case JournalRecord.Installed install -> parts.view.set(install);
       case JournalRecord.CustodyAccepted custody -> parts.custody.addRange(custody.range());
       case JournalRecord.Established _ -> parts.readiness.restoreEstablished();
@@ -82,5 +89,20 @@ public final class Recovery implements Log.Replay {
       case JournalRecord.Flushed _, JournalRecord.Abandoned _, JournalRecord.MarksStaged _ -> {}
     }
     parts.journal.advanceHead(index, event);
+  }
+
+  /**
+   * The log cannot name a batch whose record header is destroyed. An undelivered one ends the
+   * received prefix, but a delivery record moves that prefix on, and this server may be the batch's
+   * custodian.
+   */
+  private void replayDelivery(DeliveredBatch batch, long index) {
+    if (!batch.isLoss()
+        && batch.firstSequence() > parts.streams.get(batch.stream()).getReceived()
+        && parts.context.getLog().findBatch(batch.stream(), batch.firstSequence()) == null) {
+      missingDeliveries.add(
+          new StreamRange(batch.stream(), batch.firstSequence(), batch.lastSequence()));
+    }
+    parts.deliveryState.replay(batch, index);
   }
 }

@@ -17,7 +17,8 @@ import java.util.function.BiConsumer;
 import java.util.function.Consumer;
 
 /**
- * Admits transferred batches to a log that has no room outside the replication reserve.
+ * Admits transferred batches to a log that has no room outside the replication reserve, or none for
+ * more held batches.
  *
  * <p>The reserve takes only batches whose whole causal past is in the log, since a held batch could
  * crowd out the very batches that it waits for. The others wait here, in memory, so that streams
@@ -61,14 +62,14 @@ final class ReserveGate {
   /** Returns whether the next batch of {@code stream} may be appended now. */
   boolean isAdmissible(StreamState stream, BatchHeader header, int length) {
     return budget.hasReserve(length)
-        && (budget.hasRoom()
+        && (budget.canHoldBatch()
             || !context.isEnabled(Rule.RESERVE_ADMITS_ONLY_DELIVERABLE)
             || isDeliverable(stream, header));
   }
 
   /** Notes a batch that is about to be appended. */
   void recordAdmission(StreamState stream, BatchHeader header) {
-    if (!budget.hasRoom() && isDeliverable(stream, header)) {
+    if (!budget.canHoldBatch() && isDeliverable(stream, header)) {
       deliverableByStream.put(stream, header.computeLastSequence());
     }
   }

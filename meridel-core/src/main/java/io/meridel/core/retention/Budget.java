@@ -21,6 +21,9 @@ public final class Budget {
   private static final int SEAL_SHARES = 3;
   private static final int REPLICATION_SHARES = 1;
 
+  /** What undeliverable batches may take of a log that is more than half pinned. */
+  private static final int HELD_SHARES = 4;
+
   /** Other servers admit sends into the same room at the same time. */
   private static final int ADMISSION_DIVISOR = 4;
 
@@ -41,6 +44,7 @@ public final class Budget {
   private long submittedBytes;
   private long copiedBytes;
   private long pinnedBytes;
+  private long heldBytes;
   private long peerRoomBytes = Long.MAX_VALUE;
   private long roomAt;
   private long sampledAt;
@@ -58,6 +62,15 @@ public final class Budget {
   /** Returns whether there is room outside the reserve. */
   public boolean hasRoom() {
     return !log.isDiskFull() && getRoomBytes() > 0;
+  }
+
+  /**
+   * Returns whether the log may take a batch that cannot be delivered yet. The fetch windows bound
+   * each stream's held bytes, but many streams together can take the room that custody needs.
+   */
+  public boolean canHoldBatch() {
+    return hasRoom()
+        && (pinnedBytes <= log.getBudgetBytes() / 2 || heldBytes <= HELD_SHARES * getShareBytes());
   }
 
   /** Returns whether sends are refused. */
@@ -163,6 +176,10 @@ public final class Budget {
   /** Changes the bytes that compactions in progress write. */
   void addCopiedBytes(long byteCount) {
     copiedBytes += byteCount;
+  }
+
+  void setHeldBytes(long heldBytes) {
+    this.heldBytes = heldBytes;
   }
 
   void setLeaving(boolean leaving) {

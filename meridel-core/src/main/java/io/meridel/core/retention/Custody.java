@@ -7,6 +7,7 @@ import io.meridel.core.journal.Journal;
 import io.meridel.core.journal.JournalRecord;
 import io.meridel.core.log.BatchLocation;
 import io.meridel.core.runtime.Context;
+import io.meridel.core.runtime.SyncQueue;
 import io.meridel.core.stream.RangeSet;
 import io.meridel.core.stream.StreamRange;
 import io.meridel.core.stream.StreamTable;
@@ -32,10 +33,18 @@ public final class Custody {
   private final Context context;
   private final StreamTable streams;
   private final Journal journal;
+  private final SyncQueue syncQueue;
   private final RangeSet ranges = new RangeSet();
+
+  /**
+   * The part of {@code ranges} that needs no further record. Requests repeat until a grant arrives.
+   */
+  private final RangeSet loggedRanges = new RangeSet();
+
   private final ArrayDeque<Request> waiting = new ArrayDeque<>();
 
-  public Custody(Context context, StreamTable streams, Journal journal) {
+  public Custody(Context context, StreamTable streams, Journal journal, SyncQueue syncQueue) {
+    this.syncQueue = syncQueue;
     this.context = context;
     this.streams = streams;
     this.journal = journal;
@@ -65,7 +74,7 @@ public final class Custody {
             collector.collect(new StreamRange(range.stream(), nextSequence, range.lastSequence()));
       }
       if (nextSequence > range.lastSequence()) {
-        journal.append(new JournalRecord.CustodyAccepted(range), request.onGranted());
+        grant(request);
       } else if (context.getAge(request.requestedAt()) < REQUEST_TIMEOUT) {
         waiting.add(new Request(range, nextSequence, request.requestedAt(), request.onGranted()));
       }
@@ -77,6 +86,7 @@ public final class Custody {
    */
   public void withdraw(StreamRange withdrawn) {
     ranges.remove(withdrawn);
+    loggedRanges.remove(withdrawn);
     for (int remaining = waiting.size(); remaining > 0; remaining--) {
       Request request = waiting.remove();
       StreamRange range = request.range();
@@ -109,8 +119,19 @@ public final class Custody {
   /** Forgets what the baseline covers and returns the other ranges. */
   public List<StreamRange> createSnapshot(Baselines baselines) {
     for (StreamRange range : ranges.listRanges()) {
-      ranges.remove(new StreamRange(range.stream(), 1, baselines.getSequence(range.stream())));
+      StreamRange covered =
+          new StreamRange(range.stream(), 1, baselines.getSequence(range.stream()));
+      ranges.remove(covered);
+      loggedRanges.remove(covered);
     }
     return ranges.listRanges();
+  }
+
+  private void grant(Request request) {
+    if (!loggedRanges.contains(request.range())) {
+      loggedRanges.add(request.range());
+      journal.append(new JournalRecord.CustodyAccepted(request.range()));
+    }
+    syncQueue.runWhenDurable(request.onGranted());
   }
 }

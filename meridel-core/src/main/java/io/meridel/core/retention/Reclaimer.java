@@ -3,6 +3,7 @@ package io.meridel.core.retention;
 import static io.meridel.core.runtime.Context.MILLISECOND;
 import static io.meridel.core.runtime.Context.SECOND;
 
+import io.meridel.core.delivery.Deliverer;
 import io.meridel.core.journal.Journal;
 import io.meridel.core.log.BatchLocation;
 import io.meridel.core.log.Log;
@@ -72,6 +73,7 @@ public final class Reclaimer {
   private final Journal journal;
   private final Subscriptions subscriptions;
   private final Readiness readiness;
+  private final Deliverer deliverer;
   private final Budget budget;
   private final RetentionParts retention;
   private final SegmentUsages usages;
@@ -89,6 +91,7 @@ public final class Reclaimer {
     this.journal = parts.journal;
     this.subscriptions = parts.subscriptions;
     this.readiness = parts.readiness;
+    this.deliverer = parts.deliverer;
     this.budget = parts.budget;
     this.retention = retention;
     this.usages = new SegmentUsages(log, streams, retention.baselines, retention.keepRule);
@@ -138,6 +141,10 @@ public final class Reclaimer {
               ? segment.sizeBytes()
               : usages.estimateRequiredBytes(segment, budget.hasRoom());
     }
+    budget.setHeldBytes(
+        deliverer.listHeld().stream()
+            .mapToLong(held -> deliverer.getHeldBytes(held.stream()))
+            .sum());
     budget.update(pinnedBytes, waitsForSpace || !compactions.isEmpty());
   }
 

@@ -59,6 +59,13 @@ public final class RangeSet {
     return range != null && range.getValue() >= first;
   }
 
+  /** Returns whether the set has every message of {@code range}. */
+  public boolean contains(StreamRange range) {
+    NavigableMap<Long, Long> ranges = rangesByStream.get(range.stream());
+    Map.Entry<Long, Long> floor = ranges == null ? null : ranges.floorEntry(range.firstSequence());
+    return floor != null && floor.getValue() >= range.lastSequence();
+  }
+
   /** Returns the ranges, ascending by stream and sequence number. */
   public List<StreamRange> listRanges() {
     List<StreamRange> list = new ArrayList<>();

@@ -5,8 +5,11 @@ import static io.meridel.testing.simulation.RetentionScenarioTest.publishBudgets
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.meridel.core.Rule;
+import io.meridel.core.log.BatchLocation;
 import io.meridel.core.log.Disk;
 import io.meridel.core.log.DiskException;
+import io.meridel.core.log.LogInspector;
+import io.meridel.wire.BatchHeader;
 import io.meridel.wire.peer.PeerFrame;
 import java.nio.ByteBuffer;
 import java.nio.charset.StandardCharsets;
@@ -152,6 +155,37 @@ class BadDiskScenarioTest {
     scenario.runFor(2 * SECOND);
     scenario.finish();
     assertThat(client.getMessages().getLast().isStored()).isTrue();
+  }
+
+  @Test
+  void deliveredBatchWithDestroyedRecordHeaderIsFetchedAgain() {
+    Scenario scenario = createScenario(1, 2);
+    SimulatedServer server = scenario.getServer("site1-2");
+    scenario.simulation.addClient(scenario.getServer("site1-1")).publish(1, PAYLOAD_BYTES);
+    scenario.runFor(SECOND);
+    server.kill();
+    List<BatchLocation> batches = new ArrayList<>();
+    LogInspector.inspect(
+        server.getObservedDisk(),
+        new LogInspector.Visitor() {
+          @Override
+          public void onBatch(BatchLocation location, BatchHeader header) {
+            batches.add(location);
+          }
+
+          @Override
+          public void onDamage(String description) {
+            throw new AssertionError(description);
+          }
+        });
+    // The record header ends where the batch starts.
+    overwriteBytes(
+        server, listFiles(server, ".segment").getFirst(), batches.getLast().offset() - 8, 8);
+    server.start();
+    scenario.runFor(2 * SECOND);
+    assertThat(server.getStatus().log().repairedCount()).isOne();
+    assertThat(server.getStatus().log().damaged()).isEmpty();
+    scenario.finish();
   }
 
   @Test
