@@ -46,6 +46,8 @@ public final class JavaCommands {
             "-Xmx1g",
             "-XX:MaxDirectMemorySize=8g",
             "-XX:ActiveProcessorCount=" + cores,
+            // On a small machine C2 would take more from the servers than the proxy's data path.
+            "-XX:TieredStopAtLevel=" + (cores < 4 ? 1 : 4),
             "-Dio.netty.leakDetection.level=disabled");
     return createCommand(
         options, ProxyMain.class, List.of(directory.root().toString(), String.valueOf(index)));

@@ -7,6 +7,7 @@ import java.util.function.BooleanSupplier;
 /** Waits for conditions in other processes, which send no notification. */
 public final class Polling {
   private static final Duration INTERVAL = Duration.ofMillis(20);
+  private static final Duration MAX_BACKOFF = Duration.ofMillis(250);
 
   private Polling() {}
 
@@ -16,12 +17,15 @@ public final class Polling {
   }
 
   static boolean waitUntil(Duration timeout, Duration interval, BooleanSupplier condition) {
-    long deadlineNanos = System.nanoTime() + timeout.toNanos();
+    long startNanos = System.nanoTime();
     while (!condition.getAsBoolean()) {
-      if (System.nanoTime() - deadlineNanos >= 0) {
+      long elapsedNanos = System.nanoTime() - startNanos;
+      if (elapsedNanos >= timeout.toNanos()) {
         return false;
       }
-      sleep(interval);
+      // A poll takes CPU time from the processes that it waits for, so a long wait polls less.
+      long backoffNanos = Math.min(elapsedNanos / 8, MAX_BACKOFF.toNanos());
+      sleep(Duration.ofNanos(Math.max(interval.toNanos(), backoffNanos)));
     }
     return true;
   }

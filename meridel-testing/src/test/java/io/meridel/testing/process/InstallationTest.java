@@ -14,13 +14,16 @@ import java.util.function.Supplier;
 import java.util.stream.Stream;
 import java.util.zip.ZipFile;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.condition.EnabledIfSystemProperty;
 import org.junit.jupiter.api.io.TempDir;
 
 /** Installs the product outside the checkout, in a path with a space, and runs the main job. */
 class InstallationTest {
   @TempDir Path directory;
 
+  /** Two more builds and a second demo are too long for the regular run on 2 cores. */
   @Test
+  @EnabledIfSystemProperty(named = "meridel.release", matches = "true")
   void releaseArchiveRunsDemoAndContainsClientArtifacts() throws IOException {
     String archive = runCommand(directory, CHECKOUT.resolve("bin/release"), "output").strip();
     Path installation = Files.createDirectory(directory.resolve("opt meridel"));
