@@ -153,6 +153,8 @@ public final class DamageRepair {
   private void repairRange(StreamRange range) {
     long stream = range.stream();
     long first = range.firstSequence();
+    // The sequencer's copy may have been the only one, and it must not count as one any more.
+    parts.sequencer.closeIfUnacknowledged(stream, range.lastSequence());
     // Replication fetches whatever lies above the received prefix.
     long last = Math.min(range.lastSequence(), parts.streams.get(stream).getReceived());
     damaged.remove(new StreamRange(stream, last + 1, range.lastSequence()));

@@ -181,8 +181,18 @@ public final class Reclaimer {
       Compaction compaction = assess(step, segment);
       HistoryFloor.Point point =
           compaction == null ? null : findFloor(segments, index, limitIndex, lastStep);
+      if (compaction != null && point != null && compaction.copiedBytes() == 0) {
+        // A cached usage misses later custody records and changes of the third copies' keepers, and
+        // no space is reserved for a copy that was not planned.
+        usages.invalidate(segment.id());
+        compaction = assess(step, segment);
+      }
       if (compaction != null && point != null) {
-        start(segment.id(), compaction, point, step.keepsThirdCopies());
+        start(
+            segment.id(),
+            compaction,
+            point,
+            step.keepsThirdCopies() && compaction.copiedBytes() > 0);
         if (getExpectedRoomBytes() >= targetBytes) {
           return;
         }

@@ -89,6 +89,13 @@ public final class SegmentUsages {
     return usage == null ? segment.sizeBytes() : usage.getRequiredBytes();
   }
 
+  /** Makes the next {@link #find} read the index, whatever is left of the allowance. */
+  void invalidate(long segment) {
+    if (cache.remove(segment) != null) {
+      readAllowance++;
+    }
+  }
+
   void forget(long segment) {
     cache.remove(segment);
   }

@@ -67,6 +67,18 @@ public final class Sequencer {
         .anyMatch(writer -> !writer.isClosed() && writer.getTracker().getStream() == stream);
   }
 
+  /**
+   * Stops writing {@code stream} if {@code sequence} is unacknowledged. Its runs are sent again.
+   */
+  public void closeIfUnacknowledged(long stream, long sequence) {
+    Stream.concat(Stream.of(sharedWriter), sideWriters.stream())
+        .filter(
+            writer ->
+                writer.getTracker().getStream() == stream
+                    && writer.getTracker().getAcknowledgedSequence() < sequence)
+        .forEach(StreamWriter::close);
+  }
+
   public void onForward(Peer sender, PeerFrame.Forward forward) {
     InboundRoute route = routes.get(sender);
     if (forward.index() == 0) {

@@ -307,7 +307,8 @@ final class JournalSubscription implements Subscription {
             false,
             install.viewId(),
             roster.getSortedNames(install.members()),
-            !cut.covers(cursor),
+            // The pruned expansion omits trimmed streams, which the cursor may still name.
+            !cut.covers(cursor) && !streams.expandFully(cut).covers(cursor),
             cursor));
     viewId = install.viewId();
     prefixIndex = Math.max(prefixIndex, scanIndex + 1);
