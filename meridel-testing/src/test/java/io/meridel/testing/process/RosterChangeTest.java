@@ -18,7 +18,9 @@ import io.meridel.wire.client.Token;
 import java.io.IOException;
 import java.nio.charset.StandardCharsets;
 import java.util.ArrayList;
+import java.util.HashSet;
 import java.util.List;
+import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.regex.Matcher;
@@ -124,7 +126,7 @@ class RosterChangeTest {
     List<String> expectedEvents = declareAwaitedRangesLost(operator);
     assertThat(expectedEvents).isNotEmpty();
     expectedEvents.add("release");
-    waitUntil("the release is delivered", () -> filteredEvents.contains("release"));
+    waitUntil("the subscriber has the release", () -> filteredEvents.contains("release"));
     assertThat(filteredEvents).isEqualTo(expectedEvents);
 
     operator.restart("site2");
@@ -162,30 +164,22 @@ class RosterChangeTest {
    */
   private static List<String> declareAwaitedRangesLost(Operator operator) {
     List<String> events = new ArrayList<>();
-    while (true) {
-      List<String> awaitedIds = listAwaitedIds(operator.cluster().fetchStatus("site2-1"));
-      if (awaitedIds.isEmpty()) {
-        return events;
-      }
-      String id = awaitedIds.getFirst();
-      String output = operator.run("site2-1", "log declare-lost " + id);
-      Matcher range = Pattern.compile("declared stream \\w+:(1\\.\\.\\d+)").matcher(output);
-      assertThat(range.find()).as(output).isTrue();
-      events.add("lost " + range.group(1));
-      operator.waitForStatus(
-          "site2",
-          id + " is passed over",
-          status -> status.has("held") && !listAwaitedIds(status).contains(id));
-    }
-  }
-
-  private static List<String> listAwaitedIds(JsonNode status) {
-    return status
-        .required("held")
-        .valueStream()
-        .filter(entry -> entry.path("reason").asText().matches("lost|partition"))
-        .map(entry -> entry.path("waitingFor").asText())
-        .toList();
+    Set<String> declaredIds = new HashSet<>();
+    waitUntil(
+        "the release is delivered",
+        () -> {
+          JsonNode status = operator.cluster().fetchStatus("site2-1");
+          JsonNode held = status.at("/held/0");
+          String id = held.path("waitingFor").asText();
+          if (held.path("reason").asText().equals("lost") && declaredIds.add(id)) {
+            String output = operator.run("site2-1", "log declare-lost " + id);
+            Matcher range = Pattern.compile("declared stream \\w+:(1\\.\\.\\d+)").matcher(output);
+            assertThat(range.find()).as(output).isTrue();
+            events.add("lost " + range.group(1));
+          }
+          return status.path("deliveredCount").asLong() > 0;
+        });
+    return events;
   }
 
   private List<String> subscribe(String server, SubscriptionOptions options) {
