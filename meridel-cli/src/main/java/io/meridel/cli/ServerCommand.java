@@ -1,5 +1,6 @@
 package io.meridel.cli;
 
+import io.netty.util.ResourceLeakDetector;
 import io.meridel.server.MeridelServer;
 import io.meridel.server.config.LocalConfig;
 import java.io.IOException;
@@ -35,6 +36,8 @@ final class ServerCommand implements Callable<Integer> {
 
   @Override
   public Integer call() throws IOException, InterruptedException {
+    // Netty's default records a stack trace for 1 in 128 buffers, and TLS takes one for each record.
+    ResourceLeakDetector.setLevel(ResourceLeakDetector.Level.DISABLED);
     LocalConfig config = LocalConfig.read(clusterFile, serverId);
     Thread.setDefaultUncaughtExceptionHandler((_, error) -> halt(error));
     MeridelServer server = MeridelServer.start(config, bootstrap, ServerCommand::halt);
