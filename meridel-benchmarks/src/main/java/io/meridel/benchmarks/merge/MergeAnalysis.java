@@ -45,10 +45,10 @@ record MergeAnalysis(
             .toList();
     return new MergeResult(
         hasConverged,
-        scenario.messagesPerSide(),
-        storedBytesPerMessage,
-        backlogSeconds,
-        scenario.messagesPerSide() / backlogSeconds,
+        scenario.countBacklog(),
+        scenario.emptyMessagesPerSide(),
+ storedBytesPerMessage, backlogSeconds,
+        scenario.countBacklog() / backlogSeconds,
         catchUpSeconds,
         Math.max(computeIdealSeconds(true), computeIdealSeconds(false)),
         records.stream().mapToLong(record -> record.counters().peakHeapBytes()).max().orElseThrow(),
@@ -69,7 +69,7 @@ record MergeAnalysis(
             - liveCountBeforeHeal / MergeRun.HEAL_SECOND;
     return spareRate <= 0
         ? Double.POSITIVE_INFINITY
-        : (scenario.messagesPerSide() + liveCountBeforeHeal) / spareRate;
+        : (scenario.countBacklog() + liveCountBeforeHeal) / spareRate;
   }
 
   private MergeResult.SiteTraffic computeSiteTraffic(String site, Map<String, Long> carriedBytes) {
@@ -83,7 +83,7 @@ record MergeAnalysis(
             .mapToLong(
                 source -> carriedBytes.getOrDefault(NetworkFaults.formatSitePair(source, site), 0L))
             .sum();
-    return new MergeResult.SiteTraffic(site, receivedBytes, scenario.messagesPerSide() + liveCount);
+    return new MergeResult.SiteTraffic(site, receivedBytes, scenario.countBacklog() + liveCount);
   }
 
   private Stream<AgentRecord.Sent> selectSent(Predicate<String> isSelectedSite) {

@@ -49,6 +49,12 @@ public final class MergeCommand implements Callable<Integer> {
   long messagesPerSide = 200_000;
 
   @Option(
+      names = "--empty-messages",
+      paramLabel = "N",
+      description = "Further backlog of each side with no payload, 9 bytes each. Default: 0.")
+  long emptyMessagesPerSide;
+
+  @Option(
       names = "--rate",
       paramLabel = "N",
       description = "Live messages a second, in all. Default: ${DEFAULT-VALUE}.")
@@ -198,8 +204,7 @@ public final class MergeCommand implements Callable<Integer> {
     return new MergeScenario(
         sites.subList(0, firstCount),
         sites.subList(firstCount, siteCount),
-        messagesPerSide,
-        rtt.toMillis(),
+        messagesPerSide, Math.max(0, emptyMessagesPerSide), rtt.toMillis(),
         links,
         slowMember,
         slowSubscriberRates);

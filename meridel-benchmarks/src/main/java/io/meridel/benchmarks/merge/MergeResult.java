@@ -19,6 +19,7 @@ import java.util.Locale;
 record MergeResult(
     boolean hasConverged,
     long messagesPerSide,
+    long emptyMessagesPerSide,
     double storedBytesPerMessage,
     double backlogSeconds,
     double mergeRatePerSecond,
@@ -34,8 +35,8 @@ record MergeResult(
     lines.add(
         String.format(
             Locale.ROOT,
-            "backlog: %,d messages a side, %.0f payload bytes and %.1f stored bytes each",
-            messagesPerSide,
+            "backlog: %,d messages a side, %,d empty and the others with %.0f payload bytes; %.1f stored bytes each",
+ messagesPerSide, emptyMessagesPerSide,
             live.meanPayloadBytes(),
             storedBytesPerMessage));
     for (SiteTraffic site : sites) {
@@ -46,7 +47,7 @@ record MergeResult(
               site.site,
               site.receivedBytes,
               site.receivedBytes / (site.lackedCount * storedBytesPerMessage),
-              site.receivedBytes / (site.lackedCount * live.meanPayloadBytes())));
+              site.receivedBytes / ((site.lackedCount - emptyMessagesPerSide) * live.meanPayloadBytes())));
     }
     lines.add(
         String.format(

@@ -70,9 +70,10 @@ final class MergeRun {
     }
     cluster.changeNetwork(this::splitNetwork);
     try (MeridelDriver driver = running.createDriver(plan);
-        LoadRun run = LoadRun.createComplete(plan, driver)) {
+        LoadRun run = LoadRun.createComplete(plan, driver);
+ EmptyBacklog emptyBacklog = new EmptyBacklog(plan.servers(), divideBacklog(scenario.emptyMessagesPerSide()))) {
       run.openConnections();
-      double storedBytesPerMessage = buildBacklog(run);
+      double storedBytesPerMessage = buildBacklog(run, emptyBacklog);
       scenario
           .slowSubscriberRates()
           .forEach(
@@ -86,6 +87,9 @@ final class MergeRun {
       cluster.changeNetwork(NetworkFaults::healAll);
       boolean hasConverged = waitWithSlowMember(run);
       List<AgentRecord> records = run.waitForRecords();
+      if (hasConverged && !Polling.waitUntil(Duration.ofMinutes(1), emptyBacklog::isComplete)) {
+        throw new CommandException("a subscriber did not get each empty message once, in order");
+      }
       Map<String, Long> carriedBytes = new HashMap<>(cluster.fetchByteCounts());
       carriedBytes.replaceAll((pair, bytes) -> bytes - bytesBefore.getOrDefault(pair, 0L));
       return new MergeAnalysis(plan, scenario, records, storedBytesPerMessage)
@@ -104,22 +108,11 @@ final class MergeRun {
   }
 
   /** Returns the growth of a log for each message, once each side has delivered its own backlog. */
-  private double buildBacklog(LoadRun run) throws InterruptedException, ExecutionException {
-    long firstSideCount =
-        plan.servers().stream().filter(server -> scenario.isOnFirstSide(server.site())).count();
-    // The servers of a side are consecutive, so adding the index spreads the remainder evenly.
-    List<Long> counts = new ArrayList<>();
-    for (int index = 0; index < plan.servers().size(); index++) {
-      boolean isFirst = index < firstSideCount;
-      counts.add(
-          isFirst
-              ? (scenario.messagesPerSide() + index) / firstSideCount
-              : (scenario.messagesPerSide() + index - firstSideCount)
-                  / (plan.servers().size() - firstSideCount));
-    }
+  private double buildBacklog(LoadRun run, EmptyBacklog emptyBacklog) throws InterruptedException, ExecutionException {
     double usedBytesBefore = readMeanLogBytes();
     long startNanos = System.nanoTime();
-    run.publishBacklog(counts);
+    emptyBacklog.publishMessages();
+    run.publishBacklog(divideBacklog(scenario.messagesPerSide()));
     long refusedCount =
         run.getRecords().stream().mapToLong(record -> record.sent().refusedCount()).sum();
     if (refusedCount > 0) {
@@ -135,10 +128,26 @@ final class MergeRun {
     }
     progress.printf(
         Locale.ROOT,
-        "backlog of %,d messages a side built in %.1f s%n",
-        scenario.messagesPerSide(),
+        "backlog of %,d messages a side built in %.1f s%n", scenario.countBacklog(),
         (System.nanoTime() - startNanos) / 1e9);
-    return (readMeanLogBytes() - usedBytesBefore) / scenario.messagesPerSide();
+    return (readMeanLogBytes() - usedBytesBefore) / scenario.countBacklog();
+  }
+
+  /** Returns the share of each server. */
+  private List<Long> divideBacklog(long countPerSide) {
+    long firstSideCount =
+        plan.servers().stream().filter(server -> scenario.isOnFirstSide(server.site())).count();
+    // The servers of a side are consecutive, so adding the index spreads the remainder evenly.
+    List<Long> counts = new ArrayList<>();
+    for (int index = 0; index < plan.servers().size(); index++) {
+      boolean isFirst = index < firstSideCount;
+      counts.add(
+          isFirst
+              ? (countPerSide + index) / firstSideCount
+              : (countPerSide + index - firstSideCount)
+                  / (plan.servers().size() - firstSideCount));
+    }
+    return counts;
   }
 
   private double readMeanLogBytes() {

@@ -9,6 +9,7 @@ import org.jspecify.annotations.Nullable;
 /**
  * The conditions of a merge.
  *
+ * @param emptyMessagesPerSide the {@link EmptyBacklog}, which precedes {@code messagesPerSide}
  * @param links one for each pair of sites
  * @param slowSubscriberRates messages a second, by server
  */
@@ -16,6 +17,7 @@ record MergeScenario(
     List<String> firstSide,
     List<String> secondSide,
     long messagesPerSide,
+    long emptyMessagesPerSide,
     long rttMillis,
     List<Link> links,
     @Nullable String slowMember,
@@ -26,6 +28,10 @@ record MergeScenario(
         0,
         MergeRun.HEAL_SECOND,
         slowMember == null ? List.of(firstSide) : List.of(List.of(slowMember), firstSide));
+  }
+
+  long countBacklog() {
+    return messagesPerSide + emptyMessagesPerSide;
   }
 
   Set<String> getSlowMembers() {
