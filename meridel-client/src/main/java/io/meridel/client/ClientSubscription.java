@@ -20,6 +20,12 @@ import org.jspecify.annotations.Nullable;
  * it received; frames that are still queued for the listener stay queued.
  */
 public final class ClientSubscription implements AutoCloseable {
+  private static final long MIN_REPORTED_LAG_NANOS = 10_000_000;
+  private static final long LAG_REPORT_INTERVAL_NANOS = 20_000_000;
+
+  /** A merge cannot be the cause of a lag with less queued, so light subscribers never report. */
+  private static final int MIN_REPORTED_QUEUE_BYTES = 16 << 10;
+
   private final ExchangeTable table;
   private final Executor threads;
   private final SerialExecutor executor;
@@ -100,7 +106,8 @@ public final class ClientSubscription implements AutoCloseable {
     }
   }
 
-  private void dispatchEvent(ServerFrame.SubscriptionEvent event, ByteBuffer frameBuffer) {
+  private void dispatchEvent(
+      ServerFrame.SubscriptionEvent event, ByteBuffer frameBuffer, long receivedNanos) {
     try {
       if (closed) {
         return;
@@ -116,7 +123,7 @@ public final class ClientSubscription implements AutoCloseable {
       }
       if (!closed) {
         processedCursor = event.computeCursorAfter();
-        receiver.returnCredit(event.computeCostBytes());
+        receiver.returnCredit(event.computeCostBytes(), receivedNanos);
         if (!executor.hasQueuedTasks()) {
           listener.onDrained();
         }
@@ -179,6 +186,7 @@ public final class ClientSubscription implements AutoCloseable {
     private Frontier receivedCursor;
     private long queuedBytes;
     private int unreturnedBytes;
+    private long lagReportedNanos = System.nanoTime();
 
     Receiver(SubscriptionOptions options) {
       filters = List.copyOf(options.filters);
@@ -220,7 +228,8 @@ public final class ClientSubscription implements AutoCloseable {
           Exchange.requireType(reply, ServerFrame.SubscriptionEvent.class);
       receivedCursor = event.computeCursorAfter();
       queuedBytes += event.computeCostBytes();
-      executor.execute(() -> dispatchEvent(event, frameBuffer));
+      long receivedNanos = System.nanoTime();
+      executor.execute(() -> dispatchEvent(event, frameBuffer, receivedNanos));
       return false;
     }
 
@@ -237,8 +246,16 @@ public final class ClientSubscription implements AutoCloseable {
       started.completeExceptionally(MeridelException.createClosed());
     }
 
-    void returnCredit(int bytes) {
+    void returnCredit(int bytes, long receivedNanos) {
+      long nowNanos = System.nanoTime();
       synchronized (table) {
+        if (queuedBytes >= MIN_REPORTED_QUEUE_BYTES
+            && nowNanos - receivedNanos >= MIN_REPORTED_LAG_NANOS
+            && nowNanos - lagReportedNanos >= LAG_REPORT_INTERVAL_NANOS) {
+          lagReportedNanos = nowNanos;
+          long lagMillis = Math.min((nowNanos - receivedNanos) / 1_000_000, Integer.MAX_VALUE);
+          table.send(new ClientFrame.Lag(id, (int) lagMillis));
+        }
         queuedBytes -= bytes;
         unreturnedBytes += bytes;
         if (unreturnedBytes >= windowBytes / 8) {

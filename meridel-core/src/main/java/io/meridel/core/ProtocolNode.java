@@ -79,7 +79,7 @@ public final class ProtocolNode implements Node {
     parts.summaries.tick();
     parts.election.tick();
     parts.readiness.tick();
-    parts.grantPolicy.tick();
+    parts.grantPolicy.tick(parts.exchange.computeNewsDelay());
     parts.exchange.tick();
     parts.flusher.tick();
     parts.coordinator.tick();

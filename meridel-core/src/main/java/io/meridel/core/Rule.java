@@ -32,6 +32,12 @@ public enum Rule {
   ABANDONMENT_IS_FINAL,
   /** A stability report counts only if its authors have delivered the same roster. */
   REPORT_NEEDS_SAME_ROSTER,
+  /** A wide-area link goes first to the stream whose backlog is least ahead of its delivery. */
+  STREAMS_ADVANCE_TOGETHER,
+  /** A gateway tries to fetch backlog through another site that is far ahead. */
+  BACKLOG_AVOIDS_NARROW_LINK,
+  /** The grant of a member that is far slower than its cell does not count. */
+  STRAGGLER_LEAVES_VIEW,
   /** The replication reserve admits only batches whose dependencies are delivered. */
   RESERVE_ADMITS_ONLY_DELIVERABLE,
   /** The custodians of a batch keep it until their baseline covers it. */

@@ -16,6 +16,9 @@ public interface Subscription {
   /** Returns the cursor after the events so far. */
   Frontier getCursor();
 
+  /** Notes that the subscriber's events wait {@code lagMicros} in queues after they are polled. */
+  void reportLag(long lagMicros);
+
   void close();
 
   /** Where a subscription starts. */

@@ -2,7 +2,6 @@ package io.meridel.core.delivery;
 
 import static io.meridel.core.runtime.Context.SECOND;
 
-import io.meridel.core.link.Links;
 import io.meridel.core.membership.ProgressExchange;
 import io.meridel.core.membership.Summaries;
 import io.meridel.core.runtime.Context;
@@ -32,7 +31,7 @@ public final class ComponentBarrier {
   }
 
   private final Context context;
-  private final Links links;
+
   private final StreamTable streams;
   private final Summaries summaries;
   private final ProgressExchange exchange;
@@ -41,7 +40,7 @@ public final class ComponentBarrier {
   public ComponentBarrier(
       Sequencer.Services services, Summaries summaries, ProgressExchange exchange) {
     this.context = services.context();
-    this.links = services.links();
+
     this.streams = services.streams();
     this.summaries = summaries;
     this.exchange = exchange;
@@ -55,10 +54,7 @@ public final class ComponentBarrier {
     if (waiters.isEmpty()) {
       return;
     }
-    long newsDelay =
-        summaries.getQuietReportInterval()
-            + 3 * (summaries.getReportInterval() + Links.TICK_INTERVAL)
-            + links.getMaxRoundTrip();
+    long newsDelay = summaries.getQuietReportInterval() + exchange.computeNewsDelay();
     Frontier known =
         streams.collect(
             stream ->

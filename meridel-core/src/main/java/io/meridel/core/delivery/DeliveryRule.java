@@ -48,6 +48,7 @@ public final class DeliveryRule {
   private final Budget budget;
   private final DeclaredLosses losses;
   private Frontier viewGrant = Frontier.EMPTY;
+  private long grantDelay = Long.MAX_VALUE;
 
   public DeliveryRule(
       Context context,
@@ -64,8 +65,12 @@ public final class DeliveryRule {
     this.budget = budget;
   }
 
-  /** Sets the literal frontier that every member of the view has granted. */
-  public void setViewGrant(Frontier grant) {
+  /**
+   * Sets the literal frontier that every member of the view has granted. {@code delay} bounds how
+   * long a grant takes, so that pacing alone cannot turn live batches into backlog for ever.
+   */
+  public void setViewGrant(Frontier grant, long delay) {
+    grantDelay = delay;
     viewGrant = grant;
   }
 
@@ -93,8 +98,11 @@ public final class DeliveryRule {
     if (!hasSecondCopy(queue.getStream(), entry)) {
       return new NoSecondCopy();
     }
+    // Live batches that queued up behind backlog are backlog too. A server that is not ready takes
+    // no sends, so nothing can come to depend on its lead.
     boolean paced =
-        entry.backlog()
+        (entry.backlog() || context.getAge(entry.receivedAt()) > grantDelay)
+            && links.getState(context.getSelfId()).ready()
             && context.getConfig().pacedMerges()
             && !isUrgent(queue, entry)
             && budget.hasRoom();

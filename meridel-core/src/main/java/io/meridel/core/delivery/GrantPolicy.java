@@ -1,41 +1,57 @@
 package io.meridel.core.delivery;
 
-import static io.meridel.core.runtime.Context.MILLISECOND;
 import static io.meridel.core.runtime.Context.SECOND;
 
+import io.meridel.core.membership.CurrentView;
 import io.meridel.core.runtime.Context;
+import io.meridel.core.stream.MessageCounts;
 import io.meridel.core.stream.StreamState;
 import io.meridel.core.stream.StreamTable;
 import io.meridel.core.subscription.Subscriptions;
 import io.meridel.wire.Frontier;
+import java.util.HashMap;
+import java.util.Map;
 
 /**
  * Computes this server's grant: how much backlog it has durably and its live subscribers can take.
- * The rate rises while they keep up and falls while they lag, but not below the rate at which the
+ * The grant of each stream advances at the {@link GrantRate}, but not below the rate at which the
  * backlog is delivered in time.
  */
 public final class GrantPolicy {
-  private static final double INITIAL_MESSAGES_PER_SECOND = 20_000;
-  private static final double HORIZON_SECONDS = 0.4;
-  private static final double GROWTH_PER_SECOND = 6;
-  private static final double DECAY_PER_SECOND = 0.02;
-  private static final long LOW_LAG = 40 * MILLISECOND;
-  private static final long HIGH_LAG = 80 * MILLISECOND;
   private static final long MERGE_DEADLINE = 8 * 60 * SECOND;
+  private static final long MERGE_END_TIMEOUT = 10 * SECOND;
+
+  /** A stream's granted position, which is below {@code delivered} while a batch is paid off. */
+  private record Position(double granted, long delivered) {}
 
   private final Context context;
   private final StreamTable streams;
   private final Subscriptions subscriptions;
+  private final CurrentView view;
+  private final MessageCounts counts;
+  private final GrantRate rate = new GrantRate();
+  private Map<Long, Position> positions = new HashMap<>();
   private Frontier grant = Frontier.EMPTY;
-  private double messagesPerSecond = INITIAL_MESSAGES_PER_SECOND;
+  private long deliveredCount;
+  private Frontier sampledKnown = Frontier.EMPTY;
+  private long sampledAt;
+  private long lastGrowth;
+  private long growthPerSecond;
   private long updatedAt;
   private long limitedAt;
   private long mergeStartedAt;
 
-  public GrantPolicy(Context context, StreamTable streams, Subscriptions subscriptions) {
+  public GrantPolicy(
+      Context context,
+      StreamTable streams,
+      Subscriptions subscriptions,
+      CurrentView view,
+      MessageCounts counts) {
     this.context = context;
     this.streams = streams;
     this.subscriptions = subscriptions;
+    this.view = view;
+    this.counts = counts;
   }
 
   /** Returns the granted entries above the delivered frontier. */
@@ -43,48 +59,86 @@ public final class GrantPolicy {
     return grant;
   }
 
-  public void tick() {
-    double seconds = Math.min(context.getAge(updatedAt), SECOND / 10) / (double) SECOND;
+  /**
+   * Advances the grant. {@code feedbackDelay} is how long a grant takes to cause a delivery, and so
+   * how far it must run ahead.
+   */
+  public void tick(long feedbackDelay) {
+    double seconds = Math.clamp(context.getAge(updatedAt), 1, SECOND / 10) / (double) SECOND;
+    long newCount = deliveredCount == 0 ? 0 : counts.getDeliveredCount() - deliveredCount;
     updatedAt = context.getNow();
+    deliveredCount = counts.getDeliveredCount();
     long lag = subscriptions.measureLiveLag();
+    if (context.getAge(limitedAt) > MERGE_END_TIMEOUT) {
+      mergeStartedAt = context.getNow();
+      rate.recordLiveTraffic(newCount, Math.max(0, lag), seconds);
+    }
     Frontier durable =
         streams.collect(
             stream -> stream.getDurable() > stream.getDelivered() ? stream.getDurable() : 0);
     if (lag == Subscriptions.NO_LIVE_SUBSCRIPTION) {
       grant = durable;
+      positions.clear();
       return;
     }
-    if (context.getAge(limitedAt) > 10 * SECOND) {
-      messagesPerSecond = INITIAL_MESSAGES_PER_SECOND;
-      mergeStartedAt = context.getNow();
-    }
-    double minimumRate = computeMinimumRate();
-    long step =
-        (long)
-            Math.ceil(
-                (lag > HIGH_LAG ? minimumRate : Math.max(minimumRate, messagesPerSecond))
-                    * seconds);
-    long horizon = (long) Math.ceil(Math.max(minimumRate, messagesPerSecond) * HORIZON_SECONDS);
-    Frontier previous = grant;
-    grant =
-        durable.map(
-            (stream, sequence) -> {
-              long delivered = streams.get(stream).getDelivered();
-              long granted = Math.max(previous.get(stream), delivered);
-              return Math.min(
-                  sequence, Math.max(granted, Math.min(granted + step, delivered + horizon)));
-            });
-    if (!grant.equals(durable)) {
-      limitedAt = context.getNow();
-
-      if (lag > HIGH_LAG) {
-        messagesPerSecond = Math.max(1000, messagesPerSecond * Math.pow(DECAY_PER_SECOND, seconds));
-      } else if (lag < LOW_LAG && !previous.covers(grant)) {
-        messagesPerSecond *= Math.pow(GROWTH_PER_SECOND, seconds);
+    sampleGrowth();
+    boolean lagging = rate.isLagging(lag);
+    double messagesPerSecond = Math.max(computeMinimumRate(), rate.computeRate(lag));
+    double horizon = Math.max(1, messagesPerSecond * feedbackDelay / SECOND);
+    Map<Long, Position> previous = positions;
+    positions = new HashMap<>();
+    long maxDeliveredCount = 0;
+    for (StreamState stream : streams.getUnstable()) {
+      long delivered = stream.getDelivered();
+      if (stream.getKnown() > delivered && !view.contains(stream.getSequencer())) {
+        Position position = previous.getOrDefault(stream.getId(), new Position(0, delivered));
+        // A grant that reaches into a batch releases all of it. Lagging subscribers get up to a
+        // second to work off the excess.
+        double start = Math.max(position.granted(), delivered - (lagging ? messagesPerSecond : 0));
+        double granted = Math.min(start + messagesPerSecond * seconds, delivered + horizon);
+        positions.put(stream.getId(), new Position(granted, delivered));
+        maxDeliveredCount = Math.max(maxDeliveredCount, delivered - position.delivered());
       }
     }
+    grant = durable.map(this::limitEntry);
+    boolean limited = !grant.equals(durable);
+    if (limited) {
+      limitedAt = context.getNow();
+    }
+    rate.update(maxDeliveredCount, lag, limited, seconds);
   }
 
+  private long limitEntry(long stream, long durable) {
+    Position position = positions.get(stream);
+    if (position == null) {
+      return durable;
+    }
+    long granted = (long) Math.ceil(position.granted());
+    return granted > position.delivered() ? Math.min(durable, granted) : 0;
+  }
+
+  /** Takes the lower of two samples, since news of a backlog looks like one second's growth. */
+  private void sampleGrowth() {
+    long elapsed = context.getAge(sampledAt);
+    if (elapsed < SECOND) {
+      return;
+    }
+    Frontier known = streams.collect(StreamState::getKnown);
+    long growth = 0;
+    for (StreamState stream : streams.getUnstable()) {
+      long earlier = sampledKnown.get(stream.getId());
+      if (earlier > 0 && positions.containsKey(stream.getId())) {
+        growth =
+            Math.max(growth, (long) ((double) (stream.getKnown() - earlier) * SECOND / elapsed));
+      }
+    }
+    growthPerSecond = Math.min(growth, lastGrowth);
+    lastGrowth = growth;
+    sampledKnown = known;
+    sampledAt = context.getNow();
+  }
+
+  /** Returns the rate that keeps up with the streams' growth and ends the merge by its deadline. */
   private double computeMinimumRate() {
     long backlog = 0;
     for (StreamState stream : streams.getUnstable()) {
@@ -96,8 +150,9 @@ public final class GrantPolicy {
                   ? stream.getKnown() - stream.getDelivered()
                   : 0);
     }
-    return backlog
-        * (double) SECOND
-        / Math.max(10 * SECOND, MERGE_DEADLINE - context.getAge(mergeStartedAt));
+    return growthPerSecond
+        + backlog
+            * (double) SECOND
+            / Math.max(10 * SECOND, MERGE_DEADLINE - context.getAge(mergeStartedAt));
   }
 }

@@ -19,7 +19,6 @@ public final class Peer {
   private static final long MIN_READMISSION_DELAY = 250 * MILLISECOND;
   private static final long MAX_READMISSION_DELAY = 2 * SECOND;
   private static final long FLAP_MEMORY = 10 * SECOND;
-  private static final long MIN_ROUND_TRIP_WINDOW = 60 * SECOND;
 
   private final Context context;
   private final Network network;
@@ -50,11 +49,8 @@ public final class Peer {
   private long backlogReceivedAt;
   private long reconnectAt;
   private int reconnectCount;
-  private long lastRoundTrip;
-  private long roundTrip;
-  private long minRoundTrip = Long.MAX_VALUE;
-  private long nextMinRoundTrip = Long.MAX_VALUE;
-  private long minRoundTripWindowStart;
+  private final DelayEstimator roundTrip = new DelayEstimator();
+  private DelayEstimator outboundDelay = new DelayEstimator();
 
   Peer(Context context, Network network, ServerInfo info) {
     this.context = context;
@@ -146,12 +142,15 @@ public final class Peer {
 
   /** Returns the lower of the last two round trip times. */
   public long getRoundTrip() {
-    return roundTrip;
+    return roundTrip.getDelay();
   }
 
-  /** Returns the part of the round trip time that is spent in queues. */
+  /**
+   * Returns the time that frames to the peer spend in queues. The round trip's queueing delay
+   * bounds the error that clock drift adds.
+   */
   public long getQueueingDelay() {
-    return Math.max(0, roundTrip - minRoundTrip);
+    return Math.min(outboundDelay.getQueueingDelay(), roundTrip.getQueueingDelay());
   }
 
   public void send(PeerFrame frame) {
@@ -190,6 +189,7 @@ public final class Peer {
       }
       fail();
       incarnation = senderIncarnation;
+      outboundDelay = new DelayEstimator();
       state = ServerState.UNKNOWN;
       pingReceivedAt = 0;
     }
@@ -214,7 +214,8 @@ public final class Peer {
       requiredByPeerUntil = now + LEASE;
     }
     if (ping.hearing() && ping.echoMicros() > 0 && ping.echoMicros() <= now) {
-      recordRoundTrip(now - ping.echoMicros());
+      roundTrip.record(now - ping.echoMicros(), now);
+      outboundDelay.record(ping.sentMicros() - ping.echoMicros(), now);
     }
     if (heardByPeer && !live) {
       live = true;
@@ -296,17 +297,5 @@ public final class Peer {
       reconnectAt = failedAt + MIN_FAILURE_TIMEOUT;
       context.logDebug("link to " + info.name() + " failed");
     }
-  }
-
-  private void recordRoundTrip(long sample) {
-    roundTrip = lastRoundTrip == 0 ? sample : Math.min(sample, lastRoundTrip);
-    lastRoundTrip = sample;
-    if (context.getAge(minRoundTripWindowStart) > MIN_ROUND_TRIP_WINDOW) {
-      minRoundTripWindowStart = context.getNow();
-      minRoundTrip = nextMinRoundTrip;
-      nextMinRoundTrip = Long.MAX_VALUE;
-    }
-    minRoundTrip = Math.min(minRoundTrip, sample);
-    nextMinRoundTrip = Math.min(nextMinRoundTrip, sample);
   }
 }

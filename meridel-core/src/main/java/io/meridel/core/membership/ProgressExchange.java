@@ -2,6 +2,7 @@ package io.meridel.core.membership;
 
 import static io.meridel.core.runtime.Context.SECOND;
 
+import io.meridel.core.Rule;
 import io.meridel.core.delivery.DeliveryRule;
 import io.meridel.core.link.Links;
 import io.meridel.core.link.Peer;
@@ -20,6 +21,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.TreeMap;
+import java.util.function.Function;
 
 /**
  * Spreads progress in two levels. Members send summaries to their site's leaders, leaders announce
@@ -41,6 +43,7 @@ public final class ProgressExchange {
   private final Election election;
   private final Replicator replicator;
   private final DeliveryRule deliveryRule;
+  private final Stragglers stragglers;
   private final Map<Channel, SentFrame> sentFrames = new HashMap<>();
   private List<String> reachableSites = List.of();
   private long reportedAt;
@@ -60,6 +63,7 @@ public final class ProgressExchange {
     this.backbone = backbone;
     this.election = election;
     this.deliveryRule = deliveryRule;
+    this.stragglers = new Stragglers(context, streams);
   }
 
   /** Returns whether this server reaches {@code site}, directly or through other sites. */
@@ -67,6 +71,11 @@ public final class ProgressExchange {
     return site.equals(context.getSelf().site())
         || links.findSiteLink(site) != null
         || reachableSites.contains(site);
+  }
+
+  /** Returns how long a member's progress takes to reach all other members, at most. */
+  public long computeNewsDelay() {
+    return 3 * (summaries.getReportInterval() + Links.TICK_INTERVAL) + links.getMaxRoundTrip();
   }
 
   public void onSummary(Peer sender, PeerFrame.Summary summary) {
@@ -79,7 +88,8 @@ public final class ProgressExchange {
     onSummary(sender, briefing.summary());
     replicator.onAvailable(briefing.available());
     if (election.isLedBy(sender)) {
-      deliveryRule.setViewGrant(summaries.getExpandedDelivered(sender).join(briefing.grant()));
+      deliveryRule.setViewGrant(
+          summaries.getExpandedDelivered(sender).join(briefing.grant()), computeNewsDelay());
     }
   }
 
@@ -168,13 +178,11 @@ public final class ProgressExchange {
 
   private void lead() {
     PeerFrame.Summary own = summaries.createOwn(null);
-    Frontier delivered = streams.expand(own.delivered());
     Frontier available = own.pending();
-    Frontier grant = delivered.join(own.grant());
+    Frontier grant = computeCellGrant(own);
     for (Peer follower : election.getFollowers()) {
       PeerFrame.Summary summary = Objects.requireNonNull(summaries.find(follower));
       available = available.join(summary.delivered()).join(summary.pending());
-      grant = grant.meet(summaries.getExpandedDelivered(follower).join(summary.grant()));
     }
     backbone.announceState(
         new Announcement.Progress(
@@ -193,7 +201,7 @@ public final class ProgressExchange {
       }
     }
     replicator.onAvailable(available);
-    deliveryRule.setViewGrant(grant);
+    deliveryRule.setViewGrant(grant, computeNewsDelay());
     reachableSites =
         backbone.findAll(backbone.getConnectedCells(), Announcement.Topology.class).stream()
             .map(topology -> roster.find(topology.leader()))
@@ -222,6 +230,29 @@ public final class ProgressExchange {
         sendIfChanged(peer, reachability);
       }
     }
+  }
+
+  /** Returns the lowest grant of the cell's members, stragglers aside. */
+  private Frontier computeCellGrant(PeerFrame.Summary own) {
+    if (stragglers.isSampleDue() && context.isEnabled(Rule.STRAGGLER_LEAVES_VIEW)) {
+      stragglers.sample(collectFrontiers(own, PeerFrame.Summary::pending));
+    }
+    Map<Long, Frontier> grants = collectFrontiers(own, PeerFrame.Summary::grant);
+    grants.keySet().removeIf(stragglers::contains);
+    return grants.values().stream().reduce(Frontier::meet).orElse(Frontier.EMPTY);
+  }
+
+  /** Returns each member's expanded delivered frontier, joined with {@code entries}. */
+  private Map<Long, Frontier> collectFrontiers(
+      PeerFrame.Summary own, Function<PeerFrame.Summary, Frontier> entries) {
+    Map<Long, Frontier> frontiers = new HashMap<>();
+    frontiers.put(context.getSelfId(), streams.expand(own.delivered()).join(entries.apply(own)));
+    for (Peer follower : election.getFollowers()) {
+      PeerFrame.Summary summary = Objects.requireNonNull(summaries.find(follower));
+      frontiers.put(
+          follower.getId(), summaries.getExpandedDelivered(follower).join(entries.apply(summary)));
+    }
+    return frontiers;
   }
 
   private Frontier selectUndelivered(Frontier frontier) {

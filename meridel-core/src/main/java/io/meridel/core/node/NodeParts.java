@@ -84,7 +84,7 @@ public final class NodeParts {
     deliveryState = new DeliveryState(context, streams, counts, this::deliverControlRecord);
     DeliveryRule deliveryRule = new DeliveryRule(context, streams, links, view, budget, losses);
     deliverer = new Deliverer(context, streams, journal, deliveryRule, deliveryState, counts);
-    grantPolicy = new GrantPolicy(context, streams, subscriptions);
+    grantPolicy = new GrantPolicy(context, streams, subscriptions, view, counts);
     replicator = new Replicator(context, streams, links, syncQueue, deliverer, budget);
     Sequencer.Services services =
         new Sequencer.Services(

@@ -12,7 +12,11 @@ import io.meridel.core.runtime.Context;
  * window smaller than one batch still has its effect.
  */
 final class BacklogWindow {
-  private static final long TARGET_DELAY = 25 * MILLISECOND;
+  private static final long TARGET_DELAY = 30 * MILLISECOND;
+  private static final long BUSY_DELAY = 12 * MILLISECOND;
+  private static final double MAX_YIELD = 0.05;
+  private static final double GAIN = 0.25;
+  private static final double MAX_DECREASE = 0.5;
   private static final double MIN_BYTES = 16 << 10;
   private static final double INITIAL_BYTES = 256 << 10;
   private static final double MAX_BYTES = 256 << 20;
@@ -21,9 +25,20 @@ final class BacklogWindow {
   /** The window outlives short outages, so that each short connection starts at full speed. */
   private static final long RETENTION = 30 * SECOND;
 
+  /**
+   * All senders pause at the same wall-clock times. A queue that never emptied would come to count
+   * as the link's fixed delay, and grow by the target each minute.
+   */
+  private static final long DRAIN_PERIOD_MILLIS = 25_000;
+
+  private static final long DRAIN_MILLIS = 100;
+
   private final Context context;
   private final Peer peer;
+  private final DelayTolerance tolerance = new DelayTolerance();
   private double windowBytes = INITIAL_BYTES;
+  private double peakBytes = INITIAL_BYTES;
+  private long drainIndex;
   private long inFlightBytes;
   private long nextSendAt;
   private long limitedAt;
@@ -45,6 +60,9 @@ final class BacklogWindow {
   }
 
   boolean isOpen() {
+    if (Math.floorMod(context.getWallMillis(), DRAIN_PERIOD_MILLIS) < DRAIN_MILLIS) {
+      return false;
+    }
     if (inFlightBytes < windowBytes && context.getNow() >= nextSendAt) {
       return true;
     }
@@ -66,17 +84,44 @@ final class BacklogWindow {
     inFlightBytes -= length;
   }
 
-  void onAcknowledged(int length) {
+  /**
+   * In one round trip the window moves a part of the way to the size that gives the target delay.
+   * While the link is busy, a stream with a long lead yields it to the site's other senders.
+   */
+  void onAcknowledged(int length, long latency, int leadMillis) {
+
     inFlightBytes -= length;
-    long delay = peer.getQueueingDelay();
-    double share = Math.min(length, windowBytes);
-    if (delay > TARGET_DELAY) {
-      congestedAt = context.getNow();
-      windowBytes -= share * Math.min(0.4, 0.5 * (delay - TARGET_DELAY) / peer.getRoundTrip());
-    } else if (context.getAge(limitedAt) < 2 * peer.getRoundTrip() + TARGET_DELAY) {
-      double headroom = 1 - (double) delay / TARGET_DELAY;
-      windowBytes += share * headroom * (context.getAge(congestedAt) > SECOND ? 0.6 : 0.1);
+    long delay = measureOwnDelay();
+    long roundTrip = peer.getRoundTrip();
+
+    double change = GAIN * Math.clamp((double) (TARGET_DELAY - delay) / (roundTrip + 1), -1, 1);
+    if (delay > TARGET_DELAY + BUSY_DELAY) {
+      // A full buffer hides how large the excess is. The rest of it waits in this server's socket.
+      double excess = Math.max(0, latency - roundTrip - 2 * TARGET_DELAY) / (latency + 1.0);
+      change = Math.max(-MAX_DECREASE, change - excess);
     }
-    windowBytes = Math.clamp(windowBytes, MIN_BYTES, MAX_BYTES);
+    if (delay > BUSY_DELAY) {
+      congestedAt = context.getNow();
+      change -= MAX_YIELD * Math.clamp((double) leadMillis / ReadAhead.LONG_LEAD_MILLIS, 0, 1);
+    } else if (context.getAge(congestedAt) > 4 * (roundTrip + TARGET_DELAY)) {
+      change = Math.max(change, 1 - (double) delay / BUSY_DELAY);
+    }
+    if (change < 0 || context.getAge(limitedAt) < 2 * roundTrip + TARGET_DELAY) {
+      windowBytes =
+          Math.clamp(windowBytes + change * Math.min(length, windowBytes), MIN_BYTES, MAX_BYTES);
+    }
+  }
+
+  private long measureOwnDelay() {
+    long index = context.getWallMillis() / DRAIN_PERIOD_MILLIS;
+    if (index != drainIndex) {
+      drainIndex = index;
+      tolerance.halve();
+    }
+    peakBytes = Math.max(peakBytes, windowBytes);
+    long delay = peer.getQueueingDelay();
+    tolerance.record(
+        delay, TARGET_DELAY + BUSY_DELAY, windowBytes < peakBytes / 4, context.getNow());
+    return Math.max(0, delay - tolerance.getTolerance());
   }
 }

@@ -23,7 +23,7 @@ final class Feed {
   private static final int MAX_PARALLEL_READS = 32;
   private static final int MAX_READ_BYTES = 8 << 20;
 
-  private record InFlight(long lastSequence, int length, boolean paced) {}
+  private record InFlight(long lastSequence, int length, boolean paced, long sentAt) {}
 
   /** A read in progress. Reads may finish in any order, and batches must leave in stream order. */
   private static final class Read {
@@ -57,7 +57,9 @@ final class Feed {
   private long inFlightBytes;
   private long creditedBytes;
   private long readBytes;
+  private long unpacedBytes;
   private int windowBytes;
+  private int leadMillis;
   private long creditedAt;
   private long offeredAt;
   private boolean offeredRooted;
@@ -88,6 +90,10 @@ final class Feed {
     return nextSequence;
   }
 
+  int getLeadMillis() {
+    return leadMillis;
+  }
+
   boolean isServing(long id) {
     return mode != Mode.CLOSED && id == requestId;
   }
@@ -97,16 +103,29 @@ final class Feed {
     return mode == Mode.BACKLOG && !child.isLocal();
   }
 
+  /**
+   * Lets a paced feed send a little more than its stream grows, whatever the link's delay. Delay
+   * from busy processors would otherwise keep a feed that once fell behind from catching up.
+   */
+  void onLiveAppend() {
+    BatchLocation location =
+        isPaced() ? context.getLog().findBatch(stream.getId(), stream.getReceived()) : null;
+    if (location != null) {
+      unpacedBytes = Math.min(unpacedBytes + location.length() * 9L / 8, INITIAL_WINDOW_BYTES);
+    }
+  }
+
   void onCredit(PeerFrame.Credit credit) {
     creditedAt = context.getNow();
     windowBytes = credit.windowBytes();
+    leadMillis = credit.leadMillis();
     nextSequence = Math.max(nextSequence, credit.durable() + 1);
     while (!inFlight.isEmpty() && inFlight.element().lastSequence() <= credit.durable()) {
       InFlight batch = inFlight.remove();
       inFlightBytes -= batch.length();
       creditedBytes += batch.length();
       if (batch.paced()) {
-        backlogWindow.onAcknowledged(batch.length());
+        backlogWindow.onAcknowledged(batch.length(), context.getAge(batch.sentAt()), leadMillis);
       }
     }
   }
@@ -144,7 +163,7 @@ final class Feed {
       mode = required;
       if (reads.size() >= MAX_PARALLEL_READS
           || readBytes >= MAX_READ_BYTES
-          || (isPaced() && !backlogWindow.isOpen())) {
+          || (isPaced() && unpacedBytes <= 0 && !backlogWindow.isOpen())) {
         return true;
       }
       BatchLocation location = context.getLog().findBatch(stream.getId(), nextSequence);
@@ -204,9 +223,11 @@ final class Feed {
 
   private void startRead(BatchLocation location) {
     nextSequence = location.lastSequence() + 1;
-    inFlight.add(new InFlight(location.lastSequence(), location.length(), isPaced()));
+    boolean paced = isPaced() && unpacedBytes <= 0;
+    inFlight.add(new InFlight(location.lastSequence(), location.length(), paced, context.getNow()));
     inFlightBytes += location.length();
-    if (isPaced()) {
+    unpacedBytes -= unpacedBytes > 0 ? location.length() : 0;
+    if (paced) {
       backlogWindow.onSent(location.length());
     }
     Read read = new Read(location.length());

@@ -2,11 +2,14 @@ package io.meridel.core.replication;
 
 import static io.meridel.core.runtime.Context.MILLISECOND;
 
+import io.meridel.core.link.Links;
 import io.meridel.core.link.Peer;
 import io.meridel.core.log.BatchLocation;
 import io.meridel.core.runtime.Context;
 import io.meridel.core.stream.StreamState;
 import io.meridel.wire.peer.PeerFrame;
+import java.util.ArrayList;
+import java.util.Comparator;
 import java.util.LinkedHashMap;
 import java.util.LinkedHashSet;
 import java.util.List;
@@ -37,15 +40,17 @@ final class Feeder {
   private final Map<Long, StreamFeeds> feedsByStream = new LinkedHashMap<>();
   private final Map<Peer, BacklogWindow> backlogWindows = new LinkedHashMap<>();
 
-  /** Feeds that wait for their link's backlog window, longest waiting first. */
+  /**
+   * Feeds that wait for their link's backlog window. The shortest lead goes first, then the oldest.
+   */
   private final Set<Feed> pacedFeeds = new LinkedHashSet<>();
 
   private long sampledAt;
 
-  Feeder(Context context, Fetcher fetcher) {
+  Feeder(Context context, Fetcher fetcher, Links links) {
     this.context = context;
     this.fetcher = fetcher;
-    this.readLatency = new ReadLatency(context);
+    this.readLatency = new ReadLatency(context, links);
   }
 
   boolean isSlow() {
@@ -82,6 +87,9 @@ final class Feeder {
       entry.backlogSequence = stream.getReceived();
     }
     for (Feed feed : entry.feeds.values()) {
+      if (!backlog) {
+        feed.onLiveAppend();
+      }
       pump(entry, feed);
     }
   }
@@ -124,7 +132,9 @@ final class Feeder {
 
   void runCycle() {
     if (!pacedFeeds.isEmpty()) {
-      for (Feed feed : List.copyOf(pacedFeeds)) {
+      List<Feed> feeds = new ArrayList<>(pacedFeeds);
+      feeds.sort(Comparator.comparingInt(Feed::getLeadMillis));
+      for (Feed feed : feeds) {
         StreamFeeds entry = feedsByStream.get(feed.getStreamId());
         if (entry == null) {
           pacedFeeds.remove(feed);

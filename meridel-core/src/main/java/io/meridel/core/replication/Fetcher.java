@@ -1,11 +1,10 @@
 package io.meridel.core.replication;
 
-import static io.meridel.core.runtime.Context.MILLISECOND;
-
 import io.meridel.core.delivery.Deliverer;
 import io.meridel.core.link.Links;
 import io.meridel.core.link.Peer;
 import io.meridel.core.log.Log;
+import io.meridel.core.retention.Budget;
 import io.meridel.core.runtime.Context;
 import io.meridel.core.runtime.SyncQueue;
 import io.meridel.core.stream.StreamState;
@@ -24,9 +23,6 @@ final class Fetcher {
   private static final long MIN_HELD_BYTES = 1 << 20;
   private static final long MAX_HELD_BYTES = 4L << 30;
 
-  /** Backlog yields to live traffic while syncs take longer than this. */
-  private static final long BACKLOG_SYNC_DELAY = 50 * MILLISECOND;
-
   private final Context context;
   private final StreamTable streams;
   private final Links links;
@@ -34,6 +30,11 @@ final class Fetcher {
   private final Deliverer deliverer;
   private final ReserveGate gate;
   private final Map<Long, StreamFetch> fetches = new LinkedHashMap<>();
+  private final Budget budget;
+  private final DiskWindow diskWindow = new DiskWindow();
+  private int backlogFetchCount;
+
+  private long tickedAt;
 
   Fetcher(
       Context context,
@@ -41,7 +42,9 @@ final class Fetcher {
       Links links,
       SyncQueue syncQueue,
       Deliverer deliverer,
-      ReserveGate gate) {
+      ReserveGate gate,
+      Budget budget) {
+    this.budget = budget;
     this.context = context;
     this.streams = streams;
     this.links = links;
@@ -52,8 +55,7 @@ final class Fetcher {
 
   StreamFetch activate(StreamState stream) {
     return fetches.computeIfAbsent(
-        stream.getId(),
-        id -> new StreamFetch(context, links, stream, computeWindow(stream, false)));
+        stream.getId(), id -> new StreamFetch(context, links, stream, computeWindow(stream)));
   }
 
   /** Asks for a prefix that a reachable server has, in {@code holderSite} if that is not empty. */
@@ -86,8 +88,8 @@ final class Fetcher {
   }
 
   /** Notes an appended batch, and returns the time since the stream's previous one. */
-  long recordProgress(StreamState stream) {
-    return activate(stream).recordProgress();
+  long recordProgress(StreamState stream, int length) {
+    return activate(stream).recordProgress(length);
   }
 
   /** Stops fetching until the log can admit {@code rejected}. */
@@ -124,7 +126,7 @@ final class Fetcher {
     StreamFetch fetch = fetches.get(stream.getId());
     if (fetch != null) {
       fetch.followTree();
-      fetch.onHolding(holder, holding);
+      fetch.onHolding(holder, holding, fetch.isLimitingDelivery() && isIdleLink(holder));
     }
   }
 
@@ -155,6 +157,17 @@ final class Fetcher {
 
   void tick() {
     fetches.values().removeIf(fetch -> !fetch.tick());
+    diskWindow.tick(syncQueue.getCurrentDelay());
+    backlogFetchCount = 0;
+
+    for (StreamFetch fetch : fetches.values()) {
+      long heldBytes = deliverer.getHeldBytes(fetch.getStream());
+      fetch.getReadAhead().update(heldBytes, context.getAge(tickedAt));
+      if (fetch.isReceivingBacklog()) {
+        backlogFetchCount++;
+      }
+    }
+    tickedAt = context.getNow();
   }
 
   /** Forgets unacknowledged batches that vanished with a power loss or a disk. */
@@ -166,15 +179,40 @@ final class Fetcher {
 
   void sendCredits() {
     for (StreamFetch fetch : fetches.values()) {
-      fetch.sendCredit(
+      int windowBytes =
           Math.min(
               fetch.hasLocalParent() ? MAX_SITE_WINDOW_BYTES : MAX_WINDOW_BYTES,
-              computeWindow(fetch.getStream(), fetch.isBacklog())));
+              computeWindow(fetch.getStream()));
+      fetch.sendCredit(
+          fetch.isBacklog()
+              ? Math.clamp(computeBacklogWindow(fetch), 0, windowBytes)
+              : windowBytes);
     }
   }
 
+  /** Held backlog cannot be freed, so it must leave most of the log's room to live traffic. */
+  private long computeBacklogWindow(StreamFetch fetch) {
+    int fetchCount = Math.max(1, backlogFetchCount);
+    long diskBytes = diskWindow.computeBytes(fetch.getParentRoundTrip()) / fetchCount;
+    long heldLimit =
+        Math.max(
+            MIN_HELD_BYTES, (budget.getLimitBytes() - budget.getPinnedBytes()) / 4 / fetchCount);
+    StreamState stream = fetch.getStream();
+    return stream.isSideStream()
+        ? diskBytes
+        : Math.min(diskBytes, heldLimit - deliverer.getHeldBytes(stream));
+  }
+
+  private boolean isIdleLink(Peer link) {
+    return fetches.values().stream()
+        .noneMatch(
+            fetch ->
+                fetch.isLimitingDelivery()
+                    && fetch.getStream().getSite().equals(link.getInfo().site()));
+  }
+
   /** Bounds how far the transfer of a stream runs ahead of its delivery, and of the disk. */
-  private int computeWindow(StreamState stream, boolean backlog) {
+  private int computeWindow(StreamState stream) {
     long allHeldBytes = Math.min(context.getLog().getBudgetBytes() / 4, MAX_HELD_BYTES);
     long heldLimit =
         Math.max(
@@ -182,11 +220,9 @@ final class Fetcher {
             allHeldBytes / Math.max(1, fetches.size()));
     // A side stream is acknowledged while it is held, so its copies must not wait for delivery.
     long room = stream.isSideStream() ? heldLimit : heldLimit - deliverer.getHeldBytes(stream);
-    boolean diskBusy = backlog && syncQueue.getCurrentDelay() > BACKLOG_SYNC_DELAY;
+
     Log log = context.getLog();
     boolean diskBehind = log.getAppendedPosition() - log.getDurablePosition() > MAX_UNSYNCED_BYTES;
-    return diskBusy || diskBehind || gate.hasWaiting(stream)
-        ? 0
-        : Math.clamp(room, 0, MAX_WINDOW_BYTES);
+    return diskBehind || gate.hasWaiting(stream) ? 0 : Math.clamp(room, 0, MAX_WINDOW_BYTES);
   }
 }

@@ -3,6 +3,7 @@ package io.meridel.core.replication;
 import static io.meridel.core.runtime.Context.MILLISECOND;
 import static io.meridel.core.runtime.Context.SECOND;
 
+import io.meridel.core.link.Links;
 import io.meridel.core.runtime.Context;
 
 /** Remembers that reads for children were slow, so that children prefer other parents. */
@@ -11,9 +12,11 @@ final class ReadLatency {
   private static final long MEMORY = 30 * SECOND;
 
   private final Context context;
+  private final Links links;
   private long slowAt;
 
-  ReadLatency(Context context) {
+  ReadLatency(Context context, Links links) {
+    this.links = links;
     this.context = context;
   }
 
@@ -24,7 +27,9 @@ final class ReadLatency {
     }
   }
 
+  /** A server that its site considers unfit for roles is a slow parent too. */
   boolean isSlow() {
-    return context.getAge(slowAt) < MEMORY;
+    return context.getAge(slowAt) < MEMORY
+        || !links.getServingSiteMembers().contains(context.getSelfId());
   }
 }

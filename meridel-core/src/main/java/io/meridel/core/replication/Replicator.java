@@ -34,6 +34,7 @@ public final class Replicator {
   private final ReserveGate gate;
   private final Fetcher fetcher;
   private final Feeder feeder;
+  private final Announcer announcer;
   private final Set<StreamState> syncedStreams = new LinkedHashSet<>();
   private final Set<StreamState> custodyStreams = new LinkedHashSet<>();
   private long custodianAt;
@@ -57,8 +58,9 @@ public final class Replicator {
     this.syncQueue = syncQueue;
     this.deliverer = deliverer;
     this.gate = new ReserveGate(context, streams, budget);
-    this.fetcher = new Fetcher(context, streams, links, syncQueue, deliverer, gate);
-    this.feeder = new Feeder(context, fetcher);
+    this.fetcher = new Fetcher(context, streams, links, syncQueue, deliverer, gate, budget);
+    this.feeder = new Feeder(context, fetcher, links);
+    this.announcer = new Announcer(context, links, stream -> describe(stream, 0));
   }
 
   public void setCopyListener(CopyListener listener) {
@@ -91,7 +93,11 @@ public final class Replicator {
     if (!fetcher.acceptTransfer(stream, sender, transfer)) {
       return;
     }
-    requestDependencies(header);
+    // A side stream's dependencies come from a client and may not exist, so tick asks for one at a
+    // time.
+    if (!header.sideStream()) {
+      requestDependencies(header);
+    }
     ReserveGate.Arrival arrival = new ReserveGate.Arrival(sender, batch, transfer.backlog());
     if (!gate.hasWaiting(stream) && gate.isAdmissible(stream, header, batch.bytes().size())) {
       admit(stream, arrival);
@@ -194,6 +200,7 @@ public final class Replicator {
                 .forEach((id, sequence) -> fetcher.requestQuietly(streams.get(id), sequence)));
     fetcher.tick();
     feeder.tick();
+    announcer.tick();
   }
 
   /** Reports this cycle's finished syncs to parents, children and sequencers. */
@@ -245,7 +252,8 @@ public final class Replicator {
     streams.advanceReceived(stream, lastSequence);
     deliverer.add(stream, batch, backlog);
     feeder.onAppended(stream, backlog);
-    if (fetcher.recordProgress(stream) > ANNOUNCE_AFTER_IDLE) {
+    announcer.recordAppend(stream);
+    if (fetcher.recordProgress(stream, batch.bytes().size()) > ANNOUNCE_AFTER_IDLE) {
       PeerFrame announcement = describe(stream, 0);
       links.getSiteLinks().forEach(peer -> peer.send(announcement));
       if (parent == null || !parent.isLocal()) {
@@ -270,10 +278,7 @@ public final class Replicator {
         .forEach(
             (id, sequence) -> {
               StreamState dependency = streams.get(id);
-              if (header.sideStream()) {
-                fetcher.requestQuietly(dependency, sequence);
-                return;
-              }
+
               // A shared stream depends only on what some server had delivered or acknowledged.
               fetcher.request(dependency, sequence, header.site());
               if (context.isEnabled(Rule.DELIVERY_ELSEWHERE_PROVES_COPY)) {

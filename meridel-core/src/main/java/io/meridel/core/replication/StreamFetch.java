@@ -3,6 +3,7 @@ package io.meridel.core.replication;
 import static io.meridel.core.runtime.Context.MILLISECOND;
 import static io.meridel.core.runtime.Context.SECOND;
 
+import io.meridel.core.Rule;
 import io.meridel.core.link.Links;
 import io.meridel.core.link.Peer;
 import io.meridel.core.runtime.Context;
@@ -33,11 +34,14 @@ final class StreamFetch {
   private final Context context;
   private final Links links;
   private final StreamState stream;
+  private final Detour detour;
+  private final ReadAhead readAhead = new ReadAhead();
   private RelayTree tree = new RelayTree(null, false, 0);
   private long treeInputs;
   private @Nullable Peer parent;
   private long parentEpoch;
   private long requestId;
+  private long fetchedAt;
   private @Nullable Runnable cancelPrevious;
   private long offered;
   private boolean parentRooted;
@@ -45,6 +49,7 @@ final class StreamFetch {
   private int windowBytes;
   private long creditedDurable;
   private long creditSentAt;
+  private int creditedLeadMillis;
   private long activeAt;
   private long appendedAt;
   private long waitingSince;
@@ -68,6 +73,7 @@ final class StreamFetch {
     this.context = context;
     this.links = links;
     this.stream = stream;
+    this.detour = new Detour(context, stream);
     this.windowBytes = windowBytes;
     this.activeAt = context.getNow();
     this.waitingSince = activeAt;
@@ -79,6 +85,26 @@ final class StreamFetch {
 
   boolean isBacklog() {
     return backlog;
+  }
+
+  /** Returns whether backlog is missing, and is arriving unless the window is closed. */
+  boolean isReceivingBacklog() {
+    return backlog
+        && stream.getKnown() > stream.getReceived()
+        && context.getAge(appendedAt) < SECOND;
+  }
+
+  /** Returns whether delivery keeps up with the transfer of this stream's backlog. */
+  boolean isLimitingDelivery() {
+    return isReceivingBacklog() && readAhead.getLeadMillis() < ReadAhead.LONG_LEAD_MILLIS / 2;
+  }
+
+  ReadAhead getReadAhead() {
+    return readAhead;
+  }
+
+  long getParentRoundTrip() {
+    return parent == null ? 0 : parent.getRoundTrip();
   }
 
   boolean isHot() {
@@ -131,7 +157,8 @@ final class StreamFetch {
   }
 
   /** Notes an appended batch, and returns the time since the previous one. */
-  long recordProgress() {
+  long recordProgress(int length) {
+    readAhead.recordAppend(length);
     long idleDuration = context.getAge(appendedAt);
     appendedAt = context.getNow();
     activeAt = appendedAt;
@@ -176,7 +203,8 @@ final class StreamFetch {
     }
   }
 
-  void onHolding(Peer holder, PeerFrame.Holding holding) {
+  /** {@code idleLink} is whether no other backlog needs the link to the holder's site. */
+  void onHolding(Peer holder, PeerFrame.Holding holding, boolean idleLink) {
     if (!holding.available() || holder.equals(parent) || resumeCondition != null) {
       return;
     }
@@ -184,7 +212,7 @@ final class StreamFetch {
         holder.equals(tree.parent())
             && (holding.rooted() || !holder.isLocal())
             && holding.sequence() == probedSequence
-            && holding.received() + 1 >= probedSequence;
+            && (holding.received() + 1 >= probedSequence || isDuplicatingGateway());
     boolean found =
         searching
             && holding.sequence() == stream.getReceived() + 1
@@ -197,7 +225,9 @@ final class StreamFetch {
             && holder.isLocal() == parent.isLocal()
             && holding.sequence() > 0
             && holding.received() > stream.getReceived();
-    if (found || (!holding.slow() && (preferredIsLevel || faster))) {
+    if (found
+        || (!holding.slow()
+            && (preferredIsLevel || faster || (idleLink && startDetour(holder, holding))))) {
       fetchFrom(holder);
       offered = holding.received();
     }
@@ -226,11 +256,16 @@ final class StreamFetch {
     }
   }
 
-  /** Tells the parent of a new durable prefix or a much larger window. */
+  /** Tells the parent of a new durable prefix, a much larger window or a much shorter lead. */
   void sendCredit(int newWindowBytes) {
+    int leadMillis =
+        backlog && hasRemoteParent() && context.isEnabled(Rule.STREAMS_ADVANCE_TOGETHER)
+            ? readAhead.getLeadMillis()
+            : 0;
     boolean due =
         stream.getDurable() > creditedDurable
             || newWindowBytes > 2L * windowBytes
+            || leadMillis < creditedLeadMillis * 0.8 - 50
             || context.getAge(creditSentAt) > KEEPALIVE_INTERVAL;
     if (windowBytes == 0) {
       waitingSince = context.getNow();
@@ -241,7 +276,10 @@ final class StreamFetch {
       windowBytes = newWindowBytes;
       creditedDurable = stream.getDurable();
       creditSentAt = context.getNow();
-      parent.send(new PeerFrame.Credit(stream.getId(), requestId, creditedDurable, windowBytes));
+      creditedLeadMillis = leadMillis;
+      parent.send(
+          new PeerFrame.Credit(
+              stream.getId(), requestId, creditedDurable, windowBytes, leadMillis));
     }
   }
 
@@ -266,6 +304,8 @@ final class StreamFetch {
       parent.requireFastPings();
       if (parentSlow && backlog && incomplete) {
         replaceSlowParent(parent);
+      } else if (!parent.isLocal() && isReceivingBacklog() && detour.sample()) {
+        reviewRoute(parent);
       }
     }
     if (incomplete && windowBytes > 0) {
@@ -300,11 +340,24 @@ final class StreamFetch {
     }
     if (parent == null ? !parentLackedBatch : parent.equals(previousPreferred)) {
       fetchFrom(preferred);
-    } else if (context.getAge(probedAt) > KEEPALIVE_INTERVAL) {
+    } else if (context.getAge(probedAt)
+            > (isDuplicatingGateway() ? SEARCH_INTERVAL : KEEPALIVE_INTERVAL)
+        && !(backlog && tree.gateway() && detour.isThrough(parent))) {
       probedAt = context.getNow();
       probedSequence = stream.getReceived() + 1;
       preferred.send(createLocate(false));
     }
+  }
+
+  /**
+   * Returns whether this server has just begun to fetch backlog in place of a late gateway. It is
+   * not far ahead yet, so waiting for the gateway costs less than sharing the link with it.
+   */
+  private boolean isDuplicatingGateway() {
+    return backlog
+        && !tree.gateway()
+        && hasRemoteParent()
+        && context.getAge(fetchedAt) < 3 * SECOND;
   }
 
   private void handleStall() {
@@ -317,7 +370,9 @@ final class StreamFetch {
       boolean busy =
           context.getAge(parent.getBatchReceivedAt(backlog ? Lane.BACKLOG : Lane.LIVE))
               < TRANSFER_TIMEOUT;
-      if (stallDuration
+      if (busy && creditedLeadMillis > ReadAhead.LONG_LEAD_MILLIS) {
+        waitingSince = context.getNow();
+      } else if (stallDuration
           > (backlog ? 2L : 1L)
               * (busy ? 3 : 1)
               * (TRANSFER_TIMEOUT << Math.min(timeoutCount, 3))) {
@@ -366,6 +421,25 @@ final class StreamFetch {
     }
   }
 
+  private void reviewRoute(Peer current) {
+    Peer fallback = detour.finishTrial(current);
+    if (fallback != null) {
+      fetchFrom(fallback);
+    } else if (isLimitingDelivery() && detour.isTrialDue()) {
+      links.getSiteLinks().forEach(peer -> peer.send(createLocate(false)));
+    }
+  }
+
+  private boolean startDetour(Peer holder, PeerFrame.Holding holding) {
+    return parent != null
+        && !parent.isLocal()
+        && !holder.isLocal()
+        && !holder.getInfo().site().equals(parent.getInfo().site())
+        && isLimitingDelivery()
+        && context.isEnabled(Rule.BACKLOG_AVOIDS_NARROW_LINK)
+        && detour.startTrial(parent, holder, holding.received());
+  }
+
   private long computeSearchInterval() {
     if (!isHot()) {
       return COLD_SEARCH_INTERVAL;
@@ -387,6 +461,7 @@ final class StreamFetch {
     PeerFrame locate = createLocate(false);
     links.getLiveSitePeers().forEach(peer -> peer.send(locate));
     boolean wide = context.getAge(waitingSince) > SECOND;
+
     if (otherSites || wide || stream.getSite().isEmpty()) {
       // A released batch is left only at its custodians, which are mostly in the stream's site.
       for (Peer peer : links.getSiteLinks()) {
@@ -395,7 +470,9 @@ final class StreamFetch {
             site.equals(stream.getSite())
                 || site.equals(lackingSite)
                 || context.getAge(waitingSince) >= SEARCH_INTERVAL;
-        peer.send(createLocate((wide && otherSites) || (parentLackedBatch && likely)));
+        // A remote parent that answers and lacks the batch has fallen behind its own site.
+        boolean behind = peer.equals(parent) && peer.isResponsive();
+        peer.send(createLocate((wide && otherSites) || (parentLackedBatch && likely) || behind));
       }
     }
   }
@@ -418,6 +495,7 @@ final class StreamFetch {
     }
     parent = peer;
     parentEpoch = peer.getEpoch();
+    fetchedAt = context.getNow();
     requestId = context.generateId() >>> Integer.SIZE;
     offered = 0;
     parentRooted = false;

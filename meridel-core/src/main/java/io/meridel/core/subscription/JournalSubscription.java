@@ -33,6 +33,7 @@ import org.jspecify.annotations.Nullable;
  */
 final class JournalSubscription implements Subscription {
   private static final int MAX_RECORDS_PER_POLL = 4096;
+  private static final long LAG_REPORT_VALIDITY = 100 * Context.MILLISECOND;
 
   private final Context context;
   private final Journal journal;
@@ -56,6 +57,8 @@ final class JournalSubscription implements Subscription {
   private long scanIndex;
   private long viewId;
   private long progressAt;
+  private long reportedLag;
+  private long lagReportedAt;
   private boolean ended;
 
   JournalSubscription(
@@ -110,6 +113,19 @@ final class JournalSubscription implements Subscription {
   /** Returns when the subscriber last took an event or was at the head. */
   long getProgressAt() {
     return progressAt;
+  }
+
+  /** A longer lag takes longer to drain, so its report is valid for longer. */
+  long getReportedLag() {
+    return context.getAge(lagReportedAt) < Math.max(LAG_REPORT_VALIDITY, reportedLag)
+        ? reportedLag
+        : 0;
+  }
+
+  @Override
+  public void reportLag(long lagMicros) {
+    reportedLag = lagMicros;
+    lagReportedAt = context.getNow();
   }
 
   @Override

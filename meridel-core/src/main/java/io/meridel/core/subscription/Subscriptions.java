@@ -4,6 +4,7 @@ import static io.meridel.core.runtime.Context.SECOND;
 
 import io.meridel.core.Subscription;
 import io.meridel.core.journal.Journal;
+import io.meridel.core.link.Links;
 import io.meridel.core.membership.CurrentView;
 import io.meridel.core.roster.Roster;
 import io.meridel.core.runtime.Context;
@@ -62,7 +63,10 @@ public final class Subscriptions {
       long lag = context.getAge(entry.getValue().since());
       if (entry.getKey().getIndex() >= entry.getValue().index()) {
         entry.setValue(new LagProbe(journal.getDurableEnd(), context.getNow()));
+        // The probe was reached at some time since the previous tick.
+        lag = Math.max(0, lag - Links.TICK_INTERVAL);
       }
+      lag += entry.getKey().getReportedLag();
       if (lag < MAX_LIVE_LAG) {
         maxLag = Math.max(maxLag, lag);
       }

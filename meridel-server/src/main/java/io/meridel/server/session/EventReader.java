@@ -75,6 +75,10 @@ final class EventReader {
     return subscription.getCursor();
   }
 
+  void reportLag(long lagMicros) {
+    subscription.reportLag(lagMicros);
+  }
+
   DeliveryQueue getQueue() {
     return queue;
   }

@@ -2,6 +2,7 @@ package io.meridel.server.session;
 
 import io.meridel.wire.message.SubjectFilter;
 import java.util.List;
+import java.util.concurrent.atomic.AtomicInteger;
 
 /**
  * One attachment of a subscriber to the node. Its producer is either a reader of its own or the
@@ -10,6 +11,7 @@ import java.util.List;
 final class Feed {
   final DeliveryQueue queue;
   final boolean withViews;
+  final AtomicInteger unreportedLagMillis = new AtomicInteger();
 
   /** Empty if the subscriber takes whole batches. */
   volatile List<SubjectFilter> filters;

@@ -69,6 +69,12 @@ final class NativeRequests {
           subscription.addCredit(bytes);
         }
       }
+      case ClientFrame.Lag(long id, int millis) -> {
+        NativeSubscription subscription = subscriptions.get(id);
+        if (subscription != null) {
+          subscription.reportLag(millis);
+        }
+      }
       case ClientFrame.Cancel(long id) -> end(id);
       case ClientFrame.Subscribe request -> begin(request.id(), () -> subscribe(request));
       case ClientFrame.JoinGroup request -> begin(request.id(), () -> joinGroup(request));

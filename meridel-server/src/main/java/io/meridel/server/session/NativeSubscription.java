@@ -63,6 +63,10 @@ final class NativeSubscription implements Subscriber.Sink {
     resume();
   }
 
+  void reportLag(int millis) {
+    subscriber.reportLag(millis);
+  }
+
   void resume() {
     subscriber.resume();
   }

@@ -130,6 +130,13 @@ public final class Subscriber {
     }
   }
 
+  /** Notes that a delivery waited {@code millis} after the sink took it. */
+  void reportLag(int millis) {
+    if (feed != null) {
+      services.hub.reportLag(feed, millis);
+    }
+  }
+
   public void close() {
     if (!closed) {
       closed = true;

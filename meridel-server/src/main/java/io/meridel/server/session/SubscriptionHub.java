@@ -68,6 +68,20 @@ final class SubscriptionHub implements NodeListener {
         });
   }
 
+  /** Thread-safe. A feed has one report in the node's queue at most. */
+  void reportLag(Feed feed, int millis) {
+    if (feed.unreportedLagMillis.getAndSet(Math.max(1, millis)) == 0) {
+      loop.execute(
+          () -> {
+            long lagMicros = 1000L * feed.unreportedLagMillis.getAndSet(0);
+            EventReader reader = sharedFeeds.contains(feed) ? sharedReader : ownReaders.get(feed);
+            if (reader != null) {
+              reader.reportLag(lagMicros);
+            }
+          });
+    }
+  }
+
   int getSharedCount() {
     return sharedCount;
   }

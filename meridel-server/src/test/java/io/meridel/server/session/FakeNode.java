@@ -239,6 +239,9 @@ public final class FakeNode {
     }
 
     @Override
+    public void reportLag(long lagMicros) {}
+
+    @Override
     public boolean isAtHead() {
       return sequence == lastSequence;
     }

@@ -30,6 +30,10 @@ final class Link {
     this.bytesPerSecond = bytesPerSecond;
   }
 
+  void setCapacity(long bytesPerSecond) {
+    this.bytesPerSecond = bytesPerSecond;
+  }
+
   long drawDelayMicros() {
     return delayMicros + environment.drawBetween(0, jitterMicros);
   }

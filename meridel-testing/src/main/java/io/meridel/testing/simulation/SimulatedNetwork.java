@@ -77,6 +77,12 @@ public final class SimulatedNetwork {
     arrivalObserver.accept(receiver, frame);
   }
 
+  /** Changes the capacity of both directions between the sites of two servers. */
+  public void setCapacity(SimulatedServer first, SimulatedServer second, long bytesPerSecond) {
+    getLink(first, second).setCapacity(bytesPerSecond);
+    getLink(second, first).setCapacity(bytesPerSecond);
+  }
+
   public TrafficStatistics getStatistics() {
     return statistics;
   }

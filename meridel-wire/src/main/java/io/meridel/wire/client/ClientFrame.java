@@ -104,6 +104,10 @@ public sealed interface ClientFrame {
   @Tag(5)
   record Credit(long id, int bytes) implements ClientFrame {}
 
+  /** An event of subscription {@code id} waited {@code millis} for the app, which paces merges. */
+  @Tag(15)
+  record Lag(long id, int millis) implements ClientFrame {}
+
   /** Ends subscription {@code id}, leaves a group or drops a pending request. There is no reply. */
   @Tag(6)
   record Cancel(long id) implements ClientFrame {}

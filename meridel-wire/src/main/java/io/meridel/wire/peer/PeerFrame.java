@@ -63,9 +63,14 @@ public sealed interface PeerFrame {
   record Fetch(long stream, long requestId, long firstSequence, int windowBytes)
       implements PeerFrame {}
 
-  /** The child's progress. The parent may send {@code windowBytes} beyond {@code durable}. */
+  /**
+   * The child's progress. The parent may send {@code windowBytes} beyond {@code durable}.
+   *
+   * @param leadMillis how long the child's held backlog of the stream lasts at its delivery rate
+   */
   @Tag(4)
-  record Credit(long stream, long requestId, long durable, int windowBytes) implements PeerFrame {}
+  record Credit(long stream, long requestId, long durable, int windowBytes, int leadMillis)
+      implements PeerFrame {}
 
   /**
    * The parent's progress.

@@ -1,0 +1,75 @@
+# Backlog flow control
+
+## Problem
+
+A merge must fill a link's spare capacity and leave live traffic alone. The first version had one window for each
+remote child, driven by the queueing part of the ping round trip, with a target of 25 ms. With real processes (200 Mbit/s,
+80 ms, load average over 70) it took 20.6 s where the link allowed 10 s, and with one server paused for 80 of every 100 ms
+the backlog only grew.
+
+## Roofline
+
+`backlog / (capacity - live rate)`, counting payload bytes. Two costs are outside that formula: about 1.2 s to find the
+healed link, connect and open the window, and 3% of headers and control traffic at 2 MB/s. For the 22.9 s ideal of the runs
+below, that makes 1.08 the best possible ratio.
+
+## Changes
+
+Simulator: 2 sites of 3 servers, 2 MB/s, 80 ms, 20 s of backlog in both directions, 12% live traffic. The figure is the time
+until a server is within 0.5 s of the other side's live traffic, divided by the ideal. One seed each; four seeds of one
+setting spread by about 0.05. Each column adds to the one before it.
+
+| Case | First version | One-way delay | Roles, disk window, announcements, on/off read-ahead | Softer gain | Lead as priority | Detour |
+|---|---|---|---|---|---|---|
+| One stream a site | 1.13 | 1.13 | 1.13 | 1.10 | 1.09 | 1.09 |
+| One stream a server, 70/15/15 | 1.83 | 1.17 | 1.31 | 1.25 | 1.12 | 1.13 |
+| A member's disk takes 8 to 30 ms | 1.38 | 1.13 | 1.13 | | | |
+| A sender is paused 80% of the time | not in 180 s | not in 120 s | 1.13 | | | |
+| A receiver is paused 80% of the time | not in 180 s | not in 120 s | 1.38 | | 1.12 | |
+| 12 restarts during the split | 1.51 | 1.19 | 1.15 | | 1.15 | |
+| 200 s of backlog at 0.5 MB/s | 1.68 | 1.10 | | | | |
+| 3 sites, one link a quarter as wide | 6.32 | | 6.17 (10 s backlog) | | 6.35 (5 s) | 1.22 |
+
+The third column is four changes that were measured together; the rows show which one acts. The grant rate was rewritten in
+the same step (journal/paced-merges.md).
+
+- **One-way delay** was the largest gain, and no suspect on the list. A round trip sees the queues of both directions, so the
+  direction that filled its queue first held the other at 17% of the link. Pings already carry what is needed: the peer's
+  send time minus the echo is the outbound delay plus a clock offset.
+- **Paused servers** answered pings and synced quickly, so they kept their roles, and their pauses read as queueing delay.
+  Paused time now counts as sync delay.
+- **The disk rule** closed the window whenever a sync took over 50 ms, which a slow disk does without any load. It is now a
+  window with a floor of 1 MiB. With no exception for a stalled disk, that floor let the server's memory grow with each new
+  request, and `serverThatStoresNothingBlocksOnlyStability` failed.
+- **Announcements** on a healed link save one search for each dead stream. We expected much; they gave 0.04.
+- **Stopping a stream that is ahead made things worse** (1.17 to 1.31). The link fell idle until other gateways' windows grew.
+  The lead now only orders the feeds of one link, and makes a window shrink while the link is busy.
+- **How fast to yield.** Four seeds at 4 MB/s with an ideal of about 13 s: 20% a round trip gave 1.18 to 1.26, 10% gave 1.22 to
+  1.23, 10% with a return to fast growth after 4 round trips in place of 10 gave 1.13 to 1.22, and 5% with that gave 1.13 to 1.16.
+- **A full buffer hides the overshoot.** The softer gain let the initial window sit in the sender's socket, where backlog took
+  its fair share against live traffic: `PacingScenarioTest` failed with 1,466 ms. Subtracting all acknowledgement latency beyond
+  the round trip and 30 ms fixed it and cost throughput (1.22); doing so only above 42 ms of delay gave 1.14, and with a margin of
+  60 ms, 1.08.
+- **Detour.** A site behind a narrow link paced its whole view. Its gateway now tries a site that is ahead.
+
+## Delay that is not backlog's
+
+On machines with busy processors the window sat at its minimum for over a minute, since pings waited for the processor.
+A feed may now always send 9/8 of its stream's growth, and a delay that stays high for 4 s while the window has collapsed is
+taken as the link's, up to 80 ms. With 0 to 100 ms of jitter on every packet the ratio was 2.01 (measured with a wait of 2 s), so
+heavy jitter still halves the rate.
+
+All senders pause for the same 100 ms of every 25 s, so that the minimum delay is seen again. This is from reasoning about
+long merges; its own gain was not measured.
+
+## A nearly full log
+
+100 million empty messages a side (910 MB) with a budget of 1,330 MiB, at load average 120: the transfer ran a quarter of the
+budget ahead, which used up the room. Sends were refused, pacing switched off, and one subscriber fell behind the trimmed
+history. Held backlog is now limited by the unpinned room.
+
+## Not done
+
+- One window for each pair of sites. It needs one gateway for all streams of a site, which gives up the striped trees.
+- Striping one stream over several paths.
+- Merging small batches, and prefetching headers for delivery. Neither showed as a limit in these runs.

@@ -1,0 +1,97 @@
+package io.meridel.core.replication;
+
+import static io.meridel.core.runtime.Context.SECOND;
+
+import io.meridel.core.link.Peer;
+import io.meridel.core.runtime.Context;
+import io.meridel.core.stream.StreamState;
+import java.util.HashSet;
+import java.util.Set;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Moves a gateway's backlog off a narrow link. Nobody knows the capacity of an unused link, so the
+ * gateway tries another site that is far ahead, and goes back if the rate falls.
+ */
+final class Detour {
+  private static final long SAMPLE_INTERVAL = SECOND;
+  private static final int MIN_REMAINING_SAMPLES = 10;
+  private static final int TRIAL_SAMPLES = 3;
+  private static final int BACKOFF_FACTOR = 3;
+
+  private final Context context;
+  private final StreamState stream;
+  private final Set<String> triedSites = new HashSet<>();
+  private @Nullable Peer parent;
+  private @Nullable Peer fallback;
+  private long sampledAt;
+  private long sampledSequence;
+  private int sampleCount;
+  private int requiredSampleCount = 2;
+
+  /** The messages that the last sample gained, and that the last one from the fallback did. */
+  private long gain;
+
+  private long fallbackGain;
+
+  Detour(Context context, StreamState stream) {
+    this.context = context;
+    this.stream = stream;
+  }
+
+  /**
+   * Returns whether {@code peer} was chosen here, and so must not give way to the stream's site.
+   */
+  boolean isThrough(@Nullable Peer peer) {
+    return parent != null && parent.equals(peer);
+  }
+
+  /** Measures the transfer's rate. Returns whether a sample has just ended. */
+  boolean sample() {
+    long elapsed = context.getAge(sampledAt);
+    if (elapsed < SAMPLE_INTERVAL) {
+      return false;
+    }
+    sampleCount = elapsed < 2 * SAMPLE_INTERVAL ? sampleCount + 1 : 0;
+    gain = stream.getReceived() - sampledSequence;
+    sampledSequence = stream.getReceived();
+    sampledAt = context.getNow();
+    return true;
+  }
+
+  /** Ends a trial that is due. Returns the previous parent if that was faster, and else null. */
+  @Nullable Peer finishTrial(Peer current) {
+    Peer previous = fallback;
+    if (previous == null || sampleCount < TRIAL_SAMPLES) {
+      return null;
+    }
+    fallback = null;
+    if (!isThrough(current) || gain >= fallbackGain || !previous.isLive()) {
+      return null;
+    }
+    parent = previous;
+    return previous;
+  }
+
+  /** Returns whether the rest of the backlog is worth a trial. */
+  boolean isTrialDue() {
+    return sampleCount >= requiredSampleCount
+        && stream.getKnown() - stream.getReceived() > MIN_REMAINING_SAMPLES * gain;
+  }
+
+  /** Returns whether to try {@code holder}, which has the prefix {@code received}. */
+  boolean startTrial(Peer current, Peer holder, long received) {
+    if (!isTrialDue()
+        || received <= stream.getReceived() + 2 * gain
+        || !triedSites.add(holder.getInfo().site())) {
+      return false;
+    }
+    triedSites.add(current.getInfo().site());
+    parent = holder;
+    fallback = current;
+    fallbackGain = gain;
+    sampleCount = 0;
+    requiredSampleCount *= BACKOFF_FACTOR;
+    return true;
+  }
+}
