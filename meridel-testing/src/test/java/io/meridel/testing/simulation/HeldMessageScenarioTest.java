@@ -4,8 +4,14 @@ import static io.meridel.testing.simulation.EventQueue.MILLISECOND;
 import static io.meridel.testing.simulation.EventQueue.SECOND;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.meridel.wire.Frontier;
 import io.meridel.wire.peer.PeerFrame;
+import java.util.HashMap;
+import java.util.HashSet;
 import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.stream.LongStream;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -127,5 +133,28 @@ class HeldMessageScenarioTest {
         scenario.publishAndWait(simulation.addClient(server)), simulation.getSite(2), SECOND);
     heal.run();
     scenario.finish();
+  }
+
+  @Test
+  void tokenOfManyUnknownStreamsCausesFewSearches() {
+    Scenario scenario = new Scenario(2, 3);
+    Simulation simulation = scenario.simulation;
+    SimulatedClient client = simulation.addClient(simulation.getServers());
+    SentMessage first = scenario.publishAndWait(client);
+    Map<Long, Long> entries = new HashMap<>();
+    LongStream.rangeClosed(1, 4000).forEach(stream -> entries.put(stream, 1L));
+    Set<Long> searchedStreams = new HashSet<>();
+    scenario.network.setArrivalObserver(
+        (receiver, frame) -> {
+          if (frame instanceof PeerFrame.Locate locate) {
+            searchedStreams.add(locate.stream());
+          }
+        });
+
+    client.observe(first, Frontier.copyOf(entries));
+    assertThat(scenario.publishAndWait(client).isHeld()).isTrue();
+    scenario.runFor(2 * SECOND);
+
+    assertThat(searchedStreams.size()).isLessThan(10);
   }
 }

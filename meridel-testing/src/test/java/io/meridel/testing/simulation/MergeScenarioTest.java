@@ -8,20 +8,32 @@ import io.meridel.core.Subscription;
 import java.util.List;
 import java.util.Locale;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedClass;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.EnumSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
-/** Backlog over a link of limited capacity with an 80 ms round trip. */
+/**
+ * Backlog over a link of limited capacity with an 80 ms round trip. The backlog of 16 MB fits only
+ * the larger cache, which is the production size.
+ */
+@ParameterizedClass
+@ValueSource(longs = {1 << 20, 64 << 20})
 class MergeScenarioTest {
   private static final long CAPACITY = 2_000_000;
   private static final int PAYLOAD_BYTES = 2000;
-  private static final long PRODUCTION_CACHE_BYTES = 64 << 20;
 
-  private final Scenario scenario = new Scenario(createSettings(PRODUCTION_CACHE_BYTES));
-  private final Simulation simulation = scenario.simulation;
-  private final List<SimulatedServer> left = simulation.getSite(1);
-  private final List<SimulatedServer> right = simulation.getSite(2);
+  private final Scenario scenario;
+  private final Simulation simulation;
+  private final List<SimulatedServer> left;
+  private final List<SimulatedServer> right;
+
+  MergeScenarioTest(long cacheBytes) {
+    scenario = new Scenario(createSettings(cacheBytes));
+    simulation = scenario.simulation;
+    left = simulation.getSite(1);
+    right = simulation.getSite(2);
+  }
 
   @Test
   void eachShortWindowMakesProgressWithoutResending() {
@@ -107,24 +119,23 @@ class MergeScenarioTest {
     }
   }
 
-  /** The backlog is not cached, and one of its holders reads at half the speed of the link. */
+  /** One holder of the backlog reads its disk at half the speed of the link. */
   @ParameterizedTest
   @ValueSource(strings = {"site1-1", "site1-2", "site1-3"})
   void backlogComesFromServerWithFastDisk(String slowServer) {
-    Scenario uncached = new Scenario(createSettings(1 << 20));
-    Runnable heal = uncached.isolate(uncached.simulation.getSite(1));
+
+    Runnable heal = scenario.isolate(left);
     SimulatedClient client =
-        uncached.startTraffic(uncached.getServer("site1-1"), 100, 10, PAYLOAD_BYTES);
-    uncached.runFor(8 * SECOND);
-    uncached.stopTraffic();
-    uncached.runFor(SECOND);
-    Runnable restoreDisk = uncached.getServer(slowServer).slowDisk(30 * MILLISECOND);
+        scenario.startTraffic(scenario.getServer("site1-1"), 100, 10, PAYLOAD_BYTES);
+    scenario.runFor(8 * SECOND);
+    scenario.stopTraffic();
+    scenario.runFor(SECOND);
+    Runnable restoreDisk = scenario.getServer(slowServer).slowDisk(30 * MILLISECOND);
     heal.run();
     // The link alone needs 8 s, and the slow disk alone 15 s.
-    uncached.waitForDelivery(
-        client.getMessages().getLast(), uncached.simulation.getSite(2), 12 * SECOND);
+    scenario.waitForDelivery(client.getMessages().getLast(), right, 12 * SECOND);
     restoreDisk.run();
-    uncached.finish();
+    scenario.finish();
   }
 
   private static Settings createSettings(long cacheBytes) {
