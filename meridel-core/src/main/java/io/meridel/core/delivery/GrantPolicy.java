@@ -83,7 +83,9 @@ public final class GrantPolicy {
     }
     sampleGrowth();
     boolean lagging = rate.isLagging(lag);
-    double messagesPerSecond = Math.max(computeMinimumRate(), rate.computeRate(lag));
+    double minimumRate = computeMinimumRate();
+    rate.raiseTo(minimumRate);
+    double messagesPerSecond = Math.max(minimumRate, rate.computeRate(lag));
     double horizon = Math.max(1, messagesPerSecond * feedbackDelay / SECOND);
     Map<Long, Position> previous = positions;
     positions = new HashMap<>();

@@ -34,6 +34,11 @@ final class GrantRate {
     rate = Math.max(INITIAL_RATE, liveRate);
   }
 
+  /** A rate that fell on below the one in force would take long to have any effect again. */
+  void raiseTo(double minimumRate) {
+    rate = Math.max(rate, minimumRate);
+  }
+
   boolean isLagging(long lag) {
     return computeExcess(lag) > 0;
   }
