@@ -24,7 +24,9 @@ import java.util.regex.Pattern;
 import java.util.stream.Stream;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
+import picocli.CommandLine.Model.CommandSpec;
 import picocli.CommandLine.Option;
+import picocli.CommandLine.Spec;
 
 /** {@code meridel hosts record}. */
 @Command(
@@ -39,6 +41,7 @@ final class RecordCommand implements Callable<Integer> {
   /** Covers the subscription's round trip and the differences between the hosts' clocks. */
   private static final int MIN_SECONDS_TO_SKIP_HISTORY = 2;
 
+  @Spec CommandSpec command;
   @Mixin HostOptions hostOptions;
   @Mixin WorkloadOptions workloadOptions;
   @Mixin CredentialsOption credentials;
@@ -173,7 +176,17 @@ final class RecordCommand implements Callable<Integer> {
   private SubscriptionOptions createSubscriptionOptions() {
     SubscriptionOptions options = new SubscriptionOptions().setWithViews(withViews);
     long secondsUntilStart = startEpochSecond - Instant.now().getEpochSecond();
-    return secondsUntilStart > MIN_SECONDS_TO_SKIP_HISTORY ? options.startAtLatest() : options;
+    if (secondsUntilStart > MIN_SECONDS_TO_SKIP_HISTORY) {
+      return options.startAtLatest();
+    }
+    command
+        .commandLine()
+        .getErr()
+        .println(
+            "subscribing with "
+                + secondsUntilStart
+                + " s left until --start: without a checkpoint, earlier runs are read first and add to latency");
+    return options;
   }
 
   private LoadPlan createPlan(ClusterConfig config) {

@@ -146,18 +146,19 @@ final class VerdictCommand implements Callable<Integer> {
 
   private static void printServers(PrintWriter output, Report report) {
     output.printf(
-        "%-14s %14s %10s %10s %12s %8s %8s%n",
-        "SERVER", "DELIVERED", "P99 MS", "SENT MB", "RECEIVED MB", "CPU S", "HEAP MB");
+        "%-14s %14s %10s %10s %12s %6s %8s %8s%n",
+        "SERVER", "DELIVERED", "P99 MS", "SENT MB", "RECEIVED MB", "RATIO", "CPU S", "HEAP MB");
     for (Report.ServerResult server : report.servers()) {
       ServerCounters counters = server.counters();
       output.printf(
           Locale.ROOT,
-          "%-14s %,14d %10.1f %10.1f %12.1f %8.1f %8.0f%n",
+          "%-14s %,14d %10.1f %10.1f %12.1f %6.2f %8.1f %8.0f%n",
           server.id(),
           server.deliveredCount(),
           server.p99Ms(),
           counters.sentBytes() / 1e6,
           counters.receivedBytes() / 1e6,
+          (double) counters.sentBytes() / Math.max(1, counters.receivedBytes()),
           counters.cpuMicros() / 1e6,
           counters.peakHeapBytes() / 1e6);
     }
