@@ -14,12 +14,14 @@ import java.io.IOException;
 import java.time.Duration;
 import java.util.List;
 import java.util.stream.IntStream;
+import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.extension.RegisterExtension;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 
 /** Partial cuts, silent loss and connection resets. */
+@Tag("long")
 class NetworkFaultTest {
   private static final Duration SETTLED_VIEW_DURATION = Duration.ofSeconds(3);
 

@@ -22,10 +22,12 @@ import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.stream.Stream;
+import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.extension.RegisterExtension;
 
 /** The smallest budget, on real processes and files. */
+@Tag("long")
 class RetentionTest {
   static final long BUDGET_BYTES = 64 << 20;
   private static final int REPEAT_COUNT = Integer.getInteger("meridel.repeats", 1);

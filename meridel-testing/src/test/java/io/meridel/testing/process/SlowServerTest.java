@@ -11,11 +11,13 @@ import io.meridel.cli.workload.Workload;
 import java.io.IOException;
 import java.time.Duration;
 import java.util.Set;
+import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.extension.RegisterExtension;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.EnumSource;
 
 /** One degraded server, in each role in turn. */
+@Tag("long")
 class SlowServerTest {
   private static final Duration FAULT_DURATION = Duration.ofSeconds(IS_TIMED ? 10 : 2);
   private static final int MAX_VIEWS_PER_FAULT = 10;
