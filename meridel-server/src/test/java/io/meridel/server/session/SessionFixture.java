@@ -105,7 +105,8 @@ public final class SessionFixture implements BeforeEachCallback, AfterEachCallba
       waitUntil(
           "all batches are released",
           () -> queryNode(fake -> fake.buffers.stream().allMatch(buffer -> buffer.refCnt() == 1)));
-      node.buffers.forEach(ByteBuf::release);
+      // A connection that was accepted late can still add a batch on the node's thread.
+      changeNode(fake -> fake.buffers.forEach(ByteBuf::release));
     } finally {
       io.close();
       services.close();
