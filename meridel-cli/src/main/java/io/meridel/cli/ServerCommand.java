@@ -1,8 +1,8 @@
 package io.meridel.cli;
 
-import io.netty.util.ResourceLeakDetector;
 import io.meridel.server.MeridelServer;
 import io.meridel.server.config.LocalConfig;
+import io.netty.util.ResourceLeakDetector;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.util.concurrent.Callable;
@@ -36,7 +36,8 @@ final class ServerCommand implements Callable<Integer> {
 
   @Override
   public Integer call() throws IOException, InterruptedException {
-    // Netty's default records a stack trace for 1 in 128 buffers, and TLS takes one for each record.
+    // Netty's default records a stack trace for 1 in 128 buffers, and TLS takes one for each
+    // record.
     ResourceLeakDetector.setLevel(ResourceLeakDetector.Level.DISABLED);
     LocalConfig config = LocalConfig.read(clusterFile, serverId);
     Thread.setDefaultUncaughtExceptionHandler((_, error) -> halt(error));

@@ -1,8 +1,8 @@
 package io.meridel.benchmarks.merge;
 
-import io.meridel.cli.dev.Polling;
 import io.meridel.cli.CommandException;
 import io.meridel.cli.bench.load.LoadPlan;
+import io.meridel.cli.dev.Polling;
 import io.meridel.client.ClientOptions;
 import io.meridel.client.MeridelClient;
 import io.meridel.client.Message;

@@ -204,7 +204,9 @@ public final class MergeCommand implements Callable<Integer> {
     return new MergeScenario(
         sites.subList(0, firstCount),
         sites.subList(firstCount, siteCount),
-        messagesPerSide, Math.max(0, emptyMessagesPerSide), rtt.toMillis(),
+        messagesPerSide,
+        Math.max(0, emptyMessagesPerSide),
+        rtt.toMillis(),
         links,
         slowMember,
         slowSubscriberRates);

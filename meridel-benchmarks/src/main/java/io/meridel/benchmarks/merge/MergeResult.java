@@ -36,7 +36,8 @@ record MergeResult(
         String.format(
             Locale.ROOT,
             "backlog: %,d messages a side, %,d empty and the others with %.0f payload bytes; %.1f stored bytes each",
- messagesPerSide, emptyMessagesPerSide,
+            messagesPerSide,
+            emptyMessagesPerSide,
             live.meanPayloadBytes(),
             storedBytesPerMessage));
     for (SiteTraffic site : sites) {
@@ -47,7 +48,8 @@ record MergeResult(
               site.site,
               site.receivedBytes,
               site.receivedBytes / (site.lackedCount * storedBytesPerMessage),
-              site.receivedBytes / ((site.lackedCount - emptyMessagesPerSide) * live.meanPayloadBytes())));
+              site.receivedBytes
+                  / ((site.lackedCount - emptyMessagesPerSide) * live.meanPayloadBytes())));
     }
     lines.add(
         String.format(

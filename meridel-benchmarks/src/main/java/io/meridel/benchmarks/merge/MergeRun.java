@@ -71,7 +71,8 @@ final class MergeRun {
     cluster.changeNetwork(this::splitNetwork);
     try (MeridelDriver driver = running.createDriver(plan);
         LoadRun run = LoadRun.createComplete(plan, driver);
- EmptyBacklog emptyBacklog = new EmptyBacklog(plan.servers(), divideBacklog(scenario.emptyMessagesPerSide()))) {
+        EmptyBacklog emptyBacklog =
+            new EmptyBacklog(plan.servers(), divideBacklog(scenario.emptyMessagesPerSide()))) {
       run.openConnections();
       double storedBytesPerMessage = buildBacklog(run, emptyBacklog);
       scenario
@@ -108,7 +109,8 @@ final class MergeRun {
   }
 
   /** Returns the growth of a log for each message, once each side has delivered its own backlog. */
-  private double buildBacklog(LoadRun run, EmptyBacklog emptyBacklog) throws InterruptedException, ExecutionException {
+  private double buildBacklog(LoadRun run, EmptyBacklog emptyBacklog)
+      throws InterruptedException, ExecutionException {
     double usedBytesBefore = readMeanLogBytes();
     long startNanos = System.nanoTime();
     emptyBacklog.publishMessages();
@@ -128,7 +130,8 @@ final class MergeRun {
     }
     progress.printf(
         Locale.ROOT,
-        "backlog of %,d messages a side built in %.1f s%n", scenario.countBacklog(),
+        "backlog of %,d messages a side built in %.1f s%n",
+        scenario.countBacklog(),
         (System.nanoTime() - startNanos) / 1e9);
     return (readMeanLogBytes() - usedBytesBefore) / scenario.countBacklog();
   }
@@ -144,8 +147,7 @@ final class MergeRun {
       counts.add(
           isFirst
               ? (countPerSide + index) / firstSideCount
-              : (countPerSide + index - firstSideCount)
-                  / (plan.servers().size() - firstSideCount));
+              : (countPerSide + index - firstSideCount) / (plan.servers().size() - firstSideCount));
     }
     return counts;
   }
