@@ -73,3 +73,9 @@ history. Held backlog is now limited by the unpinned room.
 - One window for each pair of sites. It needs one gateway for all streams of a site, which gives up the striped trees.
 - Striping one stream over several paths.
 - Merging small batches, and prefetching headers for delivery. Neither showed as a limit in these runs.
+
+## Real processes on a starved machine
+
+At load averages of 120 to 205 on 32 cores, the plain capped merge took 1.11 times the limit. With unequal links it took 6.5 times,
+and with a paused member it did not end in 34 s, although the simulator handles both. Scheduling delay feeds both the link's
+window and the grant rate, so it is the likely cause, but the runs were not instrumented or repeated on a quiet machine.

@@ -54,3 +54,21 @@ Options for when a member stops counting:
 | When it stores under a quarter of what another member of its cell does | Chosen. Members of a cell share their links, so the difference is the member's. |
 
 Only the last was built. `BacklogScenarioTest.stragglerDoesNotPaceItsView` compares it with the first.
+
+## Large merges with real processes
+
+Empty payloads, 2 sites of 2 servers, tmpfs, two full subscribers at each server.
+
+| Backlog a side | Load average | Time | Live p99 | Note |
+|---|---|---|---|---|
+| 100 million | 22 | 10.5 s, 9.7 million msg/s | 381 ms, about 180 ms after the first 3 s | Before the baseline lag was capped |
+| 60 million | 72 | 15.1 s, 4.0 million msg/s | 253 ms | The grant followed the subscribers' lag throughout |
+| 100 million | 100 | 14.5 s, 6.9 million msg/s | 191 ms | Peak heap 311 MB |
+| 1 billion | 170 to 210 | about 305 s; the other side under 125 s | failed | See below |
+
+The subscribers are the limit, not transfer or delivery: held backlog stayed at its cap. In the billion run one side sat at the
+floor of 2 million msg/s for minutes, and reached 10 million for a while. The rate could decay below the floor, where it had no
+effect; it no longer can, but the run was not repeated. Some subscribers fell behind and were trimmed.
+
+That is an open fault. A subscriber that stalls for 2 s stops counting, the merge then runs at full speed, and it cannot catch up,
+although it may be faster than the floor. Holding the floor for such a subscriber for a longer time should fix it, and is untried.
