@@ -50,13 +50,30 @@ when all batches are slow, and the 3 s rule applies only to a log that is mostly
 
 A third run, at a load average of up to 213, was refused earlier, so it does not show whether those changes help. The sites
 had fallen into separate views, and each server held 11,000 to 16,000 undelivered messages, 22 to 32 MiB, although transfer
-should run at most a quarter of the budget ahead of delivery. Not tried: admitting a batch that cannot be delivered only
-while the pinned bytes are below half of the budget, since it can wait in memory like one that meets the reserve.
+should run at most a quarter of the budget ahead of delivery.
 
-## Open seeds
+## The remaining seeds
 
 After the change to dependencies, 10 of about 1,000 seeds failed. Four exceeded the budget by 0.06% to 2.5%; the cause is not
 found. In two, a full leader could not receive a new stream's first batch, so it could not expand the other cells' reports
 and never trimmed; leaders now send the stable frontier to full servers of other sites, which was not checked against those
 seeds. Four did not converge after a damaged segment and are not explained. In one of them the only copy of an
 unacknowledged batch was damaged while its sequencer was running.
+
+On later code, 4 of the first 923 or so seeds failed, and one scenario test. Each of the four passed after its change.
+
+| Finding | Change |
+|---|---|
+| An isolated server had 1,957,044 bytes of indexes for 163,840 of segments. It logged its own repeated custody request ten times a second, and each checkpoint appended a complete directory, which is quadratic. | A range is logged once. An index is rewritten when superseded directories are more than half of it. |
+| Seeds 496 and 923 exceeded the budget by 1.1% and 1.3%. The first guess was journal records in a full log. A trace showed eight compactions writing copies into space that was not reserved. The cached usage does not follow changes of the third copies' keepers, so a segment planned as free could be copied. | The usage is read again before a segment is freed whole, and such a plan keeps no third copies |
+| Seed 743: the only copy of a running sequencer's unacknowledged batch was damaged, and its client waited for ever | The writer closes, so the sessions submit again |
+| Seed 714 reported a whole view as partial: the expansion of the cut leaves out trimmed streams | The check falls back on the full expansion |
+
+A batch whose record header was destroyed after the last checkpoint went unnoticed if its delivery record survived, also on
+its custodian. Recovery now reports every replayed delivery that has no batch.
+
+## Heap with a million producers
+
+The live heap grew from 37 MiB at 200,000 one-message producers to 110 MiB at a million. The producer marks were bounded.
+The cache of recent batches was too, but its bound is meant for payloads outside the heap, and these batches are nearly all
+header. With headers limited to an eighth of the cache, the heap was 35.8 and 37.5 MiB.
