@@ -105,7 +105,7 @@ public final class DeliveryRule {
             && links.getState(context.getSelfId()).ready()
             && context.getConfig().pacedMerges()
             && !isUrgent(queue, entry)
-            && budget.hasRoom();
+            && budget.canHoldBatch();
     // A stable batch is at every member already, and grants do not list stable streams.
     return paced
             && header.firstSequence()
