@@ -31,6 +31,7 @@ public final class ClientSubscription implements AutoCloseable {
   private final SerialExecutor executor;
   private final SubscriptionListener listener;
   private final DeliveryDecoder decoder;
+  private final BatchPrefetcher batches;
   private final long clusterId;
   private final boolean borrowMessages;
   private final String durableName;
@@ -52,6 +53,7 @@ public final class ClientSubscription implements AutoCloseable {
     this.table = table;
     this.threads = threads;
     this.executor = new SerialExecutor(threads);
+    this.batches = new BatchPrefetcher(threads);
     this.listener = listener;
     this.clusterId = clusterId;
     this.borrowMessages = options.borrowMessages;
@@ -113,7 +115,7 @@ public final class ClientSubscription implements AutoCloseable {
         return;
       }
       if (event instanceof ServerFrame.BatchDelivery delivery) {
-        decoder.decode(delivery);
+        decoder.decode(delivery, batches.openNext());
       } else if (event instanceof ServerFrame.FilteredDelivery delivery) {
         decoder.decode(delivery);
       } else if (event instanceof ServerFrame.ViewChange change) {
@@ -135,6 +137,9 @@ public final class ClientSubscription implements AutoCloseable {
               : ErrorCode.INTERNAL_ERROR;
       dispatchError(new MeridelException(code, "processing a delivery failed: " + e, e));
     } finally {
+      if (event instanceof ServerFrame.BatchDelivery) {
+        batches.removeNext();
+      }
       if (event.getAttachment() != null) {
         BufferPool.recycle(frameBuffer);
       }
@@ -228,6 +233,9 @@ public final class ClientSubscription implements AutoCloseable {
           Exchange.requireType(reply, ServerFrame.SubscriptionEvent.class);
       receivedCursor = event.computeCursorAfter();
       queuedBytes += event.computeCostBytes();
+      if (event instanceof ServerFrame.BatchDelivery delivery) {
+        batches.add(delivery.batch());
+      }
       long receivedNanos = System.nanoTime();
       executor.execute(() -> dispatchEvent(event, frameBuffer, receivedNanos));
       return false;

@@ -1,7 +1,6 @@
 package io.meridel.client;
 
 import io.meridel.client.protocol.CausalContext;
-import io.meridel.wire.Batch;
 import io.meridel.wire.BatchHeader;
 import io.meridel.wire.client.ServerFrame;
 import io.meridel.wire.message.MessageBlock;
@@ -15,7 +14,6 @@ final class DeliveryDecoder {
   private final long clusterId;
   private final CausalContext context;
   private final Predicate<Message> consumer;
-  private byte[] decompressionBuffer = new byte[0];
 
   /** {@code consumer} borrows each message, and returns false to skip the rest of the frame. */
   DeliveryDecoder(long clusterId, CausalContext context, Predicate<Message> consumer) {
@@ -24,8 +22,7 @@ final class DeliveryDecoder {
     this.consumer = consumer;
   }
 
-  void decode(ServerFrame.BatchDelivery delivery) {
-    Batch batch = Batch.parse(delivery.batch());
+  void decode(ServerFrame.BatchDelivery delivery, BatchPrefetcher.OpenBatch batch) {
     BatchHeader header = batch.header();
     boolean recovered =
         header.viewId() != delivery.viewId() && header.viewId() != delivery.nextViewId();
@@ -38,8 +35,7 @@ final class DeliveryDecoder {
             delivery.cursorBefore(),
             delivery.viewId(),
             recovered);
-    MessageReader reader =
-        MessageBlock.parseBody(batch.getBody(), this::getDecompressionBuffer).createReader();
+    MessageReader reader = batch.block().createReader();
     MessageIdResolver ids = new MessageIdResolver(header.runs());
     long lastSequence = delivery.firstSequence() + delivery.count() - 1;
     // Once for the frame: the server has delivered all of it, so every later publish follows it
@@ -73,12 +69,5 @@ final class DeliveryDecoder {
         return;
       }
     }
-  }
-
-  private byte[] getDecompressionBuffer(int length) {
-    if (decompressionBuffer.length < length) {
-      decompressionBuffer = new byte[length + length / 4];
-    }
-    return decompressionBuffer;
   }
 }

@@ -129,6 +129,11 @@ public final class MessageBlock {
     return new MessageReader(this);
   }
 
+  /** Decompresses the payload section now, so that no reader has to. */
+  public void decompress() {
+    getPayloads();
+  }
+
   public Compression getCompression() {
     return compression;
   }

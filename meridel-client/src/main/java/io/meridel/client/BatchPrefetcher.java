@@ -1,0 +1,131 @@
+package io.meridel.client;
+
+import io.meridel.wire.Batch;
+import io.meridel.wire.BatchHeader;
+import io.meridel.wire.SharedBuffer;
+import io.meridel.wire.message.Compression;
+import io.meridel.wire.message.MessageBlock;
+import java.util.ArrayDeque;
+import java.util.Queue;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.CompletionException;
+import java.util.concurrent.ConcurrentLinkedQueue;
+import java.util.concurrent.Executor;
+import java.util.concurrent.RejectedExecutionException;
+import java.util.concurrent.atomic.AtomicBoolean;
+
+/**
+ * Verifies and decompresses a subscription's next batches on other threads while its listener runs.
+ * One core decompresses less than one connection carries (journal/live-speed.md).
+ *
+ * <p>The reading thread calls {@link #add}. The listener's thread calls {@link #openNext} at most
+ * once and then {@link #removeNext} for each batch, in the same order.
+ */
+final class BatchPrefetcher {
+  private static final int MAX_PREFETCH_COUNT = 3;
+
+  /** A smaller batch takes less time to decompress than to pass to another thread. */
+  private static final int MIN_PREFETCH_BYTES = 32 << 10;
+
+  private final Executor threads;
+  private final Queue<Entry> entries = new ConcurrentLinkedQueue<>();
+  private final ArrayDeque<byte[]> freeBuffers = new ArrayDeque<>();
+
+  /** A verified batch. It is valid until {@link #removeNext}. */
+  record OpenBatch(BatchHeader header, MessageBlock block) {}
+
+  BatchPrefetcher(Executor threads) {
+    this.threads = threads;
+  }
+
+  /** Borrows {@code batchBytes} until its {@link #removeNext} returns. */
+  void add(SharedBuffer batchBytes) {
+    entries.add(new Entry(batchBytes));
+  }
+
+  OpenBatch openNext() {
+    Entry next = entries.element();
+    next.assignBuffer();
+    // The caller opens a batch that no other thread has started, and so never waits for a queue.
+    next.open(false);
+    OpenBatch batch;
+    try {
+      batch = next.result.join();
+    } catch (CompletionException e) {
+      throw e.getCause() instanceof RuntimeException cause ? cause : e;
+    }
+    if (batch.block().getCompression() != Compression.NONE
+        && batch.block().getPayloadBytes() >= MIN_PREFETCH_BYTES) {
+      entries.stream().skip(1).limit(MAX_PREFETCH_COUNT).forEach(this::startPrefetch);
+    }
+    return batch;
+  }
+
+  /** Returns once no other thread reads the oldest batch's bytes. */
+  void removeNext() {
+    Entry entry = entries.remove();
+    if (entry.started.getAndSet(true)) {
+      entry.result.handle((batch, error) -> true).join();
+    }
+    if (entry.buffer.length > 0) {
+      freeBuffers.push(entry.buffer);
+    }
+  }
+
+  private void startPrefetch(Entry entry) {
+    if (entry.assignBuffer()) {
+      try {
+        threads.execute(() -> entry.open(true));
+      } catch (RejectedExecutionException clientIsClosed) {
+        // The listener's thread opens or removes the batch itself.
+      }
+    }
+  }
+
+  private final class Entry {
+    final SharedBuffer bytes;
+    final AtomicBoolean started = new AtomicBoolean();
+    final CompletableFuture<OpenBatch> result = new CompletableFuture<>();
+    byte[] buffer = new byte[0];
+    boolean hasBuffer;
+
+    Entry(SharedBuffer bytes) {
+      this.bytes = bytes;
+    }
+
+    /** Returns false if an earlier call assigned one. */
+    boolean assignBuffer() {
+      if (hasBuffer) {
+        return false;
+      }
+      hasBuffer = true;
+      if (!freeBuffers.isEmpty()) {
+        buffer = freeBuffers.pop();
+      }
+      return true;
+    }
+
+    void open(boolean decompress) {
+      if (started.getAndSet(true)) {
+        return;
+      }
+      try {
+        Batch batch = Batch.parse(bytes);
+        MessageBlock block = MessageBlock.parseBody(batch.getBody(), this::getBuffer);
+        if (decompress) {
+          block.decompress();
+        }
+        result.complete(new OpenBatch(batch.header(), block));
+      } catch (RuntimeException | Error e) {
+        result.completeExceptionally(e);
+      }
+    }
+
+    private byte[] getBuffer(int length) {
+      if (buffer.length < length) {
+        buffer = new byte[length + length / 4];
+      }
+      return buffer;
+    }
+  }
+}
