@@ -40,3 +40,7 @@ a p50 of 2.9 ms, a p99 of 7.9 ms and 133 µs.
   the search's resolution of it, and its search makes one more overload run, which warms the JVMs.
 - The lower CPU time and the higher p50 at 50,000 msg/s are outside the spread. They are the trade of
   [cycle-moderation.md](cycle-moderation.md).
+
+`meridel bench --rate max --warmup 1s --duration 3s --json` was run once against `meridel dev up --sites 1 --no-proxy`,
+at a later commit. It ended with exit code 0, no violation and 32,765 msg/s. Other work kept the load average near 190,
+so this shows only that the command works.

@@ -35,4 +35,5 @@ delayed, so an idle cluster is as quick as before.
 - Moderation does not raise the highest rate. At 700,000 msg/s the I/O thread that feeds each
   server's one subscriber is 80 to 90% busy, mostly in the kernel's copy and loopback receive path.
 - Offered 700,000 msg/s from a cold start with a 2 GiB budget, the cluster delivered 139,000 msg/s
-  or less in three runs of three. The cause was not established.
+  or less in three runs of three. See [live-speed.md](live-speed.md) for the likely cause, a flaw in
+  the measurement.
