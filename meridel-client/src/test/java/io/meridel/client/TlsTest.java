@@ -162,11 +162,13 @@ class TlsTest {
   private static int runEchoServer(SSLServerSocket listener, int length) throws IOException {
     try (SSLSocket socket = (SSLSocket) listener.accept()) {
       for (int offset = 0; offset < length; offset += 1 << 20) {
-        socket.getOutputStream().write(socket.getInputStream().readNBytes(1 << 20));
+        byte[] block = socket.getInputStream().readNBytes(1 << 20);
         if (socket.getSession().getProtocol().equals("TLSv1.3")) {
-          // After the first handshake, this requests a key update from the client.
+          // After the first handshake, this requests a key update from the client. It precedes
+          // the block, because a reply that arrives after the close would reset the connection.
           socket.startHandshake();
         }
+        socket.getOutputStream().write(block);
       }
       return socket.getInputStream().read();
     }
