@@ -36,6 +36,9 @@ class DisabledRuleTest {
         "ADOPT_BASELINE",
         "BASELINE_CARRIES_MARKS",
         "REPORT_NEEDS_SAME_ROSTER",
+        "STREAMS_ADVANCE_TOGETHER",
+        "BACKLOG_AVOIDS_NARROW_LINK",
+        "STRAGGLER_LEAVES_VIEW",
         "DAMAGED_BATCH_IS_NO_COPY"
       })
   void someSeedViolatesPromiseOnlyWithoutRule(Rule rule) {
