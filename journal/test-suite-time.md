@@ -1,0 +1,26 @@
+# The test suite on 2 cores
+
+## Problem
+
+`bin/test` must pass in under 15 minutes on 2 cores. The process tests start about 200 JVMs, and the simulations take
+several minutes of CPU time. All figures are single runs pinned to 2 cores of a 32-core virtual machine, whose load
+average was 24 to 230, so they are noisy and probably too high.
+
+## Changes
+
+| Change | Effect |
+|---|---|
+| Maven with C1 only and 2 threads; unit tests with C1 only | From the start to the last test module: 4 min 53 s before, 2 min 45 s to 3 min 11 s after. Not measured apart. |
+| A class-data archive for the test servers | CPU time of one server until it is ready: 2.1 to 2.3 s without, 1.4 s with. An AOT cache gave 1.2 s, but took 5 s to write in place of 2 s. |
+| Two test JVMs, so that one computes while the other waits | Both cores are busy: 1.9 in one sample. |
+| Polls back off to 250 ms; the proxy uses C1 on small machines | Not measured apart. |
+| The release archive's test runs on request | It needs two builds and a demo. |
+
+With all of these, the suite took 17 min 36 s and 29.5 minutes of CPU time. In a sample of 25 s, the servers' main and
+compiler threads used over half of the CPU time, so starting servers is still the largest cost.
+
+## Decision
+
+On fewer than 4 cores, `bin/test` leaves out `RetentionTest` (180 s), `NetworkFaultTest` (161 s) and `SlowServerTest`
+(145 s), and says so. With two test JVMs that gives an estimate of 13.5 minutes, which was not measured. Larger machines
+run them, and so does `bin/test -Dgroups=long`. Clusters that several tests share would cut more, and were not tried.
