@@ -77,3 +77,17 @@ its custodian. Recovery now reports every replayed delivery that has no batch.
 The live heap grew from 37 MiB at 200,000 one-message producers to 110 MiB at a million. The producer marks were bounded.
 The cache of recent batches was too, but its bound is meant for payloads outside the heap, and these batches are nearly all
 header. With headers limited to an eighth of the cache, the heap was 35.8 and 37.5 MiB.
+
+## Held backlog with an absent server
+
+Undeliverable batches now wait in memory while over half of the budget is pinned and over an eighth is held. With that alone,
+one run of 48 servers had no refusal but three sites did not deliver everything in time, and one run was refused. Both were
+at a load average near 200. Pacing waits for every member to receive a batch, which that rule prevents, so it now stops under
+the same condition. The next two runs passed, the first with a 24 s pause for diagnostics. The load had also fallen and the
+second run had the new merge pacing, so the effect of each change is not measured.
+
+## Open seeds
+
+Seeds 1001 to 1500 passed with the changes above, except the one to pacing. With that and the new merge pacing, 6 of the seeds 2001 to 2750
+do not converge: 2345, 2368, 2485, 2550, 2598 and 2637. In 2345, 2485 and 2550 one site holds a stream for `pacing` until the end.
+Seeds 2345 and 2550 also fail without the change to pacing described here; 2368 and 2485 pass without it. The cause is not found.
