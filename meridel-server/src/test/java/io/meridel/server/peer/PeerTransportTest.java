@@ -21,6 +21,7 @@ import java.net.Socket;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.Random;
@@ -134,14 +135,22 @@ class PeerTransportTest {
       receiver.loop.execute(resumed::join);
       Batch batch = TransportFixture.createBatch(1, 1 << 20);
       try {
+        List<Long> readBytes = new ArrayList<>();
         for (int index = 1; sender.events.isEmpty(); index++) {
+          readBytes.add(
+              receiver
+                  .transport
+                  .getTraffic()
+                  .getCounters("site", Lane.CONTROL)
+                  .receivedBytes()
+                  .sum());
           sender.send(receiver.info, Lane.CONTROL, index, batch);
           sender.loop.call(Node::getIncarnation).join();
         }
         assertThat(sender.takeEvent()).isEqualTo("lost b");
-        long readBytes =
-            receiver.transport.getTraffic().getCounters("site", Lane.CONTROL).receivedBytes().sum();
-        assertThat(readBytes).isLessThan(8 << 20);
+        // Once the peer has closed, epoll drains the socket's buffer even though reads are paused.
+        // The report of the loss follows the close by at most two sends.
+        assertThat(readBytes.get(readBytes.size() - 4)).isLessThan(8 << 20);
       } finally {
         resumed.complete(null);
       }
