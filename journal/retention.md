@@ -88,6 +88,6 @@ second run had the new merge pacing, so the effect of each change is not measure
 
 ## Open seeds
 
-Seeds 1001 to 1500 passed with the changes above, except the one to pacing. With that and the new merge pacing, 6 of the seeds 2001 to 2750
-do not converge: 2345, 2368, 2485, 2550, 2598 and 2637. In 2345, 2485 and 2550 one site holds a stream for `pacing` until the end.
+Seeds 1001 to 1500 passed with the changes above, except the one to pacing. With that and the new merge pacing, 10 of the seeds 2001 to 3000
+do not converge: 2345, 2368, 2485, 2550, 2598, 2637, 2857, 2876, 2915 and 2945. In 2345, 2485 and 2550 one site holds a stream for `pacing` until the end.
 Seeds 2345 and 2550 also fail without the change to pacing described here; 2368 and 2485 pass without it. The cause is not found.
