@@ -59,3 +59,12 @@ cell's servers in every round.
 - A sequencer that lost its unsynced tail looked for it only in its own site, and the others' compact
   frontiers no longer named the stream (3 of the next 15,000 seeds). Reported frontiers are now
   expanded before they are compared, and a long search asks other sites.
+
+## Rerouting under flapping, open
+
+The flapping scenario measures three sites that are never cut, and passes. A throwaway variant cut a
+tenth of all links and split off a fifth of the sites every 1 to 5 s, and measured every pair that kept
+a path (14 sites of 2 servers, 80 ms, 40 s, one seed). A server's p99 in 10 s was 144 ms at the median
+and 990 ms at worst. Every message above 700 ms went to a subscriber in its own site, and the worst
+of those followed that site's heal. No batch of that site was held at the time, so the guess is that the subscriber was
+reading backlog, and not that rerouting was slow. That is not confirmed.
