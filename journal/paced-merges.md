@@ -72,3 +72,10 @@ effect; it no longer can, but the run was not repeated. Some subscribers fell be
 
 That is an open fault. A subscriber that stalls for 2 s stops counting, the merge then runs at full speed, and it cannot catch up,
 although it may be faster than the floor. Holding the floor for such a subscriber for a longer time should fix it, and is untried.
+
+## A grant that never moves
+
+With disk faults, some simulated merges stayed held for `pacing` until the run ended. A member that grants nothing stays
+level for as long as nobody delivers, so it never leaves the view. A stream is now delivered without a grant once that has
+not moved for 5 s. Of seeds 2301 to 2700 with `--disk-faults`, six failed before and two fail after (2345 and 2368). The
+change alters what a seed does, so that is weak evidence, and why the grant stops in these runs is not established.

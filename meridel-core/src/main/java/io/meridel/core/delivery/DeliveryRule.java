@@ -24,6 +24,7 @@ import org.jspecify.annotations.Nullable;
  * anybody sees the delivery. Only pacing depends on the view, and safety does not rest on it.
  */
 public final class DeliveryRule {
+  private static final long GRANT_TIMEOUT = 5000 * MILLISECOND;
   private static final long SITE_COPY_TIMEOUT = 200 * MILLISECOND;
 
   /** Why a batch waits. */
@@ -107,9 +108,13 @@ public final class DeliveryRule {
             && !isUrgent(queue, entry)
             && budget.canHoldBatch();
     // A stable batch is at every member already, and grants do not list stable streams.
-    return paced
-            && header.firstSequence()
-                > Math.max(viewGrant.get(header.stream()), queue.getStream().getStable())
+    long granted = Math.max(viewGrant.get(header.stream()), queue.getStream().getStable());
+    if (!paced || header.firstSequence() <= granted) {
+      return null;
+    }
+    // A member that grants nothing would stay level for as long as nobody delivers, and so would
+    // never leave the view. Delivering past it makes it fall behind.
+    return context.getAge(queue.getGrantWaitStart(granted, context.getNow())) < GRANT_TIMEOUT
         ? new Paced()
         : null;
   }

@@ -23,6 +23,8 @@ final class HeldQueue {
   private final ArrayDeque<Entry> entries = new ArrayDeque<>();
   private long byteCount;
   private long urgentSequence;
+  private long awaitedGrant = -1;
+  private long grantWaitStart;
 
   HeldQueue(StreamState stream, Log log) {
     this.stream = stream;
@@ -40,6 +42,15 @@ final class HeldQueue {
   /** Returns the prefix that a live batch of this view or a cut waits for. */
   long getUrgentSequence() {
     return urgentSequence;
+  }
+
+  /** Returns when this stream first had to wait for a grant above {@code granted}. */
+  long getGrantWaitStart(long granted, long now) {
+    if (granted != awaitedGrant) {
+      awaitedGrant = granted;
+      grantWaitStart = now;
+    }
+    return grantWaitStart;
   }
 
   /** Returns whether the urgent prefix grew. */
