@@ -51,10 +51,11 @@ public final class MeridelClient implements AutoCloseable {
     this.options = options;
     checkIntervalMillis =
         Math.min(MAX_CHECK_INTERVAL_MILLIS, options.failoverTimeout.toMillis() / 16);
-    producer =
+    ProducerId unboundProducer =
         options.producerName == null
             ? ProducerId.generate(new SecureRandom())
             : ProducerId.hashName(options.producerName);
+    producer = unboundProducer.bindToUser(options.user);
     // Never shut down: its threads end when idle, and outcomes are still reported after close.
     threads =
         new ThreadPoolExecutor(
@@ -65,7 +66,7 @@ public final class MeridelClient implements AutoCloseable {
             new SynchronousQueue<>(),
             options.threadFactory);
     pipeline = new PublishPipeline(options, producer, context, new SerialExecutor(threads));
-    connections = new ConnectionManager(options, producer, pipeline, exchanges);
+    connections = new ConnectionManager(options, unboundProducer, pipeline, exchanges);
   }
 
   /** Connects to {@code HOST:PORT[,HOST:PORT...]} with the default options. */

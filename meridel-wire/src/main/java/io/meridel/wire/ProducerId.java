@@ -25,6 +25,15 @@ public record ProducerId(long high, long low) implements Comparable<ProducerId> 
     return new ProducerId(digest.getLong(), digest.getLong());
   }
 
+  /**
+   * Returns the id under which {@code user} publishes as this producer. Users get disjoint ids, so
+   * that none can make another's messages count as duplicates. The empty user, which only a cluster
+   * without security accepts, keeps this id.
+   */
+  public ProducerId bindToUser(String user) {
+    return user.isEmpty() ? this : hashName(this + user);
+  }
+
   public boolean isControl() {
     return high == CONTROL_HIGH;
   }

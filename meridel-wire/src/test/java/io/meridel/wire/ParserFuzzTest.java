@@ -60,7 +60,7 @@ class ParserFuzzTest {
             new ServerFrame.Welcome(1, 2, "site1-1", "site1", MessageLimits.DEFAULT, 100),
             new ServerFrame.Stored(1, 2, 3, 4, 5, FRONTIER, List.of("a", "b"), true),
             new ServerFrame.Failure(1, ErrorCode.CONFLICT, "text"),
-            new ServerFrame.Members(1, List.of(new GroupMember("app", "server"))))) {
+            new ServerFrame.Members(1, List.of(new GroupMember("app", "user", "server"))))) {
       byte[] bytes = ServerFrame.CODEC.encode(frame);
       assertThat(ServerFrame.CODEC.decode(bytes)).isEqualTo(frame);
       assertThat(countRejections(bytes, ServerFrame.CODEC::decode)).isPositive();

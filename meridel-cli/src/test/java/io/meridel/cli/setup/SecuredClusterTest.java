@@ -18,6 +18,7 @@ import io.meridel.server.config.LocalConfig;
 import io.meridel.server.config.ServerConfig;
 import io.meridel.server.security.Credentials;
 import io.meridel.server.security.SecurityDirectory;
+import io.meridel.wire.message.MessageId;
 import java.io.IOException;
 import java.net.URI;
 import java.net.http.HttpClient;
@@ -101,7 +102,8 @@ class SecuredClusterTest {
         MeridelClient subscriber = connect(1, "app")) {
       BlockingQueue<String> subjects = new LinkedBlockingQueue<>();
       subscriber.subscribe(
-          new SubscriptionOptions(), message -> subjects.add(message.getSubject()));
+          new SubscriptionOptions().addFilter("+/7"),
+          message -> subjects.add(message.getSubject()));
       assertThat(publisher.publish("crew/7", new byte[100_000]).get())
           .isInstanceOf(PublishOutcome.Stored.class);
       assertThat(subjects.take()).isEqualTo("crew/7");
@@ -118,6 +120,28 @@ class SecuredClusterTest {
             "--count",
             "1");
     assertThat(denied.exitCode()).isOne();
+  }
+
+  @Test
+  void deduplicatesAProducerNameOnlyWithinItsUser() throws Exception {
+    List<MessageId> storedIds = new ArrayList<>();
+    for (String user : List.of("crew", "app", "crew", "admin")) {
+      try (MeridelClient publisher =
+          MeridelClient.connect(createOptions(0, user).setProducer("outbox", 1))) {
+        storedIds.add(
+            ((PublishOutcome.Stored) publisher.publish("crew/outbox", new byte[1]).get()).getId());
+      }
+    }
+    assertThat(storedIds.remove(2)).isEqualTo(storedIds.getFirst());
+
+    try (MeridelClient subscriber = connect(1, "app")) {
+      BlockingQueue<MessageId> ids = new LinkedBlockingQueue<>();
+      subscriber.subscribe(
+          new SubscriptionOptions().addFilter("crew/outbox"), message -> ids.add(message.getId()));
+      assertThat(List.of(ids.take(), ids.take(), ids.take()))
+          .doesNotHaveDuplicates()
+          .containsExactlyInAnyOrderElementsOf(storedIds);
+    }
   }
 
   @Test
@@ -252,11 +276,14 @@ class SecuredClusterTest {
   }
 
   private static MeridelClient connect(int serverIndex, String user) {
+    return MeridelClient.connect(createOptions(serverIndex, user));
+  }
+
+  private static ClientOptions createOptions(int serverIndex, String user) {
     Credentials credentials = readCredentials("rail", user);
-    return MeridelClient.connect(
-        new ClientOptions(addresses.get(serverIndex).client().toString())
-            .setSslContext(credentials.createSslContext())
-            .setCredentials(user, credentials.password()));
+    return new ClientOptions(addresses.get(serverIndex).client().toString())
+        .setSslContext(credentials.createSslContext())
+        .setCredentials(user, credentials.password());
   }
 
   private static CommandResult requestStatus(

@@ -43,6 +43,7 @@ final class InboundFlow implements PublishSession.Listener {
 
   private final SessionServices services;
   private final EventLoop executor;
+  private final String user;
   private final Listener listener;
 
   /** Runs wait here while an earlier producer or sequence range has runs without an outcome. */
@@ -123,9 +124,10 @@ final class InboundFlow implements PublishSession.Listener {
     }
   }
 
-  InboundFlow(SessionServices services, EventLoop executor, Listener listener) {
+  InboundFlow(SessionServices services, EventLoop executor, String user, Listener listener) {
     this.services = services;
     this.executor = executor;
+    this.user = user;
     this.listener = listener;
   }
 
@@ -274,10 +276,10 @@ final class InboundFlow implements PublishSession.Listener {
   }
 
   private MessageId assignId(Publication message) {
-    ProducerId producer = message.producer();
-    if (producer == null) {
+    if (message.producer() == null) {
       return new MessageId(ownProducer, nextOwnSequence++);
     }
+    ProducerId producer = message.producer().bindToUser(user);
     if (lastNamed != null
         && lastNamed.producer().equals(producer)
         && message.sequence() > lastNamed.sequence() + 1) {

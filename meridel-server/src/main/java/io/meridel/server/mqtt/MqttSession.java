@@ -71,7 +71,7 @@ final class MqttSession implements InboundFlow.Listener {
     this.server = server;
     this.key = key;
     this.executor = executor;
-    this.inbound = new InboundFlow(server.services, executor, this);
+    this.inbound = new InboundFlow(server.services, executor, key.user(), this);
   }
 
   EventLoop getExecutor() {
@@ -94,7 +94,7 @@ final class MqttSession implements InboundFlow.Listener {
     if (reader == null) {
       if (inbound.isIdle()) {
         inbound.closePublishSession();
-        inbound = new InboundFlow(server.services, executor, this);
+        inbound = new InboundFlow(server.services, executor, key.user(), this);
       }
       reader =
           new SessionReader(server, executor, inbound::isOwnProducer, this::handleReaderFailure);

@@ -126,15 +126,15 @@ public final class NativeConnection extends SimpleChannelInboundHandler<ByteBuf>
               + ", and this server's is "
               + Ids.format(config.clusterId()));
     }
-    if (hello.producer().isControl()) {
+    ProducerId producer = hello.producer().bindToUser(hello.user());
+    if (producer.isControl()) {
       throw new SessionException(
-          ErrorCode.INVALID_REQUEST,
-          "producer id " + hello.producer() + " is reserved for servers");
+          ErrorCode.INVALID_REQUEST, "producer id " + producer + " is reserved for servers");
     }
     client.checkAdmission();
     login =
         new Login(
-            hello.producer(),
+            producer,
             permissions,
             new NativeRequests(services, client, output, permissions, hello.user()));
     decoder.setMaxFrameBytes(ClientProtocol.computeMaxClientFrameBytes(config.messageLimits()));

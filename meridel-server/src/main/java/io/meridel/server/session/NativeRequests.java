@@ -1,6 +1,5 @@
 package io.meridel.server.session;
 
-import io.meridel.core.Node;
 import io.meridel.core.Subscription;
 import io.meridel.core.admin.AdminException;
 import io.meridel.core.admin.DurableSubscriptions;
@@ -11,10 +10,8 @@ import io.meridel.wire.MalformedDataException;
 import io.meridel.wire.client.ClientFrame;
 import io.meridel.wire.client.ClientProtocol;
 import io.meridel.wire.client.ErrorCode;
-import io.meridel.wire.client.GroupMember;
 import io.meridel.wire.client.ServerFrame;
 import io.meridel.wire.message.SubjectFilter;
-import io.meridel.wire.message.Subjects;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -31,7 +28,6 @@ import org.slf4j.LoggerFactory;
 /** The subscriptions, group memberships and pending requests of one native connection, by id. */
 final class NativeRequests {
   private static final Logger LOG = LoggerFactory.getLogger(NativeRequests.class);
-  private static final int MAX_GROUP_NAME_CHARACTERS = 255;
 
   private final SessionServices services;
   private final NodeLoop loop;
@@ -40,6 +36,7 @@ final class NativeRequests {
   private final Permissions permissions;
   private final Executor executor;
   private final DurableRequests durables;
+  private final GroupRequests groups;
   private final Map<Long, NativeSubscription> subscriptions = new HashMap<>();
 
   /** The action that ends each request or membership. */
@@ -55,6 +52,7 @@ final class NativeRequests {
     this.loop = services.getLoop();
     this.durables =
         new DurableRequests(loop, new DurableSubscriptions.Caller(user, permissions.admin()));
+    this.groups = new GroupRequests(loop, user, permissions);
     this.client = client;
     this.output = output;
     this.permissions = permissions;
@@ -196,24 +194,13 @@ final class NativeRequests {
   }
 
   private void joinGroup(ClientFrame.JoinGroup request) {
-    checkGroup(request.group(), request.name());
+    groups.checkRequest(request);
     long id = request.id();
-    Consumer<List<Node.GroupMember>> listener =
-        members -> {
-          List<GroupMember> copy =
-              members.stream()
-                  .map(member -> new GroupMember(member.name(), member.server()))
-                  .toList();
-          executor.execute(
-              () -> {
-                if (cancellations.containsKey(id)) {
-                  output.send(new ServerFrame.Members(id, copy));
-                }
-              });
-        };
     reserve(id);
     CompletableFuture<Runnable> leave =
-        loop.call(node -> node.joinGroup(request.group(), request.name(), listener));
+        groups.join(
+            request,
+            members -> runIfPending(id, () -> output.send(new ServerFrame.Members(id, members))));
     cancellations.put(
         id,
         () -> {
@@ -294,24 +281,6 @@ final class NativeRequests {
           }
         };
     output.send(new ServerFrame.Failure(id, code, String.valueOf(cause.getMessage())));
-  }
-
-  private void checkGroup(String group, String name) {
-    SessionException.checkLimit("characters in a group", group.length(), MAX_GROUP_NAME_CHARACTERS);
-    SessionException.checkLimit(
-        "characters in a member name", name.length(), MAX_GROUP_NAME_CHARACTERS);
-    Subjects.encode(group);
-    if (group.contains("/") || name.isEmpty()) {
-      throw new IllegalArgumentException(
-          "group \""
-              + group
-              + "\" must be one subject level, and name \""
-              + name
-              + "\" must not be empty");
-    }
-    if (!permissions.canJoinGroup(group)) {
-      throw new SessionException(ErrorCode.NOT_AUTHORIZED, "no permission to join group " + group);
-    }
   }
 
   private static Frontier checkToken(Frontier token) {

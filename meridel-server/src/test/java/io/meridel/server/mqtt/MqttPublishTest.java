@@ -118,6 +118,17 @@ class MqttPublishTest {
   }
 
   @Test
+  void producerNameIsBoundToTheUser() throws IOException {
+    RawMqttClient client = new RawMqttClient(server);
+    client.connect(createConnect("a", "producer", "desk").username(SessionFixture.RESTRICTED_USER));
+    client.send(createPublish("crew/1", 1, 1, false, "sequence", "1"));
+    ProducerId unbound = ProducerId.hashName("desk");
+    assertThat(client.receiveReply(PUBACK, 1).get("id"))
+        .isEqualTo(unbound.bindToUser(SessionFixture.RESTRICTED_USER) + ":1")
+        .isNotEqualTo(unbound + ":1");
+  }
+
+  @Test
   void changeOfProducerWaitsForTheTokenOfThePreviousMessage() throws IOException {
     RawMqttClient client = connect("a");
     client.send(

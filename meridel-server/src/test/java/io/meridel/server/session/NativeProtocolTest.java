@@ -94,6 +94,17 @@ class NativeProtocolTest {
   }
 
   @Test
+  void groupMemberHasTheAuthenticatedUser() throws IOException {
+    RawClient client = RawClient.connect(server, SessionFixture.RESTRICTED_USER);
+    client.send(
+        new ClientFrame.JoinGroup(1, "crew", "desk\0admin"),
+        new ClientFrame.JoinGroup(2, "crew", "desk"));
+    client.expectFailure(1, ErrorCode.INVALID_REQUEST, "control character");
+    assertThat(client.receive(ServerFrame.Members.class).members())
+        .containsExactly(new GroupMember("desk", SessionFixture.RESTRICTED_USER, "a"));
+  }
+
+  @Test
   void totalOfPublishedBytesStopsReadingButNotOtherClients() throws IOException {
     int runCount = 100;
     server.changeNode(node -> node.setWritesPaused(true));
@@ -161,7 +172,7 @@ class NativeProtocolTest {
     assertThat(client.receive(ServerFrame.Done.class).id()).isEqualTo(2);
     client.send(new ClientFrame.JoinGroup(4, "crew", "desk"));
     assertThat(client.receive(ServerFrame.Members.class).members())
-        .containsExactly(new GroupMember("desk", "a"));
+        .containsExactly(new GroupMember("desk", "", "a"));
     client.send(new ClientFrame.Admin(5, "{\"command\": \"echo\", \"value\": 3}"));
     assertThat(client.receive(ServerFrame.Json.class).text()).isEqualTo("{\"value\":3}");
     client.send(

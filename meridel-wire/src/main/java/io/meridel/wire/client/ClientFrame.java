@@ -22,7 +22,8 @@ public sealed interface ClientFrame {
    * The first frame. The client sends nothing more until {@link ServerFrame.Welcome}.
    *
    * @param clusterId the expected cluster, or 0 for any. A mismatch is {@code WRONG_CLUSTER}.
-   * @param producer the producer of all runs in this connection
+   * @param producer the producer of all runs in this connection, before {@link
+   *     ProducerId#bindToUser}
    * @param user empty, like {@code password}, without credentials
    */
   @Tag(1)

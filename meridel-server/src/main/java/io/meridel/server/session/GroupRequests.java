@@ -1,0 +1,58 @@
+package io.meridel.server.session;
+
+import io.meridel.core.Node;
+import io.meridel.server.loop.NodeLoop;
+import io.meridel.server.security.Permissions;
+import io.meridel.wire.client.ClientFrame;
+import io.meridel.wire.client.ErrorCode;
+import io.meridel.wire.client.GroupMember;
+import io.meridel.wire.message.Subjects;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.Consumer;
+
+/**
+ * Validates one connection's requests to join groups, and passes them to the node's thread. The
+ * node's name for a member is the app's name, a separator and the user.
+ */
+record GroupRequests(NodeLoop loop, String user, Permissions permissions) {
+  private static final int MAX_NAME_CHARACTERS = 255;
+
+  /** No name contains it, and it sorts first, so members stay sorted by name. */
+  private static final String USER_SEPARATOR = "\0";
+
+  void checkRequest(ClientFrame.JoinGroup request) {
+    String group = request.group();
+    String name = request.name();
+    SessionException.checkLimit("characters in a group", group.length(), MAX_NAME_CHARACTERS);
+    SessionException.checkLimit("characters in a member name", name.length(), MAX_NAME_CHARACTERS);
+    Subjects.encode(group);
+    if (group.contains("/")) {
+      throw new IllegalArgumentException("group \"" + group + "\" must be one subject level");
+    }
+    if (name.isEmpty() || name.chars().anyMatch(Character::isISOControl)) {
+      throw new IllegalArgumentException(
+          "a member name must not be empty or have a control character");
+    }
+    if (!permissions.canJoinGroup(group)) {
+      throw new SessionException(ErrorCode.NOT_AUTHORIZED, "no permission to join group " + group);
+    }
+  }
+
+  /** Completes with the action that leaves. That and {@code listener} run on the node's thread. */
+  CompletableFuture<Runnable> join(
+      ClientFrame.JoinGroup request, Consumer<List<GroupMember>> listener) {
+    return loop.call(
+        node ->
+            node.joinGroup(
+                request.group(),
+                request.name() + USER_SEPARATOR + user,
+                members ->
+                    listener.accept(members.stream().map(GroupRequests::parseMember).toList())));
+  }
+
+  private static GroupMember parseMember(Node.GroupMember member) {
+    String[] nameAndUser = member.name().split(USER_SEPARATOR, 2);
+    return new GroupMember(nameAndUser[0], nameAndUser[1], member.server());
+  }
+}
