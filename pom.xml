@@ -23,6 +23,7 @@
     <module>meridel-server</module>
     <module>meridel-cli</module>
     <module>meridel-examples</module>
+    <module>meridel-audit</module>
     <module>meridel-testing</module>
   </modules>
 

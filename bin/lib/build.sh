@@ -63,6 +63,7 @@ build_checkout() (
   copy_sources "$checkout" "$workspace"
   build_jars "$workspace" "$build" "${3:-}"
   rm -rf "$workspace"
+  [[ -z "${3:-}" ]] || return 0
   # The class-data archive records the paths of the jars, so it is created after the move.
   "$JAVA_HOME/bin/java" -XX:ArchiveClassesAtExit="$build/classes.tmp" -Xlog:disable \
     --enable-native-access=ALL-UNNAMED -cp "$build/*" io.meridel.cli.Main --help >/dev/null

@@ -1,0 +1,111 @@
+package io.meridel.audit.check;
+
+import io.meridel.audit.record.Event.Started;
+import io.meridel.audit.record.ServerName;
+import java.util.ArrayList;
+import java.util.BitSet;
+import java.util.List;
+import java.util.Locale;
+import java.util.stream.Stream;
+
+/**
+ * A line of the fault log, with times in milliseconds since the start of the run.
+ *
+ * @param peers the other ends of the affected links; empty for a fault of servers
+ */
+record Fault(int start, int end, Kind kind, BitSet servers, BitSet peers) {
+  /** A smaller time in the fault log is relative to the start of the run. */
+  private static final double MIN_UNIX_SECONDS = 1e9;
+
+  enum Kind {
+    KILL,
+    POWER,
+    WIPE,
+    /** The server was starting, so it may or may not have been running. */
+    START,
+    PAUSE,
+    DISK_FULL,
+    DISK_SLOW,
+    CLOCK,
+    CUT,
+    FLAP;
+
+    boolean affectsLinks() {
+      return this == CUT || this == FLAP;
+    }
+
+    boolean restartsServer() {
+      return this == KILL || this == POWER || this == WIPE || this == START;
+    }
+
+    /** Returns whether no data passes the affected servers or links. */
+    boolean isTotal() {
+      return (restartsServer() && this != START) || this == PAUSE || this == CUT;
+    }
+
+    String getLabel() {
+      return name().toLowerCase(Locale.ROOT).replace('_', '-');
+    }
+  }
+
+  /** Parses lines of {@code START END KIND SERVERS [PEERS]}. {@code #} begins a comment. */
+  static List<Fault> parseLog(List<String> lines, Started run) {
+    List<Fault> faults = new ArrayList<>();
+    for (int index = 0; index < lines.size(); index++) {
+      String line = lines.get(index).replaceAll("#.*|\uFEFF", "").strip();
+      try {
+        if (!line.isEmpty()) {
+          faults.add(parseFields(line.split("\\s+", -1), run));
+        }
+      } catch (IllegalArgumentException error) {
+        throw new IllegalArgumentException(
+            "line " + (index + 1) + " of the fault log: " + error.getMessage(), error);
+      }
+    }
+    return faults;
+  }
+
+  private static Fault parseFields(String[] fields, Started run) {
+    if (fields.length < 4 || fields.length > 5) {
+      throw new IllegalArgumentException("expected START END KIND SERVERS [PEERS]");
+    }
+    List<String> labels = Stream.of(Kind.values()).map(Kind::getLabel).toList();
+    if (!labels.contains(fields[2])) {
+      throw new IllegalArgumentException("KIND '" + fields[2] + "' is not one of " + labels);
+    }
+    Kind kind = Kind.values()[labels.indexOf(fields[2])];
+    BitSet servers = ServerName.selectServers(run.servers(), List.of(fields[3].split(",", -1)));
+    BitSet peers = new BitSet();
+    if (fields.length == 5) {
+      if (!kind.affectsLinks()) {
+        throw new IllegalArgumentException("KIND '" + fields[2] + "' takes no PEERS");
+      }
+      peers = ServerName.selectServers(run.servers(), List.of(fields[4].split(",", -1)));
+    } else if (kind.affectsLinks()) {
+      peers.set(0, run.servers().size());
+      peers.andNot(servers);
+    }
+    int start = parseTime(fields[0], run);
+    int end = parseTime(fields[1], run);
+    if (end < start) {
+      throw new IllegalArgumentException("END " + fields[1] + " is before START " + fields[0]);
+    }
+    return new Fault(start, end, kind, servers, peers);
+  }
+
+  private static int parseTime(String text, Started run) {
+    double seconds = Double.parseDouble(text);
+    return (int)
+        Math.round(1000 * (seconds < MIN_UNIX_SECONDS ? seconds : seconds - run.startSeconds()));
+  }
+
+  /** Returns whether the fault affects the link, or for equal arguments the server itself. */
+  boolean affectsLink(int first, int second) {
+    if (kind.affectsLinks()) {
+      return first != second
+          && ((servers.get(first) && peers.get(second))
+              || (servers.get(second) && peers.get(first)));
+    }
+    return kind != Kind.CLOCK && (servers.get(first) || servers.get(second));
+  }
+}

@@ -1,0 +1,197 @@
+package io.meridel.audit.check;
+
+import io.meridel.audit.record.Event.Outcome;
+import io.meridel.audit.record.Event.Result;
+import java.util.ArrayList;
+import java.util.BitSet;
+import java.util.Collections;
+import java.util.HashMap;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.NavigableSet;
+import java.util.TreeSet;
+import java.util.stream.IntStream;
+
+/** Checks the promises that have a time limit: P6, P7, P10 and P11. */
+record LivenessChecker(History history, Topology topology, Report report) {
+  /** The limit for progress between healthy servers where no promise names one. */
+  static final int TIMEOUT_MILLIS = 5000;
+
+  private static final int LATENCY_LIMIT_MILLIS = 1000;
+  private static final int INTERVAL_MILLIS = 10_000;
+  private static final int CONVERGENCE_LIMIT_MILLIS = 600_000;
+
+  void checkTimeLimits() {
+    List<History.Burst> bursts = selectBursts();
+    checkLatency(bursts);
+    bursts.forEach(this::checkIsolatedGroup);
+    topology.faults.stream()
+        .filter(fault -> fault.kind().isTotal())
+        .mapToInt(fault -> fault.end() - topology.toleranceMillis - 1)
+        .distinct()
+        .forEach(time -> checkRelay(bursts, time));
+    checkConvergenceTime();
+  }
+
+  /** Returns the bursts with a known origin, except those near a refusal that P9 requires there. */
+  private List<History.Burst> selectBursts() {
+    Map<Integer, NavigableSet<Integer>> refusalTimes = new HashMap<>();
+    for (History.Burst burst : history.bursts) {
+      Outcome outcome = history.getOutcome(burst.getEndMessage() - 1);
+      if (outcome != null && outcome.reason().equals("budget_full")) {
+        refusalTimes
+            .computeIfAbsent(burst.getOrigin(), _ -> new TreeSet<>())
+            .add(burst.sent().time());
+      }
+    }
+    return history.bursts.stream()
+        .filter(
+            burst ->
+                burst.getOrigin() >= 0
+                    && refusalTimes
+                        .getOrDefault(burst.getOrigin(), Collections.emptyNavigableSet())
+                        .subSet(
+                            burst.sent().time() - TIMEOUT_MILLIS,
+                            burst.sent().time() + TIMEOUT_MILLIS)
+                        .isEmpty())
+        .toList();
+  }
+
+  private void checkLatency(List<History.Burst> bursts) {
+    record Interval(int start, int server) {}
+    Map<Interval, IntStream.Builder> latencies = new LinkedHashMap<>();
+    for (History.Burst burst : bursts) {
+      int time = burst.sent().time();
+      BitSet component =
+          topology
+              .getHealthyGraph(time, time + LATENCY_LIMIT_MILLIS)
+              .getComponent(burst.getOrigin());
+      if (component.cardinality() < 2) {
+        continue;
+      }
+      for (int server : component.stream().toArray()) {
+        IntStream.Builder samples =
+            latencies.computeIfAbsent(
+                new Interval(time - time % INTERVAL_MILLIS, server), _ -> IntStream.builder());
+        for (int message = burst.firstMessage(); message < burst.getEndMessage(); message++) {
+          int deliveryTime = history.getDeliveryTime(server, message);
+          samples.add(deliveryTime == History.NEVER ? History.NEVER : deliveryTime - time);
+        }
+      }
+    }
+    List<Integer> percentiles = new ArrayList<>();
+    latencies.forEach(
+        (interval, samples) -> {
+          int[] sorted = samples.build().sorted().toArray();
+          int p99 = sorted[Math.ceilDiv(sorted.length * 99, 100) - 1];
+          percentiles.add(p99);
+          report.addCase(
+              Check.P6,
+              p99 < LATENCY_LIMIT_MILLIS,
+              () ->
+                  "%s, sends from %d s: p99 of %d messages is %s"
+                      .formatted(
+                          history.getServerId(interval.server()),
+                          interval.start() / 1000,
+                          sorted.length,
+                          formatLatency(p99)));
+        });
+    if (!percentiles.isEmpty()) {
+      Collections.sort(percentiles);
+      report.addNote(
+          "p99 by server and 10 s interval: median "
+              + formatLatency(percentiles.get(percentiles.size() / 2))
+              + ", worst "
+              + formatLatency(percentiles.getLast()));
+    }
+  }
+
+  private static String formatLatency(int millis) {
+    return millis == History.NEVER ? "infinite (refused or missing)" : millis + " ms";
+  }
+
+  private void checkIsolatedGroup(History.Burst burst) {
+    int time = burst.sent().time();
+    int deadline = time + TIMEOUT_MILLIS;
+    BitSet component = topology.getHealthyGraph(time, deadline).getComponent(burst.getOrigin());
+    if (component.cardinality() < 2
+        || topology.getPossibleGraph(time, deadline).getComponent(burst.getOrigin()).cardinality()
+            == history.getServerCount()) {
+      return;
+    }
+    IntStream.range(burst.firstMessage(), burst.getEndMessage())
+        .forEach(
+            message -> {
+              List<String> lateServers =
+                  component.stream()
+                      .filter(server -> history.getDeliveryTime(server, message) > deadline)
+                      .mapToObj(history::getServerId)
+                      .toList();
+              report.addCase(
+                  Check.P10,
+                  history.getResult(message) == Result.STORED
+                      && history.getOutcomeTime(message) <= deadline
+                      && lateServers.isEmpty(),
+                  () ->
+                      history.describeMessage(message)
+                          + " had "
+                          + history.getOutcome(message)
+                          + " and was late at "
+                          + lateServers);
+            });
+  }
+
+  /**
+   * At {@code time}, a server must have what its component has from origins that it cannot reach
+   * directly.
+   */
+  private void checkRelay(List<History.Burst> bursts, int time) {
+    Topology.Graph healthy = topology.getHealthyGraph(time - TIMEOUT_MILLIS, time);
+    for (History.Burst burst : bursts) {
+      if (burst.sent().time() > time - TIMEOUT_MILLIS) {
+        return;
+      }
+      Topology.Graph possible = topology.getPossibleGraph(burst.sent().time(), time);
+      int message = burst.getEndMessage() - 1;
+      IntStream.range(0, history.getServerCount())
+          .filter(server -> !possible.hasLink(burst.getOrigin(), server))
+          .filter(
+              server ->
+                  healthy.getComponent(server).stream()
+                      .anyMatch(
+                          peer -> history.getDeliveryTime(peer, message) <= time - TIMEOUT_MILLIS))
+          .forEach(
+              server ->
+                  report.addCase(
+                      Check.P11,
+                      history.getDeliveryTime(server, message) <= time,
+                      () ->
+                          history.getServerId(server)
+                              + " lacked "
+                              + history.describeMessage(message)
+                              + " at "
+                              + time
+                              + " ms, which its component had"));
+    }
+  }
+
+  private void checkConvergenceTime() {
+    int healTime = topology.faults.stream().mapToInt(Fault::end).max().orElse(0);
+    int lastTime = healTime;
+    for (int message = 0; message < history.getMessageCount(); message++) {
+      for (int server = 0; server < history.getServerCount(); server++) {
+        int time = history.getDeliveryTime(server, message);
+        if (time != History.NEVER && history.getBurst(message).sent().time() <= healTime) {
+          lastTime = Math.max(lastTime, time);
+        }
+      }
+    }
+    String summary =
+        "Messages from before the last fault's end were delivered up to "
+            + (lastTime - healTime)
+            + " ms after it";
+    report.addNote(summary);
+    report.addCase(Check.P7, lastTime - healTime <= CONVERGENCE_LIMIT_MILLIS, () -> summary);
+  }
+}

@@ -1,0 +1,120 @@
+package io.meridel.audit.check;
+
+import io.meridel.audit.record.Event;
+import io.meridel.audit.record.Event.Stable;
+import io.meridel.audit.record.Event.Status;
+import io.meridel.audit.record.SubscriberKind;
+import java.util.BitSet;
+import java.util.List;
+import java.util.Map;
+import java.util.NavigableMap;
+import java.util.Optional;
+import java.util.Set;
+import java.util.TreeMap;
+
+/** Checks status samples and reports of stability against each other and the fault log. */
+record StatusChecker(History history, Topology topology, Report report) {
+
+  void checkServers() {
+    for (int server = 0; server < history.getServerCount(); server++) {
+      NavigableMap<Integer, Status> samples = new TreeMap<>();
+      for (Status status : history.getStatuses(server)) {
+        if (!samples.isEmpty()) {
+          checkProgress(samples.lastEntry().getValue(), status);
+        }
+        samples.put(status.requestTime(), status);
+        report.addCase(
+            Check.P9_BUDGET, status.usedBytes() <= status.budgetBytes(), status::toString);
+        checkMembership(status);
+      }
+      for (Status status : history.getEvents(Status.class)) {
+        checkDeliveredCount(samples, status.time(), status.stableCount(), status);
+      }
+      checkStableMessages(server, samples);
+    }
+  }
+
+  private void checkProgress(Status previous, Status status) {
+    if (topology.findLastWipe(status.server(), previous.requestTime(), status.time()).isEmpty()) {
+      report.addCase(
+          Check.P4_COUNT,
+          status.deliveredCount() >= previous.deliveredCount(),
+          () -> status + " follows " + previous);
+    }
+  }
+
+  private void checkMembership(Status status) {
+    BitSet component =
+        topology.getHealthyGraph(status.requestTime(), status.time()).getComponent(status.server());
+    BitSet possible =
+        topology
+            .getPossibleGraph(status.requestTime() - LivenessChecker.TIMEOUT_MILLIS, status.time())
+            .getComponent(status.server());
+    if (status.requestTime() < 0 || component.isEmpty() || !component.equals(possible)) {
+      return;
+    }
+    Set<String> expected = history.getServerIds(component);
+    report.addCase(
+        Check.MEMBERSHIP,
+        expected.equals(Set.copyOf(status.viewMembers())),
+        () -> "expected the view " + expected + " in " + status);
+    // Recorders leave the group at different times after the load.
+    if (status.time() < history.parameters.durationMillis()) {
+      report.addCase(
+          Check.GROUPS,
+          expected.equals(Set.copyOf(status.groupMembers())),
+          () -> "expected the group " + expected + " in " + status);
+    }
+  }
+
+  private void checkStableMessages(int server, NavigableMap<Integer, Status> samples) {
+    List<Subscription> live = history.findSubscriptions(server, SubscriberKind.PINNED);
+    if (live.isEmpty()) {
+      return;
+    }
+    int[] positions = live.getFirst().computePositions(history.getMessageCount());
+    for (Stable stable : history.getEvents(Stable.class)) {
+      int message = history.findMessage(stable.message());
+      History.Burst burst = history.getBurst(message);
+      BitSet component =
+          topology.getPossibleGraph(burst.sent().time(), stable.time()).getComponent(server);
+      report.addCase(
+          Check.P8,
+          component.cardinality() == history.getServerCount(),
+          () ->
+              history.describeMessage(message)
+                  + " was stable at "
+                  + stable.time()
+                  + " ms, when "
+                  + history.getServerId(server)
+                  + " reached only "
+                  + history.getServerIds(component));
+      checkDeliveredCount(samples, stable.time(), positions[message], stable);
+    }
+  }
+
+  /** The first sample that was requested after {@code time} must have {@code minimumCount}. */
+  private void checkDeliveredCount(
+      NavigableMap<Integer, Status> samples, int time, long minimumCount, Event cause) {
+    Map.Entry<Integer, Status> entry = samples.higherEntry(time + History.CLOCK_ERROR_MILLIS);
+    if (entry == null) {
+      return;
+    }
+    Status later = entry.getValue();
+    // A wiped server truly had what it reported before the wipe, and needs time to fetch it again.
+    Optional<Fault> wipe = topology.findLastWipe(later.server(), 0, later.time());
+    if (wipe.isPresent() && !hasRejoined(samples, wipe.get(), later)) {
+      return;
+    }
+    report.addCase(
+        Check.P8,
+        later.deliveredCount() >= minimumCount,
+        () -> cause + " requires deliveredCount " + minimumCount + " in " + later);
+  }
+
+  private boolean hasRejoined(NavigableMap<Integer, Status> samples, Fault wipe, Status status) {
+    return samples.tailMap(wipe.end() + topology.toleranceMillis).values().stream()
+        .takeWhile(sample -> sample.time() <= status.time())
+        .anyMatch(sample -> sample.viewMembers().size() == history.getServerCount());
+  }
+}

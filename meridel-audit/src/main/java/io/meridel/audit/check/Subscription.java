@@ -1,0 +1,96 @@
+package io.meridel.audit.check;
+
+import io.meridel.audit.record.Event;
+import io.meridel.audit.record.Event.Closed;
+import io.meridel.audit.record.Event.Delivered;
+import io.meridel.audit.record.Event.Opened;
+import io.meridel.audit.record.MessageKey;
+import io.meridel.audit.record.SubscriberKind;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.function.Function;
+import org.jspecify.annotations.Nullable;
+
+/** What one subscription received. Messages are indexes into {@link History}. */
+final class Subscription {
+  /** An event of the subscription, and the number of deliveries before it. */
+  record Entry(int offset, Event event) {}
+
+  final Opened opened;
+
+  /** Kept only for the kinds whose times or views are checked. */
+  final List<Entry> entries = new ArrayList<>();
+
+  @Nullable Closed closed;
+  int subscribedTime = History.NEVER;
+  private final Map<Integer, Integer> lastSerials = new HashMap<>();
+  private int[] messages = new int[16];
+  private int count;
+
+  Subscription(Opened opened) {
+    this.opened = opened;
+  }
+
+  /** Decodes {@code event}. {@code resolver} returns -1 for a key that was never sent. */
+  void addDeliveries(Delivered event, Function<MessageKey, Integer> resolver) {
+    addEntry(new Delivered(event.time(), getName(), event.viewId().intern(), List.of()));
+    for (int index = 0; index < event.runs().size(); index += 3) {
+      int publisher = event.runs().get(index);
+      int serial = lastSerials.getOrDefault(publisher, 0) + event.runs().get(index + 1);
+      for (int remaining = event.runs().get(index + 2); remaining > 0; remaining--) {
+        int message = resolver.apply(new MessageKey(publisher, ++serial));
+        if (count == messages.length) {
+          messages = Arrays.copyOf(messages, count + count / 2);
+        }
+        if (message >= 0) {
+          messages[count++] = message;
+        }
+      }
+      lastSerials.put(publisher, serial);
+    }
+  }
+
+  void addEntry(Event event) {
+    if (opened.kind() == SubscriberKind.PINNED || opened.kind() == SubscriberKind.VIEWS) {
+      entries.add(new Entry(count, event));
+    }
+  }
+
+  String getName() {
+    return opened.subscription();
+  }
+
+  int getCount() {
+    return count;
+  }
+
+  int getMessage(int offset) {
+    return messages[offset];
+  }
+
+  /** Returns the offset after the deliveries of the entry at {@code entryIndex}. */
+  int getEndOffset(int entryIndex) {
+    return entryIndex + 1 < entries.size() ? entries.get(entryIndex + 1).offset() : count;
+  }
+
+  /** Returns the number of deliveries up to {@code time}. */
+  int countDeliveriesUntil(int time) {
+    return entries.stream()
+        .filter(entry -> entry.event() instanceof Delivered delivered && delivered.time() > time)
+        .mapToInt(Entry::offset)
+        .findFirst()
+        .orElse(count);
+  }
+
+  /** Returns each message's first position, counted from 1, or 0 if it was not delivered. */
+  int[] computePositions(int messageCount) {
+    int[] positions = new int[messageCount];
+    for (int offset = count - 1; offset >= 0; offset--) {
+      positions[messages[offset]] = offset + 1;
+    }
+    return positions;
+  }
+}

@@ -1,0 +1,104 @@
+package io.meridel.audit.check;
+
+import io.meridel.audit.record.Event.Anomaly;
+import io.meridel.audit.record.Event.Closed;
+import io.meridel.audit.record.Event.Opened;
+import io.meridel.audit.record.SubscriberKind;
+import java.util.Optional;
+import java.util.stream.IntStream;
+
+/** Checks each subscription for duplicates, rewinds, altered content and its cause of ending. */
+record SubscriptionChecker(History history, Topology topology, Report report) {
+  void checkSubscriptions() {
+    for (Subscription subscription : history.subscriptions.values()) {
+      int[] positions = subscription.computePositions(history.getMessageCount());
+      int server = subscription.opened.server();
+      Optional<Fault> wipe = topology.findLastWipe(server, 0, History.NEVER);
+      // A wiped server loses its copy of a durable subscription, so messages may repeat.
+      if (subscription.opened.kind() != SubscriberKind.DURABLE || wipe.isEmpty()) {
+        checkDuplicates(subscription, positions);
+      }
+      if (subscription.opened.kind() == SubscriberKind.REPLAY) {
+        for (Subscription live : history.findSubscriptions(server, SubscriberKind.PINNED)) {
+          checkReplayOrder(
+              live,
+              wipe.map(fault -> live.countDeliveriesUntil(fault.end() + topology.toleranceMillis))
+                  .orElse(0),
+              positions);
+        }
+      }
+      Closed closed = subscription.closed;
+      report.addCase(
+          Check.SESSIONS,
+          closed == null || hasDocumentedCause(subscription.opened, closed),
+          () -> String.valueOf(closed));
+      checkFilters(subscription);
+    }
+    history
+        .getEvents(Anomaly.class)
+        .forEach(anomaly -> report.addCase(Check.CONTENT, false, anomaly::toString));
+  }
+
+  private void checkFilters(Subscription subscription) {
+    IntStream.range(0, subscription.getCount())
+        .map(subscription::getMessage)
+        .forEach(
+            message ->
+                report.addCase(
+                    Check.CONTENT,
+                    subscription
+                        .opened
+                        .kind()
+                        .matchesChannel(history.getBurst(message).sent().channel()),
+                    () ->
+                        "no filter of "
+                            + subscription.getName()
+                            + " matches "
+                            + history.describeMessage(message)));
+  }
+
+  private void checkDuplicates(Subscription subscription, int[] positions) {
+    for (int offset = 0; offset < subscription.getCount(); offset++) {
+      int message = subscription.getMessage(offset);
+      report.addCase(
+          Check.P4_ONCE,
+          positions[message] == offset + 1,
+          () -> subscription.getName() + " got a duplicate of " + history.describeMessage(message));
+    }
+  }
+
+  private void checkReplayOrder(Subscription live, int firstOffset, int[] replayPositions) {
+    int previousPosition = 0;
+    for (int offset = firstOffset; offset < live.getCount(); offset++) {
+      int message = live.getMessage(offset);
+      if (replayPositions[message] > 0) {
+        report.addCase(
+            Check.P4_ORDER,
+            replayPositions[message] > previousPosition,
+            () -> live.getName() + " and the replay differ at " + history.describeMessage(message));
+        previousPosition = replayPositions[message];
+      }
+    }
+  }
+
+  private boolean hasDocumentedCause(Opened opened, Closed closed) {
+    int server = opened.server();
+    return switch (closed.reason()) {
+      case Closed.SESSION_LOST ->
+          history.hasTrimmed(server)
+              || topology
+                  .findFaults(server, closed.time() - topology.recoveryMillis, closed.time())
+                  .anyMatch(fault -> fault.kind().restartsServer());
+      case Closed.CURSOR_TRIMMED ->
+          switch (opened.kind()) {
+            case DURABLE ->
+                history.hasTrimmed(server)
+                    && topology.findLastWipe(server, 0, closed.time()).isPresent();
+            case FAILOVER, ROAMING, MQTT5 ->
+                IntStream.range(0, history.getServerCount()).anyMatch(history::hasTrimmed);
+            default -> history.hasTrimmed(server);
+          };
+      default -> false;
+    };
+  }
+}

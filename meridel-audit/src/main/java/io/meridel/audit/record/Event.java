@@ -1,0 +1,114 @@
+package io.meridel.audit.record;
+
+import com.fasterxml.jackson.annotation.JsonTypeInfo;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * One line of a record. A {@code time} is in milliseconds since the start of the run, and a {@code
+ * server} is an index into {@link Started#servers}.
+ */
+@JsonTypeInfo(use = JsonTypeInfo.Id.SIMPLE_NAME, property = "type")
+public sealed interface Event {
+
+  /** The first {@code count} deliveries of {@code subscription}. */
+  record Context(String subscription, int count) {}
+
+  enum Result {
+    STORED,
+    REFUSED,
+    UNKNOWN
+  }
+
+  /** The first event of a server's record. {@code startSeconds} is a Unix time. */
+  record Started(
+      long startSeconds, int durationMillis, long seed, List<ServerName> servers, int server)
+      implements Event {}
+
+  /**
+   * A burst of {@code count} messages that was scheduled for {@code time}. It follows the
+   * publisher's earlier messages of the same {@code session}, {@code context} and {@code after}.
+   */
+  record Sent(
+      int time,
+      MessageKey first,
+      int count,
+      int channel,
+      int session,
+      @Nullable Context context,
+      @Nullable MessageKey after)
+      implements Event {}
+
+  /** The final outcome of {@code count} messages. MQTT does not report {@code storedOn}. */
+  record Outcome(
+      int time, MessageKey first, int count, Result result, String reason, List<String> storedOn)
+      implements Event {
+    /** The reason of a message that the recorder could not pass to a client. */
+    public static final String NOT_CONNECTED = "not_connected";
+  }
+
+  /** A subscription begins. If {@code complete}, it must get every matching message of the run. */
+  record Opened(String subscription, int server, SubscriberKind kind, boolean complete)
+      implements Event {}
+
+  /**
+   * Consecutive deliveries, of which the last was at {@code time}.
+   *
+   * @param runs triples of a publisher, the serials skipped since the subscription's previous
+   *     message of that publisher, and a message count
+   */
+  record Delivered(int time, String subscription, String viewId, List<Integer> runs)
+      implements Event {}
+
+  /** An MQTT subscription got its SUBACK, so it must get all that is sent after {@code time}. */
+  record Subscribed(int time, String subscription) implements Event {}
+
+  /** A sampled delivery. A resend makes a second copy, which has a different token. */
+  record SampledCopy(MessageKey message, int tokenHash, String viewId, boolean recovered)
+      implements Event {}
+
+  record ViewChanged(
+      int time,
+      String subscription,
+      boolean transitional,
+      String id,
+      List<String> members,
+      boolean partial)
+      implements Event {}
+
+  /** A subscription ended before the run did, and cannot be resumed. */
+  record Closed(int time, String subscription, String reason) implements Event {
+    public static final String CURSOR_TRIMMED = "cursor_trimmed";
+    public static final String SESSION_LOST = "session_lost";
+  }
+
+  /** An HTTP status, with the members of the recorders' group that a client there knew. */
+  record Status(
+      int requestTime,
+      int time,
+      int server,
+      long deliveredCount,
+      long stableCount,
+      long heldCount,
+      long usedBytes,
+      long budgetBytes,
+      boolean trimmed,
+      List<String> viewMembers,
+      List<String> groupMembers)
+      implements Event {}
+
+  /** {@code awaitStable} completed for the token of {@code message}. */
+  record Stable(int time, MessageKey message) implements Event {}
+
+  /**
+   * The {@code order} of the token of {@code message} relative to another token: one that was
+   * passed to its publish call if {@code dependent}, else one that was delivered earlier.
+   */
+  record Compared(MessageKey message, boolean dependent, String order) implements Event {}
+
+  /** Content that no publisher sent, or a notice of lost messages. */
+  record Anomaly(int time, String subscription, String detail) implements Event {}
+
+  /** The last event of a server's record. */
+  record Finished(int server) implements Event {}
+}

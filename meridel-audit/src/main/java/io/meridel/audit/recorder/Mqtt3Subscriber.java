@@ -1,0 +1,79 @@
+package io.meridel.audit.recorder;
+
+import com.hivemq.client.mqtt.MqttGlobalPublishFilter;
+import com.hivemq.client.mqtt.datatypes.MqttQos;
+import com.hivemq.client.mqtt.mqtt3.Mqtt3AsyncClient;
+import io.meridel.audit.record.Event.Closed;
+import io.meridel.audit.record.SubscriberKind;
+import java.util.SplittableRandom;
+import java.util.concurrent.ExecutionException;
+import java.util.concurrent.TimeUnit;
+import java.util.concurrent.TimeoutException;
+
+/** Disconnects from a persistent MQTT 3.1.1 session every few seconds, and resumes it. */
+final class Mqtt3Subscriber {
+  private Mqtt3Subscriber() {}
+
+  static void runSessions(Recording recording, DeliveryLog log) throws InterruptedException {
+    SplittableRandom random = recording.createRandom("MQTT 3 subscriber");
+    for (int session = 0; !recording.isStopped(); session++) {
+      Mqtt3AsyncClient client =
+          recording.cluster.createMqtt3Client(
+              recording.server, recording.createName("subscriber-" + session));
+      client.publishes(
+          MqttGlobalPublishFilter.ALL,
+          publish ->
+              log.addMessage(publish.getTopic().toString(), publish.getPayloadAsBytes(), ""));
+      followSession(recording, log, client, random);
+      if (!recording.isStopped()) {
+        log.restartSubscription(Closed.SESSION_LOST);
+      }
+      // A connection with Clean Session 1 deletes the session at the server.
+      var _ = client.connect().thenCompose(_ -> client.disconnect());
+    }
+  }
+
+  /** Returns when the server has lost the session, or the recording stops. */
+  private static void followSession(
+      Recording recording, DeliveryLog log, Mqtt3AsyncClient client, SplittableRandom random)
+      throws InterruptedException {
+    boolean connectedBefore = false;
+    boolean subscribed = false;
+    boolean sessionLost = false;
+    while (!recording.isStopped() && !sessionLost) {
+      try {
+        if (!client.getState().isConnected()) {
+          boolean present =
+              client
+                  .connectWith()
+                  .cleanSession(false)
+                  .keepAlive(Cluster.TIMEOUT_SECONDS)
+                  .send()
+                  .get()
+                  .isSessionPresent();
+          sessionLost = connectedBefore && !present;
+          connectedBefore = true;
+        }
+        if (!sessionLost) {
+          if (!subscribed) {
+            client
+                .subscribeWith()
+                .topicFilter(recording.getFilters(SubscriberKind.MQTT3).getFirst())
+                .qos(MqttQos.EXACTLY_ONCE)
+                .send()
+                .get(Cluster.TIMEOUT_SECONDS, TimeUnit.SECONDS);
+            subscribed = true;
+            log.addSubscribed();
+          }
+          recording.waitUntil(
+              recording.drawReconnectTime(random),
+              () -> recording.isStopped() || !client.getState().isConnected());
+        }
+        client.disconnect().get(Cluster.TIMEOUT_SECONDS, TimeUnit.SECONDS);
+        Thread.sleep(Recording.RETRY_MILLIS);
+      } catch (ExecutionException | TimeoutException error) {
+        recording.delayRetry("MQTT 3 subscriber", error);
+      }
+    }
+  }
+}

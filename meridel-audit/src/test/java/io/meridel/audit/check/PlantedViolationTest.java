@@ -1,0 +1,292 @@
+package io.meridel.audit.check;
+
+import static io.meridel.audit.check.SampleRun.CREW;
+import static io.meridel.audit.check.SampleRun.HOLD;
+import static io.meridel.audit.check.SampleRun.RELEASE;
+import static io.meridel.audit.check.SampleRun.SEND_TIME;
+import static io.meridel.audit.check.SampleRun.SERVER_IDS;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.meridel.audit.record.Event;
+import io.meridel.audit.record.Event.Closed;
+import io.meridel.audit.record.Event.Compared;
+import io.meridel.audit.record.Event.Delivered;
+import io.meridel.audit.record.Event.Finished;
+import io.meridel.audit.record.Event.Result;
+import io.meridel.audit.record.Event.SampledCopy;
+import io.meridel.audit.record.Event.Stable;
+import io.meridel.audit.record.Event.Status;
+import io.meridel.audit.record.Event.Subscribed;
+import io.meridel.audit.record.Event.ViewChanged;
+import io.meridel.audit.record.MessageKey;
+import io.meridel.audit.record.SubscriberKind;
+import java.util.List;
+import org.junit.jupiter.api.Test;
+
+/**
+ * Each test plants a violation in a valid record, and expects exactly the listed checks to fail.
+ */
+class PlantedViolationTest {
+  private final SampleRun run = new SampleRun();
+
+  private void assertFailedChecks(Check... expected) {
+    assertThat(run.findFailedChecks()).containsExactly(expected);
+  }
+
+  private void replaceViewMembers(boolean transitional, List<String> members) {
+    Event original = new ViewChanged(0, "a/VIEWS", transitional, "v2", SERVER_IDS, false);
+    run.eventEditor =
+        event ->
+            event.equals(original)
+                ? new ViewChanged(0, "a/VIEWS", transitional, "v2", members, false)
+                : event;
+  }
+
+  private void isolateServerC() {
+    run.faultLog.add("5 40 cut c");
+    run.deliveryTimes[2] = 41_000;
+    assertFailedChecks();
+  }
+
+  @Test
+  void acceptsValidRecord() {
+    assertFailedChecks();
+  }
+
+  @Test
+  void acceptsConcurrentMessagesInAnyOrder() {
+    run.orders.put("c/VIEWS", List.of(CREW, HOLD, RELEASE));
+    assertFailedChecks();
+  }
+
+  @Test
+  void detectsUnfinishedRecord() {
+    run.eventEditor = event -> event instanceof Finished ? new Finished(0) : event;
+    assertFailedChecks(Check.RECORDS);
+  }
+
+  @Test
+  void detectsAcknowledgementFromOneServer() {
+    run.setOutcome(HOLD, Result.STORED, "a", "a");
+    assertFailedChecks(Check.P1);
+  }
+
+  @Test
+  void detectsAcknowledgementFromUnreachableServer() {
+    isolateServerC();
+    run.setOutcome(HOLD, Result.STORED, "a", "c");
+    assertFailedChecks(Check.P1);
+  }
+
+  @Test
+  void detectsAcknowledgedMessageMissingFromFinalLog() {
+    run.orders.put("c/REPLAY", List.of(HOLD, RELEASE));
+    assertFailedChecks(Check.P2, Check.P7);
+  }
+
+  @Test
+  void detectsReleaseBeforeHold() {
+    run.orders.put("c/VIEWS", List.of(RELEASE, HOLD, CREW));
+    assertFailedChecks(Check.P3);
+  }
+
+  @Test
+  void detectsReorderedProducer() {
+    MessageKey second = new MessageKey(CREW.publisher(), 2);
+    run.addSend(second, 0, null, null);
+    run.orders.put("c/VIEWS", List.of(HOLD, RELEASE, second, CREW));
+    assertFailedChecks(Check.P3);
+  }
+
+  @Test
+  void detectsIgnoredTokenThroughFilteredMessage() {
+    run.addSend(RELEASE, 1, null, HOLD);
+    run.addSend(CREW, 0, null, RELEASE);
+    run.addSubscription(SubscriberKind.FAILOVER, true, CREW, HOLD);
+    assertFailedChecks(Check.P3);
+  }
+
+  @Test
+  void detectsDuplicate() {
+    run.addSubscription(SubscriberKind.FAILOVER, true, HOLD, RELEASE, RELEASE, CREW);
+    assertFailedChecks(Check.P4_ONCE);
+  }
+
+  @Test
+  void detectsChangedDeliveryOrder() {
+    run.orders.put("c/REPLAY", List.of(CREW, HOLD, RELEASE));
+    assertFailedChecks(Check.P4_ORDER);
+  }
+
+  @Test
+  void detectsDecreasingDeliveredCountUnlessWiped() {
+    run.extraEvents.add(SampleRun.createStatus(30_000, 3, 0));
+    run.extraEvents.add(SampleRun.createStatus(50_000, 2, 0));
+    run.faultLog.add("35 40 power a");
+    assertFailedChecks(Check.P4_COUNT);
+    run.faultLog.add("35 40 wipe a");
+    assertFailedChecks();
+  }
+
+  @Test
+  void detectsSkippedPredecessor() {
+    run.addSubscription(SubscriberKind.FAILOVER, true, RELEASE, CREW);
+    assertFailedChecks(Check.P5, Check.P7);
+  }
+
+  @Test
+  void detectsGapInSubscriptionThatStartedLate() {
+    run.addSend(CREW, 0, null, RELEASE);
+    run.addSubscription(SubscriberKind.FAILOVER, false, RELEASE, CREW);
+    assertFailedChecks();
+    run.extraEvents.clear();
+    run.addSubscription(SubscriberKind.FAILOVER, false, HOLD, CREW);
+    assertFailedChecks(Check.P5, Check.P7);
+  }
+
+  @Test
+  void detectsLateDelivery() {
+    run.deliveryTimes[2] = SEND_TIME + 1000;
+    assertFailedChecks(Check.P6);
+  }
+
+  @Test
+  void detectsDifferentFinalSets() {
+    run.orders.put("c/PINNED", List.of(HOLD, RELEASE));
+    assertFailedChecks(Check.P7);
+  }
+
+  @Test
+  void detectsSlowConvergence() {
+    isolateServerC();
+    run.deliveryTimes[2] = 641_000;
+    assertFailedChecks(Check.P7);
+  }
+
+  @Test
+  void detectsStabilityDuringSplit() {
+    isolateServerC();
+    run.extraEvents.add(new Stable(30_000, HOLD));
+    assertFailedChecks(Check.P8);
+  }
+
+  @Test
+  void detectsStabilityBeforeDelivery() {
+    run.extraEvents.add(new Stable(30_000, RELEASE));
+    run.extraEvents.add(SampleRun.createStatus(31_000, 1, 0));
+    assertFailedChecks(Check.P8);
+  }
+
+  @Test
+  void detectsExcessiveStableCount() {
+    run.extraEvents.add(SampleRun.createStatus(30_000, 2, 3));
+    run.extraEvents.add(SampleRun.createStatus(31_000, 2, 0));
+    assertFailedChecks(Check.P8);
+  }
+
+  @Test
+  void detectsDeliveryOfRefusedMessage() {
+    run.setOutcome(CREW, Result.REFUSED);
+    assertFailedChecks();
+    run.addSubscription(SubscriberKind.FAILOVER, true, HOLD, RELEASE, CREW);
+    assertFailedChecks(Check.P9_REFUSAL);
+  }
+
+  @Test
+  void detectsExceededBudget() {
+    run.extraEvents.add(new Status(1, 1, 0, 0, 0, 0, 101, 100, false, SERVER_IDS, SERVER_IDS));
+    assertFailedChecks(Check.P9_BUDGET);
+  }
+
+  @Test
+  void detectsRefusalInIsolatedGroup() {
+    isolateServerC();
+    run.setOutcome(RELEASE, Result.REFUSED);
+    assertFailedChecks(Check.P6, Check.P10);
+  }
+
+  @Test
+  void detectsMissingRelay() {
+    run.faultLog.addAll(List.of("5 80 cut a c", "5 30 cut b c", "30 80 cut a b"));
+    run.deliveryTimes[2] = 31_000;
+    assertFailedChecks();
+    run.deliveryTimes[2] = 81_000;
+    assertFailedChecks(Check.P11);
+  }
+
+  @Test
+  void detectsDifferentSetsInOneView() {
+    run.orders.put("c/VIEWS", List.of(HOLD, RELEASE));
+    run.extraEvents.add(new Delivered(30_000, "c/VIEWS", "v2", List.of(CREW.publisher(), 0, 1)));
+    assertFailedChecks(Check.P12);
+  }
+
+  @Test
+  void detectsLateDeliveryThatIsNotMarkedRecovered() {
+    run.extraEvents.add(new SampledCopy(CREW, 1, "v1", false));
+    run.extraEvents.add(new SampledCopy(CREW, 1, "v2", true));
+    run.extraEvents.add(new SampledCopy(CREW, 2, "v2", false));
+    assertFailedChecks();
+    run.extraEvents.add(new SampledCopy(CREW, 1, "v2", false));
+    assertFailedChecks(Check.SENDING_VIEW);
+  }
+
+  @Test
+  void detectsMessageMissingAfterSuback() {
+    run.addSubscription(SubscriberKind.FAILOVER, false, HOLD, RELEASE);
+    assertFailedChecks();
+    run.extraEvents.add(new Subscribed(SEND_TIME - 1000, "a/FAILOVER"));
+    assertFailedChecks(Check.P7);
+  }
+
+  @Test
+  void detectsDisagreementOnViewMembers() {
+    replaceViewMembers(false, List.of("a", "b", "c", "d"));
+    assertFailedChecks(Check.VIEWS);
+  }
+
+  @Test
+  void detectsWrongTransitionalMembers() {
+    replaceViewMembers(true, List.of("a", "b"));
+    assertFailedChecks(Check.VIEWS);
+  }
+
+  @Test
+  void detectsViewThatOmitsConnectedServer() {
+    run.extraEvents.add(new Status(1, 1, 0, 0, 0, 0, 10, 100, false, List.of("a"), SERVER_IDS));
+    assertFailedChecks(Check.MEMBERSHIP);
+  }
+
+  @Test
+  void detectsGroupThatOmitsConnectedApp() {
+    run.extraEvents.add(new Status(1, 1, 0, 0, 0, 0, 10, 100, false, SERVER_IDS, List.of("a")));
+    assertFailedChecks(Check.GROUPS);
+  }
+
+  @Test
+  void detectsDependentTokenThatComparesAsConcurrent() {
+    run.extraEvents.add(new Compared(RELEASE, true, "CONCURRENT"));
+    assertFailedChecks(Check.TOKENS);
+  }
+
+  @Test
+  void detectsSessionLostWithoutRestart() {
+    run.addSubscription(SubscriberKind.MQTT3, true);
+    run.extraEvents.add(new Closed(60_000, "a/MQTT3", Closed.SESSION_LOST));
+    assertFailedChecks(Check.SESSIONS);
+    run.faultLog.add("1800000050 1800000058 kill site-a");
+    assertFailedChecks();
+  }
+
+  @Test
+  void detectsMessageThatWasNeverSent() {
+    run.orders.put("c/PINNED", List.of(HOLD, RELEASE, CREW, new MessageKey(HOLD.publisher(), 2)));
+    assertFailedChecks(Check.CONTENT);
+  }
+
+  @Test
+  void detectsMessageThatMatchesNoFilter() {
+    run.addSubscription(SubscriberKind.MQTT5, true, HOLD);
+    assertFailedChecks(Check.CONTENT);
+  }
+}
