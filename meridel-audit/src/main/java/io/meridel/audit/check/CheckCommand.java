@@ -7,6 +7,7 @@ import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Set;
 import java.util.TreeMap;
@@ -83,10 +84,13 @@ public final class CheckCommand implements Callable<Integer> {
             });
     Report report = new Report(exampleCount);
     readErrors.forEach(error -> report.addCase(Check.RECORDS, false, () -> error));
+    List<Fault> faults = new ArrayList<>(Fault.parseLog(faultLines, history.parameters));
+    // No JVM is warm when the load begins, so that counts as a start of all servers.
+    faults.addAll(Fault.parseLog(List.of("0 0 start *"), history.parameters));
     checkHistory(
         history,
         new Topology(
-            Fault.parseLog(faultLines, history.parameters),
+            faults,
             history.getServerCount(),
             (int) tolerance.toMillis(),
             (int) recovery.toMillis()),
@@ -107,6 +111,7 @@ public final class CheckCommand implements Callable<Integer> {
     report.addNote(
         "Faults: "
             + topology.faults.stream()
+                .filter(fault -> fault.kind() != Fault.Kind.START)
                 .collect(
                     Collectors.groupingBy(
                         fault -> fault.kind().getLabel(), TreeMap::new, Collectors.counting())));

@@ -5,6 +5,7 @@ import com.fasterxml.jackson.databind.JsonNode;
 import com.fasterxml.jackson.databind.json.JsonMapper;
 import com.hivemq.client.mqtt.MqttClient;
 import com.hivemq.client.mqtt.MqttClientBuilder;
+import com.hivemq.client.mqtt.MqttClientSslConfig;
 import com.hivemq.client.mqtt.lifecycle.MqttClientDisconnectedListener;
 import com.hivemq.client.mqtt.mqtt3.Mqtt3AsyncClient;
 import com.hivemq.client.mqtt.mqtt3.Mqtt3ClientBuilder;
@@ -157,17 +158,18 @@ final class Cluster {
 
   private MqttClientBuilder createMqttBuilder(int server) {
     URI address = URI.create("mqtt://" + servers.get(server).mqtt());
-    MqttClientBuilder builder =
-        MqttClient.builder()
-            .transportConfig()
-            .serverHost(address.getHost())
-            .serverPort(address.getPort())
-            .socketConnectTimeout(TIMEOUT_SECONDS, TimeUnit.SECONDS)
-            .mqttConnectTimeout(TIMEOUT_SECONDS, TimeUnit.SECONDS)
-            .applyTransportConfig();
-    return credentials == null
-        ? builder
-        : builder.sslConfig().trustManagerFactory(credentials.trust()).applySslConfig();
+    MqttClientSslConfig ssl =
+        credentials == null
+            ? null
+            : MqttClientSslConfig.builder().trustManagerFactory(credentials.trust()).build();
+    return MqttClient.builder()
+        .transportConfig()
+        .serverHost(address.getHost())
+        .serverPort(address.getPort())
+        .sslConfig(ssl)
+        .socketConnectTimeout(TIMEOUT_SECONDS, TimeUnit.SECONDS)
+        .mqttConnectTimeout(TIMEOUT_SECONDS, TimeUnit.SECONDS)
+        .applyTransportConfig();
   }
 
   JsonNode fetchStatus(int server) throws IOException, InterruptedException {
