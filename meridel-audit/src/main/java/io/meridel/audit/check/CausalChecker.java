@@ -59,10 +59,9 @@ final class CausalChecker {
                               cache.computeIfAbsent(
                                   List.of(wipe, context.subscription()),
                                   _ ->
-                                      history
-                                          .getSubscription(context.subscription())
-                                          .countDeliveriesUntil(
-                                              wipe.end() + topology.toleranceMillis)))
+                                      history.findOffsetAfter(
+                                          history.getSubscription(context.subscription()),
+                                          wipe.end() + topology.toleranceMillis)))
                       .orElse(0);
                 })
             .toArray();

@@ -37,7 +37,7 @@ public final class CheckCommand implements Callable<Integer> {
       paramLabel = "FILE",
       description = {
         "The fault log, with lines of START END KIND SERVERS [PEERS].",
-        "Times are Unix seconds, or seconds since --start. KIND is kill, power, wipe, start, pause, disk-full, disk-slow, clock, cut or flap. SERVERS and PEERS are comma-separated servers and sites, or *."
+        "Times are Unix seconds, or seconds since --start. KIND is kill, power, wipe, pause, disk-full, disk-slow, clock, cut, flap or unknown. SERVERS and PEERS are comma-separated servers and sites, or *."
       })
   @Nullable Path faultFile;
 
@@ -86,7 +86,7 @@ public final class CheckCommand implements Callable<Integer> {
     readErrors.forEach(error -> report.addCase(Check.RECORDS, false, () -> error));
     List<Fault> faults = new ArrayList<>(Fault.parseLog(faultLines, history.parameters));
     // No JVM is warm when the load begins, so that counts as a start of all servers.
-    faults.addAll(Fault.parseLog(List.of("0 0 start *"), history.parameters));
+    faults.addAll(Fault.parseLog(List.of("0 0 unknown *"), history.parameters));
     checkHistory(
         history,
         new Topology(
@@ -111,7 +111,7 @@ public final class CheckCommand implements Callable<Integer> {
     report.addNote(
         "Faults: "
             + topology.faults.stream()
-                .filter(fault -> fault.kind() != Fault.Kind.START)
+                .filter(fault -> fault.kind() != Fault.Kind.UNKNOWN)
                 .collect(
                     Collectors.groupingBy(
                         fault -> fault.kind().getLabel(), TreeMap::new, Collectors.counting())));

@@ -21,8 +21,8 @@ record Fault(int start, int end, Kind kind, BitSet servers, BitSet peers) {
     KILL,
     POWER,
     WIPE,
-    /** The server was starting, so it may or may not have been running. */
-    START,
+    /** A fault of the servers or links was being applied or removed, as while a server starts. */
+    UNKNOWN,
     PAUSE,
     DISK_FULL,
     DISK_SLOW,
@@ -35,12 +35,12 @@ record Fault(int start, int end, Kind kind, BitSet servers, BitSet peers) {
     }
 
     boolean restartsServer() {
-      return this == KILL || this == POWER || this == WIPE || this == START;
+      return this == KILL || this == POWER || this == WIPE;
     }
 
     /** Returns whether no data passes the affected servers or links. */
     boolean isTotal() {
-      return (restartsServer() && this != START) || this == PAUSE || this == CUT;
+      return restartsServer() || this == PAUSE || this == CUT;
     }
 
     String getLabel() {
@@ -77,7 +77,7 @@ record Fault(int start, int end, Kind kind, BitSet servers, BitSet peers) {
     BitSet servers = ServerName.selectServers(run.servers(), List.of(fields[3].split(",", -1)));
     BitSet peers = new BitSet();
     if (fields.length == 5) {
-      if (!kind.affectsLinks()) {
+      if (!kind.affectsLinks() && kind != Kind.UNKNOWN) {
         throw new IllegalArgumentException("KIND '" + fields[2] + "' takes no PEERS");
       }
       peers = ServerName.selectServers(run.servers(), List.of(fields[4].split(",", -1)));
@@ -101,7 +101,7 @@ record Fault(int start, int end, Kind kind, BitSet servers, BitSet peers) {
 
   /** Returns whether the fault affects the link, or for equal arguments the server itself. */
   boolean affectsLink(int first, int second) {
-    if (kind.affectsLinks()) {
+    if (!peers.isEmpty()) {
       return first != second
           && ((servers.get(first) && peers.get(second))
               || (servers.get(second) && peers.get(first)));

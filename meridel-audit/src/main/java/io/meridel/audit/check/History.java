@@ -28,6 +28,7 @@ import java.util.Set;
 import java.util.TreeSet;
 import java.util.function.Consumer;
 import java.util.stream.Collectors;
+import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
 /** The merged records of a run. Each sent message has an index, and a burst's are consecutive. */
@@ -203,6 +204,17 @@ final class History {
 
   int getDeliveryTime(int server, int message) {
     return deliveryTimes[server][message];
+  }
+
+  /**
+   * Returns the offset of the first message that was sent after {@code time}. Unlike a callback's
+   * time, this proves that the server delivered it, and all that follows, after {@code time}.
+   */
+  int findOffsetAfter(Subscription subscription, int time) {
+    return IntStream.range(0, subscription.getCount())
+        .filter(offset -> getBurst(subscription.getMessage(offset)).sent().time() > time)
+        .findFirst()
+        .orElse(subscription.getCount());
   }
 
   Subscription getSubscription(String name) {

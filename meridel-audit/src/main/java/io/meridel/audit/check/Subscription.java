@@ -76,15 +76,6 @@ final class Subscription {
     return entryIndex + 1 < entries.size() ? entries.get(entryIndex + 1).offset() : count;
   }
 
-  /** Returns the number of deliveries up to {@code time}. */
-  int countDeliveriesUntil(int time) {
-    return entries.stream()
-        .filter(entry -> entry.event() instanceof Delivered delivered && delivered.time() > time)
-        .mapToInt(Entry::offset)
-        .findFirst()
-        .orElse(count);
-  }
-
   /** Returns each message's first position, counted from 1, or 0 if it was not delivered. */
   int[] computePositions(int messageCount) {
     int[] positions = new int[messageCount];

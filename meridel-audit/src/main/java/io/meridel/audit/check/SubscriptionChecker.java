@@ -22,7 +22,9 @@ record SubscriptionChecker(History history, Topology topology, Report report) {
         for (Subscription live : history.findSubscriptions(server, SubscriberKind.PINNED)) {
           checkReplayOrder(
               live,
-              wipe.map(fault -> live.countDeliveriesUntil(fault.end() + topology.toleranceMillis))
+              wipe.map(
+                      fault ->
+                          history.findOffsetAfter(live, fault.end() + topology.toleranceMillis))
                   .orElse(0),
               positions);
         }
