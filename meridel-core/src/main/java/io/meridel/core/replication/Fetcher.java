@@ -76,6 +76,13 @@ final class Fetcher {
     }
   }
 
+  /** Searches for a prefix that only a client's token names, and that may not exist. */
+  void requestUnconfirmed(StreamState stream, long sequence) {
+    if (sequence > stream.getReceived()) {
+      activate(stream).markUnconfirmed(sequence);
+    }
+  }
+
   void findSecondCopy(StreamState stream) {
     activate(stream).findSecondCopy();
   }

@@ -185,7 +185,7 @@ public final class Replicator {
   public void tick(boolean allPresent) {
     for (Deliverer.HeldStream held : deliverer.listHeld()) {
       if (held.obstacle() instanceof DeliveryRule.MissingDependency missing) {
-        fetcher.requestQuietly(streams.get(missing.stream()), missing.sequence());
+        requestAwaited(held.stream().isSideStream(), missing.stream(), missing.sequence());
       } else if (held.obstacle() instanceof DeliveryRule.NoSecondCopy) {
         fetcher.findSecondCopy(held.stream());
       }
@@ -197,7 +197,7 @@ public final class Replicator {
         header ->
             header
                 .dependencies()
-                .forEach((id, sequence) -> fetcher.requestQuietly(streams.get(id), sequence)));
+                .forEach((id, sequence) -> requestAwaited(header.sideStream(), id, sequence)));
     fetcher.tick();
     feeder.tick();
     announcer.tick();
@@ -285,6 +285,14 @@ public final class Replicator {
                 dependency.advanceCopied(sequence, false);
               }
             });
+  }
+
+  private void requestAwaited(boolean bySideStream, long stream, long sequence) {
+    if (bySideStream) {
+      fetcher.requestUnconfirmed(streams.get(stream), sequence);
+    } else {
+      fetcher.requestQuietly(streams.get(stream), sequence);
+    }
   }
 
   private void recordCopy(Peer peer, long stream, long durable) {

@@ -57,6 +57,7 @@ final class StreamFetch {
   private boolean parentSlow;
   private long hotAt;
   private long requiredAt;
+  private long unconfirmedSequence;
   private String holderSite = "";
   private long searchedAt;
   private boolean searching;
@@ -114,6 +115,15 @@ final class StreamFetch {
   /** Notes that a held batch waits for the missing data. */
   void markRequired() {
     requiredAt = context.getNow();
+  }
+
+  /** Notes that a held batch waits for {@code sequence}, which no server is known to have. */
+  void markUnconfirmed(long sequence) {
+    if (sequence > Math.max(unconfirmedSequence, stream.getKnown())) {
+      markHot(stream.getKnown() <= stream.getReceived(), sequence, "");
+      unconfirmedSequence = sequence;
+    }
+    markRequired();
   }
 
   /** Returns whether nobody has offered or needed the missing data for some time. */
@@ -285,7 +295,8 @@ final class StreamFetch {
 
   /** Runs the timers. Returns false once the stream is complete and idle. */
   boolean tick() {
-    boolean incomplete = stream.getKnown() > stream.getReceived();
+    unconfirmedSequence = context.getAge(requiredAt) < SECOND ? unconfirmedSequence : 0;
+    boolean incomplete = Math.max(stream.getKnown(), unconfirmedSequence) > stream.getReceived();
     if (!incomplete
         && stream.getLogged() == stream.getReceived()
         && context.getAge(activeAt) > IDLE_TIMEOUT) {

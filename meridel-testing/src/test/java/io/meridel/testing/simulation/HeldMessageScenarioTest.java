@@ -22,6 +22,19 @@ import org.junit.jupiter.params.provider.ValueSource;
  * producer.
  */
 class HeldMessageScenarioTest {
+  @Test
+  void tokenAheadOfALiveStreamIsNoBacklog() {
+    Scenario scenario = new Scenario(1, 2);
+    SimulatedClient client = scenario.simulation.addClient(scenario.getServer("site1-1"));
+    client.includeToken(Frontier.of(scenario.publishAndWait(client).stream, 1_000_000));
+    scenario.publishAndWait(client);
+    scenario.runFor(SECOND);
+
+    assertThat(scenario.simulation.getServers())
+        .flatMap(server -> server.getStatus().sites())
+        .allMatch(site -> site.backlogCount() == 1);
+  }
+
   /** Only the first batch of a side stream lists the unreachable predecessor. */
   @ParameterizedTest
   @ValueSource(strings = {"site2-1", "site2-2", "site2-3"})
