@@ -101,8 +101,12 @@ final class FinalChecks {
       reason =
           findStatusMismatch(simulation.getOracle().checkStatus(servers.get(index)), messageCount);
     }
-    if (reason == null && isRosterPresent() && !simulation.getOracle().areAllMessagesStable()) {
-      reason = "the token of an acknowledged message is not stable";
+    if (reason == null && isRosterPresent()) {
+      // An acknowledgement can reach its client after the last stability report.
+      simulation.getOracle().checkStabilityReport(servers.getFirst().getNode());
+      if (!simulation.getOracle().areAllMessagesStable()) {
+        reason = "the token of an acknowledged message is not stable";
+      }
     }
     return reason != null ? reason : findLaggingApp();
   }

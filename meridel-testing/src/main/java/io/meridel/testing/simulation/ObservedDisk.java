@@ -49,8 +49,7 @@ final class ObservedDisk implements Disk {
   public Output open(String name) {
     ObservedOutput output = new ObservedOutput(disk.open(name));
     // What an earlier process left unsynced becomes durable with this one's first sync.
-    int size = Math.toIntExact(disk.listFiles().getOrDefault(name, 0L));
-    catalog.findBatches(disk.read(name, 0, size).getView(), output.unsyncedHeaders);
+    catalog.findBatches(disk.read(name, 0, Integer.MAX_VALUE).getView(), output.unsyncedHeaders);
     return output;
   }
 

@@ -11,7 +11,6 @@ import io.meridel.wire.Batch;
 import io.meridel.wire.BatchHeader;
 import io.meridel.wire.Frontier;
 import io.meridel.wire.Ids;
-import io.meridel.wire.client.LostRange;
 import io.meridel.wire.message.MessageBlock;
 import io.meridel.wire.message.MessageId;
 import io.meridel.wire.message.MessageIdResolver;
@@ -38,7 +37,6 @@ public final class SimulatedSubscriber {
   private final Stamp stamp = new Stamp();
   private final List<Delivery> deliveries = new ArrayList<>();
   private final List<Subscription.ViewChange> views = new ArrayList<>();
-  private final List<LostRange> losses = new ArrayList<>();
   private SimulatedServer server;
   private Subscription.Start start;
   private @Nullable Session session;
@@ -106,10 +104,6 @@ public final class SimulatedSubscriber {
 
   public List<Subscription.ViewChange> getViews() {
     return views;
-  }
-
-  public List<LostRange> getLosses() {
-    return losses;
   }
 
   /** Returns how often the subscriber was told that messages after its cursor were trimmed. */
@@ -224,10 +218,7 @@ public final class SimulatedSubscriber {
         switch (event) {
           case Subscription.Messages messages -> readMessages(messages);
           case Subscription.ViewChange view -> handleView(view);
-          case Subscription.Lost lost -> {
-            losses.add(lost.range());
-            setCursor(lost.cursor());
-          }
+          case Subscription.Lost lost -> setCursor(lost.cursor());
           case Subscription.Trimmed _ when simulation.getSettings().trimsHistory ->
               restartAtEarliest();
           case Subscription.Trimmed trimmed ->
