@@ -226,7 +226,8 @@ public final class ProtocolNode implements Node {
 
   @Override
   public @Nullable CausalOrder compareTokens(Frontier first, Frontier second) {
-    return parts.streams.compare(first, second);
+    // An adoption delivers a stream before the archived streams that it implies.
+    return parts.retention.adoption.isPending() ? null : parts.streams.compare(first, second);
   }
 
   @Override

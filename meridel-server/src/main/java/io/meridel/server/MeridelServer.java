@@ -130,6 +130,7 @@ public final class MeridelServer implements AutoCloseable {
         new HttpListener(new HttpEndpoints(loop, status), authenticator)::initializeChannel);
     SecureRandom random = new SecureRandom();
     SegmentedLog log = new SegmentedLog(createLogConfig(), disk, random);
+    resourceClosers.push(log::close);
     loop.start(
         (listener, nowMicros) ->
             new ProtocolNode(

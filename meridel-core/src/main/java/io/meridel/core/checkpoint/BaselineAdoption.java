@@ -14,15 +14,18 @@ import io.meridel.wire.ControlRecord;
 import io.meridel.wire.Frontier;
 import io.meridel.wire.peer.PeerFrame;
 import java.util.ArrayList;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.Set;
+import java.util.function.Consumer;
 import java.util.function.LongUnaryOperator;
 import java.util.stream.Collectors;
 
 /**
  * Joins a peer's baseline with what this server has delivered. One journal record moves the
- * frontier. Delivery then pauses while the staged producer marks are applied, a page at a time, and
- * resumes when a checkpoint has them all. A restart continues from the staged pages.
+ * frontier. Delivery then pauses while the staged streams and producer marks are applied, a page at
+ * a time, and resumes when a checkpoint has them all. A restart continues from the staged pages.
  */
 public final class BaselineAdoption {
   private static final int MAX_RECORDS_PER_TICK = 256;
@@ -73,13 +76,10 @@ public final class BaselineAdoption {
 
   /** Applies the record at {@code journalIndex}, in the same way while running and in recovery. */
   public void apply(JournalRecord.BaselineAdopted record, long journalIndex) {
-    for (StreamState.Snapshot snapshot : record.streams()) {
-      long logged = parts.streams.get(snapshot.id()).getLogged();
-      if (snapshot.logged() > logged) {
-        // The marks count these messages, since only they tell which are duplicates.
-        parts.counts.skipRange(new StreamRange(snapshot.id(), logged + 1, snapshot.logged()));
-        parts.streams.adopt(snapshot, journalIndex);
-      }
+    record.streams().forEach(snapshot -> adoptStream(snapshot, journalIndex));
+    for (ControlRecord.LostProducerRange gap : record.producerGaps()) {
+      long next = context.getLog().getProducerMark(gap.producer()) + 1;
+      parts.counts.addGap(gap.producer(), Math.max(next, gap.firstSequence()), gap.lastSequence());
     }
     if (record.coversOwn()) {
       parts.administration.durableSubscriptions.clearShared();
@@ -94,17 +94,15 @@ public final class BaselineAdoption {
       return;
     }
     for (int count = 0; count < MAX_RECORDS_PER_TICK && nextIndex < endIndex; count++) {
-      JournalRecord record = parts.journal.read(nextIndex);
-      if (record == null) {
-        throw new DiskException(
-            "journal record "
-                + nextIndex
-                + " of an adopted baseline is damaged; start the server with an empty data directory");
-      }
-      nextIndex++;
-      if (record.event() instanceof JournalRecord.MarksStaged page) {
+      JournalRecord.Event event = readStaged(nextIndex++);
+      if (event instanceof JournalRecord.MarksStaged page) {
         page.marks().forEach(this::applyMark);
         break;
+      } else if (event instanceof JournalRecord.StreamsStaged page) {
+        page.streams().forEach(this::settleStream);
+        break;
+      } else if (event instanceof JournalRecord.BaselineAdopted adopted) {
+        adopted.streams().forEach(this::settleStream);
       }
     }
     if (nextIndex == endIndex) {
@@ -115,34 +113,84 @@ public final class BaselineAdoption {
   void adopt(NodeSnapshot baseline, long firstStagedIndex) {
     Frontier delivered = baseline.position().delivered();
 
-    Frontier logged =
-        Frontier.copyOf(
-            baseline.streams().stream()
-                .collect(Collectors.toMap(StreamState.Snapshot::id, StreamState.Snapshot::logged)));
-    List<StreamState.Snapshot> advancing =
-        baseline.streams().stream()
-            .filter(stream -> stream.logged() > parts.streams.get(stream.id()).getLogged())
-            .toList();
+    List<StreamState.Snapshot> streams =
+        baseline.streams().stream().filter(stream -> stream.logged() > 0).toList();
+    Frontier logged = findLoggedPrefixes(streams, firstStagedIndex);
     JournalRecord.BaselineAdopted record =
         new JournalRecord.BaselineAdopted(
             firstStagedIndex,
             delivered,
             logged.covers(parts.journal.getHead().delivered()),
-            advancing,
+            streams,
             mergeControlRecords(baseline, logged),
-            baseline.joinPositions());
+            baseline.joinPositions(),
+            baseline.counts().gaps());
     long index = context.getLog().getJournalEnd();
     apply(record, index);
     parts.journal.append(
         record,
         () -> {
-          for (StreamState.Snapshot snapshot : advancing) {
+          for (StreamState.Snapshot snapshot : streams) {
             parts.streams.get(snapshot.id()).advanceDurable(snapshot.logged());
             parts.streams.get(snapshot.id()).advanceDelivered(snapshot.logged());
           }
           parts.stability.advance(delivered);
           retention.floor.advanceTo(index + 1);
         });
+  }
+
+  /** Returns the baseline's prefixes of the streams in this server's frontier and group joins. */
+  private Frontier findLoggedPrefixes(List<StreamState.Snapshot> streams, long firstStagedIndex) {
+    Map<Long, Long> prefixes = new HashMap<>();
+    parts.journal.getHead().delivered().forEach((stream, _) -> prefixes.put(stream, 0L));
+    parts.groups.listPositions().forEach(join -> prefixes.put(join.stream(), 0L));
+    Consumer<StreamState.Snapshot> collector =
+        stream ->
+            prefixes.computeIfPresent(
+                stream.id(), (_, prefix) -> Math.max(prefix, stream.logged()));
+    streams.forEach(collector);
+    for (long index = firstStagedIndex;
+        index < context.getLog().getJournalEnd() && !prefixes.isEmpty();
+        index++) {
+      if (readStaged(index) instanceof JournalRecord.StreamsStaged page) {
+        page.streams().forEach(collector);
+      }
+    }
+    return Frontier.copyOf(prefixes);
+  }
+
+  private JournalRecord.Event readStaged(long index) {
+    JournalRecord record = parts.journal.read(index);
+    if (record == null) {
+      throw new DiskException(
+          "journal record "
+              + index
+              + " of an adopted baseline is damaged; start the server with an empty data directory");
+    }
+    return record.event();
+  }
+
+  private void adoptStream(StreamState.Snapshot snapshot, long journalIndex) {
+    long logged = parts.streams.get(snapshot.id()).getLogged();
+    if (snapshot.logged() > logged) {
+      // The marks count these messages, since only they tell which are duplicates.
+      parts.counts.skipRange(new StreamRange(snapshot.id(), logged + 1, snapshot.logged()));
+      parts.streams.adopt(snapshot, journalIndex);
+    }
+  }
+
+  /**
+   * Sets each position of a stream once the adoption is durable. Expansions stop at archived
+   * streams, so they do not reach every stream of the baseline.
+   */
+  private void settleStream(StreamState.Snapshot snapshot) {
+    adoptStream(snapshot, endIndex - 1);
+    StreamState stream = parts.streams.get(snapshot.id());
+    stream.advanceDurable(snapshot.logged());
+    stream.advanceDelivered(snapshot.logged());
+    stream.advanceTrimmed(snapshot.logged());
+    stream.advanceBaseline(snapshot.baseline());
+    parts.stability.advanceStream(snapshot.id(), snapshot.logged());
   }
 
   /** A member that only one side has, and whose join the other has delivered, has left. */
@@ -172,14 +220,13 @@ public final class BaselineAdoption {
     }
   }
 
-  /** Producers skip no numbers, so a mark's growth is the number of messages that are new here. */
   private void applyMark(PeerFrame.BaselineMark mark) {
-    long addedCount = mark.sequence() - context.getLog().getProducerMark(mark.producer());
-    if (addedCount > 0 && context.isEnabled(Rule.BASELINE_CARRIES_MARKS)) {
+    long previous = context.getLog().getProducerMark(mark.producer());
+    if (context.isEnabled(Rule.BASELINE_CARRIES_MARKS)) {
       context.getLog().setProducerMark(mark.producer(), mark.sequence());
     }
-    if (addedCount > 0 && !mark.producer().isControl()) {
-      parts.counts.addAdopted(addedCount);
+    if (mark.sequence() > previous && !mark.producer().isControl()) {
+      parts.counts.addAdopted(mark.producer(), previous, mark.sequence());
     }
   }
 

@@ -23,8 +23,8 @@ import org.jspecify.annotations.Nullable;
  * Gets a peer's baseline when this server needs a batch that the peer has trimmed. Only an empty or
  * old disk can lack a stable batch, so no peer offers a baseline to any other server.
  *
- * <p>The producer marks are staged in the journal and take effect together with the frontier, so a
- * download that fails or is interrupted changes nothing.
+ * <p>The archived streams and the producer marks are staged in the journal and take effect together
+ * with the frontier, so a download that fails or is interrupted changes nothing.
  */
 public final class BaselineDownload {
   /** Replication gets this long to find a server that still has the batch. */
@@ -44,6 +44,7 @@ public final class BaselineDownload {
     final long checkpoint;
     final long firstIndex;
     byte[] state = new byte[0];
+    long afterStream;
     List<ProducerId> afterProducer = List.of();
     long requestId;
     long requestedAt;
@@ -88,13 +89,20 @@ public final class BaselineDownload {
     if (current == null
         || page.requestId() != current.requestId
         || !parts.budget.hasReserve(
-            current.state.length + page.marks().size() * STAGED_BYTES_PER_MARK)) {
+            current.state.length
+                + page.streams().stream().mapToInt(state -> state.length).sum()
+                + page.marks().size() * STAGED_BYTES_PER_MARK)) {
       return;
     }
     if (page.statePart().length > 0) {
       int offset = current.state.length;
       current.state = Arrays.copyOf(current.state, offset + page.statePart().length);
       System.arraycopy(page.statePart(), 0, current.state, offset, page.statePart().length);
+    } else if (!page.streams().isEmpty()) {
+      List<StreamState.Snapshot> streams =
+          page.streams().stream().map(StreamState.Snapshot.CODEC::decode).toList();
+      parts.journal.append(new JournalRecord.StreamsStaged(streams));
+      current.afterStream = streams.getLast().id();
     } else if (!page.marks().isEmpty()) {
       parts.journal.append(new JournalRecord.MarksStaged(page.marks()));
       current.afterProducer = List.of(page.marks().getLast().producer());
@@ -174,6 +182,10 @@ public final class BaselineDownload {
     current.attemptCount++;
     current.source.send(
         new PeerFrame.BaselineRequest(
-            current.requestId, current.checkpoint, current.state.length, current.afterProducer));
+            current.requestId,
+            current.checkpoint,
+            current.state.length,
+            current.afterStream,
+            current.afterProducer));
   }
 }

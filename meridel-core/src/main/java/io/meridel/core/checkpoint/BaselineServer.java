@@ -3,6 +3,7 @@ package io.meridel.core.checkpoint;
 import io.meridel.core.link.Links;
 import io.meridel.core.link.Peer;
 import io.meridel.core.log.Log;
+import io.meridel.wire.Ids;
 import io.meridel.wire.ProducerId;
 import io.meridel.wire.peer.Lane;
 import io.meridel.wire.peer.PeerFrame;
@@ -15,6 +16,7 @@ import java.util.List;
 public final class BaselineServer {
   private static final int STATE_PAGE_BYTES = 256 << 10;
   private static final int MARKS_PER_PAGE = 8192;
+  private static final int STREAM_PAGE_BYTES = 64 << 10;
 
   private final Log log;
   private final Links links;
@@ -32,8 +34,8 @@ public final class BaselineServer {
           new PeerFrame.BaselineQuery(query.stream(), query.sequence(), query.requester(), false);
       links.getLiveSitePeers().forEach(peer -> peer.send(relayed));
     }
-    if (query.sequence() <= baselines.getSequence(query.stream())
-        && log.findBatch(query.stream(), query.sequence()) == null) {
+    if (log.findBatch(query.stream(), query.sequence()) == null
+        && baselines.canOffer(query.stream(), query.sequence())) {
       Peer requester = links.require(query.requester());
       if (requester != null && baselines.lease(baselines.getId())) {
         requester.send(
@@ -47,18 +49,26 @@ public final class BaselineServer {
     if (!baselines.lease(id)) {
       return;
     }
-    byte[] state = request.afterProducer().isEmpty() ? log.readCheckpoint(id) : new byte[0];
+    byte[] state =
+        request.afterStream() == Ids.NONE && request.afterProducer().isEmpty()
+            ? log.readCheckpoint(id)
+            : new byte[0];
     int start = Math.min(request.stateOffset(), state.length);
     byte[] statePart =
         Arrays.copyOfRange(state, start, Math.min(state.length, start + STATE_PAGE_BYTES));
+    List<byte[]> streams =
+        statePart.length == 0 && request.afterProducer().isEmpty()
+            ? log.readArchivedStreams(id, request.afterStream(), STREAM_PAGE_BYTES)
+            : List.of();
     List<PeerFrame.BaselineMark> marks = List.of();
-    if (statePart.length == 0) {
+    if (statePart.length == 0 && streams.isEmpty()) {
       ProducerId after = request.afterProducer().stream().findFirst().orElse(null);
       marks =
           log.readProducerMarks(id, after, MARKS_PER_PAGE).stream()
               .map(mark -> new PeerFrame.BaselineMark(mark.producer(), mark.sequence()))
               .toList();
     }
-    requester.send(Lane.BACKLOG, new PeerFrame.BaselinePage(request.requestId(), statePart, marks));
+    requester.send(
+        Lane.BACKLOG, new PeerFrame.BaselinePage(request.requestId(), statePart, streams, marks));
   }
 }

@@ -8,6 +8,7 @@ import io.meridel.core.log.SegmentInfo;
 import io.meridel.core.node.NodeParts;
 import io.meridel.core.node.NodeSnapshot;
 import io.meridel.core.runtime.Context;
+import io.meridel.core.stream.StreamRange;
 import io.meridel.core.stream.StreamState;
 import io.meridel.wire.Frontier;
 import java.util.ArrayList;
@@ -43,7 +44,7 @@ public final class Baselines {
   private Set<Long> retainedIds = Set.of();
   private long appendedId = NONE;
   private long durableId = NONE;
-  private Frontier expanded = Frontier.EMPTY;
+  private Frontier baselineDelivered = Frontier.EMPTY;
   private Frontier captured = Frontier.EMPTY;
   private long capturedAt;
   private long capturedPosition;
@@ -86,13 +87,17 @@ public final class Baselines {
 
   /** Returns the prefix of {@code stream} that the baseline covers. */
   public long getSequence(long stream) {
-    return expanded.get(stream);
+    return parts.streams.get(stream).getBaseline();
   }
 
   /** Returns whether the baseline covers every batch of {@code segment}. */
   public boolean covers(SegmentInfo segment) {
-    return segment.streams().stream()
-        .allMatch(range -> range.lastSequence() <= getSequence(range.stream()));
+    for (StreamRange range : segment.streams()) {
+      if (range.lastSequence() > getSequence(range.stream())) {
+        return false;
+      }
+    }
+    return true;
   }
 
   /** Returns whether the next baseline has waited for stability for less than {@code duration}. */
@@ -132,6 +137,15 @@ public final class Baselines {
         || log.getAppendedPosition() - capturedPosition > parts.budget.getShareBytes()) {
       writeCheckpoint();
     }
+  }
+
+  /**
+   * Returns whether the baseline's checkpoint has a message. After an adoption it can be behind
+   * {@link #getSequence}.
+   */
+  boolean canOffer(long stream, long sequence) {
+    return sequence <= getSequence(stream)
+        && parts.streams.implies(baselineDelivered, Frontier.of(stream, sequence));
   }
 
   /** Returns the baseline's checkpoint, or {@link #NONE}. */
@@ -218,7 +232,11 @@ public final class Baselines {
 
   private void setBaseline(long id, Frontier delivered) {
     durableId = id;
-    expanded = parts.streams.expandFully(delivered);
+    baselineDelivered = delivered;
+    parts
+        .streams
+        .expand(delivered, stream -> stream.getBaseline() > 0)
+        .forEach((stream, sequence) -> parts.streams.get(stream).advanceBaseline(sequence));
     retainedIdsOutdated = true;
   }
 

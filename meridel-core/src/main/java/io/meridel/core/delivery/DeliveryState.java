@@ -49,9 +49,7 @@ public final class DeliveryState {
         }
         duplicateCounts.set(index, (int) Math.min(run.count(), mark - run.firstSequence() + 1));
       }
-      if (run.getLastSequence() > mark) {
-        log.setProducerMark(run.producer(), run.getLastSequence());
-      }
+      raiseMark(run, mark);
     }
     Frontier opening = header.firstSequence() == 1 ? header.dependencies() : Frontier.EMPTY;
     DeliveredBatch batch =
@@ -81,12 +79,18 @@ public final class DeliveryState {
   public void replay(DeliveredBatch batch, long journalIndex) {
     Log log = context.getLog();
     for (ProducerRun run : batch.runs()) {
-      if (context.isEnabled(Rule.PERSIST_PRODUCER_MARKS)
-          && run.getLastSequence() > log.getProducerMark(run.producer())) {
-        log.setProducerMark(run.producer(), run.getLastSequence());
+      if (context.isEnabled(Rule.PERSIST_PRODUCER_MARKS)) {
+        raiseMark(run, log.getProducerMark(run.producer()));
       }
     }
     apply(batch, journalIndex);
+  }
+
+  private void raiseMark(ProducerRun run, long mark) {
+    if (run.getLastSequence() > mark) {
+      counts.addGap(run.producer(), mark + 1, run.firstSequence() - 1);
+      context.getLog().setProducerMark(run.producer(), run.getLastSequence());
+    }
   }
 
   private void apply(DeliveredBatch batch, long journalIndex) {

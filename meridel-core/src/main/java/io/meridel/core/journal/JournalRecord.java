@@ -57,13 +57,17 @@ public record JournalRecord(JournalPosition before, Event event) {
   @Tag(12)
   public record MarksStaged(List<PeerFrame.BaselineMark> marks) implements Event {}
 
+  /** Archived streams of a peer's baseline. They have no effect until it is adopted. */
+  @Tag(14)
+  public record StreamsStaged(List<StreamState.Snapshot> streams) implements Event {}
+
   /**
    * A peer's baseline counts as delivered, and history begins after this record.
    *
-   * @param firstStagedIndex the index from which the journal holds the baseline's marks
+   * @param firstStagedIndex the index from which the journal holds the baseline's staged pages
    * @param controlRecords the records that join the replicated state with that of the baseline
    * @param coversOwn whether the baseline covers all that this server had delivered
-   * @param streams the streams in which the baseline is ahead
+   * @param streams the baseline's streams that are not archived
    */
   @Tag(13)
   public record BaselineAdopted(
@@ -72,7 +76,8 @@ public record JournalRecord(JournalPosition before, Event event) {
       boolean coversOwn,
       List<StreamState.Snapshot> streams,
       List<ControlRecord> controlRecords,
-      List<Groups.JoinPosition> joinPositions)
+      List<Groups.JoinPosition> joinPositions,
+      List<ControlRecord.LostProducerRange> producerGaps)
       implements Event {}
 
   /** This server's copy of a durable subscription is created or advanced. */

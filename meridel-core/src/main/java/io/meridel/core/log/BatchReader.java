@@ -60,6 +60,12 @@ final class BatchReader {
     }
   }
 
+  void releaseCaches() {
+    recent.values().forEach(entry -> entry.batch().bytes().release());
+    recent.clear();
+    loaded.clear();
+  }
+
   void readBatch(BatchLocation requested, Consumer<@Nullable Batch> callback) {
     BatchLocation location = resolve(requested);
     Batch cached = location == null ? null : getCached(location);

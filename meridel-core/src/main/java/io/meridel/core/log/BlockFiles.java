@@ -60,6 +60,14 @@ record BlockFiles(DiskReader reader, long diskId) {
     return payload;
   }
 
+  /** Like {@link #requireBlock}, with the payload as an array. */
+  byte[] requireBytes(String name, long offset, int length) {
+    ByteBuffer payload = requireBlock(name, offset, length);
+    byte[] bytes = new byte[payload.remaining()];
+    payload.get(bytes);
+    return bytes;
+  }
+
   String describeFile(String name) {
     return reader.getLocation() + "/" + name;
   }

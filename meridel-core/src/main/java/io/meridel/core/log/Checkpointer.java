@@ -1,23 +1,21 @@
 package io.meridel.core.log;
 
-import io.meridel.wire.ProducerId;
 import java.nio.ByteBuffer;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Deque;
 import java.util.List;
-import java.util.Map;
 import java.util.Set;
 import java.util.function.LongConsumer;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Persists checkpoints one at a time: it extends the indexes, writes the changed producer marks and
+ * Persists checkpoints one at a time: it extends the indexes, writes the changes of the tables and
  * the state, and then replaces the manifest.
  */
 final class Checkpointer {
   private final LogParts parts;
-  private final ProducerMarks marks;
+  private final List<RunTable<?, ?>> tables;
   private final GroupCommitter committer;
   private final Deque<Request> requests = new ArrayDeque<>();
   private boolean writing;
@@ -26,20 +24,17 @@ final class Checkpointer {
       long position,
       OpenSegment activeSegment,
       Tail.Capture capture,
-      Map<ProducerId, Long> marks,
+      List<RunTable<?, ?>.Capture> tableChanges,
       ByteBuffer state,
       LongConsumer callback) {}
 
   /** {@code rebuilt} is the earlier content of the first segment, if its index was rewritten. */
   private record Result(
-      List<SegmentSummary> summaries,
-      @Nullable SegmentContent rebuilt,
-      @Nullable MarkRun run,
-      int stateFileBytes) {}
+      List<SegmentSummary> summaries, @Nullable SegmentContent rebuilt, int stateFileBytes) {}
 
-  Checkpointer(LogParts parts, ProducerMarks marks, GroupCommitter committer) {
+  Checkpointer(LogParts parts, List<RunTable<?, ?>> tables, GroupCommitter committer) {
     this.parts = parts;
-    this.marks = marks;
+    this.tables = tables;
     this.committer = committer;
   }
 
@@ -53,7 +48,7 @@ final class Checkpointer {
             committer.getAppendedPosition(),
             parts.tail().getActive(),
             parts.tail().capture(),
-            marks.capture(),
+            tables.stream().<RunTable<?, ?>.Capture>map(RunTable::capture).toList(),
             ByteBuffer.wrap(state),
             callback));
     committer.commit();
@@ -129,11 +124,11 @@ final class Checkpointer {
               slice.journalEnd(),
               index));
     }
-    MarkRun run = request.marks().isEmpty() ? null : marks.writeRun(id, request.marks());
+    request.tableChanges().forEach(changes -> changes.writeRun(id));
     String name = FileNames.formatCheckpoint(id);
     ByteBuffer state = parts.getBlocks().encodeBlock(name, 0, request.state());
     BlockFiles.writeFile(disk, name, state);
-    return new Result(summaries, rebuilt, run, state.limit());
+    return new Result(summaries, rebuilt, state.limit());
   }
 
   private void commit(Request request, long id, @Nullable SegmentSummary previous, Result result) {
@@ -141,17 +136,17 @@ final class Checkpointer {
       parts.catalog().checkRebuiltIndex(previous, result.rebuilt());
       parts.catalog().reportFindings();
     }
-    if (result.run() != null) {
-      marks.addRun(result.run());
-    }
+    List<Manifest.Run> newRuns = new ArrayList<>();
+    request.tableChanges().forEach(changes -> newRuns.addAll(changes.registerRun()));
     parts
         .manifests()
         .update(
             manifest ->
-                addCheckpoint(manifest, id, result).withReplayStart(request.capture().getEnd()),
+                addCheckpoint(manifest, id, result, newRuns)
+                    .withReplayStart(request.capture().getEnd()),
             () -> {
               parts.tail().remove(request.capture());
-              marks.finishCapture();
+              request.tableChanges().forEach(changes -> changes.finish());
               requests.remove();
               writing = false;
               request.callback().accept(id);
@@ -159,11 +154,10 @@ final class Checkpointer {
             });
   }
 
-  private static Manifest addCheckpoint(Manifest manifest, long id, Result result) {
+  private static Manifest addCheckpoint(
+      Manifest manifest, long id, Result result, List<Manifest.Run> newRuns) {
     List<Manifest.Run> runs = new ArrayList<>(manifest.getNewestRuns());
-    if (result.run() != null) {
-      runs.add(result.run().describe());
-    }
+    runs.addAll(newRuns);
     List<Manifest.Checkpoint> checkpoints = new ArrayList<>(manifest.checkpoints());
     checkpoints.add(new Manifest.Checkpoint(id, result.stateFileBytes(), false, runs));
     Manifest edited = manifest.withCheckpoints(checkpoints);

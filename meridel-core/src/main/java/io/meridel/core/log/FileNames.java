@@ -2,6 +2,7 @@ package io.meridel.core.log;
 
 import io.meridel.wire.Ids;
 import java.util.HexFormat;
+import java.util.Locale;
 import java.util.regex.Pattern;
 
 /** The names of the log's files. Ids are 16 hexadecimal digits, so names sort in id order. */
@@ -12,7 +13,7 @@ final class FileNames {
 
   private static final Pattern APPENDED_SEGMENT = Pattern.compile("0[0-9a-f]{15}\\.segment");
   private static final Pattern LOG_FILE =
-      Pattern.compile("[0-9a-f]{16}(-[0-9a-f]{16})?\\.(segment|index|checkpoint|marks)");
+      Pattern.compile("[0-9a-f]{16}(-[0-9a-f]{16})?\\.(segment|index|checkpoint|marks|streams)");
 
   private FileNames() {}
 
@@ -31,8 +32,8 @@ final class FileNames {
     return Ids.format(id) + ".checkpoint";
   }
 
-  static String formatMarks(long id) {
-    return Ids.format(id) + ".marks";
+  static String formatRun(Manifest.Table table, long id) {
+    return Ids.format(id) + "." + table.name().toLowerCase(Locale.ROOT);
   }
 
   /** Returns the id of a segment that is not compacted, or 0 for any other file. */

@@ -1,5 +1,6 @@
 package io.meridel.core.log;
 
+import io.meridel.core.stream.StreamArchive;
 import io.meridel.wire.Batch;
 import io.meridel.wire.BatchHeader;
 import io.meridel.wire.ProducerId;
@@ -11,14 +12,14 @@ import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 
 /**
- * A server's append-only log of batches and journal records, with its checkpoints and its table of
- * producer high-water marks.
+ * A server's append-only log of batches and journal records, with its checkpoints, its table of
+ * producer high-water marks and its archive of old streams.
  *
  * <p>All calls and callbacks are on the node's thread. Appends never block. Lookups may read index
  * blocks synchronously behind a bounded cache; batch bodies are read asynchronously. What is
  * appended is readable at once, and durable in append order.
  */
-public interface Log {
+public interface Log extends StreamArchive {
   /**
    * Replays the newest checkpoint and all that was appended after it, and then enables the other
    * methods. Everything replayed is durable on return.
@@ -72,8 +73,9 @@ public interface Log {
   boolean isCheckpointDue();
 
   /**
-   * Captures {@code state} and the producer marks as of the appended position, and persists them
-   * once that position is durable. {@code callback} then gets the checkpoint's id.
+   * Captures {@code state}, the producer marks and the archived streams as of the appended
+   * position, and persists them once that position is durable. {@code callback} then gets the
+   * checkpoint's id.
    */
   void writeCheckpoint(byte[] state, LongConsumer callback);
 
@@ -128,6 +130,12 @@ public interface Log {
    * from the first producer above {@code after}, or from the start if that is null.
    */
   List<ProducerMark> readProducerMarks(long checkpoint, @Nullable ProducerId after, int limit);
+
+  /**
+   * Reads about {@code maxBytes} of a listed checkpoint's archived states synchronously, ascending
+   * by stream, from the first stream above {@code afterStream}.
+   */
+  List<byte[]> readArchivedStreams(long checkpoint, long afterStream, int maxBytes);
 
   /**
    * Verifies about {@code maxBytes} of checkpointed segments in the background, continuing after

@@ -66,7 +66,13 @@ public final class LogInspector {
       reportFailure(() -> visitor.onCheckpoint(checkpoint.id(), checkpoint.readState(blocks)));
       runs.addAll(checkpoint.runs());
     }
-    runs.forEach(run -> reportFailure(() -> MarkRun.load(blocks, run)));
+    for (Manifest.Run run : runs) {
+      switch (run.table()) {
+        case MARKS -> reportFailure(() -> MarkRun.load(blocks, run));
+        case STREAMS ->
+            reportFailure(() -> new StreamRun(blocks, run).verifyBlocks(Long.MAX_VALUE));
+      }
+    }
   }
 
   private void inspectSegments() {

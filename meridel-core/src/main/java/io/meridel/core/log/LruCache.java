@@ -49,6 +49,11 @@ final class LruCache<K, V> {
     }
   }
 
+  void clear() {
+    entries.values().forEach(this::discard);
+    entries.clear();
+  }
+
   private void discard(V value) {
     weight -= weigher.applyAsLong(value);
     evictionListener.accept(value);

@@ -37,17 +37,23 @@ record Manifest(
 
   record ReplayStart(long segment, int offset, long journalIndex) {}
 
-  /** {@code runs} are oldest first, and a later run's mark overrides an earlier one's. */
+  /** {@code runs} are oldest first, and a later run of a table overrides an earlier one. */
   record Checkpoint(long id, int fileBytes, boolean retained, List<Run> runs) {
     byte[] readState(BlockFiles blocks) {
-      ByteBuffer payload = blocks.requireBlock(FileNames.formatCheckpoint(id), 0, fileBytes);
-      byte[] state = new byte[payload.remaining()];
-      payload.get(state);
-      return state;
+      return blocks.requireBytes(FileNames.formatCheckpoint(id), 0, fileBytes);
     }
   }
 
-  record Run(long id, long markCount) {}
+  enum Table {
+    MARKS,
+    STREAMS
+  }
+
+  record Run(Table table, long id, long entryCount, long fileBytes) {
+    String formatFileName() {
+      return FileNames.formatRun(table, id);
+    }
+  }
 
   static Manifest read(DiskReader reader, long fileBytes) {
     BlockFiles blocks = new BlockFiles(reader, Ids.NONE);
@@ -97,7 +103,7 @@ record Manifest(
     for (Checkpoint checkpoint : checkpoints) {
       sizes.put(FileNames.formatCheckpoint(checkpoint.id()), (long) checkpoint.fileBytes());
       for (Run run : checkpoint.runs()) {
-        sizes.put(FileNames.formatMarks(run.id()), MarkRun.computeFileBytes(run.markCount()));
+        sizes.put(run.formatFileName(), run.fileBytes());
       }
     }
     return sizes;

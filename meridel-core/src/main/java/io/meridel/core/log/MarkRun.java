@@ -6,6 +6,7 @@ import java.util.ArrayList;
 import java.util.Collections;
 import java.util.Iterator;
 import java.util.List;
+import java.util.Map;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
@@ -14,7 +15,10 @@ import org.jspecify.annotations.Nullable;
  * memory it has each block's first producer and a Bloom filter, so a lookup reads one block at
  * most.
  */
-final class MarkRun {
+final class MarkRun implements SortedRun<ProducerId, Long> {
+  static final RunTable.Format<ProducerId, Long> FORMAT =
+      new RunTable.Format<>(Manifest.Table.MARKS, 0L, MarkRun::load, MarkRun::write);
+
   private static final int MARK_BYTES = 3 * Long.BYTES;
   private static final int MARKS_PER_BLOCK = 170;
   private static final int BLOCK_BYTES = BlockFiles.CHECKSUM_BYTES + MARKS_PER_BLOCK * MARK_BYTES;
@@ -30,7 +34,7 @@ final class MarkRun {
   private MarkRun(BlockFiles blocks, long id, long maxMarkCount) {
     this.blocks = blocks;
     this.id = id;
-    name = FileNames.formatMarks(id);
+    name = FileNames.formatRun(Manifest.Table.MARKS, id);
     filter = new BloomFilter(maxMarkCount);
   }
 
@@ -41,11 +45,11 @@ final class MarkRun {
 
   /** Reads and verifies the whole file. Lost marks would cause duplicates, so damage is fatal. */
   static MarkRun load(BlockFiles blocks, Manifest.Run description) {
-    MarkRun run = new MarkRun(blocks, description.id(), description.markCount());
-    for (int block = 0; run.markCount < description.markCount(); block++) {
-      ByteBuffer payload = run.readBlock(block, description.markCount());
+    MarkRun run = new MarkRun(blocks, description.id(), description.entryCount());
+    for (int block = 0; run.markCount < description.entryCount(); block++) {
+      ByteBuffer payload = run.readBlock(block, description.entryCount());
       while (payload.hasRemaining()) {
-        run.register(readMark(payload).producer());
+        run.register(readMark(payload).getKey());
       }
     }
     return run;
@@ -54,8 +58,12 @@ final class MarkRun {
   /**
    * Writes and syncs the ascending {@code marks}, of which there are {@code maxMarkCount} at most.
    */
-  static MarkRun write(
-      Disk disk, BlockFiles blocks, long id, Iterator<ProducerMark> marks, long maxMarkCount) {
+  private static MarkRun write(
+      Disk disk,
+      BlockFiles blocks,
+      long id,
+      Iterator<Map.Entry<ProducerId, Long>> marks,
+      long maxMarkCount) {
     MarkRun run = new MarkRun(blocks, id, maxMarkCount);
     ByteBuffer chunk =
         ByteBuffer.allocate(
@@ -74,14 +82,15 @@ final class MarkRun {
     return run;
   }
 
-  Manifest.Run describe() {
-    return new Manifest.Run(id, markCount);
+  @Override
+  public Manifest.Run describe() {
+    return new Manifest.Run(Manifest.Table.MARKS, id, markCount, computeFileBytes(markCount));
   }
 
-  /** Returns the mark of {@code producer}, or 0. */
-  long findMark(ProducerId producer) {
+  @Override
+  public @Nullable Long findValue(ProducerId producer) {
     if (!filter.mightContain(producer)) {
-      return 0;
+      return null;
     }
     ByteBuffer payload = readBlock(findBlock(producer), markCount);
     for (int index = 0; index < payload.limit(); index += MARK_BYTES) {
@@ -90,32 +99,29 @@ final class MarkRun {
         return payload.getLong(index + 2 * Long.BYTES);
       }
     }
-    return 0;
+    return null;
   }
 
-  /** Iterates over the marks of the producers above {@code after}, or over all if that is null. */
-  Iterator<ProducerMark> iterateAfter(@Nullable ProducerId after) {
+  @Override
+  public Iterator<Map.Entry<ProducerId, Long>> iterateAfter(@Nullable ProducerId after) {
     return IntStream.range(after == null ? 0 : findBlock(after), firstProducers.size())
         .mapToObj(block -> readBlock(block, markCount))
-        .<ProducerMark>mapMulti(
+        .<Map.Entry<ProducerId, Long>>mapMulti(
             (payload, sink) -> {
               while (payload.hasRemaining()) {
                 sink.accept(readMark(payload));
               }
             })
-        .filter(mark -> after == null || mark.producer().compareTo(after) > 0)
+        .filter(mark -> after == null || mark.getKey().compareTo(after) > 0)
         .iterator();
   }
 
-  private ByteBuffer fillBlock(Iterator<ProducerMark> marks) {
+  private ByteBuffer fillBlock(Iterator<Map.Entry<ProducerId, Long>> marks) {
     ByteBuffer payload = ByteBuffer.allocate(MARKS_PER_BLOCK * MARK_BYTES);
     while (marks.hasNext() && payload.hasRemaining()) {
-      ProducerMark mark = marks.next();
-      payload
-          .putLong(mark.producer().high())
-          .putLong(mark.producer().low())
-          .putLong(mark.sequence());
-      register(mark.producer());
+      Map.Entry<ProducerId, Long> mark = marks.next();
+      payload.putLong(mark.getKey().high()).putLong(mark.getKey().low()).putLong(mark.getValue());
+      register(mark.getKey());
     }
     return payload.flip();
   }
@@ -138,8 +144,7 @@ final class MarkRun {
     return blocks.requireBlock(name, offset, length);
   }
 
-  private static ProducerMark readMark(ByteBuffer payload) {
-    return new ProducerMark(
-        new ProducerId(payload.getLong(), payload.getLong()), payload.getLong());
+  private static Map.Entry<ProducerId, Long> readMark(ByteBuffer payload) {
+    return Map.entry(new ProducerId(payload.getLong(), payload.getLong()), payload.getLong());
   }
 }

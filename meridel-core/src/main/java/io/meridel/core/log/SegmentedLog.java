@@ -4,6 +4,8 @@ import io.meridel.wire.Batch;
 import io.meridel.wire.BatchHeader;
 import io.meridel.wire.Ids;
 import io.meridel.wire.ProducerId;
+import java.util.ArrayList;
+import java.util.Iterator;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
@@ -23,6 +25,8 @@ import org.jspecify.annotations.Nullable;
 public final class SegmentedLog implements Log {
   private static final long MAX_REPLAY_BYTES = 256 << 20;
   private static final long MAX_UNINDEXED_BYTES = 8 << 20;
+  private static final long ARCHIVE_CACHE_BYTES = 1 << 20;
+  private static final long CACHE_ENTRY_OVERHEAD_BYTES = 80;
 
   private final LogConfig config;
   private final Disk disk;
@@ -31,7 +35,8 @@ public final class SegmentedLog implements Log {
   private final SegmentAllocator allocator;
   private final GroupCommitter committer;
   private final BatchReader reader;
-  private final ProducerMarks marks;
+  private final RunTable<ProducerId, Long> marks;
+  private final RunTable<Long, byte[]> archivedStreams;
   private final Checkpointer checkpointer;
   private final SegmentRewriter rewriter;
   private final Scrubber scrubber;
@@ -69,8 +74,16 @@ public final class SegmentedLog implements Log {
             disk, blocks.diskId(), config.computeSegmentBytes(budgetBytes), this::onSegmentReady);
     committer = new GroupCommitter(disk, this::onDurable);
     reader = new BatchReader(disk, catalog, config.cacheBytes());
-    marks = new ProducerMarks(disk, blocks, manifests, tasks, config.checkpointRecordCount());
-    checkpointer = new Checkpointer(parts, marks, committer);
+    marks =
+        new RunTable<>(
+            parts, MarkRun.FORMAT, new LruCache<>(config.checkpointRecordCount(), _ -> 1));
+    archivedStreams =
+        new RunTable<>(
+            parts,
+            StreamRun.FORMAT,
+            new LruCache<>(
+                ARCHIVE_CACHE_BYTES, state -> CACHE_ENTRY_OVERHEAD_BYTES + state.length));
+    checkpointer = new Checkpointer(parts, List.of(marks, archivedStreams), committer);
     rewriter = new SegmentRewriter(parts);
     scrubber = new Scrubber(parts, rewriter);
   }
@@ -165,12 +178,24 @@ public final class SegmentedLog implements Log {
 
   @Override
   public long getProducerMark(ProducerId producer) {
-    return marks.getMark(producer);
+    return marks.getValue(producer);
   }
 
   @Override
   public void setProducerMark(ProducerId producer, long sequence) {
-    marks.raiseMark(producer, sequence);
+    if (sequence > marks.getValue(producer)) {
+      marks.setValue(producer, sequence);
+    }
+  }
+
+  @Override
+  public byte[] readArchivedStream(long stream) {
+    return archivedStreams.getValue(stream);
+  }
+
+  @Override
+  public void archiveStream(long stream, byte[] state) {
+    archivedStreams.setValue(stream, state);
   }
 
   @Override
@@ -178,7 +203,8 @@ public final class SegmentedLog implements Log {
     long maxBytes = Math.clamp(budgetBytes / 16, allocator.getSegmentBytes(), MAX_REPLAY_BYTES);
     return checkpointer.isIdle()
         && (tailDamaged
-            || Math.max(tail.getRecordCount(), marks.getDirtyCount())
+            || Math.max(
+                    tail.getRecordCount(), marks.getDirtyCount() + archivedStreams.getDirtyCount())
                 >= config.checkpointRecordCount()
             || tail.getRecordBytes() >= maxBytes
             || tail.getIndexBytes() >= MAX_UNINDEXED_BYTES
@@ -277,12 +303,36 @@ public final class SegmentedLog implements Log {
   @Override
   public List<ProducerMark> readProducerMarks(
       long checkpoint, @Nullable ProducerId after, int limit) {
-    return marks.readPage(checkpoint, after, limit);
+    Iterator<Map.Entry<ProducerId, Long>> entries = marks.iterateAfter(checkpoint, after);
+    List<ProducerMark> page = new ArrayList<>();
+    while (page.size() < limit && entries.hasNext()) {
+      Map.Entry<ProducerId, Long> entry = entries.next();
+      page.add(new ProducerMark(entry.getKey(), entry.getValue()));
+    }
+    return page;
+  }
+
+  @Override
+  public List<byte[]> readArchivedStreams(long checkpoint, long afterStream, int maxBytes) {
+    Iterator<Map.Entry<Long, byte[]>> entries =
+        archivedStreams.iterateAfter(checkpoint, afterStream);
+    List<byte[]> page = new ArrayList<>();
+    for (long byteCount = 0;
+        byteCount < maxBytes && entries.hasNext();
+        byteCount += page.getLast().length) {
+      page.add(entries.next().getValue());
+    }
+    return page;
   }
 
   @Override
   public void scrub(long maxBytes, Runnable callback) {
     scrubber.scrub(maxBytes, callback);
+  }
+
+  /** Releases the buffers of the cached batches. The log must not be used afterwards. */
+  public void close() {
+    reader.releaseCaches();
   }
 
   /** Makes the active segment one with room for a payload, and returns the record's size. */
@@ -358,6 +408,7 @@ public final class SegmentedLog implements Log {
     parts.index().update(change.removed(), change.added());
     parts.catalog().forgetReplacedFiles();
     marks.removeRuns(change.garbage().keySet());
+    archivedStreams.removeRuns(change.garbage().keySet());
     change.garbage().forEach(allocator::releaseFile);
     allocator.deleteFreeFiles(computeUnreservedBytes());
   }

@@ -41,7 +41,7 @@ public final class NodeParts {
   public final Context context;
   public final Roster roster;
   public final Links links;
-  public final StreamTable streams = new StreamTable();
+  public final StreamTable streams;
   public final MessageCounts counts = new MessageCounts();
   public final CurrentView view = new CurrentView();
   public final SyncQueue syncQueue;
@@ -73,6 +73,7 @@ public final class NodeParts {
 
   public NodeParts(Context context, Network network, BatchEncoder encoder) {
     this.context = context;
+    streams = new StreamTable(context.getLog());
     roster = new Roster(context.getConfig().servers());
     links = new Links(context, network, roster);
     syncQueue = new SyncQueue(context);

@@ -13,7 +13,7 @@ import org.jspecify.annotations.Nullable;
 /** Rebuilds a node's state from its log. */
 public final class Recovery implements Log.Replay {
   private final NodeParts parts;
-  private final RangeSet missingDeliveries = new RangeSet();
+  private final RangeSet missingBatches = new RangeSet();
   private boolean journalDamaged;
 
   private Recovery(NodeParts parts) {
@@ -33,8 +33,8 @@ public final class Recovery implements Log.Replay {
       parts.journal.advanceStart(log.getJournalEnd());
     }
     parts.retention.completeRecovery();
-    for (StreamRange range : recovery.missingDeliveries.listRanges()) {
-      parts.retention.repair.onDamage(range, "their delivery is logged and their batch is missing");
+    for (StreamRange range : recovery.missingBatches.listRanges()) {
+      parts.retention.repair.onDamage(range, "their batch is missing or unreadable");
     }
     if (recovery.journalDamaged) {
       parts.retention.baselines.writeCheckpoint();
@@ -45,13 +45,17 @@ public final class Recovery implements Log.Replay {
 
   @Override
   public void onCheckpoint(byte[] state) {
-    NodeSnapshot.CODEC.decode(state).restore(parts);
+    NodeSnapshot snapshot = NodeSnapshot.CODEC.decode(state);
+    snapshot.restore(parts);
+    snapshot.retention().damaged().forEach(missingBatches::add);
   }
 
   @Override
   public void onBatch(BatchHeader header) {
     StreamState stream = parts.streams.get(header.stream());
     stream.describe(header);
+    missingBatches.remove(
+        new StreamRange(header.stream(), header.firstSequence(), header.computeLastSequence()));
     // A batch after a damaged one is fetched again, since the received prefix has no gaps.
     if (header.firstSequence() == stream.getReceived() + 1) {
       parts.streams.advanceReceived(stream, header.computeLastSequence());
@@ -86,7 +90,10 @@ public final class Recovery implements Log.Replay {
           JournalRecord.DrainChanged _,
           JournalRecord.BudgetChanged _ ->
           parts.administration.replay(event);
-      case JournalRecord.Flushed _, JournalRecord.Abandoned _, JournalRecord.MarksStaged _ -> {}
+      case JournalRecord.Flushed _,
+          JournalRecord.Abandoned _,
+          JournalRecord.MarksStaged _,
+          JournalRecord.StreamsStaged _ -> {}
     }
     parts.journal.advanceHead(index, event);
   }
@@ -100,7 +107,7 @@ public final class Recovery implements Log.Replay {
     if (!batch.isLoss()
         && batch.firstSequence() > parts.streams.get(batch.stream()).getReceived()
         && parts.context.getLog().findBatch(batch.stream(), batch.firstSequence()) == null) {
-      missingDeliveries.add(
+      missingBatches.add(
           new StreamRange(batch.stream(), batch.firstSequence(), batch.lastSequence()));
     }
     parts.deliveryState.replay(batch, index);

@@ -14,9 +14,13 @@ import io.meridel.core.retention.KeepRule;
 import io.meridel.core.retention.Reclaimer;
 import io.meridel.core.retention.ThirdCopyPolicy;
 import io.meridel.core.runtime.Context;
+import io.meridel.core.stream.StreamRange;
+import java.util.List;
 
 /** The parts that bound the log and repair it, with their state in checkpoints. */
 public final class RetentionParts {
+  private static final long ARCHIVE_INTERVAL = 2 * Context.SECOND;
+
   public final Baselines baselines;
   public final HistoryPins pins;
   public final HistoryFloor floor;
@@ -30,6 +34,7 @@ public final class RetentionParts {
   public final BaselineAdoption adoption;
   public final BaselineDownload download;
   private final NodeParts parts;
+  private long archivedAt;
 
   /**
    * The state in a checkpoint.
@@ -37,8 +42,10 @@ public final class RetentionParts {
    * @param baseline the id of the baseline's checkpoint
    * @param nextStagedIndex the first journal index with adopted marks that the checkpoint lacks
    * @param stagedEndIndex the index after the last such record
+   * @param damaged the ranges that wait for repair
    */
-  public record Snapshot(long baseline, long nextStagedIndex, long stagedEndIndex) {
+  public record Snapshot(
+      long baseline, long nextStagedIndex, long stagedEndIndex, List<StreamRange> damaged) {
     /** Returns whether the checkpoint's producer marks are those of its frontier. */
     public boolean hasAllMarks() {
       return nextStagedIndex == stagedEndIndex;
@@ -75,6 +82,10 @@ public final class RetentionParts {
     repair.tick();
     rangeFetcher.tick();
     custodyTransfer.tick();
+    if (parts.context.getAge(archivedAt) > ARCHIVE_INTERVAL) {
+      archivedAt = parts.context.getNow();
+      parts.streams.archiveIdle();
+    }
   }
 
   /** Must be the last part of a cycle, since it may capture a checkpoint. */
@@ -84,7 +95,11 @@ public final class RetentionParts {
   }
 
   Snapshot createSnapshot() {
-    return new Snapshot(baselines.getAppendedId(), adoption.getNextIndex(), adoption.getEndIndex());
+    return new Snapshot(
+        baselines.getAppendedId(),
+        adoption.getNextIndex(),
+        adoption.getEndIndex(),
+        repair.listRanges());
   }
 
   void restore(Snapshot snapshot) {

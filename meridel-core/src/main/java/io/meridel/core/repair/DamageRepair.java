@@ -15,6 +15,7 @@ import io.meridel.core.stream.RangeSet;
 import io.meridel.core.stream.StreamRange;
 import io.meridel.core.stream.StreamState;
 import io.meridel.wire.Batch;
+import io.meridel.wire.Frontier;
 import io.meridel.wire.Ids;
 import java.util.ArrayDeque;
 import java.util.LinkedHashSet;
@@ -71,6 +72,10 @@ public final class DamageRepair {
     }
     damaged.add(range);
     limitClaims();
+  }
+
+  public List<StreamRange> listRanges() {
+    return damaged.listRanges();
   }
 
   /** Returns the first damaged ranges, as {@code stream:first..last}. */
@@ -202,8 +207,8 @@ public final class DamageRepair {
         journal.findLastIndex(
             journal.getFirstIndex(),
             position ->
-                parts.streams.expandFully(position.delivered()).get(range.stream())
-                    < range.lastSequence());
+                !parts.streams.implies(
+                    position.delivered(), Frontier.of(range.stream(), range.lastSequence())));
     retention.floor.advanceTo(Math.min(lastIndex + 1, journal.getDurableEnd()));
     damaged.remove(range);
   }

@@ -17,7 +17,7 @@ public final class HistoryFloor {
   private Point durable = new Point(0, Frontier.EMPTY);
   private Point appended = durable;
 
-  /** A journal index with the fully expanded frontier of the deliveries before it. */
+  /** A journal index with the deliveries before it, expanded except for some trimmed entries. */
   record Point(long index, Frontier delivered) {}
 
   public HistoryFloor(Journal journal, StreamTable streams) {
@@ -28,7 +28,7 @@ public final class HistoryFloor {
   public void completeRecovery() {
     Point recovered = readPoint(journal.getFirstIndex());
     if (recovered != null) {
-      durable = recovered;
+      setDurable(recovered);
       appended = recovered;
     }
   }
@@ -46,7 +46,7 @@ public final class HistoryFloor {
 
   /** Returns the prefix of {@code stream} that the durable floor covers. */
   public long getSequence(long stream) {
-    return durable.delivered().get(stream);
+    return streams.get(stream).getTrimmed();
   }
 
   /** Raises the floor to {@code index}, at most the durable end, whatever the pins say. */
@@ -65,7 +65,9 @@ public final class HistoryFloor {
   /** Returns null if the record at {@code index} is unreadable. */
   @Nullable Point readPoint(long index) {
     JournalPosition position = journal.readPosition(index);
-    return position == null ? null : new Point(index, streams.expandFully(position.delivered()));
+    return position == null
+        ? null
+        : new Point(index, streams.expand(position.delivered(), stream -> stream.getTrimmed() > 0));
   }
 
   /** Runs {@code onDurable}, at once or later, when the durable floor is at least {@code point}. */
@@ -80,8 +82,13 @@ public final class HistoryFloor {
     journal.append(
         new JournalRecord.HistoryTrimmed(target.index()),
         () -> {
-          durable = target;
+          setDurable(target);
           onDurable.run();
         });
+  }
+
+  private void setDurable(Point point) {
+    durable = point;
+    point.delivered().forEach((stream, sequence) -> streams.get(stream).advanceTrimmed(sequence));
   }
 }

@@ -12,6 +12,7 @@ import io.meridel.core.membership.Readiness;
 import io.meridel.core.node.NodeParts;
 import io.meridel.core.node.RetentionParts;
 import io.meridel.core.runtime.Context;
+import io.meridel.core.stream.StreamState;
 import io.meridel.core.stream.StreamTable;
 import io.meridel.core.subscription.Subscriptions;
 import java.util.HashMap;
@@ -265,9 +266,10 @@ public final class Reclaimer {
         && segment.streams().stream()
             .allMatch(
                 range -> {
-                  long logged = streams.get(range.stream()).getLogged();
+                  StreamState stream = streams.get(range.stream());
+                  long logged = stream.getLogged();
                   return logged < range.firstSequence()
-                      || point.delivered().get(range.stream())
+                      || Math.max(point.delivered().get(range.stream()), stream.getTrimmed())
                           >= Math.min(range.lastSequence(), logged);
                 });
   }

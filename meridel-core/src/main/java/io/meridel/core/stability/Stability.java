@@ -227,21 +227,23 @@ public final class Stability implements Backbone.Listener {
     }
   }
 
-  /** The cap matters on a server with a wiped or old disk, which lacks some stable messages. */
   public void advance(Frontier reported) {
-    stable = streams.compact(stable.join(reported));
-    streams
-        .expand(stable)
-        .forEach(
-            (id, sequence) -> {
-              StreamState stream = streams.get(id);
-              long previous = stream.getStable();
-              long capped = Math.min(sequence, stream.getDelivered());
-              if (capped > previous) {
-                streams.advanceStable(stream, capped);
-                counts.addStable(id, previous, capped);
-                context.getListener().onStable();
-              }
-            });
+    Frontier joined = streams.compact(stable.join(reported));
+    // A report can skip a short stream, and the entries that only this one implies would stay for
+    // ever.
+    stable = joined.size() > reported.size() ? streams.compactFully(joined) : joined;
+    streams.expand(stable).forEach(this::advanceStream);
+  }
+
+  /** The cap matters on a server with a wiped or old disk, which lacks some stable messages. */
+  public void advanceStream(long id, long sequence) {
+    StreamState stream = streams.get(id);
+    long previous = stream.getStable();
+    long capped = Math.min(sequence, stream.getDelivered());
+    if (capped > previous) {
+      streams.advanceStable(stream, capped);
+      counts.addStable(id, previous, capped);
+      context.getListener().onStable();
+    }
   }
 }

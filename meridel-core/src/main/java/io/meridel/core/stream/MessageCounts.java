@@ -1,6 +1,9 @@
 package io.meridel.core.stream;
 
+import io.meridel.wire.ControlRecord;
+import io.meridel.wire.ProducerId;
 import java.util.ArrayDeque;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
@@ -8,6 +11,11 @@ import java.util.TreeMap;
 /** Counts delivered and stable application messages, without duplicates and control records. */
 public final class MessageCounts {
   private final Map<Long, ArrayDeque<StreamRange>> uncountedByStream = new TreeMap<>();
+
+  /** The numbers below each producer's mark that were lost, and so never delivered. */
+  private final Map<ProducerId, List<ControlRecord.LostProducerRange>> gapsByProducer =
+      new TreeMap<>();
+
   private long loggedCount;
   private long deliveredCount;
   private long stableCount;
@@ -63,8 +71,26 @@ public final class MessageCounts {
     addUncounted(range);
   }
 
-  /** Counts stable messages of an adopted baseline. */
-  public void addAdopted(long count) {
+  /**
+   * Notes that the mark of {@code producer} passes over the numbers {@code first..last}, if any.
+   */
+  public void addGap(ProducerId producer, long first, long last) {
+    if (first <= last && !producer.isControl()) {
+      gapsByProducer
+          .computeIfAbsent(producer, _ -> new ArrayList<>())
+          .add(new ControlRecord.LostProducerRange(producer, first, last));
+    }
+  }
+
+  /**
+   * Counts the stable messages by which an adopted baseline raises a mark from {@code previous} to
+   * {@code mark}.
+   */
+  public void addAdopted(ProducerId producer, long previous, long mark) {
+    long count = mark - previous;
+    for (ControlRecord.LostProducerRange gap : gapsByProducer.getOrDefault(producer, List.of())) {
+      count -= gap.firstSequence() > previous ? gap.lastSequence() - gap.firstSequence() + 1 : 0;
+    }
     loggedCount += count;
     deliveredCount += count;
     stableCount += count;
@@ -74,13 +100,15 @@ public final class MessageCounts {
     return new Snapshot(
         loggedCount,
         stableCount,
-        uncountedByStream.values().stream().flatMap(ArrayDeque::stream).toList());
+        uncountedByStream.values().stream().flatMap(ArrayDeque::stream).toList(),
+        gapsByProducer.values().stream().flatMap(List::stream).toList());
   }
 
   public void restore(Snapshot snapshot) {
     loggedCount = snapshot.loggedCount();
     stableCount = snapshot.stableCount();
     snapshot.uncounted().forEach(this::addUncounted);
+    snapshot.gaps().forEach(gap -> addGap(gap.producer(), gap.firstSequence(), gap.lastSequence()));
   }
 
   private void addUncounted(StreamRange range) {
@@ -92,6 +120,13 @@ public final class MessageCounts {
     ranges.add(new StreamRange(range.stream(), firstSequence, range.lastSequence()));
   }
 
-  /** The counts in a checkpoint, with the unstable ranges that are not counted. */
-  public record Snapshot(long loggedCount, long stableCount, List<StreamRange> uncounted) {}
+  /**
+   * The counts in a checkpoint, with the unstable ranges that are not counted and the producers'
+   * gaps.
+   */
+  public record Snapshot(
+      long loggedCount,
+      long stableCount,
+      List<StreamRange> uncounted,
+      List<ControlRecord.LostProducerRange> gaps) {}
 }

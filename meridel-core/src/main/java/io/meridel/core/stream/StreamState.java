@@ -1,6 +1,7 @@
 package io.meridel.core.stream;
 
 import io.meridel.wire.BatchHeader;
+import io.meridel.wire.Codec;
 import io.meridel.wire.Frontier;
 import java.util.Objects;
 import org.jspecify.annotations.Nullable;
@@ -18,19 +19,32 @@ public final class StreamState {
   private boolean sideStream;
   private @Nullable Frontier opening;
   private long firstJournalIndex = Long.MAX_VALUE;
+  private long generation;
   private long known;
   private long received;
   private long durable;
   private long logged;
   private long delivered;
   private long stable;
+  private long baseline;
+  private long trimmed;
   private long acknowledged;
   private long copied;
   private long copiedInSite;
   private long claimLimit = Long.MAX_VALUE;
 
+  /**
+   * Whether the state was used since the last search for idle streams. False once it is evicted.
+   */
+  boolean used;
+
   StreamState(long id) {
     this.id = id;
+  }
+
+  StreamState(Snapshot snapshot) {
+    this(snapshot.id());
+    restore(snapshot);
   }
 
   public long getId() {
@@ -86,6 +100,16 @@ public final class StreamState {
 
   public long getStable() {
     return stable;
+  }
+
+  /** Returns the prefix that this server's baseline covers, or one that it has adopted. */
+  public long getBaseline() {
+    return baseline;
+  }
+
+  /** Returns the prefix that the durable history floor covers. */
+  public long getTrimmed() {
+    return trimmed;
   }
 
   /** Returns the prefix that the sequencer says its custodians have confirmed. */
@@ -145,6 +169,27 @@ public final class StreamState {
     }
   }
 
+  public void advanceBaseline(long sequence) {
+    baseline = Math.max(baseline, sequence);
+  }
+
+  public void advanceTrimmed(long sequence) {
+    trimmed = Math.max(trimmed, sequence);
+  }
+
+  /**
+   * Returns one more than the highest generation in the opening frontier, or 0 until the first
+   * batch is delivered. So a stream's opening frontier implies only streams of lower generations.
+   */
+  long getGeneration() {
+    return generation;
+  }
+
+  /** Returns whether every known message, if there is any, is stable and trimmed. */
+  boolean isSettled() {
+    return known <= Math.min(stable, Math.min(baseline, trimmed));
+  }
+
   void advanceKnown(long sequence) {
     known = Math.max(known, sequence);
   }
@@ -173,7 +218,8 @@ public final class StreamState {
     stable = Math.max(stable, sequence);
   }
 
-  void markFirstDelivery(Frontier openingFrontier, long journalIndex) {
+  void markFirstDelivery(Frontier openingFrontier, long openingGeneration, long journalIndex) {
+    generation = openingGeneration + 1;
     opening = openingFrontier;
     firstJournalIndex = journalIndex;
   }
@@ -187,9 +233,12 @@ public final class StreamState {
         opening != null,
         Objects.requireNonNullElse(opening, Frontier.EMPTY),
         firstJournalIndex,
+        generation,
         received,
         logged,
         stable,
+        baseline,
+        trimmed,
         acknowledged);
   }
 
@@ -197,7 +246,7 @@ public final class StreamState {
     setOrigin(snapshot.sequencer(), snapshot.site());
     sideStream = snapshot.sideStream();
     if (logged == 0) {
-      markFirstDelivery(snapshot.opening(), journalIndex);
+      markFirstDelivery(snapshot.opening(), snapshot.generation() - 1, journalIndex);
     }
     advanceLogged(snapshot.logged());
     advanceAcknowledged(snapshot.logged());
@@ -208,13 +257,21 @@ public final class StreamState {
     sideStream = snapshot.sideStream();
     opening = snapshot.opened() ? snapshot.opening() : null;
     firstJournalIndex = snapshot.firstJournalIndex();
-    advanceReceived(snapshot.received());
-    advanceLogged(snapshot.logged());
-    advanceStable(snapshot.stable());
+    generation = snapshot.generation();
+    received = snapshot.received();
+    known = received;
+    logged = snapshot.logged();
+    durable = logged;
+    delivered = logged;
+    stable = snapshot.stable();
+    baseline = snapshot.baseline();
+    trimmed = snapshot.trimmed();
     acknowledged = snapshot.acknowledged();
+    copied = 0;
+    copiedInSite = 0;
   }
 
-  /** The part of a stream's state that a checkpoint keeps. */
+  /** The part of a stream's state that a checkpoint or the archive keeps. */
   public record Snapshot(
       long id,
       long sequencer,
@@ -223,8 +280,13 @@ public final class StreamState {
       boolean opened,
       Frontier opening,
       long firstJournalIndex,
+      long generation,
       long received,
       long logged,
       long stable,
-      long acknowledged) {}
+      long baseline,
+      long trimmed,
+      long acknowledged) {
+    public static final Codec<Snapshot> CODEC = Codec.derive(Snapshot.class);
+  }
 }

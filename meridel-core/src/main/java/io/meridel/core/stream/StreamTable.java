@@ -5,7 +5,6 @@ import io.meridel.wire.Frontier;
 import java.util.ArrayDeque;
 import java.util.Collections;
 import java.util.HashMap;
-import java.util.LinkedHashMap;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
@@ -13,6 +12,7 @@ import java.util.Objects;
 import java.util.Set;
 import java.util.function.Predicate;
 import java.util.function.ToLongFunction;
+import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -23,15 +23,27 @@ import org.jspecify.annotations.Nullable;
  * {@code t}. {@link #compact} removes implied entries and {@link #expand} restores them.
  */
 public final class StreamTable {
-  private final Map<Long, StreamState> streams = new LinkedHashMap<>();
+  private final ResidentStreams streams;
   private final Set<StreamState> unstable = new LinkedHashSet<>();
 
-  public StreamState get(long stream) {
-    return streams.computeIfAbsent(stream, StreamState::new);
+  public StreamTable(StreamArchive archive) {
+    streams = new ResidentStreams(archive);
   }
 
+  public StreamState get(long stream) {
+    StreamState state = streams.find(stream);
+    return state != null ? state : streams.add(new StreamState(stream));
+  }
+
+  /** Returns null if no message of {@code stream} is known. */
   public @Nullable StreamState find(long stream) {
-    return streams.get(stream);
+    StreamState state = streams.peek(stream);
+    return state == null || state.getKnown() == 0 ? null : get(stream);
+  }
+
+  /** Moves the settled streams that nothing has used since the previous call to the archive. */
+  public void archiveIdle() {
+    streams.evictIdle();
   }
 
   /** Returns the streams that have known messages above their stable prefix. */
@@ -73,7 +85,11 @@ public final class StreamTable {
 
   /** Notes that the journal record at {@code journalIndex} delivers the stream's first batch. */
   public void markFirstDelivery(StreamState stream, Frontier opening, long journalIndex) {
-    stream.markFirstDelivery(opening, journalIndex);
+    long openingGeneration = 0;
+    for (int index = 0; index < opening.size(); index++) {
+      openingGeneration = Math.max(openingGeneration, getGeneration(opening.getStreamAt(index)));
+    }
+    stream.markFirstDelivery(opening, openingGeneration, journalIndex);
   }
 
   /**
@@ -82,7 +98,7 @@ public final class StreamTable {
   public boolean covers(ToLongFunction<StreamState> position, Frontier frontier) {
     return frontier.allMatch(
         (id, sequence) -> {
-          StreamState stream = streams.get(id);
+          StreamState stream = streams.peek(id);
           return stream != null && position.applyAsLong(stream) >= sequence;
         });
   }
@@ -106,16 +122,13 @@ public final class StreamTable {
     return compacted;
   }
 
-  /**
-   * Also removes the entries that only a chain of opening frontiers implies, in time linear in the
-   * number of streams.
-   */
+  /** Also removes the entries that only a chain of opening frontiers implies. */
   public Frontier compactFully(Frontier closed) {
     Frontier openings = Frontier.EMPTY;
     for (int index = 0; index < closed.size(); index++) {
       openings = openings.join(getOpening(closed.getStreamAt(index)));
     }
-    return closed.subtract(expandFully(openings));
+    return closed.subtract(expandDownTo(openings, closed));
   }
 
   /** Extends a compact frontier by one batch whose dependencies it covers. */
@@ -150,43 +163,42 @@ public final class StreamTable {
               (id, sequence) -> {
                 Long previous = entries.get(id);
                 entries.put(id, previous == null ? sequence : Math.max(previous, sequence));
-                StreamState stream = streams.get(id);
-                if (previous == null && stream != null && !pruned.test(stream)) {
-                  work.add(getOpening(id));
+                StreamState stream = previous == null ? streams.peek(id) : null;
+                if (stream != null && stream.getOpening() != null && !pruned.test(stream)) {
+                  work.add(stream.getOpening());
                 }
               });
     }
     return Frontier.copyOf(entries);
   }
 
-  /** Restores all implied entries, in time linear in the number of streams. */
-  public Frontier expandFully(Frontier closed) {
-    return expand(closed, stream -> false);
+  /** Returns whether a causally closed frontier covers {@code other} with its implied entries. */
+  public boolean implies(Frontier closed, Frontier other) {
+    Frontier uncovered = other.subtract(closed);
+    return uncovered.isEmpty() || expandDownTo(closed, uncovered).covers(uncovered);
   }
 
   /** Returns the order of two tokens, or null while an opening frontier is unknown. */
   public @Nullable CausalOrder compare(Frontier first, Frontier second) {
-    Frontier firstExpanded = expandFully(first);
-    Frontier secondExpanded = expandFully(second);
     boolean known =
-        firstExpanded
-            .join(secondExpanded)
+        expandUndelivered(first.join(second))
             .allMatch(
                 (id, sequence) -> {
-                  StreamState stream = streams.get(id);
+                  StreamState stream = streams.peek(id);
                   return stream != null && stream.getOpening() != null;
                 });
     if (!known) {
       return null;
     }
-    if (secondExpanded.covers(first)) {
-      return firstExpanded.covers(second) ? CausalOrder.EQUAL : CausalOrder.BEFORE;
+    if (implies(second, first)) {
+      return implies(first, second) ? CausalOrder.EQUAL : CausalOrder.BEFORE;
     }
-    return firstExpanded.covers(second) ? CausalOrder.AFTER : CausalOrder.CONCURRENT;
+    return implies(first, second) ? CausalOrder.AFTER : CausalOrder.CONCURRENT;
   }
 
+  /** Captures the streams that are not archived. */
   public List<StreamState.Snapshot> createSnapshot() {
-    return streams.values().stream()
+    return streams.getAll().stream()
         .filter(stream -> stream.getReceived() > 0)
         .map(StreamState::createSnapshot)
         .toList();
@@ -203,28 +215,48 @@ public final class StreamTable {
 
   public void restore(List<StreamState.Snapshot> snapshots) {
     for (StreamState.Snapshot snapshot : snapshots) {
-      StreamState stream = get(snapshot.id());
-      stream.restore(snapshot);
-      updateUnstable(stream);
+      updateUnstable(streams.add(new StreamState(snapshot)));
     }
   }
 
   /** Marks all that recovery found as durable and, where it has a delivery record, delivered. */
   public void completeRecovery(boolean countHeldAsDurable) {
-    for (StreamState stream : streams.values()) {
+    for (StreamState stream : streams.getAll()) {
       stream.advanceDurable(countHeldAsDurable ? stream.getReceived() : stream.getLogged());
       stream.advanceDelivered(stream.getLogged());
     }
   }
 
+  /**
+   * Restores the implied entries for the streams of {@code target}, in time linear in the number of
+   * streams that were opened between the oldest of them and {@code closed}.
+   */
+  private Frontier expandDownTo(Frontier closed, Frontier target) {
+    long lowest =
+        IntStream.range(0, target.size())
+            .mapToLong(index -> getGeneration(target.getStreamAt(index)))
+            .filter(generation -> generation > 0)
+            .min()
+            .orElse(Long.MAX_VALUE);
+    return expand(closed, stream -> stream.getGeneration() > 0 && stream.getGeneration() <= lowest);
+  }
+
+  private long getGeneration(long id) {
+    StreamState stream = streams.peek(id);
+    return stream == null ? 0 : stream.getGeneration();
+  }
+
   private Frontier getOpening(long id) {
-    StreamState stream = streams.get(id);
+    StreamState stream = streams.peek(id);
     return stream == null
         ? Frontier.EMPTY
         : Objects.requireNonNullElse(stream.getOpening(), Frontier.EMPTY);
   }
 
   private void updateUnstable(StreamState stream) {
+    if (!stream.used) {
+      streams.add(stream);
+    }
     if (stream.getKnown() > stream.getStable()) {
       unstable.add(stream);
     } else {

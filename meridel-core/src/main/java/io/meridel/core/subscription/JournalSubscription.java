@@ -324,7 +324,7 @@ final class JournalSubscription implements Subscription {
             install.viewId(),
             roster.getSortedNames(install.members()),
             // The pruned expansion omits trimmed streams, which the cursor may still name.
-            !cut.covers(cursor) && !streams.expandFully(cut).covers(cursor),
+            !cut.covers(cursor) && !streams.implies(cut, cursor),
             cursor));
     viewId = install.viewId();
     prefixIndex = Math.max(prefixIndex, scanIndex + 1);

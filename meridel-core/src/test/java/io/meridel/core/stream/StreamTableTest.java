@@ -5,16 +5,54 @@ import static org.assertj.core.api.Assertions.assertThat;
 import io.meridel.wire.CausalOrder;
 import io.meridel.wire.Frontier;
 import java.util.ArrayList;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.SplittableRandom;
 import net.jqwik.api.ForAll;
 import net.jqwik.api.Property;
 import org.junit.jupiter.api.Test;
 
 class StreamTableTest {
+  private final Map<Long, byte[]> archivedStates = new HashMap<>();
+  private int archiveReadCount;
+
+  @Test
+  void comparisonReadsNoStreamOlderThanItsTokens() {
+    StreamTable streams = createTable();
+    for (long id = 1; id <= 1000; id++) {
+      settleStream(streams, id);
+    }
+    streams.archiveIdle();
+    streams.archiveIdle();
+    assertThat(streams.createSnapshot()).isEmpty();
+
+    archiveReadCount = 0;
+    assertThat(streams.compare(Frontier.of(995, 1), Frontier.of(1000, 1)))
+        .isEqualTo(CausalOrder.BEFORE);
+    assertThat(archiveReadCount).isLessThan(20);
+    assertThat(streams.compare(Frontier.of(1000, 1), Frontier.of(1, 5)))
+        .isEqualTo(CausalOrder.AFTER);
+    assertThat(streams.createSnapshot()).isEmpty();
+  }
+
+  @Test
+  void stateThatIsStillReferencedReturnsFromTheArchive() {
+    StreamTable streams = createTable();
+    StreamState stream = settleStream(streams, 1);
+    StreamState unknown = streams.get(2);
+    streams.archiveIdle();
+    streams.archiveIdle();
+    assertThat(archivedStates).containsOnlyKeys(1L);
+
+    assertThat(streams.get(1)).isSameAs(stream);
+    streams.advanceReceived(unknown, 1);
+    assertThat(streams.createSnapshot()).hasSize(2);
+  }
+
   @Property(tries = 200, seed = "1")
   void expandRestoresWhatCompactOmits(@ForAll long seed) {
-    StreamTable streams = new StreamTable();
+    StreamTable streams = createTable();
     for (Frontier prefix : generateHistory(streams, seed)) {
       assertThat(streams.expand(streams.compact(prefix))).isEqualTo(prefix);
     }
@@ -22,7 +60,7 @@ class StreamTableTest {
 
   @Property(tries = 200, seed = "2")
   void compactPrefixesOfOneOrderCompareInThatOrder(@ForAll long seed) {
-    StreamTable streams = new StreamTable();
+    StreamTable streams = createTable();
     List<Frontier> prefixes =
         generateHistory(streams, seed).stream().map(streams::compact).toList();
     for (int index = 1; index < prefixes.size(); index++) {
@@ -35,7 +73,7 @@ class StreamTableTest {
 
   @Test
   void frontierStaysSmallThroughManyRestarts() {
-    StreamTable streams = new StreamTable();
+    StreamTable streams = createTable();
     Frontier delivered = Frontier.EMPTY;
     for (long stream = 1; stream <= 1000; stream++) {
       streams.markFirstDelivery(streams.get(stream), delivered, stream);
@@ -48,7 +86,7 @@ class StreamTableTest {
   /** A subscriber with a narrow filter gets tokens of only some streams in a chain. */
   @Test
   void fullCompactionFollowsStreamsThatTheFrontierOmits() {
-    StreamTable streams = new StreamTable();
+    StreamTable streams = createTable();
     streams.markFirstDelivery(streams.get(1), Frontier.EMPTY, 0);
     streams.markFirstDelivery(streams.get(2), Frontier.of(1, 5), 1);
     streams.markFirstDelivery(streams.get(3), Frontier.of(2, 5), 2);
@@ -59,12 +97,41 @@ class StreamTableTest {
 
   @Test
   void comparisonWaitsForUnknownOpeningFrontiers() {
-    StreamTable streams = new StreamTable();
+    StreamTable streams = createTable();
     streams.markFirstDelivery(streams.get(1), Frontier.EMPTY, 0);
     assertThat(streams.compare(Frontier.of(1, 1), Frontier.of(2, 1))).isNull();
     streams.markFirstDelivery(streams.get(2), Frontier.EMPTY, 1);
     assertThat(streams.compare(Frontier.of(1, 1), Frontier.of(2, 1)))
         .isEqualTo(CausalOrder.CONCURRENT);
+  }
+
+  private StreamTable createTable() {
+    return new StreamTable(
+        new StreamArchive() {
+          @Override
+          public byte[] readArchivedStream(long stream) {
+            archiveReadCount++;
+            return archivedStates.getOrDefault(stream, new byte[0]);
+          }
+
+          @Override
+          public void archiveStream(long stream, byte[] state) {
+            archivedStates.put(stream, state);
+          }
+        });
+  }
+
+  /**
+   * Delivers and trims five messages of stream {@code id}, which follow those of the previous id.
+   */
+  private static StreamState settleStream(StreamTable streams, long id) {
+    StreamState stream = streams.get(id);
+    streams.markFirstDelivery(stream, id == 1 ? Frontier.EMPTY : Frontier.of(id - 1, 5), id);
+    streams.advanceLogged(stream, 5);
+    streams.advanceStable(stream, 5);
+    stream.advanceBaseline(5);
+    stream.advanceTrimmed(5);
+    return stream;
   }
 
   /** Returns the literal frontier after each of 40 deliveries. A stream opens at an earlier one. */

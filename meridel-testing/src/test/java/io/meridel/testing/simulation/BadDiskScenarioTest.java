@@ -157,8 +157,9 @@ class BadDiskScenarioTest {
     assertThat(client.getMessages().getLast().isStored()).isTrue();
   }
 
-  @Test
-  void deliveredBatchWithDestroyedRecordHeaderIsFetchedAgain() {
+  @ParameterizedTest
+  @ValueSource(ints = {0, 2})
+  void deliveredBatchWithDestroyedRecordHeaderIsFetchedAgain(int isolatedStartCount) {
     Scenario scenario = createScenario(1, 2);
     SimulatedServer server = scenario.getServer("site1-2");
     scenario.simulation.addClient(scenario.getServer("site1-1")).publish(1, PAYLOAD_BYTES);
@@ -181,6 +182,13 @@ class BadDiskScenarioTest {
     // The record header ends where the batch starts.
     overwriteBytes(
         server, listFiles(server, ".segment").getFirst(), batches.getLast().offset() - 8, 8);
+    Runnable heal = scenario.isolate(List.of(server));
+    for (int count = 0; count < isolatedStartCount; count++) {
+      server.start();
+      scenario.runFor(SECOND);
+      server.kill();
+    }
+    heal.run();
     server.start();
     scenario.runFor(2 * SECOND);
     assertThat(server.getStatus().log().repairedCount()).isOne();

@@ -3,6 +3,7 @@ package io.meridel.testing.simulation;
 import static io.meridel.testing.simulation.EventQueue.SECOND;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
+import static org.assertj.core.api.Assertions.tuple;
 
 import io.meridel.checker.Promise;
 import io.meridel.core.NodeStatus;
@@ -180,6 +181,36 @@ class OperationsScenarioTest {
             scenario.getServer("site1-2").getNode().hasDelivered(server.getNode().getDelivered()))
         .isTrue();
     assertThat(server.getStatus().deliveredCount()).isEqualTo(1);
+  }
+
+  @Test
+  void adoptedBaselineCountsNoLostMessage() {
+    Simulation simulation = new Simulation(1, Settings.createUniform(1, 3).limitBudget(2 << 20));
+    simulation.startCluster();
+    SimulatedServer server = simulation.getServer("site1-1");
+    SimulatedServer wiped = simulation.getServer("site1-3");
+    wiped.kill();
+    simulation.runFor(2 * SECOND);
+    publishRaw(server, 5, new ArrayList<>());
+    simulation.runFor(2 * SECOND);
+    wiped.start();
+    simulation.runFor(2 * SECOND);
+    SimulatedCommand.declareLost(
+            simulation, server, server.getStatus().held().getFirst().waitingFor())
+        .await();
+    Runnable stopTraffic = simulation.addClient(server).startTraffic(300, 1, 4000);
+    simulation.runFor(4 * SECOND);
+    stopTraffic.run();
+
+    wiped.wipeDisk();
+    wiped.start();
+    simulation.runFor(10 * SECOND);
+    assertThat(simulation.getCounters().get("baselines adopted")).isPositive();
+    long expectedCount = simulation.getClients().getFirst().getUnrefusedCount() + 1L;
+    assertThat(simulation.getServers())
+        .extracting(
+            each -> each.getStatus().deliveredCount(), each -> each.getStatus().stableCount())
+        .containsOnly(tuple(expectedCount, expectedCount));
   }
 
   @Test

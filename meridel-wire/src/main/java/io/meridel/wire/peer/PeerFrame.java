@@ -259,19 +259,27 @@ public sealed interface PeerFrame {
   record BaselineOffer(long stream, long sequence, long checkpoint) implements PeerFrame {}
 
   /**
-   * Asks for the next page of a baseline: first its state, and then its marks.
+   * Asks for the next page of a baseline: its state, then its archived streams, then its marks.
    *
+   * @param afterStream the last archived stream of the earlier pages, or none
    * @param afterProducer the last producer of the previous page, or empty
    */
   @Tag(34)
   record BaselineRequest(
-      long requestId, long checkpoint, int stateOffset, List<ProducerId> afterProducer)
+      long requestId,
+      long checkpoint,
+      int stateOffset,
+      long afterStream,
+      List<ProducerId> afterProducer)
       implements PeerFrame {}
 
-  /** A page with a part of the state or with marks. A page with neither ends the baseline. */
+  /**
+   * A page with a part of the state, archived streams or marks. An empty page ends the baseline.
+   */
   @Tag(35)
   @SuppressWarnings("ArrayRecordComponent")
-  record BaselinePage(long requestId, byte[] statePart, List<BaselineMark> marks)
+  record BaselinePage(
+      long requestId, byte[] statePart, List<byte[]> streams, List<BaselineMark> marks)
       implements PeerFrame {}
 
   /**

@@ -1,0 +1,215 @@
+package io.meridel.core.log;
+
+import java.util.ArrayDeque;
+import java.util.ArrayList;
+import java.util.Deque;
+import java.util.HashMap;
+import java.util.Iterator;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.Set;
+import java.util.function.BiFunction;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * A table that is part of each checkpoint: changed entries and a cache in memory, over the runs of
+ * the newest checkpoint. Each checkpoint adds one run, and runs of similar size are merged in the
+ * background.
+ *
+ * @param <K> the type of the keys
+ * @param <V> the type of the values
+ */
+final class RunTable<K extends Comparable<K>, V> {
+  private static final int MIN_MERGED_RUNS = 3;
+  private static final int MAX_SIZE_RATIO = 2;
+
+  /** The files of one kind of table. {@code absentValue} is the value of a key without an entry. */
+  record Format<K, V>(
+      Manifest.Table table,
+      V absentValue,
+      BiFunction<BlockFiles, Manifest.Run, SortedRun<K, V>> loader,
+      RunWriter<K, V> writer) {}
+
+  /** Writes and syncs ascending {@code entries}, of which there are {@code maxCount} at most. */
+  interface RunWriter<K, V> {
+    SortedRun<K, V> write(
+        Disk disk, BlockFiles blocks, long id, Iterator<Map.Entry<K, V>> entries, long maxCount);
+  }
+
+  private final LogParts parts;
+  private final ManifestStore manifests;
+  private final Format<K, V> format;
+  private final Map<Manifest.Run, SortedRun<K, V>> openRuns = new HashMap<>();
+  private final Deque<Map<K, V>> captured = new ArrayDeque<>();
+
+  /** What the runs hold, including the absent value for keys that they lack. */
+  private final LruCache<K, V> cache;
+
+  private Map<K, V> dirty = new HashMap<>();
+  private boolean merging;
+
+  /** The entries that one checkpoint adds. They stay readable until {@link #finish}. */
+  final class Capture {
+    private final Map<K, V> entries;
+    private @Nullable SortedRun<K, V> run;
+
+    private Capture(Map<K, V> entries) {
+      this.entries = entries;
+    }
+
+    /** Writes the entries, if any, as run {@code id}. Blocks, and may run on any thread. */
+    void writeRun(long id) {
+      if (!entries.isEmpty()) {
+        run =
+            writeSorted(
+                id,
+                entries.entrySet().stream().sorted(Map.Entry.comparingByKey()).iterator(),
+                entries.size());
+      }
+    }
+
+    /** Makes the written run readable, which precedes the manifest that names it. */
+    List<Manifest.Run> registerRun() {
+      if (run == null) {
+        return List.of();
+      }
+      openRuns.put(run.describe(), run);
+      return List.of(run.describe());
+    }
+
+    /** Notes that this capture, which is the oldest, is part of the newest checkpoint. */
+    void finish() {
+      captured.remove().forEach(cache::put);
+      startMerge();
+    }
+  }
+
+  RunTable(LogParts parts, Format<K, V> format, LruCache<K, V> cache) {
+    this.parts = parts;
+    this.manifests = parts.manifests();
+    this.format = format;
+    this.cache = cache;
+    for (Manifest.Checkpoint checkpoint : manifests.get().checkpoints()) {
+      for (Manifest.Run run : selectOwn(checkpoint.runs())) {
+        openRuns.computeIfAbsent(run, _ -> format.loader().apply(parts.getBlocks(), run));
+      }
+    }
+  }
+
+  V getValue(K key) {
+    V changed = dirty.get(key);
+    return changed != null ? changed : getCapturedValue(key);
+  }
+
+  void setValue(K key, V value) {
+    dirty.put(key, value);
+  }
+
+  int getDirtyCount() {
+    return dirty.size();
+  }
+
+  /** Freezes the changed entries for a checkpoint. */
+  Capture capture() {
+    captured.add(dirty);
+    dirty = HashMap.newHashMap(dirty.size());
+    return new Capture(captured.getLast());
+  }
+
+  void removeRuns(Set<String> deletedFiles) {
+    openRuns.keySet().removeIf(run -> deletedFiles.contains(run.formatFileName()));
+  }
+
+  /** Iterates over a checkpoint's entries above {@code after}, or over all if that is null. */
+  Iterator<Map.Entry<K, V>> iterateAfter(long checkpoint, @Nullable K after) {
+    return new MergedRuns<>(getRuns(manifests.get().getCheckpoint(checkpoint).runs()), after);
+  }
+
+  private V getCapturedValue(K key) {
+    for (Map<K, V> entries : captured.reversed()) {
+      V value = entries.get(key);
+      if (value != null) {
+        return value;
+      }
+    }
+    V value = cache.get(key);
+    if (value == null) {
+      value = readValue(key);
+      cache.put(key, value);
+    }
+    return value;
+  }
+
+  private V readValue(K key) {
+    for (Manifest.Run run : manifests.get().getNewestRuns().reversed()) {
+      V value = run.table() == format.table() ? getRun(run).findValue(key) : null;
+      if (value != null) {
+        return value;
+      }
+    }
+    return format.absentValue();
+  }
+
+  /** Merges the newest runs that are of similar size, which keeps their number logarithmic. */
+  private void startMerge() {
+    List<Manifest.Run> runs = selectOwn(manifests.get().getNewestRuns());
+    int first = runs.size();
+    long total = 0;
+    while (first > 0
+        && (total == 0 || runs.get(first - 1).entryCount() <= MAX_SIZE_RATIO * total)) {
+      total += runs.get(--first).entryCount();
+    }
+    if (merging || runs.size() - first < MIN_MERGED_RUNS) {
+      return;
+    }
+    merging = true;
+    List<Manifest.Run> inputs = runs.subList(first, runs.size());
+    List<SortedRun<K, V>> inputRuns = getRuns(inputs);
+    long id = manifests.allocateFileId();
+    long maxCount = total;
+    parts
+        .tasks()
+        .submit(
+            Disk.Queue.BULK,
+            () -> writeSorted(id, new MergedRuns<>(inputRuns, null), maxCount),
+            merged -> {
+              openRuns.put(merged.describe(), merged);
+              manifests.update(
+                  manifest ->
+                      manifest.mapCheckpoints(old -> replaceRuns(old, inputs, merged.describe())),
+                  () -> {
+                    merging = false;
+                    startMerge();
+                  });
+            });
+  }
+
+  private SortedRun<K, V> writeSorted(long id, Iterator<Map.Entry<K, V>> entries, long maxCount) {
+    return format.writer().write(parts.disk(), parts.getBlocks(), id, entries, maxCount);
+  }
+
+  private static Manifest.Checkpoint replaceRuns(
+      Manifest.Checkpoint checkpoint, List<Manifest.Run> inputs, Manifest.Run merged) {
+    if (!checkpoint.runs().containsAll(inputs)) {
+      return checkpoint;
+    }
+    List<Manifest.Run> runs = new ArrayList<>(checkpoint.runs());
+    runs.add(runs.indexOf(inputs.getFirst()), merged);
+    runs.removeAll(inputs);
+    return new Manifest.Checkpoint(
+        checkpoint.id(), checkpoint.fileBytes(), checkpoint.retained(), runs);
+  }
+
+  private List<Manifest.Run> selectOwn(List<Manifest.Run> runs) {
+    return runs.stream().filter(run -> run.table() == format.table()).toList();
+  }
+
+  private List<SortedRun<K, V>> getRuns(List<Manifest.Run> runs) {
+    return selectOwn(runs).stream().map(this::getRun).toList();
+  }
+
+  private SortedRun<K, V> getRun(Manifest.Run run) {
+    return Objects.requireNonNull(openRuns.get(run));
+  }
+}

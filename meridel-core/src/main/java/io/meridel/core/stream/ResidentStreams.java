@@ -1,0 +1,83 @@
+package io.meridel.core.stream;
+
+import java.lang.ref.WeakReference;
+import java.util.Arrays;
+import java.util.Collection;
+import java.util.HashMap;
+import java.util.LinkedHashMap;
+import java.util.Map;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The stream states that are in memory. An idle stream leaves for the archive once all its messages
+ * are trimmed, and returns when it is used again.
+ */
+final class ResidentStreams {
+  private final StreamArchive archive;
+  private final Map<Long, StreamState> resident = new LinkedHashMap<>();
+
+  /** A part of the node may still refer to an evicted state, and a stream must have only one. */
+  private final Map<Long, WeakReference<StreamState>> evicted = new HashMap<>();
+
+  ResidentStreams(StreamArchive archive) {
+    this.archive = archive;
+  }
+
+  Collection<StreamState> getAll() {
+    return resident.values();
+  }
+
+  /** Returns the state of a known stream, and keeps it resident. */
+  @Nullable StreamState find(long id) {
+    StreamState stream = resident.get(id);
+    if (stream == null) {
+      WeakReference<StreamState> reference = evicted.remove(id);
+      stream = reference == null ? null : reference.get();
+      stream = stream == null ? readArchived(id) : stream;
+      return stream == null ? null : add(stream);
+    }
+    stream.used = true;
+    return stream;
+  }
+
+  /** Returns a state for reading only, which leaves an archived stream in the archive. */
+  @Nullable StreamState peek(long id) {
+    StreamState stream = resident.get(id);
+    return stream != null ? stream : readArchived(id);
+  }
+
+  StreamState add(StreamState stream) {
+    stream.used = true;
+    resident.put(stream.getId(), stream);
+    return stream;
+  }
+
+  /** Evicts the settled streams that nothing has used since the previous call. */
+  void evictIdle() {
+    evicted.values().removeIf(reference -> reference.refersTo(null));
+    resident.values().removeIf(this::tryEvict);
+  }
+
+  private boolean tryEvict(StreamState stream) {
+    if (stream.used || !stream.isSettled()) {
+      stream.used = false;
+      return false;
+    }
+    long id = stream.getId();
+    StreamState.Snapshot snapshot =
+        (stream.getKnown() == 0 ? new StreamState(id) : stream).createSnapshot();
+    byte[] state = StreamState.Snapshot.CODEC.encode(snapshot);
+    if (stream.getKnown() > 0 && !Arrays.equals(state, archive.readArchivedStream(id))) {
+      archive.archiveStream(id, state);
+    }
+    // The state now equals one that is read again, so garbage collection has no visible effect.
+    stream.restore(snapshot);
+    evicted.put(id, new WeakReference<>(stream));
+    return true;
+  }
+
+  private @Nullable StreamState readArchived(long id) {
+    byte[] state = archive.readArchivedStream(id);
+    return state.length == 0 ? null : new StreamState(StreamState.Snapshot.CODEC.decode(state));
+  }
+}
