@@ -76,7 +76,13 @@ public final class CompareCommand implements Callable<Integer> {
   Duration warmup = Duration.ofSeconds(3);
 
   @Option(
-      names = "--trials",
+names = "--initial-warmup",
+paramLabel = "DURATION",
+description = "With --log-budget, unmeasured load of 200,000 msg/s before each system's first trial, which compiles its code and fills its logs. Default: 0s.")
+Duration initialWarmup = Duration.ZERO;
+
+@Option(
+names = "--trials",
       paramLabel = "N",
       description = "Most trials of the rate search; 0 skips it. Default: ${DEFAULT-VALUE}.")
   int maxTrialCount = 8;
@@ -120,7 +126,10 @@ public final class CompareCommand implements Callable<Integer> {
     if (Collections.min(serverCounts) < 2) {
       throw new CommandException("--servers " + serverCounts + " must each be at least 2");
     }
-    long seed = workloadOptions.chooseSeed();
+    if (logBudget == null && !initialWarmup.isZero()) {
+throw new CommandException("--initial-warmup requires --log-budget");
+}
+long seed = workloadOptions.chooseSeed();
     List<LoadPlan> plans = serverCounts.stream().map(count -> createPlan(count, seed)).toList();
     Workload workload = workloadOptions.createWorkload();
     double compressionRatio = PayloadWriter.measureCompressionRatio(workload, seed);
@@ -146,7 +155,7 @@ public final class CompareCommand implements Callable<Integer> {
           seed);
       Measurement.Limits limits =
           new Measurement.Limits(
-              maxTrialCount, latencyRate, logBudget == null ? byteLimit : Long.MAX_VALUE);
+              WorkloadOptions.convertToSeconds("--initial-warmup", initialWarmup), maxTrialCount, latencyRate, logBudget == null ? byteLimit : Long.MAX_VALUE);
       for (LoadPlan plan : plans) {
         for (SystemKind system : systems) {
           Path systemDirectory = Files.createDirectory(directory.resolve(system.getLabel()));

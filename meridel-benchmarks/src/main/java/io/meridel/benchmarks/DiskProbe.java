@@ -21,9 +21,13 @@ import java.util.concurrent.Executors;
 import java.util.concurrent.Future;
 import java.util.stream.IntStream;
 
-/** Measures the synced write bandwidth of a file system: concurrent 1 MiB appends, each synced. */
+/**
+ * Measures the synced write bandwidth of a file system: concurrent 4 MiB writes, each synced. They
+ * overwrite existing files, as a log in its steady state does, which is faster than appending.
+ */
 final class DiskProbe {
-  private static final int WRITE_BYTES = 1 << 20;
+  private static final int WRITE_BYTES = 4 << 20;
+  private static final long MAX_FILE_BYTES = 256 << 20;
   private static final int ALIGNMENT_BYTES = 4096;
   private static final int WRITER_COUNT = 12;
   private static final Duration DURATION = Duration.ofSeconds(2);
@@ -42,33 +46,39 @@ final class DiskProbe {
   private static double measureWriters(Path directory, boolean isDirect, long maxBytes)
       throws IOException, InterruptedException, ExecutionException {
     Path probeDirectory = Files.createDirectory(directory.resolve("disk-probe"));
-    long startNanos = System.nanoTime();
-    List<Callable<Long>> writers =
-        IntStream.range(0, WRITER_COUNT)
-            .<Callable<Long>>mapToObj(
-                index ->
-                    () ->
-                        writeFile(
-                            probeDirectory.resolve("writer" + index),
-                            isDirect,
-                            startNanos,
-                            maxBytes / WRITER_COUNT))
-            .toList();
-    try (ExecutorService threads = Executors.newFixedThreadPool(WRITER_COUNT)) {
-      long bytes = 0;
-      for (Future<Long> writer : threads.invokeAll(writers)) {
-        bytes += writer.get();
-      }
-      return bytes * 1e9 / (System.nanoTime() - startNanos);
-    } finally {
-      Cleanup.deleteDirectory(probeDirectory);
-    }
-  }
+    long fileBytes = Math.min(MAX_FILE_BYTES, maxBytes / WRITER_COUNT);
+try {
+  writeFiles(probeDirectory, isDirect, fileBytes, Duration.ZERO);
+  long startNanos = System.nanoTime();
+  long bytes = writeFiles(probeDirectory, isDirect, fileBytes, DURATION);
+  return bytes * 1e9 / (System.nanoTime() - startNanos);
+} finally {
+  Cleanup.deleteDirectory(probeDirectory);
+}
+}
 
-  private static long writeFile(Path file, boolean isDirect, long startNanos, long maxBytes)
+private static long writeFiles(Path directory, boolean isDirect, long fileBytes, Duration minDuration)
+    throws InterruptedException, ExecutionException {
+  long endNanos = System.nanoTime() + minDuration.toNanos();
+  List<Callable<Long>> writers =
+      IntStream.range(0, WRITER_COUNT)
+          .mapToObj(index -> directory.resolve("writer" + index))
+          .<Callable<Long>>map(file -> () -> writeFile(file, isDirect, fileBytes, endNanos))
+          .toList();
+  try (ExecutorService threads = Executors.newFixedThreadPool(WRITER_COUNT)) {
+    long bytes = 0;
+    for (Future<Long> writer : threads.invokeAll(writers)) {
+      bytes += writer.get();
+    }
+    return bytes;
+  }
+}
+
+/** Writes {@code fileBytes} once, and then again from offset 0 until {@code endNanos}. */
+private static long writeFile(Path file, boolean isDirect, long fileBytes, long endNanos)
       throws IOException {
     Set<OpenOption> options =
-        new HashSet<>(List.of(StandardOpenOption.CREATE_NEW, StandardOpenOption.WRITE));
+        new HashSet<>(List.of(StandardOpenOption.CREATE, StandardOpenOption.WRITE));
     if (isDirect) {
       options.add(DirectAppender.loadDirectOption());
     }
@@ -78,7 +88,10 @@ final class DiskProbe {
       new SplittableRandom().nextBytes(content);
       ByteBuffer buffer = arena.allocate(WRITE_BYTES, ALIGNMENT_BYTES).asByteBuffer().put(content);
       long bytes = 0;
-      while (bytes < maxBytes && System.nanoTime() - startNanos < DURATION.toNanos()) {
+      while (bytes < fileBytes || System.nanoTime() - endNanos < 0) {
+if (channel.position() >= fileBytes) {
+channel.position(0);
+}
         bytes += channel.write(buffer.clear());
         channel.force(false);
       }
