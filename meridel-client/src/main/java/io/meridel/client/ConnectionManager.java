@@ -159,7 +159,7 @@ final class ConnectionManager {
       attempt = new Connection();
       setConnection(attempt, false);
       writer = establish(attempt, address);
-      readFrames(attempt);
+      readFrames(attempt, address);
     } catch (IOException | RuntimeException | OutOfMemoryError e) {
       String message = Objects.requireNonNullElse(e.getMessage(), e.toString());
       String reason = attempt == null ? message : attempt.close(message);
@@ -187,16 +187,13 @@ final class ConnectionManager {
     }
   }
 
-  private Thread establish(Connection attempt, InetSocketAddress address) throws IOException {
-    ServerFrame.Welcome previous = welcome;
-    ClientFrame.Hello hello =
-        new ClientFrame.Hello(
-            ClientProtocol.VERSION,
-            previous == null ? Ids.NONE : previous.clusterId(),
-            producer,
-            options.user,
-            options.password);
-    ServerFrame.Welcome greeting = attempt.open(address, options.sslEngineFactory, hello);
+  private ClientFrame.Hello createHello() {
+ServerFrame.Welcome previous = welcome;
+return new ClientFrame.Hello(ClientProtocol.VERSION, previous == null ? Ids.NONE : previous.clusterId(), producer, options.user, options.password);
+}
+
+private Thread establish(Connection attempt, InetSocketAddress address) throws IOException {
+ServerFrame.Welcome greeting = attempt.open(address, options.sslEngineFactory, createHello());
     welcome = greeting;
     setConnection(attempt, true);
     Thread writer =
@@ -210,11 +207,15 @@ final class ConnectionManager {
   }
 
   /** Returns only by an exception. */
-  private void readFrames(Connection source) throws IOException {
+  private void readFrames(Connection source, InetSocketAddress address) throws IOException, InterruptedException {
     while (true) {
       ByteBuffer buffer = source.readFrame(ClientProtocol.MAX_SERVER_FRAME_BYTES);
       ServerFrame frame = Connection.decodeFrame(buffer);
-      if (frame.getAttachment() == null) {
+      if (frame instanceof ServerFrame.Striped striped) {
+buffer = source.getStripe(striped.index()).takeFrame();
+frame = Connection.decodeFrame(buffer);
+}
+if (frame.getAttachment() == null) {
         BufferPool.recycle(buffer);
       }
       if (frame instanceof ServerFrame.Stored stored) {
@@ -222,8 +223,11 @@ final class ConnectionManager {
       } else if (frame instanceof ServerFrame.Refused refused) {
         pipeline.onRefused(refused);
       } else if (frame instanceof ServerFrame.Reply reply) {
-        exchanges.onReply(reply, buffer);
-      }
+        exchanges.onReply(reply, buffer); } else if (frame instanceof ServerFrame.StripeOffer offer) {
+Stripe stripe = source.createStripe(offer.index());
+Runnable reader = () -> stripe.runReader(address, options.sslEngineFactory, createHello(), offer.key());
+options.threadFactory.newThread(reader).start();
+}
     }
   }
 

@@ -1,5 +1,6 @@
 package io.meridel.server.peer;
 
+import io.meridel.server.net.OutboundFrames;
 import io.meridel.server.net.FrameDecoder;
 import io.meridel.server.net.NettyBuffer;
 import io.meridel.server.security.Tls;

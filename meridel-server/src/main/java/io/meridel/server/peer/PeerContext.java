@@ -1,5 +1,6 @@
 package io.meridel.server.peer;
 
+import io.meridel.server.net.OutboundFrames;
 import io.meridel.server.loop.NodeLoop;
 import io.meridel.server.net.FrameEncoder;
 import io.meridel.server.net.ThrottledLog;

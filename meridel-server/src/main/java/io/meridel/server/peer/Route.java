@@ -1,5 +1,6 @@
 package io.meridel.server.peer;
 
+import io.meridel.server.net.OutboundFrames;
 import io.meridel.wire.ServerInfo;
 import io.meridel.wire.peer.Lane;
 import io.meridel.wire.peer.PeerFrame;

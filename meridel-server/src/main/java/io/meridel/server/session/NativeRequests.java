@@ -1,4 +1,5 @@
 package io.meridel.server.session;
+import java.util.stream.StreamSupport;
 
 import io.meridel.core.Subscription;
 import io.meridel.core.admin.AdminException;
@@ -37,6 +38,7 @@ final class NativeRequests {
   private final Executor executor;
   private final DurableRequests durables;
   private final GroupRequests groups;
+private final StripeWriter batchWriter;
   private final Map<Long, NativeSubscription> subscriptions = new HashMap<>();
 
   /** The action that ends each request or membership. */
@@ -55,6 +57,7 @@ final class NativeRequests {
     this.groups = new GroupRequests(loop, user, permissions);
     this.client = client;
     this.output = output;
+this.batchWriter = new StripeWriter(output::send, client.getChannel().alloc(), services.stripeBytes, this::offerStripes);
     this.permissions = permissions;
     this.executor = task -> Tasks.post(client.getChannel().eventLoop(), task);
   }
@@ -73,7 +76,12 @@ final class NativeRequests {
           subscription.reportLag(millis);
         }
       }
-      case ClientFrame.Cancel(long id) -> end(id);
+      case ClientFrame.JoinStripe(String key) -> {
+services.stripeOffers.acceptOffer(key, client.getChannel());
+// The main connection's idle timeout applies to its stripes.
+client.setIdleTimeout(0, () -> {});
+}
+case ClientFrame.Cancel(long id) -> end(id);
       case ClientFrame.Subscribe request -> begin(request.id(), () -> subscribe(request));
       case ClientFrame.JoinGroup request -> begin(request.id(), () -> joinGroup(request));
       case ClientFrame.AwaitStable(long id, Frontier token) ->
@@ -190,8 +198,15 @@ final class NativeRequests {
     subscriptions.put(
         request.id(),
         new NativeSubscription(
-            services, client, output, request, filters, start, cause -> fail(request.id(), cause)));
-  }
+            services, client, output, batchWriter, request, filters, start, cause -> fail(request.id(), cause))); }
+
+private void offerStripes(StripeWriter writer) {
+// With one I/O thread, stripes would add work and no parallelism.
+boolean hasSeveralThreads = StreamSupport.stream(client.getChannel().eventLoop().parent().spliterator(), false).count() > 1;
+if (hasSeveralThreads && !services.connections.isHalfUsed()) {
+for (int index = 0; index < ClientProtocol.STRIPE_COUNT; index++) {
+output.send(services.stripeOffers.createOffer(client.getChannel(), writer, index));
+}}}
 
   private void joinGroup(ClientFrame.JoinGroup request) {
     groups.checkRequest(request);

@@ -30,6 +30,7 @@ final class NativeSubscription implements Subscriber.Sink {
   private final long id;
   private final ClientChannel client;
   private final NativeOutput output;
+private final StripeWriter batchWriter;
   private final Consumer<SessionException> failureHandler;
   private final Subscriber subscriber;
   private long creditBytes;
@@ -37,14 +38,14 @@ final class NativeSubscription implements Subscriber.Sink {
   NativeSubscription(
       SessionServices services,
       ClientChannel client,
-      NativeOutput output,
+      NativeOutput output, StripeWriter batchWriter,
       ClientFrame.Subscribe request,
       List<SubjectFilter> filters,
       Subscription.Start start,
       Consumer<SessionException> failureHandler) {
     this.id = request.id();
     this.client = client;
-    this.output = output;
+    this.output = output; this.batchWriter = batchWriter;
     this.failureHandler = failureHandler;
     this.creditBytes = Math.min(request.creditBytes(), MAX_CREDIT_BYTES);
     boolean wholeBatches = filters.stream().anyMatch(SubjectFilter::matchesEverything);
@@ -84,17 +85,7 @@ final class NativeSubscription implements Subscriber.Sink {
   public void accept(Delivery delivery) {
     switch (delivery) {
       case Delivery.Opened(Frontier cursor) -> output.send(new ServerFrame.Subscribed(id, cursor));
-      case Delivery.WholeBatch(Subscription.Messages range, Batch batch) ->
-          sendEvent(
-              new ServerFrame.BatchDelivery(
-                  id,
-                  range.stream(),
-                  range.firstSequence(),
-                  range.count(),
-                  range.cursorBefore(),
-                  range.viewId(),
-                  range.nextViewId(),
-                  batch.bytes()));
+      case Delivery.WholeBatch(Subscription.Messages range, Batch batch) -> sendBatch(range, batch);
       case Delivery.Selection selection -> sendSelection(selection);
       case Delivery.View(Subscription.ViewChange view) ->
           sendEvent(
@@ -112,7 +103,14 @@ final class NativeSubscription implements Subscriber.Sink {
     }
   }
 
-  private void sendSelection(Delivery.Selection selection) {
+  private void sendBatch(Subscription.Messages range, Batch batch) {
+ServerFrame.BatchDelivery delivery = new ServerFrame.BatchDelivery(
+id, range.stream(), range.firstSequence(), range.count(), range.cursorBefore(), range.viewId(), range.nextViewId(), batch.bytes());
+creditBytes -= delivery.computeCostBytes();
+batchWriter.send(delivery, System.nanoTime());
+}
+
+private void sendSelection(Delivery.Selection selection) {
     MessageBlockBuilder builder = BUILDER.get();
     builder.clear();
     List<ServerFrame.SelectedMessage> names = new ArrayList<>(selection.messages().size());

@@ -14,7 +14,9 @@ public final class SessionServices implements AutoCloseable {
   final Quota requests;
   final Quota publishBytes;
   final Quota deliveryBytes;
-  final SubscriptionHub hub;
+  final Quota stripeBytes;
+final StripeOffers stripeOffers = new StripeOffers();
+final SubscriptionHub hub;
   final PendingQueries queries;
   final Supplier<CompletableFuture<String>> statusSource;
 
@@ -55,7 +57,8 @@ public final class SessionServices implements AutoCloseable {
             scale * SessionConfig.REQUESTS_PER_ALLOWED_CONNECTION);
     publishBytes = new Quota("published bytes without an outcome", config.bufferBytes());
     deliveryBytes = new Quota("bytes queued for subscribers", config.bufferBytes());
-    hub = new SubscriptionHub(loop);
+    stripeBytes = new Quota("bytes queued on stripes", config.bufferBytes() / 4);
+hub = new SubscriptionHub(loop);
     queries = new PendingQueries(loop);
     loop.addListener(hub);
     loop.addCycleHook(hub::pollReaders);

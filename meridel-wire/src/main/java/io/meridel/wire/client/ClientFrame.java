@@ -151,7 +151,14 @@ public sealed interface ClientFrame {
   @Tag(14)
   record Admin(long id, String requestJson) implements ClientFrame {}
 
-  /** Where a subscription starts. The ordinal is the wire value. */
+  /**
+ * Accepts a {@link ServerFrame.StripeOffer}, as the only frame after the handshake of a new
+ * connection. From then on the server closes both connections when either ends.
+ */
+@Tag(30)
+record JoinStripe(String key) implements ClientFrame {}
+
+/** Where a subscription starts. The ordinal is the wire value. */
   enum StartPosition {
     EARLIEST,
     LATEST,

@@ -1,6 +1,5 @@
-package io.meridel.server.peer;
+package io.meridel.server.net;
 
-import io.meridel.server.net.FrameEncoder;
 import io.meridel.wire.Codec;
 import io.netty.buffer.ByteBuf;
 import io.netty.channel.Channel;
@@ -9,34 +8,34 @@ import java.util.ArrayList;
 import java.util.List;
 
 /** Encoded frames on their way to one connection. It owns their buffers. */
-final class OutboundFrames {
+public final class OutboundFrames {
   private final List<ByteBuf> buffers = new ArrayList<>();
   private long byteCount;
   private int frameCount;
 
-  <T> void add(FrameEncoder encoder, Codec<T> codec, T frame) {
+  public <T> void add(FrameEncoder encoder, Codec<T> codec, T frame) {
     byteCount += encoder.encode(codec, frame, buffers::add);
     frameCount++;
   }
 
-  long getByteCount() {
+  public long getByteCount() {
     return byteCount;
   }
 
-  int getFrameCount() {
+  public int getFrameCount() {
     return frameCount;
   }
 
   /** Hands the buffers to {@code channel}, on its thread, with one flush. */
   @SuppressWarnings("FutureReturnValueIgnored") // A failed write also fails the last one.
-  ChannelFuture writeTo(Channel channel) {
+  public ChannelFuture writeTo(Channel channel) {
     for (int index = 0; index < buffers.size() - 1; index++) {
       channel.write(buffers.get(index));
     }
     return channel.writeAndFlush(buffers.getLast());
   }
 
-  void release() {
+  public void release() {
     buffers.forEach(ByteBuf::release);
   }
 }

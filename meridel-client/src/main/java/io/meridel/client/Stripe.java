@@ -1,0 +1,59 @@
+package io.meridel.client;
+
+import io.meridel.wire.client.ClientFrame;
+import io.meridel.wire.client.ClientProtocol;
+import java.io.IOException;
+import java.net.InetSocketAddress;
+import java.nio.ByteBuffer;
+import java.util.Objects;
+import java.util.Optional;
+import java.util.concurrent.BlockingQueue;
+import java.util.concurrent.LinkedBlockingQueue;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * An additional connection on which the server sends some of the main connection's deliveries. Its
+ * own thread receives and decrypts them. The subscriptions' credit bounds its queue.
+ */
+final class Stripe {
+  private final Connection connection;
+
+  /** An empty element follows the last frame. */
+  private final BlockingQueue<Optional<ByteBuffer>> frames = new LinkedBlockingQueue<>();
+
+  Stripe(Connection connection) {
+    this.connection = connection;
+  }
+
+  /**
+   * Joins with {@code key} and queues frames until the connection ends. A failure matters only if
+   * the server then refers to this stripe, so one that cannot connect is harmless.
+   */
+  void runReader(
+      InetSocketAddress address,
+      @Nullable SslEngineFactory sslEngineFactory,
+      ClientFrame.Hello hello,
+      String key) {
+    try {
+      connection.open(address, sslEngineFactory, hello);
+      connection.writeFrame(new ClientFrame.JoinStripe(key));
+      while (true) {
+        frames.add(Optional.of(connection.readFrame(ClientProtocol.MAX_SERVER_FRAME_BYTES)));
+      }
+    } catch (IOException | RuntimeException | OutOfMemoryError e) {
+      close(Objects.requireNonNullElse(e.getMessage(), e.toString()));
+    } finally {
+      connection.recycleReadBuffer();
+    }
+  }
+
+  /** Waits for the next frame's bytes. */
+  ByteBuffer takeFrame() throws IOException, InterruptedException {
+    return frames.take().orElseThrow(() -> new IOException(connection.close("a stripe ended")));
+  }
+
+  void close(String reason) {
+    connection.close(reason);
+    frames.add(Optional.empty());
+  }
+}
