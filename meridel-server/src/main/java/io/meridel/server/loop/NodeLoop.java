@@ -1,4 +1,8 @@
 package io.meridel.server.loop;
+import java.util.concurrent.TimeUnit;
+import io.netty.channel.epoll.EpollIoHandler;
+import io.netty.channel.EventLoop;
+import io.netty.channel.ManualIoEventLoop;
 
 import io.meridel.core.Node;
 import io.meridel.core.NodeListener;
@@ -20,7 +24,8 @@ import org.slf4j.LoggerFactory;
 
 /**
  * The node's thread. Each cycle sets the time, runs queued tasks, runs the node's own cycle and
- * then the cycle hooks. The thread parks until the next task or deadline.
+ * then the cycle hooks. Until the next task or deadline, the thread serves the sockets of
+ * {@link #getSocketLoop}.
  *
  * <p>The queue has no bound of its own, because a completion must never be rejected. Each producer
  * bounds what it has queued by pausing its reads.
@@ -35,11 +40,12 @@ public final class NodeLoop implements Executor, AutoCloseable {
   private final Queue<Runnable> tasks = new MpscUnboundedAtomicArrayQueue<>(1024);
   private final List<NodeListener> listeners = new CopyOnWriteArrayList<>();
   private final List<Runnable> cycleHooks = new CopyOnWriteArrayList<>();
-  private final AtomicBoolean parked = new AtomicBoolean();
+  
   private final long originNanos = System.nanoTime();
   private final long nanosPerMicro;
   private final Consumer<Throwable> failureHandler;
   private final Thread thread;
+private final ManualIoEventLoop socketLoop;
   private final CompletableFuture<NodeFactory> factory = new CompletableFuture<>();
   private final CompletableFuture<Node> started = new CompletableFuture<>();
   private long nextCycleMicros;
@@ -66,6 +72,11 @@ public final class NodeLoop implements Executor, AutoCloseable {
     this.nanosPerMicro = 1000L * timeScale;
     this.failureHandler = failureHandler;
     this.thread = new FastThreadLocalThread(this::run, threadName);
+this.socketLoop = new ManualIoEventLoop(thread, EpollIoHandler.newFactory()) {
+@Override
+protected boolean canBlock() {
+return tasks.isEmpty();
+}};
   }
 
   /** Starts the thread and waits until the node exists. Tasks queued earlier run after that. */
@@ -84,13 +95,19 @@ public final class NodeLoop implements Executor, AutoCloseable {
     return Thread.currentThread().equals(thread);
   }
 
-  /** Queues {@code task}, also when called on the loop's thread. A cycle follows it. */
+  /**
+ * Returns an event loop that this thread runs between cycles. Its sockets are read once for each
+ * cycle, and their frames wake no other thread (journal/cycle-moderation.md).
+ */
+public EventLoop getSocketLoop() {
+return socketLoop;
+}
+
+/** Queues {@code task}, also when called on the loop's thread. A cycle follows it. */
   @Override
   public void execute(Runnable task) {
     tasks.add(task);
-    if (parked.get() && parked.getAndSet(false)) {
-      LockSupport.unpark(thread);
-    }
+    socketLoop.wakeup();
   }
 
   /** Runs {@code query} as a task. An exception that it throws only fails the result. */
@@ -160,13 +177,15 @@ public final class NodeLoop implements Executor, AutoCloseable {
       while (!closed) {
         long deadlineMicros = runCycle(node);
         moderateCycleRate();
-        parkUntil(deadlineMicros);
+        serveSocketsUntil(deadlineMicros);
       }
     } catch (Throwable error) {
       if (!started.completeExceptionally(error)) {
-        failureHandler.accept(error);
-      }
-    }
+        failureHandler.accept(error); } } finally {
+var _ = socketLoop.shutdownGracefully(0, 0, TimeUnit.SECONDS);
+while (!socketLoop.isTerminated()) {
+socketLoop.runNow();
+}}
   }
 
   @SuppressWarnings("NonAtomicVolatileUpdate") // Only the loop's thread writes cycleCount.
@@ -203,16 +222,15 @@ public final class NodeLoop implements Executor, AutoCloseable {
     nextCycleMicros = Math.min(nextCycleMicros, now + CYCLE_INTERVAL_MICROS);
   }
 
-  private void parkUntil(long deadlineMicros) {
-    // The flag is set before the queue is checked, so a concurrent execute sees one or the other.
-    parked.set(true);
-    long now = getMonotonicMicros();
-    if (deadlineMicros > now && !closed && tasks.isEmpty()) {
-      LockSupport.parkNanos(
-          nanosPerMicro * Math.min(deadlineMicros - now, MAX_PARK_NANOS / nanosPerMicro));
-    }
-    parked.set(false);
-  }
+  /** Polls the sockets at least once, and then until a task is queued or the deadline passes. */
+private void serveSocketsUntil(long deadlineMicros) {
+long endMicros = closed ? 0 : Math.min(deadlineMicros, getMonotonicMicros() + MAX_PARK_NANOS / nanosPerMicro);
+do {
+long now = getMonotonicMicros();
+// A negative wait polls, and 0 would wait without a limit.
+socketLoop.run(endMicros > now ? nanosPerMicro * (endMicros - now) : -1);
+} while (tasks.isEmpty() && getMonotonicMicros() < endMicros);
+}
 
   private final class FanOutListener implements NodeListener {
     @Override

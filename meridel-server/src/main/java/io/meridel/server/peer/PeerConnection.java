@@ -26,7 +26,8 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * One connection to a server. Its I/O thread checks the hello and decodes frames, and passes every
- * event to the node's thread in order.
+ * event to the node's thread in order. On some lanes the node's thread takes over as the I/O thread
+ * after the hello, so it never runs a TLS handshake or reads from an unauthenticated peer.
  */
 @SuppressWarnings("FutureReturnValueIgnored") // The result of a close arrives as onClosed.
 final class PeerConnection extends ChannelInboundHandlerAdapter {
@@ -40,13 +41,19 @@ final class PeerConnection extends ChannelInboundHandlerAdapter {
 
   private final PeerContext context;
   private final Listener listener;
-  private final EventLoop eventLoop;
+  
   private final FrameDecoder decoder = new FrameDecoder(PeerHello.MAX_BYTES);
   private final AtomicLong unwrittenBytes = new AtomicLong();
   private final AtomicLong unhandledBytes = new AtomicLong();
 
   /** Set on the node's thread when it has no more use for this connection or its events. */
   private volatile boolean abandoned;
+
+/** Set while the channel is between two event loops, when no thread may use it. */
+private volatile boolean moving;
+
+private volatile EventLoop eventLoop;
+private volatile boolean failed;
 
   // Written on the I/O thread, before the task that lets the node's thread read them.
   private @Nullable Channel channel;
@@ -56,7 +63,7 @@ final class PeerConnection extends ChannelInboundHandlerAdapter {
   // Used on the I/O thread only.
   private List<Received> received = new ArrayList<>();
   private long receivedBytes;
-  private boolean failed;
+  
 
   /** Receives a connection's events on the node's thread, until the connection is abandoned. */
   interface Listener {
@@ -103,24 +110,17 @@ final class PeerConnection extends ChannelInboundHandlerAdapter {
 
   /** Writes and flushes {@code frames} on the I/O thread. */
   void write(OutboundFrames frames) {
-    Channel target = Objects.requireNonNull(channel);
+    
     if (counters != null) {
       counters.sentBytes().add(frames.getByteCount());
       counters.sentFrames().add(frames.getFrameCount());
     }
     unwrittenBytes.addAndGet(frames.getByteCount());
-    eventLoop.execute(
-        () ->
-            frames
-                .writeTo(target)
-                .addListener(
-                    result -> {
-                      unwrittenBytes.addAndGet(-frames.getByteCount());
-                      if (!result.isSuccess()) {
-                        reset();
-                      }
-                    }));
-  }
+    if (eventLoop.inEventLoop()) {
+writeNow(frames);
+} else {
+eventLoop.execute(() -> writeNow(frames));
+}}
 
   /** Closes the connection. The listener gets no further event. */
   void abandon() {
@@ -201,11 +201,45 @@ final class PeerConnection extends ChannelInboundHandlerAdapter {
     remoteHello = hello;
     counters = context.traffic().getCounters(hello.sender().site(), hello.lane());
     decoder.setMaxFrameBytes(MAX_FRAME_BYTES);
-    runOnNodeThread(() -> listener.onHello(this, hello));
-  }
+    if (context.nodeThreadLanes().contains(hello.lane())) {
+moving = true;
+handlerContext.channel().deregister().addListener(_ -> moveToNodeThread(handlerContext.channel()));
+} else {
+reportHello();
+}}
+
+private void moveToNodeThread(Channel deregistered) {
+if (deregistered.isActive()) {
+eventLoop = context.loop().getSocketLoop();
+eventLoop.register(deregistered).addListener(
+result -> {
+reportHello();
+if (!result.isSuccess()) {
+reportClosed();
+}});
+} else {
+reportHello();
+}}
+
+/** Reports the hello, and then the events that waited for the channel to move. */
+private void reportHello() {
+moving = false;
+runOnNodeThread(() -> listener.onHello(this, getRemoteHello()));
+dispatchReceived();
+if (failed) {
+reset();
+}}
+
+private void writeNow(OutboundFrames frames) {
+frames.writeTo(Objects.requireNonNull(channel)).addListener(
+result -> {
+unwrittenBytes.addAndGet(-frames.getByteCount());
+if (!result.isSuccess()) {
+reset(); } });
+}
 
   private void dispatchReceived() {
-    if (received.isEmpty()) {
+    if (received.isEmpty() || moving) {
       return;
     }
     List<Received> frames = received;
@@ -245,7 +279,7 @@ final class PeerConnection extends ChannelInboundHandlerAdapter {
   /** Closes below TLS and without lingering, so stale bytes never reach a link after it heals. */
   private void reset() {
     failed = true;
-    if (channel != null && channel.isOpen()) {
+    if (!moving && channel != null && channel.isOpen()) {
       channel.config().setOption(ChannelOption.SO_LINGER, 0);
       ChannelHandlerContext tlsContext = channel.pipeline().context(SslHandler.class);
       if (tlsContext == null) {

@@ -1,4 +1,6 @@
 package io.meridel.server.peer;
+import io.meridel.wire.peer.Lane;
+import java.util.Set;
 
 import io.meridel.server.net.OutboundFrames;
 import io.meridel.server.loop.NodeLoop;
@@ -9,12 +11,13 @@ import io.meridel.wire.ServerInfo;
 /**
  * What all parts of one server's transport share.
  *
+ * @param nodeThreadLanes the lanes whose sockets the node's thread serves after their handshake
  * @param encoder for the node's thread only
  */
 record PeerContext(
     ServerInfo self,
     long clusterId,
-    NodeLoop loop,
+    NodeLoop loop, Set<Lane> nodeThreadLanes,
     FrameEncoder encoder,
     TrafficCounters traffic,
     ThrottledLog warnings) {
