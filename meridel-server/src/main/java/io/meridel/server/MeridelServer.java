@@ -47,6 +47,9 @@ public final class MeridelServer implements AutoCloseable {
   private final @Nullable Tls tls;
   private final NodeLoop loop;
   private final IoThreads io;
+
+/** Separate, so that a busy stream and a busy client never compete for one thread. */
+private final IoThreads peerIo;
   private final List<Channel> listeners = new ArrayList<>();
 
   /** Closed newest first, after the node's thread and the I/O threads that use them. */
@@ -63,6 +66,7 @@ public final class MeridelServer implements AutoCloseable {
             : new Tls(new SecurityDirectory(securityDirectory), config.server().id());
     loop = new NodeLoop("node", config.settings().timeScale(), failureHandler);
     io = new IoThreads(config.settings().cores());
+peerIo = io.createSibling("peer-io");
   }
 
   /**
@@ -91,7 +95,7 @@ public final class MeridelServer implements AutoCloseable {
     listeners.clear();
     // The node's thread posts to the I/O threads, which reject tasks once they are closed.
     loop.close();
-    io.close();
+    io.close(); peerIo.close();
     while (!resourceClosers.isEmpty()) {
       resourceClosers.pop().run();
     }
@@ -106,7 +110,7 @@ public final class MeridelServer implements AutoCloseable {
     PooledBatchEncoder encoder = new PooledBatchEncoder(config.settings(), loop, io.getAllocator());
     resourceClosers.push(encoder::close);
 
-    PeerTransport transport = new PeerTransport(config, loop, io, tls);
+    PeerTransport transport = new PeerTransport(config, loop, peerIo, tls);
     StatusCollector status =
         new StatusCollector(
             config,
@@ -142,7 +146,7 @@ public final class MeridelServer implements AutoCloseable {
                 listener,
                 nowMicros));
 
-    listen(addresses.peer(), transport::initializeChannel);
+    listen(peerIo, addresses.peer(), transport::initializeChannel);
     listenForClients(
         addresses.client(), channel -> NativeConnection.initializeChannel(channel, services));
     listenForClients(addresses.mqtt(), new MqttServer(services)::initializeChannel);
@@ -178,8 +182,7 @@ public final class MeridelServer implements AutoCloseable {
   private void listenForClients(@Nullable Address address, Consumer<Channel> initializer)
       throws IOException {
     if (address != null) {
-      listen(
-          address,
+      listen(io, address,
           channel -> {
             if (tls != null) {
               channel.pipeline().addLast(tls.createClientAcceptorHandler(channel.alloc()));
@@ -189,7 +192,7 @@ public final class MeridelServer implements AutoCloseable {
     }
   }
 
-  private void listen(Address address, Consumer<Channel> initializer) throws IOException {
-    listeners.add(io.listen(config.server().getBindAddress(address).resolve(), initializer));
+  private void listen(IoThreads threads, Address address, Consumer<Channel> initializer) throws IOException {
+    listeners.add(threads.listen(config.server().getBindAddress(address).resolve(), initializer));
   }
 }

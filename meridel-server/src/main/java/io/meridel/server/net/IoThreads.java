@@ -19,7 +19,7 @@ import java.net.InetSocketAddress;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Consumer;
 
-/** A server's epoll threads and buffer pool, which all its listeners and connections share. */
+/** A group of epoll threads, which start on first use, and a buffer pool. */
 public final class IoThreads implements AutoCloseable {
   private static final int PAGE_BYTES = 8192;
   private static final int ACCEPT_BACKLOG = 4096;
@@ -27,16 +27,22 @@ public final class IoThreads implements AutoCloseable {
   private final EventLoopGroup group;
   private final PooledByteBufAllocator allocator;
 
-  public IoThreads(int cores) {
-    int threadCount = Math.max(1, cores * 3 / 4);
-    group =
-        new MultiThreadIoEventLoopGroup(
-            threadCount, new DefaultThreadFactory("io"), EpollIoHandler.newFactory());
-    // Chunks are 4 MiB on a small server, for its idle footprint, and otherwise 16 MiB.
-    int maxOrder = cores <= 2 ? 9 : 11;
-    allocator =
-        new PooledByteBufAllocator(true, 0, threadCount, PAGE_BYTES, maxOrder, 256, 64, false);
-  }
+  private final int cores;
+
+public IoThreads(int cores) {
+this("io", cores, createAllocator(cores));
+}
+
+private IoThreads(String name, int cores, PooledByteBufAllocator allocator) {
+this.cores = cores;
+this.allocator = allocator;
+group = new MultiThreadIoEventLoopGroup(cores <= 2 ? 1 : cores, new DefaultThreadFactory(name), EpollIoHandler.newFactory());
+}
+
+/** Creates another group of as many threads, with the same buffer pool. */
+public IoThreads createSibling(String name) {
+return new IoThreads(name, cores, allocator);
+}
 
   public EventLoopGroup getGroup() {
     return group;
@@ -91,7 +97,14 @@ public final class IoThreads implements AutoCloseable {
     group.shutdownGracefully(0, 2, TimeUnit.SECONDS).awaitUninterruptibly();
   }
 
-  private static ChannelInitializer<Channel> createInitializer(Consumer<Channel> initializer) {
+  private static PooledByteBufAllocator createAllocator(int cores) {
+// Chunks are 4 MiB on a small server, for its idle footprint, and otherwise 16 MiB.
+int maxOrder = cores <= 2 ? 9 : 11;
+int arenaCount = Math.max(1, cores * 3 / 4);
+return new PooledByteBufAllocator(true, 0, arenaCount, PAGE_BYTES, maxOrder, 256, 64, false);
+}
+
+private static ChannelInitializer<Channel> createInitializer(Consumer<Channel> initializer) {
     return new ChannelInitializer<>() {
       @Override
       protected void initChannel(Channel channel) {
