@@ -76,13 +76,14 @@ public final class CompareCommand implements Callable<Integer> {
   Duration warmup = Duration.ofSeconds(3);
 
   @Option(
-names = "--initial-warmup",
-paramLabel = "DURATION",
-description = "With --log-budget, unmeasured load of 200,000 msg/s before each system's first trial, which compiles its code and fills its logs. Default: 0s.")
-Duration initialWarmup = Duration.ZERO;
+      names = "--initial-warmup",
+      paramLabel = "DURATION",
+      description =
+          "With --log-budget, unmeasured load of 200,000 msg/s before each system's first trial, which compiles its code and fills its logs. Default: 0s.")
+  Duration initialWarmup = Duration.ZERO;
 
-@Option(
-names = "--trials",
+  @Option(
+      names = "--trials",
       paramLabel = "N",
       description = "Most trials of the rate search; 0 skips it. Default: ${DEFAULT-VALUE}.")
   int maxTrialCount = 8;
@@ -127,9 +128,9 @@ names = "--trials",
       throw new CommandException("--servers " + serverCounts + " must each be at least 2");
     }
     if (logBudget == null && !initialWarmup.isZero()) {
-throw new CommandException("--initial-warmup requires --log-budget");
-}
-long seed = workloadOptions.chooseSeed();
+      throw new CommandException("--initial-warmup requires --log-budget");
+    }
+    long seed = workloadOptions.chooseSeed();
     List<LoadPlan> plans = serverCounts.stream().map(count -> createPlan(count, seed)).toList();
     Workload workload = workloadOptions.createWorkload();
     double compressionRatio = PayloadWriter.measureCompressionRatio(workload, seed);
@@ -155,7 +156,10 @@ long seed = workloadOptions.chooseSeed();
           seed);
       Measurement.Limits limits =
           new Measurement.Limits(
-              WorkloadOptions.convertToSeconds("--initial-warmup", initialWarmup), maxTrialCount, latencyRate, logBudget == null ? byteLimit : Long.MAX_VALUE);
+              WorkloadOptions.convertToSeconds("--initial-warmup", initialWarmup),
+              maxTrialCount,
+              latencyRate,
+              logBudget == null ? byteLimit : Long.MAX_VALUE);
       for (LoadPlan plan : plans) {
         for (SystemKind system : systems) {
           Path systemDirectory = Files.createDirectory(directory.resolve(system.getLabel()));

@@ -47,35 +47,36 @@ final class DiskProbe {
       throws IOException, InterruptedException, ExecutionException {
     Path probeDirectory = Files.createDirectory(directory.resolve("disk-probe"));
     long fileBytes = Math.min(MAX_FILE_BYTES, maxBytes / WRITER_COUNT);
-try {
-  writeFiles(probeDirectory, isDirect, fileBytes, Duration.ZERO);
-  long startNanos = System.nanoTime();
-  long bytes = writeFiles(probeDirectory, isDirect, fileBytes, DURATION);
-  return bytes * 1e9 / (System.nanoTime() - startNanos);
-} finally {
-  Cleanup.deleteDirectory(probeDirectory);
-}
-}
-
-private static long writeFiles(Path directory, boolean isDirect, long fileBytes, Duration minDuration)
-    throws InterruptedException, ExecutionException {
-  long endNanos = System.nanoTime() + minDuration.toNanos();
-  List<Callable<Long>> writers =
-      IntStream.range(0, WRITER_COUNT)
-          .mapToObj(index -> directory.resolve("writer" + index))
-          .<Callable<Long>>map(file -> () -> writeFile(file, isDirect, fileBytes, endNanos))
-          .toList();
-  try (ExecutorService threads = Executors.newFixedThreadPool(WRITER_COUNT)) {
-    long bytes = 0;
-    for (Future<Long> writer : threads.invokeAll(writers)) {
-      bytes += writer.get();
+    try {
+      writeFiles(probeDirectory, isDirect, fileBytes, Duration.ZERO);
+      long startNanos = System.nanoTime();
+      long bytes = writeFiles(probeDirectory, isDirect, fileBytes, DURATION);
+      return bytes * 1e9 / (System.nanoTime() - startNanos);
+    } finally {
+      Cleanup.deleteDirectory(probeDirectory);
     }
-    return bytes;
   }
-}
 
-/** Writes {@code fileBytes} once, and then again from offset 0 until {@code endNanos}. */
-private static long writeFile(Path file, boolean isDirect, long fileBytes, long endNanos)
+  private static long writeFiles(
+      Path directory, boolean isDirect, long fileBytes, Duration minDuration)
+      throws InterruptedException, ExecutionException {
+    long endNanos = System.nanoTime() + minDuration.toNanos();
+    List<Callable<Long>> writers =
+        IntStream.range(0, WRITER_COUNT)
+            .mapToObj(index -> directory.resolve("writer" + index))
+            .<Callable<Long>>map(file -> () -> writeFile(file, isDirect, fileBytes, endNanos))
+            .toList();
+    try (ExecutorService threads = Executors.newFixedThreadPool(WRITER_COUNT)) {
+      long bytes = 0;
+      for (Future<Long> writer : threads.invokeAll(writers)) {
+        bytes += writer.get();
+      }
+      return bytes;
+    }
+  }
+
+  /** Writes {@code fileBytes} once, and then again from offset 0 until {@code endNanos}. */
+  private static long writeFile(Path file, boolean isDirect, long fileBytes, long endNanos)
       throws IOException {
     Set<OpenOption> options =
         new HashSet<>(List.of(StandardOpenOption.CREATE, StandardOpenOption.WRITE));
@@ -89,9 +90,9 @@ private static long writeFile(Path file, boolean isDirect, long fileBytes, long 
       ByteBuffer buffer = arena.allocate(WRITE_BYTES, ALIGNMENT_BYTES).asByteBuffer().put(content);
       long bytes = 0;
       while (bytes < fileBytes || System.nanoTime() - endNanos < 0) {
-if (channel.position() >= fileBytes) {
-channel.position(0);
-}
+        if (channel.position() >= fileBytes) {
+          channel.position(0);
+        }
         bytes += channel.write(buffer.clear());
         channel.force(false);
       }

@@ -11,7 +11,7 @@ import java.util.Set;
 /** The trials of one system at one size: the rate search, and then the latency trial. */
 final class Measurement {
   private static final int MIN_DURATION_SECONDS = 2;
-private static final double INITIAL_WARMUP_RATE = 200_000;
+  private static final double INITIAL_WARMUP_RATE = 200_000;
 
   /** At the lower rate of the latency trial, a new JVM takes longer to compile its hot code. */
   private static final int LATENCY_WARMUP_FACTOR = 5;
@@ -47,11 +47,12 @@ private static final double INITIAL_WARMUP_RATE = 200_000;
     long violationCount = 0;
     double sustainedRate = 0;
     if (limits.initialWarmupSeconds > 0) {
-Report warmup = runTrial(plan.toTrial(~plan.seed(), INITIAL_WARMUP_RATE, 0, limits.initialWarmupSeconds));
-printProgress("warm-up: " + warmup.formatSummary());
-violationCount += warmup.violationCount();
-}
-if (limits.maxTrialCount > 0) {
+      Report warmup =
+          runTrial(plan.toTrial(~plan.seed(), INITIAL_WARMUP_RATE, 0, limits.initialWarmupSeconds));
+      printProgress("warm-up: " + warmup.formatSummary());
+      violationCount += warmup.violationCount();
+    }
+    if (limits.maxTrialCount > 0) {
       search =
           new RateSearch(this::runTrial, this::printProgress)
               .findSustainedRate(plan, limits.maxTrialCount);

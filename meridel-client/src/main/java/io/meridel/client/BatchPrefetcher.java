@@ -22,7 +22,8 @@ import java.util.concurrent.atomic.AtomicBoolean;
  * once and then {@link #removeNext} for each batch, in the same order.
  */
 final class BatchPrefetcher {
-  private static final int MAX_PREFETCH_COUNT = Math.min(12, Runtime.getRuntime().availableProcessors());
+  private static final int MAX_PREFETCH_COUNT =
+      Math.min(12, Runtime.getRuntime().availableProcessors());
 
   /** A smaller batch takes less time to decompress than to pass to another thread. */
   private static final int MIN_PREFETCH_BYTES = 32 << 10;

@@ -1,6 +1,4 @@
 package io.meridel.client;
-import java.util.concurrent.ConcurrentHashMap;
-import java.util.Map;
 
 import io.meridel.client.protocol.ProducerState;
 import io.meridel.wire.MalformedDataException;
@@ -14,6 +12,8 @@ import java.net.InetSocketAddress;
 import java.nio.ByteBuffer;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Map;
+import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.ConcurrentLinkedQueue;
 import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.concurrent.atomic.AtomicReference;
@@ -29,19 +29,19 @@ final class Connection {
   private final ByteBuffer readBuffer = BufferPool.acquire(READ_BUFFER_BYTES).flip();
   private final ConcurrentLinkedQueue<ClientFrame> controlFrames = new ConcurrentLinkedQueue<>();
   private final AtomicBoolean receivedInput;
-private final Map<Integer, Stripe> stripes = new ConcurrentHashMap<>();
+  private final Map<Integer, Stripe> stripes = new ConcurrentHashMap<>();
   private final AtomicBoolean writerSignalled = new AtomicBoolean();
   private final AtomicReference<@Nullable String> closeReason = new AtomicReference<>();
   private final WireWriter encoder = new WireWriter();
   private volatile @Nullable Thread writerThread;
 
   Connection() throws IOException {
-this(new AtomicBoolean());
-}
+    this(new AtomicBoolean());
+  }
 
-private Connection(AtomicBoolean receivedInput) throws IOException {
-this.receivedInput = receivedInput;
-}
+  private Connection(AtomicBoolean receivedInput) throws IOException {
+    this.receivedInput = receivedInput;
+  }
 
   /** Connects and exchanges greetings. Throws {@link MeridelException} if the server declines. */
   ServerFrame.Welcome open(
@@ -60,34 +60,34 @@ this.receivedInput = receivedInput;
   }
 
   /** Writes on the calling thread, which requires that the writer has not started. */
-void writeFrame(ClientFrame frame) throws IOException {
-transport.write(List.of(encodeFrame(frame, 0)));
-}
+  void writeFrame(ClientFrame frame) throws IOException {
+    transport.write(List.of(encodeFrame(frame, 0)));
+  }
 
-/** Creates a stripe whose input counts as this connection's, and which closes with it. */
-Stripe createStripe(int index) throws IOException {
-if (index >= ClientProtocol.STRIPE_COUNT || stripes.containsKey(index)) {
-throw new MalformedDataException("stripe index " + index + " is too high or in use");
-}
-Stripe stripe = new Stripe(new Connection(receivedInput));
-stripes.put(index, stripe);
-// Checked after the put, so that either this thread or close() closes the stripe.
-String reason = closeReason.get();
-if (reason != null) {
-stripe.close(reason);
-}
-return stripe;
-}
+  /** Creates a stripe whose input counts as this connection's, and which closes with it. */
+  Stripe createStripe(int index) throws IOException {
+    if (index >= ClientProtocol.STRIPE_COUNT || stripes.containsKey(index)) {
+      throw new MalformedDataException("stripe index " + index + " is too high or in use");
+    }
+    Stripe stripe = new Stripe(new Connection(receivedInput));
+    stripes.put(index, stripe);
+    // Checked after the put, so that either this thread or close() closes the stripe.
+    String reason = closeReason.get();
+    if (reason != null) {
+      stripe.close(reason);
+    }
+    return stripe;
+  }
 
-Stripe getStripe(int index) {
-Stripe stripe = stripes.get(index);
-if (stripe == null) {
-throw new MalformedDataException("stripe " + index + " was not offered");
-}
-return stripe;
-}
+  Stripe getStripe(int index) {
+    Stripe stripe = stripes.get(index);
+    if (stripe == null) {
+      throw new MalformedDataException("stripe " + index + " was not offered");
+    }
+    return stripe;
+  }
 
-/** Returns the next frame's bytes in a buffer from the {@link BufferPool}. */
+  /** Returns the next frame's bytes in a buffer from the {@link BufferPool}. */
   ByteBuffer readFrame(int maxLength) throws IOException {
     while (readBuffer.remaining() < ClientProtocol.LENGTH_PREFIX_BYTES) {
       readSome(readBuffer.compact());
@@ -181,8 +181,8 @@ return stripe;
           .log(System.Logger.Level.DEBUG, "close failed", e);
     }
     stripes.values().forEach(stripe -> stripe.close(reason));
-signalWriter();
-return earlierReason != null ? earlierReason : reason;
+    signalWriter();
+    return earlierReason != null ? earlierReason : reason;
   }
 
   /** Called last, by the reading thread. */

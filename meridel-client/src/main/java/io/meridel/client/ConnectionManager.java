@@ -188,12 +188,17 @@ final class ConnectionManager {
   }
 
   private ClientFrame.Hello createHello() {
-ServerFrame.Welcome previous = welcome;
-return new ClientFrame.Hello(ClientProtocol.VERSION, previous == null ? Ids.NONE : previous.clusterId(), producer, options.user, options.password);
-}
+    ServerFrame.Welcome previous = welcome;
+    return new ClientFrame.Hello(
+        ClientProtocol.VERSION,
+        previous == null ? Ids.NONE : previous.clusterId(),
+        producer,
+        options.user,
+        options.password);
+  }
 
-private Thread establish(Connection attempt, InetSocketAddress address) throws IOException {
-ServerFrame.Welcome greeting = attempt.open(address, options.sslEngineFactory, createHello());
+  private Thread establish(Connection attempt, InetSocketAddress address) throws IOException {
+    ServerFrame.Welcome greeting = attempt.open(address, options.sslEngineFactory, createHello());
     welcome = greeting;
     setConnection(attempt, true);
     Thread writer =
@@ -207,15 +212,16 @@ ServerFrame.Welcome greeting = attempt.open(address, options.sslEngineFactory, c
   }
 
   /** Returns only by an exception. */
-  private void readFrames(Connection source, InetSocketAddress address) throws IOException, InterruptedException {
+  private void readFrames(Connection source, InetSocketAddress address)
+      throws IOException, InterruptedException {
     while (true) {
       ByteBuffer buffer = source.readFrame(ClientProtocol.MAX_SERVER_FRAME_BYTES);
       ServerFrame frame = Connection.decodeFrame(buffer);
       if (frame instanceof ServerFrame.Striped striped) {
-buffer = source.getStripe(striped.index()).takeFrame();
-frame = Connection.decodeFrame(buffer);
-}
-if (frame.getAttachment() == null) {
+        buffer = source.getStripe(striped.index()).takeFrame();
+        frame = Connection.decodeFrame(buffer);
+      }
+      if (frame.getAttachment() == null) {
         BufferPool.recycle(buffer);
       }
       if (frame instanceof ServerFrame.Stored stored) {
@@ -223,11 +229,13 @@ if (frame.getAttachment() == null) {
       } else if (frame instanceof ServerFrame.Refused refused) {
         pipeline.onRefused(refused);
       } else if (frame instanceof ServerFrame.Reply reply) {
-        exchanges.onReply(reply, buffer); } else if (frame instanceof ServerFrame.StripeOffer offer) {
-Stripe stripe = source.createStripe(offer.index());
-Runnable reader = () -> stripe.runReader(address, options.sslEngineFactory, createHello(), offer.key());
-options.threadFactory.newThread(reader).start();
-}
+        exchanges.onReply(reply, buffer);
+      } else if (frame instanceof ServerFrame.StripeOffer offer) {
+        Stripe stripe = source.createStripe(offer.index());
+        Runnable reader =
+            () -> stripe.runReader(address, options.sslEngineFactory, createHello(), offer.key());
+        options.threadFactory.newThread(reader).start();
+      }
     }
   }
 

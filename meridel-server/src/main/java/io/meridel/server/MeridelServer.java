@@ -48,8 +48,9 @@ public final class MeridelServer implements AutoCloseable {
   private final NodeLoop loop;
   private final IoThreads io;
 
-/** Separate, so that a busy stream and a busy client never compete for one thread. */
-private final IoThreads peerIo;
+  /** Separate, so that a busy stream and a busy client never compete for one thread. */
+  private final IoThreads peerIo;
+
   private final List<Channel> listeners = new ArrayList<>();
 
   /** Closed newest first, after the node's thread and the I/O threads that use them. */
@@ -66,7 +67,7 @@ private final IoThreads peerIo;
             : new Tls(new SecurityDirectory(securityDirectory), config.server().id());
     loop = new NodeLoop("node", config.settings().timeScale(), failureHandler);
     io = new IoThreads(config.settings().cores());
-peerIo = io.createSibling("peer-io");
+    peerIo = io.createSibling("peer-io");
   }
 
   /**
@@ -95,7 +96,8 @@ peerIo = io.createSibling("peer-io");
     listeners.clear();
     // The node's thread posts to the I/O threads, which reject tasks once they are closed.
     loop.close();
-    io.close(); peerIo.close();
+    io.close();
+    peerIo.close();
     while (!resourceClosers.isEmpty()) {
       resourceClosers.pop().run();
     }
@@ -182,7 +184,9 @@ peerIo = io.createSibling("peer-io");
   private void listenForClients(@Nullable Address address, Consumer<Channel> initializer)
       throws IOException {
     if (address != null) {
-      listen(io, address,
+      listen(
+          io,
+          address,
           channel -> {
             if (tls != null) {
               channel.pipeline().addLast(tls.createClientAcceptorHandler(channel.alloc()));
@@ -192,7 +196,8 @@ peerIo = io.createSibling("peer-io");
     }
   }
 
-  private void listen(IoThreads threads, Address address, Consumer<Channel> initializer) throws IOException {
+  private void listen(IoThreads threads, Address address, Consumer<Channel> initializer)
+      throws IOException {
     listeners.add(threads.listen(config.server().getBindAddress(address).resolve(), initializer));
   }
 }

@@ -1,16 +1,13 @@
 package io.meridel.wire;
-import org.jspecify.annotations.Nullable;
-import java.lang.invoke.MethodType;
-import java.lang.invoke.MethodHandles;
-import java.lang.invoke.MethodHandle;
 
-import java.lang.reflect.Constructor;
-import java.lang.reflect.InvocationTargetException;
-import java.lang.reflect.Method;
+import java.lang.invoke.MethodHandle;
+import java.lang.invoke.MethodHandles;
+import java.lang.invoke.MethodType;
 import java.lang.reflect.RecordComponent;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Encodes a record as its components in declaration order. Each direction is one composed method
@@ -77,7 +74,8 @@ final class RecordCodec implements Codec<Object> {
     for (int index = components.length - 1; index >= 0; index--) {
       MethodHandle accessor =
           lookup.unreflect(components[index].getAccessor()).asType(MethodType.genericMethodType(1));
-      handle = MethodHandles.foldArguments(
+      handle =
+          MethodHandles.foldArguments(
               handle, MethodHandles.filterArguments(write.bindTo(codecs.get(index)), 1, accessor));
     }
     return handle;
@@ -86,9 +84,11 @@ final class RecordCodec implements Codec<Object> {
   private MethodHandle composeReadHandle() throws ReflectiveOperationException {
     MethodHandles.Lookup lookup = MethodHandles.privateLookupIn(type, MethodHandles.lookup());
     MethodHandle read = lookup.findVirtual(Codec.class, "read", READ_TYPE);
-    Class<?>[] types = Arrays.stream(components).map(RecordComponent::getType).toArray(Class<?>[]::new);
+    Class<?>[] types =
+        Arrays.stream(components).map(RecordComponent::getType).toArray(Class<?>[]::new);
     MethodHandle constructor =
-        lookup.findConstructor(type, MethodType.methodType(void.class, types))
+        lookup
+            .findConstructor(type, MethodType.methodType(void.class, types))
             .asType(MethodType.genericMethodType(types.length));
     MethodHandle handle = MethodHandles.dropArguments(constructor, types.length, WireReader.class);
     for (int index = components.length - 1; index >= 0; index--) {

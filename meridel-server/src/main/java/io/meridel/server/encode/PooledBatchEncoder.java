@@ -26,15 +26,15 @@ public final class PooledBatchEncoder implements BatchEncoder, AutoCloseable {
   /** About 30 microseconds of zstd, which is the cost of waking a worker and then the node. */
   private static final int MAX_INLINE_BYTES = 8 << 10;
 
-/** The same time when payloads do not compress, and are only copied and checksummed. */
-private static final int MAX_INLINE_INCOMPRESSIBLE_BYTES = 128 << 10;
+  /** The same time when payloads do not compress, and are only copied and checksummed. */
+  private static final int MAX_INLINE_INCOMPRESSIBLE_BYTES = 128 << 10;
 
   private final Executor nodeLoop;
   private final ByteBufAllocator allocator;
   private final ExecutorService workers;
   private final List<BatchAssembler> assemblers = new CopyOnWriteArrayList<>();
   private final ThreadLocal<BatchAssembler> assembler;
-private int maxInlineBytes = MAX_INLINE_BYTES;
+  private int maxInlineBytes = MAX_INLINE_BYTES;
 
   public PooledBatchEncoder(Settings settings, Executor nodeLoop, ByteBufAllocator allocator) {
     this.nodeLoop = nodeLoop;
@@ -54,14 +54,18 @@ private int maxInlineBytes = MAX_INLINE_BYTES;
 
   @Override
   public void encode(BatchHeader header, List<SharedBuffer> blocks, Consumer<Batch> consumer) {
-long inputBytes = blocks.stream().mapToLong(SharedBuffer::size).sum();
-Consumer<Batch> callback = batch -> {
-if (inputBytes > MAX_INLINE_BYTES) {
-maxInlineBytes = batch.bytes().size() < inputBytes ? MAX_INLINE_BYTES : MAX_INLINE_INCOMPRESSIBLE_BYTES;
-}
-consumer.accept(batch);
-};
-if (inputBytes <= maxInlineBytes) {
+    long inputBytes = blocks.stream().mapToLong(SharedBuffer::size).sum();
+    Consumer<Batch> callback =
+        batch -> {
+          if (inputBytes > MAX_INLINE_BYTES) {
+            maxInlineBytes =
+                batch.bytes().size() < inputBytes
+                    ? MAX_INLINE_BYTES
+                    : MAX_INLINE_INCOMPRESSIBLE_BYTES;
+          }
+          consumer.accept(batch);
+        };
+    if (inputBytes <= maxInlineBytes) {
       assemble(header, blocks, callback);
       return;
     }

@@ -1,11 +1,10 @@
 package io.meridel.server.loop;
-import java.util.concurrent.TimeUnit;
-import io.netty.channel.epoll.EpollIoHandler;
-import io.netty.channel.EventLoop;
-import io.netty.channel.ManualIoEventLoop;
 
 import io.meridel.core.Node;
 import io.meridel.core.NodeListener;
+import io.netty.channel.EventLoop;
+import io.netty.channel.ManualIoEventLoop;
+import io.netty.channel.epoll.EpollIoHandler;
 import io.netty.util.concurrent.FastThreadLocalThread;
 import java.time.Duration;
 import java.util.List;
@@ -13,7 +12,7 @@ import java.util.Queue;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.concurrent.Executor;
-import java.util.concurrent.atomic.AtomicBoolean;
+import java.util.concurrent.TimeUnit;
 import java.util.concurrent.locks.LockSupport;
 import java.util.function.BiConsumer;
 import java.util.function.Consumer;
@@ -24,8 +23,8 @@ import org.slf4j.LoggerFactory;
 
 /**
  * The node's thread. Each cycle sets the time, runs queued tasks, runs the node's own cycle and
- * then the cycle hooks. Until the next task or deadline, the thread serves the sockets of
- * {@link #getSocketLoop}.
+ * then the cycle hooks. Until the next task or deadline, the thread serves the sockets of {@link
+ * #getSocketLoop}.
  *
  * <p>The queue has no bound of its own, because a completion must never be rejected. Each producer
  * bounds what it has queued by pausing its reads.
@@ -40,12 +39,12 @@ public final class NodeLoop implements Executor, AutoCloseable {
   private final Queue<Runnable> tasks = new MpscUnboundedAtomicArrayQueue<>(1024);
   private final List<NodeListener> listeners = new CopyOnWriteArrayList<>();
   private final List<Runnable> cycleHooks = new CopyOnWriteArrayList<>();
-  
+
   private final long originNanos = System.nanoTime();
   private final long nanosPerMicro;
   private final Consumer<Throwable> failureHandler;
   private final Thread thread;
-private final ManualIoEventLoop socketLoop;
+  private final ManualIoEventLoop socketLoop;
   private final CompletableFuture<NodeFactory> factory = new CompletableFuture<>();
   private final CompletableFuture<Node> started = new CompletableFuture<>();
   private long nextCycleMicros;
@@ -72,11 +71,13 @@ private final ManualIoEventLoop socketLoop;
     this.nanosPerMicro = 1000L * timeScale;
     this.failureHandler = failureHandler;
     this.thread = new FastThreadLocalThread(this::run, threadName);
-this.socketLoop = new ManualIoEventLoop(thread, EpollIoHandler.newFactory()) {
-@Override
-protected boolean canBlock() {
-return tasks.isEmpty();
-}};
+    this.socketLoop =
+        new ManualIoEventLoop(thread, EpollIoHandler.newFactory()) {
+          @Override
+          protected boolean canBlock() {
+            return tasks.isEmpty();
+          }
+        };
   }
 
   /** Starts the thread and waits until the node exists. Tasks queued earlier run after that. */
@@ -96,14 +97,14 @@ return tasks.isEmpty();
   }
 
   /**
- * Returns an event loop that this thread runs between cycles. Its sockets are read once for each
- * cycle, and their frames wake no other thread (journal/cycle-moderation.md).
- */
-public EventLoop getSocketLoop() {
-return socketLoop;
-}
+   * Returns an event loop that this thread runs between cycles. Its sockets are read once for each
+   * cycle, and their frames wake no other thread (journal/cycle-moderation.md).
+   */
+  public EventLoop getSocketLoop() {
+    return socketLoop;
+  }
 
-/** Queues {@code task}, also when called on the loop's thread. A cycle follows it. */
+  /** Queues {@code task}, also when called on the loop's thread. A cycle follows it. */
   @Override
   public void execute(Runnable task) {
     tasks.add(task);
@@ -181,11 +182,14 @@ return socketLoop;
       }
     } catch (Throwable error) {
       if (!started.completeExceptionally(error)) {
-        failureHandler.accept(error); } } finally {
-var _ = socketLoop.shutdownGracefully(0, 0, TimeUnit.SECONDS);
-while (!socketLoop.isTerminated()) {
-socketLoop.runNow();
-}}
+        failureHandler.accept(error);
+      }
+    } finally {
+      var _ = socketLoop.shutdownGracefully(0, 0, TimeUnit.SECONDS);
+      while (!socketLoop.isTerminated()) {
+        socketLoop.runNow();
+      }
+    }
   }
 
   @SuppressWarnings("NonAtomicVolatileUpdate") // Only the loop's thread writes cycleCount.
@@ -223,14 +227,17 @@ socketLoop.runNow();
   }
 
   /** Polls the sockets at least once, and then until a task is queued or the deadline passes. */
-private void serveSocketsUntil(long deadlineMicros) {
-long endMicros = closed ? 0 : Math.min(deadlineMicros, getMonotonicMicros() + MAX_PARK_NANOS / nanosPerMicro);
-do {
-long now = getMonotonicMicros();
-// A negative wait polls, and 0 would wait without a limit.
-socketLoop.run(endMicros > now ? nanosPerMicro * (endMicros - now) : -1);
-} while (tasks.isEmpty() && getMonotonicMicros() < endMicros);
-}
+  private void serveSocketsUntil(long deadlineMicros) {
+    long endMicros =
+        closed
+            ? 0
+            : Math.min(deadlineMicros, getMonotonicMicros() + MAX_PARK_NANOS / nanosPerMicro);
+    do {
+      long now = getMonotonicMicros();
+      // A negative wait polls, and 0 would wait without a limit.
+      socketLoop.run(endMicros > now ? nanosPerMicro * (endMicros - now) : -1);
+    } while (tasks.isEmpty() && getMonotonicMicros() < endMicros);
+  }
 
   private final class FanOutListener implements NodeListener {
     @Override

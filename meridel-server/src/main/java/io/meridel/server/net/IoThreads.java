@@ -29,20 +29,22 @@ public final class IoThreads implements AutoCloseable {
 
   private final int cores;
 
-public IoThreads(int cores) {
-this("io", cores, createAllocator(cores));
-}
+  public IoThreads(int cores) {
+    this("io", cores, createAllocator(cores));
+  }
 
-private IoThreads(String name, int cores, PooledByteBufAllocator allocator) {
-this.cores = cores;
-this.allocator = allocator;
-group = new MultiThreadIoEventLoopGroup(cores <= 2 ? 1 : cores, new DefaultThreadFactory(name), EpollIoHandler.newFactory());
-}
+  private IoThreads(String name, int cores, PooledByteBufAllocator allocator) {
+    this.cores = cores;
+    this.allocator = allocator;
+    group =
+        new MultiThreadIoEventLoopGroup(
+            cores <= 2 ? 1 : cores, new DefaultThreadFactory(name), EpollIoHandler.newFactory());
+  }
 
-/** Creates another group of as many threads, with the same buffer pool. */
-public IoThreads createSibling(String name) {
-return new IoThreads(name, cores, allocator);
-}
+  /** Creates another group of as many threads, with the same buffer pool. */
+  public IoThreads createSibling(String name) {
+    return new IoThreads(name, cores, allocator);
+  }
 
   public EventLoopGroup getGroup() {
     return group;
@@ -98,13 +100,13 @@ return new IoThreads(name, cores, allocator);
   }
 
   private static PooledByteBufAllocator createAllocator(int cores) {
-// Chunks are 4 MiB on a small server, for its idle footprint, and otherwise 16 MiB.
-int maxOrder = cores <= 2 ? 9 : 11;
-int arenaCount = Math.max(1, cores * 3 / 4);
-return new PooledByteBufAllocator(true, 0, arenaCount, PAGE_BYTES, maxOrder, 256, 64, false);
-}
+    // Chunks are 4 MiB on a small server, for its idle footprint, and otherwise 16 MiB.
+    int maxOrder = cores <= 2 ? 9 : 11;
+    int arenaCount = Math.max(1, cores * 3 / 4);
+    return new PooledByteBufAllocator(true, 0, arenaCount, PAGE_BYTES, maxOrder, 256, 64, false);
+  }
 
-private static ChannelInitializer<Channel> createInitializer(Consumer<Channel> initializer) {
+  private static ChannelInitializer<Channel> createInitializer(Consumer<Channel> initializer) {
     return new ChannelInitializer<>() {
       @Override
       protected void initChannel(Channel channel) {

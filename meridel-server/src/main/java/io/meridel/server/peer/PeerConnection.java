@@ -1,8 +1,8 @@
 package io.meridel.server.peer;
 
-import io.meridel.server.net.OutboundFrames;
 import io.meridel.server.net.FrameDecoder;
 import io.meridel.server.net.NettyBuffer;
+import io.meridel.server.net.OutboundFrames;
 import io.meridel.server.security.Tls;
 import io.meridel.wire.MalformedDataException;
 import io.meridel.wire.SharedBuffer;
@@ -41,7 +41,7 @@ final class PeerConnection extends ChannelInboundHandlerAdapter {
 
   private final PeerContext context;
   private final Listener listener;
-  
+
   private final FrameDecoder decoder = new FrameDecoder(PeerHello.MAX_BYTES);
   private final AtomicLong unwrittenBytes = new AtomicLong();
   private final AtomicLong unhandledBytes = new AtomicLong();
@@ -49,11 +49,11 @@ final class PeerConnection extends ChannelInboundHandlerAdapter {
   /** Set on the node's thread when it has no more use for this connection or its events. */
   private volatile boolean abandoned;
 
-/** Set while the channel is between two event loops, when no thread may use it. */
-private volatile boolean moving;
+  /** Set while the channel is between two event loops, when no thread may use it. */
+  private volatile boolean moving;
 
-private volatile EventLoop eventLoop;
-private volatile boolean failed;
+  private volatile EventLoop eventLoop;
+  private volatile boolean failed;
 
   // Written on the I/O thread, before the task that lets the node's thread read them.
   private @Nullable Channel channel;
@@ -63,7 +63,6 @@ private volatile boolean failed;
   // Used on the I/O thread only.
   private List<Received> received = new ArrayList<>();
   private long receivedBytes;
-  
 
   /** Receives a connection's events on the node's thread, until the connection is abandoned. */
   interface Listener {
@@ -110,17 +109,18 @@ private volatile boolean failed;
 
   /** Writes and flushes {@code frames} on the I/O thread. */
   void write(OutboundFrames frames) {
-    
+
     if (counters != null) {
       counters.sentBytes().add(frames.getByteCount());
       counters.sentFrames().add(frames.getFrameCount());
     }
     unwrittenBytes.addAndGet(frames.getByteCount());
     if (eventLoop.inEventLoop()) {
-writeNow(frames);
-} else {
-eventLoop.execute(() -> writeNow(frames));
-}}
+      writeNow(frames);
+    } else {
+      eventLoop.execute(() -> writeNow(frames));
+    }
+  }
 
   /** Closes the connection. The listener gets no further event. */
   void abandon() {
@@ -202,41 +202,54 @@ eventLoop.execute(() -> writeNow(frames));
     counters = context.traffic().getCounters(hello.sender().site(), hello.lane());
     decoder.setMaxFrameBytes(MAX_FRAME_BYTES);
     if (context.nodeThreadLanes().contains(hello.lane())) {
-moving = true;
-handlerContext.channel().deregister().addListener(_ -> moveToNodeThread(handlerContext.channel()));
-} else {
-reportHello();
-}}
+      moving = true;
+      handlerContext
+          .channel()
+          .deregister()
+          .addListener(_ -> moveToNodeThread(handlerContext.channel()));
+    } else {
+      reportHello();
+    }
+  }
 
-private void moveToNodeThread(Channel deregistered) {
-if (deregistered.isActive()) {
-eventLoop = context.loop().getSocketLoop();
-eventLoop.register(deregistered).addListener(
-result -> {
-reportHello();
-if (!result.isSuccess()) {
-reportClosed();
-}});
-} else {
-reportHello();
-}}
+  private void moveToNodeThread(Channel deregistered) {
+    if (deregistered.isActive()) {
+      eventLoop = context.loop().getSocketLoop();
+      eventLoop
+          .register(deregistered)
+          .addListener(
+              result -> {
+                reportHello();
+                if (!result.isSuccess()) {
+                  reportClosed();
+                }
+              });
+    } else {
+      reportHello();
+    }
+  }
 
-/** Reports the hello, and then the events that waited for the channel to move. */
-private void reportHello() {
-moving = false;
-runOnNodeThread(() -> listener.onHello(this, getRemoteHello()));
-dispatchReceived();
-if (failed) {
-reset();
-}}
+  /** Reports the hello, and then the events that waited for the channel to move. */
+  private void reportHello() {
+    moving = false;
+    runOnNodeThread(() -> listener.onHello(this, getRemoteHello()));
+    dispatchReceived();
+    if (failed) {
+      reset();
+    }
+  }
 
-private void writeNow(OutboundFrames frames) {
-frames.writeTo(Objects.requireNonNull(channel)).addListener(
-result -> {
-unwrittenBytes.addAndGet(-frames.getByteCount());
-if (!result.isSuccess()) {
-reset(); } });
-}
+  private void writeNow(OutboundFrames frames) {
+    frames
+        .writeTo(Objects.requireNonNull(channel))
+        .addListener(
+            result -> {
+              unwrittenBytes.addAndGet(-frames.getByteCount());
+              if (!result.isSuccess()) {
+                reset();
+              }
+            });
+  }
 
   private void dispatchReceived() {
     if (received.isEmpty() || moving) {

@@ -1,8 +1,8 @@
 package io.meridel.server.peer;
 
-import io.meridel.server.net.OutboundFrames;
 import io.meridel.server.config.Address;
 import io.meridel.server.net.IoThreads;
+import io.meridel.server.net.OutboundFrames;
 import io.meridel.server.security.Tls;
 import io.meridel.wire.ServerInfo;
 import io.netty.buffer.Unpooled;

@@ -1,12 +1,12 @@
 package io.meridel.server.peer;
-import io.meridel.wire.peer.Lane;
-import java.util.Set;
 
-import io.meridel.server.net.OutboundFrames;
 import io.meridel.server.loop.NodeLoop;
 import io.meridel.server.net.FrameEncoder;
+import io.meridel.server.net.OutboundFrames;
 import io.meridel.server.net.ThrottledLog;
 import io.meridel.wire.ServerInfo;
+import io.meridel.wire.peer.Lane;
+import java.util.Set;
 
 /**
  * What all parts of one server's transport share.
@@ -17,7 +17,8 @@ import io.meridel.wire.ServerInfo;
 record PeerContext(
     ServerInfo self,
     long clusterId,
-    NodeLoop loop, Set<Lane> nodeThreadLanes,
+    NodeLoop loop,
+    Set<Lane> nodeThreadLanes,
     FrameEncoder encoder,
     TrafficCounters traffic,
     ThrottledLog warnings) {

@@ -37,9 +37,9 @@ public final class PeerTransport implements Network {
             config.getServerInfo(),
             config.cluster().computeClusterId(),
             loop,
-// A small server has no spare core on which live batches could be copied in parallel.
-config.settings().cores() <= 2 ? Set.of(Lane.CONTROL, Lane.LIVE) : Set.of(Lane.CONTROL),
-new FrameEncoder(io.getAllocator()),
+            // A small server has no spare core on which live batches could be copied in parallel.
+            config.settings().cores() <= 2 ? Set.of(Lane.CONTROL, Lane.LIVE) : Set.of(Lane.CONTROL),
+            new FrameEncoder(io.getAllocator()),
             new TrafficCounters(),
             new ThrottledLog("peer"));
     connector = new PeerConnector(context, io, tls, config.site().peerProxies());

@@ -1,5 +1,4 @@
 package io.meridel.server.session;
-import java.util.stream.StreamSupport;
 
 import io.meridel.core.Subscription;
 import io.meridel.core.admin.AdminException;
@@ -23,6 +22,7 @@ import java.util.concurrent.Executor;
 import java.util.function.Consumer;
 import java.util.function.Function;
 import java.util.function.Supplier;
+import java.util.stream.StreamSupport;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -57,7 +57,9 @@ private final StripeWriter batchWriter;
     this.groups = new GroupRequests(loop, user, permissions);
     this.client = client;
     this.output = output;
-this.batchWriter = new StripeWriter(output::send, client.getChannel().alloc(), services.stripeBytes, this::offerStripes);
+    this.batchWriter =
+        new StripeWriter(
+            output::send, client.getChannel().alloc(), services.stripeBytes, this::offerStripes);
     this.permissions = permissions;
     this.executor = task -> Tasks.post(client.getChannel().eventLoop(), task);
   }
@@ -77,11 +79,11 @@ this.batchWriter = new StripeWriter(output::send, client.getChannel().alloc(), s
         }
       }
       case ClientFrame.JoinStripe(String key) -> {
-services.stripeOffers.acceptOffer(key, client.getChannel());
-// The main connection's idle timeout applies to its stripes.
-client.setIdleTimeout(0, () -> {});
-}
-case ClientFrame.Cancel(long id) -> end(id);
+        services.stripeOffers.acceptOffer(key, client.getChannel());
+        // The main connection's idle timeout applies to its stripes.
+        client.setIdleTimeout(0, () -> {});
+      }
+      case ClientFrame.Cancel(long id) -> end(id);
       case ClientFrame.Subscribe request -> begin(request.id(), () -> subscribe(request));
       case ClientFrame.JoinGroup request -> begin(request.id(), () -> joinGroup(request));
       case ClientFrame.AwaitStable(long id, Frontier token) ->
@@ -198,15 +200,27 @@ case ClientFrame.Cancel(long id) -> end(id);
     subscriptions.put(
         request.id(),
         new NativeSubscription(
-            services, client, output, batchWriter, request, filters, start, cause -> fail(request.id(), cause))); }
+            services,
+            client,
+            output,
+            batchWriter,
+            request,
+            filters,
+            start,
+            cause -> fail(request.id(), cause)));
+  }
 
-private void offerStripes(StripeWriter writer) {
-// With one I/O thread, stripes would add work and no parallelism.
-boolean hasSeveralThreads = StreamSupport.stream(client.getChannel().eventLoop().parent().spliterator(), false).count() > 1;
-if (hasSeveralThreads && !services.connections.isHalfUsed()) {
-for (int index = 0; index < ClientProtocol.STRIPE_COUNT; index++) {
-output.send(services.stripeOffers.createOffer(client.getChannel(), writer, index));
-}}}
+  private void offerStripes(StripeWriter writer) {
+    // With one I/O thread, stripes would add work and no parallelism.
+    boolean hasSeveralThreads =
+        StreamSupport.stream(client.getChannel().eventLoop().parent().spliterator(), false).count()
+            > 1;
+    if (hasSeveralThreads && !services.connections.isHalfUsed()) {
+      for (int index = 0; index < ClientProtocol.STRIPE_COUNT; index++) {
+        output.send(services.stripeOffers.createOffer(client.getChannel(), writer, index));
+      }
+    }
+  }
 
   private void joinGroup(ClientFrame.JoinGroup request) {
     groups.checkRequest(request);

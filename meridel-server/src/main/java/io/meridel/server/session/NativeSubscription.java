@@ -30,7 +30,7 @@ final class NativeSubscription implements Subscriber.Sink {
   private final long id;
   private final ClientChannel client;
   private final NativeOutput output;
-private final StripeWriter batchWriter;
+  private final StripeWriter batchWriter;
   private final Consumer<SessionException> failureHandler;
   private final Subscriber subscriber;
   private long creditBytes;
@@ -38,14 +38,16 @@ private final StripeWriter batchWriter;
   NativeSubscription(
       SessionServices services,
       ClientChannel client,
-      NativeOutput output, StripeWriter batchWriter,
+      NativeOutput output,
+      StripeWriter batchWriter,
       ClientFrame.Subscribe request,
       List<SubjectFilter> filters,
       Subscription.Start start,
       Consumer<SessionException> failureHandler) {
     this.id = request.id();
     this.client = client;
-    this.output = output; this.batchWriter = batchWriter;
+    this.output = output;
+    this.batchWriter = batchWriter;
     this.failureHandler = failureHandler;
     this.creditBytes = Math.min(request.creditBytes(), MAX_CREDIT_BYTES);
     boolean wholeBatches = filters.stream().anyMatch(SubjectFilter::matchesEverything);
@@ -104,13 +106,21 @@ private final StripeWriter batchWriter;
   }
 
   private void sendBatch(Subscription.Messages range, Batch batch) {
-ServerFrame.BatchDelivery delivery = new ServerFrame.BatchDelivery(
-id, range.stream(), range.firstSequence(), range.count(), range.cursorBefore(), range.viewId(), range.nextViewId(), batch.bytes());
-creditBytes -= delivery.computeCostBytes();
-batchWriter.send(delivery, System.nanoTime());
-}
+    ServerFrame.BatchDelivery delivery =
+        new ServerFrame.BatchDelivery(
+            id,
+            range.stream(),
+            range.firstSequence(),
+            range.count(),
+            range.cursorBefore(),
+            range.viewId(),
+            range.nextViewId(),
+            batch.bytes());
+    creditBytes -= delivery.computeCostBytes();
+    batchWriter.send(delivery, System.nanoTime());
+  }
 
-private void sendSelection(Delivery.Selection selection) {
+  private void sendSelection(Delivery.Selection selection) {
     MessageBlockBuilder builder = BUILDER.get();
     builder.clear();
     List<ServerFrame.SelectedMessage> names = new ArrayList<>(selection.messages().size());

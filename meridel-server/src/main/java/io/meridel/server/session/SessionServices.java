@@ -15,8 +15,8 @@ public final class SessionServices implements AutoCloseable {
   final Quota publishBytes;
   final Quota deliveryBytes;
   final Quota stripeBytes;
-final StripeOffers stripeOffers = new StripeOffers();
-final SubscriptionHub hub;
+  final StripeOffers stripeOffers = new StripeOffers();
+  final SubscriptionHub hub;
   final PendingQueries queries;
   final Supplier<CompletableFuture<String>> statusSource;
 
@@ -58,7 +58,7 @@ final SubscriptionHub hub;
     publishBytes = new Quota("published bytes without an outcome", config.bufferBytes());
     deliveryBytes = new Quota("bytes queued for subscribers", config.bufferBytes());
     stripeBytes = new Quota("bytes queued on stripes", config.bufferBytes() / 4);
-hub = new SubscriptionHub(loop);
+    hub = new SubscriptionHub(loop);
     queries = new PendingQueries(loop);
     loop.addListener(hub);
     loop.addCycleHook(hub::pollReaders);

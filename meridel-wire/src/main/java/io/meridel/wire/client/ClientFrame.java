@@ -152,13 +152,13 @@ public sealed interface ClientFrame {
   record Admin(long id, String requestJson) implements ClientFrame {}
 
   /**
- * Accepts a {@link ServerFrame.StripeOffer}, as the only frame after the handshake of a new
- * connection. From then on the server closes both connections when either ends.
- */
-@Tag(30)
-record JoinStripe(String key) implements ClientFrame {}
+   * Accepts a {@link ServerFrame.StripeOffer}, as the only frame after the handshake of a new
+   * connection. From then on the server closes both connections when either ends.
+   */
+  @Tag(30)
+  record JoinStripe(String key) implements ClientFrame {}
 
-/** Where a subscription starts. The ordinal is the wire value. */
+  /** Where a subscription starts. The ordinal is the wire value. */
   enum StartPosition {
     EARLIEST,
     LATEST,

@@ -21,9 +21,9 @@ public final class ClientProtocol {
   public static final int MAX_SERVER_FRAME_BYTES = MessageLimits.MAX_BATCH_BYTES + MAX_FIELDS_BYTES;
 
   /** The number of stripes that a server offers to one connection. */
-public static final int STRIPE_COUNT = 4;
+  public static final int STRIPE_COUNT = 4;
 
-/** A client sends some frame at least this often. */
+  /** A client sends some frame at least this often. */
   public static final int MAX_PING_INTERVAL_MILLIS = 5_000;
 
   /** A server closes a connection on which nothing has arrived for this long. */

@@ -227,16 +227,16 @@ public sealed interface ServerFrame {
   }
 
   /**
- * Invites a fast client to open one more connection and send {@link ClientFrame.JoinStripe} with
- * {@code key} on it. A client may ignore this.
- */
-@Tag(30)
-record StripeOffer(int index, String key) implements ServerFrame {}
+   * Invites a fast client to open one more connection and send {@link ClientFrame.JoinStripe} with
+   * {@code key} on it. A client may ignore this.
+   */
+  @Tag(30)
+  record StripeOffer(int index, String key) implements ServerFrame {}
 
-/** Stands for the next frame on the stripe with {@code index}. */
-@Tag(31)
-record Striped(int index) implements ServerFrame {}
+  /** Stands for the next frame on the stripe with {@code index}. */
+  @Tag(31)
+  record Striped(int index) implements ServerFrame {}
 
-/** The position and name of one message in a {@link FilteredDelivery}. */
+  /** The position and name of one message in a {@link FilteredDelivery}. */
   record SelectedMessage(long streamSequence, ProducerId producer, long producerSequence) {}
 }
