@@ -34,7 +34,7 @@ import picocli.CommandLine.Spec;
     mixinStandardHelpOptions = true,
     scope = CommandLine.ScopeType.INHERIT,
     usageHelpWidth = 100,
-    subcommands = {MergeCommand.class, ClientsCommand.class},
+    subcommands = {MergeCommand.class, ClientsCommand.class, CopiesCommand.class},
     description =
         "Measure the sustained rate, CPU time and latency of Meridel and its peers on this machine.")
 public final class CompareCommand implements Callable<Integer> {

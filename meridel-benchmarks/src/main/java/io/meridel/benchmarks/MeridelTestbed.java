@@ -14,11 +14,11 @@ import org.jspecify.annotations.Nullable;
 /** One site of Meridel servers, connected directly. */
 final class MeridelTestbed implements Testbed {
   private final TestbedSpec spec;
-  private final TlsMode tlsMode;
+  private final ClientMode clientMode;
   private @Nullable RunningCluster cluster;
 
-  MeridelTestbed(TestbedSpec spec, TlsMode tlsMode) {
-    this.tlsMode = tlsMode;
+  MeridelTestbed(TestbedSpec spec, ClientMode clientMode) {
+    this.clientMode = clientMode;
     this.spec = spec;
   }
 
@@ -40,9 +40,9 @@ final class MeridelTestbed implements Testbed {
                   settings,
                   spec.jvmOptions(),
                   Map.of(),
-                  tlsMode != TlsMode.OFF));
+                  clientMode.usesTls()));
     }
-    try (MeridelDriver driver = cluster.createDriver(plan, tlsMode)) {
+    try (MeridelDriver driver = cluster.createDriver(plan, clientMode)) {
       return LoadRun.runPlan(plan, driver);
     } finally {
       if (spec.logBudget() == null) {

@@ -38,13 +38,13 @@ public final class RunningCluster implements AutoCloseable {
   }
 
   public MeridelDriver createDriver(LoadPlan plan) {
-    return createDriver(plan, TlsMode.OFF);
+    return createDriver(plan, ClientMode.PLAIN);
   }
 
-  MeridelDriver createDriver(LoadPlan plan, TlsMode tlsMode) {
+  MeridelDriver createDriver(LoadPlan plan, ClientMode clientMode) {
     return new MeridelDriver(
         listServers(),
-        addresses -> createClientOptions(addresses, tlsMode),
+        addresses -> createClientOptions(addresses, clientMode),
         MeridelDriver.Mode.selectFor(plan));
   }
 
@@ -53,14 +53,14 @@ public final class RunningCluster implements AutoCloseable {
     cleanup.close();
   }
 
-  private ClientOptions createClientOptions(List<String> addresses, TlsMode tlsMode) {
+  private ClientOptions createClientOptions(List<String> addresses, ClientMode clientMode) {
     ClientOptions options = new ClientOptions(addresses);
-    if (tlsMode == TlsMode.OFF) {
-      return options;
+    if (!clientMode.usesTls()) {
+      return options.setCompressRuns(clientMode == ClientMode.COMPRESSING);
     }
     Credentials credentials = cluster.getDirectory().readCredentials();
     CredentialsOption.apply(credentials, options);
-    return tlsMode == TlsMode.JDK_CLIENTS
+    return clientMode == ClientMode.JDK_TLS
         ? options.setSslContext(credentials.createSslContext())
         : options;
   }

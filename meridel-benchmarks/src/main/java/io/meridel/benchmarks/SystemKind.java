@@ -10,6 +10,7 @@ import picocli.CommandLine;
 /** The systems that can be compared. */
 enum SystemKind {
   MERIDEL("fsync, compresses when it pays"),
+  MERIDEL_CLIENT_ZSTD("fsync, publishers compress"),
   MERIDEL_TLS("TLS and authentication; clients use BoringSSL"),
   MERIDEL_TLS_JDK("TLS and authentication; clients use the JDK"),
   KAFKA("no fsync"),
@@ -44,16 +45,22 @@ enum SystemKind {
     return switch (this) {
       case JGROUPS, GENERATOR -> 0;
       case KAFKA, KAFKA_FSYNC, KAFKA_LZ4, KAFKA_FSYNC_LZ4 -> 1;
-      case MERIDEL, MERIDEL_TLS, MERIDEL_TLS_JDK, KAFKA_ZSTD, KAFKA_FSYNC_ZSTD ->
+      case MERIDEL,
+          MERIDEL_CLIENT_ZSTD,
+          MERIDEL_TLS,
+          MERIDEL_TLS_JDK,
+          KAFKA_ZSTD,
+          KAFKA_FSYNC_ZSTD ->
           1 / compressionRatio;
     };
   }
 
   Testbed startTestbed(TestbedSpec spec) throws Exception {
     return switch (this) {
-      case MERIDEL -> new MeridelTestbed(spec, TlsMode.OFF);
-      case MERIDEL_TLS -> new MeridelTestbed(spec, TlsMode.BORINGSSL_CLIENTS);
-      case MERIDEL_TLS_JDK -> new MeridelTestbed(spec, TlsMode.JDK_CLIENTS);
+      case MERIDEL -> new MeridelTestbed(spec, ClientMode.PLAIN);
+      case MERIDEL_CLIENT_ZSTD -> new MeridelTestbed(spec, ClientMode.COMPRESSING);
+      case MERIDEL_TLS -> new MeridelTestbed(spec, ClientMode.BORINGSSL_TLS);
+      case MERIDEL_TLS_JDK -> new MeridelTestbed(spec, ClientMode.JDK_TLS);
       case KAFKA -> KafkaTestbed.start(spec, false, "none");
       case KAFKA_FSYNC -> KafkaTestbed.start(spec, true, "none");
       case KAFKA_ZSTD -> KafkaTestbed.start(spec, false, "zstd");

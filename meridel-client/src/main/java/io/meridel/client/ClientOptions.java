@@ -23,6 +23,7 @@ public final class ClientOptions {
   Duration publishTimeout = Duration.ofSeconds(30);
   Duration failoverTimeout = Duration.ofMillis(400);
   long maxBufferedBytes = 64 << 20;
+  boolean compressRuns;
   ThreadFactory threadFactory = ClientOptions::createDaemonThread;
 
   /** Takes {@code HOST:PORT[,HOST:PORT...]}, in order of preference. */
@@ -50,6 +51,7 @@ public final class ClientOptions {
     publishTimeout = source.publishTimeout;
     failoverTimeout = source.failoverTimeout;
     maxBufferedBytes = source.maxBufferedBytes;
+    compressRuns = source.compressRuns;
     threadFactory = source.threadFactory;
   }
 
@@ -127,6 +129,17 @@ public final class ClientOptions {
       throw new IllegalArgumentException("maxBufferedBytes " + bytes + " must be positive");
     }
     maxBufferedBytes = bytes;
+    return this;
+  }
+
+  /**
+   * Compresses published messages with zstd in this process instead of at the sequencer, which
+   * saves bytes on the client's link and CPU time on the server. It is off because a server
+   * compresses the messages of many light publishers better together. Turn it on for a bulk
+   * publisher behind a slow link (journal/design-alternatives.md).
+   */
+  public ClientOptions setCompressRuns(boolean compressRuns) {
+    this.compressRuns = compressRuns;
     return this;
   }
 

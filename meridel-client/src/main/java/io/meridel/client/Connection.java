@@ -7,6 +7,7 @@ import io.meridel.wire.WireWriter;
 import io.meridel.wire.client.ClientFrame;
 import io.meridel.wire.client.ClientProtocol;
 import io.meridel.wire.client.ServerFrame;
+import io.meridel.wire.message.BlockCompressor;
 import java.io.IOException;
 import java.net.InetSocketAddress;
 import java.nio.ByteBuffer;
@@ -139,10 +140,10 @@ final class Connection {
   }
 
   /** Writes control frames and the pipeline's runs until the connection closes. */
-  void runWriter(PublishPipeline pipeline, int windowBytes) {
+  void runWriter(PublishPipeline pipeline, int windowBytes, boolean compressRuns) {
     writerThread = Thread.currentThread();
     List<ByteBuffer> buffers = new ArrayList<>();
-    try {
+    try (BlockCompressor compressor = compressRuns ? new BlockCompressor() : null) {
       while (true) {
         // Cleared before the checks, so that a later close or frame prevents the park.
         writerSignalled.set(false);
@@ -156,11 +157,22 @@ final class Connection {
         }
         List<ProducerState.Transmission<PendingRun>> transmissions = new ArrayList<>();
         long waitNanos = pipeline.pollTransmissions(windowBytes, transmissions);
-        transmissions.forEach(transmission -> encodeRun(transmission, buffers));
+        for (ProducerState.Transmission<PendingRun> transmission : transmissions) {
+          List<ByteBuffer> sections = transmission.run().messages().getSections();
+          encodeRun(
+              transmission,
+              compressor == null ? sections : compressor.compressBlock(sections),
+              buffers);
+          if (compressor != null) {
+            // The next run reuses the compressor's buffer.
+            transport.write(buffers);
+            buffers.clear();
+          }
+        }
         if (!buffers.isEmpty()) {
           transport.write(buffers);
           buffers.clear();
-        } else if (!writerSignalled.get()) {
+        } else if (transmissions.isEmpty() && !writerSignalled.get()) {
           LockSupport.parkNanos(this, waitNanos);
         }
       }
@@ -196,7 +208,9 @@ final class Connection {
   }
 
   private void encodeRun(
-      ProducerState.Transmission<PendingRun> transmission, List<ByteBuffer> buffers) {
+      ProducerState.Transmission<PendingRun> transmission,
+      List<ByteBuffer> sections,
+      List<ByteBuffer> buffers) {
     ProducerState.Run<PendingRun> run = transmission.run();
     ClientFrame fields =
         new ClientFrame.Publish(
@@ -205,8 +219,8 @@ final class Connection {
             run.count(),
             transmission.token(),
             NO_BLOCK);
-    buffers.add(encodeFrame(fields, run.blockBytes()));
-    buffers.addAll(run.messages().getSections());
+    buffers.add(encodeFrame(fields, sections.stream().mapToInt(ByteBuffer::remaining).sum()));
+    buffers.addAll(sections);
   }
 
   private ByteBuffer encodeFrame(ClientFrame frame, int attachmentBytes) {

@@ -203,7 +203,7 @@ final class ConnectionManager {
     setConnection(attempt, true);
     Thread writer =
         options.threadFactory.newThread(
-            () -> attempt.runWriter(pipeline, greeting.publishWindowBytes()));
+            () -> attempt.runWriter(pipeline, greeting.publishWindowBytes(), options.compressRuns));
     writer.start();
     exchanges.onConnected(attempt);
     pipeline.onConnected(attempt, greeting.clusterId());

@@ -52,7 +52,21 @@ final class ScriptedServer implements AutoCloseable {
     return type.cast(frames.take());
   }
 
+  /** Greets a second connection, and queues the frame that follows its hello. */
+  Socket acceptStripe() throws IOException {
+    Socket stripe = listener.accept();
+    DataInputStream input = new DataInputStream(stripe.getInputStream());
+    input.skipNBytes(input.readInt());
+    sendFrame(stripe, greeting);
+    frames.add(ClientFrame.CODEC.decode(input.readNBytes(input.readInt())));
+    return stripe;
+  }
+
   synchronized void sendFrame(ServerFrame frame) throws IOException {
+    sendFrame(socket, frame);
+  }
+
+  static void sendFrame(Socket socket, ServerFrame frame) throws IOException {
     byte[] fields = ServerFrame.CODEC.encode(frame);
     ByteBuffer attachment =
         frame.getAttachment() == null ? ByteBuffer.allocate(0) : frame.getAttachment().getView();

@@ -17,6 +17,7 @@ import io.meridel.wire.message.Compression;
 import io.meridel.wire.message.MessageBlockBuilder;
 import io.meridel.wire.message.MessageId;
 import java.io.IOException;
+import java.net.Socket;
 import java.util.List;
 import java.util.concurrent.BlockingQueue;
 import java.util.concurrent.CompletableFuture;
@@ -151,6 +152,40 @@ class SubscribingTest {
     server.takeFrame(ClientFrame.Admin.class);
     server.closeConnection();
     assertThatThrownBy(response::get).hasMessageContaining("may have taken effect");
+  }
+
+  @Test
+  void stripedFramesKeepTheirPositionAndALostOneIsRequestedAgain() throws Exception {
+    long id = openSubscription(new SubscriptionOptions(), messages::add);
+    server.sendFrame(new ServerFrame.StripeOffer(2, "key"));
+    Frontier afterBatch = START.advance(STREAM, 20);
+    try (Socket stripe = server.acceptStripe()) {
+      assertThat(server.takeFrame(ClientFrame.JoinStripe.class).key()).isEqualTo("key");
+      server.sendFrame(new ServerFrame.Striped(2));
+      server.sendFrame(new ServerFrame.Progress(id, afterBatch));
+      server.sendFrame(new ServerFrame.Striped(2));
+      server.sendFrame(new ServerFrame.Progress(id, START.advance(STREAM, 30)));
+      ScriptedServer.sendFrame(stripe, createDelivery(id, Frontier.EMPTY));
+    }
+    assertThat(server.takeFrame(ClientFrame.Subscribe.class).cursor()).isEqualTo(afterBatch);
+    assertThat(messages.take().getSubject()).isEqualTo("track/1");
+    assertThat(messages.take().getSubject()).isEqualTo("track/2");
+  }
+
+  @Test
+  void theFailureOfAnUnusedStripeKeepsTheConnection() throws Exception {
+    long id = openSubscription(new SubscriptionOptions(), messages::add);
+    server.sendFrame(new ServerFrame.StripeOffer(0, "key"));
+    try (Socket stripe = server.acceptStripe()) {
+      stripe.shutdownOutput();
+      assertThat(stripe.getInputStream().read()).isEqualTo(-1);
+    }
+    server.takeFrame(ClientFrame.JoinStripe.class);
+    server.sendFrame(createDelivery(id, Frontier.EMPTY));
+    assertThat(messages.take().getSubject()).isEqualTo("track/1");
+    assertThat(client.getStatus()).isNotDone();
+    // A new connection would have started with Subscribe.
+    server.takeFrame(ClientFrame.GetStatus.class);
   }
 
   private long openSubscription(SubscriptionOptions options, SubscriptionListener listener)

@@ -38,7 +38,7 @@ final class NativeRequests {
   private final Executor executor;
   private final DurableRequests durables;
   private final GroupRequests groups;
-private final StripeWriter batchWriter;
+  private final StripeWriter batchWriter;
   private final Map<Long, NativeSubscription> subscriptions = new HashMap<>();
 
   /** The action that ends each request or membership. */

@@ -1,7 +1,8 @@
 package io.meridel.wire.message;
 
-import com.github.luben.zstd.Zstd;
-import com.github.luben.zstd.ZstdCompressCtx;
+import static io.meridel.wire.message.MessageBlockBuilder.appendViews;
+import static io.meridel.wire.message.MessageBlockBuilder.sumLengths;
+
 import io.meridel.wire.Batch;
 import io.meridel.wire.BatchHeader;
 import io.meridel.wire.SharedBuffer;
@@ -9,29 +10,20 @@ import java.nio.ByteBuffer;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.function.IntFunction;
-import net.jpountz.lz4.LZ4Compressor;
-import net.jpountz.lz4.LZ4Factory;
-import org.jspecify.annotations.Nullable;
 
 /**
  * Builds the bytes of batches, on one thread. The output depends only on the sequence of inputs.
  *
- * <p>A batch that is not compressed costs one copy. After a payload section that shrinks by less
- * than an eighth, compression is skipped for a number of batches that doubles up to 64.
+ * <p>A batch that is not compressed costs one copy.
  */
 public final class BatchAssembler implements AutoCloseable {
-  private static final int MIN_COMPRESSED_SECTION_BYTES = 512;
-  private static final int MAX_SKIPPED_BATCHES = 64;
-  private static final int ZSTD_LEVEL = 1;
-
   private final Compression compression;
-  private @Nullable ZstdCompressCtx zstdContext;
-  private ByteBuffer scratch = ByteBuffer.allocate(0);
-  private int skipInterval;
-  private int remainingSkipCount;
+  private final SectionCompressor compressor;
+  private final SectionCompressor frameCompressor = new SectionCompressor(Compression.ZSTD);
 
   public BatchAssembler(Compression compression) {
     this.compression = compression;
+    this.compressor = new SectionCompressor(compression);
   }
 
   /** Builds a batch on the heap. */
@@ -50,32 +42,29 @@ public final class BatchAssembler implements AutoCloseable {
       BatchHeader header, List<SharedBuffer> blocks, IntFunction<ByteBuffer> allocator) {
     byte[] encodedHeader = BatchHeader.CODEC.encode(header);
     List<ByteBuffer> indexes = new ArrayList<>(blocks.size());
-    List<ByteBuffer> payloads = new ArrayList<>(blocks.size());
+    List<MessageBlock> parsedBlocks = new ArrayList<>(blocks.size());
+    int payloadBytes = 0;
     for (SharedBuffer block : blocks) {
       MessageBlock parsed = MessageBlock.parse(block);
+      parsedBlocks.add(parsed);
       indexes.add(parsed.getIndex());
-      payloads.add(parsed.getPayloads());
+      payloadBytes = Math.addExact(payloadBytes, parsed.getPayloadBytes());
     }
     int indexBytes = sumLengths(indexes);
-    int payloadBytes = sumLengths(payloads);
-    ByteBuffer compressed = tryCompress(payloads, payloadBytes);
-    List<ByteBuffer> encodedPayloads = compressed == null ? payloads : List.of(compressed);
+    EncodedSection payloads = encodePayloads(parsedBlocks);
 
     int bodyOffset = Batch.PREFIX_BYTES + encodedHeader.length;
     int length =
         bodyOffset
             + (blocks.isEmpty()
                 ? 0
-                : MessageBlock.BODY_PREFIX_BYTES + indexBytes + sumLengths(encodedPayloads));
+                : MessageBlock.BODY_PREFIX_BYTES + indexBytes + sumLengths(payloads.parts));
     ByteBuffer allocated = allocator.apply(length);
     ByteBuffer target = allocated.slice(allocated.position(), length).position(bodyOffset);
     if (!blocks.isEmpty()) {
-      target
-          .put(getWireValue(compressed == null ? Compression.NONE : compression))
-          .putInt(indexBytes)
-          .putInt(payloadBytes);
-      appendAll(target, indexes);
-      appendAll(target, encodedPayloads);
+      target.put(getWireValue(payloads.compression)).putInt(indexBytes).putInt(payloadBytes);
+      appendViews(target, indexes);
+      appendViews(target, payloads.parts);
     }
     Batch.writeEnvelope(target.rewind(), encodedHeader);
     return target;
@@ -84,51 +73,38 @@ public final class BatchAssembler implements AutoCloseable {
   /** Frees the native compression context. */
   @Override
   public void close() {
-    if (zstdContext != null) {
-      zstdContext.close();
-      zstdContext = null;
-    }
+    compressor.close();
+    frameCompressor.close();
   }
 
-  private @Nullable ByteBuffer tryCompress(List<ByteBuffer> payloads, int length) {
-    if (compression == Compression.NONE || length < MIN_COMPRESSED_SECTION_BYTES) {
-      return null;
+  private EncodedSection encodePayloads(List<MessageBlock> blocks) {
+    // Concatenated zstd frames are valid zstd, so what a client has compressed is used as it is.
+    List<ByteBuffer> frames = new ArrayList<>();
+    List<ByteBuffer> plain = new ArrayList<>(blocks.size());
+    for (MessageBlock block : blocks) {
+      if (block.getCompression() == Compression.NONE) {
+        plain.add(block.getEncodedPayloads());
+      } else {
+        moveToFrame(plain, frames);
+        frames.add(block.getEncodedPayloads());
+      }
     }
-    if (remainingSkipCount > 0) {
-      remainingSkipCount--;
-      return null;
+    if (!frames.isEmpty()) {
+      moveToFrame(plain, frames);
+      return new EncodedSection(Compression.ZSTD, frames);
     }
-    ByteBuffer compressed = compress(payloads, length);
-    if (compressed.limit() <= length - length / 8) {
-      skipInterval = 0;
-      return compressed;
-    }
-    remainingSkipCount = skipInterval;
-    skipInterval = Math.min(MAX_SKIPPED_BATCHES, Math.max(1, 2 * skipInterval));
-    return null;
+    ByteBuffer compressed = compressor.tryCompress(plain);
+    return compressed == null
+        ? new EncodedSection(Compression.NONE, plain)
+        : new EncodedSection(compression, List.of(compressed));
   }
 
-  /** Gathers the sections at the start of the scratch buffer and compresses them into its rest. */
-  private ByteBuffer compress(List<ByteBuffer> payloads, int length) {
-    LZ4Compressor lz4 =
-        compression == Compression.LZ4 ? LZ4Factory.fastestInstance().fastCompressor() : null;
-    int bound = lz4 != null ? lz4.maxCompressedLength(length) : (int) Zstd.compressBound(length);
-    if (scratch.capacity() < length + bound) {
-      scratch = ByteBuffer.allocateDirect(Math.max(length + bound, 2 * scratch.capacity()));
+  private void moveToFrame(List<ByteBuffer> plain, List<ByteBuffer> frames) {
+    if (!plain.isEmpty()) {
+      ByteBuffer frame = frameCompressor.compress(plain);
+      frames.add(ByteBuffer.allocate(frame.remaining()).put(frame).flip());
+      plain.clear();
     }
-    appendAll(scratch.clear(), payloads);
-    int compressedLength =
-        lz4 != null
-            ? lz4.compress(scratch, 0, length, scratch, length, bound)
-            : getZstdContext().compressDirectByteBuffer(scratch, length, bound, scratch, 0, length);
-    return scratch.slice(length, compressedLength);
-  }
-
-  private ZstdCompressCtx getZstdContext() {
-    if (zstdContext == null) {
-      zstdContext = new ZstdCompressCtx().setLevel(ZSTD_LEVEL);
-    }
-    return zstdContext;
   }
 
   @SuppressWarnings("EnumOrdinal") // Compression specifies that the ordinal is the wire value.
@@ -136,17 +112,5 @@ public final class BatchAssembler implements AutoCloseable {
     return (byte) compression.ordinal();
   }
 
-  private static void appendAll(ByteBuffer target, List<ByteBuffer> sections) {
-    for (ByteBuffer section : sections) {
-      MessageBlockBuilder.appendView(target, section);
-    }
-  }
-
-  private static int sumLengths(List<ByteBuffer> sections) {
-    int length = 0;
-    for (ByteBuffer section : sections) {
-      length = Math.addExact(length, section.remaining());
-    }
-    return length;
-  }
+  private record EncodedSection(Compression compression, List<ByteBuffer> parts) {}
 }

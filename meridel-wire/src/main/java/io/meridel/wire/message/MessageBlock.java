@@ -12,9 +12,11 @@ import org.jspecify.annotations.Nullable;
  *
  * <p>An index entry is the subject's length (16 bits), the header section's length (16 bits), the
  * payload's length (32 bits) and the subject. The payload section holds each message's headers and
- * then its payload. A <em>block</em> is the index's length (32 bits) and the two sections. A
- * <em>batch body</em> is a {@link Compression} byte, the uncompressed lengths of both sections (32
- * bits each), the index, and the compressed payload section. Integers are big-endian.
+ * then its payload. A <em>block</em> is the index's length (32 bits) and the two sections. If the
+ * length's highest bit is set, the payload section is zstd and its uncompressed length (32 bits)
+ * precedes the index. A <em>batch body</em> is a {@link Compression} byte, the uncompressed lengths
+ * of both sections (32 bits each), the index, and the compressed payload section. Integers are
+ * big-endian.
  */
 public final class MessageBlock {
   /** The bytes of a block before its index. */
@@ -22,6 +24,11 @@ public final class MessageBlock {
 
   static final int ENTRY_PREFIX_BYTES = 8;
   static final int BODY_PREFIX_BYTES = 9;
+  static final int COMPRESSED_PREFIX_BYTES = 8;
+  static final int COMPRESSED_FLAG = Integer.MIN_VALUE;
+
+  /** Batches are sized by their blocks' lengths, so this bounds their uncompressed length. */
+  static final int MAX_BLOCK_RATIO = 32;
 
   private static final Compression[] COMPRESSIONS = Compression.values();
 
@@ -59,7 +66,21 @@ public final class MessageBlock {
   /** Parses a block in constant time. A reader checks each entry's bounds as it reaches it. */
   public static MessageBlock parse(SharedBuffer block) {
     ByteBuffer bytes = requirePrefix(block, PREFIX_BYTES);
-    return new MessageBlock(bytes, PREFIX_BYTES, bytes.getInt(0), Compression.NONE, 0, byte[]::new);
+    int prefix = bytes.getInt(0);
+    if ((prefix & COMPRESSED_FLAG) == 0) {
+      return new MessageBlock(bytes, PREFIX_BYTES, prefix, Compression.NONE, 0, byte[]::new);
+    }
+    int payloadBytes = requirePrefix(block, COMPRESSED_PREFIX_BYTES).getInt(PREFIX_BYTES);
+    checkPayloadBytes(
+        payloadBytes,
+        Math.min(MessageLimits.MAX_BATCH_BYTES, (long) MAX_BLOCK_RATIO * block.size()));
+    return new MessageBlock(
+        bytes,
+        COMPRESSED_PREFIX_BYTES,
+        prefix & ~COMPRESSED_FLAG,
+        Compression.ZSTD,
+        payloadBytes,
+        byte[]::new);
   }
 
   /**
@@ -81,13 +102,7 @@ public final class MessageBlock {
     if (compression >= COMPRESSIONS.length) {
       throw new MalformedDataException("unknown compression " + compression);
     }
-    if (payloadBytes < 0 || payloadBytes > MessageLimits.MAX_BATCH_BYTES) {
-      throw new MalformedDataException(
-          "payload section length "
-              + payloadBytes
-              + " is outside 0.."
-              + MessageLimits.MAX_BATCH_BYTES);
-    }
+    checkPayloadBytes(payloadBytes, MessageLimits.MAX_BATCH_BYTES);
     return new MessageBlock(
         bytes,
         BODY_PREFIX_BYTES,
@@ -105,6 +120,12 @@ public final class MessageBlock {
    */
   public static void validate(SharedBuffer block, int count, MessageLimits limits) {
     MessageBlock parsed = parse(block);
+    int plainBytes = PREFIX_BYTES + parsed.index.limit() + parsed.payloadBytes;
+    if (parsed.compression != Compression.NONE) {
+      MessageLimits.checkLength("uncompressed block", plainBytes, limits.computeMaxBlockBytes());
+      // An invalid section would make the whole batch unreadable, for every subscriber.
+      parsed.decompress();
+    }
     MessageReader reader = parsed.createReader();
     while (reader.advance()) {
       reader.validate(limits);
@@ -120,7 +141,7 @@ public final class MessageBlock {
               + " messages");
     }
     if (count > 1) {
-      MessageLimits.checkLength("run", block.size(), MessageLimits.MAX_RUN_BYTES);
+      MessageLimits.checkLength("run", plainBytes, MessageLimits.MAX_RUN_BYTES);
     }
   }
 
@@ -147,6 +168,10 @@ public final class MessageBlock {
     return index;
   }
 
+  ByteBuffer getEncodedPayloads() {
+    return encodedPayloads;
+  }
+
   ByteBuffer getPayloads() {
     return compression == Compression.NONE ? encodedPayloads : decompressPayloads();
   }
@@ -158,6 +183,13 @@ public final class MessageBlock {
       decompressedPayloads = ByteBuffer.wrap(target, 0, payloadBytes);
     }
     return decompressedPayloads;
+  }
+
+  private static void checkPayloadBytes(int payloadBytes, long limit) {
+    if (payloadBytes < 0 || payloadBytes > limit) {
+      throw new MalformedDataException(
+          "payload section length " + payloadBytes + " is outside 0.." + limit);
+    }
   }
 
   private static ByteBuffer requirePrefix(SharedBuffer buffer, int prefixBytes) {

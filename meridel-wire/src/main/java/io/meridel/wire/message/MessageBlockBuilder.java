@@ -88,6 +88,20 @@ public final class MessageBlockBuilder {
     target.position(target.position() + source.remaining());
   }
 
+  static void appendViews(ByteBuffer target, List<ByteBuffer> sources) {
+    for (ByteBuffer source : sources) {
+      appendView(target, source);
+    }
+  }
+
+  static int sumLengths(List<ByteBuffer> sections) {
+    int length = 0;
+    for (ByteBuffer section : sections) {
+      length = Math.addExact(length, section.remaining());
+    }
+    return length;
+  }
+
   private static ByteBuffer ensureRemaining(ByteBuffer buffer, int length) {
     if (buffer.remaining() >= length) {
       return buffer;

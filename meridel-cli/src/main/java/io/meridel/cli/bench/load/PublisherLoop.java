@@ -15,6 +15,15 @@ final class PublisherLoop {
   /** A message that cannot be sent this long after the end of the run is counted as missing. */
   private static final long SEND_GRACE_MICROS = 1_000_000;
 
+  /**
+   * Above this rate a thread would spend more time going to sleep and waking than publishing, and
+   * take cores from the servers. It then oversleeps, which counts as latency.
+   */
+  private static final double MAX_PRECISE_RATE = 15_000;
+
+  private static final long COARSE_SLEEP_MICROS = 500;
+
+  private final long minSleepMicros;
   private final LoadContext context;
   private final List<LoadClient> clients;
   private final DeliveryRecorder recorder;
@@ -38,6 +47,7 @@ final class PublisherLoop {
     this.context = context;
     this.clients = clients;
     this.recorder = recorder;
+    minSleepMicros = ratePerSecond > MAX_PRECISE_RATE ? COARSE_SLEEP_MICROS : 0;
     LoadPlan plan = context.plan;
     random =
         new SplittableRandom(
@@ -65,7 +75,7 @@ final class PublisherLoop {
         long nowMicros = context.clock.getMicros();
         if (nowMicros < scheduledMicros) {
           flushClients();
-          context.clock.sleepUntil(scheduledMicros);
+          context.clock.sleepUntil(Math.max(scheduledMicros, nowMicros + minSleepMicros));
           nowMicros = context.clock.getMicros();
         } else if (nowMicros > context.endSecond * 1_000_000L + SEND_GRACE_MICROS) {
           break;
