@@ -32,7 +32,7 @@ record SubscriptionChecker(History history, Topology topology, Report report) {
       Closed closed = subscription.closed;
       report.addCase(
           Check.SESSIONS,
-          closed == null || hasDocumentedCause(subscription.opened, closed),
+          closed == null || hasDocumentedCause(subscription, closed),
           () -> String.valueOf(closed));
       checkFilters(subscription);
     }
@@ -83,13 +83,16 @@ record SubscriptionChecker(History history, Topology topology, Report report) {
     }
   }
 
-  private boolean hasDocumentedCause(Opened opened, Closed closed) {
+  private boolean hasDocumentedCause(Subscription subscription, Closed closed) {
+    Opened opened = subscription.opened;
     int server = opened.server();
     return switch (closed.reason()) {
+      case Closed.CONNACK_MISSING -> true;
       case Closed.SESSION_LOST ->
-          history.hasTrimmed(server)
+          subscription.subscribedTime == History.NEVER
+              || history.hasTrimmed(server)
               || topology
-                  .findFaults(server, closed.time() - topology.recoveryMillis, closed.time())
+                  .findFaults(server, subscription.subscribedTime, closed.time())
                   .anyMatch(fault -> fault.kind().restartsServer());
       case Closed.CURSOR_TRIMMED ->
           switch (opened.kind()) {

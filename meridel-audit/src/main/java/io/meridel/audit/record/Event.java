@@ -80,6 +80,7 @@ public sealed interface Event {
   record Closed(int time, String subscription, String reason) implements Event {
     public static final String CURSOR_TRIMMED = "cursor_trimmed";
     public static final String SESSION_LOST = "session_lost";
+    public static final String CONNACK_MISSING = "connack_missing";
   }
 
   /** An HTTP status, with the members of the recorders' group that a client there knew. */

@@ -2,6 +2,7 @@ package io.meridel.audit.recorder;
 
 import com.hivemq.client.mqtt.MqttGlobalPublishFilter;
 import com.hivemq.client.mqtt.datatypes.MqttQos;
+import com.hivemq.client.mqtt.exceptions.ConnectionFailedException;
 import com.hivemq.client.mqtt.mqtt3.Mqtt3AsyncClient;
 import io.meridel.audit.record.Event.Closed;
 import io.meridel.audit.record.SubscriberKind;
@@ -24,25 +25,29 @@ final class Mqtt3Subscriber {
           MqttGlobalPublishFilter.ALL,
           publish ->
               log.addMessage(publish.getTopic().toString(), publish.getPayloadAsBytes(), ""));
-      followSession(recording, log, client, random);
+      String reason = followSession(recording, log, client, random);
       if (!recording.isStopped()) {
-        log.restartSubscription(Closed.SESSION_LOST);
+        log.restartSubscription(reason);
       }
       // A connection with Clean Session 1 deletes the session at the server.
-      var _ = client.connect().thenCompose(_ -> client.disconnect());
+      var _ =
+          client
+              .disconnect()
+              .exceptionally(_ -> null)
+              .thenCompose(_ -> client.connect())
+              .thenCompose(_ -> client.disconnect());
     }
   }
 
-  /** Returns when the server has lost the session, or the recording stops. */
-  private static void followSession(
+  /** Returns why the session ended, or an empty string once the recording stops. */
+  private static String followSession(
       Recording recording, DeliveryLog log, Mqtt3AsyncClient client, SplittableRandom random)
       throws InterruptedException {
     boolean connectedBefore = false;
     boolean subscribed = false;
-    boolean sessionLost = false;
-    while (!recording.isStopped() && !sessionLost) {
-      try {
-        if (!client.getState().isConnected()) {
+    while (!recording.isStopped()) {
+      if (!client.getState().isConnected()) {
+        try {
           boolean present =
               client
                   .connectWith()
@@ -51,29 +56,39 @@ final class Mqtt3Subscriber {
                   .send()
                   .get()
                   .isSessionPresent();
-          sessionLost = connectedBefore && !present;
-          connectedBefore = true;
-        }
-        if (!sessionLost) {
-          if (!subscribed) {
-            client
-                .subscribeWith()
-                .topicFilter(recording.getFilters(SubscriberKind.MQTT3).getFirst())
-                .qos(MqttQos.EXACTLY_ONCE)
-                .send()
-                .get(Cluster.TIMEOUT_SECONDS, TimeUnit.SECONDS);
-            subscribed = true;
-            log.addSubscribed();
+          if (connectedBefore && !present) {
+            return Closed.SESSION_LOST;
           }
-          recording.waitUntil(
-              recording.drawReconnectTime(random),
-              () -> recording.isStopped() || !client.getState().isConnected());
+          connectedBefore = true;
+        } catch (ExecutionException error) {
+          recording.delayRetry("MQTT 3 subscriber", error);
+          // A CONNECT without its CONNACK may have created an empty session in place of a lost one.
+          if (!(error.getCause() instanceof ConnectionFailedException)) {
+            return Closed.CONNACK_MISSING;
+          }
+          continue;
         }
+      }
+      try {
+        if (!subscribed) {
+          client
+              .subscribeWith()
+              .topicFilter(recording.getFilters(SubscriberKind.MQTT3).getFirst())
+              .qos(MqttQos.EXACTLY_ONCE)
+              .send()
+              .get(Cluster.TIMEOUT_SECONDS, TimeUnit.SECONDS);
+          subscribed = true;
+          log.addSubscribed();
+        }
+        recording.waitUntil(
+            recording.drawReconnectTime(random),
+            () -> recording.isStopped() || !client.getState().isConnected());
         client.disconnect().get(Cluster.TIMEOUT_SECONDS, TimeUnit.SECONDS);
         Thread.sleep(Recording.RETRY_MILLIS);
       } catch (ExecutionException | TimeoutException error) {
         recording.delayRetry("MQTT 3 subscriber", error);
       }
     }
+    return "";
   }
 }
