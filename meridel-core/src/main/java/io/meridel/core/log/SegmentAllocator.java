@@ -170,7 +170,7 @@ final class SegmentAllocator {
     Supplier<Disk.Output> task =
         existing == null
             ? () -> createFile(segment.file, capacity, freeFile, reserveBytes)
-            : () -> extendFile(existing, capacity);
+            : () -> extendFile(segment.file, existing, capacity);
     disk.submit(
         Disk.Queue.ALLOCATE,
         () -> BackgroundTasks.runUnlessFull(task),
@@ -218,9 +218,13 @@ final class SegmentAllocator {
     return disk.open(file.name());
   }
 
-  private static Disk.Output extendFile(Disk.Output output, int capacity) {
+  private Disk.Output extendFile(SegmentFile file, Disk.Output output, int capacity) {
     output.allocate(capacity);
-    output.sync();
+    // Linux reports a writeback error once for each descriptor, and a concurrent commit must see
+    // it.
+    try (Disk.Output separate = disk.open(file.name())) {
+      separate.sync();
+    }
     return output;
   }
 }
