@@ -8,6 +8,7 @@ import io.meridel.checker.SenderHistory;
 import io.meridel.checker.Stamp;
 import io.meridel.checker.SubscriberHistory;
 import io.meridel.checker.Violations;
+import io.meridel.client.ClientOptions;
 import io.meridel.client.ClientSubscription;
 import io.meridel.client.MeridelClient;
 import io.meridel.client.MeridelException;
@@ -50,6 +51,19 @@ final class BulkLoad {
    */
   void addReader(String server, boolean durable) {
     readers.add(new Reader(server, durable));
+  }
+
+  /** Lets the publisher at {@code index} continue as a new producer with the same causal token. */
+  void replaceClient(int index, ClientOptions options) {
+    Token token = senders.get(index).client.getToken();
+    senders.get(index).client = harness.connectClient(options);
+    senders.get(index).client.includeToken(token);
+  }
+
+  /** Waits until all that the publisher at {@code index} has sent is stable. */
+  void waitUntilStable(int index) {
+    MeridelClient client = senders.get(index).client;
+    assertThat(client.awaitStable(client.getToken())).succeedsWithin(ProcessCluster.TIMEOUT);
   }
 
   long getStoredCount() {
@@ -97,7 +111,7 @@ final class BulkLoad {
 
   private final class Sender {
     final SenderHistory history;
-    final MeridelClient client;
+    MeridelClient client;
     final AtomicLong firstRefusedCounter = new AtomicLong();
     volatile String refusalReason = "";
 
