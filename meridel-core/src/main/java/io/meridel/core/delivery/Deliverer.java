@@ -32,6 +32,7 @@ public final class Deliverer {
   private final DeliveryRule rule;
   private final DeliveryState state;
   private final MessageCounts counts;
+  private final GrantPolicy grantPolicy;
   private final Map<Long, HeldQueue> queues = new LinkedHashMap<>();
   private boolean paused;
 
@@ -41,17 +42,20 @@ public final class Deliverer {
       Journal journal,
       DeliveryRule rule,
       DeliveryState state,
-      MessageCounts counts) {
+      MessageCounts counts,
+      GrantPolicy grantPolicy) {
     this.context = context;
     this.streams = streams;
     this.journal = journal;
     this.rule = rule;
     this.state = state;
     this.counts = counts;
+    this.grantPolicy = grantPolicy;
   }
 
   /** Queues the next batch of its stream. */
   public void add(StreamState stream, Batch batch, boolean backlog) {
+    grantPolicy.recordBatch(stream, batch.header().firstSequence(), batch.bytes().size());
     getQueue(stream)
         .add(
             new HeldQueue.Entry(

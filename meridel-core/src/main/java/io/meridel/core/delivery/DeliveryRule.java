@@ -113,8 +113,9 @@ public final class DeliveryRule {
       return null;
     }
     // A member that grants nothing would stay level for as long as nobody delivers, and so would
-    // never leave the view. Delivering past it makes it fall behind.
-    return context.getAge(queue.getGrantWaitStart(granted, context.getNow())) < GRANT_TIMEOUT
+    // never leave the view. One batch past it makes it fall behind, and the rest stays paced.
+    return context.getAge(queue.getGrantWaitStart(header.firstSequence(), context.getNow()))
+            < GRANT_TIMEOUT
         ? new Paced()
         : null;
   }

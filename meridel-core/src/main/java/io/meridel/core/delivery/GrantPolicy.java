@@ -4,7 +4,6 @@ import static io.meridel.core.runtime.Context.SECOND;
 
 import io.meridel.core.membership.CurrentView;
 import io.meridel.core.runtime.Context;
-import io.meridel.core.stream.MessageCounts;
 import io.meridel.core.stream.StreamState;
 import io.meridel.core.stream.StreamTable;
 import io.meridel.core.subscription.Subscriptions;
@@ -19,39 +18,27 @@ import java.util.Map;
  */
 public final class GrantPolicy {
   private static final long MERGE_DEADLINE = 8 * 60 * SECOND;
+  private static final long MIN_REMAINING_TIME = 10 * SECOND;
   private static final long MERGE_END_TIMEOUT = 10 * SECOND;
-
-  /** A stream's granted position, which is below {@code delivered} while a batch is paid off. */
-  private record Position(double granted, long delivered) {}
 
   private final Context context;
   private final StreamTable streams;
   private final Subscriptions subscriptions;
   private final CurrentView view;
-  private final MessageCounts counts;
   private final GrantRate rate = new GrantRate();
-  private Map<Long, Position> positions = new HashMap<>();
+  private final Map<Long, StreamGrant> streamGrants = new HashMap<>();
   private Frontier grant = Frontier.EMPTY;
-  private long deliveredCount;
-  private Frontier sampledKnown = Frontier.EMPTY;
   private long sampledAt;
-  private long lastGrowth;
-  private long growthPerSecond;
   private long updatedAt;
   private long limitedAt;
   private long mergeStartedAt;
 
   public GrantPolicy(
-      Context context,
-      StreamTable streams,
-      Subscriptions subscriptions,
-      CurrentView view,
-      MessageCounts counts) {
+      Context context, StreamTable streams, Subscriptions subscriptions, CurrentView view) {
     this.context = context;
     this.streams = streams;
     this.subscriptions = subscriptions;
     this.view = view;
-    this.counts = counts;
   }
 
   /** Returns the granted entries above the delivered frontier. */
@@ -59,102 +46,100 @@ public final class GrantPolicy {
     return grant;
   }
 
+  /** Notes the batch that ends the received prefix of {@code stream}. */
+  void recordBatch(StreamState stream, long firstSequence, int length) {
+    double work = rate.estimateWork(stream.getReceived() - firstSequence + 1, length);
+    getStreamGrant(stream.getId()).getIndex().addBatch(firstSequence, stream.getReceived(), work);
+  }
+
   /**
-   * Advances the grant. {@code feedbackDelay} is how long a grant takes to cause a delivery, and so
-   * how far it must run ahead.
+   * Advances the grant. {@code feedbackDelay} is how long a grant takes to reach all members, and
+   * so how far it must run ahead.
    */
   public void tick(long feedbackDelay) {
     double seconds = Math.clamp(context.getAge(updatedAt), 1, SECOND / 10) / (double) SECOND;
-    long newCount = deliveredCount == 0 ? 0 : counts.getDeliveredCount() - deliveredCount;
     updatedAt = context.getNow();
-    deliveredCount = counts.getDeliveredCount();
-    long lag = subscriptions.measureLiveLag();
-    if (context.getAge(limitedAt) > MERGE_END_TIMEOUT) {
-      mergeStartedAt = context.getNow();
-      rate.recordLiveTraffic(newCount, Math.max(0, lag), seconds);
+    boolean merging = context.getAge(limitedAt) <= MERGE_END_TIMEOUT;
+    mergeStartedAt = merging ? mergeStartedAt : context.getNow();
+    long lag = subscriptions.measureLiveLag(mergeStartedAt);
+    double maxWork = 0;
+    for (StreamGrant streamGrant : streamGrants.values()) {
+      maxWork = Math.max(maxWork, streamGrant.collectDeliveredWork());
     }
+    double feedbackSeconds = (double) feedbackDelay / SECOND;
+    rate.recordSample(maxWork, lag, seconds);
+    if (merging) {
+      rate.adaptRate(seconds, feedbackSeconds);
+    } else {
+      rate.trackLiveTraffic(lag, seconds);
+    }
+    sampleGrowth();
     Frontier durable =
         streams.collect(
             stream -> stream.getDurable() > stream.getDelivered() ? stream.getDurable() : 0);
-    if (lag == Subscriptions.NO_LIVE_SUBSCRIPTION) {
-      grant = durable;
-      positions.clear();
-      return;
-    }
-    sampleGrowth();
-    boolean lagging = rate.isLagging(lag);
-    double minimumRate = computeMinimumRate();
-    rate.raiseTo(minimumRate);
-    double messagesPerSecond = Math.max(minimumRate, rate.computeRate(lag));
-    double horizon = Math.max(1, messagesPerSecond * feedbackDelay / SECOND);
-    Map<Long, Position> previous = positions;
-    positions = new HashMap<>();
-    long maxDeliveredCount = 0;
-    for (StreamState stream : streams.getUnstable()) {
-      long delivered = stream.getDelivered();
-      if (stream.getKnown() > delivered && !view.contains(stream.getSequencer())) {
-        Position position = previous.getOrDefault(stream.getId(), new Position(0, delivered));
-        // A grant that reaches into a batch releases all of it. Lagging subscribers get up to a
-        // second to work off the excess.
-        double start = Math.max(position.granted(), delivered - (lagging ? messagesPerSecond : 0));
-        double granted = Math.min(start + messagesPerSecond * seconds, delivered + horizon);
-        positions.put(stream.getId(), new Position(granted, delivered));
-        maxDeliveredCount = Math.max(maxDeliveredCount, delivered - position.delivered());
-      }
-    }
-    grant = durable.map(this::limitEntry);
-    boolean limited = !grant.equals(durable);
-    if (limited) {
+    grant =
+        lag == Subscriptions.NO_LIVE_SUBSCRIPTION
+            ? durable
+            : advanceGrants(durable, seconds, feedbackSeconds);
+    if (!grant.equals(durable)) {
       limitedAt = context.getNow();
     }
-    rate.update(maxDeliveredCount, lag, limited, seconds);
   }
 
-  private long limitEntry(long stream, long durable) {
-    Position position = positions.get(stream);
-    if (position == null) {
-      return durable;
-    }
-    long granted = (long) Math.ceil(position.granted());
-    return granted > position.delivered() ? Math.min(durable, granted) : 0;
+  private Frontier advanceGrants(Frontier durable, double seconds, double feedbackSeconds) {
+    // Syncs add to the feedback delay, so the lead has slack unless it must act at once.
+    double leadSeconds = rate.isLagging() ? feedbackSeconds : 2 * feedbackSeconds;
+    double minimumCount = Math.max(1, computeMinimumRate(durable) * leadSeconds);
+    return durable.map(
+        (stream, sequence) -> {
+          if (!isForeign(stream)) {
+            return sequence;
+          }
+          StreamGrant streamGrant = getStreamGrant(stream);
+          double workPerSecond =
+              Math.max(
+                  rate.computeRate(), streamGrant.computeWorkAhead(minimumCount) / leadSeconds);
+          return streamGrant.advanceGrant(
+              workPerSecond * seconds,
+              workPerSecond * leadSeconds,
+              rate.isLagging() ? workPerSecond : 0);
+        });
   }
 
-  /** Takes the lower of two samples, since news of a backlog looks like one second's growth. */
   private void sampleGrowth() {
-    long elapsed = context.getAge(sampledAt);
-    if (elapsed < SECOND) {
-      return;
+    double seconds = (double) context.getAge(sampledAt) / SECOND;
+    if (seconds >= 1) {
+      sampledAt = context.getNow();
+      streamGrants.values().forEach(streamGrant -> streamGrant.sampleGrowth(seconds));
+      streamGrants.values().removeIf(StreamGrant::isIdle);
     }
-    Frontier known = streams.collect(StreamState::getKnown);
-    long growth = 0;
-    for (StreamState stream : streams.getUnstable()) {
-      long earlier = sampledKnown.get(stream.getId());
-      if (earlier > 0 && positions.containsKey(stream.getId())) {
-        growth =
-            Math.max(growth, (long) ((double) (stream.getKnown() - earlier) * SECOND / elapsed));
+  }
+
+  /**
+   * Returns the messages a second that end the merge by its deadline. The streams depend on each
+   * other, so each gets the rate that the longest needs.
+   */
+  private double computeMinimumRate(Frontier durable) {
+    long remainingTime =
+        Math.max(MIN_REMAINING_TIME, MERGE_DEADLINE - context.getAge(mergeStartedAt));
+    double minimumRate = 0;
+    for (int index = 0; index < durable.size(); index++) {
+      long stream = durable.getStreamAt(index);
+      if (isForeign(stream)) {
+        minimumRate =
+            Math.max(
+                minimumRate,
+                getStreamGrant(stream).computeRequiredRate((double) remainingTime / SECOND));
       }
     }
-    growthPerSecond = Math.min(growth, lastGrowth);
-    lastGrowth = growth;
-    sampledKnown = known;
-    sampledAt = context.getNow();
+    return minimumRate;
   }
 
-  /** Returns the rate that keeps up with the streams' growth and ends the merge by its deadline. */
-  private double computeMinimumRate() {
-    long backlog = 0;
-    for (StreamState stream : streams.getUnstable()) {
-      // A side stream's dependencies come from clients and prove nothing about the backlog.
-      backlog =
-          Math.max(
-              backlog,
-              stream.getDurable() > stream.getDelivered() && !stream.isSideStream()
-                  ? stream.getKnown() - stream.getDelivered()
-                  : 0);
-    }
-    return growthPerSecond
-        + backlog
-            * (double) SECOND
-            / Math.max(10 * SECOND, MERGE_DEADLINE - context.getAge(mergeStartedAt));
+  private boolean isForeign(long stream) {
+    return !view.contains(streams.get(stream).getSequencer());
+  }
+
+  private StreamGrant getStreamGrant(long stream) {
+    return streamGrants.computeIfAbsent(stream, id -> new StreamGrant(streams.get(id)));
   }
 }

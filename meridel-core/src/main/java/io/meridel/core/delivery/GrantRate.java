@@ -3,74 +3,94 @@ package io.meridel.core.delivery;
 import static io.meridel.core.runtime.Context.MILLISECOND;
 
 /**
- * Finds the rate, in messages a second of each stream, at which the live subscribers take backlog
- * with a short lag. Only the lag above that of live traffic counts, since slowing a merge cannot
- * remove the rest. The constants are explained in journal/paced-merges.md.
+ * Finds the work a second, for each stream, that the live subscribers take with a short lag. The
+ * rate changes by a fraction in each feedback delay, so that its overshoot is small in a cluster of
+ * any size. The constants are explained in journal/paced-merges.md.
  */
 final class GrantRate {
-  private static final double INITIAL_RATE = 1000;
-  private static final double MIN_RATE = 50;
-  private static final double MAX_GROWTH_PER_SECOND = 16;
-  private static final double CAUTIOUS_GROWTH_PER_SECOND = 1.5;
-  private static final double CAUTION_SECONDS = 3;
-  private static final double MAX_RATE_TO_USED_RATE = 4;
-  private static final double USED_RATE_SECONDS = 0.25;
-  private static final double LIVE_TRAFFIC_SECONDS = 1;
   private static final long TARGET_LAG = 40 * MILLISECOND;
 
-  /** The lag at which the grant stands still. */
-  private static final long MAX_LAG = 160 * MILLISECOND;
+  /** The lag above the target at which the grant stands still. */
+  private static final long MAX_EXCESS_LAG = 150 * MILLISECOND;
 
-  private double rate = INITIAL_RATE;
+  private static final double WORK_PER_MESSAGE = 100;
+  private static final double MAX_WORK_PER_BATCH = 32 << 10;
+
+  /** A low rate is an application's or a link's limit, and says nothing about the server's. */
+  private static final double MIN_BATCHES_PER_SECOND = 2500;
+
+  private static final double MIN_RATE = 1 << 20;
+  private static final double MAX_RATE_TO_USED_RATE = 2;
+  private static final double MIN_GROWTH = 0.04;
+  private static final double MAX_GROWTH = 0.25;
+  private static final double GROWTH_INCREMENT = 0.01;
+  private static final double MAX_DECREASE = 0.3;
+  private static final double USED_RATE_SECONDS = 0.3;
+  private static final double UNUSED_RATE_SECONDS = 3;
+
+  private double rate = MIN_RATE;
   private double usedRate;
-  private double liveRate;
-  private double liveLag;
-  private double cautionSeconds;
+  private double growth = MAX_GROWTH;
+  private double baselineLag;
+  private double excessLag;
 
-  /** Notes {@code seconds} without a merge. The next merge starts at the live rate. */
-  void recordLiveTraffic(long messageCount, long lag, double seconds) {
-    liveRate += (messageCount - liveRate * seconds) / LIVE_TRAFFIC_SECONDS;
-    liveLag += (Math.min(lag, MAX_LAG) - liveLag) * seconds / LIVE_TRAFFIC_SECONDS;
-    rate = Math.max(INITIAL_RATE, liveRate);
+  /**
+   * Returns the work of delivering a batch: its bytes, and a fixed cost for it and for each
+   * message. A message count alone misjudges it by orders of magnitude when sizes or batching
+   * change.
+   */
+  double estimateWork(long messageCount, int length) {
+    return length
+        + messageCount * WORK_PER_MESSAGE
+        + Math.min(MAX_WORK_PER_BATCH, rate / MIN_BATCHES_PER_SECOND);
   }
 
-  /** A rate that fell on below the one in force would take long to have any effect again. */
-  void raiseTo(double minimumRate) {
-    rate = Math.max(rate, minimumRate);
-  }
-
-  boolean isLagging(long lag) {
-    return computeExcess(lag) > 0;
-  }
-
-  /** Returns the rate, reduced in proportion to the lag so that the subscribers' queues drain. */
-  double computeRate(long lag) {
-    return rate * Math.clamp(1 - computeExcess(lag) / (MAX_LAG - TARGET_LAG), 0, 1);
+  /** Takes {@code seconds} in which the busiest stream delivered {@code work}. */
+  void recordSample(double work, long lag, double seconds) {
+    usedRate += (work - usedRate * seconds) / USED_RATE_SECONDS;
+    excessLag = lag - baselineLag - TARGET_LAG;
   }
 
   /**
-   * Adapts the rate after {@code seconds} in which the busiest stream delivered {@code
-   * messageCount} messages. {@code limited} is whether the grant withholds durable messages.
+   * Follows a sample outside a merge. Its lag is the baseline, which a slower merge could not
+   * remove.
    */
-  void update(long messageCount, long lag, boolean limited, double seconds) {
-    usedRate += (messageCount - usedRate * seconds) / USED_RATE_SECONDS;
-    cautionSeconds = isLagging(lag) ? CAUTION_SECONDS : Math.max(0, cautionSeconds - seconds);
-    if (!limited) {
-      return;
-    }
-    double error = computeExcess(lag) / TARGET_LAG;
-    if (error > 0) {
-      rate = Math.max(MIN_RATE, rate * Math.pow(0.5, Math.min(error, 3) * seconds));
-    } else if (rate < MAX_RATE_TO_USED_RATE * usedRate) {
+  void trackLiveTraffic(long lag, double seconds) {
+    baselineLag += (Math.min(lag, MAX_EXCESS_LAG) - baselineLag) * seconds;
+    rate = computeCeiling();
+    growth = MAX_GROWTH;
+  }
+
+  /** Follows a sample during a merge. */
+  void adaptRate(double seconds, double feedbackSeconds) {
+    double periods = seconds / feedbackSeconds;
+    growth = isLagging() ? MIN_GROWTH : Math.min(MAX_GROWTH, growth + GROWTH_INCREMENT * periods);
+    if (isLagging()) {
+      rate = Math.max(MIN_RATE, rate * Math.exp(-MAX_DECREASE * computeOverload() * periods));
+    } else if (rate > computeCeiling()) {
       // An unused rate is unproven, and would cause a burst when another limit is lifted.
-      double growth = cautionSeconds > 0 ? CAUTIOUS_GROWTH_PER_SECOND : MAX_GROWTH_PER_SECOND;
-      rate *= Math.pow(growth, Math.min(-error, 1) * seconds);
+      rate += (computeCeiling() - rate) * seconds / UNUSED_RATE_SECONDS;
+    } else {
+      rate *= Math.exp(growth * Math.min(1, -excessLag / TARGET_LAG) * periods);
       // Whole batches exceed a low grant, and show that the subscribers take more.
-      rate = cautionSeconds > 0 ? rate : Math.max(rate, usedRate);
+      rate = growth < MAX_GROWTH ? rate : Math.max(rate, usedRate);
     }
   }
 
-  private double computeExcess(long lag) {
-    return lag - liveLag - TARGET_LAG;
+  boolean isLagging() {
+    return excessLag > 0;
+  }
+
+  /** Returns the rate, reduced in proportion to the lag so that the subscribers' queues drain. */
+  double computeRate() {
+    return rate * (1 - computeOverload());
+  }
+
+  private double computeOverload() {
+    return Math.clamp(excessLag / MAX_EXCESS_LAG, 0, 1);
+  }
+
+  private double computeCeiling() {
+    return Math.max(MIN_RATE, MAX_RATE_TO_USED_RATE * usedRate);
   }
 }

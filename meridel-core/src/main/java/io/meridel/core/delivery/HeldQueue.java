@@ -23,7 +23,7 @@ final class HeldQueue {
   private final ArrayDeque<Entry> entries = new ArrayDeque<>();
   private long byteCount;
   private long urgentSequence;
-  private long awaitedGrant = -1;
+  private long awaitedSequence;
   private long grantWaitStart;
 
   HeldQueue(StreamState stream, Log log) {
@@ -44,10 +44,10 @@ final class HeldQueue {
     return urgentSequence;
   }
 
-  /** Returns when this stream first had to wait for a grant above {@code granted}. */
-  long getGrantWaitStart(long granted, long now) {
-    if (granted != awaitedGrant) {
-      awaitedGrant = granted;
+  /** Returns when the batch that begins at {@code sequence} first had to wait for a grant. */
+  long getGrantWaitStart(long sequence, long now) {
+    if (sequence != awaitedSequence) {
+      awaitedSequence = sequence;
       grantWaitStart = now;
     }
     return grantWaitStart;

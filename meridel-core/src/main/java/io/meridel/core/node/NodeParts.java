@@ -84,9 +84,10 @@ public final class NodeParts {
     subscriptions = new Subscriptions(context, journal, streams, roster, view);
     deliveryState = new DeliveryState(context, streams, counts, this::deliverControlRecord);
     DeliveryRule deliveryRule = new DeliveryRule(context, streams, links, view, budget, losses);
-    deliverer = new Deliverer(context, streams, journal, deliveryRule, deliveryState, counts);
-    grantPolicy = new GrantPolicy(context, streams, subscriptions, view, counts);
-    replicator = new Replicator(context, streams, links, syncQueue, deliverer, budget);
+    grantPolicy = new GrantPolicy(context, streams, subscriptions, view);
+    deliverer =
+        new Deliverer(context, streams, journal, deliveryRule, deliveryState, counts, grantPolicy);
+    replicator = new Replicator(context, streams, links, syncQueue, deliverer, budget, view);
     Sequencer.Services services =
         new Sequencer.Services(
             context, roster, links, streams, view, budget, custody, replicator, encoder);

@@ -15,7 +15,7 @@ import org.jspecify.annotations.Nullable;
  */
 final class Detour {
   private static final long SAMPLE_INTERVAL = SECOND;
-  private static final int MIN_REMAINING_SAMPLES = 10;
+  private static final int MIN_REMAINING_SAMPLES = 4;
   private static final int TRIAL_SAMPLES = 3;
   private static final int BACKOFF_FACTOR = 3;
 
@@ -70,6 +70,8 @@ final class Detour {
       return null;
     }
     parent = previous;
+    // The other link may only have been busy, so it gets another trial after the backoff.
+    triedSites.remove(current.getInfo().site());
     return previous;
   }
 

@@ -4,6 +4,7 @@ import static io.meridel.core.runtime.Context.SECOND;
 
 import io.meridel.core.link.Peer;
 import io.meridel.core.log.BatchLocation;
+import io.meridel.core.membership.CurrentView;
 import io.meridel.core.runtime.Context;
 import io.meridel.core.stream.StreamState;
 import io.meridel.wire.Batch;
@@ -23,28 +24,32 @@ final class Feed {
   private static final int MAX_PARALLEL_READS = 32;
   private static final int MAX_READ_BYTES = 8 << 20;
 
-  private record InFlight(long lastSequence, int length, boolean paced, long sentAt) {}
+  private record InFlight(BatchLocation location, boolean paced, long sentAt) {}
 
   /** A read in progress. Reads may finish in any order, and batches must leave in stream order. */
   private static final class Read {
     final int length;
+    final Mode mode;
     boolean finished;
     @Nullable Batch batch;
 
-    Read(int length) {
+    Read(int length, Mode mode) {
+      this.mode = mode;
       this.length = length;
     }
   }
 
-  /** The lanes are separate connections, so a feed changes lanes only with nothing in flight. */
+  /** The lanes are separate connections, so a feed changes lanes only at a credited position. */
   private enum Mode {
     LIVE,
     BACKLOG,
+    /** Live batches follow the backlog on its lane, until that is credited. */
     CAUGHT_UP,
     CLOSED
   }
 
   private final Context context;
+  private final CurrentView view;
   private final Peer child;
   private final StreamState stream;
   private final long requestId;
@@ -54,6 +59,7 @@ final class Feed {
   private final ArrayDeque<Read> reads = new ArrayDeque<>();
   private Mode mode = Mode.LIVE;
   private long nextSequence;
+  private long lastBacklogSequence;
   private long inFlightBytes;
   private long creditedBytes;
   private long readBytes;
@@ -66,6 +72,7 @@ final class Feed {
 
   Feed(
       Context context,
+      CurrentView view,
       Peer child,
       StreamState stream,
       PeerFrame.Fetch fetch,
@@ -73,6 +80,7 @@ final class Feed {
       ReadLatency readLatency) {
     this.readLatency = readLatency;
     this.context = context;
+    this.view = view;
     this.child = child;
     this.stream = stream;
     this.requestId = fetch.requestId();
@@ -120,13 +128,18 @@ final class Feed {
     windowBytes = credit.windowBytes();
     leadMillis = credit.leadMillis();
     nextSequence = Math.max(nextSequence, credit.durable() + 1);
-    while (!inFlight.isEmpty() && inFlight.element().lastSequence() <= credit.durable()) {
+    while (!inFlight.isEmpty()
+        && inFlight.element().location().lastSequence() <= credit.durable()) {
       InFlight batch = inFlight.remove();
-      inFlightBytes -= batch.length();
-      creditedBytes += batch.length();
+      int length = batch.location().length();
+      inFlightBytes -= length;
+      creditedBytes += length;
       if (batch.paced()) {
-        backlogWindow.onAcknowledged(batch.length(), context.getAge(batch.sentAt()), leadMillis);
+        backlogWindow.onAcknowledged(length, context.getAge(batch.sentAt()), leadMillis);
       }
+    }
+    if (mode == Mode.CAUGHT_UP && credit.durable() >= lastBacklogSequence) {
+      switchToLiveLane();
     }
   }
 
@@ -154,13 +167,16 @@ final class Feed {
     while (mode != Mode.CLOSED
         && nextSequence <= stream.getReceived()
         && inFlightBytes < Math.min(windowBytes, INITIAL_WINDOW_BYTES + 3 * creditedBytes)) {
-      Mode required =
-          nextSequence <= backlogSequence || mode == Mode.BACKLOG ? Mode.BACKLOG : Mode.LIVE;
-      if ((required == Mode.BACKLOG) != (mode != Mode.LIVE)
-          && !(inFlight.isEmpty() && reads.isEmpty())) {
-        return !reads.isEmpty();
+      if (!isAwaitedByView() && (nextSequence <= backlogSequence || mode == Mode.BACKLOG)) {
+        if (mode == Mode.LIVE && !(inFlight.isEmpty() && reads.isEmpty())) {
+          return !reads.isEmpty();
+        }
+        mode = Mode.BACKLOG;
+      } else if (mode == Mode.BACKLOG) {
+        mode = Mode.CAUGHT_UP;
+        // The switch resends what is in flight, so it waits until the old batches have passed.
+        lastBacklogSequence = stream.getReceived();
       }
-      mode = required;
       if (reads.size() >= MAX_PARALLEL_READS
           || readBytes >= MAX_READ_BYTES
           || (isPaced() && unpacedBytes <= 0 && !backlogWindow.isOpen())) {
@@ -178,6 +194,7 @@ final class Feed {
     }
     if (mode == Mode.BACKLOG && nextSequence > stream.getReceived()) {
       mode = Mode.CAUGHT_UP;
+      lastBacklogSequence = stream.getReceived();
     }
     return false;
   }
@@ -209,7 +226,7 @@ final class Feed {
     mode = Mode.CLOSED;
     for (InFlight batch : inFlight) {
       if (batch.paced()) {
-        backlogWindow.onDiscarded(batch.length());
+        backlogWindow.onDiscarded(batch.location().length());
       }
     }
     inFlight.clear();
@@ -221,16 +238,34 @@ final class Feed {
     reads.clear();
   }
 
+  /**
+   * Returns whether the child shares a view with the stream's sequencer. All live traffic of that
+   * view then waits for the stream, so its batches are never backlog, however late they are.
+   */
+  private boolean isAwaitedByView() {
+    return view.contains(child.getId()) && view.contains(stream.getSequencer());
+  }
+
+  /** Resends the live batches in flight, since waiting for their credit would stall the stream. */
+  private void switchToLiveLane() {
+    mode = Mode.LIVE;
+    if (!inFlight.isEmpty()) {
+      nextSequence = inFlight.element().location().firstSequence();
+    }
+    inFlight.clear();
+    inFlightBytes = 0;
+  }
+
   private void startRead(BatchLocation location) {
     nextSequence = location.lastSequence() + 1;
     boolean paced = isPaced() && unpacedBytes <= 0;
-    inFlight.add(new InFlight(location.lastSequence(), location.length(), paced, context.getNow()));
+    inFlight.add(new InFlight(location, paced, context.getNow()));
     inFlightBytes += location.length();
     unpacedBytes -= unpacedBytes > 0 ? location.length() : 0;
     if (paced) {
       backlogWindow.onSent(location.length());
     }
-    Read read = new Read(location.length());
+    Read read = new Read(location.length(), mode);
     reads.add(read);
     readBytes += read.length;
     long startedAt = context.getNow();
@@ -260,10 +295,9 @@ final class Feed {
         end(true);
         return;
       }
-      boolean backlog = mode != Mode.LIVE;
       child.send(
-          backlog ? Lane.BACKLOG : Lane.LIVE,
-          new PeerFrame.Transfer(requestId, backlog, next.batch));
+          next.mode == Mode.LIVE ? Lane.LIVE : Lane.BACKLOG,
+          new PeerFrame.Transfer(requestId, next.mode == Mode.BACKLOG, next.batch));
       next.batch.bytes().release();
     }
   }

@@ -5,6 +5,7 @@ import static io.meridel.core.runtime.Context.MILLISECOND;
 import io.meridel.core.link.Links;
 import io.meridel.core.link.Peer;
 import io.meridel.core.log.BatchLocation;
+import io.meridel.core.membership.CurrentView;
 import io.meridel.core.runtime.Context;
 import io.meridel.core.stream.StreamState;
 import io.meridel.wire.peer.PeerFrame;
@@ -36,6 +37,7 @@ final class Feeder {
 
   private final Context context;
   private final Fetcher fetcher;
+  private final CurrentView view;
   private final ReadLatency readLatency;
   private final Map<Long, StreamFeeds> feedsByStream = new LinkedHashMap<>();
   private final Map<Peer, BacklogWindow> backlogWindows = new LinkedHashMap<>();
@@ -47,7 +49,8 @@ final class Feeder {
 
   private long sampledAt;
 
-  Feeder(Context context, Fetcher fetcher, Links links) {
+  Feeder(Context context, Fetcher fetcher, Links links, CurrentView view) {
+    this.view = view;
     this.context = context;
     this.fetcher = fetcher;
     this.readLatency = new ReadLatency(context, links);
@@ -67,7 +70,7 @@ final class Feeder {
             stream.getId(), id -> new StreamFeeds(stream, stream.getReceived()));
     BacklogWindow window =
         backlogWindows.computeIfAbsent(child, peer -> new BacklogWindow(context, peer));
-    Feed feed = new Feed(context, child, stream, fetch, window, readLatency);
+    Feed feed = new Feed(context, view, child, stream, fetch, window, readLatency);
     Feed previous = entry.feeds.put(child, feed);
     if (previous != null) {
       previous.close();

@@ -7,6 +7,7 @@ import io.meridel.core.delivery.Deliverer;
 import io.meridel.core.delivery.DeliveryRule;
 import io.meridel.core.link.Links;
 import io.meridel.core.link.Peer;
+import io.meridel.core.membership.CurrentView;
 import io.meridel.core.retention.Budget;
 import io.meridel.core.runtime.Context;
 import io.meridel.core.runtime.SyncQueue;
@@ -51,7 +52,8 @@ public final class Replicator {
       Links links,
       SyncQueue syncQueue,
       Deliverer deliverer,
-      Budget budget) {
+      Budget budget,
+      CurrentView view) {
     this.context = context;
     this.streams = streams;
     this.links = links;
@@ -59,7 +61,7 @@ public final class Replicator {
     this.deliverer = deliverer;
     this.gate = new ReserveGate(context, streams, budget);
     this.fetcher = new Fetcher(context, streams, links, syncQueue, deliverer, gate, budget);
-    this.feeder = new Feeder(context, fetcher, links);
+    this.feeder = new Feeder(context, fetcher, links, view);
     this.announcer = new Announcer(context, links, stream -> describe(stream, 0));
   }
 

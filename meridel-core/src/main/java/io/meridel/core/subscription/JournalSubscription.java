@@ -86,6 +86,11 @@ final class JournalSubscription implements Subscription {
     }
   }
 
+  /** Returns false while the subscription waits for this server to deliver its start cursor. */
+  boolean hasStarted() {
+    return shown != null;
+  }
+
   /** Returns the index of the next journal record to read. */
   long getIndex() {
     return index;

@@ -4,7 +4,6 @@ import static io.meridel.core.runtime.Context.SECOND;
 
 import io.meridel.core.Subscription;
 import io.meridel.core.journal.Journal;
-import io.meridel.core.link.Links;
 import io.meridel.core.membership.CurrentView;
 import io.meridel.core.roster.Roster;
 import io.meridel.core.runtime.Context;
@@ -18,7 +17,7 @@ public final class Subscriptions {
   /** The lag when no subscription follows live traffic. */
   public static final long NO_LIVE_SUBSCRIPTION = -1;
 
-  /** A subscription that lags by more than this no longer slows a merge until it has caught up. */
+  /** A subscription is live while it lags by less than this. */
   private static final long MAX_LIVE_LAG = 2 * SECOND;
 
   /**
@@ -30,7 +29,17 @@ public final class Subscriptions {
   private static final long MAX_ACTIVE_PAUSE = SECOND / 2;
 
   /** The journal's end at some time, which a subscription has yet to reach. */
-  private record LagProbe(long index, long since) {}
+  private static final class LagProbe {
+    long index;
+    long since;
+
+    /** When the subscription was last live. */
+    long liveAt;
+
+    LagProbe(long index) {
+      this.index = index;
+    }
+  }
 
   private final Context context;
   private final Journal journal;
@@ -38,6 +47,7 @@ public final class Subscriptions {
   private final Roster roster;
   private final CurrentView view;
   private final Map<JournalSubscription, LagProbe> open = new LinkedHashMap<>();
+  private long measuredAt;
 
   public Subscriptions(
       Context context, Journal journal, StreamTable streams, Roster roster, CurrentView view) {
@@ -52,32 +62,43 @@ public final class Subscriptions {
     JournalSubscription subscription =
         new JournalSubscription(
             context, journal, streams, roster, view, start, withViews, open::remove);
-    open.put(subscription, new LagProbe(journal.getDurableEnd(), 0));
+    open.put(subscription, new LagProbe(journal.getDurableEnd()));
     return subscription;
   }
 
-  /** Returns the longest lag among the live subscriptions, or {@link #NO_LIVE_SUBSCRIPTION}. */
-  public long measureLiveLag() {
+  /**
+   * Returns the longest lag among the subscriptions that have been live since {@code
+   * mergeStartedAt} and still read, or {@link #NO_LIVE_SUBSCRIPTION}. One that falls behind during
+   * a merge keeps counting, since it could never catch up with a merge at full speed.
+   */
+  public long measureLiveLag(long mergeStartedAt) {
     long maxLag = NO_LIVE_SUBSCRIPTION;
     for (Map.Entry<JournalSubscription, LagProbe> entry : open.entrySet()) {
-      long lag = context.getAge(entry.getValue().since());
-      if (entry.getKey().getIndex() >= entry.getValue().index()) {
-        entry.setValue(new LagProbe(journal.getDurableEnd(), context.getNow()));
-        // The probe was reached at some time since the previous tick.
-        lag = Math.max(0, lag - Links.TICK_INTERVAL);
+      JournalSubscription subscription = entry.getKey();
+      LagProbe probe = entry.getValue();
+      // The probe may have been reached at any time since the previous measurement.
+      long lag = Math.max(0, measuredAt - probe.since) + subscription.getReportedLag();
+      if (subscription.getIndex() >= probe.index) {
+        probe.index = journal.getDurableEnd();
+        probe.since = context.getNow();
       }
-      lag += entry.getKey().getReportedLag();
-      if (lag < MAX_LIVE_LAG) {
+      if (lag < MAX_LIVE_LAG && subscription.hasStarted()) {
+        probe.liveAt = context.getNow();
+      }
+      if (probe.liveAt >= mergeStartedAt
+          && context.getAge(Math.max(probe.liveAt, subscription.getProgressAt()))
+              < MAX_ACTIVE_LAG) {
         maxLag = Math.max(maxLag, lag);
       }
     }
+    measuredAt = context.getNow();
     return maxLag;
   }
 
-  /** Counts the subscriptions that are too far behind to slow a merge. */
+  /** Counts the subscriptions that are too far behind to be live. */
   public long countLagging() {
     return open.values().stream()
-        .filter(probe -> context.getAge(probe.since()) >= MAX_LIVE_LAG)
+        .filter(probe -> context.getAge(probe.since) >= MAX_LIVE_LAG)
         .count();
   }
 
@@ -98,7 +119,7 @@ public final class Subscriptions {
                     catchingUp
                         ? context.getAge(entry.getKey().getProgressAt()) < MAX_ACTIVE_LAG
                         : context.getAge(entry.getKey().getProgressAt()) < MAX_ACTIVE_PAUSE
-                            && context.getAge(entry.getValue().since()) < MAX_ACTIVE_LAG)
+                            && context.getAge(entry.getValue().since) < MAX_ACTIVE_LAG)
             .map(Map.Entry::getKey));
   }
 
