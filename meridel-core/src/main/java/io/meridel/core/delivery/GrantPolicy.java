@@ -62,12 +62,12 @@ public final class GrantPolicy {
     boolean merging = context.getAge(limitedAt) <= MERGE_END_TIMEOUT;
     mergeStartedAt = merging ? mergeStartedAt : context.getNow();
     long lag = subscriptions.measureLiveLag(mergeStartedAt);
-    double maxWork = 0;
+    double maxUsedRate = 0;
     for (StreamGrant streamGrant : streamGrants.values()) {
-      maxWork = Math.max(maxWork, streamGrant.collectDeliveredWork());
+      maxUsedRate = Math.max(maxUsedRate, streamGrant.sampleUsedRate(seconds));
     }
     double feedbackSeconds = (double) feedbackDelay / SECOND;
-    rate.recordSample(maxWork, lag, seconds);
+    rate.recordSample(maxUsedRate, lag);
     if (merging) {
       rate.adaptRate(seconds, feedbackSeconds);
     } else {
@@ -87,9 +87,7 @@ public final class GrantPolicy {
   }
 
   private Frontier advanceGrants(Frontier durable, double seconds, double feedbackSeconds) {
-    // Syncs add to the feedback delay, so the lead has slack unless it must act at once.
-    double leadSeconds = rate.isLagging() ? feedbackSeconds : 2 * feedbackSeconds;
-    double minimumCount = Math.max(1, computeMinimumRate(durable) * leadSeconds);
+    double minimumCount = Math.max(1, computeMinimumRate(durable) * feedbackSeconds);
     return durable.map(
         (stream, sequence) -> {
           if (!isForeign(stream)) {
@@ -98,11 +96,9 @@ public final class GrantPolicy {
           StreamGrant streamGrant = getStreamGrant(stream);
           double workPerSecond =
               Math.max(
-                  rate.computeRate(), streamGrant.computeWorkAhead(minimumCount) / leadSeconds);
+                  rate.computeRate(), streamGrant.computeWorkAhead(minimumCount) / feedbackSeconds);
           return streamGrant.advanceGrant(
-              workPerSecond * seconds,
-              workPerSecond * leadSeconds,
-              rate.isLagging() ? workPerSecond : 0);
+              workPerSecond, seconds, feedbackSeconds, rate.isLagging());
         });
   }
 

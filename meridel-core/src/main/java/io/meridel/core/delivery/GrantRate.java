@@ -25,7 +25,7 @@ final class GrantRate {
   private static final double MAX_GROWTH = 0.25;
   private static final double GROWTH_INCREMENT = 0.01;
   private static final double MAX_DECREASE = 0.3;
-  private static final double USED_RATE_SECONDS = 0.3;
+
   private static final double UNUSED_RATE_SECONDS = 3;
 
   private double rate = MIN_RATE;
@@ -45,9 +45,9 @@ final class GrantRate {
         + Math.min(MAX_WORK_PER_BATCH, rate / MIN_BATCHES_PER_SECOND);
   }
 
-  /** Takes {@code seconds} in which the busiest stream delivered {@code work}. */
-  void recordSample(double work, long lag, double seconds) {
-    usedRate += (work - usedRate * seconds) / USED_RATE_SECONDS;
+  /** Takes the used rate of the busiest stream, and the longest lag of a live subscriber. */
+  void recordSample(double maxUsedRate, long lag) {
+    usedRate = maxUsedRate;
     excessLag = lag - baselineLag - TARGET_LAG;
   }
 

@@ -4,10 +4,20 @@ import io.meridel.core.stream.StreamState;
 
 /** This server's grant of one stream, as a position in the stream's {@link WorkIndex}. */
 final class StreamGrant {
+  /**
+   * The grant runs ahead by these multiples of the allowed and the used work of one feedback delay.
+   * A stream that waits for a dependency thus has a short lead, and resumes without a burst.
+   */
+  private static final double ALLOWED_LEAD = 0.25;
+
+  private static final double USED_LEAD = 1.25;
+  private static final double USED_RATE_SECONDS = 0.3;
+
   private final StreamState stream;
   private final WorkIndex index;
   private double deliveredWork;
   private double grantedWork;
+  private double usedRate;
   private long sampledKnown;
   private double sampledGrowth;
   private double growthPerSecond;
@@ -22,12 +32,13 @@ final class StreamGrant {
     return index;
   }
 
-  /** Returns the work that was delivered since the previous call. */
-  double collectDeliveredWork() {
+  /** Returns the recently delivered work a second, {@code seconds} after the previous call. */
+  double sampleUsedRate(double seconds) {
     double previousWork = deliveredWork;
     index.trimTo(stream.getDelivered());
     deliveredWork = index.computeWork(stream.getDelivered());
-    return deliveredWork - previousWork;
+    usedRate += (deliveredWork - previousWork - usedRate * seconds) / USED_RATE_SECONDS;
+    return usedRate;
   }
 
   /** Takes the lower of two samples, since news of a backlog looks like one sample's growth. */
@@ -56,15 +67,19 @@ final class StreamGrant {
   }
 
   /**
-   * Advances the grant by {@code work}, to at most {@code maxLead} above the delivered position,
-   * and returns the granted sequence number. A grant that reaches into a batch releases all of it;
-   * up to {@code maxDebt} of that excess is subtracted from later advances.
+   * Advances the grant at {@code rate} for {@code seconds}, and returns the granted sequence
+   * number. A grant that reaches into a batch releases all of it; {@code lagging} subscribers get
+   * up to a second to process that excess.
    */
-  long advanceGrant(double work, double maxLead, double maxDebt) {
+  long advanceGrant(double rate, double seconds, double feedbackSeconds, boolean lagging) {
+    double maxDebt = lagging ? rate : 0;
+    double maxLead =
+        feedbackSeconds
+            * Math.min(ALLOWED_LEAD * rate + USED_LEAD * usedRate, lagging ? rate : 2 * rate);
     double durableWork = index.computeWork(stream.getDurable());
     grantedWork =
         Math.min(
-            Math.max(grantedWork, deliveredWork - maxDebt) + work,
+            Math.max(grantedWork, deliveredWork - maxDebt) + rate * seconds,
             Math.min(deliveredWork + maxLead, durableWork));
     return grantedWork <= deliveredWork
         ? 0
