@@ -106,6 +106,11 @@ public final class MergeCommand implements Callable<Integer> {
   Map<String, Integer> slowSubscriberRates = new LinkedHashMap<>();
 
   @Option(
+      names = "--flap",
+      description = "After the heal, keep the links up for only 3 of every 5 s.")
+  boolean flapping;
+
+  @Option(
       names = "--publishers",
       paramLabel = "N",
       description = "Publishers at each server. Default: ${DEFAULT-VALUE}.")
@@ -156,7 +161,7 @@ public final class MergeCommand implements Callable<Integer> {
               publishersPerServer,
               false,
               1,
-              List.of(scenario.createSplit()));
+              scenario.createSplits(MergeRun.WARMUP_SECONDS + liveSeconds));
       result = new MergeRun(cluster, plan, scenario, command.commandLine().getErr()).runMerge();
     }
     common.writeJson(Map.of("scenario", scenario, "workload", workload, "result", result));
@@ -209,6 +214,7 @@ public final class MergeCommand implements Callable<Integer> {
         rtt.toMillis(),
         links,
         slowMember,
-        slowSubscriberRates);
+        slowSubscriberRates,
+        flapping);
   }
 }

@@ -87,6 +87,7 @@ final class MergeRun {
       run.getClock().sleepUntil(HEAL_SECOND * 1_000_000L);
       cluster.changeNetwork(NetworkFaults::healAll);
       boolean hasConverged = waitWithSlowMember(run);
+      cluster.changeNetwork(NetworkFaults::healAll);
       List<AgentRecord> records = run.waitForRecords();
       if (hasConverged && !Polling.waitUntil(Duration.ofMinutes(1), emptyBacklog::isComplete)) {
         throw new CommandException("a subscriber did not get each empty message once, in order");
@@ -189,6 +190,10 @@ final class MergeRun {
       if (backlogCount < plan.ratePerSecond()) {
         run.shortenRun(second + TAIL_SECONDS);
         return true;
+      }
+      int phase = (second - HEAL_SECOND) % MergeScenario.FLAP_PERIOD_SECONDS;
+      if (scenario.flapping() && (phase == 0 || phase == MergeScenario.FLAP_UP_SECONDS)) {
+        cluster.changeNetwork(phase == 0 ? NetworkFaults::healAll : this::splitNetwork);
       }
       if ((second - HEAL_SECOND) % PROGRESS_PERIOD_SECONDS == 0) {
         progress.printf(

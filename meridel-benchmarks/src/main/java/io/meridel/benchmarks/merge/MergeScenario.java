@@ -1,6 +1,7 @@
 package io.meridel.benchmarks.merge;
 
 import io.meridel.cli.bench.load.LoadPlan;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
@@ -21,13 +22,23 @@ record MergeScenario(
     long rttMillis,
     List<Link> links,
     @Nullable String slowMember,
-    Map<String, Integer> slowSubscriberRates) {
+    Map<String, Integer> slowSubscriberRates,
+    boolean flapping) {
+  static final int FLAP_UP_SECONDS = 3;
+  static final int FLAP_PERIOD_SECONDS = 5;
+
   /** The slow member is a side of its own: live latency is that between the other servers. */
-  LoadPlan.Split createSplit() {
-    return new LoadPlan.Split(
-        0,
-        MergeRun.HEAL_SECOND,
-        slowMember == null ? List.of(firstSide) : List.of(List.of(slowMember), firstSide));
+  List<LoadPlan.Split> createSplits(int endSecond) {
+    List<List<String>> sides =
+        slowMember == null ? List.of(firstSide) : List.of(List.of(slowMember), firstSide);
+    List<LoadPlan.Split> splits = new ArrayList<>();
+    splits.add(new LoadPlan.Split(0, MergeRun.HEAL_SECOND, sides));
+    for (int second = MergeRun.HEAL_SECOND;
+        flapping && second < endSecond;
+        second += FLAP_PERIOD_SECONDS) {
+      splits.add(new LoadPlan.Split(second + FLAP_UP_SECONDS, second + FLAP_PERIOD_SECONDS, sides));
+    }
+    return splits;
   }
 
   long countBacklog() {
@@ -46,11 +57,13 @@ record MergeScenario(
    * Computes the bytes a second that can cross from one side to the other, which may be infinite.
    */
   double computeCutCapacity() {
-    return links.stream()
-        .filter(link -> isOnFirstSide(link.first) != isOnFirstSide(link.second))
-        .mapToDouble(
-            link -> link.bytesPerSecond == 0 ? Double.POSITIVE_INFINITY : link.bytesPerSecond)
-        .sum();
+    double upFraction = flapping ? (double) FLAP_UP_SECONDS / FLAP_PERIOD_SECONDS : 1;
+    return upFraction
+        * links.stream()
+            .filter(link -> isOnFirstSide(link.first) != isOnFirstSide(link.second))
+            .mapToDouble(
+                link -> link.bytesPerSecond == 0 ? Double.POSITIVE_INFINITY : link.bytesPerSecond)
+            .sum();
   }
 
   /** The cap in each direction between two sites; 0 is unlimited. */

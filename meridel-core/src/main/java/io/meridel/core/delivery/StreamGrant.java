@@ -36,7 +36,7 @@ final class StreamGrant {
   double sampleUsedRate(double seconds) {
     double previousWork = deliveredWork;
     index.trimTo(stream.getDelivered());
-    deliveredWork = index.computeWork(stream.getDelivered());
+    deliveredWork = index.computeWork((double) stream.getDelivered());
     usedRate += (deliveredWork - previousWork - usedRate * seconds) / USED_RATE_SECONDS;
     return usedRate;
   }
@@ -76,7 +76,7 @@ final class StreamGrant {
     double maxLead =
         feedbackSeconds
             * Math.min(ALLOWED_LEAD * rate + USED_LEAD * usedRate, lagging ? rate : 2 * rate);
-    double durableWork = index.computeWork(stream.getDurable());
+    double durableWork = index.computeWork((double) stream.getDurable());
     grantedWork =
         Math.min(
             Math.max(grantedWork, deliveredWork - maxDebt) + rate * seconds,

@@ -1,8 +1,10 @@
 package io.meridel.testing.simulation;
 
+import static io.meridel.testing.simulation.EventQueue.MILLISECOND;
 import static io.meridel.testing.simulation.EventQueue.SECOND;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.meridel.wire.peer.PeerFrame;
 import java.util.List;
 import org.junit.jupiter.api.Test;
 
@@ -12,6 +14,76 @@ class PacingScenarioTest {
   void liveLatencyStaysLowOnlyWithPacing() {
     assertThat(measureLiveLatencyMillis(true)).isLessThan(1000);
     assertThat(measureLiveLatencyMillis(false)).isGreaterThan(1000);
+  }
+
+  @Test
+  void subscriberThatStallsDuringMergeBecomesLiveAgain() {
+    Scenario scenario = new Scenario(2, 2);
+    SimulatedServer server = scenario.getServer("site1-1");
+    SimulatedSubscriber subscriber = scenario.getSubscriber(server);
+    subscriber.setMessagesPerSecond(1000);
+    Runnable heal = scenario.isolate(scenario.simulation.getSite(2));
+    scenario.startTraffic(scenario.getServer("site2-1"), 100, 50, 2000);
+    scenario.runFor(4 * SECOND);
+    scenario.stopTraffic();
+    heal.run();
+    scenario.runFor(3 * SECOND);
+
+    // One batch of 50 messages takes 3.3 s.
+    subscriber.setMessagesPerSecond(15);
+    scenario.runFor(SECOND);
+    subscriber.setMessagesPerSecond(1000);
+    scenario.runFor(4 * SECOND);
+    List<SimulatedClient> live = scenario.startTraffic(List.of(server), 20);
+    Scenario.Interval interval = scenario.runFor(3 * SECOND);
+    scenario.runFor(SECOND);
+
+    assertThat(server.getStatus().heldCount()).as("backlog that remains").isPositive();
+    scenario.checkLatency(live, List.of(subscriber), interval, 250);
+  }
+
+  @Test
+  void siteThatGrantsNothingDoesNotStopMerge() {
+    Scenario scenario = new Scenario(3, 2);
+    Simulation simulation = scenario.simulation;
+    Runnable heal = scenario.isolate(simulation.getSite(3));
+    SimulatedClient client = scenario.startTraffic(scenario.getServer("site3-1"), 50, 1, 0);
+    scenario.runFor(3 * SECOND);
+    scenario.stopTraffic();
+    scenario.runFor(SECOND);
+    scenario.network.dropFrames(
+        (receiver, frame) ->
+            frame instanceof PeerFrame.Transfer && simulation.getSite(2).contains(receiver));
+
+    heal.run();
+
+    // The grant times out after 5 s, and site 2 leaves the view 3 s later.
+    scenario.waitForDelivery(client.getMessages().getLast(), simulation.getSite(1), 12 * SECOND);
+  }
+
+  @Test
+  void lateStreamOfOwnViewIsNotSentAsBacklog() {
+    Scenario scenario = new Scenario(2, 2);
+    List<SimulatedServer> receivers = scenario.simulation.getSite(2);
+    SimulatedClient client = scenario.startTraffic(scenario.getServer("site1-1"), 50, 1, 0);
+    scenario.runFor(SECOND);
+    int[] backlogFrameCount = {0};
+    scenario.network.setArrivalObserver(
+        (_, frame) -> {
+          if (frame instanceof PeerFrame.Transfer transfer && transfer.backlog()) {
+            backlogFrameCount[0]++;
+          }
+        });
+
+    Runnable restore =
+        scenario.network.dropFrames(
+            (receiver, frame) ->
+                frame instanceof PeerFrame.Transfer && receivers.contains(receiver));
+    scenario.runFor(1200 * MILLISECOND);
+    restore.run();
+
+    scenario.waitForDelivery(client.getMessages().getLast(), receivers, SECOND);
+    assertThat(backlogFrameCount[0]).isZero();
   }
 
   /** Site 2 gets the backlog of site 3 only through site 1, over a link that live traffic loads. */
