@@ -1,4 +1,6 @@
 package io.meridel.testing.process;
+import io.meridel.cli.dev.Topology;
+import io.meridel.testing.FlappingSchedule;
 
 import static io.meridel.testing.process.ProcessCluster.TIMEOUT;
 import static org.assertj.core.api.Assertions.assertThat;
@@ -51,23 +53,20 @@ class FlappingRun {
                 .withSettings(Map.of("logBudget", ProcessCluster.LONG_RUN_LOG_BUDGET)));
     Workload workload =
         harness.startWorkload(new WorkloadOptions(ProcessCluster.DEFAULT_RATE, 0, true, false));
-    FlappingSchedule schedule = new FlappingSchedule(cluster.getTopology(), SEED);
-    harness.expectLatency(
-        "servers whose direct link stayed up",
-        false,
-        Duration.ofMillis(250),
-        schedule::hasStayedLinked);
-    harness.expectLatency(
-        "connected servers", false, Duration.ofMillis(250), schedule::hasStayedConnected);
-    harness.expectLatency(
-        "connected servers, with views", true, Duration.ofSeconds(1), schedule::hasStayedConnected);
+    Topology topology = cluster.getTopology();
+FlappingSchedule schedule = new FlappingSchedule(topology.getSites(), SEED);
+LatencyWindow.Filter linked = filterBySite(topology, schedule::hasStayedLinked);
+LatencyWindow.Filter connected = filterBySite(topology, schedule::hasStayedConnected);
+harness.expectLatency("servers whose direct link stayed up", false, Duration.ofMillis(250), linked);
+harness.expectLatency("connected servers", false, Duration.ofMillis(250), connected);
+harness.expectLatency("connected servers, with views", true, Duration.ofSeconds(1), connected);
 
-    long initialViewCount = workload.countViews();
+long initialViewCount = workload.countViews();
     long startMicros = workload.getElapsedMicros();
     CompletableFuture<List<Sample>> samples =
         CompletableFuture.supplyAsync(() -> takeSamples(cluster, workload));
     while (!samples.isDone()) {
-      cluster.changeNetwork(network -> schedule.drawCuts(network, workload.getElapsedMicros()));
+      cluster.changeNetwork(network -> { network.healAll(); schedule.drawCuts(network::cut, workload.getElapsedMicros()); });
       ProcessCluster.keepFaultFor(schedule.drawInterval());
     }
     long healMicros = workload.getElapsedMicros();
@@ -92,7 +91,11 @@ class FlappingRun {
         });
   }
 
-  private static List<Sample> takeSamples(LocalCluster cluster, Workload workload) {
+  private static LatencyWindow.Filter filterBySite(Topology topology, LatencyWindow.Filter siteFilter) {
+return (sender, receiver, sendMicros, deliveryMicros) -> siteFilter.includesDelivery(topology.getSite(sender), topology.getSite(receiver), sendMicros, deliveryMicros);
+}
+
+private static List<Sample> takeSamples(LocalCluster cluster, Workload workload) {
     List<Sample> samples = new ArrayList<>();
     for (int index = 0; index < SAMPLE_COUNT; index++) {
       ProcessCluster.keepFaultFor(DURATION.dividedBy(SAMPLE_COUNT));
