@@ -176,7 +176,9 @@ public final class Links {
     return peers.get(server);
   }
 
-  public List<Peer> getLivePeers() {
+  public Roster getRoster() { return roster; }
+
+public List<Peer> getLivePeers() {
     return livePeers;
   }
 
@@ -265,7 +267,11 @@ public final class Links {
     }
     Alternate alternate = alternates.get(site);
     Peer peer = alternate == null ? null : require(alternate.server());
-    if (peer != null && peer.isLive() && (isFit(peer) || !siteLinks.containsKey(site))) {
+    // When the whole site returns, an alternate is no more reliable than the counterpart.
+if (counterpart != null && isHealthy(counterpart) && (peer == null || !peer.isLive() || peer.getLiveSince() > counterpart.getLiveSince() - SECOND / 2)) {
+return;
+}
+if (peer != null && peer.isLive() && (isFit(peer) || !siteLinks.containsKey(site))) {
       siteLinks.put(site, peer);
     } else if (alternate == null || context.getAge(alternate.since()) > ALTERNATE_PROBE_DURATION) {
       int offset = alternate == null ? 1 : alternate.offset() % (members.size() - 1) + 1;
@@ -275,10 +281,11 @@ public final class Links {
     }
   }
 
-  private static boolean isFit(Peer peer) {
-    ServerState state = peer.getState();
-    return peer.isSteady()
-        && peer.isResponsive()
+  private static boolean isFit(Peer peer) { return peer.isSteady() && isHealthy(peer); }
+
+private static boolean isHealthy(Peer peer) {
+ServerState state = peer.getState();
+return peer.isResponsive()
         && state.ready()
         && !state.leaving()
         && state.freePermille() > 0

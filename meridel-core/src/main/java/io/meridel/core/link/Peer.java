@@ -18,7 +18,8 @@ public final class Peer {
   private static final long LEASE = 5 * SECOND / 2;
   private static final long MIN_READMISSION_DELAY = 250 * MILLISECOND;
   private static final long MAX_READMISSION_DELAY = 2 * SECOND;
-  private static final long FLAP_MEMORY = 10 * SECOND;
+  private static final long RECONNECT_INTERVAL = 5 * SECOND;
+private static final long FLAP_MEMORY = 10 * SECOND;
 
   private final Context context;
   private final Network network;
@@ -48,7 +49,7 @@ public final class Peer {
   private long liveReceivedAt;
   private long backlogReceivedAt;
   private long reconnectAt;
-  private int reconnectCount;
+  
   private final DelayEstimator roundTrip = new DelayEstimator();
   private DelayEstimator outboundDelay = new DelayEstimator();
 
@@ -176,9 +177,9 @@ public final class Peer {
 
   /** Replaces the connections, rather than leaving them to TCP's retransmission backoff. */
   public void reconnect() {
-    network.disconnect(info);
-    // Every fourth attempt gets longer, for a handshake over a slow link or on a starved machine.
-    reconnectAt = context.getNow() + (++reconnectCount % 4 == 0 ? 5 * SECOND / 2 : SECOND);
+    network.disconnect(info, getRoundTrip());
+// The transport repeats its own attempts, and another call would end a handshake in progress.
+reconnectAt = context.getNow() + RECONNECT_INTERVAL;
   }
 
   /** Notes a frame. Returns false if it is from a second process that claims this peer's name. */
@@ -201,7 +202,7 @@ public final class Peer {
     long now = context.getNow();
     if (!isHearing() || (ping.hearing() && !heardByPeer)) {
       pingSentAt = 0;
-      reconnectAt = Math.max(reconnectAt, now + SECOND);
+      reconnectAt = now + SECOND;
     }
     pingReceivedAt = now;
     peerSentMicros = ping.sentMicros();
@@ -220,7 +221,7 @@ public final class Peer {
     if (heardByPeer && !live) {
       live = true;
       liveSince = now;
-      reconnectCount = 0;
+      
       steadyAt = context.getAge(failedAt) < FLAP_MEMORY ? now + readmissionDelay : now;
       // A handshake when a stream is rerouted would add two wide-area round trips to its delay.
       for (int key = 0;
@@ -236,8 +237,7 @@ public final class Peer {
     long now = context.getNow();
     if (now > Math.max(requiredUntil, requiredByPeerUntil)
         && context.getAge(frameReceivedAt) > LEASE) {
-      fail();
-      network.disconnect(info);
+      fail(); network.disconnect(info, 0);
       return false;
     }
     if (live && !(isHearing() && heardByPeer)) {

@@ -1,4 +1,5 @@
 package io.meridel.core.replication;
+import io.meridel.core.roster.Roster;
 
 import io.meridel.core.link.Links;
 import io.meridel.core.link.Peer;
@@ -13,21 +14,26 @@ import org.jspecify.annotations.Nullable;
 /**
  * This server's position in the tree that spreads one stream through its site.
  *
- * <p>The serving servers are ordered by a hash with the stream's id, so each stream has other
- * interior servers. The root is the sequencer, or else the gateway that fetches from another site.
+ * <p>Each stream rotates the order of the site's servers by another offset. The offsets are evenly
+ * spaced, so each server is interior in half of the trees, and the gateways of different sites fetch
+ * from different servers. The root is the sequencer, or else the gateway.
  *
  * @param parent the preferred parent, or null if there is none now
  * @param gateway whether this server fetches the stream for its site
  * @param index the position in breadth-first order
  */
 record RelayTree(@Nullable Peer parent, boolean gateway, int index) {
-  static RelayTree compute(Context context, Links links, StreamState stream) {
+  /** Any number of consecutive multiples of this, modulo 1, are spread almost evenly. */
+private static final double GOLDEN_RATIO = 0.6180339887;
+
+static RelayTree compute(Context context, Links links, StreamState stream) {
     long self = context.getSelfId();
     List<Long> order = new ArrayList<>(links.getServingSiteMembers());
     if (stream.getSequencer() == self) {
       return new RelayTree(null, false, 0);
     }
-    order.sort(Comparator.comparingLong(server -> Ids.mix(stream.getId(), server)));
+    long first = selectFirstServer(links.getRoster(), context.getSelf().site(), stream);
+order.sort(Comparator.comparing(server -> server < first));
     Peer sequencer = links.find(stream.getSequencer());
     if (sequencer != null && sequencer.isLocal() && sequencer.isResponsive()) {
       order.remove(Long.valueOf(stream.getSequencer()));
@@ -41,6 +47,15 @@ record RelayTree(@Nullable Peer parent, boolean gateway, int index) {
     int parentIndex =
         index < 0 ? order.size() - 1 : (index - 1) / context.getConfig().relayFanout();
     return new RelayTree(
-        links.find(order.get(parentIndex)), false, index < 0 ? order.size() : index);
-  }
+        links.find(order.get(parentIndex)), false, index < 0 ? order.size() : index); }
+
+private static long selectFirstServer(Roster roster, String site, StreamState stream) {
+List<Long> members = roster.getSiteMembers(site);
+List<String> sites = List.copyOf(roster.getSites());
+if (members.isEmpty()) { return Ids.NONE; }
+long priority = Roster.computeSequencerOrder(stream.getSequencer());
+long sequencerIndex = roster.getSiteMembers(stream.getSite()).stream().filter(server -> Roster.computeSequencerOrder(server) < priority).count();
+double offset = sequencerIndex * GOLDEN_RATIO + (sites.indexOf(site) + sites.indexOf(stream.getSite()) + 1.0) / sites.size();
+return members.get((int) (offset * members.size()) % members.size());
+}
 }

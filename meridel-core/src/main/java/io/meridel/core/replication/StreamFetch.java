@@ -157,10 +157,9 @@ final class StreamFetch {
       waitingSince = Math.max(waitingSince, context.getNow());
     }
     hotAt = context.getNow();
-    // Of the sites that have the data, the one with the oldest link is the least likely to be cut.
-    Peer link = links.findSiteLink(site);
-    Peer current = findHolder();
-    if (link != null && (current == null || link.getLiveSince() <= current.getLiveSince())) {
+    // The latest news is the least likely to have come over a link that is cut by now.
+Peer link = links.findSiteLink(site);
+if (link != null && !link.equals(parent) && (link.isSteady() || findHolder() == null)) {
       holderSite = site;
       holderSequence = sequence;
     }
@@ -349,10 +348,11 @@ final class StreamFetch {
     if (preferred == null || preferred.equals(parent)) {
       return;
     }
-    if (parent == null ? !parentLackedBatch : parent.equals(previousPreferred)) {
-      fetchFrom(preferred);
-    } else if (context.getAge(probedAt)
-            > (isDuplicatingGateway() ? SEARCH_INTERVAL : KEEPALIVE_INTERVAL)
+    // Another link to the site of a silent parent is likely cut too, so it must answer a probe first.
+boolean likelyCut = !preferred.isLocal() && hasRemoteParent();
+if (parent == null ? !parentLackedBatch : parent.equals(previousPreferred) && !likelyCut) {
+fetchFrom(preferred); } else if (context.getAge(probedAt)
+> (isDuplicatingGateway() || !preferred.equals(previousPreferred) ? SEARCH_INTERVAL : KEEPALIVE_INTERVAL)
         && !(backlog && tree.gateway() && detour.isThrough(parent))) {
       probedAt = context.getNow();
       probedSequence = stream.getReceived() + 1;
@@ -394,8 +394,7 @@ final class StreamFetch {
       return;
     }
     boolean crossesSites = tree.gateway() || hasRemoteParent();
-    if (stallDuration
-        < (!responsive ? 0 : crossesSites ? GATEWAY_STALL_TIMEOUT : SITE_STALL_TIMEOUT)) {
+    if (responsive && stallDuration < (crossesSites ? GATEWAY_STALL_TIMEOUT : SITE_STALL_TIMEOUT)) {
       return;
     }
     Peer holder = findHolder();

@@ -47,7 +47,10 @@ public final class Roster {
     return servers.stream().mapToLong(server -> Ids.mix(server, 0)).sum();
   }
 
-  /** Applies a delivered record. Records of other kinds and repeated records have no effect. */
+  /** Returns the key by which a site ranks its candidates for sequencer, lowest first. */
+public static long computeSequencerOrder(long server) { return Ids.mix(1, server); }
+
+/** Applies a delivered record. Records of other kinds and repeated records have no effect. */
   public void apply(ControlRecord record) {
     switch (record) {
       case ControlRecord.AddServer add ->

@@ -1,4 +1,5 @@
 package io.meridel.core.sequencing;
+import io.meridel.core.roster.Roster;
 
 import static io.meridel.core.runtime.Context.SECOND;
 
@@ -22,7 +23,7 @@ final class SequencerSelector {
 
   private static final int OWN_STREAM_RATE = 8 << 10;
   private static final long SUSPICION_DURATION = 5 * SECOND;
-  private static final long RANKING_SEED = 1;
+  
 
   private final Context context;
   private final Links links;
@@ -76,7 +77,7 @@ final class SequencerSelector {
                 view.contains(server)
                     && links.getState(server).freePermille() > 0
                     && context.getAge(suspectedAt.getOrDefault(server, 0L)) > SUSPICION_DURATION)
-        .sorted(Comparator.comparingLong(server -> Ids.mix(RANKING_SEED, server)))
+        .sorted(Comparator.comparingLong(Roster::computeSequencerOrder))
         .toList();
   }
 }

@@ -107,9 +107,8 @@ public final class Stability implements Backbone.Listener {
       clock = Math.max(clock, minimum.clock());
       Report report = new Report(flood, minimum);
       // The latest report replaces a higher one, so that the copies on a lost disk stop counting.
-      minimum
-          .servers()
-          .forEach(
+      List<Long> servers = minimum.wholeSite().isEmpty() ? minimum.servers() : roster.getSiteMembers(minimum.wholeSite());
+servers.forEach(
               server ->
                   reportsByServer.merge(
                       server,
@@ -172,14 +171,19 @@ public final class Stability implements Backbone.Listener {
         minimum = minimum.meet(summaries.getExpandedDelivered(follower));
       }
     }
-    Frontier compact = streams.compact(minimum);
+    String wholeSite = "";
+if (Set.copyOf(servers).equals(Set.copyOf(roster.getSiteMembers(context.getSelf().site())))) {
+wholeSite = context.getSelf().site();
+servers.clear();
+}
+Frontier compact = streams.compact(minimum);
     boolean changed =
         announced == null
             || !announced.delivered().equals(compact)
             || !announced.servers().equals(servers)
             || announced.rosterDigest() != own.rosterDigest();
     if (changed || context.getAge(announcedAt) > REFRESH_INTERVAL) {
-      announced = new Announcement.Minimum(++clock, own.rosterDigest(), servers, compact);
+      announced = new Announcement.Minimum(++clock, own.rosterDigest(), wholeSite, servers, compact);
       announcedAt = context.getNow();
       backbone.announce(announced);
     }

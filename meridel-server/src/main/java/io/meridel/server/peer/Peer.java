@@ -11,7 +11,7 @@ final class Peer {
   private final PeerConnector connector;
   private final Map<Route.Key, Route> routes = new HashMap<>();
   private ServerInfo info;
-  private long epoch;
+  private long epoch; private long roundTripMillis;
 
   Peer(PeerContext context, PeerConnector connector, ServerInfo info) {
     this.context = context;
@@ -36,7 +36,10 @@ final class Peer {
     return routes.computeIfAbsent(key, _ -> new Route(context, connector, this, key));
   }
 
-  void disconnect() {
+  /** Returns the round trip time before the last disconnection, or 0. */
+long getRoundTripMillis() { return roundTripMillis; }
+
+void disconnect(long roundTripMicros) { roundTripMillis = Math.ceilDiv(roundTripMicros, 1000);
     epoch++;
     routes.values().forEach(Route::reset);
   }

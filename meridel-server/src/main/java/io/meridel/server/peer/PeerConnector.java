@@ -22,8 +22,7 @@ import org.jspecify.annotations.Nullable;
 /** Opens and accepts the sockets of peer connections, with their proxy line and TLS. */
 @SuppressWarnings("FutureReturnValueIgnored") // Every outcome reaches the connection's listener.
 final class PeerConnector {
-  /** Below TCP's first SYN retransmission, after which its backoff would delay a heal. */
-  private static final int CONNECT_TIMEOUT_MILLIS = 950;
+  
 
   /** Ends a connection with unacknowledged bytes that the node's own timeouts have missed. */
   private static final int TCP_USER_TIMEOUT_MILLIS = 15_000;
@@ -52,7 +51,7 @@ final class PeerConnector {
 
   /** Connects after {@code delayMicros} and sends {@code hello}. Called on the node's thread. */
   PeerConnection connect(
-      ServerInfo peer, OutboundFrames hello, long delayMicros, PeerConnection.Listener listener) {
+      ServerInfo peer, OutboundFrames hello, long delayMicros, int timeoutMillis, PeerConnection.Listener listener) {
     EventLoop eventLoop = io.getGroup().next();
     PeerConnection connection = new PeerConnection(context, listener, eventLoop);
     Address proxy = proxies.get(peer.site());
@@ -62,7 +61,7 @@ final class PeerConnector {
         .thenAccept(
             address ->
                 eventLoop.schedule(
-                    () -> openSocket(connection, address, proxyLine, hello),
+                    () -> openSocket(connection, address, proxyLine, hello, timeoutMillis),
                     delayMicros,
                     TimeUnit.MICROSECONDS));
     return connection;
@@ -71,8 +70,7 @@ final class PeerConnector {
   private void openSocket(
       PeerConnection connection,
       InetSocketAddress address,
-      String proxyLine,
-      OutboundFrames hello) {
+      String proxyLine, OutboundFrames hello, int timeoutMillis) {
     if (address.isUnresolved()) {
       context.warnings().logWarning("cannot resolve the peer address " + address.getHostString());
     }
@@ -85,7 +83,7 @@ final class PeerConnector {
         io.createBootstrap(
                 connection.getEventLoop(),
                 channel -> initializeOutbound(channel, connection, proxyLine))
-            .option(ChannelOption.CONNECT_TIMEOUT_MILLIS, CONNECT_TIMEOUT_MILLIS)
+            .option(ChannelOption.CONNECT_TIMEOUT_MILLIS, timeoutMillis)
             .option(EpollChannelOption.TCP_USER_TIMEOUT, TCP_USER_TIMEOUT_MILLIS)
             .connect(address);
     connected.addListener(

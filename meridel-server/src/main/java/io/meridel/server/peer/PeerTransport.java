@@ -69,8 +69,7 @@ public final class PeerTransport implements Network {
   }
 
   @Override
-  public void disconnect(ServerInfo peer) {
-    getPeer(peer).disconnect();
+  public void disconnect(ServerInfo peer, long roundTripMicros) { getPeer(peer).disconnect(roundTripMicros);
   }
 
   /** Hands the frames of this cycle to the I/O threads. */

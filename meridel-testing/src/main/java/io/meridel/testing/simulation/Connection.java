@@ -9,7 +9,7 @@ import org.jspecify.annotations.Nullable;
  * out. An end learns that the other has closed only from a packet that gets through.
  */
 final class Connection {
-  private static final long CONNECT_TIMEOUT_MICROS = EventQueue.SECOND;
+  private static final long CONNECT_TIMEOUT_MICROS = 200 * EventQueue.MILLISECOND;
   private static final long MIN_RETRANSMIT_MICROS = 200 * EventQueue.MILLISECOND;
   private static final long MAX_QUEUED_BYTES = 64 << 20;
 

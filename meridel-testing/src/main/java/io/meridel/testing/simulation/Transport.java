@@ -71,7 +71,7 @@ final class Transport implements Network {
   }
 
   @Override
-  public void disconnect(ServerInfo peer) {
+  public void disconnect(ServerInfo peer, long roundTripMicros) {
     environment
         .trace()
         .record(Trace.Level.FRAMES, getServer().getName(), () -> "disconnects " + peer.name());

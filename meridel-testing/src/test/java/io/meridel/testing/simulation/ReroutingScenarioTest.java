@@ -19,6 +19,7 @@ class ReroutingScenarioTest {
     Settings settings = Settings.createUniform(SITE_COUNT, 2);
     settings.minRoundTripMicros = 80 * MILLISECOND;
     settings.maxRoundTripMicros = 80 * MILLISECOND;
+    settings.cacheBytes = 16 << 20;
     Scenario scenario = new Scenario(settings);
     Simulation simulation = scenario.simulation;
     List<String> sites = new ArrayList<>();
@@ -46,7 +47,7 @@ class ReroutingScenarioTest {
       for (SimulatedSubscriber.Delivery delivery : scenario.getSubscriber(server).getDeliveries()) {
         SentMessage message = delivery.message();
         long offsetMicros = message.sendMicros - startMicros;
-        if (offsetMicros >= 0 && offsetMicros < 20 * SECOND && schedule.hasStayedConnected(sites.get(message.client), server.getInfo().site(), message.sendMicros, delivery.arrivalMicros())) {
+        if (offsetMicros >= 0 && offsetMicros < 20 * SECOND && schedule.hasOverlappingPaths(sites.get(message.client), server.getInfo().site(), message.sendMicros, delivery.arrivalMicros())) {
           history.recordLatency(offsetMicros, delivery.arrivalMicros() - message.sendMicros);
         }
       }
