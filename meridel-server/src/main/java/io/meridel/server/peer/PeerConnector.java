@@ -1,4 +1,5 @@
 package io.meridel.server.peer;
+import io.netty.channel.unix.IntegerUnixChannelOption;
 
 import io.meridel.server.config.Address;
 import io.meridel.server.net.IoThreads;
@@ -27,7 +28,10 @@ final class PeerConnector {
   /** Ends a connection with unacknowledged bytes that the node's own timeouts have missed. */
   private static final int TCP_USER_TIMEOUT_MILLIS = 15_000;
 
-  private final PeerContext context;
+  private static final int INITIAL_RECEIVE_WINDOW_BYTES = 2 << 20;
+private static final ChannelOption<Integer> SO_RCVLOWAT = new IntegerUnixChannelOption("SO_RCVLOWAT", 1, 18);
+
+private final PeerContext context;
   private final IoThreads io;
   private final @Nullable Tls tls;
   private final Map<String, Address> proxies;
@@ -42,8 +46,7 @@ final class PeerConnector {
   }
 
   void accept(Channel channel, PeerConnection.Listener listener) {
-    channel.config().setOption(EpollChannelOption.TCP_USER_TIMEOUT, TCP_USER_TIMEOUT_MILLIS);
-    if (tls != null) {
+    channel.config().setOption(EpollChannelOption.TCP_USER_TIMEOUT, TCP_USER_TIMEOUT_MILLIS); growReceiveBuffer(channel); if (tls != null) {
       channel.pipeline().addLast(tls.createPeerAcceptorHandler(channel.alloc()));
     }
     new PeerConnection(context, listener, channel.eventLoop()).attach(channel);
@@ -88,7 +91,7 @@ final class PeerConnector {
             .connect(address);
     connected.addListener(
         result -> {
-          if (result.isSuccess()) {
+          if (result.isSuccess()) { growReceiveBuffer(connected.channel());
             // Netty completes this future before channelActive, which must write the proxy line
             // first.
             connection.getEventLoop().execute(() -> hello.writeTo(connected.channel()));
@@ -99,7 +102,16 @@ final class PeerConnector {
         });
   }
 
-  private void initializeOutbound(Channel channel, PeerConnection connection, String proxyLine) {
+  /**
+   * Lets a burst or a rerouted stream pass without waiting round trips for Linux to grow the buffer.
+   * Raising the low-water mark grows it at once. SO_RCVBUF would end its automatic tuning, and is often capped at 208 KiB.
+   */
+private static void growReceiveBuffer(Channel channel) {
+channel.config().setOption(SO_RCVLOWAT, INITIAL_RECEIVE_WINDOW_BYTES);
+channel.config().setOption(SO_RCVLOWAT, 1);
+}
+
+private void initializeOutbound(Channel channel, PeerConnection connection, String proxyLine) {
     if (!proxyLine.isEmpty()) {
       channel
           .pipeline()

@@ -1,4 +1,5 @@
 package io.meridel.testing.process;
+import io.meridel.cli.workload.LatencyWindow;
 import io.meridel.cli.dev.Topology;
 import io.meridel.testing.FlappingSchedule;
 
@@ -58,6 +59,7 @@ FlappingSchedule schedule = new FlappingSchedule(topology.getSites(), SEED);
 LatencyWindow.Filter linked = filterBySite(topology, schedule::hasStayedLinked);
 LatencyWindow.Filter connected = filterBySite(topology, schedule::hasStayedConnected);
 harness.expectLatency("servers whose direct link stayed up", false, Duration.ofMillis(250), linked);
+harness.expectLatency("servers with overlapping paths", false, Duration.ofMillis(250), filterBySite(topology, schedule::hasOverlappingPaths));
 harness.expectLatency("connected servers", false, Duration.ofMillis(250), connected);
 harness.expectLatency("connected servers, with views", true, Duration.ofSeconds(1), connected);
 
