@@ -14,7 +14,7 @@ import io.meridel.core.runtime.Context;
 final class BacklogWindow {
   private static final long TARGET_DELAY = 30 * MILLISECOND;
   private static final long BUSY_DELAY = 12 * MILLISECOND;
-  private static final double MAX_YIELD = 0.05;
+  private static final double MAX_YIELD = 0.15;
   private static final double GAIN = 0.25;
   private static final double MAX_DECREASE = 0.5;
   private static final double MIN_BYTES = 16 << 10;

@@ -136,8 +136,8 @@ public record LoadPlan(
    * @param sides lists of site or server names. The servers on no list form one more side.
    */
   public record Split(int startSecond, int endSecond, List<List<String>> sides) {
-    boolean separates(Server first, Server second) {
-      return findSide(first) != findSide(second);
+    /** A server that is a side by itself has no second disk, so its own messages wait too. */
+boolean separates(Server first, Server second) { return findSide(first) != findSide(second) || sides.contains(List.of(first.id()));
     }
 
     private int findSide(Server server) {
