@@ -214,7 +214,8 @@ reconnectAt = context.getNow() + RECONNECT_INTERVAL;
     if (ping.required()) {
       requiredByPeerUntil = now + LEASE;
     }
-    if (ping.hearing() && ping.echoMicros() > 0 && ping.echoMicros() <= now) {
+    // A ping from before the link was live may have waited for the connection's handshake.
+if (live && ping.hearing() && ping.echoMicros() > liveSince && ping.echoMicros() <= now) {
       roundTrip.record(now - ping.echoMicros(), now);
       outboundDelay.record(ping.sentMicros() - ping.echoMicros(), now);
     }

@@ -20,7 +20,7 @@ public final class CellFlusher implements Backbone.Listener {
   private final Set<Long> awaitedMembers = new HashSet<>();
   private List<Long> members = List.of();
   private FlushResult result = FlushResult.createEmpty(Ids.NONE);
-  private long deadline;
+  private long coordinatorCell; private long deadline;
   private boolean collecting;
 
   public CellFlusher(Context context, Links links, Backbone backbone, ViewInstaller installer) {
@@ -44,6 +44,7 @@ public final class CellFlusher implements Backbone.Listener {
       result = FlushResult.createEmpty(proposal.viewId());
       deadline = context.getNow() + proposal.timeoutMicros() * 3 / 10;
       collecting = true;
+coordinatorCell = backbone.getConnectedCells().contains(flood.cell()) ? flood.cell() : Ids.NONE;
       sendToMembers(
           new PeerFrame.FlushRequest(proposal.viewId(), proposal.timeoutMicros()),
           () ->
@@ -53,10 +54,7 @@ public final class CellFlusher implements Backbone.Listener {
                   report -> onReport(context.getSelfId(), report)));
     } else if (announcement instanceof Announcement.Decision decision
         && decision.result().viewId() == result.viewId()) {
-      collecting = false;
-      sendToMembers(
-          new PeerFrame.FlushDecision(decision.result()),
-          () -> installer.onDecision(decision.result()));
+      finishRound(decision.result());
     }
   }
 
@@ -68,6 +66,8 @@ public final class CellFlusher implements Backbone.Listener {
   }
 
   public void tick() {
+// Subscribers to views need not wait out the round of a coordinator that is cut off.
+if (coordinatorCell != Ids.NONE && !backbone.getConnectedCells().contains(coordinatorCell)) { finishRound(FlushResult.createEmpty(result.viewId())); }
     if (collecting && (awaitedMembers.isEmpty() || context.getNow() > deadline)) {
       collecting = false;
       if (backbone.getOwnCell() != Ids.NONE) {
@@ -76,7 +76,12 @@ public final class CellFlusher implements Backbone.Listener {
     }
   }
 
-  private void sendToMembers(PeerFrame frame, Runnable ownAction) {
+  private void finishRound(FlushResult decision) {
+collecting = false; coordinatorCell = Ids.NONE;
+sendToMembers(new PeerFrame.FlushDecision(decision), () -> installer.onDecision(decision));
+}
+
+private void sendToMembers(PeerFrame frame, Runnable ownAction) {
     for (long member : members) {
       Peer peer = links.find(member);
       if (peer != null) {

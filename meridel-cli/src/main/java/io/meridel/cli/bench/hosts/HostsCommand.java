@@ -12,7 +12,7 @@ import picocli.CommandLine.Command;
     subcommands = {
       ConfigCommand.class,
       StartCommand.class,
-      RecordCommand.class,
+      RecordCommand.class, ProbeCommand.class,
       VerdictCommand.class
     })
 public final class HostsCommand {}
