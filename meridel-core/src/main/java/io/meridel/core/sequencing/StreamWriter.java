@@ -26,7 +26,12 @@ final class StreamWriter {
   private static final long MAX_UNSYNCED_BYTES = 128 << 20;
   private static final long SEAL_INTERVAL_PER_SERVER = 50;
   private static final long SEAL_INTERVAL_PER_REMOTE_STREAM = 3 * MILLISECOND;
-  private static final long ACTIVITY_SAMPLE_INTERVAL = 250 * MILLISECOND;
+  private static final long SEAL_INTERVAL_PER_LOCAL_STREAM = 2 * MILLISECOND;
+
+/** The streams of a small site, which keeps the shortest interval. */
+private static final int FREE_LOCAL_STREAMS = 4;
+
+private static final long ACTIVITY_SAMPLE_INTERVAL = 250 * MILLISECOND;
   private static final long MIN_SEAL_INTERVAL = 2 * MILLISECOND;
   private static final long MAX_SEAL_INTERVAL = 40 * MILLISECOND;
   private static final long ABANDON_TIMEOUT = 3 * SECOND;
@@ -51,7 +56,7 @@ final class StreamWriter {
   private long nextSampleAt;
   private Frontier activitySample = Frontier.EMPTY;
   private long activitySampledAt;
-  private int activeRemoteStreamCount;
+  private int activeRemoteStreamCount; private int activeLocalStreamCount;
   private boolean rollDue;
   private long sealedAt;
   private long timestampMillis;
@@ -182,12 +187,12 @@ final class StreamWriter {
     return Math.clamp(
         Math.max(
             services.roster().getMembers().size() * SEAL_INTERVAL_PER_SERVER,
-            activeRemoteStreamCount * SEAL_INTERVAL_PER_REMOTE_STREAM),
+            activeRemoteStreamCount * SEAL_INTERVAL_PER_REMOTE_STREAM + Math.max(0, activeLocalStreamCount - FREE_LOCAL_STREAMS) * SEAL_INTERVAL_PER_LOCAL_STREAM),
         MIN_SEAL_INTERVAL,
         MAX_SEAL_INTERVAL);
   }
 
-  /** Counts the streams of other sites that have advanced since the previous sample. */
+  /** Counts the other streams that have advanced since the previous sample. */
   private void sampleActivity() {
     String site = context.getSelf().site();
     activeRemoteStreamCount =
@@ -195,7 +200,8 @@ final class StreamWriter {
             .subtract(activitySample)
             .map((id, sequence) -> services.streams().get(id).getSite().equals(site) ? 0 : sequence)
             .size();
-    activitySample = dependencies;
+    activeLocalStreamCount = dependencies.subtract(activitySample).size() - activeRemoteStreamCount;
+activitySample = dependencies;
     activitySampledAt = context.getNow();
   }
 

@@ -19,12 +19,12 @@ public final class Schedule {
   private final double ratePerSecond;
   private final double phase;
   private final boolean hasBursts;
-  private final long seed;
+  private final long seed; private final int rampSeconds;
   private long cachedSecond = -1;
   private double shareBeforeBurst;
 
-  /** {@code phase}, in [0, 1), is the fraction of one period before the first send. */
-  public Schedule(double ratePerSecond, double phase, boolean hasBursts, long seed) {
+  /** {@code phase}, in [0, 1), is the fraction of one period before the first send. The rate rises from 0 in steps during the first {@code rampSeconds}. */
+public Schedule(double ratePerSecond, double phase, boolean hasBursts, long seed, int rampSeconds) { this.rampSeconds = rampSeconds;
     this.ratePerSecond = ratePerSecond;
     this.phase = phase;
     this.hasBursts = hasBursts;
@@ -33,25 +33,29 @@ public final class Schedule {
 
   /** Counts the messages that are scheduled before the start of {@code second}. */
   public long countBefore(long second) {
-    return (long) Math.ceil(second * ratePerSecond - phase);
+    return (long) Math.ceil(computeFullRateSeconds(second) * ratePerSecond - phase);
   }
 
   /** Computes the send time of the message at {@code index}, from the start of the run. */
   public long computeMicros(long index) {
     double evenSeconds = (index + phase) / ratePerSecond;
-    long second = (long) evenSeconds;
+    long second = (long) (evenSeconds < rampSeconds / 2.0 ? Math.sqrt(2 * evenSeconds * rampSeconds) : evenSeconds + rampSeconds / 2.0);
     // Rounding must not move a message out of the second that countBefore assigns to it.
     if (index >= countBefore(second + 1)) {
       second++;
     } else if (index < countBefore(second)) {
       second--;
     }
-    double share = evenSeconds - second;
+    double start = computeFullRateSeconds(second);
+double share = (evenSeconds - start) / (computeFullRateSeconds(second + 1) - start);
     double fraction = hasBursts ? applyBurst(second, share) : share;
     return second * 1_000_000 + Math.clamp((long) (fraction * 1e6), 0, 999_999);
   }
 
-  /** Maps a share of the second's messages to the fraction of the second in which they are sent. */
+  /** Returns how long the messages before {@code second} would take without the ramp. */
+private double computeFullRateSeconds(long second) { return second < rampSeconds ? second * second / (2.0 * rampSeconds) : second - rampSeconds / 2.0; }
+
+/** Maps a share of the second's messages to the fraction of the second in which they are sent. */
   private double applyBurst(long second, double share) {
     if (second != cachedSecond) {
       cachedSecond = second;

@@ -91,7 +91,7 @@ class WorkloadTest {
       @ForAll @DoubleRange(min = 0.5, max = 2000) double rate,
       @ForAll @DoubleRange(max = 0.99) double phase,
       @ForAll boolean hasBursts) {
-    Schedule schedule = new Schedule(rate, phase, hasBursts, SEED);
+    Schedule schedule = new Schedule(rate, phase, hasBursts, SEED, 0);
     long previousMicros = 0;
     for (long second = 0; second < 4; second++) {
       for (long index = schedule.countBefore(second);
@@ -108,7 +108,7 @@ class WorkloadTest {
 
   @Test
   void burstTriplesTheRateForATenthOfASecond() {
-    Schedule schedule = new Schedule(1000, 0, true, SEED);
+    Schedule schedule = new Schedule(1000, 0, true, SEED, 0);
     long shortestMicros =
         LongStream.range(0, 700)
             .map(index -> schedule.computeMicros(index + 299) - schedule.computeMicros(index))
