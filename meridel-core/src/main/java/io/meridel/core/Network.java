@@ -15,6 +15,9 @@ public interface Network {
    */
   void send(ServerInfo peer, Lane lane, PeerFrame frame);
 
-  /** Closes every connection to {@code peer} and discards the frames that are queued for it. {@code roundTripMicros}, which is 0 if unknown, sizes the timeout of the next connection attempts. */
-void disconnect(ServerInfo peer, long roundTripMicros);
+  /**
+   * Closes every connection to {@code peer} and discards the frames that are queued for it. {@code
+   * roundTripMicros}, which is 0 if unknown, sizes the timeout of the next connection attempts.
+   */
+  void disconnect(ServerInfo peer, long roundTripMicros);
 }

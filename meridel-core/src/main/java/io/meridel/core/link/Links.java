@@ -176,9 +176,11 @@ public final class Links {
     return peers.get(server);
   }
 
-  public Roster getRoster() { return roster; }
+  public Roster getRoster() {
+    return roster;
+  }
 
-public List<Peer> getLivePeers() {
+  public List<Peer> getLivePeers() {
     return livePeers;
   }
 
@@ -268,10 +270,14 @@ public List<Peer> getLivePeers() {
     Alternate alternate = alternates.get(site);
     Peer peer = alternate == null ? null : require(alternate.server());
     // When the whole site returns, an alternate is no more reliable than the counterpart.
-if (counterpart != null && isHealthy(counterpart) && (peer == null || !peer.isLive() || peer.getLiveSince() > counterpart.getLiveSince() - SECOND / 2)) {
-return;
-}
-if (peer != null && peer.isLive() && (isFit(peer) || !siteLinks.containsKey(site))) {
+    if (counterpart != null
+        && isHealthy(counterpart)
+        && (peer == null
+            || !peer.isLive()
+            || peer.getLiveSince() > counterpart.getLiveSince() - SECOND / 2)) {
+      return;
+    }
+    if (peer != null && peer.isLive() && (isFit(peer) || !siteLinks.containsKey(site))) {
       siteLinks.put(site, peer);
     } else if (alternate == null || context.getAge(alternate.since()) > ALTERNATE_PROBE_DURATION) {
       int offset = alternate == null ? 1 : alternate.offset() % (members.size() - 1) + 1;
@@ -281,11 +287,13 @@ if (peer != null && peer.isLive() && (isFit(peer) || !siteLinks.containsKey(site
     }
   }
 
-  private static boolean isFit(Peer peer) { return peer.isSteady() && isHealthy(peer); }
+  private static boolean isFit(Peer peer) {
+    return peer.isSteady() && isHealthy(peer);
+  }
 
-private static boolean isHealthy(Peer peer) {
-ServerState state = peer.getState();
-return peer.isResponsive()
+  private static boolean isHealthy(Peer peer) {
+    ServerState state = peer.getState();
+    return peer.isResponsive()
         && state.ready()
         && !state.leaving()
         && state.freePermille() > 0

@@ -19,7 +19,7 @@ public final class Peer {
   private static final long MIN_READMISSION_DELAY = 250 * MILLISECOND;
   private static final long MAX_READMISSION_DELAY = 2 * SECOND;
   private static final long RECONNECT_INTERVAL = 5 * SECOND;
-private static final long FLAP_MEMORY = 10 * SECOND;
+  private static final long FLAP_MEMORY = 10 * SECOND;
 
   private final Context context;
   private final Network network;
@@ -49,7 +49,7 @@ private static final long FLAP_MEMORY = 10 * SECOND;
   private long liveReceivedAt;
   private long backlogReceivedAt;
   private long reconnectAt;
-  
+
   private final DelayEstimator roundTrip = new DelayEstimator();
   private DelayEstimator outboundDelay = new DelayEstimator();
 
@@ -178,8 +178,8 @@ private static final long FLAP_MEMORY = 10 * SECOND;
   /** Replaces the connections, rather than leaving them to TCP's retransmission backoff. */
   public void reconnect() {
     network.disconnect(info, getRoundTrip());
-// The transport repeats its own attempts, and another call would end a handshake in progress.
-reconnectAt = context.getNow() + RECONNECT_INTERVAL;
+    // The transport repeats its own attempts, and another call would end a handshake in progress.
+    reconnectAt = context.getNow() + RECONNECT_INTERVAL;
   }
 
   /** Notes a frame. Returns false if it is from a second process that claims this peer's name. */
@@ -215,14 +215,14 @@ reconnectAt = context.getNow() + RECONNECT_INTERVAL;
       requiredByPeerUntil = now + LEASE;
     }
     // A ping from before the link was live may have waited for the connection's handshake.
-if (live && ping.hearing() && ping.echoMicros() > liveSince && ping.echoMicros() <= now) {
+    if (live && ping.hearing() && ping.echoMicros() > liveSince && ping.echoMicros() <= now) {
       roundTrip.record(now - ping.echoMicros(), now);
       outboundDelay.record(ping.sentMicros() - ping.echoMicros(), now);
     }
     if (heardByPeer && !live) {
       live = true;
       liveSince = now;
-      
+
       steadyAt = context.getAge(failedAt) < FLAP_MEMORY ? now + readmissionDelay : now;
       // A handshake when a stream is rerouted would add two wide-area round trips to its delay.
       for (int key = 0;
@@ -238,7 +238,8 @@ if (live && ping.hearing() && ping.echoMicros() > liveSince && ping.echoMicros()
     long now = context.getNow();
     if (now > Math.max(requiredUntil, requiredByPeerUntil)
         && context.getAge(frameReceivedAt) > LEASE) {
-      fail(); network.disconnect(info, 0);
+      fail();
+      network.disconnect(info, 0);
       return false;
     }
     if (live && !(isHearing() && heardByPeer)) {

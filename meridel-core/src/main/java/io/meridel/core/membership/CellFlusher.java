@@ -20,7 +20,8 @@ public final class CellFlusher implements Backbone.Listener {
   private final Set<Long> awaitedMembers = new HashSet<>();
   private List<Long> members = List.of();
   private FlushResult result = FlushResult.createEmpty(Ids.NONE);
-  private long coordinatorCell; private long deadline;
+  private long coordinatorCell;
+  private long deadline;
   private boolean collecting;
 
   public CellFlusher(Context context, Links links, Backbone backbone, ViewInstaller installer) {
@@ -44,7 +45,8 @@ public final class CellFlusher implements Backbone.Listener {
       result = FlushResult.createEmpty(proposal.viewId());
       deadline = context.getNow() + proposal.timeoutMicros() * 3 / 10;
       collecting = true;
-coordinatorCell = backbone.getConnectedCells().contains(flood.cell()) ? flood.cell() : Ids.NONE;
+      coordinatorCell =
+          backbone.getConnectedCells().contains(flood.cell()) ? flood.cell() : Ids.NONE;
       sendToMembers(
           new PeerFrame.FlushRequest(proposal.viewId(), proposal.timeoutMicros()),
           () ->
@@ -66,8 +68,10 @@ coordinatorCell = backbone.getConnectedCells().contains(flood.cell()) ? flood.ce
   }
 
   public void tick() {
-// Subscribers to views need not wait out the round of a coordinator that is cut off.
-if (coordinatorCell != Ids.NONE && !backbone.getConnectedCells().contains(coordinatorCell)) { finishRound(FlushResult.createEmpty(result.viewId())); }
+    // Subscribers to views need not wait out the round of a coordinator that is cut off.
+    if (coordinatorCell != Ids.NONE && !backbone.getConnectedCells().contains(coordinatorCell)) {
+      finishRound(FlushResult.createEmpty(result.viewId()));
+    }
     if (collecting && (awaitedMembers.isEmpty() || context.getNow() > deadline)) {
       collecting = false;
       if (backbone.getOwnCell() != Ids.NONE) {
@@ -77,11 +81,12 @@ if (coordinatorCell != Ids.NONE && !backbone.getConnectedCells().contains(coordi
   }
 
   private void finishRound(FlushResult decision) {
-collecting = false; coordinatorCell = Ids.NONE;
-sendToMembers(new PeerFrame.FlushDecision(decision), () -> installer.onDecision(decision));
-}
+    collecting = false;
+    coordinatorCell = Ids.NONE;
+    sendToMembers(new PeerFrame.FlushDecision(decision), () -> installer.onDecision(decision));
+  }
 
-private void sendToMembers(PeerFrame frame, Runnable ownAction) {
+  private void sendToMembers(PeerFrame frame, Runnable ownAction) {
     for (long member : members) {
       Peer peer = links.find(member);
       if (peer != null) {

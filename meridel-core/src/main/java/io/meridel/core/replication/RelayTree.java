@@ -1,8 +1,8 @@
 package io.meridel.core.replication;
-import io.meridel.core.roster.Roster;
 
 import io.meridel.core.link.Links;
 import io.meridel.core.link.Peer;
+import io.meridel.core.roster.Roster;
 import io.meridel.core.runtime.Context;
 import io.meridel.core.stream.StreamState;
 import io.meridel.wire.Ids;
@@ -15,8 +15,8 @@ import org.jspecify.annotations.Nullable;
  * This server's position in the tree that spreads one stream through its site.
  *
  * <p>Each stream rotates the order of the site's servers by another offset. The offsets are evenly
- * spaced, so each server is interior in half of the trees, and the gateways of different sites fetch
- * from different servers. The root is the sequencer, or else the gateway.
+ * spaced, so each server is interior in half of the trees, and the gateways of different sites
+ * fetch from different servers. The root is the sequencer, or else the gateway.
  *
  * @param parent the preferred parent, or null if there is none now
  * @param gateway whether this server fetches the stream for its site
@@ -24,16 +24,16 @@ import org.jspecify.annotations.Nullable;
  */
 record RelayTree(@Nullable Peer parent, boolean gateway, int index) {
   /** Any number of consecutive multiples of this, modulo 1, are spread almost evenly. */
-private static final double GOLDEN_RATIO = 0.6180339887;
+  private static final double GOLDEN_RATIO = 0.6180339887;
 
-static RelayTree compute(Context context, Links links, StreamState stream) {
+  static RelayTree compute(Context context, Links links, StreamState stream) {
     long self = context.getSelfId();
     List<Long> order = new ArrayList<>(links.getServingSiteMembers());
     if (stream.getSequencer() == self) {
       return new RelayTree(null, false, 0);
     }
     long first = selectFirstServer(links.getRoster(), context.getSelf().site(), stream);
-order.sort(Comparator.comparing(server -> server < first));
+    order.sort(Comparator.comparing(server -> server < first));
     Peer sequencer = links.find(stream.getSequencer());
     if (sequencer != null && sequencer.isLocal() && sequencer.isResponsive()) {
       order.remove(Long.valueOf(stream.getSequencer()));
@@ -47,15 +47,23 @@ order.sort(Comparator.comparing(server -> server < first));
     int parentIndex =
         index < 0 ? order.size() - 1 : (index - 1) / context.getConfig().relayFanout();
     return new RelayTree(
-        links.find(order.get(parentIndex)), false, index < 0 ? order.size() : index); }
+        links.find(order.get(parentIndex)), false, index < 0 ? order.size() : index);
+  }
 
-private static long selectFirstServer(Roster roster, String site, StreamState stream) {
-List<Long> members = roster.getSiteMembers(site);
-List<String> sites = List.copyOf(roster.getSites());
-if (members.isEmpty()) { return Ids.NONE; }
-long priority = Roster.computeSequencerOrder(stream.getSequencer());
-long sequencerIndex = roster.getSiteMembers(stream.getSite()).stream().filter(server -> Roster.computeSequencerOrder(server) < priority).count();
-double offset = sequencerIndex * GOLDEN_RATIO + (sites.indexOf(site) + sites.indexOf(stream.getSite()) + 1.0) / sites.size();
-return members.get((int) (offset * members.size()) % members.size());
-}
+  private static long selectFirstServer(Roster roster, String site, StreamState stream) {
+    List<Long> members = roster.getSiteMembers(site);
+    List<String> sites = List.copyOf(roster.getSites());
+    if (members.isEmpty()) {
+      return Ids.NONE;
+    }
+    long priority = Roster.computeSequencerOrder(stream.getSequencer());
+    long sequencerIndex =
+        roster.getSiteMembers(stream.getSite()).stream()
+            .filter(server -> Roster.computeSequencerOrder(server) < priority)
+            .count();
+    double offset =
+        sequencerIndex * GOLDEN_RATIO
+            + (sites.indexOf(site) + sites.indexOf(stream.getSite()) + 1.0) / sites.size();
+    return members.get((int) (offset * members.size()) % members.size());
+  }
 }

@@ -158,8 +158,8 @@ final class StreamFetch {
     }
     hotAt = context.getNow();
     // The latest news is the least likely to have come over a link that is cut by now.
-Peer link = links.findSiteLink(site);
-if (link != null && !link.equals(parent) && (link.isSteady() || findHolder() == null)) {
+    Peer link = links.findSiteLink(site);
+    if (link != null && !link.equals(parent) && (link.isSteady() || findHolder() == null)) {
       holderSite = site;
       holderSequence = sequence;
     }
@@ -348,11 +348,15 @@ if (link != null && !link.equals(parent) && (link.isSteady() || findHolder() == 
     if (preferred == null || preferred.equals(parent)) {
       return;
     }
-    // Another link to the site of a silent parent is likely cut too, so it must answer a probe first.
-boolean likelyCut = !preferred.isLocal() && hasRemoteParent();
-if (parent == null ? !parentLackedBatch : parent.equals(previousPreferred) && !likelyCut) {
-fetchFrom(preferred); } else if (context.getAge(probedAt)
-> (isDuplicatingGateway() || !preferred.equals(previousPreferred) ? SEARCH_INTERVAL : KEEPALIVE_INTERVAL)
+    // Another link to the site of a silent parent is likely cut too, so it must answer a probe
+    // first.
+    boolean likelyCut = !preferred.isLocal() && hasRemoteParent();
+    if (parent == null ? !parentLackedBatch : parent.equals(previousPreferred) && !likelyCut) {
+      fetchFrom(preferred);
+    } else if (context.getAge(probedAt)
+            > (isDuplicatingGateway() || !preferred.equals(previousPreferred)
+                ? SEARCH_INTERVAL
+                : KEEPALIVE_INTERVAL)
         && !(backlog && tree.gateway() && detour.isThrough(parent))) {
       probedAt = context.getNow();
       probedSequence = stream.getReceived() + 1;

@@ -48,9 +48,11 @@ public final class Roster {
   }
 
   /** Returns the key by which a site ranks its candidates for sequencer, lowest first. */
-public static long computeSequencerOrder(long server) { return Ids.mix(1, server); }
+  public static long computeSequencerOrder(long server) {
+    return Ids.mix(1, server);
+  }
 
-/** Applies a delivered record. Records of other kinds and repeated records have no effect. */
+  /** Applies a delivered record. Records of other kinds and repeated records have no effect. */
   public void apply(ControlRecord record) {
     switch (record) {
       case ControlRecord.AddServer add ->

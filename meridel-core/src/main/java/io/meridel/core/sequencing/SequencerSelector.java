@@ -1,12 +1,11 @@
 package io.meridel.core.sequencing;
-import io.meridel.core.roster.Roster;
 
 import static io.meridel.core.runtime.Context.SECOND;
 
 import io.meridel.core.link.Links;
 import io.meridel.core.membership.CurrentView;
+import io.meridel.core.roster.Roster;
 import io.meridel.core.runtime.Context;
-import io.meridel.wire.Ids;
 import java.util.Comparator;
 import java.util.HashMap;
 import java.util.List;
@@ -23,7 +22,6 @@ final class SequencerSelector {
 
   private static final int OWN_STREAM_RATE = 8 << 10;
   private static final long SUSPICION_DURATION = 5 * SECOND;
-  
 
   private final Context context;
   private final Links links;

@@ -28,10 +28,10 @@ final class StreamWriter {
   private static final long SEAL_INTERVAL_PER_REMOTE_STREAM = 3 * MILLISECOND;
   private static final long SEAL_INTERVAL_PER_LOCAL_STREAM = 2 * MILLISECOND;
 
-/** The streams of a small site, which keeps the shortest interval. */
-private static final int FREE_LOCAL_STREAMS = 4;
+  /** The streams of a small site, which keeps the shortest interval. */
+  private static final int FREE_LOCAL_STREAMS = 4;
 
-private static final long ACTIVITY_SAMPLE_INTERVAL = 250 * MILLISECOND;
+  private static final long ACTIVITY_SAMPLE_INTERVAL = 250 * MILLISECOND;
   private static final long MIN_SEAL_INTERVAL = 2 * MILLISECOND;
   private static final long MAX_SEAL_INTERVAL = 40 * MILLISECOND;
   private static final long ABANDON_TIMEOUT = 3 * SECOND;
@@ -56,7 +56,8 @@ private static final long ACTIVITY_SAMPLE_INTERVAL = 250 * MILLISECOND;
   private long nextSampleAt;
   private Frontier activitySample = Frontier.EMPTY;
   private long activitySampledAt;
-  private int activeRemoteStreamCount; private int activeLocalStreamCount;
+  private int activeRemoteStreamCount;
+  private int activeLocalStreamCount;
   private boolean rollDue;
   private long sealedAt;
   private long timestampMillis;
@@ -187,7 +188,9 @@ private static final long ACTIVITY_SAMPLE_INTERVAL = 250 * MILLISECOND;
     return Math.clamp(
         Math.max(
             services.roster().getMembers().size() * SEAL_INTERVAL_PER_SERVER,
-            activeRemoteStreamCount * SEAL_INTERVAL_PER_REMOTE_STREAM + Math.max(0, activeLocalStreamCount - FREE_LOCAL_STREAMS) * SEAL_INTERVAL_PER_LOCAL_STREAM),
+            activeRemoteStreamCount * SEAL_INTERVAL_PER_REMOTE_STREAM
+                + Math.max(0, activeLocalStreamCount - FREE_LOCAL_STREAMS)
+                    * SEAL_INTERVAL_PER_LOCAL_STREAM),
         MIN_SEAL_INTERVAL,
         MAX_SEAL_INTERVAL);
   }
@@ -201,7 +204,7 @@ private static final long ACTIVITY_SAMPLE_INTERVAL = 250 * MILLISECOND;
             .map((id, sequence) -> services.streams().get(id).getSite().equals(site) ? 0 : sequence)
             .size();
     activeLocalStreamCount = dependencies.subtract(activitySample).size() - activeRemoteStreamCount;
-activitySample = dependencies;
+    activitySample = dependencies;
     activitySampledAt = context.getNow();
   }
 

@@ -107,13 +107,16 @@ public final class Stability implements Backbone.Listener {
       clock = Math.max(clock, minimum.clock());
       Report report = new Report(flood, minimum);
       // The latest report replaces a higher one, so that the copies on a lost disk stop counting.
-      List<Long> servers = minimum.wholeSite().isEmpty() ? minimum.servers() : roster.getSiteMembers(minimum.wholeSite());
-servers.forEach(
-              server ->
-                  reportsByServer.merge(
-                      server,
-                      report,
-                      (old, next) -> next.minimum().clock() >= old.minimum().clock() ? next : old));
+      List<Long> servers =
+          minimum.wholeSite().isEmpty()
+              ? minimum.servers()
+              : roster.getSiteMembers(minimum.wholeSite());
+      servers.forEach(
+          server ->
+              reportsByServer.merge(
+                  server,
+                  report,
+                  (old, next) -> next.minimum().clock() >= old.minimum().clock() ? next : old));
     }
   }
 
@@ -172,18 +175,19 @@ servers.forEach(
       }
     }
     String wholeSite = "";
-if (Set.copyOf(servers).equals(Set.copyOf(roster.getSiteMembers(context.getSelf().site())))) {
-wholeSite = context.getSelf().site();
-servers.clear();
-}
-Frontier compact = streams.compact(minimum);
+    if (Set.copyOf(servers).equals(Set.copyOf(roster.getSiteMembers(context.getSelf().site())))) {
+      wholeSite = context.getSelf().site();
+      servers.clear();
+    }
+    Frontier compact = streams.compact(minimum);
     boolean changed =
         announced == null
             || !announced.delivered().equals(compact)
             || !announced.servers().equals(servers)
             || announced.rosterDigest() != own.rosterDigest();
     if (changed || context.getAge(announcedAt) > REFRESH_INTERVAL) {
-      announced = new Announcement.Minimum(++clock, own.rosterDigest(), wholeSite, servers, compact);
+      announced =
+          new Announcement.Minimum(++clock, own.rosterDigest(), wholeSite, servers, compact);
       announcedAt = context.getNow();
       backbone.announce(announced);
     }

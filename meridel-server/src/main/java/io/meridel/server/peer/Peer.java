@@ -11,7 +11,8 @@ final class Peer {
   private final PeerConnector connector;
   private final Map<Route.Key, Route> routes = new HashMap<>();
   private ServerInfo info;
-  private long epoch; private long roundTripMillis;
+  private long epoch;
+  private long roundTripMillis;
 
   Peer(PeerContext context, PeerConnector connector, ServerInfo info) {
     this.context = context;
@@ -37,9 +38,12 @@ final class Peer {
   }
 
   /** Returns the round trip time before the last disconnection, or 0. */
-long getRoundTripMillis() { return roundTripMillis; }
+  long getRoundTripMillis() {
+    return roundTripMillis;
+  }
 
-void disconnect(long roundTripMicros) { roundTripMillis = Math.ceilDiv(roundTripMicros, 1000);
+  void disconnect(long roundTripMicros) {
+    roundTripMillis = Math.ceilDiv(roundTripMicros, 1000);
     epoch++;
     routes.values().forEach(Route::reset);
   }

@@ -1,5 +1,4 @@
 package io.meridel.server.peer;
-import io.netty.channel.unix.IntegerUnixChannelOption;
 
 import io.meridel.server.config.Address;
 import io.meridel.server.net.IoThreads;
@@ -14,6 +13,7 @@ import io.netty.channel.ChannelInboundHandlerAdapter;
 import io.netty.channel.ChannelOption;
 import io.netty.channel.EventLoop;
 import io.netty.channel.epoll.EpollChannelOption;
+import io.netty.channel.unix.IntegerUnixChannelOption;
 import java.net.InetSocketAddress;
 import java.nio.charset.StandardCharsets;
 import java.util.Map;
@@ -23,15 +23,15 @@ import org.jspecify.annotations.Nullable;
 /** Opens and accepts the sockets of peer connections, with their proxy line and TLS. */
 @SuppressWarnings("FutureReturnValueIgnored") // Every outcome reaches the connection's listener.
 final class PeerConnector {
-  
 
   /** Ends a connection with unacknowledged bytes that the node's own timeouts have missed. */
   private static final int TCP_USER_TIMEOUT_MILLIS = 15_000;
 
   private static final int INITIAL_RECEIVE_WINDOW_BYTES = 2 << 20;
-private static final ChannelOption<Integer> SO_RCVLOWAT = new IntegerUnixChannelOption("SO_RCVLOWAT", 1, 18);
+  private static final ChannelOption<Integer> SO_RCVLOWAT =
+      new IntegerUnixChannelOption("SO_RCVLOWAT", 1, 18);
 
-private final PeerContext context;
+  private final PeerContext context;
   private final IoThreads io;
   private final @Nullable Tls tls;
   private final Map<String, Address> proxies;
@@ -46,7 +46,9 @@ private final PeerContext context;
   }
 
   void accept(Channel channel, PeerConnection.Listener listener) {
-    channel.config().setOption(EpollChannelOption.TCP_USER_TIMEOUT, TCP_USER_TIMEOUT_MILLIS); growReceiveBuffer(channel); if (tls != null) {
+    channel.config().setOption(EpollChannelOption.TCP_USER_TIMEOUT, TCP_USER_TIMEOUT_MILLIS);
+    growReceiveBuffer(channel);
+    if (tls != null) {
       channel.pipeline().addLast(tls.createPeerAcceptorHandler(channel.alloc()));
     }
     new PeerConnection(context, listener, channel.eventLoop()).attach(channel);
@@ -54,7 +56,11 @@ private final PeerContext context;
 
   /** Connects after {@code delayMicros} and sends {@code hello}. Called on the node's thread. */
   PeerConnection connect(
-      ServerInfo peer, OutboundFrames hello, long delayMicros, int timeoutMillis, PeerConnection.Listener listener) {
+      ServerInfo peer,
+      OutboundFrames hello,
+      long delayMicros,
+      int timeoutMillis,
+      PeerConnection.Listener listener) {
     EventLoop eventLoop = io.getGroup().next();
     PeerConnection connection = new PeerConnection(context, listener, eventLoop);
     Address proxy = proxies.get(peer.site());
@@ -73,7 +79,9 @@ private final PeerContext context;
   private void openSocket(
       PeerConnection connection,
       InetSocketAddress address,
-      String proxyLine, OutboundFrames hello, int timeoutMillis) {
+      String proxyLine,
+      OutboundFrames hello,
+      int timeoutMillis) {
     if (address.isUnresolved()) {
       context.warnings().logWarning("cannot resolve the peer address " + address.getHostString());
     }
@@ -91,7 +99,8 @@ private final PeerContext context;
             .connect(address);
     connected.addListener(
         result -> {
-          if (result.isSuccess()) { growReceiveBuffer(connected.channel());
+          if (result.isSuccess()) {
+            growReceiveBuffer(connected.channel());
             // Netty completes this future before channelActive, which must write the proxy line
             // first.
             connection.getEventLoop().execute(() -> hello.writeTo(connected.channel()));
@@ -103,15 +112,16 @@ private final PeerContext context;
   }
 
   /**
-   * Lets a burst or a rerouted stream pass without waiting round trips for Linux to grow the buffer.
-   * Raising the low-water mark grows it at once. SO_RCVBUF would end its automatic tuning, and is often capped at 208 KiB.
+   * Lets a burst or a rerouted stream pass without waiting round trips for Linux to grow the
+   * buffer. Raising the low-water mark grows it at once. SO_RCVBUF would end its automatic tuning,
+   * and is often capped at 208 KiB.
    */
-private static void growReceiveBuffer(Channel channel) {
-channel.config().setOption(SO_RCVLOWAT, INITIAL_RECEIVE_WINDOW_BYTES);
-channel.config().setOption(SO_RCVLOWAT, 1);
-}
+  private static void growReceiveBuffer(Channel channel) {
+    channel.config().setOption(SO_RCVLOWAT, INITIAL_RECEIVE_WINDOW_BYTES);
+    channel.config().setOption(SO_RCVLOWAT, 1);
+  }
 
-private void initializeOutbound(Channel channel, PeerConnection connection, String proxyLine) {
+  private void initializeOutbound(Channel channel, PeerConnection connection, String proxyLine) {
     if (!proxyLine.isEmpty()) {
       channel
           .pipeline()

@@ -69,7 +69,8 @@ public final class PeerTransport implements Network {
   }
 
   @Override
-  public void disconnect(ServerInfo peer, long roundTripMicros) { getPeer(peer).disconnect(roundTripMicros);
+  public void disconnect(ServerInfo peer, long roundTripMicros) {
+    getPeer(peer).disconnect(roundTripMicros);
   }
 
   /** Hands the frames of this cycle to the I/O threads. */

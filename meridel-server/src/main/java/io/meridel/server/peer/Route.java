@@ -18,12 +18,12 @@ final class Route implements PeerConnection.Listener {
   private static final long MAX_QUEUED_DATA_BYTES = 256L << 20;
   private static final long MIN_RECONNECT_DELAY_MICROS = 25_000;
   private static final long MAX_RECONNECT_DELAY_MICROS = 200_000;
-private static final int MIN_CONNECT_TIMEOUT_MILLIS = 200;
+  private static final int MIN_CONNECT_TIMEOUT_MILLIS = 200;
 
-/** Below TCP's first SYN retransmission, after which its backoff would delay a heal. */
-private static final int MAX_CONNECT_TIMEOUT_MILLIS = 950;
+  /** Below TCP's first SYN retransmission, after which its backoff would delay a heal. */
+  private static final int MAX_CONNECT_TIMEOUT_MILLIS = 950;
 
-private static final int ATTEMPTS_PER_MAX_TIMEOUT = 32;
+  private static final int ATTEMPTS_PER_MAX_TIMEOUT = 32;
 
   private final PeerContext context;
   private final PeerConnector connector;
@@ -37,7 +37,7 @@ private static final int ATTEMPTS_PER_MAX_TIMEOUT = 32;
   private OutboundFrames queued = new OutboundFrames();
   private long reconnectDelayMicros = MIN_RECONNECT_DELAY_MICROS;
   private long nextConnectMicros;
-private int attemptCount;
+  private int attemptCount;
 
   /** A lane, and the index of one of its parallel connections. */
   record Key(Lane lane, int index) {}
@@ -146,7 +146,8 @@ private int attemptCount;
   }
 
   private void addEstablished(PeerConnection connection) {
-    established.add(connection); attemptCount = 0;
+    established.add(connection);
+    attemptCount = 0;
     reconnectDelayMicros = MIN_RECONNECT_DELAY_MICROS;
     flush();
   }
@@ -156,13 +157,20 @@ private int attemptCount;
     long startMicros = Math.clamp(nextConnectMicros, now, now + reconnectDelayMicros);
     nextConnectMicros = startMicros + reconnectDelayMicros;
     OutboundFrames hello = context.encodeHello(peer.getInfo().name(), peer.getEpoch(), key);
-    connecting = connector.connect(peer.getInfo(), hello, startMicros - now, computeConnectTimeoutMillis(), this); }
+    connecting =
+        connector.connect(
+            peer.getInfo(), hello, startMicros - now, computeConnectTimeoutMillis(), this);
+  }
 
-/** A heal shows only to the next attempt. Some wait longer, in case the round trip has grown. */
-private int computeConnectTimeoutMillis() {
-long roundTripMillis = peer.getRoundTripMillis();
-return roundTripMillis == 0 || key.lane() != Lane.CONTROL || ++attemptCount % ATTEMPTS_PER_MAX_TIMEOUT == 0 ? MAX_CONNECT_TIMEOUT_MILLIS : Math.clamp(2 * roundTripMillis, MIN_CONNECT_TIMEOUT_MILLIS, MAX_CONNECT_TIMEOUT_MILLIS);
-}
+  /** A heal shows only to the next attempt. Some wait longer, in case the round trip has grown. */
+  private int computeConnectTimeoutMillis() {
+    long roundTripMillis = peer.getRoundTripMillis();
+    return roundTripMillis == 0
+            || key.lane() != Lane.CONTROL
+            || ++attemptCount % ATTEMPTS_PER_MAX_TIMEOUT == 0
+        ? MAX_CONNECT_TIMEOUT_MILLIS
+        : Math.clamp(2 * roundTripMillis, MIN_CONNECT_TIMEOUT_MILLIS, MAX_CONNECT_TIMEOUT_MILLIS);
+  }
 
   private void discardQueued() {
     queued.release();

@@ -1,7 +1,4 @@
 package io.meridel.testing.process;
-import io.meridel.cli.workload.LatencyWindow;
-import io.meridel.cli.dev.Topology;
-import io.meridel.testing.FlappingSchedule;
 
 import static io.meridel.testing.process.ProcessCluster.TIMEOUT;
 import static org.assertj.core.api.Assertions.assertThat;
@@ -9,11 +6,14 @@ import static org.assertj.core.api.Assertions.assertThat;
 import io.meridel.cli.Units;
 import io.meridel.cli.dev.ClusterSpec;
 import io.meridel.cli.dev.LocalCluster;
+import io.meridel.cli.dev.Topology;
 import io.meridel.cli.dev.proxy.LinkSettings;
 import io.meridel.cli.dev.proxy.NetworkFaults;
 import io.meridel.cli.workload.DispatchApp;
+import io.meridel.cli.workload.LatencyWindow;
 import io.meridel.cli.workload.Workload;
 import io.meridel.cli.workload.WorkloadOptions;
+import io.meridel.testing.FlappingSchedule;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.time.Duration;
@@ -55,20 +55,29 @@ class FlappingRun {
     Workload workload =
         harness.startWorkload(new WorkloadOptions(ProcessCluster.DEFAULT_RATE, 0, true, false));
     Topology topology = cluster.getTopology();
-FlappingSchedule schedule = new FlappingSchedule(topology.getSites(), SEED);
-LatencyWindow.Filter linked = filterBySite(topology, schedule::hasStayedLinked);
-LatencyWindow.Filter connected = filterBySite(topology, schedule::hasStayedConnected);
-harness.expectLatency("servers whose direct link stayed up", false, Duration.ofMillis(250), linked);
-harness.expectLatency("servers with overlapping paths", false, Duration.ofMillis(250), filterBySite(topology, schedule::hasOverlappingPaths));
-harness.expectLatency("connected servers", false, Duration.ofMillis(250), connected);
-harness.expectLatency("connected servers, with views", true, Duration.ofSeconds(1), connected);
+    FlappingSchedule schedule = new FlappingSchedule(topology.getSites(), SEED);
+    LatencyWindow.Filter linked = filterBySite(topology, schedule::hasStayedLinked);
+    LatencyWindow.Filter connected = filterBySite(topology, schedule::hasStayedConnected);
+    harness.expectLatency(
+        "servers whose direct link stayed up", false, Duration.ofMillis(250), linked);
+    harness.expectLatency(
+        "servers with overlapping paths",
+        false,
+        Duration.ofMillis(250),
+        filterBySite(topology, schedule::hasOverlappingPaths));
+    harness.expectLatency("connected servers", false, Duration.ofMillis(250), connected);
+    harness.expectLatency("connected servers, with views", true, Duration.ofSeconds(1), connected);
 
-long initialViewCount = workload.countViews();
+    long initialViewCount = workload.countViews();
     long startMicros = workload.getElapsedMicros();
     CompletableFuture<List<Sample>> samples =
         CompletableFuture.supplyAsync(() -> takeSamples(cluster, workload));
     while (!samples.isDone()) {
-      cluster.changeNetwork(network -> { network.healAll(); schedule.drawCuts(network::cut, workload.getElapsedMicros()); });
+      cluster.changeNetwork(
+          network -> {
+            network.healAll();
+            schedule.drawCuts(network::cut, workload.getElapsedMicros());
+          });
       ProcessCluster.keepFaultFor(schedule.drawInterval());
     }
     long healMicros = workload.getElapsedMicros();
@@ -93,11 +102,14 @@ long initialViewCount = workload.countViews();
         });
   }
 
-  private static LatencyWindow.Filter filterBySite(Topology topology, LatencyWindow.Filter siteFilter) {
-return (sender, receiver, sendMicros, deliveryMicros) -> siteFilter.includesDelivery(topology.getSite(sender), topology.getSite(receiver), sendMicros, deliveryMicros);
-}
+  private static LatencyWindow.Filter filterBySite(
+      Topology topology, LatencyWindow.Filter siteFilter) {
+    return (sender, receiver, sendMicros, deliveryMicros) ->
+        siteFilter.includesDelivery(
+            topology.getSite(sender), topology.getSite(receiver), sendMicros, deliveryMicros);
+  }
 
-private static List<Sample> takeSamples(LocalCluster cluster, Workload workload) {
+  private static List<Sample> takeSamples(LocalCluster cluster, Workload workload) {
     List<Sample> samples = new ArrayList<>();
     for (int index = 0; index < SAMPLE_COUNT; index++) {
       ProcessCluster.keepFaultFor(DURATION.dividedBy(SAMPLE_COUNT));

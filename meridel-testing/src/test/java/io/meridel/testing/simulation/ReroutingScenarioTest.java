@@ -34,7 +34,11 @@ class ReroutingScenarioTest {
     while (simulation.getNowMicros() - startMicros < 20 * SECOND) {
       List<Runnable> healActions = new ArrayList<>();
       schedule.drawCuts(
-          (first, second) -> healActions.add(scenario.network.cut(simulation.getSite(sites.indexOf(first) + 1), simulation.getSite(sites.indexOf(second) + 1))),
+          (first, second) ->
+              healActions.add(
+                  scenario.network.cut(
+                      simulation.getSite(sites.indexOf(first) + 1),
+                      simulation.getSite(sites.indexOf(second) + 1))),
           simulation.getNowMicros());
       scenario.runFor(schedule.drawInterval().toMillis() * MILLISECOND);
       healActions.forEach(Runnable::run);
@@ -47,7 +51,13 @@ class ReroutingScenarioTest {
       for (SimulatedSubscriber.Delivery delivery : scenario.getSubscriber(server).getDeliveries()) {
         SentMessage message = delivery.message();
         long offsetMicros = message.sendMicros - startMicros;
-        if (offsetMicros >= 0 && offsetMicros < 20 * SECOND && schedule.hasOverlappingPaths(sites.get(message.client), server.getInfo().site(), message.sendMicros, delivery.arrivalMicros())) {
+        if (offsetMicros >= 0
+            && offsetMicros < 20 * SECOND
+            && schedule.hasOverlappingPaths(
+                sites.get(message.client),
+                server.getInfo().site(),
+                message.sendMicros,
+                delivery.arrivalMicros())) {
           history.recordLatency(offsetMicros, delivery.arrivalMicros() - message.sendMicros);
         }
       }

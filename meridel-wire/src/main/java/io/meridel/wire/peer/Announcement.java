@@ -32,10 +32,12 @@ public sealed interface Announcement {
    *
    * @param clock a Lamport time; for each server the latest report counts
    * @param rosterDigest the roster that these servers had delivered
-   * @param wholeSite a site whose members in that roster take the place of {@code servers}, or empty
+   * @param wholeSite a site whose members in that roster take the place of {@code servers}, or
+   *     empty
    */
   @Tag(3)
-  record Minimum(long clock, long rosterDigest, String wholeSite, List<Long> servers, Frontier delivered)
+  record Minimum(
+      long clock, long rosterDigest, String wholeSite, List<Long> servers, Frontier delivered)
       implements Announcement {}
 
   /** Starts a flush round in {@code cells}. A member abandons it after {@code timeoutMicros}. */

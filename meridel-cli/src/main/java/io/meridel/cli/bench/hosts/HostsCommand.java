@@ -12,7 +12,8 @@ import picocli.CommandLine.Command;
     subcommands = {
       ConfigCommand.class,
       StartCommand.class,
-      RecordCommand.class, ProbeCommand.class,
+      RecordCommand.class,
+      ProbeCommand.class,
       VerdictCommand.class
     })
 public final class HostsCommand {}

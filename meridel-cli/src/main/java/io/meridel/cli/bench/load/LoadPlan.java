@@ -137,7 +137,8 @@ public record LoadPlan(
    */
   public record Split(int startSecond, int endSecond, List<List<String>> sides) {
     /** A server that is a side by itself has no second disk, so its own messages wait too. */
-boolean separates(Server first, Server second) { return findSide(first) != findSide(second) || sides.contains(List.of(first.id()));
+    boolean separates(Server first, Server second) {
+      return findSide(first) != findSide(second) || sides.contains(List.of(first.id()));
     }
 
     private int findSide(Server server) {

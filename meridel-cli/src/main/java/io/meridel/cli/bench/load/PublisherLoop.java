@@ -24,9 +24,9 @@ final class PublisherLoop {
   private static final long COARSE_SLEEP_MICROS = 500;
 
   /** A longer warm-up begins with a ramp, so that cold JVMs leave no queue behind. */
-private static final int FULL_RATE_WARMUP_SECONDS = 10;
+  private static final int FULL_RATE_WARMUP_SECONDS = 10;
 
-private final long minSleepMicros;
+  private final long minSleepMicros;
   private final LoadContext context;
   private final List<LoadClient> clients;
   private final DeliveryRecorder recorder;
@@ -56,7 +56,12 @@ private final long minSleepMicros;
         new SplittableRandom(
             plan.seed() ^ new SplittableRandom(clients.getFirst().getClientIndex()).nextLong());
     schedule =
-        new Schedule(ratePerSecond, random.nextDouble(), plan.workload().bursts(), plan.seed(), Math.max(0, plan.warmupSeconds() - FULL_RATE_WARMUP_SECONDS));
+        new Schedule(
+            ratePerSecond,
+            random.nextDouble(),
+            plan.workload().bursts(),
+            plan.seed(),
+            Math.max(0, plan.warmupSeconds() - FULL_RATE_WARMUP_SECONDS));
     writer = new PayloadWriter(plan.workload(), plan.seed(), context.bodies, random.split());
   }
 

@@ -19,12 +19,18 @@ public final class Schedule {
   private final double ratePerSecond;
   private final double phase;
   private final boolean hasBursts;
-  private final long seed; private final int rampSeconds;
+  private final long seed;
+  private final int rampSeconds;
   private long cachedSecond = -1;
   private double shareBeforeBurst;
 
-  /** {@code phase}, in [0, 1), is the fraction of one period before the first send. The rate rises from 0 in steps during the first {@code rampSeconds}. */
-public Schedule(double ratePerSecond, double phase, boolean hasBursts, long seed, int rampSeconds) { this.rampSeconds = rampSeconds;
+  /**
+   * {@code phase}, in [0, 1), is the fraction of one period before the first send. The rate rises
+   * from 0 in steps during the first {@code rampSeconds}.
+   */
+  public Schedule(
+      double ratePerSecond, double phase, boolean hasBursts, long seed, int rampSeconds) {
+    this.rampSeconds = rampSeconds;
     this.ratePerSecond = ratePerSecond;
     this.phase = phase;
     this.hasBursts = hasBursts;
@@ -39,7 +45,11 @@ public Schedule(double ratePerSecond, double phase, boolean hasBursts, long seed
   /** Computes the send time of the message at {@code index}, from the start of the run. */
   public long computeMicros(long index) {
     double evenSeconds = (index + phase) / ratePerSecond;
-    long second = (long) (evenSeconds < rampSeconds / 2.0 ? Math.sqrt(2 * evenSeconds * rampSeconds) : evenSeconds + rampSeconds / 2.0);
+    long second =
+        (long)
+            (evenSeconds < rampSeconds / 2.0
+                ? Math.sqrt(2 * evenSeconds * rampSeconds)
+                : evenSeconds + rampSeconds / 2.0);
     // Rounding must not move a message out of the second that countBefore assigns to it.
     if (index >= countBefore(second + 1)) {
       second++;
@@ -47,15 +57,19 @@ public Schedule(double ratePerSecond, double phase, boolean hasBursts, long seed
       second--;
     }
     double start = computeFullRateSeconds(second);
-double share = (evenSeconds - start) / (computeFullRateSeconds(second + 1) - start);
+    double share = (evenSeconds - start) / (computeFullRateSeconds(second + 1) - start);
     double fraction = hasBursts ? applyBurst(second, share) : share;
     return second * 1_000_000 + Math.clamp((long) (fraction * 1e6), 0, 999_999);
   }
 
   /** Returns how long the messages before {@code second} would take without the ramp. */
-private double computeFullRateSeconds(long second) { return second < rampSeconds ? second * second / (2.0 * rampSeconds) : second - rampSeconds / 2.0; }
+  private double computeFullRateSeconds(long second) {
+    return second < rampSeconds
+        ? second * second / (2.0 * rampSeconds)
+        : second - rampSeconds / 2.0;
+  }
 
-/** Maps a share of the second's messages to the fraction of the second in which they are sent. */
+  /** Maps a share of the second's messages to the fraction of the second in which they are sent. */
   private double applyBurst(long second, double share) {
     if (second != cachedSecond) {
       cachedSecond = second;
