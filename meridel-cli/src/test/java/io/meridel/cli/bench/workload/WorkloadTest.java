@@ -90,8 +90,9 @@ class WorkloadTest {
   void scheduleAscendsAndAgreesWithItsCounts(
       @ForAll @DoubleRange(min = 0.5, max = 2000) double rate,
       @ForAll @DoubleRange(max = 0.99) double phase,
-      @ForAll boolean hasBursts) {
-    Schedule schedule = new Schedule(rate, phase, hasBursts, SEED, 0);
+      @ForAll boolean hasBursts,
+      @ForAll boolean hasRamp) {
+    Schedule schedule = new Schedule(rate, phase, hasBursts, SEED, hasRamp ? 2 : 0);
     long previousMicros = 0;
     for (long second = 0; second < 4; second++) {
       for (long index = schedule.countBefore(second);
@@ -103,7 +104,7 @@ class WorkloadTest {
         previousMicros = micros;
       }
     }
-    assertThat((double) schedule.countBefore(4)).isCloseTo(4 * rate, within(1.0));
+    assertThat((double) schedule.countBefore(4)).isCloseTo((hasRamp ? 3 : 4) * rate, within(1.0));
   }
 
   @Test
