@@ -49,7 +49,7 @@ of the control bytes, and saturated a 32-core machine that ran 322 servers.
 The second row made the busiest server worse at 1,000: a leader's 70 links went from 240 to 100 ms.
 The mean gained less than expected, because with 14 active streams most links of a site carry one.
 What remains at a leader is briefings (26 KB/s), and minimums (24 KB/s) that repeat the list of the
-cell's servers in every round.
+cell's servers in every round. A minimum of a whole site now names only the site.
 
 ## Faults that the simulator found
 
@@ -60,11 +60,4 @@ cell's servers in every round.
   frontiers no longer named the stream (3 of the next 15,000 seeds). Reported frontiers are now
   expanded before they are compared, and a long search asks other sites.
 
-## Rerouting under flapping, open
-
-The flapping scenario measures three sites that are never cut, and passes. A throwaway variant cut a
-tenth of all links and split off a fifth of the sites every 1 to 5 s, and measured every pair that kept
-a path (14 sites of 2 servers, 80 ms, 40 s, one seed). A server's p99 in 10 s was 144 ms at the median
-and 990 ms at worst. Every message above 700 ms went to a subscriber in its own site, and the worst
-of those followed that site's heal. No batch of that site was held at the time, so the guess is that the subscriber was
-reading backlog, and not that rerouting was slow. That is not confirmed.
+Rerouting under flapping has [its own entry](rerouting.md).
