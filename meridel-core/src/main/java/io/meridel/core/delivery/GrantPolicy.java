@@ -67,7 +67,7 @@ public final class GrantPolicy {
       maxUsedRate = Math.max(maxUsedRate, streamGrant.sampleUsedRate(seconds));
     }
     double feedbackSeconds = (double) feedbackDelay / SECOND;
-    rate.recordSample(maxUsedRate, lag);
+    rate.recordSample(maxUsedRate, lag, feedbackDelay);
     if (merging) {
       rate.adaptRate(seconds, feedbackSeconds);
     } else {
@@ -87,19 +87,12 @@ public final class GrantPolicy {
   }
 
   private Frontier advanceGrants(Frontier durable, double seconds, double feedbackSeconds) {
-    double minimumCount = Math.max(1, computeMinimumRate(durable) * feedbackSeconds);
+    double minimumRate = computeMinimumRate(durable);
     return durable.map(
-        (stream, sequence) -> {
-          if (!isForeign(stream)) {
-            return sequence;
-          }
-          StreamGrant streamGrant = getStreamGrant(stream);
-          double workPerSecond =
-              Math.max(
-                  rate.computeRate(), streamGrant.computeWorkAhead(minimumCount) / feedbackSeconds);
-          return streamGrant.advanceGrant(
-              workPerSecond, seconds, feedbackSeconds, rate.isLagging());
-        });
+        (stream, sequence) ->
+            isForeign(stream)
+                ? getStreamGrant(stream).advanceGrant(rate, minimumRate, seconds, feedbackSeconds)
+                : sequence);
   }
 
   private void sampleGrowth() {

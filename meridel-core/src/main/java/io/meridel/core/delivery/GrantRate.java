@@ -8,10 +8,19 @@ import static io.meridel.core.runtime.Context.MILLISECOND;
  * any size. The constants are explained in journal/paced-merges.md.
  */
 final class GrantRate {
-  private static final long TARGET_LAG = 40 * MILLISECOND;
+  private static final long MIN_TARGET_LAG = 40 * MILLISECOND;
+  private static final long MAX_BASELINE_LAG = 300 * MILLISECOND;
 
-  /** The lag above the target at which the grant stands still. */
-  private static final long MAX_EXCESS_LAG = 150 * MILLISECOND;
+  /** The view's grant moves in steps that grow with the feedback delay, and each step queues. */
+  private static final double TARGET_LAG_PER_FEEDBACK_DELAY = 1.0 / 6;
+
+  /** The lag above the target at which the grant stands still, as a multiple of the target. */
+  private static final double MAX_EXCESS = 4;
+
+  /** The baseline rises faster than it falls, and so settles near the peaks of the lag. */
+  private static final double BASELINE_RISE_SECONDS = 0.3;
+
+  private static final double BASELINE_FALL_SECONDS = 2;
 
   private static final double WORK_PER_MESSAGE = 100;
   private static final double MAX_WORK_PER_BATCH = 32 << 10;
@@ -32,7 +41,9 @@ final class GrantRate {
   private double usedRate;
   private double growth = MAX_GROWTH;
   private double baselineLag;
-  private double excessLag;
+
+  /** The lag above baseline and target, as a multiple of the target. */
+  private double excess;
 
   /**
    * Returns the work of delivering a batch: its bytes, and a fixed cost for it and for each
@@ -46,9 +57,10 @@ final class GrantRate {
   }
 
   /** Takes the used rate of the busiest stream, and the longest lag of a live subscriber. */
-  void recordSample(double maxUsedRate, long lag) {
+  void recordSample(double maxUsedRate, long lag, long feedbackDelay) {
     usedRate = maxUsedRate;
-    excessLag = lag - baselineLag - TARGET_LAG;
+    double targetLag = Math.max(MIN_TARGET_LAG, TARGET_LAG_PER_FEEDBACK_DELAY * feedbackDelay);
+    excess = (lag - baselineLag) / targetLag - 1;
   }
 
   /**
@@ -56,7 +68,8 @@ final class GrantRate {
    * remove.
    */
   void trackLiveTraffic(long lag, double seconds) {
-    baselineLag += (Math.min(lag, MAX_EXCESS_LAG) - baselineLag) * seconds;
+    double change = Math.min(lag, MAX_BASELINE_LAG) - baselineLag;
+    baselineLag += change * seconds / (change > 0 ? BASELINE_RISE_SECONDS : BASELINE_FALL_SECONDS);
     rate = computeCeiling();
     growth = MAX_GROWTH;
   }
@@ -71,14 +84,14 @@ final class GrantRate {
       // An unused rate is unproven, and would cause a burst when another limit is lifted.
       rate += (computeCeiling() - rate) * seconds / UNUSED_RATE_SECONDS;
     } else {
-      rate *= Math.exp(growth * Math.min(1, -excessLag / TARGET_LAG) * periods);
+      rate *= Math.exp(growth * Math.min(1, -excess) * periods);
       // Whole batches exceed a low grant, and show that the subscribers take more.
       rate = growth < MAX_GROWTH ? rate : Math.max(rate, usedRate);
     }
   }
 
   boolean isLagging() {
-    return excessLag > 0;
+    return excess > 0;
   }
 
   /** Returns the rate, reduced in proportion to the lag so that the subscribers' queues drain. */
@@ -87,7 +100,7 @@ final class GrantRate {
   }
 
   private double computeOverload() {
-    return Math.clamp(excessLag / MAX_EXCESS_LAG, 0, 1);
+    return Math.clamp(excess / MAX_EXCESS, 0, 1);
   }
 
   private double computeCeiling() {

@@ -11,6 +11,13 @@ final class StreamGrant {
   private static final double ALLOWED_LEAD = 0.25;
 
   private static final double USED_LEAD = 1.25;
+
+  /** The minimum rate must hold even when busy members take longer than the feedback delay. */
+  private static final double REQUIRED_LEAD = 3;
+
+  /** Ends a merge within twice the split's duration, however the subscribers lag. */
+  private static final double MIN_RATE_TO_GROWTH = 1.5;
+
   private static final double USED_RATE_SECONDS = 0.3;
 
   private final StreamState stream;
@@ -58,24 +65,27 @@ final class StreamGrant {
     // A side stream's dependencies come from clients and prove nothing about the backlog.
     return stream.isSideStream()
         ? 0
-        : growthPerSecond + (stream.getKnown() - stream.getDelivered()) / seconds;
-  }
-
-  /** Returns the work of the next {@code messageCount} messages. */
-  double computeWorkAhead(double messageCount) {
-    return index.computeWork(stream.getDelivered() + messageCount) - deliveredWork;
+        : Math.max(
+            MIN_RATE_TO_GROWTH * growthPerSecond,
+            growthPerSecond + (stream.getKnown() - stream.getDelivered()) / seconds);
   }
 
   /**
-   * Advances the grant at {@code rate} for {@code seconds}, and returns the granted sequence
-   * number. A grant that reaches into a batch releases all of it; {@code lagging} subscribers get
-   * up to a second to process that excess.
+   * Advances the grant for {@code seconds}, by at least {@code minimumRate} messages a second, and
+   * returns the granted sequence number. A grant that reaches into a batch releases all of it;
+   * lagging subscribers get up to a second to process that excess.
    */
-  long advanceGrant(double rate, double seconds, double feedbackSeconds, boolean lagging) {
+  long advanceGrant(
+      GrantRate grantRate, double minimumRate, double seconds, double feedbackSeconds) {
+    double requiredWork =
+        index.computeWork(stream.getDelivered() + Math.max(1, minimumRate * feedbackSeconds))
+            - deliveredWork;
+    double rate = Math.max(grantRate.computeRate(), requiredWork / feedbackSeconds);
+    boolean lagging = grantRate.isLagging();
     double maxDebt = lagging ? rate : 0;
-    double maxLead =
-        feedbackSeconds
-            * Math.min(ALLOWED_LEAD * rate + USED_LEAD * usedRate, lagging ? rate : 2 * rate);
+    double leadRate =
+        Math.min(ALLOWED_LEAD * rate + USED_LEAD * usedRate, lagging ? rate : 2 * rate);
+    double maxLead = Math.max(REQUIRED_LEAD * requiredWork, leadRate * feedbackSeconds);
     double durableWork = index.computeWork((double) stream.getDurable());
     grantedWork =
         Math.min(
