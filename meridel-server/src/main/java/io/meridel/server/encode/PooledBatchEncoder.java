@@ -1,5 +1,6 @@
 package io.meridel.server.encode;
 
+import com.github.luben.zstd.util.Native;
 import io.meridel.core.BatchEncoder;
 import io.meridel.server.config.Settings;
 import io.meridel.server.net.NettyBuffer;
@@ -37,6 +38,9 @@ public final class PooledBatchEncoder implements BatchEncoder, AutoCloseable {
   private int maxInlineBytes = MAX_INLINE_BYTES;
 
   public PooledBatchEncoder(Settings settings, Executor nodeLoop, ByteBufAllocator allocator) {
+    // zstd-jni otherwise unpacks itself into java.io.tmpdir at first use, when that may be full.
+    // Every server needs it, because other servers may compress with zstd.
+    Native.load();
     this.nodeLoop = nodeLoop;
     this.allocator = allocator;
     Compression compression = Compression.valueOf(settings.compression().toUpperCase(Locale.ROOT));
