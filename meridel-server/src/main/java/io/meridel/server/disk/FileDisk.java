@@ -146,7 +146,8 @@ public final class FileDisk implements Disk, AutoCloseable {
     }
   }
 
-  private static void createDirectories(Path path) throws IOException {
+  /** Creates {@code path} and its missing ancestors durably. */
+  public static void createDirectories(Path path) throws IOException {
     Path parent = path.getParent();
     if (parent != null && !Files.isDirectory(path)) {
       createDirectories(parent);
@@ -155,7 +156,8 @@ public final class FileDisk implements Disk, AutoCloseable {
     }
   }
 
-  private static void syncEntries(Path directory) throws IOException {
+  /** Makes the creations, renames and deletions in {@code directory} durable. */
+  public static void syncEntries(Path directory) throws IOException {
     try (FileChannel channel = FileChannel.open(directory, StandardOpenOption.READ)) {
       channel.force(true);
     }

@@ -4,12 +4,14 @@ import io.meridel.server.config.Address;
 import io.meridel.server.config.ClusterConfig;
 import io.meridel.server.config.ConfigException;
 import io.meridel.server.config.ServerConfig;
+import io.meridel.server.disk.FileDisk;
 import io.netty.util.NetUtil;
 import java.io.IOException;
 import java.io.StringWriter;
 import java.math.BigInteger;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.nio.file.StandardOpenOption;
 import java.security.GeneralSecurityException;
 import java.security.KeyPair;
 import java.security.KeyPairGenerator;
@@ -160,7 +162,13 @@ public final class CertificateAuthority {
               builder.build(
                   new JcaContentSignerBuilder(PemFiles.SIGNATURE_ALGORITHM).build(signingKey)));
       SecretFiles.write(keyFile, formatPem(new JcaPKCS8Generator(keys.getPrivate(), null)));
-      Files.writeString(certificateFile, certificateText);
+      Files.writeString(
+          certificateFile,
+          certificateText,
+          StandardOpenOption.CREATE,
+          StandardOpenOption.TRUNCATE_EXISTING,
+          StandardOpenOption.SYNC);
+      FileDisk.syncEntries(certificateFile.toAbsolutePath().resolveSibling(""));
     } catch (OperatorCreationException e) {
       throw new GeneralSecurityException("the CA key must be an ECDSA key: " + e.getMessage(), e);
     }

@@ -1,5 +1,6 @@
 package io.meridel.server.security;
 
+import io.meridel.server.disk.FileDisk;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -10,11 +11,13 @@ import java.nio.file.StandardOpenOption;
 final class SecretFiles {
   private SecretFiles() {}
 
-  /** Replaces {@code file} atomically. A temporary file has mode 0600 from its creation. */
+  /** Replaces {@code file} atomically and durably. A temporary file is created with mode 0600. */
   static void write(Path file, String content) throws IOException {
-    Path directory = Files.createDirectories(file.toAbsolutePath().resolveSibling(""));
+    Path directory = file.toAbsolutePath().resolveSibling("");
+    FileDisk.createDirectories(directory);
     Path temporary = Files.createTempFile(directory, ".", ".tmp");
     Files.writeString(temporary, content, StandardOpenOption.WRITE, StandardOpenOption.SYNC);
     Files.move(temporary, file, StandardCopyOption.ATOMIC_MOVE);
+    FileDisk.syncEntries(directory);
   }
 }
