@@ -2,6 +2,7 @@ package io.meridel.server.mqtt;
 
 import io.meridel.server.loop.NodeLoop;
 import io.meridel.server.session.ClientChannel;
+import io.meridel.server.session.FrameLengthParser;
 import io.meridel.server.session.SessionException;
 import io.meridel.server.session.Tasks;
 import io.meridel.wire.RefusalReason;
@@ -51,7 +52,7 @@ final class MqttConnection extends ChannelInboundHandlerAdapter {
     this.server = server;
     this.channel = channel;
     this.decoder = decoder;
-    this.client = new ClientChannel(channel, server.services);
+    this.client = new ClientChannel(channel, server.services, FrameLengthParser.createMqtt());
     this.writer = new PacketWriter(client);
   }
 
@@ -90,10 +91,12 @@ final class MqttConnection extends ChannelInboundHandlerAdapter {
     }
   }
 
-  /** Only the socket and TLS raise exceptions here; the decoder reports failures in packets. */
+  /** The decoder raises no exception here: it reports failures in packets. */
   @Override
   public void exceptionCaught(ChannelHandlerContext context, Throwable cause) {
-    if (cause instanceof IOException || cause instanceof DecoderException) {
+    if (cause instanceof SessionException failure) {
+      fail(MqttException.fromFailure(failure));
+    } else if (cause instanceof IOException || cause instanceof DecoderException) {
       LOG.debug("connection from {} failed: {}", channel.remoteAddress(), cause.toString());
     } else {
       LOG.error("connection from {} failed", channel.remoteAddress(), cause);
@@ -134,7 +137,7 @@ final class MqttConnection extends ChannelInboundHandlerAdapter {
    */
   private void handleConnect(MqttConnectMessage packet) {
     ConnectRequest request = ConnectRequest.parse(packet, server.services);
-    client.checkAdmission();
+    client.admitClient();
     connectReceived = true;
     decoder.setMaxBytesInMessage(server.maxPacketBytes);
     client.setPaused(ClientChannel.PauseReason.HANDSHAKE, true);

@@ -1,5 +1,6 @@
 package io.meridel.server.mqtt;
 
+import io.meridel.server.net.ThrottledLog;
 import io.meridel.server.session.Quota;
 import io.meridel.server.session.SessionConfig;
 import io.meridel.server.session.SessionServices;
@@ -9,15 +10,9 @@ import io.netty.handler.codec.mqtt.MqttDecoder;
 import io.netty.handler.codec.mqtt.MqttEncoder;
 import java.util.Map;
 import java.util.concurrent.ConcurrentHashMap;
-import java.util.concurrent.TimeUnit;
-import java.util.concurrent.atomic.AtomicLong;
-import org.slf4j.Logger;
-import org.slf4j.LoggerFactory;
 
 /** The MQTT 5 and 3.1.1 listener of one server, and its sessions. */
 public final class MqttServer {
-  private static final Logger LOG = LoggerFactory.getLogger(MqttServer.class);
-  private static final long LOG_INTERVAL_NANOS = TimeUnit.SECONDS.toNanos(1);
 
   final SessionServices services;
   final Map<SessionKey, MqttSession> sessions = new ConcurrentHashMap<>();
@@ -25,7 +20,7 @@ public final class MqttServer {
   final Quota offlineBytes;
   final int maxPacketBytes;
 
-  private final AtomicLong lastLogNanos = new AtomicLong(System.nanoTime() - LOG_INTERVAL_NANOS);
+  private final ThrottledLog log = new ThrottledLog("mqtt");
 
   /** A client identifier is private to its user, so no user can take over another's session. */
   record SessionKey(String user, String clientId) {}
@@ -51,14 +46,11 @@ public final class MqttServer {
 
   /** MQTT 3.1.1 cannot tell a client the cause, so it is logged, at most once a second. */
   void closeConnection(PacketWriter writer, MqttException cause) {
-    long now = System.nanoTime();
-    long previous = lastLogNanos.get();
-    if (now - previous >= LOG_INTERVAL_NANOS && lastLogNanos.compareAndSet(previous, now)) {
-      LOG.info(
-          "closing the MQTT connection from {}: {}",
-          writer.getClient().getChannel().remoteAddress(),
-          HeaderMapping.sanitize(cause.getMessage()));
-    }
+    log.logWarning(
+        "closing the MQTT connection from "
+            + writer.getClient().getChannel().remoteAddress()
+            + ": "
+            + cause.getMessage());
     writer.close(cause);
   }
 }

@@ -1,5 +1,6 @@
 package io.meridel.server.session;
 
+import io.meridel.wire.client.ClientProtocol;
 import io.meridel.wire.client.ErrorCode;
 import io.netty.channel.Channel;
 import io.netty.channel.ChannelFutureListener;
@@ -30,6 +31,7 @@ public final class ClientChannel {
 
   private final Channel channel;
   private final SessionServices services;
+  private final PartialFrameLimiter frameLimiter;
   private final Set<PauseReason> pauseReasons = EnumSet.noneOf(PauseReason.class);
   private final Runnable flushTask = this::flush;
   private @Nullable Future<?> idleCheck;
@@ -41,14 +43,25 @@ public final class ClientChannel {
   /** Why a connection is not read. */
   public enum PauseReason {
     HANDSHAKE,
+    FRAME_BUDGET,
     PUBLISH_WINDOW,
     NODE_QUEUE
   }
 
-  /** Closes {@code channel} unless {@link #setIdleTimeout} follows within the handshake timeout. */
-  public ClientChannel(Channel channel, SessionServices services) {
+  /**
+   * Adds a handler that must precede the protocol's decoder. Closes {@code channel} unless {@link
+   * #setIdleTimeout} follows within the handshake timeout.
+   */
+  public ClientChannel(Channel channel, SessionServices services, FrameLengthParser lengthParser) {
     this.channel = channel;
     this.services = services;
+    frameLimiter =
+        new PartialFrameLimiter(
+            this,
+            lengthParser,
+            services.handshakeFrames,
+            ClientProtocol.computeMaxClientFrameBytes(services.getConfig().messageLimits()));
+    channel.pipeline().addLast(frameLimiter);
     channel.config().setWriteBufferWaterMark(WATER_MARK);
     services.connections.charge(1);
     channel
@@ -63,14 +76,15 @@ public final class ClientChannel {
         channel.eventLoop().schedule(this::abort, HANDSHAKE_TIMEOUT_MILLIS, TimeUnit.MILLISECONDS);
   }
 
-  /** Throws if the server has too many connections. It follows the client's first packet. */
-  public void checkAdmission() {
+  /** Admits an authenticated client, or throws if the server has too many connections. */
+  public void admitClient() {
     long count = services.connections.getUsed();
     int limit = services.getConfig().maxConnections();
     if (count > limit) {
       throw new SessionException(
           ErrorCode.LIMIT_EXCEEDED, count + " client connections exceed maxConnections " + limit);
     }
+    frameLimiter.setBudget(services.partialFrames);
   }
 
   public Channel getChannel() {
@@ -130,6 +144,11 @@ public final class ClientChannel {
   /** Restarts the idle timeout. */
   public void recordPacket() {
     lastPacketNanos = System.nanoTime();
+  }
+
+  /** Returns whether the connection has been read since {@code startNanos} and gave no packet. */
+  boolean isIdleSince(long startNanos) {
+    return pauseReasons.isEmpty() && lastPacketNanos - startNanos <= 0;
   }
 
   /** Runs {@code action} after {@code millis} of reading with no packet; 0 is no timeout. */

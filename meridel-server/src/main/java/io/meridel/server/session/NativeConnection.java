@@ -38,7 +38,7 @@ public final class NativeConnection extends SimpleChannelInboundHandler<ByteBuf>
 
   private NativeConnection(Channel channel, SessionServices services) {
     this.services = services;
-    this.client = new ClientChannel(channel, services);
+    this.client = new ClientChannel(channel, services, FrameLengthParser.createNative());
     this.output = new NativeOutput(client);
   }
 
@@ -131,7 +131,7 @@ public final class NativeConnection extends SimpleChannelInboundHandler<ByteBuf>
       throw new SessionException(
           ErrorCode.INVALID_REQUEST, "producer id " + producer + " is reserved for servers");
     }
-    client.checkAdmission();
+    client.admitClient();
     login =
         new Login(
             producer,

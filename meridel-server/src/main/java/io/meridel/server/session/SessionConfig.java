@@ -10,8 +10,8 @@ import io.meridel.wire.message.MessageLimits;
  *
  * @param maxConnections native and MQTT connections together. The totals of subscriptions, filters
  *     and pending requests are multiples of it.
- * @param bufferBytes the total of published bytes without an outcome, and separately the total of
- *     bytes that are queued for subscribers
+ * @param bufferBytes the limit on each of these totals: partly read frames, published bytes without
+ *     an outcome, and bytes that are queued for subscribers
  */
 public record SessionConfig(
     long clusterId,

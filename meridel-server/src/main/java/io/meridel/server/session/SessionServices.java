@@ -16,6 +16,11 @@ public final class SessionServices implements AutoCloseable {
   final Quota deliveryBytes;
   final Quota stripeBytes;
   final StripeOffers stripeOffers = new StripeOffers();
+  final FrameBudget partialFrames;
+
+  /** Separate, so that clients without credentials cannot delay the others. */
+  final FrameBudget handshakeFrames;
+
   final SubscriptionHub hub;
   final PendingQueries queries;
   final Supplier<CompletableFuture<String>> statusSource;
@@ -58,6 +63,8 @@ public final class SessionServices implements AutoCloseable {
     publishBytes = new Quota("published bytes without an outcome", config.bufferBytes());
     deliveryBytes = new Quota("bytes queued for subscribers", config.bufferBytes());
     stripeBytes = new Quota("bytes queued on stripes", config.bufferBytes() / 4);
+    partialFrames = new FrameBudget(config.bufferBytes());
+    handshakeFrames = new FrameBudget(config.bufferBytes() / 4);
     hub = new SubscriptionHub(loop);
     queries = new PendingQueries(loop);
     loop.addListener(hub);
@@ -89,6 +96,7 @@ public final class SessionServices implements AutoCloseable {
         hub.getSharedCount(),
         filters.getUsed(),
         requests.getUsed(),
+        partialFrames.getUsedBytes() + handshakeFrames.getUsedBytes(),
         publishBytes.getUsed(),
         deliveryBytes.getUsed());
   }
@@ -109,6 +117,7 @@ public final class SessionServices implements AutoCloseable {
       long sharedSubscriptionCount,
       long filterCount,
       long requestCount,
+      long partialFrameBytes,
       long publishBytes,
       long deliveryBytes) {}
 }

@@ -30,6 +30,7 @@ import io.netty.handler.codec.mqtt.MqttReasonCodes.Disconnect;
 import io.netty.handler.codec.mqtt.MqttVersion;
 import java.io.IOException;
 import java.net.Socket;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Random;
 import org.junit.jupiter.api.Test;
@@ -115,6 +116,33 @@ class MqttPublishTest {
     assertThat(second.receiveReply(PUBREC, 1).get("id")).isNotEqualTo(id);
     second.send(createReply(PUBREL, 1));
     second.receiveReply(PUBCOMP, 1);
+  }
+
+  @Test
+  void packetsBeyondTheTotalOfPartialFramesWaitAndAreStored() throws IOException {
+    List<RawMqttClient> clients = new ArrayList<>();
+    for (int index = 0; index < 40; index++) {
+      clients.add(connect("client" + index));
+    }
+    byte[] packet =
+        clients
+            .getFirst()
+            .encode(
+                createPublish("a", 1, 1, false).replace(Unpooled.wrappedBuffer(new byte[60_000])));
+    for (RawMqttClient client : clients) {
+      client.socket.getOutputStream().write(packet, 0, 100);
+    }
+    server.waitUntil(
+        "the total is used",
+        () -> server.getUsage().partialFrameBytes() > SessionFixture.BUFFER_BYTES - packet.length);
+    assertThat(server.getUsage().partialFrameBytes())
+        .isLessThanOrEqualTo(SessionFixture.BUFFER_BYTES);
+    for (RawMqttClient client : clients) {
+      client.socket.getOutputStream().write(packet, 100, packet.length - 100);
+    }
+    for (RawMqttClient client : clients) {
+      client.receiveReply(PUBACK, 1);
+    }
   }
 
   @Test

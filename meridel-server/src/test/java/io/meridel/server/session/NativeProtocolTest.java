@@ -19,7 +19,9 @@ import java.io.DataInputStream;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.net.Socket;
+import java.util.ArrayList;
 import java.util.EnumSet;
+import java.util.List;
 import java.util.Map;
 import java.util.Random;
 import java.util.Set;
@@ -135,6 +137,39 @@ class NativeProtocolTest {
       assertThat(flooder.receive(ServerFrame.Stored.class).firstSequence()).isEqualTo(sequence);
     }
     sent.join();
+  }
+
+  @Test
+  void stalledFramesStayWithinTheirTotalAndYieldToAnotherClient() throws IOException {
+    byte[] frame = RawClient.encode(createPublish(1, 1, "a", 60_000));
+    int admittedCount = SessionFixture.BUFFER_BYTES / frame.length;
+    List<RawClient> stalled = new ArrayList<>();
+    for (int index = 0; index < admittedCount; index++) {
+      stalled.add(RawClient.connect(server, ""));
+    }
+    RawClient other = RawClient.connect(server, "");
+    for (RawClient client : stalled) {
+      long usedBytes = server.getUsage().partialFrameBytes();
+      client.socket().getOutputStream().write(frame, 0, 100);
+      server.waitUntil(
+          "the frame is reserved", () -> server.getUsage().partialFrameBytes() > usedBytes);
+    }
+
+    other.send(
+        createPublish(1, 1, "a", 1), createPublish(1, 2, "a", 60_000), createPublish(1, 3, "a", 1));
+    for (int sequence = 1; sequence <= 3; sequence++) {
+      assertThat(other.receive(ServerFrame.Stored.class).firstSequence()).isEqualTo(sequence);
+      assertThat(server.getUsage().partialFrameBytes())
+          .isLessThanOrEqualTo(SessionFixture.BUFFER_BYTES);
+    }
+    int failedCount = 0;
+    for (RawClient client : stalled) {
+      if (client.socket().getInputStream().available() > 0) {
+        client.expectFailure(0, ErrorCode.LIMIT_EXCEEDED, "partly read frames");
+        failedCount++;
+      }
+    }
+    assertThat(failedCount).isPositive();
   }
 
   @Test

@@ -98,7 +98,7 @@ public final class SessionFixture implements BeforeEachCallback, AfterEachCallba
       changeNode(fake -> fake.setWritesPaused(false));
       waitUntil(
           "all quotas are free",
-          () -> getUsage().equals(new SessionServices.Usage(0, 0, 0, 0, 0, 0, 0)));
+          () -> getUsage().equals(new SessionServices.Usage(0, 0, 0, 0, 0, 0, 0, 0)));
       waitUntil(
           "all core subscriptions are closed",
           () -> queryNode(fake -> fake.subscriptionCount) == 0);
