@@ -31,7 +31,7 @@
     <project.build.sourceEncoding>UTF-8</project.build.sourceEncoding>
     <maven.compiler.release>25</maven.compiler.release>
     <!-- Unit tests end before the optimizing compiler would repay its CPU time. -->
-    <meridel.testJvmOptions>-XX:+UseSerialGC -XX:TieredStopAtLevel=1</meridel.testJvmOptions>
+    <meridel.testJvmOptions>-Xmx1g -XX:+UseSerialGC -XX:TieredStopAtLevel=1</meridel.testJvmOptions>
   </properties>
 
   <dependencyManagement>

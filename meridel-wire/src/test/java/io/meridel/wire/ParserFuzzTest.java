@@ -23,12 +23,14 @@ import java.util.List;
 import java.util.Random;
 import java.util.function.Consumer;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.EnumSource;
 
 /** Mutated input must parse or raise the parser's documented exception, and nothing else. */
+@Timeout(value = 120, threadMode = Timeout.ThreadMode.SEPARATE_THREAD)
 class ParserFuzzTest {
-  private static final int MUTATION_COUNT = 5_000;
+  private static final int MUTATION_COUNT = Integer.getInteger("meridel.fuzz-inputs", 5_000);
   private static final Frontier FRONTIER = Frontier.of(5, 300).advance(9, 2);
 
   @Test
