@@ -6,13 +6,15 @@
 
 `assign` names its message by desk and sequence, so repeating it after a failure, at any server, is
 delivered once. `board` saves its cursor together with the assignments, so it applies each message
-once however often it is killed and whichever server it uses next.
+once however often it is killed and whichever server it uses next. A secured cluster also needs
+`--credentials FILE` before the command.
 """
 
 import argparse
 import itertools
 import json
 import os
+import ssl
 import sys
 import time
 from collections.abc import Callable
@@ -39,18 +41,27 @@ def print_reason(_client: Any, _data: Any, _code: Any, properties: Any = None) -
         print(f"refused: {properties.ReasonString}", file=sys.stderr)
 
 
+def create_client(credentials_file: Path | None) -> Any:
+    client = mqtt.Client(protocol=mqtt.MQTTv5)
+    client.on_disconnect = print_reason
+    if credentials_file is not None:
+        credentials = json.loads(credentials_file.read_bytes())
+        client.tls_set_context(ssl.create_default_context(cadata=credentials["caCertificate"]))
+        client.username_pw_set(credentials["user"], credentials["password"])
+    return client
+
+
 def run_with_failover(
-    servers: list[str],
+    arguments: argparse.Namespace,
     timeout_seconds: float,
     prepare: Callable[[Any], None],
     is_done: Callable[[], bool],
 ) -> None:
     """Connect to the servers in turn, with a new session each time, until is_done() is true."""
     deadline = time.monotonic() + timeout_seconds
-    for server in itertools.cycle(servers):
+    for server in itertools.cycle(arguments.servers):
         host, port = server.rsplit(":", 1)
-        client = mqtt.Client(protocol=mqtt.MQTTv5)
-        client.on_disconnect = print_reason
+        client = create_client(arguments.credentials)
         prepare(client)
         try:
             client.connect(host, int(port), KEEP_ALIVE_SECONDS, clean_start=True)
@@ -82,7 +93,7 @@ def assign_driver(arguments: argparse.Namespace) -> None:
         client.on_connect = publish_assignment
         client.on_publish = lambda _client, _data, packet_id: acknowledged_ids.append(packet_id)
 
-    run_with_failover(arguments.servers, arguments.timeout, prepare, lambda: bool(acknowledged_ids))
+    run_with_failover(arguments, arguments.timeout, prepare, lambda: bool(acknowledged_ids))
     print("stored")
 
 
@@ -122,12 +133,13 @@ def show_board(arguments: argparse.Namespace) -> None:
         client.on_connect = subscribe
         client.on_message = apply_assignment
 
-    run_with_failover(arguments.servers, float("inf"), prepare, is_done)
+    run_with_failover(arguments, float("inf"), prepare, is_done)
 
 
 def main() -> None:
     parser = argparse.ArgumentParser(description="Assign drivers to trains, and show assignments.")
     parser.add_argument("--servers", required=True, type=lambda text: text.split(","))
+    parser.add_argument("--credentials", type=Path, help="a file from 'meridel user add'")
     commands = parser.add_subparsers(required=True)
     assign = commands.add_parser("assign", help="publish one assignment")
     assign.add_argument("--desk", required=True, help="the producer's name")

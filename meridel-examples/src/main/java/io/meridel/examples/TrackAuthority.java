@@ -1,13 +1,17 @@
 package io.meridel.examples;
 
+import io.meridel.client.ClientOptions;
 import io.meridel.client.MeridelClient;
 import io.meridel.client.MeridelException;
 import io.meridel.client.Message;
 import io.meridel.client.SubscriptionListener;
 import io.meridel.client.SubscriptionOptions;
 import io.meridel.wire.CausalOrder;
+import io.meridel.wire.client.ClusterTrust;
 import io.meridel.wire.client.Token;
+import java.io.IOException;
 import java.nio.charset.StandardCharsets;
+import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
@@ -32,7 +36,7 @@ public final class TrackAuthority implements SubscriptionListener {
     this.state = state;
   }
 
-  public static void main(String[] arguments) {
+  public static void main(String[] arguments) throws IOException {
     if (arguments.length != 2) {
       System.err.println("usage: TrackAuthority HOST:PORT[,HOST:PORT...] STATE_FILE");
       System.exit(2);
@@ -41,7 +45,7 @@ public final class TrackAuthority implements SubscriptionListener {
     SubscriptionOptions options =
         new SubscriptionOptions().addFilter("tracks/+/hold").addFilter("tracks/+/release");
     state.getCursor().ifPresent(options::startAfter);
-    try (MeridelClient client = MeridelClient.connect(arguments[0])) {
+    try (MeridelClient client = MeridelClient.connect(createClientOptions(arguments[0]))) {
       TrackAuthority authority = new TrackAuthority(client, state);
       client.subscribe(options, authority);
       throw authority.failure.join();
@@ -75,6 +79,21 @@ public final class TrackAuthority implements SubscriptionListener {
   @Override
   public void onError(MeridelException error) {
     failure.complete(error);
+  }
+
+  /** A secured cluster needs MERIDEL_CA_FILE, MERIDEL_USER and MERIDEL_PASSWORD. */
+  private static ClientOptions createClientOptions(String servers) throws IOException {
+    ClientOptions options = new ClientOptions(servers);
+    Map<String, String> environment = System.getenv();
+    String caFile = environment.get("MERIDEL_CA_FILE");
+    if (caFile == null) {
+      return options;
+    }
+    return options
+        .setSslContext(ClusterTrust.parse(Files.readString(Path.of(caFile))).createSslContext())
+        .setCredentials(
+            environment.getOrDefault("MERIDEL_USER", ""),
+            environment.getOrDefault("MERIDEL_PASSWORD", ""));
   }
 
   private void commitState() {

@@ -21,6 +21,7 @@ import io.meridel.server.security.ReloadingAuthenticator;
 import io.meridel.server.security.SecurityDirectory;
 import io.meridel.server.security.Tls;
 import io.meridel.server.session.NativeConnection;
+import io.meridel.server.session.PlaintextRejecter;
 import io.meridel.server.session.SessionServices;
 import io.meridel.server.status.StatusCollector;
 import io.netty.channel.Channel;
@@ -150,7 +151,13 @@ public final class MeridelServer implements AutoCloseable {
 
     listen(peerIo, addresses.peer(), transport::initializeChannel);
     listenForClients(
-        addresses.client(), channel -> NativeConnection.initializeChannel(channel, services));
+        addresses.client(),
+        channel -> {
+          if (tls != null) {
+            channel.pipeline().addFirst(new PlaintextRejecter());
+          }
+          NativeConnection.initializeChannel(channel, services);
+        });
     listenForClients(addresses.mqtt(), new MqttServer(services)::initializeChannel);
     LOG.info(
         "{} of cluster {} listens on peer {}, client {}, MQTT {}, HTTP {}; TLS and authentication are {}",

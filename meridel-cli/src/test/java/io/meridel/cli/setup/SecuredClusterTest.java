@@ -161,10 +161,10 @@ class SecuredClusterTest {
       assertThat(result.exitCode()).isOne();
       assertThat(result.output()).isEmpty();
     }
-    assertThat(
-            runCommand("status", "--server", addresses.getFirst().client(), "--connect-timeout=1s")
-                .exitCode())
-        .isOne();
+    CommandResult plaintext =
+        runCommand("status", "--server", addresses.getFirst().client(), "--connect-timeout=60s");
+    assertThat(plaintext.exitCode()).isOne();
+    assertThat(plaintext.errors()).contains("requires TLS and credentials");
   }
 
   @Test

@@ -55,6 +55,7 @@ final class MqttSession implements InboundFlow.Listener {
   private static final class Attachment {
     final PacketWriter writer;
     final ConnectRequest request;
+    final TopicAliases topicAliases = new TopicAliases();
 
     /** Once set, the connection's packets are ignored. */
     @Nullable MqttException failure;
@@ -84,7 +85,7 @@ final class MqttSession implements InboundFlow.Listener {
       attachment.writer.close(
           new MqttException(
               Disconnect.SESSION_TAKEN_OVER, "another connection has this client identifier"));
-      goOffline();
+      enterOfflineState();
     }
     if (request.cleanStart()) {
       endSession();
@@ -176,7 +177,7 @@ final class MqttSession implements InboundFlow.Listener {
   /** Reports that the connection of {@code writer} has ended. */
   void detach(PacketWriter writer) {
     if (getAttachment(writer) != null) {
-      goOffline();
+      enterOfflineState();
       releaseIfUnused();
     }
   }
@@ -216,7 +217,7 @@ final class MqttSession implements InboundFlow.Listener {
             permissions,
             current.request.producer(),
             flags,
-            header.topicName(),
+            current.topicAliases.resolveTopic(header),
             header.properties(),
             packet.payload().nioBuffer());
     int qos = flags.qosLevel().value();
@@ -288,7 +289,7 @@ final class MqttSession implements InboundFlow.Listener {
     }
   }
 
-  private void goOffline() {
+  private void enterOfflineState() {
     attachment = null;
     inbound.flush();
     SessionReader detached = Objects.requireNonNull(reader);
@@ -368,6 +369,7 @@ final class MqttSession implements InboundFlow.Listener {
     properties.add(new IntegerProperty(MqttProperties.RETAIN_AVAILABLE, 0));
     properties.add(new IntegerProperty(MqttProperties.SHARED_SUBSCRIPTION_AVAILABLE, 0));
     properties.add(new IntegerProperty(MqttProperties.MAXIMUM_PACKET_SIZE, server.maxPacketBytes));
+    properties.add(new IntegerProperty(MqttProperties.TOPIC_ALIAS_MAXIMUM, TopicAliases.MAX_ALIAS));
     if (expirySeconds != request.expirySeconds()) {
       properties.add(
           new IntegerProperty(MqttProperties.SESSION_EXPIRY_INTERVAL, (int) expirySeconds));

@@ -83,9 +83,7 @@ record Publication(
       throw MqttException.createRejection(
           "message expiry is unavailable: a stored message is never skipped");
     }
-    if (properties.contains(MqttProperties.TOPIC_ALIAS)) {
-      throw new MqttException(Disconnect.TOPIC_ALIAS_INVALID, "Topic Alias Maximum is 0");
-    }
+
     if (properties.contains(MqttProperties.SUBSCRIPTION_IDENTIFIER)) {
       throw MqttException.createProtocolError(
           "a client's PUBLISH must not have a Subscription Identifier");

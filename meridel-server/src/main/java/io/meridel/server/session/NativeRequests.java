@@ -83,38 +83,38 @@ final class NativeRequests {
         // The main connection's idle timeout applies to its stripes.
         client.setIdleTimeout(0, () -> {});
       }
-      case ClientFrame.Cancel(long id) -> end(id);
-      case ClientFrame.Subscribe request -> begin(request.id(), () -> subscribe(request));
-      case ClientFrame.JoinGroup request -> begin(request.id(), () -> joinGroup(request));
+      case ClientFrame.Cancel(long id) -> endRequest(id);
+      case ClientFrame.Subscribe request -> beginRequest(request.id(), () -> subscribe(request));
+      case ClientFrame.JoinGroup request -> beginRequest(request.id(), () -> joinGroup(request));
       case ClientFrame.AwaitStable(long id, Frontier token) ->
-          ask(
+          runQuery(
               id,
               () -> services.queries.awaitStable(checkToken(token)),
               _ -> new ServerFrame.Done(id));
       case ClientFrame.Compare(long id, Frontier first, Frontier second) ->
-          ask(
+          runQuery(
               id,
               () -> services.queries.compareTokens(checkToken(first), checkToken(second)),
               order -> new ServerFrame.Compared(id, order));
       case ClientFrame.Compact(long id, Frontier token) ->
-          ask(
+          runQuery(
               id,
               () -> loop.call(node -> node.compactToken(checkToken(token))),
               compact -> new ServerFrame.Compacted(id, compact));
       case ClientFrame.GetStatus(long id) ->
-          ask(id, services.statusSource, json -> new ServerFrame.Json(id, json));
+          runQuery(id, services.statusSource, json -> new ServerFrame.Json(id, json));
       case ClientFrame.Admin(long id, String request) ->
-          ask(
+          runQuery(
               id,
               () -> services.getAdminCommands().execute(permissions, request),
               json -> new ServerFrame.Json(id, json));
       case ClientFrame.Acknowledge(long id, String name, Frontier cursor) ->
-          ask(
+          runQuery(
               id,
               () -> durables.acknowledge(name, checkToken(cursor)),
               _ -> new ServerFrame.Done(id));
       case ClientFrame.DeleteDurable(long id, String name) ->
-          ask(id, () -> durables.delete(name), _ -> new ServerFrame.Done(id));
+          runQuery(id, () -> durables.delete(name), _ -> new ServerFrame.Done(id));
       case ClientFrame.Hello _, ClientFrame.Ping _, ClientFrame.Publish _ ->
           throw new MalformedDataException(
               "unexpected " + frame.getClass().getSimpleName() + " frame after the handshake");
@@ -126,12 +126,12 @@ final class NativeRequests {
   }
 
   void close() {
-    List.copyOf(subscriptions.keySet()).forEach(this::end);
-    List.copyOf(cancellations.keySet()).forEach(this::end);
+    List.copyOf(subscriptions.keySet()).forEach(this::endRequest);
+    List.copyOf(cancellations.keySet()).forEach(this::endRequest);
   }
 
   /** Runs {@code action}. If it rejects the request, only {@code id} fails. */
-  private void begin(long id, Runnable action) {
+  private void beginRequest(long id, Runnable action) {
     if (id <= ClientProtocol.CONNECTION_ID
         || subscriptions.containsKey(id)
         || cancellations.containsKey(id)) {
@@ -141,7 +141,7 @@ final class NativeRequests {
     try {
       action.run();
     } catch (SessionException | IllegalArgumentException e) {
-      fail(id, e);
+      failRequest(id, e);
     }
   }
 
@@ -163,7 +163,7 @@ final class NativeRequests {
       openSubscription(request, filters, start);
       return;
     }
-    reserve(id);
+    reserveRequest(id);
     boolean resumed = start instanceof Subscription.Start.After;
     cancellations.put(
         id,
@@ -173,7 +173,7 @@ final class NativeRequests {
             stored ->
                 runIfPending(
                     id, () -> openSubscription(request, filters, resumed ? start : stored)),
-            cause -> runIfPending(id, () -> fail(id, cause))));
+            cause -> runIfPending(id, () -> failRequest(id, cause))));
   }
 
   /** Thread-safe. */
@@ -185,7 +185,7 @@ final class NativeRequests {
               action.run();
             }
           } catch (SessionException e) {
-            fail(id, e);
+            failRequest(id, e);
           }
         });
   }
@@ -207,7 +207,7 @@ final class NativeRequests {
             request,
             filters,
             start,
-            cause -> fail(request.id(), cause)));
+            cause -> failRequest(request.id(), cause)));
   }
 
   private void offerStripes(StripeWriter writer) {
@@ -225,7 +225,7 @@ final class NativeRequests {
   private void joinGroup(ClientFrame.JoinGroup request) {
     groups.checkRequest(request);
     long id = request.id();
-    reserve(id);
+    reserveRequest(id);
     CompletableFuture<Runnable> leave =
         groups.join(
             request,
@@ -238,19 +238,19 @@ final class NativeRequests {
     awaitResult(id, leave, _ -> {});
   }
 
-  private <T> void ask(
+  private <T> void runQuery(
       long id, Supplier<CompletableFuture<T>> query, Function<T, ServerFrame> reply) {
-    begin(
+    beginRequest(
         id,
         () -> {
-          reserve(id);
+          reserveRequest(id);
           CompletableFuture<T> result = query.get();
           cancellations.put(id, () -> result.cancel(false));
           awaitResult(
               id,
               result,
               value -> {
-                end(id);
+                endRequest(id);
                 output.send(reply.apply(value));
               });
         });
@@ -266,7 +266,7 @@ final class NativeRequests {
               if (error == null) {
                 action.accept(value);
               } else {
-                fail(
+                failRequest(
                     id,
                     error instanceof CompletionException
                         ? Objects.requireNonNullElse(error.getCause(), error)
@@ -276,7 +276,7 @@ final class NativeRequests {
             executor);
   }
 
-  private void reserve(long id) {
+  private void reserveRequest(long id) {
     SessionException.checkLimit(
         "pending requests in a connection",
         cancellations.size() + 1,
@@ -285,7 +285,7 @@ final class NativeRequests {
     cancellations.put(id, () -> {});
   }
 
-  private void end(long id) {
+  private void endRequest(long id) {
     NativeSubscription subscription = subscriptions.remove(id);
     if (subscription != null) {
       subscription.close();
@@ -297,8 +297,8 @@ final class NativeRequests {
     }
   }
 
-  private void fail(long id, Throwable cause) {
-    end(id);
+  private void failRequest(long id, Throwable cause) {
+    endRequest(id);
     ErrorCode code =
         switch (cause) {
           case SessionException failure -> failure.getCode();

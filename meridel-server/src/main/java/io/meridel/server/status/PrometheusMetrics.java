@@ -164,6 +164,10 @@ public final class PrometheusMetrics {
     addGauge("meridel_client_connections", "Native and MQTT connections", usage.connectionCount());
     addGauge("meridel_client_subscriptions", "Open subscriptions", usage.subscriptionCount());
     addGauge(
+        "meridel_client_partial_frame_bytes",
+        "Bytes reserved for partly read frames",
+        usage.partialFrameBytes());
+    addGauge(
         "meridel_client_publish_bytes", "Published bytes without an outcome", usage.publishBytes());
     addGauge(
         "meridel_client_delivery_bytes", "Bytes queued for subscribers", usage.deliveryBytes());

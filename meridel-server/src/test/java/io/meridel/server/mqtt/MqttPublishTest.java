@@ -146,6 +146,35 @@ class MqttPublishTest {
   }
 
   @Test
+  void topicAliasLastsForOneConnection() throws IOException {
+    RawMqttClient subscriber = connect("subscriber");
+    subscriber.subscribe("#", 0);
+    RawMqttClient client = connect("a");
+    client.send(
+        createAliasedPublish("x", 1),
+        createAliasedPublish("", 1),
+        createAliasedPublish("y", 1),
+        createAliasedPublish("", 1),
+        createAliasedPublish("z", TopicAliases.MAX_ALIAS + 1));
+    for (String expectedTopic : List.of("x", "x", "y", "y")) {
+      subscriber.receivePublish(expectedTopic);
+    }
+    client.expectDisconnect(Disconnect.TOPIC_ALIAS_INVALID, "outside 1..");
+    RawMqttClient resumed = connect("a");
+    resumed.send(createAliasedPublish("", 1));
+    resumed.expectDisconnect(Disconnect.PROTOCOL_ERROR, "has no topic");
+  }
+
+  private static MqttPublishMessage createAliasedPublish(String topic, int alias) {
+    MqttPublishMessage packet = createPublish(topic, 0, 0, false);
+    packet
+        .variableHeader()
+        .properties()
+        .add(new MqttProperties.IntegerProperty(MqttProperties.TOPIC_ALIAS, alias));
+    return packet;
+  }
+
+  @Test
   void producerNameIsBoundToTheUser() throws IOException {
     RawMqttClient client = new RawMqttClient(server);
     client.connect(createConnect("a", "producer", "desk").username(SessionFixture.RESTRICTED_USER));
@@ -215,13 +244,13 @@ class MqttPublishTest {
   void credentialsAndPermissionsAreEnforced() throws IOException {
     assertThat(
             new RawMqttClient(server)
-                .connect(createConnect("a").username("stranger"))
+                .connect(createConnect("a").username("unknown"))
                 .connectReturnCode())
         .isEqualTo(MqttConnectReturnCode.CONNECTION_REFUSED_BAD_USERNAME_OR_PASSWORD);
     assertThat(
             new RawMqttClient(server)
                 .connect(
-                    createConnect("a").protocolVersion(MqttVersion.MQTT_3_1_1).username("stranger"))
+                    createConnect("a").protocolVersion(MqttVersion.MQTT_3_1_1).username("unknown"))
                 .connectReturnCode())
         .isEqualTo(MqttConnectReturnCode.CONNECTION_REFUSED_BAD_USER_NAME_OR_PASSWORD);
     assertThat(
@@ -250,9 +279,9 @@ class MqttPublishTest {
 
   @Test
   void mutatedPacketsHarmNoOtherClient() throws IOException {
-    RawMqttClient bystander = connect("bystander");
+    RawMqttClient otherClient = connect("otherClient");
     byte[] valid =
-        bystander.encode(
+        otherClient.encode(
             createConnect("a", "from", "earliest")
                 .willFlag(true)
                 .willTopic("will")
@@ -271,9 +300,9 @@ class MqttPublishTest {
       try (Socket socket = server.connectMqtt()) {
         socket.getOutputStream().write(SessionFixture.mutate(valid, random));
         // The connection stays open for a round trip, so that it gets past the handshake.
-        bystander.send(createPublish("b", 1, round, false));
-        bystander.receiveReply(PUBACK, round);
-        bystander.expectNoPacket();
+        otherClient.send(createPublish("b", 1, round, false));
+        otherClient.receiveReply(PUBACK, round);
+        otherClient.expectNoPacket();
       }
     }
     assertThat(listRuns().size()).isGreaterThan(1000);

@@ -45,8 +45,7 @@ class NativeProtocolTest {
         .expectFailure(0, ErrorCode.WRONG_CLUSTER, "another cluster");
     sendFirst(new ClientFrame.Hello(ClientProtocol.VERSION, 0, ProducerId.createControl(0), "", ""))
         .expectFailure(0, ErrorCode.INVALID_REQUEST, "reserved");
-    sendFirst(createHello("stranger"))
-        .expectFailure(0, ErrorCode.AUTHENTICATION_FAILED, "password");
+    sendFirst(createHello("unknown")).expectFailure(0, ErrorCode.AUTHENTICATION_FAILED, "password");
     sendFirst(new ClientFrame.Ping()).expectFailure(0, ErrorCode.MALFORMED_FRAME, "expected Hello");
     sendFirst(createPublish(1, 1, "a", 60_000))
         .expectFailure(0, ErrorCode.MALFORMED_FRAME, "frame length");
@@ -232,7 +231,7 @@ class NativeProtocolTest {
             new ClientFrame.Admin(6, "{}"),
             new ClientFrame.Cancel(1),
             new ClientFrame.Ping());
-    RawClient bystander = RawClient.connect(server, "");
+    RawClient otherClient = RawClient.connect(server, "");
     Random random = new Random(1);
     Set<ErrorCode> codes = EnumSet.noneOf(ErrorCode.class);
     for (int round = 1; round <= 1000; round++) {
@@ -248,8 +247,8 @@ class NativeProtocolTest {
           }
         }
       }
-      bystander.send(createPublish(1, round, "c", 1));
-      assertThat(bystander.receive(ServerFrame.Stored.class).firstSequence()).isEqualTo(round);
+      otherClient.send(createPublish(1, round, "c", 1));
+      assertThat(otherClient.receive(ServerFrame.Stored.class).firstSequence()).isEqualTo(round);
     }
     assertThat(codes).contains(ErrorCode.MALFORMED_FRAME).doesNotContain(ErrorCode.INTERNAL_ERROR);
   }
