@@ -10,7 +10,7 @@
   <description>The simulator and the process-level fault tests</description>
 
   <properties>
-    <meridel.testJvmOptions>-XX:+UseG1GC</meridel.testJvmOptions>
+    <meridel.testJvmOptions>-XX:+UseSerialGC -Xmn256m -XX:MaxInlineLevel=4 -XX:FreqInlineSize=50 -XX:InlineSmallCode=500</meridel.testJvmOptions>
     <!-- bin/test raises this. Timed runs need the machine to themselves. -->
     <meridel.forkCount>1</meridel.forkCount>
   </properties>

@@ -13,8 +13,8 @@ import java.util.concurrent.CompletableFuture;
 import java.util.function.Supplier;
 import java.util.stream.Stream;
 import java.util.zip.ZipFile;
+import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
-import org.junit.jupiter.api.condition.EnabledIfSystemProperty;
 import org.junit.jupiter.api.io.TempDir;
 
 /** Installs the product outside the checkout, in a path with a space, and runs the main job. */
@@ -23,13 +23,14 @@ class InstallationTest {
 
   /** Two more builds and a second demo are too long for the regular run on 2 cores. */
   @Test
-  @EnabledIfSystemProperty(named = "meridel.release", matches = "true")
+  @Tag("long")
   void releaseArchiveRunsDemoAndContainsClientArtifacts() throws IOException {
     String archive = runCommand(directory, CHECKOUT.resolve("bin/release"), "output").strip();
     Path installation = Files.createDirectory(directory.resolve("opt meridel"));
     runCommand(installation, "tar", "--strip-components=1", "-xzf", archive);
     runDemoThroughSymlink(installation);
 
+    assertThat(installation.resolve("examples/crew.py")).isExecutable();
     assertThat(installation.resolve("systemd/meridel@.service"))
         .content()
         .contains("meridel server");

@@ -75,9 +75,13 @@ public final class ProcessCluster implements AfterEachCallback {
 
   public LocalCluster start(ClusterSpec spec) throws IOException {
     slowDisk = new SlowDisk();
+    // An untimed test ends before the code from C2 has saved the time of its compilation.
+    List<String> compilerOptions = IS_TIMED ? List.of() : List.of("-XX:TieredStopAtLevel=1");
     temporaryCluster =
         TemporaryCluster.start(
-            ServerClassArchive.applyTo(spec).withEnvironment(slowDisk.getEnvironment()));
+            ServerClassArchive.applyTo(spec)
+                .addJvmOptions(compilerOptions)
+                .withEnvironment(slowDisk.getEnvironment()));
     cluster = temporaryCluster.getCluster();
     cluster.waitForView(getAllSites(), TIMEOUT);
     return cluster;

@@ -42,7 +42,9 @@ final class ServerClassArchive {
         Files.createTempDirectory(Path.of("target").toAbsolutePath(), "classes-")
             .resolve("server.jsa");
     ClusterSpec spec =
-        ClusterSpec.create(1, 2).addJvmOptions(createOptions("-XX:ArchiveClassesAtExit=" + file));
+        ClusterSpec.create(1, 2)
+            .addJvmOptions(Commands.SHORT_RUN_JVM_OPTIONS)
+            .addJvmOptions(createOptions("-XX:ArchiveClassesAtExit=" + file));
     try (TemporaryCluster temporaryCluster = TemporaryCluster.start(spec)) {
       LocalCluster cluster = temporaryCluster.getCluster();
       try (Workload workload = Workload.start(cluster, WorkloadOptions.create(10))) {
