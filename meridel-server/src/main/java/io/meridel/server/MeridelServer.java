@@ -23,6 +23,7 @@ import io.meridel.server.security.Tls;
 import io.meridel.server.session.NativeConnection;
 import io.meridel.server.session.PlaintextRejecter;
 import io.meridel.server.session.SessionServices;
+import io.meridel.server.session.SocketLimiter;
 import io.meridel.server.status.StatusCollector;
 import io.netty.channel.Channel;
 import java.io.IOException;
@@ -134,6 +135,7 @@ public final class MeridelServer implements AutoCloseable {
     // Recovery can take long, and a supervisor must see the process as healthy meanwhile.
     listenForClients(
         addresses.http(),
+        new SocketLimiter(HttpListener.MAX_CONNECTIONS),
         new HttpListener(new HttpEndpoints(loop, status), authenticator)::initializeChannel);
     SecureRandom random = new SecureRandom();
     SegmentedLog log = new SegmentedLog(createLogConfig(), disk, random);
@@ -150,15 +152,17 @@ public final class MeridelServer implements AutoCloseable {
                 nowMicros));
 
     listen(peerIo, addresses.peer(), transport::initializeChannel);
+    SocketLimiter socketLimiter = new SocketLimiter(services.getConfig().computeMaxSockets());
     listenForClients(
         addresses.client(),
+        socketLimiter,
         channel -> {
           if (tls != null) {
             channel.pipeline().addFirst(new PlaintextRejecter());
           }
           NativeConnection.initializeChannel(channel, services);
         });
-    listenForClients(addresses.mqtt(), new MqttServer(services)::initializeChannel);
+    listenForClients(addresses.mqtt(), socketLimiter, new MqttServer(services)::initializeChannel);
     LOG.info(
         "{} of cluster {} listens on peer {}, client {}, MQTT {}, HTTP {}; TLS and authentication are {}",
         addresses.id(),
@@ -188,7 +192,8 @@ public final class MeridelServer implements AutoCloseable {
         .withCacheBytes(Math.min(MAX_CACHE_BYTES, settings.cores() * CACHE_BYTES_PER_CORE));
   }
 
-  private void listenForClients(@Nullable Address address, Consumer<Channel> initializer)
+  private void listenForClients(
+      @Nullable Address address, SocketLimiter socketLimiter, Consumer<Channel> initializer)
       throws IOException {
     if (address != null) {
       listen(
@@ -200,6 +205,7 @@ public final class MeridelServer implements AutoCloseable {
             }
             initializer.accept(channel);
           });
+      listeners.getLast().pipeline().addFirst(socketLimiter);
     }
   }
 

@@ -22,7 +22,6 @@ import java.nio.charset.StandardCharsets;
 import java.util.Base64;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
-import java.util.concurrent.atomic.AtomicInteger;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
 import org.slf4j.Logger;
@@ -32,13 +31,12 @@ import org.slf4j.LoggerFactory;
 @SuppressWarnings("FutureReturnValueIgnored") // Every path ends in a close, whose result is moot.
 public final class HttpListener {
   private static final Logger LOG = LoggerFactory.getLogger("http");
-  private static final int MAX_CONNECTIONS = 512;
+  public static final int MAX_CONNECTIONS = 512;
   private static final long CONNECTION_TIMEOUT_SECONDS = 10;
   private static final Pattern BASIC_CREDENTIALS = Pattern.compile("(?i:Basic) +(\\S+)");
 
   private final HttpEndpoints endpoints;
   private final Authenticator authenticator;
-  private final AtomicInteger connectionCount = new AtomicInteger();
 
   public HttpListener(HttpEndpoints endpoints, Authenticator authenticator) {
     this.endpoints = endpoints;
@@ -50,18 +48,8 @@ public final class HttpListener {
         channel
             .eventLoop()
             .schedule(() -> channel.close(), CONNECTION_TIMEOUT_SECONDS, TimeUnit.SECONDS);
-    channel
-        .closeFuture()
-        .addListener(
-            _ -> {
-              timeout.cancel(false);
-              connectionCount.decrementAndGet();
-            });
-    if (connectionCount.incrementAndGet() > MAX_CONNECTIONS) {
-      channel.close();
-    } else {
-      channel.pipeline().addLast(new HttpServerCodec(), new RequestHandler());
-    }
+    channel.closeFuture().addListener(_ -> timeout.cancel(false));
+    channel.pipeline().addLast(new HttpServerCodec(), new RequestHandler());
   }
 
   private CompletableFuture<Response> respond(HttpRequest request) {

@@ -10,6 +10,8 @@ import io.meridel.wire.message.InvalidMessageException;
 import io.netty.channel.Channel;
 import io.netty.channel.ChannelHandlerContext;
 import io.netty.channel.ChannelInboundHandlerAdapter;
+import io.netty.channel.ChannelOption;
+import io.netty.channel.socket.ChannelInputShutdownEvent;
 import io.netty.handler.codec.DecoderException;
 import io.netty.handler.codec.TooLongFrameException;
 import io.netty.handler.codec.mqtt.MqttConnectMessage;
@@ -46,6 +48,7 @@ final class MqttConnection extends ChannelInboundHandlerAdapter {
   private final ArrayDeque<MqttMessage> earlyPackets = new ArrayDeque<>();
 
   private boolean connectReceived;
+  private boolean inputEnded;
   private @Nullable MqttSession session;
 
   MqttConnection(MqttServer server, Channel channel, MqttDecoder decoder) {
@@ -54,6 +57,7 @@ final class MqttConnection extends ChannelInboundHandlerAdapter {
     this.decoder = decoder;
     this.client = new ClientChannel(channel, server.services, FrameLengthParser.createMqtt());
     this.writer = new PacketWriter(client);
+    channel.config().setOption(ChannelOption.ALLOW_HALF_CLOSURE, true);
   }
 
   @Override
@@ -79,6 +83,17 @@ final class MqttConnection extends ChannelInboundHandlerAdapter {
     MqttSession current = session;
     if (current != null && client.isWritable()) {
       Tasks.post(channel.eventLoop(), () -> runGuarded(current::resumeDelivery));
+    }
+  }
+
+  /** A client may publish and close without waiting for CONNACK, so the handshake still ends. */
+  @Override
+  public void userEventTriggered(ChannelHandlerContext context, Object event) {
+    if (event instanceof ChannelInputShutdownEvent) {
+      inputEnded = true;
+      if (session != null || earlyPackets.isEmpty()) {
+        client.abort();
+      }
     }
   }
 
@@ -179,6 +194,9 @@ final class MqttConnection extends ChannelInboundHandlerAdapter {
     }
     target.flush();
     client.setPaused(ClientChannel.PauseReason.HANDSHAKE, false);
+    if (inputEnded) {
+      client.abort();
+    }
   }
 
   private void runGuarded(Runnable action) {

@@ -3,11 +3,13 @@ package io.meridel.server.session;
 import io.meridel.wire.client.ClientProtocol;
 import io.meridel.wire.client.ErrorCode;
 import io.netty.channel.Channel;
+import io.netty.channel.ChannelFuture;
 import io.netty.channel.ChannelFutureListener;
 import io.netty.channel.ChannelHandlerContext;
 import io.netty.channel.ChannelInboundHandlerAdapter;
 import io.netty.channel.WriteBufferWaterMark;
 import io.netty.channel.socket.DuplexChannel;
+import io.netty.handler.ssl.SslHandler;
 import io.netty.util.ReferenceCountUtil;
 import io.netty.util.concurrent.Future;
 import java.util.EnumSet;
@@ -173,8 +175,9 @@ public final class ClientChannel {
     idleCheck = channel.eventLoop().schedule(this::abort, LINGER_MILLIS, TimeUnit.MILLISECONDS);
     channel.pipeline().addFirst(new InputDiscarder());
     channel.config().setAutoRead(true);
-    channel
-        .writeAndFlush(channel.alloc().buffer(0))
+    ChannelFuture written = channel.writeAndFlush(channel.alloc().buffer(0));
+    SslHandler tls = channel.pipeline().get(SslHandler.class);
+    (tls == null ? written : tls.closeOutbound())
         .addListener(
             _ -> {
               var _ = ((DuplexChannel) channel).shutdownOutput();

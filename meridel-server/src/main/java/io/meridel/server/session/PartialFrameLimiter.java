@@ -4,6 +4,7 @@ import io.meridel.wire.client.ErrorCode;
 import io.netty.buffer.ByteBuf;
 import io.netty.channel.ChannelHandlerContext;
 import io.netty.channel.ChannelInboundHandlerAdapter;
+import io.netty.channel.socket.ChannelInputShutdownEvent;
 import java.util.ArrayDeque;
 import java.util.concurrent.TimeUnit;
 import org.jspecify.annotations.Nullable;
@@ -56,10 +57,17 @@ final class PartialFrameLimiter extends ChannelInboundHandlerAdapter {
 
   /** The queued input can complete an MQTT QoS 0 message, whose sender need not wait. */
   @Override
-  public void channelInactive(ChannelHandlerContext context) {
-    while (!queuedInput.isEmpty()) {
+  public void userEventTriggered(ChannelHandlerContext context, Object event) {
+    while (event instanceof ChannelInputShutdownEvent && !queuedInput.isEmpty()) {
       context.fireChannelRead(queuedInput.remove());
     }
+    context.fireUserEventTriggered(event);
+  }
+
+  @Override
+  public void channelInactive(ChannelHandlerContext context) {
+    queuedInput.forEach(ByteBuf::release);
+    queuedInput.clear();
     releaseReservation();
     context.fireChannelInactive();
   }

@@ -1,9 +1,12 @@
 package io.meridel.server.session;
 
+import com.sun.management.UnixOperatingSystemMXBean;
 import io.meridel.server.config.LocalConfig;
 import io.meridel.server.config.Settings;
 import io.meridel.wire.ServerInfo;
 import io.meridel.wire.message.MessageLimits;
+import java.lang.management.ManagementFactory;
+import org.slf4j.LoggerFactory;
 
 /**
  * The identity that a server shows to clients, and its limits on them.
@@ -34,6 +37,9 @@ public record SessionConfig(
   private static final long BUFFER_BYTES_PER_CORE = 24 << 20;
   private static final long MAX_BUFFER_BYTES = 128 << 20;
 
+  /** For the log, peers and HTTP. A log that cannot open a file stops the server. */
+  private static final long RESERVED_FILE_DESCRIPTORS = 8192;
+
   public static SessionConfig from(LocalConfig config) {
     Settings settings = config.settings();
     return new SessionConfig(
@@ -42,7 +48,29 @@ public record SessionConfig(
         new MessageLimits(
             Math.toIntExact(settings.maxPayload().bytes()),
             MessageLimits.DEFAULT.maxSubjectBytes()),
-        settings.maxConnections(),
+        limitConnections(
+            settings.maxConnections(),
+            ManagementFactory.getPlatformMXBean(UnixOperatingSystemMXBean.class)
+                .getMaxFileDescriptorCount()),
         Math.min(MAX_BUFFER_BYTES, settings.cores() * BUFFER_BYTES_PER_CORE));
+  }
+
+  /** Sockets between {@code maxConnections} and this limit get an error that names the cause. */
+  public int computeMaxSockets() {
+    return Math.clamp(maxConnections * 9L / 8 + 16, 0, Integer.MAX_VALUE);
+  }
+
+  private static int limitConnections(int configuredCount, long fileLimit) {
+    long socketCount = fileLimit - Math.min(RESERVED_FILE_DESCRIPTORS, fileLimit / 2);
+    int count = (int) Math.min(configuredCount, socketCount * 8 / 9 - 16);
+    if (count < configuredCount) {
+      LoggerFactory.getLogger("server")
+          .warn(
+              "the limit of {} open files (ulimit -n) lowers maxConnections from {} to {}",
+              fileLimit,
+              configuredCount,
+              count);
+    }
+    return count;
   }
 }

@@ -175,6 +175,18 @@ class MqttPublishTest {
   }
 
   @Test
+  void messageOfAClientThatClosesBeforeConnackIsStored() throws IOException {
+    for (int count = 1; count <= 20; count++) {
+      RawMqttClient client = new RawMqttClient(server);
+      client.send(
+          createConnect("a").build(), createPublish("a", 0, 0, false), MqttMessage.DISCONNECT);
+      client.socket.close();
+      int expectedCount = count;
+      server.waitUntil("the message is stored", () -> listRuns().size() == expectedCount);
+    }
+  }
+
+  @Test
   void producerNameIsBoundToTheUser() throws IOException {
     RawMqttClient client = new RawMqttClient(server);
     client.connect(createConnect("a", "producer", "desk").username(SessionFixture.RESTRICTED_USER));

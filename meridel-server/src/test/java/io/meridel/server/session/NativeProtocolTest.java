@@ -60,6 +60,17 @@ class NativeProtocolTest {
   }
 
   @Test
+  void socketOverTheLimitIsClosedBeforeItsHandshake() throws IOException {
+    int maxSockets = server.getServices().getConfig().computeMaxSockets();
+    for (int count = 0; count < maxSockets; count++) {
+      server.connectNative();
+    }
+    assertThat(server.connectNative().getInputStream().read()).isEqualTo(-1);
+    server.waitUntil(
+        "the other sockets are open", () -> server.getUsage().connectionCount() == maxSockets);
+  }
+
+  @Test
   void refusalEndsTheSessionButNotEarlierRuns() throws IOException {
     RawClient client = RawClient.connect(server, "");
     server.changeNode(node -> node.setWritesPaused(true));

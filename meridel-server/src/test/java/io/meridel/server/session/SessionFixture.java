@@ -85,6 +85,7 @@ public final class SessionFixture implements BeforeEachCallback, AfterEachCallba
     InetSocketAddress address = new InetSocketAddress(InetAddress.getLoopbackAddress(), 0);
     nativeListener =
         io.listen(address, channel -> NativeConnection.initializeChannel(channel, services));
+    nativeListener.pipeline().addFirst(new SocketLimiter(config.computeMaxSockets()));
     mqttListener = io.listen(address, new MqttServer(services)::initializeChannel);
   }
 

@@ -1,0 +1,35 @@
+package io.meridel.server.session;
+
+import io.meridel.server.net.ThrottledLog;
+import io.netty.channel.Channel;
+import io.netty.channel.ChannelHandler;
+import io.netty.channel.ChannelHandlerContext;
+import io.netty.channel.ChannelInboundHandlerAdapter;
+import java.util.concurrent.Semaphore;
+
+/** A handler of listeners that closes accepted sockets over a limit, before any handshake. */
+@ChannelHandler.Sharable
+public final class SocketLimiter extends ChannelInboundHandlerAdapter {
+  private final ThrottledLog log = new ThrottledLog("server");
+  private final int maxSockets;
+  private final Semaphore permits;
+
+  public SocketLimiter(int maxSockets) {
+    this.maxSockets = maxSockets;
+    this.permits = new Semaphore(maxSockets);
+  }
+
+  @Override
+  public void channelRead(ChannelHandlerContext context, Object message) {
+    Channel accepted = (Channel) message;
+    if (permits.tryAcquire()) {
+      accepted.closeFuture().addListener(_ -> permits.release());
+      context.fireChannelRead(accepted);
+    } else {
+      log.logWarning(
+          "closed a new client socket, because the limit of " + maxSockets + " are open");
+      // The channel has no event loop yet, which close() needs.
+      accepted.unsafe().closeForcibly();
+    }
+  }
+}
