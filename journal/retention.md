@@ -86,8 +86,25 @@ at a load average near 200. Pacing waits for every member to receive a batch, wh
 the same condition. The next two runs passed, the first with a 24 s pause for diagnostics. The load had also fallen and the
 second run had the new merge pacing, so the effect of each change is not measured.
 
-## Open seeds
+## Seeds that did not converge
 
 Seeds 1001 to 1500 passed with the changes above, except the one to pacing. With that and the new merge pacing, 10 of the seeds 2001 to 3000
 do not converge: 2345, 2368, 2485, 2550, 2598, 2637, 2857, 2876, 2915 and 2945. In 2345, 2485 and 2550 one site holds a stream for `pacing` until the end.
-Seeds 2345 and 2550 also fail without the change to pacing described here; 2368 and 2485 pass without it. The cause is not found.
+Seeds 2345 and 2550 also fail without the change to pacing described here; 2368 and 2485 pass without it. There were two causes.
+
+- **Pacing.** The first guess was a member that grants nothing because its log cannot hold more, and a 5 s timeout on grants
+  hid some of the seeds. A trace of each member's grant showed that it moved, at about 13 messages a second. A subscriber had
+  come from another site and waited for its cursor. Each plan of the reclaimer advanced its journal index, so it counted as
+  live with a lag of about 200 ms, and the merge fell to the rate that ends it in 8 minutes. Such a subscription no longer counts.
+- **Seed 2368** was a fault of the checker. It examines acknowledged messages at each stability report, and these were
+  acknowledged after the last one. The final check now examines them too.
+
+## Smaller corrections
+
+| Finding | Change |
+|---|---|
+| A checkpoint between two restarts hid a delivered batch whose record header was destroyed | Checkpoints list the ranges that wait for repair |
+| "Producers skip no numbers" is false after a declared loss, so an adoption counted lost messages | A delivery that passes over numbers records the gap, and baselines carry the gaps |
+| A token ahead of a live stream raised its known prefix, and so the backlog in the status | A side stream's dependency starts a search, and only a holder's answer raises the prefix |
+| Extending a segment synced the commit's descriptor on another thread, which could consume a writeback error | The extension has its own descriptor |
+| The protocol ignored a clone, but each of its handshakes closed the original's connections | The transport refuses another incarnation while the connected one is sending |

@@ -69,3 +69,12 @@ produced that stale cut; `FlushScenarioTest` writes its frames.
 | A view shows a message with any copy in its cut | `CUT_COVERS_ANY_COPY` |
 | Abandonment is final, also by a restart | `ABANDONMENT_IS_FINAL`; `FlushScenarioTest` |
 | Merges are paced | `PacingScenarioTest`: a live p99 of 468 ms against 9,525 ms; added by this check |
+
+## The cost of a seed
+
+On a machine at a load average of 60 to 100, a seed with `--operations` took 432 ms of CPU over 600 seeds. Transparent huge
+pages with a 256 MiB young generation in place of 3 GiB gave 353 ms. Forced inlining of `HashMap` lookups with compact object
+headers gave 351 ms. The profile is flat: the codecs have about 13%, and no other method has over 4%.
+
+Composing each record's codec into one method handle cut the round trip of a control frame from about 400 to 150 ns. It raised
+the CPU time to derive the peer codec from about 160 to 480 ms, which every process and test would pay, so it was dropped.
