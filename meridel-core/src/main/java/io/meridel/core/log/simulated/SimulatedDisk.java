@@ -190,7 +190,9 @@ public final class SimulatedDisk implements Disk {
 
   @Override
   public long getFreeBytes() {
-    return Math.max(0, capacityBytes - getUsedBytes());
+    return capacityBytes == Long.MAX_VALUE
+        ? Long.MAX_VALUE
+        : Math.max(0, capacityBytes - getUsedBytes());
   }
 
   @Override
