@@ -7,11 +7,15 @@ import java.util.Map;
 
 /** The routes to one other server. Used on the node's thread only. */
 final class Peer {
+  /** Longer than the slowest ping interval. */
+  private static final long INCUMBENT_TIMEOUT_MICROS = 1_500_000;
+
   private final PeerContext context;
   private final PeerConnector connector;
   private final Map<Route.Key, Route> routes = new HashMap<>();
   private ServerInfo info;
   private long epoch;
+  private long frameReceivedMicros;
   private long roundTripMillis;
 
   Peer(PeerContext context, PeerConnector connector, ServerInfo info) {
@@ -37,6 +41,10 @@ final class Peer {
     return routes.computeIfAbsent(key, _ -> new Route(context, connector, this, key));
   }
 
+  void recordFrame() {
+    frameReceivedMicros = context.loop().getUptimeMicros();
+  }
+
   /** Returns the round trip time before the last disconnection, or 0. */
   long getRoundTripMillis() {
     return roundTripMillis;
@@ -51,12 +59,21 @@ final class Peer {
   /**
    * Closes the connections that {@code hello} shows the peer to have dropped. Their resets may have
    * been lost in a cut, and this side would otherwise hear the peer on the new connection while it
-   * sends into the old ones. Returns false if {@code hello} is itself from a dropped connection.
+   * sends into the old ones. Returns false if {@code hello} is itself from a dropped connection, or
+   * from a clone of a process that is still sending.
    */
   boolean admit(PeerHello hello) {
     for (Route route : List.copyOf(routes.values())) {
       for (PeerConnection connection : route.getEstablished()) {
         PeerHello known = connection.getRemoteHello();
+        if (known.incarnation() != hello.incarnation()
+            && context.loop().getUptimeMicros() - frameReceivedMicros < INCUMBENT_TIMEOUT_MICROS) {
+          context
+              .warnings()
+              .logWarning(
+                  "refused a connection: a second process claims to be server " + info.name());
+          return false;
+        }
         if (known.incarnation() != hello.incarnation() || known.epoch() < hello.epoch()) {
           route.onClosed(connection);
         } else if (known.epoch() > hello.epoch()) {

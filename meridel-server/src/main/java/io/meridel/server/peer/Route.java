@@ -122,6 +122,7 @@ final class Route implements PeerConnection.Listener {
 
   @Override
   public void onFrame(PeerHello hello, PeerFrame frame) {
+    peer.recordFrame();
     context.loop().getNode().onFrame(hello.sender(), hello.incarnation(), frame);
   }
 

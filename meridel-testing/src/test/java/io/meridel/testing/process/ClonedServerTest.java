@@ -49,6 +49,11 @@ class ClonedServerTest {
       load.replaceClient(2, cloneOptions);
       load.publishBytes(PHASE_BYTES);
 
+      // A clone takes over when the original's link fails, as it can on a busy machine.
+      if (ProcessCluster.IS_TIMED) {
+        long countAtClones = load.getStoredCount() / 6;
+        RetentionTest.waitUntilStable(cluster, load.getStoredCount() - countAtClones);
+      }
       assertThat(Files.readString(cluster.getDirectory().getLogFile("site1-1")))
           .contains("a second process claims to be server site2-");
 
