@@ -108,3 +108,4 @@ Seeds 2345 and 2550 also fail without the change to pacing described here; 2368 
 | A token ahead of a live stream raised its known prefix, and so the backlog in the status | A side stream's dependency starts a search, and only a holder's answer raises the prefix |
 | Extending a segment synced the commit's descriptor on another thread, which could consume a writeback error | The extension has its own descriptor |
 | The protocol ignored a clone, but each of its handshakes closed the original's connections | The transport refuses another incarnation while the connected one is sending |
+| A directory restored with `cp` was not durable, and a power loss two minutes later left an empty manifest | A start syncs every file. Doing all of them before the start ends would cost a device flush for each segment, so the checkpointed ones follow in the background. |

@@ -91,6 +91,7 @@ public final class SegmentedLog implements Log {
   @Override
   public void recover(Replay replay, Listener listener) {
     deleteGarbage();
+    InheritedFiles.syncAll(parts);
     if (parts.manifests().get().replayStart().segment() == 0) {
       allocator.createFirstSegment();
       parts.manifests().startAtFirstSegment();

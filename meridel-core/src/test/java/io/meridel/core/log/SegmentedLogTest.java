@@ -163,6 +163,33 @@ final class SegmentedLogTest {
     }
   }
 
+  @Test
+  void startSyncsFilesThatWereJustCopied() {
+    fixture.start();
+    while (nextSequence < 400) {
+      appendAndCheckpoint();
+    }
+    fixture.disk.killProcess();
+    fixture
+        .disk
+        .listFiles()
+        .forEach(
+            (name, size) -> {
+              ByteBuffer content = fixture.disk.read(name, 0, size.intValue()).getView();
+              fixture.disk.delete(name);
+              try (Disk.Output copy = fixture.disk.open(name)) {
+                copy.allocate(size);
+                copy.write(0, content);
+              }
+            });
+    fixture.start();
+    appendAndCheckpoint();
+
+    fixture.restart();
+    assertThat(fixture.inspectDamage()).isEmpty();
+    assertThat(fixture.readBatchBytes(STREAM, nextSequence - 1)).isNotNull();
+  }
+
   private void appendAndCheckpoint() {
     fixture.log.appendBatch(createBatch(nextSequence++));
     fixture.log.appendJournal(fixture.createBytes(200));
