@@ -16,7 +16,8 @@ import javax.net.ssl.SSLParameters;
  * TLS on a blocking channel, for one reading and one writing thread. It moves many records in each
  * system call, where an {@code SSLSocket} makes at least one for each record (journal/tls.md).
  *
- * <p>Ciphertext is on the heap, because the JDK's AES-GCM copies direct buffers in small pieces.
+ * <p>For the JDK's engine, ciphertext is on the heap, because its AES-GCM copies direct buffers in
+ * small pieces. A native engine copies heap buffers instead.
  */
 final class TlsStream {
   private static final int INITIAL_BUFFER_BYTES = 1 << 10;
@@ -75,8 +76,7 @@ final class TlsStream {
           if (unsentCiphertext.capacity() < MAX_BUFFER_BYTES) {
             int recordBytes = engine.getSession().getPacketBufferSize();
             unsentCiphertext =
-                ByteBuffer.allocate(
-                    Math.min(MAX_BUFFER_BYTES, 2 * unsentCiphertext.capacity() + recordBytes));
+                allocateCiphertext(Math.min(MAX_BUFFER_BYTES, 2 * unsentCiphertext.capacity() + recordBytes));
           }
         }
         while (index < buffers.length - 1 && !buffers[index].hasRemaining()) {
@@ -143,7 +143,7 @@ final class TlsStream {
     int capacity = receivedCiphertext.capacity();
     // A full buffer grows, so that only busy connections have large ones.
     if (receivedCiphertext.limit() == capacity && capacity < MAX_BUFFER_BYTES) {
-      receivedCiphertext = ByteBuffer.allocate(2 * capacity).put(receivedCiphertext);
+      receivedCiphertext = allocateCiphertext(2 * capacity).put(receivedCiphertext);
     } else {
       receivedCiphertext.compact();
     }
@@ -153,7 +153,12 @@ final class TlsStream {
     receivedCiphertext.flip();
   }
 
-  private void flushCiphertext() throws IOException {
+  private ByteBuffer allocateCiphertext(int capacity) {
+boolean jdkEngine = engine.getClass().getModule().equals(SSLEngine.class.getModule());
+return jdkEngine || capacity < MAX_BUFFER_BYTES ? ByteBuffer.allocate(capacity) : ByteBuffer.allocateDirect(capacity);
+}
+
+private void flushCiphertext() throws IOException {
     unsentCiphertext.flip();
     while (unsentCiphertext.hasRemaining()) {
       channel.write(unsentCiphertext);

@@ -21,7 +21,7 @@ final class GroupCommitter {
   private static final int MAX_GROUP_BYTES = 8 << 20;
 
   /** Long enough that a busy log, whose next write says the same, writes no END records. */
-  private static final long END_RECORD_DELAY_MILLIS = 5;
+  private static final long END_RECORD_DELAY_MILLIS = 50;
 
   private static final byte[] PADDING = new byte[RecordHeader.ALIGNMENT];
 

@@ -1,4 +1,5 @@
 package io.meridel.server.net;
+import io.netty.handler.ssl.SslHandler;
 
 import io.meridel.wire.Codec;
 import io.netty.buffer.ByteBuf;
@@ -13,8 +14,18 @@ public final class OutboundFrames {
   private long byteCount;
   private int frameCount;
 
-  public <T> void add(FrameEncoder encoder, Codec<T> codec, T frame) {
-    byteCount += encoder.encode(codec, frame, buffers::add);
+  /**
+ * Prepares a channel that is written only through this class. Its TLS handler would otherwise
+ * split a batch into 16 KiB buffers and make a system call for every few of them.
+ */
+public static void configureChannel(Channel channel) {
+SslHandler tls = channel.pipeline().get(SslHandler.class);
+if (tls != null) {
+tls.setWrapDataSize(0);
+}}
+
+public <T> void add(FrameEncoder encoder, Codec<T> codec, T frame) {
+    byteCount += encoder.append(codec, frame, buffers);
     frameCount++;
   }
 

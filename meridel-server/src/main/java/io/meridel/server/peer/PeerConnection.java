@@ -83,7 +83,7 @@ final class PeerConnection extends ChannelInboundHandlerAdapter {
 
   /** Completes the pipeline of this connection's channel. */
   void attach(Channel newChannel) {
-    channel = newChannel;
+    channel = newChannel; OutboundFrames.configureChannel(newChannel);
     newChannel.pipeline().addLast(decoder, this);
     var timeout =
         eventLoop.schedule(

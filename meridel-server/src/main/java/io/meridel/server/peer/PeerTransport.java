@@ -24,6 +24,7 @@ import org.jspecify.annotations.Nullable;
  */
 public final class PeerTransport implements Network {
   private static final int MAX_PEER_COUNT = 10_000;
+private static final int SHARED_FRAME_BUFFER_BYTES = 256;
 
   private final PeerContext context;
   private final PeerConnector connector;
@@ -39,7 +40,7 @@ public final class PeerTransport implements Network {
             loop,
             // A small server has no spare core on which live batches could be copied in parallel.
             config.settings().cores() <= 2 ? Set.of(Lane.CONTROL, Lane.LIVE) : Set.of(Lane.CONTROL),
-            new FrameEncoder(io.getAllocator()),
+            new FrameEncoder(io.getAllocator(), SHARED_FRAME_BUFFER_BYTES),
             new TrafficCounters(),
             new ThrottledLog("peer"));
     connector = new PeerConnector(context, io, tls, config.site().peerProxies());

@@ -54,7 +54,7 @@ final class StripeWriter {
 
   /** Thread-safe. */
   void addStripe(int index, Channel channel) {
-    stripes.add(new Stripe(index, channel, new AtomicLong()));
+    OutboundFrames.configureChannel(channel); stripes.add(new Stripe(index, channel, new AtomicLong()));
   }
 
   /** Borrows the delivery's batch. Called on the main connection's thread. */
