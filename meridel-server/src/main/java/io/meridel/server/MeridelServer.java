@@ -67,7 +67,7 @@ public final class MeridelServer implements AutoCloseable {
         securityDirectory == null
             ? null
             : new Tls(new SecurityDirectory(securityDirectory), config.server().id());
-    loop = new NodeLoop("node", config.settings().timeScale(), failureHandler);
+    loop = new NodeLoop(config, failureHandler);
     io = new IoThreads(config.settings().cores());
     peerIo = io.createSibling("peer-io");
   }

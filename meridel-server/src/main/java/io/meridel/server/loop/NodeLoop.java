@@ -1,4 +1,5 @@
 package io.meridel.server.loop;
+import io.meridel.server.config.LocalConfig;
 
 import io.meridel.core.Node;
 import io.meridel.core.NodeListener;
@@ -33,7 +34,9 @@ public final class NodeLoop implements Executor, AutoCloseable {
   private static final Logger LOG = LoggerFactory.getLogger("node");
   private static final int MAX_TASKS_PER_CYCLE = 1024;
   private static final long MAX_PARK_NANOS = 1_000_000_000;
-  private static final long CYCLE_INTERVAL_MICROS = 500;
+  private static final long MIN_CYCLE_INTERVAL_MICROS = 500;
+private static final long MAX_CYCLE_INTERVAL_MICROS = 3000;
+private static final long CYCLE_INTERVAL_PER_REMOTE_SITE_MICROS = 350;
   private static final int CYCLE_BURST = 16;
 
   private final Queue<Runnable> tasks = new MpscUnboundedAtomicArrayQueue<>(1024);
@@ -41,7 +44,7 @@ public final class NodeLoop implements Executor, AutoCloseable {
   private final List<Runnable> cycleHooks = new CopyOnWriteArrayList<>();
 
   private final long originNanos = System.nanoTime();
-  private final long nanosPerMicro;
+  private final long nanosPerMicro; private final long cycleIntervalMicros;
   private final Consumer<Throwable> failureHandler;
   private final Thread thread;
   private final ManualIoEventLoop socketLoop;
@@ -63,12 +66,16 @@ public final class NodeLoop implements Executor, AutoCloseable {
    *     so a server stops its process.
    */
   public NodeLoop(String threadName, Consumer<Throwable> failureHandler) {
-    this(threadName, 1, failureHandler);
-  }
+    this(threadName, 1, MIN_CYCLE_INTERVAL_MICROS, failureHandler); }
 
-  /** Creates a loop whose monotonic clock runs {@code timeScale} times slower than real time. */
-  public NodeLoop(String threadName, int timeScale, Consumer<Throwable> failureHandler) {
-    this.nanosPerMicro = 1000L * timeScale;
+/** Creates a server's loop, whose clock runs {@code timeScale} times slower than real time. */
+public NodeLoop(LocalConfig config, Consumer<Throwable> failureHandler) {
+this("node", config.settings().timeScale(), computeCycleIntervalMicros(config), failureHandler);
+}
+
+private NodeLoop(String threadName, int timeScale, long cycleIntervalMicros, Consumer<Throwable> failureHandler) {
+this.cycleIntervalMicros = cycleIntervalMicros;
+this.nanosPerMicro = 1000L * timeScale;
     this.failureHandler = failureHandler;
     this.thread = new FastThreadLocalThread(this::run, threadName);
     this.socketLoop =
@@ -171,7 +178,17 @@ public final class NodeLoop implements Executor, AutoCloseable {
     }
   }
 
-  private void run() {
+  /**
+ * The cycles of many sites' streams can use up a small server. Their batches already wait several
+ * times this long to be sealed, so longer intervals add little latency.
+ */
+private static long computeCycleIntervalMicros(LocalConfig config) {
+int remoteSiteCount = config.cluster().sites().size() - 1;
+return config.settings().cores() > 2 ? MIN_CYCLE_INTERVAL_MICROS
+ : Math.clamp(remoteSiteCount * CYCLE_INTERVAL_PER_REMOTE_SITE_MICROS, MIN_CYCLE_INTERVAL_MICROS, MAX_CYCLE_INTERVAL_MICROS);
+}
+
+private void run() {
     try {
       Node node = factory.resultNow().create(new FanOutListener(), getMonotonicMicros());
       started.complete(node);
@@ -218,12 +235,11 @@ public final class NodeLoop implements Executor, AutoCloseable {
   private void moderateCycleRate() {
     long now = getMonotonicMicros();
     nextCycleMicros =
-        Math.max(nextCycleMicros, now - CYCLE_BURST * CYCLE_INTERVAL_MICROS)
-            + CYCLE_INTERVAL_MICROS;
+        Math.max(nextCycleMicros, now - CYCLE_BURST * cycleIntervalMicros) + cycleIntervalMicros;
     if (nextCycleMicros > now && !backlogged) {
       LockSupport.parkNanos(nanosPerMicro * (nextCycleMicros - now));
     }
-    nextCycleMicros = Math.min(nextCycleMicros, now + CYCLE_INTERVAL_MICROS);
+    nextCycleMicros = Math.min(nextCycleMicros, now + cycleIntervalMicros);
   }
 
   /** Polls the sockets at least once, and then until a task is queued or the deadline passes. */

@@ -1,4 +1,7 @@
 package io.meridel.wire.message;
+import java.util.concurrent.ArrayBlockingQueue;
+import java.util.concurrent.BlockingQueue;
+import java.util.Objects;
 
 import com.github.luben.zstd.ZstdDecompressCtx;
 import com.github.luben.zstd.ZstdException;
@@ -12,6 +15,9 @@ public enum Compression {
   NONE,
   ZSTD,
   LZ4;
+
+/** Creating a context takes as long as decompressing a small batch. */
+private static final BlockingQueue<ZstdDecompressCtx> IDLE_CONTEXTS = new ArrayBlockingQueue<>(16);
 
   /** Decompresses all of {@code source} into exactly the first {@code length} bytes of target. */
   void decompress(ByteBuffer source, byte[] target, int length) {
@@ -33,14 +39,14 @@ public enum Compression {
   }
 
   private static int decompressZstd(ByteBuffer source, byte[] target, int length) {
-    try (ZstdDecompressCtx context = new ZstdDecompressCtx()) {
+    ZstdDecompressCtx context = Objects.requireNonNullElseGet(IDLE_CONTEXTS.poll(), ZstdDecompressCtx::new);
+try {
       if (source.isDirect()) {
         return context.decompressDirectByteBufferToByteArray(
             target, 0, length, source, 0, source.limit());
       }
       byte[] compressed = new byte[source.limit()];
       source.get(0, compressed);
-      return context.decompressByteArray(target, 0, length, compressed, 0, compressed.length);
-    }
+      return context.decompressByteArray(target, 0, length, compressed, 0, compressed.length); } finally { if (!IDLE_CONTEXTS.offer(context)) { context.close(); } }
   }
 }
