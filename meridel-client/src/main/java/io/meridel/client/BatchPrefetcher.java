@@ -2,7 +2,6 @@ package io.meridel.client;
 
 import io.meridel.wire.Batch;
 import io.meridel.wire.BatchHeader;
-import io.meridel.wire.SharedBuffer;
 import io.meridel.wire.message.Compression;
 import io.meridel.wire.message.MessageBlock;
 import java.util.ArrayDeque;
@@ -15,8 +14,8 @@ import java.util.concurrent.RejectedExecutionException;
 import java.util.concurrent.atomic.AtomicBoolean;
 
 /**
- * Verifies and decompresses a subscription's next batches on other threads while its listener runs.
- * One core decompresses less than one connection carries (journal/live-speed.md).
+ * Decompresses a subscription's next batches on other threads while its listener runs. One core
+ * decompresses less than one connection carries (journal/live-speed.md).
  *
  * <p>The reading thread calls {@link #add}. The listener's thread calls {@link #openNext} at most
  * once and then {@link #removeNext} for each batch, in the same order.
@@ -39,9 +38,9 @@ final class BatchPrefetcher {
     this.threads = threads;
   }
 
-  /** Borrows {@code batchBytes} until its {@link #removeNext} returns. */
-  void add(SharedBuffer batchBytes) {
-    entries.add(new Entry(batchBytes));
+  /** Borrows {@code batch} until its {@link #removeNext} returns. */
+  void add(Batch batch) {
+    entries.add(new Entry(batch));
   }
 
   OpenBatch openNext() {
@@ -84,14 +83,14 @@ final class BatchPrefetcher {
   }
 
   private final class Entry {
-    final SharedBuffer bytes;
+    final Batch batch;
     final AtomicBoolean started = new AtomicBoolean();
     final CompletableFuture<OpenBatch> result = new CompletableFuture<>();
     byte[] buffer = new byte[0];
     boolean hasBuffer;
 
-    Entry(SharedBuffer bytes) {
-      this.bytes = bytes;
+    Entry(Batch batch) {
+      this.batch = batch;
     }
 
     /** Returns false if an earlier call assigned one. */
@@ -111,7 +110,7 @@ final class BatchPrefetcher {
         return;
       }
       try {
-        Batch batch = Batch.parse(bytes);
+
         MessageBlock block = MessageBlock.parseBody(batch.getBody(), this::getBuffer);
         if (decompress) {
           block.decompress();

@@ -52,7 +52,7 @@ final class Connection {
       throws IOException {
     transport.connect(address, sslEngineFactory);
     writeFrame(hello);
-    ServerFrame frame = decodeFrame(readFrame(ClientProtocol.MAX_HELLO_BYTES));
+    ServerFrame frame = receiveFrame(ClientProtocol.MAX_HELLO_BYTES).frame();
     if (frame instanceof ServerFrame.Welcome welcome) {
       return welcome;
     }
@@ -88,8 +88,10 @@ final class Connection {
     return stripe;
   }
 
-  /** Returns the next frame's bytes in a buffer from the {@link BufferPool}. */
-  ByteBuffer readFrame(int maxLength) throws IOException {
+  /** A frame, and the buffer from the {@link BufferPool} that holds its attachment. */
+  record ReceivedFrame(ServerFrame frame, ByteBuffer buffer) {}
+
+  private ByteBuffer readFrame(int maxLength) throws IOException {
     while (readBuffer.remaining() < ClientProtocol.LENGTH_PREFIX_BYTES) {
       readSome(readBuffer.compact());
       readBuffer.flip();
@@ -113,14 +115,15 @@ final class Connection {
     return frame.flip();
   }
 
-  /** Decodes a frame, and throws {@link MeridelException} for one that ends the connection. */
-  static ServerFrame decodeFrame(ByteBuffer bytes) {
+  /** Reads a frame, and throws {@link MeridelException} for one that ends the connection. */
+  ReceivedFrame receiveFrame(int maxLength) throws IOException {
+    ByteBuffer bytes = readFrame(maxLength);
     ServerFrame frame = ServerFrame.CODEC.decode(SharedBuffer.wrap(bytes));
     if (frame instanceof ServerFrame.Failure failure
         && failure.id() == ClientProtocol.CONNECTION_ID) {
       throw new MeridelException(failure.code(), failure.message());
     }
-    return frame;
+    return new ReceivedFrame(frame, bytes);
   }
 
   /** Returns whether any bytes arrived since the last call. */

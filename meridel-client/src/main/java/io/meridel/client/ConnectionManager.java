@@ -215,12 +215,13 @@ final class ConnectionManager {
   private void readFrames(Connection source, InetSocketAddress address)
       throws IOException, InterruptedException {
     while (true) {
-      ByteBuffer buffer = source.readFrame(ClientProtocol.MAX_SERVER_FRAME_BYTES);
-      ServerFrame frame = Connection.decodeFrame(buffer);
-      if (frame instanceof ServerFrame.Striped striped) {
-        buffer = source.getStripe(striped.index()).takeFrame();
-        frame = Connection.decodeFrame(buffer);
+      Connection.ReceivedFrame received =
+          source.receiveFrame(ClientProtocol.MAX_SERVER_FRAME_BYTES);
+      if (received.frame() instanceof ServerFrame.Striped striped) {
+        received = source.getStripe(striped.index()).takeFrame();
       }
+      ServerFrame frame = received.frame();
+      ByteBuffer buffer = received.buffer();
       if (frame.getAttachment() == null) {
         BufferPool.recycle(buffer);
       }

@@ -4,7 +4,6 @@ import io.meridel.wire.client.ClientFrame;
 import io.meridel.wire.client.ClientProtocol;
 import java.io.IOException;
 import java.net.InetSocketAddress;
-import java.nio.ByteBuffer;
 import java.util.Objects;
 import java.util.Optional;
 import java.util.concurrent.BlockingQueue;
@@ -13,13 +12,14 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * An additional connection on which the server sends some of the main connection's deliveries. Its
- * own thread receives and decrypts them. The subscriptions' credit bounds its queue.
+ * own thread receives and verifies them. The subscriptions' credit bounds its queue.
  */
 final class Stripe {
   private final Connection connection;
 
   /** An empty element follows the last frame. */
-  private final BlockingQueue<Optional<ByteBuffer>> frames = new LinkedBlockingQueue<>();
+  private final BlockingQueue<Optional<Connection.ReceivedFrame>> frames =
+      new LinkedBlockingQueue<>();
 
   Stripe(Connection connection) {
     this.connection = connection;
@@ -38,7 +38,7 @@ final class Stripe {
       connection.open(address, sslEngineFactory, hello);
       connection.writeFrame(new ClientFrame.JoinStripe(key));
       while (true) {
-        frames.add(Optional.of(connection.readFrame(ClientProtocol.MAX_SERVER_FRAME_BYTES)));
+        frames.add(Optional.of(connection.receiveFrame(ClientProtocol.MAX_SERVER_FRAME_BYTES)));
       }
     } catch (IOException | RuntimeException | OutOfMemoryError e) {
       close(Objects.requireNonNullElse(e.getMessage(), e.toString()));
@@ -47,8 +47,7 @@ final class Stripe {
     }
   }
 
-  /** Waits for the next frame's bytes. */
-  ByteBuffer takeFrame() throws IOException, InterruptedException {
+  Connection.ReceivedFrame takeFrame() throws IOException, InterruptedException {
     return frames.take().orElseThrow(() -> new IOException(connection.close("a stripe ended")));
   }
 

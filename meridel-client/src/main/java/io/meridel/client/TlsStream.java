@@ -76,7 +76,8 @@ final class TlsStream {
           if (unsentCiphertext.capacity() < MAX_BUFFER_BYTES) {
             int recordBytes = engine.getSession().getPacketBufferSize();
             unsentCiphertext =
-                allocateCiphertext(Math.min(MAX_BUFFER_BYTES, 2 * unsentCiphertext.capacity() + recordBytes));
+                allocateCiphertext(
+                    Math.min(MAX_BUFFER_BYTES, 2 * unsentCiphertext.capacity() + recordBytes));
           }
         }
         while (index < buffers.length - 1 && !buffers[index].hasRemaining()) {
@@ -154,11 +155,13 @@ final class TlsStream {
   }
 
   private ByteBuffer allocateCiphertext(int capacity) {
-boolean jdkEngine = engine.getClass().getModule().equals(SSLEngine.class.getModule());
-return jdkEngine || capacity < MAX_BUFFER_BYTES ? ByteBuffer.allocate(capacity) : ByteBuffer.allocateDirect(capacity);
-}
+    boolean jdkEngine = engine.getClass().getModule().equals(SSLEngine.class.getModule());
+    return jdkEngine || capacity < MAX_BUFFER_BYTES
+        ? ByteBuffer.allocate(capacity)
+        : ByteBuffer.allocateDirect(capacity);
+  }
 
-private void flushCiphertext() throws IOException {
+  private void flushCiphertext() throws IOException {
     unsentCiphertext.flip();
     while (unsentCiphertext.hasRemaining()) {
       channel.write(unsentCiphertext);

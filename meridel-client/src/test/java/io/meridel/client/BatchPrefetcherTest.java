@@ -3,17 +3,16 @@ package io.meridel.client;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import io.meridel.wire.Batch;
 import io.meridel.wire.BatchHeader;
 import io.meridel.wire.Frontier;
 import io.meridel.wire.MalformedDataException;
 import io.meridel.wire.ProducerId;
 import io.meridel.wire.ProducerRun;
-import io.meridel.wire.SharedBuffer;
 import io.meridel.wire.message.BatchAssembler;
 import io.meridel.wire.message.Compression;
 import io.meridel.wire.message.MessageBlockBuilder;
 import io.meridel.wire.message.MessageReader;
-import java.nio.ByteBuffer;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
@@ -48,7 +47,8 @@ class BatchPrefetcherTest {
   void aDamagedBatchFailsOnlyInItsTurn() {
     BatchPrefetcher batches = new BatchPrefetcher(Runnable::run);
     batches.add(createBatch(1));
-    batches.add(SharedBuffer.wrap(ByteBuffer.allocate(100)));
+    Batch intact = createBatch(2);
+    batches.add(new Batch(intact.header(), intact.bytes().slice(0, intact.bytes().size() - 1)));
     assertThat(batches.openNext().header().firstSequence()).isEqualTo(1);
     batches.removeNext();
     assertThatThrownBy(batches::openNext).isInstanceOf(MalformedDataException.class);
@@ -74,7 +74,7 @@ class BatchPrefetcherTest {
     return payload;
   }
 
-  private static SharedBuffer createBatch(int sequence) {
+  private static Batch createBatch(int sequence) {
     MessageBlockBuilder block = new MessageBlockBuilder();
     block.add("track/1", List.of(), createPayload(sequence));
     BatchHeader header =
@@ -93,7 +93,7 @@ class BatchPrefetcherTest {
             List.of(new ProducerRun(new ProducerId(1, 2), sequence, 1)),
             List.of());
     try (BatchAssembler assembler = new BatchAssembler(Compression.ZSTD)) {
-      return assembler.assemble(header, List.of(block.build())).bytes();
+      return assembler.assemble(header, List.of(block.build()));
     }
   }
 }

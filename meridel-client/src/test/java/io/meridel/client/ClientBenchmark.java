@@ -1,5 +1,6 @@
 package io.meridel.client;
 
+import io.meridel.wire.Batch;
 import io.meridel.wire.BatchHeader;
 import io.meridel.wire.Frontier;
 import io.meridel.wire.ProducerId;
@@ -83,7 +84,7 @@ public final class ClientBenchmark {
 
   private static void runSink(ServerSocketChannel listener) {
     ByteBuffer input = ByteBuffer.allocateDirect(1 << 20);
-    SharedBuffer batch = createBatch();
+    Batch batch = createBatch();
     long creditBytes = 0;
     long subscriptionId = 0;
     try (SocketChannel channel = listener.accept()) {
@@ -132,7 +133,7 @@ public final class ClientBenchmark {
     }
   }
 
-  private static SharedBuffer createBatch() {
+  private static Batch createBatch() {
     MessageBlockBuilder block = new MessageBlockBuilder();
     IntStream.range(0, MESSAGES_PER_BATCH)
         .forEach(index -> block.add(SUBJECT, List.of(), new byte[PAYLOAD_BYTES]));
@@ -152,8 +153,8 @@ public final class ClientBenchmark {
             List.of(new ProducerRun(new ProducerId(1, 1), 1, MESSAGES_PER_BATCH)),
             List.of());
     try (BatchAssembler assembler = new BatchAssembler(Compression.NONE)) {
-      return SharedBuffer.wrap(
-          assembler.assemble(header, List.of(block.build()), ByteBuffer::allocateDirect));
+      return Batch.parse(SharedBuffer.wrap(
+          assembler.assemble(header, List.of(block.build()), ByteBuffer::allocateDirect)));
     }
   }
 

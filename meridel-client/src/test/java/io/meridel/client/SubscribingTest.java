@@ -220,14 +220,7 @@ class SubscribingTest {
             List.of());
     try (BatchAssembler assembler = new BatchAssembler(Compression.ZSTD)) {
       return new ServerFrame.BatchDelivery(
-          id,
-          STREAM,
-          11,
-          2,
-          START,
-          5,
-          5,
-          assembler.assemble(header, List.of(block.build())).bytes());
+          id, STREAM, 11, 2, START, 5, 5, assembler.assemble(header, List.of(block.build())));
     }
   }
 }

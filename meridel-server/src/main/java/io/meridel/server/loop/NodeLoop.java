@@ -1,8 +1,8 @@
 package io.meridel.server.loop;
-import io.meridel.server.config.LocalConfig;
 
 import io.meridel.core.Node;
 import io.meridel.core.NodeListener;
+import io.meridel.server.config.LocalConfig;
 import io.netty.channel.EventLoop;
 import io.netty.channel.ManualIoEventLoop;
 import io.netty.channel.epoll.EpollIoHandler;
@@ -35,8 +35,8 @@ public final class NodeLoop implements Executor, AutoCloseable {
   private static final int MAX_TASKS_PER_CYCLE = 1024;
   private static final long MAX_PARK_NANOS = 1_000_000_000;
   private static final long MIN_CYCLE_INTERVAL_MICROS = 500;
-private static final long MAX_CYCLE_INTERVAL_MICROS = 3000;
-private static final long CYCLE_INTERVAL_PER_REMOTE_SITE_MICROS = 350;
+  private static final long MAX_CYCLE_INTERVAL_MICROS = 3000;
+  private static final long CYCLE_INTERVAL_PER_REMOTE_SITE_MICROS = 350;
   private static final int CYCLE_BURST = 16;
 
   private final Queue<Runnable> tasks = new MpscUnboundedAtomicArrayQueue<>(1024);
@@ -44,7 +44,8 @@ private static final long CYCLE_INTERVAL_PER_REMOTE_SITE_MICROS = 350;
   private final List<Runnable> cycleHooks = new CopyOnWriteArrayList<>();
 
   private final long originNanos = System.nanoTime();
-  private final long nanosPerMicro; private final long cycleIntervalMicros;
+  private final long nanosPerMicro;
+  private final long cycleIntervalMicros;
   private final Consumer<Throwable> failureHandler;
   private final Thread thread;
   private final ManualIoEventLoop socketLoop;
@@ -66,16 +67,21 @@ private static final long CYCLE_INTERVAL_PER_REMOTE_SITE_MICROS = 350;
    *     so a server stops its process.
    */
   public NodeLoop(String threadName, Consumer<Throwable> failureHandler) {
-    this(threadName, 1, MIN_CYCLE_INTERVAL_MICROS, failureHandler); }
+    this(threadName, 1, MIN_CYCLE_INTERVAL_MICROS, failureHandler);
+  }
 
-/** Creates a server's loop, whose clock runs {@code timeScale} times slower than real time. */
-public NodeLoop(LocalConfig config, Consumer<Throwable> failureHandler) {
-this("node", config.settings().timeScale(), computeCycleIntervalMicros(config), failureHandler);
-}
+  /** Creates a server's loop, whose clock runs {@code timeScale} times slower than real time. */
+  public NodeLoop(LocalConfig config, Consumer<Throwable> failureHandler) {
+    this("node", config.settings().timeScale(), computeCycleIntervalMicros(config), failureHandler);
+  }
 
-private NodeLoop(String threadName, int timeScale, long cycleIntervalMicros, Consumer<Throwable> failureHandler) {
-this.cycleIntervalMicros = cycleIntervalMicros;
-this.nanosPerMicro = 1000L * timeScale;
+  private NodeLoop(
+      String threadName,
+      int timeScale,
+      long cycleIntervalMicros,
+      Consumer<Throwable> failureHandler) {
+    this.cycleIntervalMicros = cycleIntervalMicros;
+    this.nanosPerMicro = 1000L * timeScale;
     this.failureHandler = failureHandler;
     this.thread = new FastThreadLocalThread(this::run, threadName);
     this.socketLoop =
@@ -179,16 +185,20 @@ this.nanosPerMicro = 1000L * timeScale;
   }
 
   /**
- * The cycles of many sites' streams can use up a small server. Their batches already wait several
- * times this long to be sealed, so longer intervals add little latency.
- */
-private static long computeCycleIntervalMicros(LocalConfig config) {
-int remoteSiteCount = config.cluster().sites().size() - 1;
-return config.settings().cores() > 2 ? MIN_CYCLE_INTERVAL_MICROS
- : Math.clamp(remoteSiteCount * CYCLE_INTERVAL_PER_REMOTE_SITE_MICROS, MIN_CYCLE_INTERVAL_MICROS, MAX_CYCLE_INTERVAL_MICROS);
-}
+   * The cycles of many sites' streams can use up a small server. Their batches already wait several
+   * times this long to be sealed, so longer intervals add little latency.
+   */
+  private static long computeCycleIntervalMicros(LocalConfig config) {
+    int remoteSiteCount = config.cluster().sites().size() - 1;
+    return config.settings().cores() > 2
+        ? MIN_CYCLE_INTERVAL_MICROS
+        : Math.clamp(
+            remoteSiteCount * CYCLE_INTERVAL_PER_REMOTE_SITE_MICROS,
+            MIN_CYCLE_INTERVAL_MICROS,
+            MAX_CYCLE_INTERVAL_MICROS);
+  }
 
-private void run() {
+  private void run() {
     try {
       Node node = factory.resultNow().create(new FanOutListener(), getMonotonicMicros());
       started.complete(node);

@@ -1,9 +1,9 @@
 package io.meridel.server.net;
 
-import io.netty.channel.AdaptiveRecvByteBufAllocator;
 import io.meridel.wire.MalformedDataException;
 import io.netty.buffer.ByteBuf;
 import io.netty.buffer.ByteBufAllocator;
+import io.netty.channel.AdaptiveRecvByteBufAllocator;
 import io.netty.channel.ChannelHandlerContext;
 import io.netty.channel.ChannelInboundHandlerAdapter;
 import io.netty.channel.DefaultMaxMessagesRecvByteBufAllocator;
@@ -25,8 +25,8 @@ public final class FrameDecoder extends ChannelInboundHandlerAdapter {
   private static final int SHARED_READ_BYTES = 32 * 1024;
   private static final int READ_BYTES_AFTER_LARGE_FRAME = 1024;
   private static final int MAX_READS_PER_EVENT = 16;
-private static final int MIN_TLS_READ_BYTES = 4 * 1024;
-private static final int MAX_TLS_READ_BYTES = 256 * 1024;
+  private static final int MIN_TLS_READ_BYTES = 4 * 1024;
+  private static final int MAX_TLS_READ_BYTES = 256 * 1024;
 
   private int maxFrameBytes;
   private int length;
@@ -48,9 +48,16 @@ private static final int MAX_TLS_READ_BYTES = 256 * 1024;
   @Override
   public void handlerAdded(ChannelHandlerContext context) {
     if (context.pipeline().get(SslHandler.class) == null) {
-      context.channel().config().setRecvByteBufAllocator(new DirectReadAllocator()); } else {
-context.channel().config().setRecvByteBufAllocator(new AdaptiveRecvByteBufAllocator(MIN_TLS_READ_BYTES, MIN_TLS_READ_BYTES, MAX_TLS_READ_BYTES).maxMessagesPerRead(MAX_READS_PER_EVENT));
-}
+      context.channel().config().setRecvByteBufAllocator(new DirectReadAllocator());
+    } else {
+      context
+          .channel()
+          .config()
+          .setRecvByteBufAllocator(
+              new AdaptiveRecvByteBufAllocator(
+                      MIN_TLS_READ_BYTES, MIN_TLS_READ_BYTES, MAX_TLS_READ_BYTES)
+                  .maxMessagesPerRead(MAX_READS_PER_EVENT));
+    }
   }
 
   @Override

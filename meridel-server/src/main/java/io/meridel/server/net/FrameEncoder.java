@@ -1,12 +1,12 @@
 package io.meridel.server.net;
-import java.util.ArrayList;
-import java.util.List;
 
 import io.meridel.wire.Codec;
 import io.meridel.wire.SharedBuffer;
 import io.meridel.wire.WireWriter;
 import io.netty.buffer.ByteBuf;
 import io.netty.buffer.ByteBufAllocator;
+import java.util.ArrayList;
+import java.util.List;
 import java.util.function.Consumer;
 
 /**
@@ -22,41 +22,44 @@ public final class FrameEncoder {
 
   private final int minBufferBytes;
 
-public FrameEncoder(ByteBufAllocator allocator) {
-this(allocator, 0);
-}
+  public FrameEncoder(ByteBufAllocator allocator) {
+    this(allocator, 0);
+  }
 
-/** Creates an encoder whose small frames share buffers of {@code minBufferBytes}. */
-public FrameEncoder(ByteBufAllocator allocator, int minBufferBytes) {
-this.minBufferBytes = minBufferBytes;
+  /** Creates an encoder whose small frames share buffers of {@code minBufferBytes}. */
+  public FrameEncoder(ByteBufAllocator allocator, int minBufferBytes) {
+    this.minBufferBytes = minBufferBytes;
     this.allocator = allocator;
   }
 
   /** Passes one or two buffers to {@code output}, which owns them. */
-public <T> void encode(Codec<T> codec, T frame, Consumer<ByteBuf> output) {
-List<ByteBuf> buffers = new ArrayList<>(2);
-append(codec, frame, buffers);
-buffers.forEach(output);
-}
+  public <T> void encode(Codec<T> codec, T frame, Consumer<ByteBuf> output) {
+    List<ByteBuf> buffers = new ArrayList<>(2);
+    append(codec, frame, buffers);
+    buffers.forEach(output);
+  }
 
-/**
- * Adds a frame to {@code buffers}, in the last one if it has room. A large attachment is retained,
- * not copied. Returns the number of bytes, including the length.
- */
-<T> int append(Codec<T> codec, T frame, List<ByteBuf> buffers) {
-writer.clear();
-codec.write(writer, frame);
-SharedBuffer attachment = writer.getAttachment();
-int attachmentBytes = attachment == null ? 0 : attachment.size();
-int length = writer.size() + attachmentBytes;
-boolean copied = attachmentBytes <= MAX_COPIED_ATTACHMENT_BYTES;
-int headBytes = Integer.BYTES + (copied ? length : writer.size());
-if (buffers.isEmpty() || buffers.getLast().writableBytes() < headBytes) {
-buffers.add(allocator.directBuffer(Math.max(headBytes, minBufferBytes)));
+  /**
+   * Adds a frame to {@code buffers}, in the last one if it has room. A large attachment is
+   * retained, not copied. Returns the number of bytes, including the length.
+   */
+  <T> int append(Codec<T> codec, T frame, List<ByteBuf> buffers) {
+    writer.clear();
+    codec.write(writer, frame);
+    SharedBuffer attachment = writer.getAttachment();
+    int attachmentBytes = attachment == null ? 0 : attachment.size();
+    int length = writer.size() + attachmentBytes;
+    boolean copied = attachmentBytes <= MAX_COPIED_ATTACHMENT_BYTES;
+    int headBytes = Integer.BYTES + (copied ? length : writer.size());
+    if (buffers.isEmpty() || buffers.getLast().writableBytes() < headBytes) {
+      buffers.add(allocator.directBuffer(Math.max(headBytes, minBufferBytes)));
+    }
+    ByteBuf head = buffers.getLast().writeInt(length).writeBytes(writer.getView());
+    if (attachment != null && copied) {
+      head.writeBytes(attachment.getView());
+    } else if (attachment != null) {
+      buffers.add(NettyBuffer.retainAsByteBuf(attachment));
+    }
+    return Integer.BYTES + length;
+  }
 }
-ByteBuf head = buffers.getLast().writeInt(length).writeBytes(writer.getView());
-if (attachment != null && copied) {
-head.writeBytes(attachment.getView());
-} else if (attachment != null) {
-buffers.add(NettyBuffer.retainAsByteBuf(attachment)); }
-return Integer.BYTES + length; } }

@@ -1,10 +1,10 @@
 package io.meridel.server.net;
-import io.netty.handler.ssl.SslHandler;
 
 import io.meridel.wire.Codec;
 import io.netty.buffer.ByteBuf;
 import io.netty.channel.Channel;
 import io.netty.channel.ChannelFuture;
+import io.netty.handler.ssl.SslHandler;
 import java.util.ArrayList;
 import java.util.List;
 
@@ -15,16 +15,17 @@ public final class OutboundFrames {
   private int frameCount;
 
   /**
- * Prepares a channel that is written only through this class. Its TLS handler would otherwise
- * split a batch into 16 KiB buffers and make a system call for every few of them.
- */
-public static void configureChannel(Channel channel) {
-SslHandler tls = channel.pipeline().get(SslHandler.class);
-if (tls != null) {
-tls.setWrapDataSize(0);
-}}
+   * Prepares a channel that is written only through this class. Its TLS handler would otherwise
+   * split a batch into 16 KiB buffers and make a system call for every few of them.
+   */
+  public static void configureChannel(Channel channel) {
+    SslHandler tls = channel.pipeline().get(SslHandler.class);
+    if (tls != null) {
+      tls.setWrapDataSize(0);
+    }
+  }
 
-public <T> void add(FrameEncoder encoder, Codec<T> codec, T frame) {
+  public <T> void add(FrameEncoder encoder, Codec<T> codec, T frame) {
     byteCount += encoder.append(codec, frame, buffers);
     frameCount++;
   }

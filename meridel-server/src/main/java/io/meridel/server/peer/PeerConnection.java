@@ -83,7 +83,8 @@ final class PeerConnection extends ChannelInboundHandlerAdapter {
 
   /** Completes the pipeline of this connection's channel. */
   void attach(Channel newChannel) {
-    channel = newChannel; OutboundFrames.configureChannel(newChannel);
+    channel = newChannel;
+    OutboundFrames.configureChannel(newChannel);
     newChannel.pipeline().addLast(decoder, this);
     var timeout =
         eventLoop.schedule(

@@ -24,7 +24,7 @@ import org.jspecify.annotations.Nullable;
  */
 public final class PeerTransport implements Network {
   private static final int MAX_PEER_COUNT = 10_000;
-private static final int SHARED_FRAME_BUFFER_BYTES = 256;
+  private static final int SHARED_FRAME_BUFFER_BYTES = 256;
 
   private final PeerContext context;
   private final PeerConnector connector;

@@ -115,7 +115,7 @@ final class NativeSubscription implements Subscriber.Sink {
             range.cursorBefore(),
             range.viewId(),
             range.nextViewId(),
-            batch.bytes());
+            batch);
     creditBytes -= delivery.computeCostBytes();
     batchWriter.send(delivery, System.nanoTime());
   }

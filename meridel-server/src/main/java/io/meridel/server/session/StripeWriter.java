@@ -54,12 +54,13 @@ final class StripeWriter {
 
   /** Thread-safe. */
   void addStripe(int index, Channel channel) {
-    OutboundFrames.configureChannel(channel); stripes.add(new Stripe(index, channel, new AtomicLong()));
+    OutboundFrames.configureChannel(channel);
+    stripes.add(new Stripe(index, channel, new AtomicLong()));
   }
 
   /** Borrows the delivery's batch. Called on the main connection's thread. */
   void send(ServerFrame.BatchDelivery delivery, long nowNanos) {
-    Stripe stripe = recordBatch(delivery.batch().size(), nowNanos) ? selectStripe() : null;
+    Stripe stripe = recordBatch(delivery.batch().bytes().size(), nowNanos) ? selectStripe() : null;
     if (stripe == null) {
       mainOutput.accept(delivery);
       return;

@@ -3,7 +3,6 @@ package io.meridel.server.session;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.meridel.server.net.FrameEncoder;
-import io.meridel.wire.Batch;
 import io.meridel.wire.Frontier;
 import io.meridel.wire.ProducerId;
 import io.meridel.wire.client.ClientFrame;
@@ -104,7 +103,7 @@ record RawClient(Socket socket) {
           delivery.messages().forEach(message -> sequences.add(message.streamSequence()));
         }
         case ServerFrame.BatchDelivery delivery -> {
-          assertThat(Batch.parse(delivery.batch()).header().stream()).isEqualTo(FakeNode.STREAM);
+          assertThat(delivery.batch().header().stream()).isEqualTo(FakeNode.STREAM);
           LongStream.range(0, delivery.count())
               .forEach(index -> sequences.add(delivery.firstSequence() + index));
         }

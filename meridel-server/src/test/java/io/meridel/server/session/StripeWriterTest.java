@@ -3,11 +3,16 @@ package io.meridel.server.session;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import io.meridel.wire.Batch;
+import io.meridel.wire.BatchHeader;
 import io.meridel.wire.Frontier;
+import io.meridel.wire.ProducerId;
+import io.meridel.wire.ProducerRun;
 import io.meridel.wire.SharedBuffer;
 import io.meridel.wire.client.ServerFrame;
 import io.netty.buffer.ByteBuf;
 import io.netty.buffer.ByteBufUtil;
+import io.netty.buffer.Unpooled;
 import io.netty.buffer.UnpooledByteBufAllocator;
 import io.netty.channel.ChannelHandlerContext;
 import io.netty.channel.ChannelOutboundHandlerAdapter;
@@ -19,7 +24,7 @@ import java.util.stream.LongStream;
 import org.junit.jupiter.api.Test;
 
 class StripeWriterTest {
-  private static final SharedBuffer BATCH = SharedBuffer.wrap(ByteBuffer.allocate(1 << 20));
+  private static final Batch BATCH = createBatch();
 
   private final List<ServerFrame> mainFrames = new ArrayList<>();
   private final List<StripeWriter> offers = new ArrayList<>();
@@ -100,12 +105,21 @@ class StripeWriterTest {
     }
   }
 
-  /** Decodes the next frame's fields, and discards its attachment. */
   private static ServerFrame readFrame(EmbeddedChannel channel) {
-    ByteBuf head = channel.readOutbound();
-    byte[] fields = ByteBufUtil.getBytes(head.skipBytes(Integer.BYTES));
-    head.release();
-    channel.<ByteBuf>readOutbound().release();
-    return ServerFrame.CODEC.decode(fields);
+    ByteBuf frame =
+        Unpooled.wrappedBuffer(channel.<ByteBuf>readOutbound(), channel.<ByteBuf>readOutbound());
+    byte[] bytes = ByteBufUtil.getBytes(frame.skipBytes(Integer.BYTES));
+    frame.release();
+    return ServerFrame.CODEC.decode(bytes);
+  }
+
+  private static Batch createBatch() {
+    List<ProducerRun> runs = List.of(new ProducerRun(new ProducerId(1, 1), 1, 1));
+    BatchHeader header =
+        new BatchHeader(
+            7, 1, 1, "site", false, 0, List.of(), 0, Frontier.EMPTY, List.of(), 0, runs, List.of());
+    ByteBuffer bytes = ByteBuffer.allocate(1 << 20);
+    Batch.writeEnvelope(bytes, BatchHeader.CODEC.encode(header));
+    return new Batch(header, SharedBuffer.wrap(bytes));
   }
 }

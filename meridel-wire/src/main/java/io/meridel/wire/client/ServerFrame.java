@@ -1,5 +1,6 @@
 package io.meridel.wire.client;
 
+import io.meridel.wire.Batch;
 import io.meridel.wire.CausalOrder;
 import io.meridel.wire.Codec;
 import io.meridel.wire.Frontier;
@@ -107,11 +108,11 @@ public sealed interface ServerFrame {
       Frontier cursorBefore,
       long viewId,
       long nextViewId,
-      SharedBuffer batch)
+      Batch batch)
       implements ServerFrame, SubscriptionEvent {
     @Override
     public SharedBuffer getAttachment() {
-      return batch;
+      return batch.bytes();
     }
 
     @Override

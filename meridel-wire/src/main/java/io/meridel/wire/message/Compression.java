@@ -1,12 +1,12 @@
 package io.meridel.wire.message;
-import java.util.concurrent.ArrayBlockingQueue;
-import java.util.concurrent.BlockingQueue;
-import java.util.Objects;
 
 import com.github.luben.zstd.ZstdDecompressCtx;
 import com.github.luben.zstd.ZstdException;
 import io.meridel.wire.MalformedDataException;
 import java.nio.ByteBuffer;
+import java.util.Objects;
+import java.util.concurrent.ArrayBlockingQueue;
+import java.util.concurrent.BlockingQueue;
 import net.jpountz.lz4.LZ4Exception;
 import net.jpountz.lz4.LZ4Factory;
 
@@ -16,8 +16,9 @@ public enum Compression {
   ZSTD,
   LZ4;
 
-/** Creating a context takes as long as decompressing a small batch. */
-private static final BlockingQueue<ZstdDecompressCtx> IDLE_CONTEXTS = new ArrayBlockingQueue<>(16);
+  /** Creating a context takes as long as decompressing a small batch. */
+  private static final BlockingQueue<ZstdDecompressCtx> IDLE_CONTEXTS =
+      new ArrayBlockingQueue<>(16);
 
   /** Decompresses all of {@code source} into exactly the first {@code length} bytes of target. */
   void decompress(ByteBuffer source, byte[] target, int length) {
@@ -39,14 +40,20 @@ private static final BlockingQueue<ZstdDecompressCtx> IDLE_CONTEXTS = new ArrayB
   }
 
   private static int decompressZstd(ByteBuffer source, byte[] target, int length) {
-    ZstdDecompressCtx context = Objects.requireNonNullElseGet(IDLE_CONTEXTS.poll(), ZstdDecompressCtx::new);
-try {
+    ZstdDecompressCtx context =
+        Objects.requireNonNullElseGet(IDLE_CONTEXTS.poll(), ZstdDecompressCtx::new);
+    try {
       if (source.isDirect()) {
         return context.decompressDirectByteBufferToByteArray(
             target, 0, length, source, 0, source.limit());
       }
       byte[] compressed = new byte[source.limit()];
       source.get(0, compressed);
-      return context.decompressByteArray(target, 0, length, compressed, 0, compressed.length); } finally { if (!IDLE_CONTEXTS.offer(context)) { context.close(); } }
+      return context.decompressByteArray(target, 0, length, compressed, 0, compressed.length);
+    } finally {
+      if (!IDLE_CONTEXTS.offer(context)) {
+        context.close();
+      }
+    }
   }
 }
