@@ -153,8 +153,9 @@ public final class ClientBenchmark {
             List.of(new ProducerRun(new ProducerId(1, 1), 1, MESSAGES_PER_BATCH)),
             List.of());
     try (BatchAssembler assembler = new BatchAssembler(Compression.NONE)) {
-      return Batch.parse(SharedBuffer.wrap(
-          assembler.assemble(header, List.of(block.build()), ByteBuffer::allocateDirect)));
+      return Batch.parse(
+          SharedBuffer.wrap(
+              assembler.assemble(header, List.of(block.build()), ByteBuffer::allocateDirect)));
     }
   }
 
