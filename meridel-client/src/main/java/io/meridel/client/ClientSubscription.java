@@ -36,12 +36,12 @@ public final class ClientSubscription implements AutoCloseable {
   private final boolean borrowMessages;
   private final String durableName;
   private final Receiver receiver;
+  private final RepeatedViewFilter views = new RepeatedViewFilter(this::dispatchView);
   private final CompletableFuture<Frontier> started = new CompletableFuture<>();
   private volatile Frontier acknowledgedCursor = Frontier.EMPTY;
   private volatile long id;
   private volatile boolean closed;
   private volatile Frontier processedCursor = Frontier.EMPTY;
-  private long lastRegularViewId = Ids.NONE;
 
   ClientSubscription(
       ExchangeTable table,
@@ -115,11 +115,13 @@ public final class ClientSubscription implements AutoCloseable {
         return;
       }
       if (event instanceof ServerFrame.BatchDelivery delivery) {
+        views.flushDeferredView();
         decoder.decode(delivery, batches.openNext());
       } else if (event instanceof ServerFrame.FilteredDelivery delivery) {
+        views.flushDeferredView();
         decoder.decode(delivery);
       } else if (event instanceof ServerFrame.ViewChange change) {
-        dispatchView(change);
+        views.acceptView(change);
       } else if (event instanceof ServerFrame.Lost lost) {
         listener.onLost(lost.range(), new Token(clusterId, lost.cursor()));
       }
@@ -159,13 +161,6 @@ public final class ClientSubscription implements AutoCloseable {
   }
 
   private void dispatchView(ServerFrame.ViewChange change) {
-    if (change.viewId() == lastRegularViewId) {
-      // A resumed subscription starts with its server's view, which the listener may already have.
-      return;
-    }
-    if (!change.transitional()) {
-      lastRegularViewId = change.viewId();
-    }
     listener.onView(
         new View(
             change.transitional(),
