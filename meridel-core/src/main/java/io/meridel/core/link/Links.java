@@ -280,7 +280,9 @@ public final class Links {
     if (peer != null && peer.isLive() && (isFit(peer) || !siteLinks.containsKey(site))) {
       siteLinks.put(site, peer);
     } else if (alternate == null || context.getAge(alternate.since()) > ALTERNATE_PROBE_DURATION) {
-      int offset = alternate == null ? 1 : alternate.offset() % (members.size() - 1) + 1;
+      // Each site starts at another offset, so that no server takes over all links of a failed one.
+int previousOffset = alternate == null ? List.copyOf(roster.getSites()).indexOf(context.getSelf().site()) + 1 : alternate.offset();
+int offset = previousOffset % (members.size() - 1) + 1;
       alternates.put(
           site,
           new Alternate(members.get((rank + offset) % members.size()), offset, context.getNow()));

@@ -1,4 +1,5 @@
 package io.meridel.core.replication;
+import io.meridel.core.stream.Stripes;
 
 import io.meridel.core.link.Links;
 import io.meridel.core.link.Peer;
@@ -62,7 +63,7 @@ record RelayTree(@Nullable Peer parent, boolean gateway, int index) {
             .filter(server -> Roster.computeSequencerOrder(server) < priority)
             .count();
     double offset =
-        sequencerIndex * GOLDEN_RATIO
+        sequencerIndex * GOLDEN_RATIO + (double) Stripes.decodeIndex(stream.getId()) / Stripes.MAX_COUNT
             + (sites.indexOf(site) + sites.indexOf(stream.getSite()) + 1.0) / sites.size();
     return members.get((int) (offset * members.size()) % members.size());
   }

@@ -37,7 +37,7 @@ final class PublishSession implements Publisher {
       long journalEnd) {}
 
   private final Publishing publishing;
-  private final Context context;
+  private final Router router; private final Context context;
   private final Admission admission;
   private final ProducerId producer;
   private final Listener listener;
@@ -56,13 +56,12 @@ final class PublishSession implements Publisher {
   private boolean closed;
 
   PublishSession(
-      Publishing publishing,
-      Context context,
+      Publishing publishing, Router router, Context context,
       Admission admission,
       ProducerId producer,
       Listener listener) {
     this.publishing = publishing;
-    this.context = context;
+    this.router = router; this.context = context;
     this.admission = admission;
     this.producer = producer;
     this.listener = listener;
@@ -120,8 +119,7 @@ final class PublishSession implements Publisher {
   }
 
   /** Handles the failure of the route to the shared stream. */
-  void onRouteFailure() {
-    if (sideWriter == null) {
+  void onRouteFailure(Router failed) { if (sideWriter == null && failed.equals(router)) {
       restart();
     }
   }
@@ -146,12 +144,10 @@ final class PublishSession implements Publisher {
             admission.getDependencies().join(sideToken).join(lastStoredToken),
             Ids.NONE);
       } else if (isShareable(entry.token())) {
-        if (!publishing.getRouter().isOpen() || !isImplicitPastDurable(entry)) {
+        if (!router.isOpen() || !isImplicitPastDurable(entry)) {
           break;
         }
-        publishing
-            .getRouter()
-            .submit(
+        router.submit(
                 createSubmission(), admission.getDependencies(entry.token().join(lastStoredToken)));
       } else if (!tryOpenSideStream(entry)) {
         break;

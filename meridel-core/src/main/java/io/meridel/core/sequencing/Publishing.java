@@ -1,4 +1,6 @@
 package io.meridel.core.sequencing;
+import java.util.stream.IntStream;
+import io.meridel.core.stream.Stripes;
 
 import static io.meridel.core.runtime.Context.SECOND;
 
@@ -30,13 +32,13 @@ public final class Publishing {
   private final Admission admission;
   private final Sequencer sequencer;
   private final SequencerSelector selector;
-  private final Router router;
+  private final List<Router> routers;
   private final Set<PublishSession> busySessions = new LinkedHashSet<>();
   private final LinkedHashSet<PublishSession> dueSessions = new LinkedHashSet<>();
   private final ProducerId controlProducer;
   private final PublishSession controlSession;
   private final ArrayDeque<Consumer<Frontier>> controlCallbacks = new ArrayDeque<>();
-  private long controlSequence;
+  private int nextRouterIndex; private long controlSequence;
   private long publishedBytes;
   private long rateSampledAt;
   private int publishRate;
@@ -47,15 +49,15 @@ public final class Publishing {
     this.admission = admission;
     this.sequencer = sequencer;
     this.selector = new SequencerSelector(context, services.links(), services.view());
-    this.router =
-        new Router(context, services.links(), admission, sequencer, selector, this::resubmitAll);
+    this.routers = IntStream.range(0, Stripes.MAX_COUNT).mapToObj(index -> new Router(index, context, links, admission, sequencer, selector, () -> resubmitRuns(index))).toList();
     this.controlProducer = ProducerId.generateControl(context.getRandom());
     this.controlSession =
-        new PublishSession(this, context, admission, controlProducer, new ControlListener());
+        new PublishSession(this, routers.getFirst(), context, admission, controlProducer, new ControlListener());
   }
 
   public Publisher open(ProducerId producer, Publisher.Listener listener) {
-    return new PublishSession(this, context, admission, producer, listener);
+    nextRouterIndex = (nextRouterIndex + 1) % routers.size();
+return new PublishSession(this, routers.get(nextRouterIndex), context, admission, producer, listener);
   }
 
   /**
@@ -81,15 +83,15 @@ public final class Publishing {
   }
 
   public void onStored(PeerFrame.ForwardStored stored) {
-    router.onStored(stored);
+    routers.forEach(router -> router.onStored(stored));
   }
 
   public void onRejected(PeerFrame.ForwardRejected rejected) {
-    router.onRejected(rejected);
+    routers.forEach(router -> router.onRejected(rejected));
   }
 
   public void onConnectionLost(Peer peer) {
-    router.onConnectionLost(peer);
+    routers.forEach(router -> router.onConnectionLost(peer));
   }
 
   public void runCycle() {
@@ -104,7 +106,9 @@ public final class Publishing {
 
   public void tick() {
     busySessions.removeIf(session -> !session.isBusy());
-    router.tick();
+    long selected = selector.select();
+int stripeCount = selector.selectStripeCount();
+routers.forEach(router -> router.tick(selected, stripeCount));
     long elapsed = context.getAge(rateSampledAt);
     if (elapsed >= RATE_INTERVAL) {
       publishRate = (int) ((publishRate + (publishedBytes >> 10) * SECOND / elapsed) / 2);
@@ -119,9 +123,7 @@ public final class Publishing {
     publishedBytes += byteCount;
   }
 
-  Router getRouter() {
-    return router;
-  }
+  
 
   Sequencer getSequencer() {
     return sequencer;
@@ -131,8 +133,7 @@ public final class Publishing {
     return servers.stream().map(links::getName).toList();
   }
 
-  private void resubmitAll() {
-    busySessions.forEach(PublishSession::onRouteFailure);
+  private void resubmitRuns(int routerIndex) { busySessions.forEach(session -> session.onRouteFailure(routers.get(routerIndex)));
     dueSessions.addAll(busySessions);
   }
 

@@ -14,7 +14,7 @@ import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Carries this server's runs to one shared stream at a time, without waiting for a view.
+ * Carries the runs of some of this server's producers to one shared stream at a time, without waiting for a view.
  *
  * <p>A planned change of sequencer first lets the outstanding runs finish. After a failure the
  * epoch changes, and the sessions submit their unacknowledged runs again.
@@ -27,7 +27,7 @@ final class Router {
 
   private record Outstanding(int byteCount, Consumer<Submission.Receipt> onStored) {}
 
-  private final Context context;
+  private final int routerIndex; private final Context context;
   private final Links links;
   private final Admission admission;
   private final Sequencer sequencer;
@@ -35,7 +35,7 @@ final class Router {
   private final Runnable onFailure;
   private final ArrayDeque<Outstanding> outstanding = new ArrayDeque<>();
   private long outstandingBytes;
-  private long target;
+  private long target; private int targetStripeIndex; private int selectedStripeIndex;
   private @Nullable Peer remote;
   private @Nullable StreamWriter local;
   private long epoch;
@@ -45,14 +45,13 @@ final class Router {
   private int failureCount;
   private boolean draining;
 
-  Router(
-      Context context,
+  Router(int routerIndex, Context context,
       Links links,
       Admission admission,
       Sequencer sequencer,
       SequencerSelector selector,
       Runnable onFailure) {
-    this.context = context;
+    this.routerIndex = routerIndex; this.context = context;
     this.links = links;
     this.admission = admission;
     this.sequencer = sequencer;
@@ -77,7 +76,7 @@ final class Router {
       sentDependencies = dependencies;
       remote.send(
           Lane.LIVE,
-          new PeerFrame.Forward(
+          new PeerFrame.Forward(routerIndex,
               epoch,
               nextIndex++,
               changed,
@@ -129,8 +128,10 @@ final class Router {
     }
   }
 
-  void tick() {
-    long selected = selector.select();
+  /** Follows the {@code selected} sequencer, which writes {@code stripeCount} streams. */
+void tick(long selected, int stripeCount) {
+selectedStripeIndex = routerIndex % stripeCount;
+boolean moving = selected != target || selectedStripeIndex != targetStripeIndex;
     // The timeout grows while no sequencer makes progress, so that overload causes no resend storm.
     boolean stalled =
         !outstanding.isEmpty()
@@ -139,10 +140,10 @@ final class Router {
       fail(false);
     } else if (stalled && (remote != null || selected != target)) {
       fail(remote != null);
-    } else if (selected != target && outstanding.isEmpty()) {
+    } else if (moving && outstanding.isEmpty()) {
       connect(selected);
     } else {
-      draining = selected != target;
+      draining = moving;
     }
   }
 
@@ -187,7 +188,8 @@ final class Router {
     if (sequencerLost || remote == null || failureCount > 1) {
       admission.forgetUnreceivedAcknowledgements();
     }
-    local = remote == null ? sequencer.getSharedWriter() : null;
+    targetStripeIndex = selectedStripeIndex;
+local = remote == null ? sequencer.getSharedWriter(targetStripeIndex) : null;
     epoch = context.generateId();
     nextIndex = 0;
     sentDependencies = Frontier.EMPTY;

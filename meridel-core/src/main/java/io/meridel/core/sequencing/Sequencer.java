@@ -1,4 +1,5 @@
 package io.meridel.core.sequencing;
+import io.meridel.core.stream.Stripes;
 
 import io.meridel.core.BatchEncoder;
 import io.meridel.core.link.Links;
@@ -41,14 +42,16 @@ public final class Sequencer {
       Replicator replicator,
       BatchEncoder encoder) {}
 
-  private final Services services;
+  private record RouteKey(Peer sender, int routerIndex) {}
+
+private final Services services;
   private final List<StreamWriter> sideWriters = new ArrayList<>();
-  private final Map<Peer, InboundRoute> routes = new LinkedHashMap<>();
-  private StreamWriter sharedWriter;
+  private final Map<RouteKey, InboundRoute> routes = new LinkedHashMap<>();
+private final List<StreamWriter> sharedWriters = new ArrayList<>();
 
   public Sequencer(Services services) {
     this.services = services;
-    this.sharedWriter = new StreamWriter(services, false);
+    
     services
         .replicator()
         .setCopyListener(
@@ -58,12 +61,12 @@ public final class Sequencer {
 
   /** Returns whether this server has sealed a batch of its shared stream lately. */
   public boolean isActive() {
-    return sharedWriter.isActive();
+    return sharedWriters.stream().anyMatch(StreamWriter::isActive);
   }
 
   /** Returns whether this server may still append to {@code stream}. */
   public boolean isWriting(long stream) {
-    return Stream.concat(Stream.of(sharedWriter), sideWriters.stream())
+    return Stream.concat(sharedWriters.stream(), sideWriters.stream())
         .anyMatch(writer -> !writer.isClosed() && writer.getTracker().getStream() == stream);
   }
 
@@ -71,7 +74,7 @@ public final class Sequencer {
    * Stops writing {@code stream} if {@code sequence} is unacknowledged. Its runs are sent again.
    */
   public void closeIfUnacknowledged(long stream, long sequence) {
-    Stream.concat(Stream.of(sharedWriter), sideWriters.stream())
+    Stream.concat(sharedWriters.stream(), sideWriters.stream())
         .filter(
             writer ->
                 writer.getTracker().getStream() == stream
@@ -80,13 +83,13 @@ public final class Sequencer {
   }
 
   public void onForward(Peer sender, PeerFrame.Forward forward) {
-    InboundRoute route = routes.get(sender);
+    RouteKey key = new RouteKey(sender, Math.floorMod(forward.routerIndex(), Stripes.MAX_COUNT));
+InboundRoute route = routes.get(key);
     if (forward.index() == 0) {
       if (route != null) {
         route.close();
       }
-      route = new InboundRoute(services.streams(), sender, forward.epoch(), getSharedWriter());
-      routes.put(sender, route);
+      route = new InboundRoute(services.streams(), sender, forward.epoch(), getSharedWriter(0)); routes.put(key, route);
     }
     if (route == null || !route.offer(forward)) {
       sender.send(new PeerFrame.ForwardRejected(forward.epoch()));
@@ -113,22 +116,21 @@ public final class Sequencer {
 
   public void runCycle() {
     routes.values().forEach(InboundRoute::runCycle);
-    sharedWriter.runCycle();
+    sharedWriters.forEach(StreamWriter::runCycle);
     sideWriters.forEach(StreamWriter::runCycle);
   }
 
   public void tick() {
-    sharedWriter.tick();
+    sharedWriters.forEach(StreamWriter::tick);
     sideWriters.forEach(StreamWriter::tick);
     sideWriters.removeIf(StreamWriter::isClosed);
     routes.values().removeIf(route -> !route.tick());
   }
 
-  StreamWriter getSharedWriter() {
-    if (sharedWriter.isClosed()) {
-      sharedWriter = new StreamWriter(services, false);
-    }
-    return sharedWriter;
+  StreamWriter getSharedWriter(int stripeIndex) {
+while (sharedWriters.size() <= stripeIndex) { sharedWriters.add(new StreamWriter(services, false, sharedWriters.size())); }
+if (sharedWriters.get(stripeIndex).isClosed()) { sharedWriters.set(stripeIndex, new StreamWriter(services, false, stripeIndex)); }
+return sharedWriters.get(stripeIndex);
   }
 
   /** Opens a writer for one producer's held messages, or returns null at the limit. */
@@ -137,7 +139,7 @@ public final class Sequencer {
         || countHeldSideStreams() >= MAX_HELD_SIDE_STREAMS) {
       return null;
     }
-    sideWriters.add(new StreamWriter(services, true));
+    sideWriters.add(new StreamWriter(services, true, 0));
     return sideWriters.getLast();
   }
 
@@ -159,13 +161,8 @@ public final class Sequencer {
   }
 
   private void withTracker(long stream, Consumer<AcknowledgementTracker> action) {
-    if (sharedWriter.getTracker().getStream() == stream) {
-      action.accept(sharedWriter.getTracker());
-    }
-    for (StreamWriter writer : sideWriters) {
-      if (writer.getTracker().getStream() == stream) {
-        action.accept(writer.getTracker());
-      }
-    }
+    for (List<StreamWriter> writers : List.of(sharedWriters, sideWriters)) {
+for (StreamWriter writer : writers) {
+if (writer.getTracker().getStream() == stream) { action.accept(writer.getTracker()); } } }
   }
 }

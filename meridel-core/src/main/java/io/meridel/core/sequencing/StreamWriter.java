@@ -1,4 +1,5 @@
 package io.meridel.core.sequencing;
+import io.meridel.core.stream.Stripes;
 
 import static io.meridel.core.runtime.Context.MILLISECOND;
 import static io.meridel.core.runtime.Context.SECOND;
@@ -41,7 +42,7 @@ final class StreamWriter {
 
   private final Sequencer.Services services;
   private final Context context;
-  private final boolean sideStream;
+  private final boolean sideStream; private final int stripeIndex;
   private final CustodianSelector selector;
   private final ArrayDeque<Pending> pending = new ArrayDeque<>();
 
@@ -65,7 +66,7 @@ final class StreamWriter {
   private long reachableSince;
   private boolean closed;
 
-  StreamWriter(Sequencer.Services services, boolean sideStream) {
+  StreamWriter(Sequencer.Services services, boolean sideStream, int stripeIndex) { this.stripeIndex = stripeIndex;
     this.services = services;
     this.context = services.context();
     this.sideStream = sideStream;
@@ -234,7 +235,7 @@ final class StreamWriter {
 
   private AcknowledgementTracker createTracker() {
     return new AcknowledgementTracker(
-        context, services.links(), services.custody(), selector, context.generateId());
+        context, services.links(), services.custody(), selector, Stripes.encodeIndex(context.generateId(), stripeIndex));
   }
 
   private boolean trySeal() {

@@ -135,10 +135,11 @@ public sealed interface PeerFrame {
   /**
    * One run from an accepting server to a sequencer. Indexes are consecutive from 0 in an epoch.
    *
+   * @param routerIndex which of the sender's routes this is; a new epoch replaces only that one
    * @param dependencies those of this run and the epoch's later runs; empty if unchanged
    */
   @Tag(13)
-  record Forward(
+  record Forward(int routerIndex,
       long epoch,
       long index,
       Frontier dependencies,
