@@ -24,7 +24,8 @@ public final class Readiness {
   private final Journal journal;
   private final CurrentView view;
   private final Summaries summaries;
-  private final long startedAt;
+  /** Counts ticks, since neither recovery nor a pause gives links the time to come up. */
+private long discoveryDuration;
   private boolean established;
   private boolean startedEmpty = true;
   private boolean ready;
@@ -43,7 +44,7 @@ public final class Readiness {
     this.journal = journal;
     this.view = view;
     this.summaries = summaries;
-    this.startedAt = context.getNow();
+    
   }
 
   public boolean isReady() {
@@ -77,13 +78,14 @@ public final class Readiness {
       established = true;
       journal.append(new JournalRecord.Established());
     }
-    List<Peer> sources = startedEmpty ? links.getLivePeers() : links.getLiveSitePeers();
+    discoveryDuration += Links.TICK_INTERVAL;
+List<Peer> sources = startedEmpty ? links.getLivePeers() : links.getLiveSitePeers();
     boolean foundAll =
         links.getLiveSitePeers().size() + 1
                 >= roster.getSiteMembers(context.getSelf().site()).size()
             && links.getSiteLinks().size() + 1 >= roster.getSites().size();
     if (established
-        && (foundAll || context.getAge(startedAt) > DISCOVERY_TIMEOUT)
+        && (foundAll || discoveryDuration > DISCOVERY_TIMEOUT)
         && sources.stream().allMatch(summaries::isLevelWith)) {
       ready = true;
       context.logInfo("caught up with " + sources.size() + " servers and ready");

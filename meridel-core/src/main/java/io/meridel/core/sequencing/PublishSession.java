@@ -144,7 +144,7 @@ final class PublishSession implements Publisher {
             admission.getDependencies().join(sideToken).join(lastStoredToken),
             Ids.NONE);
       } else if (isShareable(entry.token())) {
-        if (!router.isOpen() || !isImplicitPastDurable(entry)) {
+        if (!publishing.isOpen(router) || !isImplicitPastDurable(entry)) {
           break;
         }
         router.submit(

@@ -27,7 +27,10 @@ public final class Publishing {
   private static final SharedBuffer NO_BLOCK = SharedBuffer.wrap(ByteBuffer.allocate(0));
   private static final long RATE_INTERVAL = SECOND / 2;
 
-  private final Context context;
+  /** Closed sessions leave their runs in the routes, so the limits on sessions do not bound those. */
+private static final long MAX_OUTSTANDING_BYTES = 64 << 20;
+
+private final Context context;
   private final Links links;
   private final Admission admission;
   private final Sequencer sequencer;
@@ -125,7 +128,14 @@ routers.forEach(router -> router.tick(selected, stripeCount));
 
   
 
-  Sequencer getSequencer() {
+  /** Returns whether runs may be submitted to {@code router} now. */
+boolean isOpen(Router router) {
+long outstandingBytes = 0;
+for (Router other : routers) { outstandingBytes += other.getOutstandingBytes(); }
+return !router.isDraining() && outstandingBytes < MAX_OUTSTANDING_BYTES;
+}
+
+Sequencer getSequencer() {
     return sequencer;
   }
 

@@ -22,8 +22,7 @@ import org.jspecify.annotations.Nullable;
 final class Router {
   private static final long PROGRESS_TIMEOUT = 300 * MILLISECOND;
 
-  /** Closed sessions leave their runs in the route, so the limits on sessions do not bound it. */
-  private static final long MAX_OUTSTANDING_BYTES = 64 << 20;
+  
 
   private record Outstanding(int byteCount, Consumer<Submission.Receipt> onStored) {}
 
@@ -60,10 +59,10 @@ final class Router {
     connect(context.getSelfId());
   }
 
-  /** Returns whether runs may be submitted now. */
-  boolean isOpen() {
-    return !draining && outstandingBytes < MAX_OUTSTANDING_BYTES;
-  }
+  /** Returns whether submissions must wait for a planned change of stream. */
+boolean isDraining() { return draining; }
+
+long getOutstandingBytes() { return outstandingBytes; }
 
   void submit(Submission submission, Frontier dependencies) {
     if (outstanding.isEmpty()) {

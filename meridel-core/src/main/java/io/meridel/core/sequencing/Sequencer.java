@@ -51,6 +51,7 @@ private final List<StreamWriter> sharedWriters = new ArrayList<>();
 
   public Sequencer(Services services) {
     this.services = services;
+for (int index = 0; index < Stripes.MAX_COUNT; index++) { sharedWriters.add(new StreamWriter(services, false, index)); }
     
     services
         .replicator()
@@ -128,7 +129,7 @@ InboundRoute route = routes.get(key);
   }
 
   StreamWriter getSharedWriter(int stripeIndex) {
-while (sharedWriters.size() <= stripeIndex) { sharedWriters.add(new StreamWriter(services, false, sharedWriters.size())); }
+
 if (sharedWriters.get(stripeIndex).isClosed()) { sharedWriters.set(stripeIndex, new StreamWriter(services, false, stripeIndex)); }
 return sharedWriters.get(stripeIndex);
   }
