@@ -281,8 +281,11 @@ public final class Links {
       siteLinks.put(site, peer);
     } else if (alternate == null || context.getAge(alternate.since()) > ALTERNATE_PROBE_DURATION) {
       // Each site starts at another offset, so that no server takes over all links of a failed one.
-int previousOffset = alternate == null ? List.copyOf(roster.getSites()).indexOf(context.getSelf().site()) + 1 : alternate.offset();
-int offset = previousOffset % (members.size() - 1) + 1;
+      int previousOffset =
+          alternate == null
+              ? List.copyOf(roster.getSites()).indexOf(context.getSelf().site()) + 1
+              : alternate.offset();
+      int offset = previousOffset % (members.size() - 1) + 1;
       alternates.put(
           site,
           new Alternate(members.get((rank + offset) % members.size()), offset, context.getNow()));

@@ -24,8 +24,10 @@ public final class Readiness {
   private final Journal journal;
   private final CurrentView view;
   private final Summaries summaries;
+
   /** Counts ticks, since neither recovery nor a pause gives links the time to come up. */
-private long discoveryDuration;
+  private long discoveryDuration;
+
   private boolean established;
   private boolean startedEmpty = true;
   private boolean ready;
@@ -44,7 +46,6 @@ private long discoveryDuration;
     this.journal = journal;
     this.view = view;
     this.summaries = summaries;
-    
   }
 
   public boolean isReady() {
@@ -79,7 +80,7 @@ private long discoveryDuration;
       journal.append(new JournalRecord.Established());
     }
     discoveryDuration += Links.TICK_INTERVAL;
-List<Peer> sources = startedEmpty ? links.getLivePeers() : links.getLiveSitePeers();
+    List<Peer> sources = startedEmpty ? links.getLivePeers() : links.getLiveSitePeers();
     boolean foundAll =
         links.getLiveSitePeers().size() + 1
                 >= roster.getSiteMembers(context.getSelf().site()).size()

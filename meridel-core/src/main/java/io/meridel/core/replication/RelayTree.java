@@ -1,11 +1,11 @@
 package io.meridel.core.replication;
-import io.meridel.core.stream.Stripes;
 
 import io.meridel.core.link.Links;
 import io.meridel.core.link.Peer;
 import io.meridel.core.roster.Roster;
 import io.meridel.core.runtime.Context;
 import io.meridel.core.stream.StreamState;
+import io.meridel.core.stream.Stripes;
 import io.meridel.wire.Ids;
 import java.util.ArrayList;
 import java.util.Comparator;
@@ -63,7 +63,8 @@ record RelayTree(@Nullable Peer parent, boolean gateway, int index) {
             .filter(server -> Roster.computeSequencerOrder(server) < priority)
             .count();
     double offset =
-        sequencerIndex * GOLDEN_RATIO + (double) Stripes.decodeIndex(stream.getId()) / Stripes.MAX_COUNT
+        sequencerIndex * GOLDEN_RATIO
+            + (double) Stripes.decodeIndex(stream.getId()) / Stripes.MAX_COUNT
             + (sites.indexOf(site) + sites.indexOf(stream.getSite()) + 1.0) / sites.size();
     return members.get((int) (offset * members.size()) % members.size());
   }

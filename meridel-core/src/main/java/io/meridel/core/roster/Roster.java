@@ -1,11 +1,11 @@
 package io.meridel.core.roster;
-import java.util.Arrays;
-import java.util.BitSet;
 
 import io.meridel.wire.ControlRecord;
 import io.meridel.wire.Ids;
 import io.meridel.wire.ServerInfo;
 import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.BitSet;
 import java.util.Collection;
 import java.util.Collections;
 import java.util.Comparator;
@@ -117,19 +117,25 @@ public final class Roster {
   }
 
   /** Returns the words of a bitmap with one bit for each member, set for {@code servers}. */
-public List<Long> encodeBitmap(List<Long> servers) {
-List<Long> ordered = List.copyOf(members);
-BitSet bitmap = new BitSet();
-servers.stream().filter(members::contains).forEach(server -> bitmap.set(Collections.binarySearch(ordered, server)));
-return Arrays.stream(bitmap.toLongArray()).boxed().toList();
-}
+  public List<Long> encodeBitmap(List<Long> servers) {
+    List<Long> ordered = List.copyOf(members);
+    BitSet bitmap = new BitSet();
+    servers.stream()
+        .filter(members::contains)
+        .forEach(server -> bitmap.set(Collections.binarySearch(ordered, server)));
+    return Arrays.stream(bitmap.toLongArray()).boxed().toList();
+  }
 
-public List<Long> decodeBitmap(List<Long> words) {
-List<Long> ordered = List.copyOf(members);
-return BitSet.valueOf(words.stream().mapToLong(Long::longValue).toArray()).get(0, ordered.size()).stream().mapToObj(ordered::get).toList();
-}
+  public List<Long> decodeBitmap(List<Long> words) {
+    List<Long> ordered = List.copyOf(members);
+    return BitSet.valueOf(words.stream().mapToLong(Long::longValue).toArray())
+        .get(0, ordered.size())
+        .stream()
+        .mapToObj(ordered::get)
+        .toList();
+  }
 
-public long getDigest() {
+  public long getDigest() {
     return digest;
   }
 

@@ -37,7 +37,8 @@ final class PublishSession implements Publisher {
       long journalEnd) {}
 
   private final Publishing publishing;
-  private final Router router; private final Context context;
+  private final Router router;
+  private final Context context;
   private final Admission admission;
   private final ProducerId producer;
   private final Listener listener;
@@ -56,12 +57,15 @@ final class PublishSession implements Publisher {
   private boolean closed;
 
   PublishSession(
-      Publishing publishing, Router router, Context context,
+      Publishing publishing,
+      Router router,
+      Context context,
       Admission admission,
       ProducerId producer,
       Listener listener) {
     this.publishing = publishing;
-    this.router = router; this.context = context;
+    this.router = router;
+    this.context = context;
     this.admission = admission;
     this.producer = producer;
     this.listener = listener;
@@ -119,7 +123,8 @@ final class PublishSession implements Publisher {
   }
 
   /** Handles the failure of the route to the shared stream. */
-  void onRouteFailure(Router failed) { if (sideWriter == null && failed.equals(router)) {
+  void onRouteFailure(Router failed) {
+    if (sideWriter == null && failed.equals(router)) {
       restart();
     }
   }
@@ -148,7 +153,7 @@ final class PublishSession implements Publisher {
           break;
         }
         router.submit(
-                createSubmission(), admission.getDependencies(entry.token().join(lastStoredToken)));
+            createSubmission(), admission.getDependencies(entry.token().join(lastStoredToken)));
       } else if (!tryOpenSideStream(entry)) {
         break;
       }

@@ -1,6 +1,4 @@
 package io.meridel.core.sequencing;
-import java.util.stream.IntStream;
-import io.meridel.core.stream.Stripes;
 
 import static io.meridel.core.runtime.Context.SECOND;
 
@@ -8,6 +6,7 @@ import io.meridel.core.Publisher;
 import io.meridel.core.link.Links;
 import io.meridel.core.link.Peer;
 import io.meridel.core.runtime.Context;
+import io.meridel.core.stream.Stripes;
 import io.meridel.wire.ControlRecord;
 import io.meridel.wire.Frontier;
 import io.meridel.wire.ProducerId;
@@ -21,16 +20,19 @@ import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Set;
 import java.util.function.Consumer;
+import java.util.stream.IntStream;
 
 /** The accepting side of a server: its producers' sessions and their route to a sequencer. */
 public final class Publishing {
   private static final SharedBuffer NO_BLOCK = SharedBuffer.wrap(ByteBuffer.allocate(0));
   private static final long RATE_INTERVAL = SECOND / 2;
 
-  /** Closed sessions leave their runs in the routes, so the limits on sessions do not bound those. */
-private static final long MAX_OUTSTANDING_BYTES = 64 << 20;
+  /**
+   * Closed sessions leave their runs in the routes, so the limits on sessions do not bound those.
+   */
+  private static final long MAX_OUTSTANDING_BYTES = 64 << 20;
 
-private final Context context;
+  private final Context context;
   private final Links links;
   private final Admission admission;
   private final Sequencer sequencer;
@@ -41,7 +43,8 @@ private final Context context;
   private final ProducerId controlProducer;
   private final PublishSession controlSession;
   private final ArrayDeque<Consumer<Frontier>> controlCallbacks = new ArrayDeque<>();
-  private int nextRouterIndex; private long controlSequence;
+  private int nextRouterIndex;
+  private long controlSequence;
   private long publishedBytes;
   private long rateSampledAt;
   private int publishRate;
@@ -52,15 +55,29 @@ private final Context context;
     this.admission = admission;
     this.sequencer = sequencer;
     this.selector = new SequencerSelector(context, services.links(), services.view());
-    this.routers = IntStream.range(0, Stripes.MAX_COUNT).mapToObj(index -> new Router(index, context, links, admission, sequencer, selector, () -> resubmitRuns(index))).toList();
+    this.routers =
+        IntStream.range(0, Stripes.MAX_COUNT)
+            .mapToObj(
+                index ->
+                    new Router(
+                        index,
+                        context,
+                        links,
+                        admission,
+                        sequencer,
+                        selector,
+                        () -> resubmitRuns(index)))
+            .toList();
     this.controlProducer = ProducerId.generateControl(context.getRandom());
     this.controlSession =
-        new PublishSession(this, routers.getFirst(), context, admission, controlProducer, new ControlListener());
+        new PublishSession(
+            this, routers.getFirst(), context, admission, controlProducer, new ControlListener());
   }
 
   public Publisher open(ProducerId producer, Publisher.Listener listener) {
     nextRouterIndex = (nextRouterIndex + 1) % routers.size();
-return new PublishSession(this, routers.get(nextRouterIndex), context, admission, producer, listener);
+    return new PublishSession(
+        this, routers.get(nextRouterIndex), context, admission, producer, listener);
   }
 
   /**
@@ -110,8 +127,8 @@ return new PublishSession(this, routers.get(nextRouterIndex), context, admission
   public void tick() {
     busySessions.removeIf(session -> !session.isBusy());
     long selected = selector.select();
-int stripeCount = selector.selectStripeCount();
-routers.forEach(router -> router.tick(selected, stripeCount));
+    int stripeCount = selector.selectStripeCount();
+    routers.forEach(router -> router.tick(selected, stripeCount));
     long elapsed = context.getAge(rateSampledAt);
     if (elapsed >= RATE_INTERVAL) {
       publishRate = (int) ((publishRate + (publishedBytes >> 10) * SECOND / elapsed) / 2);
@@ -126,16 +143,16 @@ routers.forEach(router -> router.tick(selected, stripeCount));
     publishedBytes += byteCount;
   }
 
-  
-
   /** Returns whether runs may be submitted to {@code router} now. */
-boolean isOpen(Router router) {
-long outstandingBytes = 0;
-for (Router other : routers) { outstandingBytes += other.getOutstandingBytes(); }
-return !router.isDraining() && outstandingBytes < MAX_OUTSTANDING_BYTES;
-}
+  boolean isOpen(Router router) {
+    long outstandingBytes = 0;
+    for (Router other : routers) {
+      outstandingBytes += other.getOutstandingBytes();
+    }
+    return !router.isDraining() && outstandingBytes < MAX_OUTSTANDING_BYTES;
+  }
 
-Sequencer getSequencer() {
+  Sequencer getSequencer() {
     return sequencer;
   }
 
@@ -143,7 +160,8 @@ Sequencer getSequencer() {
     return servers.stream().map(links::getName).toList();
   }
 
-  private void resubmitRuns(int routerIndex) { busySessions.forEach(session -> session.onRouteFailure(routers.get(routerIndex)));
+  private void resubmitRuns(int routerIndex) {
+    busySessions.forEach(session -> session.onRouteFailure(routers.get(routerIndex)));
     dueSessions.addAll(busySessions);
   }
 

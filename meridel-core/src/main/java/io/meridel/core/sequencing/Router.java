@@ -14,7 +14,8 @@ import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Carries the runs of some of this server's producers to one shared stream at a time, without waiting for a view.
+ * Carries the runs of some of this server's producers to one shared stream at a time, without
+ * waiting for a view.
  *
  * <p>A planned change of sequencer first lets the outstanding runs finish. After a failure the
  * epoch changes, and the sessions submit their unacknowledged runs again.
@@ -22,11 +23,10 @@ import org.jspecify.annotations.Nullable;
 final class Router {
   private static final long PROGRESS_TIMEOUT = 300 * MILLISECOND;
 
-  
-
   private record Outstanding(int byteCount, Consumer<Submission.Receipt> onStored) {}
 
-  private final int routerIndex; private final Context context;
+  private final int routerIndex;
+  private final Context context;
   private final Links links;
   private final Admission admission;
   private final Sequencer sequencer;
@@ -34,7 +34,9 @@ final class Router {
   private final Runnable onFailure;
   private final ArrayDeque<Outstanding> outstanding = new ArrayDeque<>();
   private long outstandingBytes;
-  private long target; private int targetStripeIndex; private int selectedStripeIndex;
+  private long target;
+  private int targetStripeIndex;
+  private int selectedStripeIndex;
   private @Nullable Peer remote;
   private @Nullable StreamWriter local;
   private long epoch;
@@ -44,13 +46,16 @@ final class Router {
   private int failureCount;
   private boolean draining;
 
-  Router(int routerIndex, Context context,
+  Router(
+      int routerIndex,
+      Context context,
       Links links,
       Admission admission,
       Sequencer sequencer,
       SequencerSelector selector,
       Runnable onFailure) {
-    this.routerIndex = routerIndex; this.context = context;
+    this.routerIndex = routerIndex;
+    this.context = context;
     this.links = links;
     this.admission = admission;
     this.sequencer = sequencer;
@@ -60,9 +65,13 @@ final class Router {
   }
 
   /** Returns whether submissions must wait for a planned change of stream. */
-boolean isDraining() { return draining; }
+  boolean isDraining() {
+    return draining;
+  }
 
-long getOutstandingBytes() { return outstandingBytes; }
+  long getOutstandingBytes() {
+    return outstandingBytes;
+  }
 
   void submit(Submission submission, Frontier dependencies) {
     if (outstanding.isEmpty()) {
@@ -75,7 +84,8 @@ long getOutstandingBytes() { return outstandingBytes; }
       sentDependencies = dependencies;
       remote.send(
           Lane.LIVE,
-          new PeerFrame.Forward(routerIndex,
+          new PeerFrame.Forward(
+              routerIndex,
               epoch,
               nextIndex++,
               changed,
@@ -128,9 +138,9 @@ long getOutstandingBytes() { return outstandingBytes; }
   }
 
   /** Follows the {@code selected} sequencer, which writes {@code stripeCount} streams. */
-void tick(long selected, int stripeCount) {
-selectedStripeIndex = routerIndex % stripeCount;
-boolean moving = selected != target || selectedStripeIndex != targetStripeIndex;
+  void tick(long selected, int stripeCount) {
+    selectedStripeIndex = routerIndex % stripeCount;
+    boolean moving = selected != target || selectedStripeIndex != targetStripeIndex;
     // The timeout grows while no sequencer makes progress, so that overload causes no resend storm.
     boolean stalled =
         !outstanding.isEmpty()
@@ -188,7 +198,7 @@ boolean moving = selected != target || selectedStripeIndex != targetStripeIndex;
       admission.forgetUnreceivedAcknowledgements();
     }
     targetStripeIndex = selectedStripeIndex;
-local = remote == null ? sequencer.getSharedWriter(targetStripeIndex) : null;
+    local = remote == null ? sequencer.getSharedWriter(targetStripeIndex) : null;
     epoch = context.generateId();
     nextIndex = 0;
     sentDependencies = Frontier.EMPTY;

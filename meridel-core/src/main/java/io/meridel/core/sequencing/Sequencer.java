@@ -1,5 +1,4 @@
 package io.meridel.core.sequencing;
-import io.meridel.core.stream.Stripes;
 
 import io.meridel.core.BatchEncoder;
 import io.meridel.core.link.Links;
@@ -13,6 +12,7 @@ import io.meridel.core.runtime.Context;
 import io.meridel.core.stream.StreamRange;
 import io.meridel.core.stream.StreamState;
 import io.meridel.core.stream.StreamTable;
+import io.meridel.core.stream.Stripes;
 import io.meridel.wire.Frontier;
 import io.meridel.wire.peer.PeerFrame;
 import java.util.ArrayList;
@@ -44,15 +44,17 @@ public final class Sequencer {
 
   private record RouteKey(Peer sender, int routerIndex) {}
 
-private final Services services;
+  private final Services services;
   private final List<StreamWriter> sideWriters = new ArrayList<>();
   private final Map<RouteKey, InboundRoute> routes = new LinkedHashMap<>();
-private final List<StreamWriter> sharedWriters = new ArrayList<>();
+  private final List<StreamWriter> sharedWriters = new ArrayList<>();
 
   public Sequencer(Services services) {
     this.services = services;
-for (int index = 0; index < Stripes.MAX_COUNT; index++) { sharedWriters.add(new StreamWriter(services, false, index)); }
-    
+    for (int index = 0; index < Stripes.MAX_COUNT; index++) {
+      sharedWriters.add(new StreamWriter(services, false, index));
+    }
+
     services
         .replicator()
         .setCopyListener(
@@ -85,12 +87,13 @@ for (int index = 0; index < Stripes.MAX_COUNT; index++) { sharedWriters.add(new 
 
   public void onForward(Peer sender, PeerFrame.Forward forward) {
     RouteKey key = new RouteKey(sender, Math.floorMod(forward.routerIndex(), Stripes.MAX_COUNT));
-InboundRoute route = routes.get(key);
+    InboundRoute route = routes.get(key);
     if (forward.index() == 0) {
       if (route != null) {
         route.close();
       }
-      route = new InboundRoute(services.streams(), sender, forward.epoch(), getSharedWriter(0)); routes.put(key, route);
+      route = new InboundRoute(services.streams(), sender, forward.epoch(), getSharedWriter(0));
+      routes.put(key, route);
     }
     if (route == null || !route.offer(forward)) {
       sender.send(new PeerFrame.ForwardRejected(forward.epoch()));
@@ -130,8 +133,10 @@ InboundRoute route = routes.get(key);
 
   StreamWriter getSharedWriter(int stripeIndex) {
 
-if (sharedWriters.get(stripeIndex).isClosed()) { sharedWriters.set(stripeIndex, new StreamWriter(services, false, stripeIndex)); }
-return sharedWriters.get(stripeIndex);
+    if (sharedWriters.get(stripeIndex).isClosed()) {
+      sharedWriters.set(stripeIndex, new StreamWriter(services, false, stripeIndex));
+    }
+    return sharedWriters.get(stripeIndex);
   }
 
   /** Opens a writer for one producer's held messages, or returns null at the limit. */
@@ -163,7 +168,11 @@ return sharedWriters.get(stripeIndex);
 
   private void withTracker(long stream, Consumer<AcknowledgementTracker> action) {
     for (List<StreamWriter> writers : List.of(sharedWriters, sideWriters)) {
-for (StreamWriter writer : writers) {
-if (writer.getTracker().getStream() == stream) { action.accept(writer.getTracker()); } } }
+      for (StreamWriter writer : writers) {
+        if (writer.getTracker().getStream() == stream) {
+          action.accept(writer.getTracker());
+        }
+      }
+    }
   }
 }

@@ -1,5 +1,4 @@
 package io.meridel.core.sequencing;
-import io.meridel.core.stream.Stripes;
 
 import static io.meridel.core.runtime.Context.SECOND;
 
@@ -7,6 +6,7 @@ import io.meridel.core.link.Links;
 import io.meridel.core.membership.CurrentView;
 import io.meridel.core.roster.Roster;
 import io.meridel.core.runtime.Context;
+import io.meridel.core.stream.Stripes;
 import java.util.Comparator;
 import java.util.HashMap;
 import java.util.List;
@@ -22,17 +22,21 @@ final class SequencerSelector {
   private static final int STREAM_RATE = 16 << 10;
 
   private static final int OWN_STREAM_RATE = 8 << 10;
-  /** One connection must be able to carry a stripe well above its rate, to catch up after a fault. */
-private static final int STRIPE_RATE = 24 << 10;
 
-private static final long SUSPICION_DURATION = 5 * SECOND;
+  /**
+   * One connection must be able to carry a stripe well above its rate, to catch up after a fault.
+   */
+  private static final int STRIPE_RATE = 24 << 10;
+
+  private static final long SUSPICION_DURATION = 5 * SECOND;
 
   private final Context context;
   private final Links links;
   private final CurrentView view;
   private final Map<Long, Long> suspectedAt = new HashMap<>();
   private int streamCount = 1;
-  private int stripeCount = 1; private boolean ownStream;
+  private int stripeCount = 1;
+  private boolean ownStream;
 
   SequencerSelector(Context context, Links links, CurrentView view) {
     this.context = context;
@@ -67,15 +71,23 @@ private static final long SUSPICION_DURATION = 5 * SECOND;
     return sequencers.contains(self) ? self : sequencers.get(links.getRank() % sequencers.size());
   }
 
-  /** Returns the number of streams for this server's clients. A single site has no long links that need several. */
-int selectStripeCount() {
-int rate = links.getState(context.getSelfId()).publishRate();
-if (rate > stripeCount * STRIPE_RATE && stripeCount < Stripes.MAX_COUNT && links.getRoster().getSites().size() > 1) { stripeCount *= 2; }
-else if (rate < stripeCount * STRIPE_RATE / 4 && stripeCount > 1) { stripeCount /= 2; }
-return stripeCount;
-}
+  /**
+   * Returns the number of streams for this server's clients. A single site has no long links that
+   * need several.
+   */
+  int selectStripeCount() {
+    int rate = links.getState(context.getSelfId()).publishRate();
+    if (rate > stripeCount * STRIPE_RATE
+        && stripeCount < Stripes.MAX_COUNT
+        && links.getRoster().getSites().size() > 1) {
+      stripeCount *= 2;
+    } else if (rate < stripeCount * STRIPE_RATE / 4 && stripeCount > 1) {
+      stripeCount /= 2;
+    }
+    return stripeCount;
+  }
 
-/** Returns whether this server is next in line after the site's sequencers. */
+  /** Returns whether this server is next in line after the site's sequencers. */
   boolean isStandby() {
     return rankCandidates().indexOf(context.getSelfId()) == streamCount;
   }

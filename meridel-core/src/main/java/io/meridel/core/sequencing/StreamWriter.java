@@ -1,5 +1,4 @@
 package io.meridel.core.sequencing;
-import io.meridel.core.stream.Stripes;
 
 import static io.meridel.core.runtime.Context.MILLISECOND;
 import static io.meridel.core.runtime.Context.SECOND;
@@ -8,6 +7,7 @@ import io.meridel.core.log.Log;
 import io.meridel.core.membership.CurrentView;
 import io.meridel.core.runtime.Context;
 import io.meridel.core.stream.StreamState;
+import io.meridel.core.stream.Stripes;
 import io.meridel.wire.Batch;
 import io.meridel.wire.BatchHeader;
 import io.meridel.wire.Frontier;
@@ -42,7 +42,8 @@ final class StreamWriter {
 
   private final Sequencer.Services services;
   private final Context context;
-  private final boolean sideStream; private final int stripeIndex;
+  private final boolean sideStream;
+  private final int stripeIndex;
   private final CustodianSelector selector;
   private final ArrayDeque<Pending> pending = new ArrayDeque<>();
 
@@ -66,7 +67,8 @@ final class StreamWriter {
   private long reachableSince;
   private boolean closed;
 
-  StreamWriter(Sequencer.Services services, boolean sideStream, int stripeIndex) { this.stripeIndex = stripeIndex;
+  StreamWriter(Sequencer.Services services, boolean sideStream, int stripeIndex) {
+    this.stripeIndex = stripeIndex;
     this.services = services;
     this.context = services.context();
     this.sideStream = sideStream;
@@ -235,7 +237,11 @@ final class StreamWriter {
 
   private AcknowledgementTracker createTracker() {
     return new AcknowledgementTracker(
-        context, services.links(), services.custody(), selector, Stripes.encodeIndex(context.generateId(), stripeIndex));
+        context,
+        services.links(),
+        services.custody(),
+        selector,
+        Stripes.encodeIndex(context.generateId(), stripeIndex));
   }
 
   private boolean trySeal() {

@@ -129,7 +129,8 @@ public final class Stability implements Backbone.Listener {
 
   public void onStable(Peer sender, PeerFrame.Stable frame) {
     advance(frame.stable());
-    if (election.isLedBy(sender) && frame.rosterDigest() == roster.getDigest()) { blockers = roster.decodeBitmap(frame.blockerBitmap());
+    if (election.isLedBy(sender) && frame.rosterDigest() == roster.getDigest()) {
+      blockers = roster.decodeBitmap(frame.blockerBitmap());
     }
   }
 
@@ -151,7 +152,8 @@ public final class Stability implements Backbone.Listener {
     // In a large site this is the larger part of a leader's traffic, so it skips rounds.
     if (++roundCount % (1 + links.getLiveSitePeers().size() / SERVERS_PER_ROUND) == 0
         || budget.isTurningOverFast()) {
-      PeerFrame frame = new PeerFrame.Stable(stable, roster.getDigest(), roster.encodeBitmap(blockers));
+      PeerFrame frame =
+          new PeerFrame.Stable(stable, roster.getDigest(), roster.encodeBitmap(blockers));
       // A full leader may lack the opening frontiers that it needs to compare this cell's report.
       links.getLivePeers().stream()
           .filter(peer -> peer.isLocal() || peer.getState().freePermille() == 0)

@@ -1,11 +1,11 @@
 package io.meridel.testing.simulation;
-import io.meridel.wire.Frontier;
-import java.util.stream.Stream;
 
 import static io.meridel.testing.simulation.EventQueue.SECOND;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.meridel.wire.Frontier;
 import java.util.List;
+import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 
 /** The traffic of a hot site must not pass through one server. */
@@ -29,30 +29,31 @@ class StripingScenarioTest {
   }
 
   @Test
-void hotServerSpreadsItsProducersOverStreamsAndKeepsTheirOrder() {
-Settings settings = Settings.createUniform(2, 2);
-settings.maxSegmentBytes = 4 << 20;
-Scenario scenario = new Scenario(settings);
-SimulatedServer server = scenario.getServer("site1-1");
-List<SimulatedClient> clients = Stream.generate(() -> scenario.startTraffic(server, 100, 1, 200_000)).limit(2).toList();
+  void hotServerSpreadsItsProducersOverStreamsAndKeepsTheirOrder() {
+    Settings settings = Settings.createUniform(2, 2);
+    settings.maxSegmentBytes = 4 << 20;
+    Scenario scenario = new Scenario(settings);
+    SimulatedServer server = scenario.getServer("site1-1");
+    List<SimulatedClient> clients =
+        Stream.generate(() -> scenario.startTraffic(server, 100, 1, 200_000)).limit(2).toList();
 
-scenario.runFor(3 * SECOND / 2);
-assertThat(countStreams(scenario, clients)).isEqualTo(2);
-scenario.stopTraffic();
-scenario.runFor(3 * SECOND);
-assertThat(countStreams(scenario, clients)).isEqualTo(1);
-scenario.finish();
-}
+    scenario.runFor(3 * SECOND / 2);
+    assertThat(countStreams(scenario, clients)).isEqualTo(2);
+    scenario.stopTraffic();
+    scenario.runFor(3 * SECOND);
+    assertThat(countStreams(scenario, clients)).isEqualTo(1);
+    scenario.finish();
+  }
 
-/** Counts the streams that grow when each of {@code clients} publishes a message. */
-private static int countStreams(Scenario scenario, List<SimulatedClient> clients) {
-clients.forEach(scenario::publishAndWait);
-Frontier before = scenario.publishAndWait(clients.getFirst()).getToken();
-clients.forEach(scenario::publishAndWait);
-return scenario.publishAndWait(clients.getFirst()).getToken().subtract(before).size();
-}
+  /** Counts the streams that grow when each of {@code clients} publishes a message. */
+  private static int countStreams(Scenario scenario, List<SimulatedClient> clients) {
+    clients.forEach(scenario::publishAndWait);
+    Frontier before = scenario.publishAndWait(clients.getFirst()).getToken();
+    clients.forEach(scenario::publishAndWait);
+    return scenario.publishAndWait(clients.getFirst()).getToken().subtract(before).size();
+  }
 
-private static long countRole(List<SimulatedServer> servers, String role) {
+  private static long countRole(List<SimulatedServer> servers, String role) {
     return servers.stream().filter(server -> server.getStatus().roles().contains(role)).count();
   }
 }

@@ -139,7 +139,8 @@ public sealed interface PeerFrame {
    * @param dependencies those of this run and the epoch's later runs; empty if unchanged
    */
   @Tag(13)
-  record Forward(int routerIndex,
+  record Forward(
+      int routerIndex,
       long epoch,
       long index,
       Frontier dependencies,
@@ -199,8 +200,13 @@ public sealed interface PeerFrame {
   @Tag(18)
   record Reachability(List<Long> cells, List<String> sites) implements PeerFrame {}
 
-  /** A leader tells its site the stable frontier, and the servers that hold it back, as a bitmap over the members of the roster {@code rosterDigest}. */
-@Tag(19) record Stable(Frontier stable, long rosterDigest, List<Long> blockerBitmap) implements PeerFrame {}
+  /**
+   * A leader tells its site the stable frontier, and the servers that hold it back, as a bitmap
+   * over the members of the roster {@code rosterDigest}.
+   */
+  @Tag(19)
+  record Stable(Frontier stable, long rosterDigest, List<Long> blockerBitmap)
+      implements PeerFrame {}
 
   /** An announcement. A higher {@code version} of the same cell and kind supersedes it. */
   @Tag(20)
