@@ -1,6 +1,6 @@
-# Review of two changes to the fault tests
+# Reviews of changes to the fault tests
 
-Two changes were made after tests had failed. They were then reviewed independently, with one question: is each test
+These changes were made after tests had failed. They were then reviewed independently, with one question: is each test
 still as strict as its promise?
 
 ## Draining a latency window before the next fault
@@ -36,3 +36,52 @@ On an overloaded machine a server resends after 300 ms, and one message leaves s
 `RosterChangeTest` expected one lost range `1..1`, and timed out in 2 of 3 runs: the token named a second stream, or
 `1..2`. The servers were right to hold the release. The test now declares each range that the status names, as the
 runbook says, and expects exactly those notices before the release.
+
+## Flapping: only pairs whose paths overlap
+
+`FlappingRun` asserts p99 under 250 ms for all pairs that some path joins at every moment. `ReroutingScenarioTest` began
+with the same assertion. It was then narrowed to pairs whose next path was up before the last one broke, because
+[250 ms seemed out of reach](rerouting.md) for the others.
+
+**Verdict: the original assertion is not wrong, and the narrowing was less strict.**
+
+- The five round trips are this transport's cost, not the network's. Data needs 40 ms to cross the new link. The time
+  goes into noticing the heal, the handshake, the greeting, the ping and the fetch. The last three could share one
+  flight. It is plausible that no timeout setting reaches 250 ms, but that makes a missed target, not a wrong test.
+- The design calls two sites connected whenever a path joins them. An overlap of 1 ms would be just as slow, while
+  `hasOverlappingPaths` in effect demands 1 s, the schedule's shortest interval.
+- The excluded pairs had no limit left, not even the 1 s of P6.
+
+Simulated, 20 s for each seed, with a 16 MiB cache. Each p99 is that of the worst server and 10 s interval.
+
+| Seed | Deliveries without overlap | p99, overlapping paths | p99, all connected pairs | Maximum |
+|---|---|---|---|---|
+| 1, 2, 4, 5, 7, 8 | 0 | 137 to 205 ms | the same | 293 ms |
+| 3 | 200 of 36,078 | 203 ms | 344 ms | 1,044 ms |
+| 6 | 204 of 30,785 | 189 ms | 411 ms | 811 ms |
+
+So P6 holds in all eight seeds, and the 250 ms target is missed in two.
+
+## Flapping: a cache of 16 MiB
+
+**Verdict: realistic in bytes, but less strict.**
+
+A server has 32 to 128 MiB, and 16 and 32 MiB gave identical figures in three seeds. But what matters is whether a cut's
+backlog fits. 16 MiB hold nearly all of this scenario's traffic, whereas 128 MiB hold 0.4 s of the railway's peak, if it
+does not compress. So in production a subscriber can have to read from disk after a heal, and the larger cache removed
+that path from the test.
+
+With 1 MiB, p99 for overlapping paths is 173, 387 and 205 ms in seeds 1 to 3. Seed 2 has 137 ms with the larger cache.
+
+The original scenario passed with seed 1, and failed after later commits: 2 of 114 were late on overlapping paths. It is
+back as `sitesThatKeepSomePathKeepTheirLatency`, and runs with `-Dmeridel.scale=true` until the target is met. The narrower
+scenario stays as a regression test, and now also checks P6 for all connected pairs. `FlappingRun` is unchanged.
+
+## Assertions that were missing
+
+| Gap | Now |
+|---|---|
+| No scripted test separated stability of delivered data from that of synced data. | `messageThatOneSiteCannotDeliverIsNotStable` |
+| `PERSIST_PRODUCER_MARKS` covers only the journal's replay, not marks whose records are trimmed. | `resendOfTrimmedMessageStaysDuplicateThroughRestarts` |
+| For a degraded server, the test checked only that some other server was a sequencer. | The others hold all six roles, and the degraded server at most leads its own cell. |
+| The retries after a lost acknowledgement ran without load. | Each server has a publishing client. |

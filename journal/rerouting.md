@@ -39,6 +39,8 @@ joins them now was cut until this instant. A message that was in flight then nee
 and a fetch: five round trips, or 400 ms. No tuning reaches 250 ms for these pairs. Keeping connections through a cut
 would leave them to TCP's backoff, which is slower.
 
+A [review](fault-test-review.md) counts these pairs as a missed target, and the larger cache as a weaker test.
+
 ## Balanced relay trees
 
 A hash ordered each stream's tree. With 23 streams, a server's sent bytes then have a standard deviation of 0.21 times

@@ -4,6 +4,7 @@ import static io.meridel.testing.simulation.EventQueue.MILLISECOND;
 import static io.meridel.testing.simulation.EventQueue.SECOND;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.meridel.wire.peer.PeerFrame;
 import java.util.List;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
@@ -80,6 +81,7 @@ class DurabilityScenarioTest {
   @EnumSource
   void retryAfterLostAcknowledgementIsDeliveredOnce(Retry retry) {
     SimulatedServer first = scenario.getServer("site1-1");
+    scenario.startTraffic(servers, 20);
     SimulatedClient client = simulation.addClient(first);
     Runnable heal =
         retry == Retry.ACROSS_SPLIT ? scenario.isolate(simulation.getSite(1)) : () -> {};
@@ -102,11 +104,16 @@ class DurabilityScenarioTest {
               });
           return false;
         });
-    scenario.waitForDelivery(scenario.publishAndWait(client), servers, 2 * SECOND);
+    SentMessage message = scenario.publishAndWait(client);
+    scenario.waitForDelivery(message, servers, 2 * SECOND);
     heal.run();
     scenario.finish();
     assertThat(simulation.getCounters().get("acknowledgements lost")).isOne();
-    assertThat(servers).allMatch(server -> server.getStatus().deliveredCount() == 1);
+    for (SimulatedSubscriber subscriber : scenario.getSubscribers(servers)) {
+      assertThat(subscriber.getDeliveries())
+          .map(SimulatedSubscriber.Delivery::message)
+          .containsOnlyOnce(message);
+    }
   }
 
   /** Its peers must stop sending to it, and must not wait for it or count it as having anything. */
@@ -129,6 +136,28 @@ class DurabilityScenarioTest {
     }
     resume.run();
     scenario.finish();
+  }
+
+  /** Every server has synced the release, but site 3 lacks the hold that precedes it. */
+  @Test
+  void messageThatOneSiteCannotDeliverIsNotStable() {
+    Scenario threeSites = new Scenario(3, 2);
+    Simulation cluster = threeSites.simulation;
+    Runnable stopDropping =
+        threeSites.network.dropFrames(
+            (receiver, frame) ->
+                cluster.getSite(3).contains(receiver)
+                    && frame instanceof PeerFrame.Transfer transfer
+                    && transfer.batch().header().site().equals("site1"));
+    SentMessage hold = threeSites.publishAndWait(cluster.addClient(cluster.getSite(1)));
+    threeSites.waitForDelivery(hold, cluster.getSite(2), SECOND);
+    threeSites.publishAndWait(cluster.addClient(cluster.getSite(2)));
+    threeSites.runFor(3 * SECOND);
+
+    assertThat(cluster.getSite(3)).allMatch(server -> server.getStatus().heldCount() == 1);
+    assertThat(cluster.getServers()).allMatch(server -> server.getStatus().stableCount() == 0);
+    stopDropping.run();
+    threeSites.finish();
   }
 
   /** Nothing can be acknowledged, and each reconnection leaves a window of runs at the server. */

@@ -103,11 +103,14 @@ class FailoverScenarioTest {
             .filter(server -> server.getSiteIndex() == 0)
             .flatMap(server -> server.getStatus().roles().stream())
             .toList();
+    List<String> victimRoles = victim.getStatus().roles();
     end.run();
     scenario.finish();
 
     scenario.checkLatency(clients, scenario.getSubscribers(healthy), interval, 1000);
-    assertThat(healthyRoles).contains("sequencer");
+    assertThat(healthyRoles)
+        .contains("leader", "sequencer", "standby", "gateway", "relay", "custodian");
+    assertThat(victimRoles).as("roles of a server that is alone in its cell").isSubsetOf("leader");
     assertThat(viewCount).as("view changes in 20 s").isLessThanOrEqualTo(6);
   }
 

@@ -9,17 +9,30 @@ import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.condition.EnabledIfSystemProperty;
 
 /** Fourteen sites at an 80 ms round trip, with the changing cuts of {@link FlappingSchedule}. */
 class ReroutingScenarioTest {
   private static final int SITE_COUNT = 14;
+  private static final Duration TARGET_LIMIT = Duration.ofMillis(250);
 
   @Test
+  void sitesWithOverlappingPathsKeepTheirLatencyWithLargeCache() {
+    runFlapping(16 << 20, LatencyHistory.PROMISED_LIMIT);
+  }
+
+  /** The full target, which is not met yet; see journal/fault-test-review.md. */
+  @Test
+  @EnabledIfSystemProperty(named = "meridel.scale", matches = "true")
   void sitesThatKeepSomePathKeepTheirLatency() {
+    runFlapping(1 << 20, TARGET_LIMIT);
+  }
+
+  private static void runFlapping(long cacheBytes, Duration connectedLimit) {
     Settings settings = Settings.createUniform(SITE_COUNT, 2);
     settings.minRoundTripMicros = 80 * MILLISECOND;
     settings.maxRoundTripMicros = 80 * MILLISECOND;
-    settings.cacheBytes = 16 << 20;
+    settings.cacheBytes = cacheBytes;
     Scenario scenario = new Scenario(settings);
     Simulation simulation = scenario.simulation;
     List<String> sites = new ArrayList<>();
@@ -47,21 +60,26 @@ class ReroutingScenarioTest {
     scenario.finish();
 
     for (SimulatedServer server : simulation.getServers()) {
-      LatencyHistory history = new LatencyHistory(server.getName(), Duration.ofMillis(250));
+      LatencyHistory connected = new LatencyHistory(server + ", any path", connectedLimit);
+      LatencyHistory overlapping = new LatencyHistory(server + ", overlapping paths", TARGET_LIMIT);
+      String receiver = server.getInfo().site();
       for (SimulatedSubscriber.Delivery delivery : scenario.getSubscriber(server).getDeliveries()) {
-        SentMessage message = delivery.message();
-        long offsetMicros = message.sendMicros - startMicros;
-        if (offsetMicros >= 0
-            && offsetMicros < 20 * SECOND
-            && schedule.hasOverlappingPaths(
-                sites.get(message.client),
-                server.getInfo().site(),
-                message.sendMicros,
-                delivery.arrivalMicros())) {
-          history.recordLatency(offsetMicros, delivery.arrivalMicros() - message.sendMicros);
+        String sender = sites.get(delivery.message().client);
+        long sendMicros = delivery.message().sendMicros;
+        long arrivalMicros = delivery.arrivalMicros();
+        long offsetMicros = sendMicros - startMicros;
+        if (offsetMicros < 0 || offsetMicros >= 20 * SECOND) {
+          continue;
+        }
+        if (schedule.hasStayedConnected(sender, receiver, sendMicros, arrivalMicros)) {
+          connected.recordLatency(offsetMicros, arrivalMicros - sendMicros);
+        }
+        if (schedule.hasOverlappingPaths(sender, receiver, sendMicros, arrivalMicros)) {
+          overlapping.recordLatency(offsetMicros, arrivalMicros - sendMicros);
         }
       }
-      history.checkLatency(Environment.FAIL);
+      overlapping.checkLatency(Environment.FAIL);
+      connected.checkLatency(Environment.FAIL);
     }
   }
 }

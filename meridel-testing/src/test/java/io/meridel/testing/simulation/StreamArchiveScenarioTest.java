@@ -75,6 +75,26 @@ class StreamArchiveScenarioTest {
     scenario.finish();
   }
 
+  @Test
+  void resendOfTrimmedMessageStaysDuplicateThroughRestarts() {
+    SimulatedClient client = scenario.simulation.addClient(first);
+    SentMessage original = scenario.publishAndWait(client);
+
+    // This duplicate is trimmed too, and the final counts must still exclude it.
+    client.restartWithoutToken(1);
+    scenario.runFor(SECOND);
+    trimHistory();
+    for (SimulatedServer server : scenario.simulation.getServers()) {
+      server.losePower();
+      server.start();
+      Log log = Objects.requireNonNull(server.getProcess()).getLog();
+      assertThat(log.findBatch(original.stream, original.streamSequence)).isNull();
+    }
+
+    client.restartWithoutToken(1);
+    scenario.finish();
+  }
+
   /** Publishes three budgets, and returns the last token. */
   private Frontier trimHistory() {
     SimulatedClient client = publishBudgets(scenario, List.of(second), 3, 12 * SECOND).getFirst();
