@@ -48,6 +48,7 @@ public final class DeliveryRule {
   private final CurrentView view;
   private final Budget budget;
   private final DeclaredLosses losses;
+  private final GrantPolicy grantPolicy;
   private Frontier viewGrant = Frontier.EMPTY;
   private long grantDelay = Long.MAX_VALUE;
 
@@ -57,7 +58,9 @@ public final class DeliveryRule {
       Links links,
       CurrentView view,
       Budget budget,
-      DeclaredLosses losses) {
+      DeclaredLosses losses,
+      GrantPolicy grantPolicy) {
+    this.grantPolicy = grantPolicy;
     this.losses = losses;
     this.context = context;
     this.streams = streams;
@@ -105,11 +108,8 @@ public final class DeliveryRule {
         (entry.backlog() || context.getAge(entry.receivedAt()) > grantDelay)
             && links.getState(context.getSelfId()).ready()
             && context.getConfig().pacedMerges()
-            && !isUrgent(queue, entry)
-            && budget.canHoldBatch();
-    // A stable batch is at every member already, and grants do not list stable streams.
-    long granted = Math.max(viewGrant.get(header.stream()), queue.getStream().getStable());
-    if (!paced || header.firstSequence() <= granted) {
+            && !isUrgent(queue, entry);
+    if (!paced || header.firstSequence() <= computeGrantedSequence(queue.getStream())) {
       return null;
     }
     // A member that grants nothing would stay level for as long as nobody delivers, and so would
@@ -130,6 +130,15 @@ public final class DeliveryRule {
     BatchHeader header = entry.header();
     return header.firstSequence() <= queue.getUrgentSequence()
         || (!header.sideStream() && view.contains(header.sequencer()));
+  }
+
+  /** A log without room cannot wait for other members, but still protects its own subscribers. */
+  private long computeGrantedSequence(StreamState stream) {
+    // A stable batch is at every member already, and grants do not list stable streams.
+    long granted = Math.max(viewGrant.get(stream.getId()), stream.getStable());
+    return budget.canHoldBatch()
+        ? granted
+        : Math.max(granted, grantPolicy.getGrant().get(stream.getId()));
   }
 
   /** Prefers a copy in this site, so that a client that saw the batch can fail over locally. */

@@ -83,8 +83,10 @@ public final class NodeParts {
     groups = new Groups(context, roster, view);
     subscriptions = new Subscriptions(context, journal, streams, roster, view);
     deliveryState = new DeliveryState(context, streams, counts, this::deliverControlRecord);
-    DeliveryRule deliveryRule = new DeliveryRule(context, streams, links, view, budget, losses);
     grantPolicy = new GrantPolicy(context, streams, subscriptions, view);
+    DeliveryRule deliveryRule =
+        new DeliveryRule(context, streams, links, view, budget, losses, grantPolicy);
+
     deliverer =
         new Deliverer(context, streams, journal, deliveryRule, deliveryState, counts, grantPolicy);
     replicator = new Replicator(context, streams, links, syncQueue, deliverer, budget, view);

@@ -161,9 +161,9 @@ final class Feed {
 
   /**
    * Sends what the credit allows. Batches up to {@code backlogSequence} are backlog. Returns
-   * whether the feed must be pumped again without a new batch or credit.
+   * whether the call must be repeated without a new batch or credit.
    */
-  boolean pump(long backlogSequence) {
+  boolean sendBatches(long backlogSequence) {
     while (mode != Mode.CLOSED
         && nextSequence <= stream.getReceived()
         && inFlightBytes < Math.min(windowBytes, INITIAL_WINDOW_BYTES + 3 * creditedBytes)) {

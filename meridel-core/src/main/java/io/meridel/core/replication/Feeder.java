@@ -76,7 +76,7 @@ final class Feeder {
       previous.close();
     }
     feed.sendOffer(fetcher.isRooted(stream));
-    pump(entry, feed);
+    scheduleFeed(entry, feed);
   }
 
   void onAppended(StreamState stream, boolean backlog) {
@@ -93,7 +93,7 @@ final class Feeder {
       if (!backlog) {
         feed.onLiveAppend();
       }
-      pump(entry, feed);
+      scheduleFeed(entry, feed);
     }
   }
 
@@ -105,7 +105,7 @@ final class Feeder {
       return;
     }
     feed.onCredit(credit);
-    pump(entry, feed);
+    scheduleFeed(entry, feed);
   }
 
   void onCancel(Peer child, PeerFrame.Cancel cancel) {
@@ -168,7 +168,7 @@ final class Feeder {
     }
   }
 
-  private void pump(StreamFeeds entry, Feed feed) {
+  private void scheduleFeed(StreamFeeds entry, Feed feed) {
     if (!pacedFeeds.contains(feed)) {
       if (feed.isPaced()) {
         pacedFeeds.add(feed);
@@ -181,7 +181,7 @@ final class Feeder {
   /** A feed that got a turn goes to the back, so that the streams of one link share its window. */
   private void advance(StreamFeeds entry, Feed feed) {
     long before = feed.getNextSequence();
-    boolean waitsForLink = feed.pump(entry.backlogSequence);
+    boolean waitsForLink = feed.sendBatches(entry.backlogSequence);
     if (!waitsForLink || feed.getNextSequence() > before) {
       pacedFeeds.remove(feed);
     }

@@ -201,9 +201,8 @@ final class Fetcher {
   private long computeBacklogWindow(StreamFetch fetch) {
     int fetchCount = Math.max(1, backlogFetchCount);
     long diskBytes = diskWindow.computeBytes(fetch.getParentRoundTrip()) / fetchCount;
-    long heldLimit =
-        Math.max(
-            MIN_HELD_BYTES, (budget.getLimitBytes() - budget.getPinnedBytes()) / 4 / fetchCount);
+    long roomBytes = budget.hasRoom() ? budget.getLimitBytes() - budget.getPinnedBytes() : 0;
+    long heldLimit = Math.max(MIN_HELD_BYTES, roomBytes / 4 / fetchCount);
     StreamState stream = fetch.getStream();
     return stream.isSideStream()
         ? diskBytes

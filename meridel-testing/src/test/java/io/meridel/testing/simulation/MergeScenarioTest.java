@@ -58,7 +58,7 @@ class MergeScenarioTest {
     scenario.finish();
   }
 
-  enum Handicap {
+  enum Impairment {
     NONE,
     SLOW_MEMBER,
     SLOW_SUBSCRIBER
@@ -66,7 +66,7 @@ class MergeScenarioTest {
 
   @ParameterizedTest
   @EnumSource
-  void mergeFillsTheLinkAndSparesLiveTraffic(Handicap handicap) {
+  void mergeFillsTheLinkAndSparesLiveTraffic(Impairment impairment) {
     Runnable heal = scenario.isolate(left);
     SimulatedClient leftBacklog = scenario.startTraffic(left.getFirst(), 100, 10, PAYLOAD_BYTES);
     SimulatedClient rightBacklog = scenario.startTraffic(right.getFirst(), 100, 10, PAYLOAD_BYTES);
@@ -82,8 +82,8 @@ class MergeScenarioTest {
             .map(server -> scenario.startTraffic(server, liveRate, 1, PAYLOAD_BYTES))
             .toList();
     Runnable restoreDisk =
-        handicap == Handicap.SLOW_MEMBER ? left.getLast().slowDisk(30 * MILLISECOND) : () -> {};
-    if (handicap == Handicap.SLOW_SUBSCRIBER) {
+        impairment == Impairment.SLOW_MEMBER ? left.getLast().slowDisk(30 * MILLISECOND) : () -> {};
+    if (impairment == Impairment.SLOW_SUBSCRIBER) {
       simulation
           .addSubscriber(left.getLast(), new Subscription.Start.Latest(), false)
           .setMessagesPerSecond(500);
@@ -106,14 +106,14 @@ class MergeScenarioTest {
             / (CAPACITY - (long) left.size() * liveRate * PAYLOAD_BYTES);
     System.out.printf(
         Locale.ROOT,
-        "merge with handicap %s: %.1f s against an ideal of %.1f s, live p99 %d ms%n",
-        handicap,
+        "merge with impairment %s: %.1f s against an ideal of %.1f s, live p99 %d ms%n",
+        impairment,
         mergeSeconds,
         idealSeconds,
         scenario.computeLatencyMillis(leftLive, scenario.getSubscribers(left), interval, 0.99));
     scenario.checkLatency(leftLive, scenario.getSubscribers(left), interval, 250);
     scenario.checkLatency(rightLive, scenario.getSubscribers(right), interval, 250);
-    if (handicap != Handicap.SLOW_SUBSCRIBER) {
+    if (impairment != Impairment.SLOW_SUBSCRIBER) {
       // Finding the healed link and opening connections takes up to 2 s, whatever the backlog.
       assertThat(mergeSeconds).isLessThan(1.1 * idealSeconds + 2);
     }
