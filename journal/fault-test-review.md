@@ -1,5 +1,7 @@
 # Reviews of changes to the fault tests
 
+# Review of changes to the fault tests
+
 These changes were made after tests had failed. They were then reviewed independently, with one question: is each test
 still as strict as its promise?
 
@@ -85,3 +87,25 @@ scenario stays as a regression test, and now also checks P6 for all connected pa
 | `PERSIST_PRODUCER_MARKS` covers only the journal's replay, not marks whose records are trimmed. | `resendOfTrimmedMessageStaysDuplicateThroughRestarts` |
 | For a degraded server, the test checked only that some other server was a sequencer. | The others hold all six roles, and the degraded server at most leads its own cell. |
 | The retries after a lost acknowledgement ran without load. | Each server has a publishing client. |
+
+## A stalled receiver
+
+`PeerTransportTest` stalls a receiver, sends until the connection closes, and asserts that under 8 MiB were read. Epoll
+reads to the end of a closed socket despite a pause, so the test was changed to use a sample from before the close.
+
+**Verdict: the diagnosis was right, but the test became less strict, and it was weak before.** The sender can queue
+its 32 MiB before any receiver has read 8. With the receiver's pause removed from the code, the original failed 14 runs
+of 20 and the changed test 9. Once the node's thread read the control lane itself, it failed 0 of 10.
+
+The test now sends 24 MiB on the backlog lane, which leaves the connection open, and asserts the same limit once reading
+has stopped. Without the pause it reads all 24 MiB and fails. The control lane's close is checked as before.
+
+## The operator's tests
+
+| Change | Verdict |
+|---|---|
+| `RosterChangeTest` declares each awaited range | As strict. It needs at least one notice, each range from 1, all before the release, the same after a restart, and a delivered count of 1. |
+| `RosterChangeTest` expects "must remain" for "would remain" | As strict: the message was reworded. |
+| `MaintenanceTest` takes the number of copies from `log dump`, where it expected 1 | Less strict: the three commands only had to agree with each other, and the copies could be listed under any view. It now also asserts one delivered message, and no copy in a view before that of the send. |
+| `OperationsScenarioTest` declares what the status names, for 300 s in place of 200 | The first part is stricter, since it tests the status, and the final count still exposes a declaration that is too wide. The longer limit was not needed, and is 200 s again. |
+| `OperationsScenarioTest` drops only transfers with control records | As strict: the same test still requires a violation of P8 with the rule disabled. |

@@ -21,11 +21,11 @@ import java.net.Socket;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
-import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.Random;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.atomic.LongAdder;
 import java.util.function.Consumer;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
@@ -132,25 +132,32 @@ class PeerTransportTest {
         var receiver = new TransportFixture("b")) {
       sender.send(receiver.info, 0);
       assertThat(receiver.takeEvent()).isEqualTo("a:0");
-      receiver.loop.execute(resumed::join);
       Batch batch = TransportFixture.createBatch(1, 1 << 20);
+      // An I/O thread reads this lane, so only the pause limits what a stalled node receives.
+      sender.send(receiver.info, Lane.BACKLOG, 0, TransportFixture.createBatch(1, 10));
+      assertThat(receiver.takeEvent()).isEqualTo("a:0");
+      receiver.loop.execute(resumed::join);
       try {
-        List<Long> readBytes = new ArrayList<>();
-        for (int index = 1; sender.events.isEmpty(); index++) {
-          readBytes.add(
-              receiver
-                  .transport
-                  .getTraffic()
-                  .getCounters("site", Lane.CONTROL)
-                  .receivedBytes()
-                  .sum());
+        // These fit in the sender's queue. After a close, epoll would read despite the pause.
+        int index = 1;
+        for (; index <= 24; index++) {
+          sender.send(receiver.info, Lane.BACKLOG, index, batch);
+        }
+        LongAdder readBytes =
+            receiver.transport.getTraffic().getCounters("site", Lane.BACKLOG).receivedBytes();
+        long previousBytes;
+        do {
+          previousBytes = readBytes.sum();
+          Thread.sleep(200);
+        } while (previousBytes < 4 << 20 || readBytes.sum() > previousBytes);
+        assertThat(sender.events).isEmpty();
+        assertThat(readBytes.sum()).isLessThan(8 << 20);
+
+        for (; sender.events.isEmpty(); index++) {
           sender.send(receiver.info, Lane.CONTROL, index, batch);
           sender.loop.call(Node::getIncarnation).join();
         }
         assertThat(sender.takeEvent()).isEqualTo("lost b");
-        // Once the peer has closed, epoll drains the socket's buffer even though reads are paused.
-        // The report of the loss follows the close by at most two sends.
-        assertThat(readBytes.get(readBytes.size() - 4)).isLessThan(8 << 20);
       } finally {
         resumed.complete(null);
       }

@@ -110,6 +110,8 @@ class MaintenanceTest {
     operator.waitForStatus(
         leader, "it accepts sends", status -> status.path("acceptingSends").asBoolean());
 
+    operator.waitForStatus(
+        leader, "it has one message", status -> status.path("deliveredCount").asLong() == 1);
     cluster.killServers(leader);
     Path directory = Path.of(cluster.describeServer(leader).dataDir());
     List<JsonNode> records = Operator.parseLines(Operator.execute(0, "log dump " + directory));
@@ -128,6 +130,9 @@ class MaintenanceTest {
                 "log views " + directory + " --config " + cluster.getDirectory().getConfigFile()));
     assertThat(views.stream().mapToLong(view -> view.path("messageCount").asLong()).sum())
         .isEqualTo(copyCount);
+    // The view can change just before the send, and a resend can fall into a later one.
+    assertThat(views.stream().takeWhile(view -> !view.path("id").asText().equals(sentViewId)))
+        .allMatch(view -> view.path("messageCount").asLong() == 0);
     assertThat(views)
         .filteredOn(view -> view.path("id").asText().equals(sentViewId))
         .singleElement()

@@ -131,7 +131,7 @@ class OperationsScenarioTest {
 
     List<String> results = new ArrayList<>();
     for (int second = 0;
-        second < 300 && !absent.getNode().hasDelivered(survivor.getNode().getDelivered());
+        second < 200 && !absent.getNode().hasDelivered(survivor.getNode().getDelivered());
         second++) {
       scenario.runFor(SECOND);
       for (NodeStatus.HeldStatus held : absent.getStatus().held()) {
