@@ -34,3 +34,24 @@ Three hazards came from reading the specification against the promises, and each
 - `test_unsubscribe` (3.1.1) failed once in three runs, with its acknowledgements missing after 2 s.
   The machine was overloaded by other work, and the server's log shows that the two servers had lost
   each other for 2.5 s at that moment.
+
+## Which of the suite's exclusions the promises force
+
+| Cases | Forced? |
+|---|---|
+| Retained messages (3) | Yes. Besides having no agreed last message, they would repeat a message at each SUBSCRIBE, and show a release without its hold. |
+| Shared subscriptions, expiry, the silent drop (3) | Yes: each lets a client see a release without its hold. |
+| Extra user properties (2) | By the interface. Sending them on request would pass both, but a plain `mosquitto_sub` could then never learn a cursor. |
+| `$` topics (2) | No, but the specification tells servers to keep clients from using them. |
+| Server aliases, Server Keep Alive, a small Receive Maximum, reason code 0x80 (4) | No. They are choices that the specification leaves to a server, and no client depends on them. |
+| `test_will_delay` | No: a defect of the suite's parser. |
+
+Topic aliases from the client conflicted with nothing and save bytes on a radio link, so they were added. The suite had
+hidden their absence: `test_client_topic_alias` returns early, and passes, when the maximum is 0.
+
+In two runs at a load average of 70 to 130, two and five MQTT 5 cases timed out after the suite's 0.3 s for CONNACK.
+They differed between the runs but for one, and each passed in another run. CONNACK waits for a round of progress reports
+by design, which took 244 ms at the median of 100 connections, so the suite leaves little margin.
+
+A client may send CONNECT, PUBLISH and DISCONNECT and close at once. None of 20 such messages arrived, because the end
+of input closed the channel while CONNACK waited for the component. The channel now stays half open until then.

@@ -14,13 +14,29 @@ average was 24 to 230, so they are noisy and probably too high.
 | A class-data archive for the test servers | CPU time of one server until it is ready: 2.1 to 2.3 s without, 1.4 s with. An AOT cache gave 1.2 s, but took 5 s to write in place of 2 s. |
 | Two test JVMs, so that one computes while the other waits | Both cores are busy: 1.9 in one sample. |
 | Polls back off to 250 ms; the proxy uses C1 on small machines | Not measured apart. |
-| The release archive's test runs on request | It needs two builds and a demo. |
+| Without the release archive's test | It needs two builds and a demo. |
 
 With all of these, the suite took 17 min 36 s and 29.5 minutes of CPU time. In a sample of 25 s, the servers' main and
 compiler threads used over half of the CPU time, so starting servers is still the largest cost.
 
+## Compiler options
+
+A profile of the simulations showed half of their CPU time in C2. CPU time of all simulation tests in two JVMs:
+
+| Options | CPU time |
+|---|---|
+| G1, default compilers | 587 s |
+| Serial collector, C1 only | 725 s |
+| Serial collector, C2 with less inlining (chosen) | 398 s |
+
+The servers' profile is flat. A short-lived server uses 3.7 to 4.5 s with the class-data archive, and an idle one about 7%
+of a core. Less C1 inlining, other compile thresholds, native reflection and huge pages gave 3.7 to 4.9 s, which is
+within the noise. An apparent gain of 15% from native reflection did not repeat. Untimed test servers now use only C1.
+
 ## Decision
 
-On fewer than 4 cores, `bin/test` leaves out `RetentionTest` (180 s), `NetworkFaultTest` (161 s) and `SlowServerTest`
-(145 s), and says so. With two test JVMs that gives an estimate of 13.5 minutes, which was not measured. Larger machines
-run them, and so does `bin/test -Dgroups=long`. Clusters that several tests share would cut more, and were not tried.
+On fewer than 4 cores, `bin/test` leaves out `RetentionTest` (180 s), `NetworkFaultTest` (161 s), `SlowServerTest`
+(145 s) and the release archive's test, and says so. Larger machines run them, and so does `bin/test -Dgroups=long`.
+
+On 2 cores of its own on a busy machine, that selection took 16 min 11 s before the compiler options, and 14 min 38 s after them,
+with more tests. Clusters that several tests share would cut more, and were not tried.
