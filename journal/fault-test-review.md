@@ -1,7 +1,5 @@
 # Reviews of changes to the fault tests
 
-# Review of changes to the fault tests
-
 These changes were made after tests had failed. They were then reviewed independently, with one question: is each test
 still as strict as its promise?
 

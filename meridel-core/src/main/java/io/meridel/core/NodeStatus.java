@@ -9,6 +9,7 @@ import org.jspecify.annotations.Nullable;
  * A server's state for operators. The component names are the field names of the JSON status, and
  * counts are of application messages.
  *
+ * @param laggingSubscriptionCount the subscriptions that are too far behind to pace a merge
  * @param ready whether the server has caught up since its start
  * @param refusalReason the code with which sends are refused, or null
  * @param roles the roles of this server, such as {@code leader} and {@code sequencer}
@@ -20,6 +21,7 @@ public record NodeStatus(
     long deliveredCount,
     long heldCount,
     long stableCount,
+    long laggingSubscriptionCount,
     boolean ready,
     boolean acceptingSends,
     @Nullable String refusalReason,

@@ -205,6 +205,7 @@ class SecuredClusterTest {
         .contains(
             "meridel_roster_servers 3.0",
             "process_cpu_seconds_total",
+            "meridel_lagging_subscriptions",
             "meridel_certificate_expiry_timestamp_seconds",
             "meridel_peer_sent_frames_total{lane=\"control\",peer_site=\"north\"}");
   }

@@ -88,6 +88,7 @@ public final class StatusReporter {
         parts.counts.getDeliveredCount(),
         held.stream().mapToLong(NodeStatus.HeldStatus::count).sum(),
         parts.counts.getStableCount(),
+        parts.subscriptions.countLagging(),
         parts.readiness.isReady(),
         refusal == null,
         refusal == null ? null : refusal.getCode(),

@@ -92,6 +92,10 @@ public final class PrometheusMetrics {
         "meridel_held_messages",
         "Messages that are received and not yet deliverable",
         node.heldCount());
+    addGauge(
+        "meridel_lagging_subscriptions",
+        "Subscriptions that are too far behind to pace a merge",
+        node.laggingSubscriptionCount());
     addGauges(
         "meridel_held_by_reason_messages",
         "Held messages by cause",
