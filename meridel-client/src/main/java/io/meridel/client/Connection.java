@@ -44,7 +44,7 @@ final class Connection {
     this.receivedInput = receivedInput;
   }
 
-  /** Connects and exchanges greetings. Throws {@link MeridelException} if the server declines. */
+  /** Connects and runs the handshake. Throws {@link MeridelException} if the server declines. */
   ServerFrame.Welcome open(
       InetSocketAddress address,
       @Nullable SslEngineFactory sslEngineFactory,
@@ -176,7 +176,7 @@ final class Connection {
           transport.write(buffers);
           buffers.clear();
         } else if (transmissions.isEmpty() && !writerSignalled.get()) {
-          LockSupport.parkNanos(this, waitNanos);
+          parkWriter(waitNanos);
         }
       }
     } catch (IOException e) {
@@ -205,7 +205,12 @@ final class Connection {
     BufferPool.recycle(readBuffer);
   }
 
-  private void readSome(ByteBuffer target) throws IOException {
+  /** A timed park costs a virtual thread a timer task, however long the time. */
+private void parkWriter(long nanos) {
+if (nanos == Long.MAX_VALUE) { LockSupport.park(this); } else { LockSupport.parkNanos(this, nanos); }
+}
+
+private void readSome(ByteBuffer target) throws IOException {
     transport.read(target);
     receivedInput.set(true);
   }

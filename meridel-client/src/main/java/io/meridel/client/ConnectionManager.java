@@ -76,7 +76,7 @@ final class ConnectionManager {
                 + (lastErrors.isEmpty() ? "" : ": " + new TreeMap<>(lastErrors)));
   }
 
-  /** Returns the greeting of the present or last server. */
+  /** Returns the handshake reply of the present or last server. */
   ServerFrame.Welcome getWelcome() {
     return Objects.requireNonNull(welcome);
   }
@@ -198,16 +198,16 @@ final class ConnectionManager {
   }
 
   private Thread establish(Connection attempt, InetSocketAddress address) throws IOException {
-    ServerFrame.Welcome greeting = attempt.open(address, options.sslEngineFactory, createHello());
-    welcome = greeting;
+    ServerFrame.Welcome reply = attempt.open(address, options.sslEngineFactory, createHello());
+    welcome = reply;
     setConnection(attempt, true);
     Thread writer =
         options.threadFactory.newThread(
-            () -> attempt.runWriter(pipeline, greeting.publishWindowBytes(), options.compressRuns));
+            () -> attempt.runWriter(pipeline, reply.publishWindowBytes(), options.compressRuns));
     writer.start();
     exchanges.onConnected(attempt);
-    pipeline.onConnected(attempt, greeting.clusterId());
-    firstWelcome.complete(greeting);
+    pipeline.onConnected(attempt, reply.clusterId());
+    firstWelcome.complete(reply);
     return writer;
   }
 

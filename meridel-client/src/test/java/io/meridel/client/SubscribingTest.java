@@ -188,7 +188,18 @@ class SubscribingTest {
     server.takeFrame(ClientFrame.GetStatus.class);
   }
 
-  private long openSubscription(SubscriptionOptions options, SubscriptionListener listener)
+  @Test
+void aBatchWithAWrongChecksumIsRequestedAgain() throws Exception {
+long id = openSubscription(new SubscriptionOptions(), messages::add);
+ServerFrame.BatchDelivery delivery = createDelivery(id, Frontier.EMPTY);
+ByteBuffer bytes = delivery.batch().bytes().getView();
+bytes.put(bytes.limit() - 1, (byte) ~bytes.get(bytes.limit() - 1));
+server.sendFrame(delivery);
+assertThat(server.takeFrame(ClientFrame.Subscribe.class).cursor()).isEqualTo(START);
+assertThat(messages).isEmpty();
+}
+
+private long openSubscription(SubscriptionOptions options, SubscriptionListener listener)
       throws Exception {
     CompletableFuture<ClientSubscription> subscription =
         CompletableFuture.supplyAsync(() -> client.subscribe(options, listener));

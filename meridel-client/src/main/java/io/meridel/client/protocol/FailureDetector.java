@@ -38,7 +38,7 @@ public final class FailureDetector {
     pingUnanswered = false;
   }
 
-  /** Advances time during a handshake, which gets three timeouts for TCP, TLS and the greeting. */
+  /** Advances time during a handshake, which gets three timeouts for TCP, TLS and the hello. */
   public Action advanceHandshake(long elapsedMillis) {
     millisSinceInput += elapsedMillis;
     return millisSinceInput >= 3 * baseTimeoutMillis * backoff ? recordTimeout() : Action.NONE;

@@ -105,9 +105,7 @@ public final class NodeLoop implements Executor, AutoCloseable {
     return started.resultNow();
   }
 
-  public boolean isLoopThread() {
-    return Thread.currentThread().equals(thread);
-  }
+  
 
   /**
    * Returns an event loop that this thread runs between cycles. Its sockets are read once for each

@@ -15,7 +15,7 @@ import java.util.function.Consumer;
  */
 public final class FrameEncoder {
   /** Below this size a copy costs less than a slice and one more I/O vector entry. */
-  private static final int MAX_COPIED_ATTACHMENT_BYTES = 2048;
+  private static final int MAX_COPIED_ATTACHMENT_BYTES = 4096;
 
   private final WireWriter writer = new WireWriter();
   private final ByteBufAllocator allocator;
