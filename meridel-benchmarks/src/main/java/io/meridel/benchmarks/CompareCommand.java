@@ -39,6 +39,7 @@ import picocli.CommandLine.Spec;
         "Measure the sustained rate, CPU time and latency of Meridel and its peers on this machine.")
 public final class CompareCommand implements Callable<Integer> {
   private static final int DRAIN_SECONDS = 60;
+private static final long DEFAULT_PROBE_BYTES = 3L << 30;
   private static final double DEFAULT_SPACE_SHARE = 0.4;
 
   @Spec CommandSpec command;
@@ -142,7 +143,9 @@ public final class CompareCommand implements Callable<Integer> {
           maxBytes != null
               ? maxBytes.bytes()
               : (long) (DEFAULT_SPACE_SHARE * Files.getFileStore(directory).getUsableSpace());
-      DiskProbe.Result disk = DiskProbe.measureBandwidth(directory, byteLimit);
+      // A device's cache would flatter a probe whose files are smaller than the logs.
+long probeBytes = logBudget == null ? DEFAULT_PROBE_BYTES : logBudget.bytes() * Collections.min(serverCounts);
+DiskProbe.Result disk = DiskProbe.measureBandwidth(directory, Math.min(probeBytes, byteLimit), duration);
       output.printf(
           Locale.ROOT,
           "%s, synced: %.0f MB/s buffered, %.0f MB/s direct; %d cores; %s payloads of %d bytes on average, compression ratio %.2f; seed %d%n",

@@ -27,30 +27,30 @@ import java.util.stream.IntStream;
  */
 final class DiskProbe {
   private static final int WRITE_BYTES = 4 << 20;
-  private static final long MAX_FILE_BYTES = 256 << 20;
+  
   private static final int ALIGNMENT_BYTES = 4096;
   private static final int WRITER_COUNT = 12;
-  private static final Duration DURATION = Duration.ofSeconds(2);
+  
 
   private DiskProbe() {}
 
-  /** Writes at most {@code maxBytes} at a time under {@code directory}, and deletes them. */
-  static Result measureBandwidth(Path directory, long maxBytes)
+  /** Overwrites files of {@code totalBytes} for {@code duration} in each mode, and deletes them. */
+static Result measureBandwidth(Path directory, long totalBytes, Duration duration)
       throws IOException, InterruptedException, ExecutionException {
     String fileSystem = Files.getFileStore(directory).type();
     // tmpfs has no device to write to directly.
-    double direct = fileSystem.equals("tmpfs") ? 0 : measureWriters(directory, true, maxBytes);
-    return new Result(fileSystem, measureWriters(directory, false, maxBytes), direct);
+    double direct = fileSystem.equals("tmpfs") ? 0 : measureWriters(directory, true, totalBytes, duration);
+    return new Result(fileSystem, measureWriters(directory, false, totalBytes, duration), direct);
   }
 
-  private static double measureWriters(Path directory, boolean isDirect, long maxBytes)
+  private static double measureWriters(Path directory, boolean isDirect, long totalBytes, Duration duration)
       throws IOException, InterruptedException, ExecutionException {
     Path probeDirectory = Files.createDirectory(directory.resolve("disk-probe"));
-    long fileBytes = Math.min(MAX_FILE_BYTES, maxBytes / WRITER_COUNT);
+    long fileBytes = totalBytes / WRITER_COUNT;
     try {
       writeFiles(probeDirectory, isDirect, fileBytes, Duration.ZERO);
       long startNanos = System.nanoTime();
-      long bytes = writeFiles(probeDirectory, isDirect, fileBytes, DURATION);
+      long bytes = writeFiles(probeDirectory, isDirect, fileBytes, duration);
       return bytes * 1e9 / (System.nanoTime() - startNanos);
     } finally {
       Cleanup.deleteDirectory(probeDirectory);
