@@ -39,7 +39,7 @@ import picocli.CommandLine.Spec;
         "Measure the sustained rate, CPU time and latency of Meridel and its peers on this machine.")
 public final class CompareCommand implements Callable<Integer> {
   private static final int DRAIN_SECONDS = 60;
-private static final long DEFAULT_PROBE_BYTES = 3L << 30;
+  private static final long DEFAULT_PROBE_BYTES = 3L << 30;
   private static final double DEFAULT_SPACE_SHARE = 0.4;
 
   @Spec CommandSpec command;
@@ -52,7 +52,7 @@ private static final long DEFAULT_PROBE_BYTES = 3L << 30;
       paramLabel = "NAME",
       defaultValue = "meridel",
       description =
-          "meridel (default), meridel-tls[-jdk], kafka[-fsync][-zstd|-lz4], jgroups, or generator for the load generator alone.")
+          "meridel (default), meridel-client-zstd, meridel-tls[-jdk], kafka[-fsync][-zstd|-lz4], jgroups, or generator for the load generator alone.")
   List<SystemKind> systems;
 
   @Option(
@@ -144,8 +144,12 @@ private static final long DEFAULT_PROBE_BYTES = 3L << 30;
               ? maxBytes.bytes()
               : (long) (DEFAULT_SPACE_SHARE * Files.getFileStore(directory).getUsableSpace());
       // A device's cache would flatter a probe whose files are smaller than the logs.
-long probeBytes = logBudget == null ? DEFAULT_PROBE_BYTES : logBudget.bytes() * Collections.min(serverCounts);
-DiskProbe.Result disk = DiskProbe.measureBandwidth(directory, Math.min(probeBytes, byteLimit), duration);
+      long probeBytes =
+          logBudget == null
+              ? DEFAULT_PROBE_BYTES
+              : logBudget.bytes() * Collections.min(serverCounts);
+      DiskProbe.Result disk =
+          DiskProbe.measureBandwidth(directory, Math.min(probeBytes, byteLimit), duration);
       output.printf(
           Locale.ROOT,
           "%s, synced: %.0f MB/s buffered, %.0f MB/s direct; %d cores; %s payloads of %d bytes on average, compression ratio %.2f; seed %d%n",

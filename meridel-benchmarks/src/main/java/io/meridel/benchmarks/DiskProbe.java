@@ -27,23 +27,24 @@ import java.util.stream.IntStream;
  */
 final class DiskProbe {
   private static final int WRITE_BYTES = 4 << 20;
-  
+
   private static final int ALIGNMENT_BYTES = 4096;
   private static final int WRITER_COUNT = 12;
-  
 
   private DiskProbe() {}
 
   /** Overwrites files of {@code totalBytes} for {@code duration} in each mode, and deletes them. */
-static Result measureBandwidth(Path directory, long totalBytes, Duration duration)
+  static Result measureBandwidth(Path directory, long totalBytes, Duration duration)
       throws IOException, InterruptedException, ExecutionException {
     String fileSystem = Files.getFileStore(directory).type();
     // tmpfs has no device to write to directly.
-    double direct = fileSystem.equals("tmpfs") ? 0 : measureWriters(directory, true, totalBytes, duration);
+    double direct =
+        fileSystem.equals("tmpfs") ? 0 : measureWriters(directory, true, totalBytes, duration);
     return new Result(fileSystem, measureWriters(directory, false, totalBytes, duration), direct);
   }
 
-  private static double measureWriters(Path directory, boolean isDirect, long totalBytes, Duration duration)
+  private static double measureWriters(
+      Path directory, boolean isDirect, long totalBytes, Duration duration)
       throws IOException, InterruptedException, ExecutionException {
     Path probeDirectory = Files.createDirectory(directory.resolve("disk-probe"));
     long fileBytes = totalBytes / WRITER_COUNT;

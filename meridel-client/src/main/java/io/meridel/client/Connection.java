@@ -206,11 +206,15 @@ final class Connection {
   }
 
   /** A timed park costs a virtual thread a timer task, however long the time. */
-private void parkWriter(long nanos) {
-if (nanos == Long.MAX_VALUE) { LockSupport.park(this); } else { LockSupport.parkNanos(this, nanos); }
-}
+  private void parkWriter(long nanos) {
+    if (nanos == Long.MAX_VALUE) {
+      LockSupport.park(this);
+    } else {
+      LockSupport.parkNanos(this, nanos);
+    }
+  }
 
-private void readSome(ByteBuffer target) throws IOException {
+  private void readSome(ByteBuffer target) throws IOException {
     transport.read(target);
     receivedInput.set(true);
   }

@@ -18,6 +18,7 @@ import io.meridel.wire.message.MessageBlockBuilder;
 import io.meridel.wire.message.MessageId;
 import java.io.IOException;
 import java.net.Socket;
+import java.nio.ByteBuffer;
 import java.util.List;
 import java.util.concurrent.BlockingQueue;
 import java.util.concurrent.CompletableFuture;
@@ -189,17 +190,17 @@ class SubscribingTest {
   }
 
   @Test
-void aBatchWithAWrongChecksumIsRequestedAgain() throws Exception {
-long id = openSubscription(new SubscriptionOptions(), messages::add);
-ServerFrame.BatchDelivery delivery = createDelivery(id, Frontier.EMPTY);
-ByteBuffer bytes = delivery.batch().bytes().getView();
-bytes.put(bytes.limit() - 1, (byte) ~bytes.get(bytes.limit() - 1));
-server.sendFrame(delivery);
-assertThat(server.takeFrame(ClientFrame.Subscribe.class).cursor()).isEqualTo(START);
-assertThat(messages).isEmpty();
-}
+  void aBatchWithAWrongChecksumIsRequestedAgain() throws Exception {
+    long id = openSubscription(new SubscriptionOptions(), messages::add);
+    ServerFrame.BatchDelivery delivery = createDelivery(id, Frontier.EMPTY);
+    ByteBuffer bytes = delivery.batch().bytes().getView();
+    bytes.put(bytes.limit() - 1, (byte) ~bytes.get(bytes.limit() - 1));
+    server.sendFrame(delivery);
+    assertThat(server.takeFrame(ClientFrame.Subscribe.class).cursor()).isEqualTo(START);
+    assertThat(messages).isEmpty();
+  }
 
-private long openSubscription(SubscriptionOptions options, SubscriptionListener listener)
+  private long openSubscription(SubscriptionOptions options, SubscriptionListener listener)
       throws Exception {
     CompletableFuture<ClientSubscription> subscription =
         CompletableFuture.supplyAsync(() -> client.subscribe(options, listener));

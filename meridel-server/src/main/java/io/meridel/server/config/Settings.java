@@ -12,16 +12,16 @@ import java.util.Map;
  * @param cores the cores that size thread pools and buffers
  * @param compression {@code zstd}, {@code lz4} or {@code none}. LZ4 lowers the latency of bursts,
  *     and is not the default because it sends and stores more bytes; choose it where links and
- *     disks have room (journal/live-speed.md).
+ *     disks have room (journal/design-alternatives.md).
  * @param directIo whether log writes bypass the page cache. It lowers the p99 of small commits, and
  *     is off because it sustains a lower rate; turn it on for light traffic or to spare the page
  *     cache (journal/log-writes.md).
  * @param streamPerServer see {@link NodeConfig}. It saves the hop to a sequencer, and is off
  *     because tokens then grow with the servers and batches shrink; turn it on only in a cluster of
- *     a few servers (journal/live-speed.md).
+ *     a few servers (journal/design-alternatives.md).
  * @param relayFanout see {@link NodeConfig}. With 1 no server sends a batch twice, but latency
  *     grows with the size of the site; choose it only for a small site with slow network interfaces
- *     (journal/live-speed.md).
+ *     (journal/design-alternatives.md).
  * @param pacedMerges see {@link NodeConfig}
  * @param maxPayload the largest payload of a message
  * @param maxConnections the bound on client connections, native and MQTT together

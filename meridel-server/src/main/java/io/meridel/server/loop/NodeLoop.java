@@ -105,8 +105,6 @@ public final class NodeLoop implements Executor, AutoCloseable {
     return started.resultNow();
   }
 
-  
-
   /**
    * Returns an event loop that this thread runs between cycles. Its sockets are read once for each
    * cycle, and their frames wake no other thread (journal/cycle-moderation.md).
