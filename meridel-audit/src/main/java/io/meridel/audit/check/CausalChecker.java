@@ -69,7 +69,9 @@ final class CausalChecker {
 
   void checkSubscriptions() {
     for (Subscription subscription : history.subscriptions.values()) {
-      new Traversal(subscription).checkBursts();
+      if (subscription.getCount() > 0 || subscription.closed == null) {
+        new Traversal(subscription).checkBursts();
+      }
     }
   }
 

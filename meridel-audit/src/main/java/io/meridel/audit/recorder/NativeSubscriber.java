@@ -73,6 +73,11 @@ final class NativeSubscriber {
           ClientSubscription subscription = client.subscribe(options, listener)) {
         recording.waitUntil(
             recording.drawReconnectTime(random), () -> recording.isStopped() || listener.detached);
+        if (listener.detached && kind == SubscriberKind.DURABLE) {
+          // A trimmed cursor would fail each later attachment too.
+          Future<?> deletion = client.deleteDurableSubscription(recording.createName(kind));
+          recording.waitUntil(recording.drawReconnectTime(random), deletion::isDone);
+        }
         listener.detachLog();
         received = lastReceived;
         if (kind == SubscriberKind.DURABLE && received != null) {
