@@ -5,12 +5,12 @@ import io.meridel.wire.client.ClientProtocol;
 /**
  * Decides when a client probes its server and when it leaves it. It has no threads or clocks.
  *
- * <p>Each timeout doubles the next one, up to 16 times the base, and 10 s without a timeout halves
- * it again. An overloaded cluster therefore gets few resends.
+ * <p>Each timeout doubles the next one, up to 16 times the base, and five times its length without
+ * a timeout halves it again. An overloaded cluster therefore gets few resends.
  */
 public final class FailureDetector {
   private static final int MAX_BACKOFF = 16;
-  private static final long BACKOFF_DECAY_MILLIS = 10_000;
+  private static final int TIMEOUTS_PER_DECAY = 5;
   private static final long IDLE_PING_MILLIS = ClientProtocol.MAX_PING_INTERVAL_MILLIS - 1_000;
 
   /** With one server a reconnection only replaces a dead connection, which is not urgent. */
@@ -54,7 +54,7 @@ public final class FailureDetector {
   public Action advance(
       long elapsedMillis, boolean receivedInput, boolean stalled, boolean active) {
     millisSinceTimeout += elapsedMillis;
-    if (millisSinceTimeout >= BACKOFF_DECAY_MILLIS) {
+    if (millisSinceTimeout >= TIMEOUTS_PER_DECAY * baseTimeoutMillis * backoff) {
       millisSinceTimeout = 0;
       backoff = Math.max(1, backoff / 2);
     }

@@ -35,6 +35,7 @@ final class StreamFetch {
   private final Links links;
   private final StreamState stream;
   private final Detour detour;
+  private final LagDetector lagDetector;
   private final ReadAhead readAhead = new ReadAhead();
   private RelayTree tree = new RelayTree(null, false, 0);
   private long treeInputs;
@@ -76,6 +77,7 @@ final class StreamFetch {
     this.stream = stream;
     this.detour = new Detour(context, stream);
     this.windowBytes = windowBytes;
+    this.lagDetector = new LagDetector(context, stream);
     this.activeAt = context.getNow();
     this.waitingSince = activeAt;
   }
@@ -219,6 +221,7 @@ final class StreamFetch {
     }
     boolean preferredIsLevel =
         holder.equals(tree.parent())
+            && !lagDetector.isBypassing()
             && (holding.rooted() || !holder.isLocal())
             && holding.sequence() == probedSequence
             && (holding.received() + 1 >= probedSequence || isDuplicatingGateway());
@@ -235,6 +238,9 @@ final class StreamFetch {
             && holding.sequence() > 0
             && holding.received() > stream.getReceived();
     if (found
+        || (holder.isLocal()
+            && holding.sequence() > 0
+            && lagDetector.startBypass(holding.received()))
         || (!holding.slow()
             && (preferredIsLevel || faster || (idleLink && startDetour(holder, holding))))) {
       fetchFrom(holder);
@@ -320,6 +326,9 @@ final class StreamFetch {
     }
     if (incomplete && windowBytes > 0) {
       handleStall();
+    }
+    if (!backlog && windowBytes > 0 && hasLocalParent() && lagDetector.sampleLag()) {
+      links.getLiveSitePeers().forEach(peer -> peer.send(createLocate(false)));
     }
     return true;
   }

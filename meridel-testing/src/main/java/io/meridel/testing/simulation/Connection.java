@@ -243,6 +243,7 @@ final class Connection {
   private long drawDelayMicros() {
     long jitterMicros = getSource().getJitterMicros() + target.getJitterMicros();
     return link.drawDelayMicros()
+        + network.getPathDelayMicros(getSource(), target)
         + (jitterMicros == 0 ? 0 : environment.drawBetween(0, jitterMicros));
   }
 }

@@ -4,6 +4,7 @@ import io.meridel.wire.peer.PeerFrame;
 import java.util.List;
 import java.util.function.BiConsumer;
 import java.util.function.BiPredicate;
+import java.util.function.ToLongBiFunction;
 
 /** The links between sites and the cuts between servers. */
 public final class SimulatedNetwork {
@@ -17,6 +18,7 @@ public final class SimulatedNetwork {
   private final short[][] cutCounts;
 
   private final TrafficStatistics statistics = new TrafficStatistics();
+  private ToLongBiFunction<SimulatedServer, SimulatedServer> pathDelay = (source, target) -> 0;
   private double frameLossProbability;
   private BiPredicate<SimulatedServer, PeerFrame> dropRule = (server, frame) -> false;
   private BiConsumer<SimulatedServer, PeerFrame> arrivalObserver = (server, frame) -> {};
@@ -67,6 +69,15 @@ public final class SimulatedNetwork {
   public Runnable dropFrames(BiPredicate<SimulatedServer, PeerFrame> rule) {
     dropRule = rule;
     return () -> dropRule = (server, frame) -> false;
+  }
+
+  /** Adds a delay in microseconds that depends on the source and the target. */
+  public void setPathDelay(ToLongBiFunction<SimulatedServer, SimulatedServer> delay) {
+    pathDelay = delay;
+  }
+
+  long getPathDelayMicros(SimulatedServer source, SimulatedServer target) {
+    return pathDelay.applyAsLong(source, target);
   }
 
   boolean isDropped(SimulatedServer receiver, PeerFrame frame) {

@@ -6,11 +6,13 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import java.util.Arrays;
 import java.util.List;
+import java.util.Set;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.Arguments;
 import org.junit.jupiter.params.provider.MethodSource;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** One server of a site fails or degrades. Each server is tried in turn, and with it each role. */
 class FailoverScenarioTest {
@@ -112,6 +114,26 @@ class FailoverScenarioTest {
         .contains("leader", "sequencer", "standby", "gateway", "relay", "custodian");
     assertThat(victimRoles).as("roles of a server that is alone in its cell").isSubsetOf("leader");
     assertThat(viewCount).as("view changes in 20 s").isLessThanOrEqualTo(6);
+  }
+
+  /** A queue builds up on one path. Pings and batches keep arriving, so no timeout fires. */
+  @ParameterizedTest
+  @ValueSource(strings = {"site1-2", "site1-3", "site1-4"})
+  void congestedPathInsideSiteIsBypassed(String otherName) {
+    Set<SimulatedServer> ends =
+        Set.of(scenario.getServer("site1-1"), scenario.getServer(otherName));
+    List<SimulatedClient> clients = scenario.startTraffic(simulation.getSite(2), 10);
+    long startMicros = scenario.runFor(SECOND).endMicros();
+    scenario.network.setPathDelay(
+        (source, target) ->
+            ends.contains(source) && ends.contains(target)
+                ? (simulation.getNowMicros() - startMicros) / 4
+                : 0);
+    Scenario.Interval interval = scenario.runFor(6 * SECOND);
+    scenario.network.setPathDelay((source, target) -> 0);
+    scenario.finish();
+
+    scenario.checkLatency(clients, scenario.getSubscribers(simulation.getSite(1)), interval, 1000);
   }
 
   private static Stream<Arguments> combineWithServers(Enum<?>[] faults) {

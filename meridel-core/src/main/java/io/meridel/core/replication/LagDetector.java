@@ -1,0 +1,55 @@
+package io.meridel.core.replication;
+
+import static io.meridel.core.runtime.Context.MILLISECOND;
+import static io.meridel.core.runtime.Context.SECOND;
+
+import io.meridel.core.runtime.Context;
+import io.meridel.core.stream.StreamState;
+
+/** Detects a parent that keeps sending a live stream, but late, which no stall timeout shows. */
+final class LagDetector {
+  private static final long MAX_LAG = 250 * MILLISECOND;
+
+  /** Bounds the duplicate batches that changes of parent cost an overloaded site. */
+  private static final long BYPASS_DURATION = 5 * SECOND;
+
+  private final Context context;
+  private final StreamState stream;
+  private long sampledSequence;
+  private long sampledAt;
+  private long overdueSequence;
+  private long bypassedAt;
+
+  LagDetector(Context context, StreamState stream) {
+    this.context = context;
+    this.stream = stream;
+  }
+
+  /** Returns whether to ask for a server that is ahead. */
+  boolean sampleLag() {
+    long age = context.getAge(sampledAt);
+    boolean missing = sampledSequence > stream.getReceived();
+    if (missing && age < MAX_LAG) {
+      return false;
+    }
+    boolean overdue = missing && age < 2 * MAX_LAG && !isBypassing();
+    overdueSequence = overdue ? sampledSequence : 0;
+    sampledSequence = stream.getKnown();
+    sampledAt = context.getNow();
+    return overdue;
+  }
+
+  /** Returns whether to change to a server that has the prefix {@code received}. */
+  boolean startBypass(long received) {
+    if (overdueSequence <= stream.getReceived() || received < overdueSequence) {
+      return false;
+    }
+    overdueSequence = 0;
+    bypassedAt = context.getNow();
+    return true;
+  }
+
+  boolean isBypassing() {
+    return context.getAge(bypassedAt) < BYPASS_DURATION;
+  }
+}
