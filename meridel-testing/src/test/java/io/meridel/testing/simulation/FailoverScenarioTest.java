@@ -120,20 +120,24 @@ class FailoverScenarioTest {
   @ParameterizedTest
   @ValueSource(strings = {"site1-2", "site1-3", "site1-4"})
   void congestedPathInsideSiteIsBypassed(String otherName) {
-    Set<SimulatedServer> ends =
-        Set.of(scenario.getServer("site1-1"), scenario.getServer(otherName));
-    List<SimulatedClient> clients = scenario.startTraffic(simulation.getSite(2), 10);
-    long startMicros = scenario.runFor(SECOND).endMicros();
-    scenario.network.setPathDelay(
+    Settings settings = Settings.createUniform(2, SITE_SIZE);
+    // Lag shows only through news on another path, here the dependencies of other streams.
+    settings.streamPerServer = true;
+    Scenario congested = new Scenario(settings);
+    Simulation cluster = congested.simulation;
+    Set<SimulatedServer> ends = Set.of(cluster.getServer("site1-1"), cluster.getServer(otherName));
+    List<SimulatedClient> clients = congested.startTraffic(cluster.getSite(2), 10);
+    long startMicros = congested.runFor(SECOND).endMicros();
+    congested.network.setPathDelay(
         (source, target) ->
             ends.contains(source) && ends.contains(target)
-                ? (simulation.getNowMicros() - startMicros) / 4
+                ? (cluster.getNowMicros() - startMicros) / 4
                 : 0);
-    Scenario.Interval interval = scenario.runFor(6 * SECOND);
-    scenario.network.setPathDelay((source, target) -> 0);
-    scenario.finish();
+    Scenario.Interval interval = congested.runFor(6 * SECOND);
+    congested.network.setPathDelay((source, target) -> 0);
+    congested.finish();
 
-    scenario.checkLatency(clients, scenario.getSubscribers(simulation.getSite(1)), interval, 1000);
+    congested.checkLatency(clients, congested.getSubscribers(cluster.getSite(1)), interval, 1000);
   }
 
   private static Stream<Arguments> combineWithServers(Enum<?>[] faults) {

@@ -91,10 +91,10 @@ class HostsTest {
     Path secondFile = directory.resolve("1" + HostRecord.FILE_SUFFIX);
     try (ExecutorService threads = Executors.newCachedThreadPool()) {
       Future<?> first = threads.submit(() -> recordHost(plan, start, 0, cluster));
-      try (ExecutorService doomed = Executors.newSingleThreadExecutor()) {
-        var _ = doomed.submit(() -> recordHost(plan, start, 1, cluster));
+      try (ExecutorService interruptedExecutor = Executors.newSingleThreadExecutor()) {
+        var _ = interruptedExecutor.submit(() -> recordHost(plan, start, 1, cluster));
         assertThat(Polling.waitUntil(Duration.ofMinutes(1), () -> hasCursor(secondFile))).isTrue();
-        doomed.shutdownNow();
+        interruptedExecutor.shutdownNow();
       }
       first.get();
     }
