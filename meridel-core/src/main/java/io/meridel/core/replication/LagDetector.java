@@ -26,14 +26,15 @@ final class LagDetector {
   }
 
   /** Returns whether to ask for a server that is ahead. */
-  boolean sampleLag() {
+  boolean sampleLag(long parentRoundTrip) {
     long age = context.getAge(sampledAt);
-    boolean missing = sampledSequence > stream.getReceived();
-    if (missing && age < MAX_LAG) {
+    // If all news of the stream comes through the parent, only its round trip shows the lag.
+    boolean lagging = sampledSequence > stream.getReceived() || parentRoundTrip > 2 * MAX_LAG;
+    if (lagging && age < MAX_LAG) {
       return false;
     }
-    boolean overdue = missing && age < 2 * MAX_LAG && !isBypassing();
-    overdueSequence = overdue ? sampledSequence : 0;
+    boolean overdue = lagging && age < 2 * MAX_LAG && !isBypassing();
+    overdueSequence = overdue ? Math.max(sampledSequence, stream.getReceived() + 1) : 0;
     sampledSequence = stream.getKnown();
     sampledAt = context.getNow();
     return overdue;

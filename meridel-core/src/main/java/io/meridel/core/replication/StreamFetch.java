@@ -327,7 +327,11 @@ final class StreamFetch {
     if (incomplete && windowBytes > 0) {
       handleStall();
     }
-    if (!backlog && windowBytes > 0 && hasLocalParent() && lagDetector.sampleLag()) {
+    if (!backlog
+        && windowBytes > 0
+        && parent != null
+        && parent.isLocal()
+        && lagDetector.sampleLag(parent.getRoundTrip())) {
       links.getLiveSitePeers().forEach(peer -> peer.send(createLocate(false)));
     }
     return true;

@@ -11,8 +11,8 @@ import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.Arguments;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.MethodSource;
-import org.junit.jupiter.params.provider.ValueSource;
 
 /** One server of a site fails or degrades. Each server is tried in turn, and with it each role. */
 class FailoverScenarioTest {
@@ -118,11 +118,17 @@ class FailoverScenarioTest {
 
   /** A queue builds up on one path. Pings and batches keep arriving, so no timeout fires. */
   @ParameterizedTest
-  @ValueSource(strings = {"site1-2", "site1-3", "site1-4"})
-  void congestedPathInsideSiteIsBypassed(String otherName) {
+  @CsvSource({
+    "site1-2,true",
+    "site1-3,true",
+    "site1-4,true",
+    "site1-2,false",
+    "site1-3,false",
+    "site1-4,false"
+  })
+  void congestedPathInsideSiteIsBypassed(String otherName, boolean streamPerServer) {
     Settings settings = Settings.createUniform(2, SITE_SIZE);
-    // Lag shows only through news on another path, here the dependencies of other streams.
-    settings.streamPerServer = true;
+    settings.streamPerServer = streamPerServer;
     Scenario congested = new Scenario(settings);
     Simulation cluster = congested.simulation;
     Set<SimulatedServer> ends = Set.of(cluster.getServer("site1-1"), cluster.getServer(otherName));
