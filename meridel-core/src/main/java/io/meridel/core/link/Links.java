@@ -309,8 +309,12 @@ public final class Links {
   private List<Long> selectServingSiteMembers() {
     List<Long> members = new ArrayList<>();
     members.add(context.getSelfId());
+    // If all of several links have just failed, this server was the cause, and must not take all
+    // roles.
+    boolean ownFailure =
+        liveSitePeers.size() > 1 && liveSitePeers.stream().noneMatch(Peer::isSteady);
     for (Peer peer : liveSitePeers) {
-      if (peer.isResponsive() && peer.isSteady()) {
+      if (peer.isResponsive() && (peer.isSteady() || ownFailure)) {
         members.add(peer.getId());
       }
     }

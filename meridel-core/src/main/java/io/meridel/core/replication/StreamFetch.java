@@ -221,7 +221,7 @@ final class StreamFetch {
     }
     boolean preferredIsLevel =
         holder.equals(tree.parent())
-            && !lagDetector.isBypassing()
+            && !(lagDetector.isBypassing() && hasLocalParent())
             && (holding.rooted() || !holder.isLocal())
             && holding.sequence() == probedSequence
             && (holding.received() + 1 >= probedSequence || isDuplicatingGateway());
