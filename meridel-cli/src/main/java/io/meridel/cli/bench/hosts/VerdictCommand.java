@@ -55,6 +55,14 @@ final class VerdictCommand implements Callable<Integer> {
   Set<String> excludedNames = new TreeSet<>();
 
   @Option(
+      names = "--lost",
+      paramLabel = "LIST",
+      split = ",",
+      description =
+          "Servers or sites whose records were lost with their hosts. Their messages are checked only at the others.")
+  Set<String> lostNames = new TreeSet<>();
+
+  @Option(
       names = "--timeline",
       paramLabel = "FILE",
       description = "Write p99 and backlog for each second as CSV.")
@@ -68,6 +76,7 @@ final class VerdictCommand implements Callable<Integer> {
     List<Path> files = findRecordFiles();
     HostRecord first = HostRecord.read(files.getFirst());
     LoadPlan plan = first.plan();
+    excludedNames.addAll(lostNames);
     Analysis analysis = new Analysis(plan, readAgents(files, first), excludedNames);
     Report report = analysis.createReport();
     boolean hasPassed = report.violationCount() == 0 && report.isSustained();
@@ -114,7 +123,7 @@ final class VerdictCommand implements Callable<Integer> {
   }
 
   /** A verdict on part of the servers could hide a loss, so every server needs a final record. */
-  private static List<AgentRecord> readAgents(List<Path> files, HostRecord first) {
+  private List<AgentRecord> readAgents(List<Path> files, HostRecord first) {
     Map<Integer, AgentRecord> agents = new TreeMap<>();
     for (Path file : files) {
       HostRecord record = HostRecord.read(file);
@@ -130,6 +139,11 @@ final class VerdictCommand implements Callable<Integer> {
       record.agents().forEach(agent -> agents.put(agent.serverIndex(), agent));
     }
     List<LoadPlan.Server> servers = first.plan().servers();
+    for (int index = 0; index < servers.size(); index++) {
+      if (servers.get(index).isNamedIn(lostNames)) {
+        agents.putIfAbsent(index, AgentRecord.createInitial(first.plan().seed(), index));
+      }
+    }
     List<String> missingIds =
         IntStream.range(0, servers.size())
             .filter(index -> !agents.containsKey(index))

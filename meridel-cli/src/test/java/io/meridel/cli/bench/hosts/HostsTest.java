@@ -103,6 +103,8 @@ class HostsTest {
     assertThat(runCommand("verdict", directory.resolve("0" + HostRecord.FILE_SUFFIX).toString()))
         .isEqualTo(1);
     assertThat(output.toString()).contains("have no record: [b-1]");
+    runCommand("verdict", "--lost=b-1", directory.resolve("0" + HostRecord.FILE_SUFFIX).toString());
+    assertThat(output.toString()).contains("0 violations", "excluded [b-1]");
 
     recordHost(plan, start, 1, cluster);
     output.getBuffer().setLength(0);
