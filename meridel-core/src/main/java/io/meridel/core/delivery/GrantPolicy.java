@@ -67,7 +67,7 @@ public final class GrantPolicy {
       maxUsedRate = Math.max(maxUsedRate, streamGrant.sampleUsedRate(seconds));
     }
     double feedbackSeconds = (double) feedbackDelay / SECOND;
-    rate.recordSample(maxUsedRate, lag, feedbackDelay);
+    rate.recordSample(maxUsedRate, streamGrants.size(), lag, feedbackDelay);
     if (merging) {
       rate.adaptRate(seconds, feedbackSeconds);
     } else {

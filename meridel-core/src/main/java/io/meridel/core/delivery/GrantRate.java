@@ -28,6 +28,9 @@ final class GrantRate {
   /** A low rate is an application's or a link's limit, and says nothing about the server's. */
   private static final double MIN_BATCHES_PER_SECOND = 2500;
 
+  /** The rate that all streams together may have without proof. */
+  private static final double INITIAL_TOTAL_RATE = 8 << 20;
+
   private static final double MIN_RATE = 1 << 20;
   private static final double MAX_RATE_TO_USED_RATE = 2;
   private static final double MIN_GROWTH = 0.04;
@@ -39,6 +42,7 @@ final class GrantRate {
 
   private double rate = MIN_RATE;
   private double usedRate;
+  private double ceiling;
   private double growth = MAX_GROWTH;
   private double baselineLag;
 
@@ -57,7 +61,9 @@ final class GrantRate {
   }
 
   /** Takes the used rate of the busiest stream, and the longest lag of a live subscriber. */
-  void recordSample(double maxUsedRate, long lag, long feedbackDelay) {
+  void recordSample(double maxUsedRate, int streamCount, long lag, long feedbackDelay) {
+    double initialRate = Math.max(MIN_RATE, INITIAL_TOTAL_RATE / Math.max(2, streamCount));
+    ceiling = Math.max(initialRate, MAX_RATE_TO_USED_RATE * maxUsedRate);
     usedRate = maxUsedRate;
     double targetLag = Math.max(MIN_TARGET_LAG, TARGET_LAG_PER_FEEDBACK_DELAY * feedbackDelay);
     excess = (lag - baselineLag) / targetLag - 1;
@@ -70,7 +76,7 @@ final class GrantRate {
   void trackLiveTraffic(long lag, double seconds) {
     double change = Math.min(lag, MAX_BASELINE_LAG) - baselineLag;
     baselineLag += change * seconds / (change > 0 ? BASELINE_RISE_SECONDS : BASELINE_FALL_SECONDS);
-    rate = computeCeiling();
+    rate = ceiling;
     growth = MAX_GROWTH;
   }
 
@@ -80,9 +86,9 @@ final class GrantRate {
     growth = isLagging() ? MIN_GROWTH : Math.min(MAX_GROWTH, growth + GROWTH_INCREMENT * periods);
     if (isLagging()) {
       rate = Math.max(MIN_RATE, rate * Math.exp(-MAX_DECREASE * computeOverload() * periods));
-    } else if (rate > computeCeiling()) {
+    } else if (rate > ceiling) {
       // An unused rate is unproven, and would cause a burst when another limit is lifted.
-      rate += (computeCeiling() - rate) * seconds / UNUSED_RATE_SECONDS;
+      rate += (ceiling - rate) * seconds / UNUSED_RATE_SECONDS;
     } else {
       rate *= Math.exp(growth * Math.min(1, -excess) * periods);
       // Whole batches exceed a low grant, and show that the subscribers take more.
@@ -101,9 +107,5 @@ final class GrantRate {
 
   private double computeOverload() {
     return Math.clamp(excess / MAX_EXCESS, 0, 1);
-  }
-
-  private double computeCeiling() {
-    return Math.max(MIN_RATE, MAX_RATE_TO_USED_RATE * usedRate);
   }
 }

@@ -10,6 +10,7 @@ import io.meridel.core.runtime.Context;
 import io.meridel.core.stream.StreamTable;
 import java.util.LinkedHashMap;
 import java.util.Map;
+import java.util.TreeMap;
 import java.util.stream.Stream;
 
 /** Opens subscriptions, and measures how far the live ones lag behind delivery. */
@@ -28,25 +29,21 @@ public final class Subscriptions {
 
   private static final long MAX_ACTIVE_PAUSE = SECOND / 2;
 
-  /** The journal's end at some time, which a subscription has yet to reach. */
-  private static final class LagProbe {
-    long index;
-    long since;
-
-    /** When the subscription was last live. */
-    long liveAt;
-
-    LagProbe(long index) {
-      this.index = index;
-    }
-  }
+  /** A subscription that lags by this much is slower than a merge may be, and stops counting. */
+  private static final long MAX_MEASURED_LAG = 10 * SECOND;
 
   private final Context context;
   private final Journal journal;
   private final StreamTable streams;
   private final Roster roster;
   private final CurrentView view;
-  private final Map<JournalSubscription, LagProbe> open = new LinkedHashMap<>();
+
+  /** The open subscriptions, with the time at which each was last live. */
+  private final Map<JournalSubscription, Long> open = new LinkedHashMap<>();
+
+  /** When each recent end of the journal was first seen. The first entry stands for older ones. */
+  private final TreeMap<Long, Long> timesByEnd = new TreeMap<>();
+
   private long measuredAt;
 
   public Subscriptions(
@@ -62,7 +59,7 @@ public final class Subscriptions {
     JournalSubscription subscription =
         new JournalSubscription(
             context, journal, streams, roster, view, start, withViews, open::remove);
-    open.put(subscription, new LagProbe(journal.getDurableEnd()));
+    open.put(subscription, 0L);
     return subscription;
   }
 
@@ -72,22 +69,18 @@ public final class Subscriptions {
    * a merge keeps counting, since it could never catch up with a merge at full speed.
    */
   public long measureLiveLag(long mergeStartedAt) {
+    recordJournalEnd();
     long maxLag = NO_LIVE_SUBSCRIPTION;
-    for (Map.Entry<JournalSubscription, LagProbe> entry : open.entrySet()) {
+    for (Map.Entry<JournalSubscription, Long> entry : open.entrySet()) {
       JournalSubscription subscription = entry.getKey();
-      LagProbe probe = entry.getValue();
-      // The probe may have been reached at any time since the previous measurement.
-      long lag = Math.max(0, measuredAt - probe.since) + subscription.getReportedLag();
-      if (subscription.getIndex() >= probe.index) {
-        probe.index = journal.getDurableEnd();
-        probe.since = context.getNow();
-      }
+      long lag = computeReadLag(subscription) + subscription.getReportedLag();
       if (lag < MAX_LIVE_LAG && subscription.hasStarted()) {
-        probe.liveAt = context.getNow();
+        entry.setValue(context.getNow());
       }
-      if (probe.liveAt >= mergeStartedAt
-          && context.getAge(Math.max(probe.liveAt, subscription.getProgressAt()))
-              < MAX_ACTIVE_LAG) {
+      long liveAt = entry.getValue();
+      if (liveAt >= mergeStartedAt
+          && lag < MAX_MEASURED_LAG
+          && context.getAge(Math.max(liveAt, subscription.getProgressAt())) < MAX_ACTIVE_LAG) {
         maxLag = Math.max(maxLag, lag);
       }
     }
@@ -97,8 +90,8 @@ public final class Subscriptions {
 
   /** Counts the subscriptions that are too far behind to be live. */
   public long countLagging() {
-    return open.values().stream()
-        .filter(probe -> context.getAge(probe.since) >= MAX_LIVE_LAG)
+    return open.keySet().stream()
+        .filter(subscription -> computeReadLag(subscription) >= MAX_LIVE_LAG)
         .count();
   }
 
@@ -113,14 +106,31 @@ public final class Subscriptions {
    */
   public long findLowestActiveIndex(boolean catchingUp) {
     return findLowestIndex(
-        open.entrySet().stream()
+        open.keySet().stream()
             .filter(
-                entry ->
+                subscription ->
                     catchingUp
-                        ? context.getAge(entry.getKey().getProgressAt()) < MAX_ACTIVE_LAG
-                        : context.getAge(entry.getKey().getProgressAt()) < MAX_ACTIVE_PAUSE
-                            && context.getAge(entry.getValue().since) < MAX_ACTIVE_LAG)
-            .map(Map.Entry::getKey));
+                        ? context.getAge(subscription.getProgressAt()) < MAX_ACTIVE_LAG
+                        : context.getAge(subscription.getProgressAt()) < MAX_ACTIVE_PAUSE
+                            && computeReadLag(subscription) < MAX_ACTIVE_LAG));
+  }
+
+  private void recordJournalEnd() {
+    timesByEnd.putIfAbsent(journal.getDurableEnd(), timesByEnd.isEmpty() ? 0 : context.getNow());
+    while (timesByEnd.size() > 1
+        && context.getAge(timesByEnd.higherEntry(timesByEnd.firstKey()).getValue())
+            > 2 * MAX_MEASURED_LAG) {
+      timesByEnd.pollFirstEntry();
+    }
+  }
+
+  /**
+   * Returns the age of the subscription's next record at the previous measurement, so that a pause
+   * of this process does not count.
+   */
+  private long computeReadLag(JournalSubscription subscription) {
+    Map.Entry<Long, Long> end = timesByEnd.higherEntry(subscription.getIndex());
+    return end == null ? 0 : Math.max(0, measuredAt - end.getValue());
   }
 
   private long findLowestIndex(Stream<JournalSubscription> subscriptions) {
