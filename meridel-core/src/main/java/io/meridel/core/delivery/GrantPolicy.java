@@ -8,6 +8,7 @@ import io.meridel.core.stream.StreamState;
 import io.meridel.core.stream.StreamTable;
 import io.meridel.core.subscription.Subscriptions;
 import io.meridel.wire.Frontier;
+import java.util.DoubleSummaryStatistics;
 import java.util.HashMap;
 import java.util.Map;
 
@@ -62,12 +63,9 @@ public final class GrantPolicy {
     boolean merging = context.getAge(limitedAt) <= MERGE_END_TIMEOUT;
     mergeStartedAt = merging ? mergeStartedAt : context.getNow();
     long lag = subscriptions.measureLiveLag(mergeStartedAt);
-    double maxUsedRate = 0;
-    for (StreamGrant streamGrant : streamGrants.values()) {
-      maxUsedRate = Math.max(maxUsedRate, streamGrant.sampleUsedRate(seconds));
-    }
+    double usedRate = sampleUsedRate(seconds, merging);
     double feedbackSeconds = (double) feedbackDelay / SECOND;
-    rate.recordSample(maxUsedRate, streamGrants.size(), lag, feedbackDelay);
+    rate.recordSample(usedRate, streamGrants.size(), lag, feedbackDelay);
     if (merging) {
       rate.adaptRate(seconds, feedbackSeconds);
     } else {
@@ -93,6 +91,20 @@ public final class GrantPolicy {
             isForeign(stream)
                 ? getStreamGrant(stream).advanceGrant(rate, minimumRate, seconds, feedbackSeconds)
                 : sequence);
+  }
+
+  /**
+   * Returns the used rate of the busiest stream of a merge. Before a merge it is the mean of all
+   * streams, since one hot stream's rate for each of many others would be far too high a start.
+   */
+  private double sampleUsedRate(double seconds, boolean merging) {
+    DoubleSummaryStatistics rates = new DoubleSummaryStatistics();
+    streamGrants.forEach(
+        (stream, streamGrant) -> {
+          double usedRate = streamGrant.sampleUsedRate(seconds);
+          rates.accept(merging && !isForeign(stream) ? 0 : usedRate);
+        });
+    return merging ? Math.max(0, rates.getMax()) : rates.getAverage();
   }
 
   private void sampleGrowth() {

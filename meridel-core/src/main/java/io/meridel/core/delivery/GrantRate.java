@@ -60,11 +60,11 @@ final class GrantRate {
         + Math.min(MAX_WORK_PER_BATCH, rate / MIN_BATCHES_PER_SECOND);
   }
 
-  /** Takes the used rate of the busiest stream, and the longest lag of a live subscriber. */
-  void recordSample(double maxUsedRate, int streamCount, long lag, long feedbackDelay) {
+  /** Takes the rate that a stream has lately used, and the longest lag of a live subscriber. */
+  void recordSample(double streamRate, int streamCount, long lag, long feedbackDelay) {
     double initialRate = Math.max(MIN_RATE, INITIAL_TOTAL_RATE / Math.max(2, streamCount));
-    ceiling = Math.max(initialRate, MAX_RATE_TO_USED_RATE * maxUsedRate);
-    usedRate = maxUsedRate;
+    ceiling = Math.max(initialRate, MAX_RATE_TO_USED_RATE * streamRate);
+    usedRate = streamRate;
     double targetLag = Math.max(MIN_TARGET_LAG, TARGET_LAG_PER_FEEDBACK_DELAY * feedbackDelay);
     excess = (lag - baselineLag) / targetLag - 1;
   }
