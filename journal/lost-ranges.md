@@ -24,3 +24,6 @@ the range like a released one.
 - The first version deadlocked in the second case. The retirement of the destroyed custodians follows the lost range, so the
   waiting server never delivered it and kept asking them. Answers now carry the roster changes that their senders have delivered.
 - In that case no batch is held either, since a server fetches nothing past a gap. The status lists such a gap as `missing`.
+- In about 1 of 3,000 seeds the simulated operator declared messages lost that still existed. One side had retired the only
+  server of the other side, which had meanwhile added a second one and taken sends. No server of the first side could know of that
+  copy, so no check can refuse this. The manual states it, and the simulated operator waits for the addition in that state.

@@ -25,3 +25,7 @@ before its removal takes no new custody.
 of its own and joined views, whose members then showed an id in place of its name (3 of the first 68 seeds). Its cell is now
 ignored until its addition is delivered. It also took sends into a stream that no member had a link to fetch (1 of 1,000
 seeds). Pings now say whether the sender lists the receiver, and only such a peer counts as a second server.
+
+**One name in two sites.** A report that names a whole site is expanded with the receiver's roster. Two sides that added the same
+name to different sites had equal digests of ids, so each site's report could count for a server that neither had. Reports now
+carry a digest of ids and sites. The digest of ids remains, because it is compared with those of views.

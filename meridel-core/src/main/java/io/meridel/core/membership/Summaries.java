@@ -114,7 +114,7 @@ public final class Summaries {
         receiver == null || isLevelWith(receiver),
         view.getId(),
         view.getDigest(),
-        roster.getDigest(),
+        roster.getSiteDigest(),
         delivered,
         pending,
         grantPolicy.getGrant());

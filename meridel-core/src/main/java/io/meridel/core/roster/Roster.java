@@ -31,6 +31,7 @@ public final class Roster {
   private final Set<Long> members = new TreeSet<>();
   private final Map<String, List<Long>> membersBySite = new TreeMap<>();
   private long digest;
+  private long siteDigest;
 
   public Roster(List<ServerInfo> configured) {
     configured.forEach(server -> known.put(server.computeId(), server));
@@ -139,6 +140,14 @@ public final class Roster {
     return digest;
   }
 
+  /**
+   * Returns a digest of the members with their sites. Concurrent additions can give one name two
+   * sites.
+   */
+  public long getSiteDigest() {
+    return siteDigest;
+  }
+
   /** The cluster file has precedence. Concurrent additions of one name agree on the lower entry. */
   private ServerInfo selectEntry(ServerInfo current, ServerInfo added) {
     Comparator<ServerInfo> order =
@@ -151,10 +160,12 @@ public final class Roster {
   private void rebuildMembers() {
     members.clear();
     membersBySite.clear();
+    siteDigest = 0;
     known.forEach(
         (id, server) -> {
           if (!retired.contains(id)) {
             members.add(id);
+            siteDigest += Ids.mix(id, Ids.hashName(server.site()));
             membersBySite.computeIfAbsent(server.site(), site -> new ArrayList<>()).add(id);
           }
         });

@@ -107,16 +107,13 @@ public final class Stability implements Backbone.Listener {
       clock = Math.max(clock, minimum.clock());
       Report report = new Report(flood, minimum);
       // The latest report replaces a higher one, so that the copies on a lost disk stop counting.
-      List<Long> servers =
-          minimum.wholeSite().isEmpty()
-              ? minimum.servers()
-              : roster.getSiteMembers(minimum.wholeSite());
-      servers.forEach(
-          server ->
-              reportsByServer.merge(
-                  server,
-                  report,
-                  (old, next) -> next.minimum().clock() >= old.minimum().clock() ? next : old));
+      listServers(minimum)
+          .forEach(
+              server ->
+                  reportsByServer.merge(
+                      server,
+                      report,
+                      (old, next) -> next.minimum().clock() >= old.minimum().clock() ? next : old));
     }
   }
 
@@ -141,7 +138,7 @@ public final class Stability implements Backbone.Listener {
     roundAt = context.getNow();
     PeerFrame.Summary own = summaries.createOwn(null);
     announceMinimum(own);
-    if (roster.getMembers().stream().allMatch(server -> isCounted(reportsByServer.get(server)))) {
+    if (roster.getMembers().stream().allMatch(this::isCounted)) {
       listReports().stream()
           .map(report -> streams.expand(report.minimum().delivered()))
           .reduce(Frontier::meet)
@@ -195,10 +192,19 @@ public final class Stability implements Backbone.Listener {
   }
 
   /** A report from another roster may cover messages that follow the addition of a server. */
-  private boolean isCounted(@Nullable Report report) {
+  private boolean isCounted(long server) {
+    Report report = reportsByServer.get(server);
+    // The server can have changed sites since the report arrived.
     return report != null
-        && (report.minimum().rosterDigest() == roster.getDigest()
+        && listServers(report.minimum()).contains(server)
+        && (report.minimum().rosterDigest() == roster.getSiteDigest()
             || !context.isEnabled(Rule.REPORT_NEEDS_SAME_ROSTER));
+  }
+
+  private List<Long> listServers(Announcement.Minimum minimum) {
+    return minimum.wholeSite().isEmpty()
+        ? minimum.servers()
+        : roster.getSiteMembers(minimum.wholeSite());
   }
 
   /** Returns the distinct reports that are the latest for some server of the roster. */
@@ -228,10 +234,7 @@ public final class Stability implements Backbone.Listener {
               .collect(Collectors.toSet());
       blockers =
           roster.getMembers().stream()
-              .filter(
-                  server ->
-                      !isCounted(reportsByServer.get(server))
-                          || behind.contains(reportsByServer.get(server)))
+              .filter(server -> !isCounted(server) || behind.contains(reportsByServer.get(server)))
               .toList();
     }
   }

@@ -29,7 +29,7 @@ final class DiskFaults {
   private final Simulation simulation;
   private final Environment environment;
   private final RandomGenerator random;
-  private final SimulatedServer victim;
+  private final SimulatedServer faultyServer;
   private final List<Kind> kinds = new ArrayList<>(List.of(Kind.values()));
   private final List<Runnable> stopActions = new ArrayList<>();
   private final Set<Runnable> pendingEnds = new LinkedHashSet<>();
@@ -38,7 +38,7 @@ final class DiskFaults {
     this.simulation = simulation;
     this.environment = simulation.getEnvironment();
     this.random = environment.random();
-    this.victim = drawServer();
+    this.faultyServer = drawServer();
   }
 
   void start() {
@@ -100,23 +100,23 @@ final class DiskFaults {
       }
       case FULL_DISK -> server.fillDisk();
       case WIPE -> {
-        victim.wipeDisk();
-        yield victim::start;
+        faultyServer.wipeDisk();
+        yield faultyServer::start;
       }
       case OLD_BACKUP -> {
-        Runnable restore = victim.createBackup();
+        Runnable restore = faultyServer.createBackup();
         yield () -> {
           restore.run();
-          victim.start();
+          faultyServer.start();
         };
       }
       case BIT_FLIP -> {
-        victim.flipSegmentBit();
+        faultyServer.flipSegmentBit();
         yield () -> {};
       }
       case LOST_SEGMENT -> {
-        victim.loseSegment();
-        yield victim::start;
+        faultyServer.loseSegment();
+        yield faultyServer::start;
       }
     };
   }

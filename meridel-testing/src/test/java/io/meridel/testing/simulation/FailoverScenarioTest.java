@@ -46,28 +46,28 @@ class FailoverScenarioTest {
   @ParameterizedTest
   @MethodSource("listFailures")
   void noMessageOfHealthyServerTakesOneSecond(Failure failure, String victimName) {
-    SimulatedServer victim = scenario.getServer(victimName);
-    List<SimulatedServer> healthy = simulation.getServersExcept(List.of(victim));
+    SimulatedServer faultyServer = scenario.getServer(victimName);
+    List<SimulatedServer> healthy = simulation.getServersExcept(List.of(faultyServer));
     List<SimulatedClient> clients = scenario.startTraffic(healthy, 25);
     scenario.runFor(2 * SECOND);
     assertThat(simulation.getSite(1))
         .flatMap(server -> server.getStatus().roles())
         .contains("leader", "sequencer");
-    List<String> roles = victim.getStatus().roles();
+    List<String> roles = faultyServer.getStatus().roles();
 
     Runnable end =
         switch (failure) {
           case KILL -> {
-            victim.kill();
-            yield victim::start;
+            faultyServer.kill();
+            yield faultyServer::start;
           }
           case POWER_LOSS -> {
-            victim.losePower();
-            yield victim::start;
+            faultyServer.losePower();
+            yield faultyServer::start;
           }
-          case PAUSE -> victim.pause();
-          case STALLED_DISK -> victim.stallDisk();
-          case FULL_DISK -> victim.fillDisk();
+          case PAUSE -> faultyServer.pause();
+          case STALLED_DISK -> faultyServer.stallDisk();
+          case FULL_DISK -> faultyServer.fillDisk();
         };
     scenario.runFor(4 * SECOND);
     end.run();
@@ -82,8 +82,8 @@ class FailoverScenarioTest {
   @ParameterizedTest
   @MethodSource("listDegradations")
   void degradedServerLosesItsRolesAndSlowsNobody(Degradation degradation, String victimName) {
-    SimulatedServer victim = scenario.getServer(victimName);
-    List<SimulatedServer> healthy = simulation.getServersExcept(List.of(victim));
+    SimulatedServer faultyServer = scenario.getServer(victimName);
+    List<SimulatedServer> healthy = simulation.getServersExcept(List.of(faultyServer));
     List<SimulatedClient> clients = scenario.startTraffic(healthy, 15);
     SimulatedSubscriber viewer = simulation.addSubscriber(healthy.getFirst(), true);
     scenario.runFor(2 * SECOND);
@@ -91,12 +91,12 @@ class FailoverScenarioTest {
 
     Runnable end =
         switch (degradation) {
-          case JITTER -> victim.addJitter(2 * SECOND);
-          case SLOW_DISK -> victim.slowDisk(2 * SECOND);
+          case JITTER -> faultyServer.addJitter(2 * SECOND);
+          case SLOW_DISK -> faultyServer.slowDisk(2 * SECOND);
           case REPEATED_PAUSES ->
               simulation.repeat(
                   () -> 1500 * MILLISECOND,
-                  () -> simulation.schedule(800 * MILLISECOND, victim.pause()));
+                  () -> simulation.schedule(800 * MILLISECOND, faultyServer.pause()));
         };
     Scenario.Interval interval = scenario.runFor(20 * SECOND);
     long viewCount = Scenario.countRegularViews(viewer) - earlierViewCount;
@@ -105,7 +105,7 @@ class FailoverScenarioTest {
             .filter(server -> server.getSiteIndex() == 0)
             .flatMap(server -> server.getStatus().roles().stream())
             .toList();
-    List<String> victimRoles = victim.getStatus().roles();
+    List<String> victimRoles = faultyServer.getStatus().roles();
     end.run();
     scenario.finish();
 

@@ -10,9 +10,11 @@ import io.meridel.core.NodeStatus;
 import io.meridel.core.Publisher;
 import io.meridel.core.Rule;
 import io.meridel.core.admin.Operation;
+import io.meridel.core.admin.RosterChange;
 import io.meridel.wire.Frontier;
 import io.meridel.wire.ProducerId;
 import io.meridel.wire.RefusalReason;
+import io.meridel.wire.ServerInfo;
 import io.meridel.wire.SharedBuffer;
 import io.meridel.wire.peer.PeerFrame;
 import java.nio.ByteBuffer;
@@ -39,6 +41,33 @@ class OperationsScenarioTest {
         .isInstanceOfSatisfying(
             PromiseViolatedError.class,
             error -> assertThat(error.getPromise()).isEqualTo(Promise.P8));
+  }
+
+  /** Both rosters have the same members, and each assigns the absent one to the other site. */
+  @Test
+  void serverAddedToTwoSitesBlocksStability() {
+    Scenario scenario = createScenario(Settings.createUniform(2, 2));
+    Simulation simulation = scenario.simulation;
+    SimulatedServer first = scenario.getServer("site1-1");
+    SimulatedServer second = scenario.getServer("site2-1");
+    SimulatedServer absent = simulation.addServer(second);
+    Runnable heal = scenario.isolate(simulation.getSite(1));
+    ServerInfo inFirstSite = new ServerInfo(absent.getName(), "site1", absent.getInfo().address());
+    var request = new RosterChange.Request(List.of(inFirstSite), List.of(), false, false);
+    SimulatedCommand.addServer(simulation, first, absent).await();
+    SimulatedCommand.start(simulation, second, admin -> admin.startRosterChange(request)).await();
+
+    scenario.network.dropFrames(
+        (receiver, frame) ->
+            receiver.getSiteIndex() == 0
+                && frame instanceof PeerFrame.Transfer transfer
+                && transfer.batch().header().site().equals("site2"));
+    heal.run();
+    SentMessage message = scenario.publishAndWait(simulation.addClient(first));
+    scenario.waitForDelivery(message, List.of(second), 15 * SECOND);
+    scenario.runFor(5 * SECOND);
+
+    assertThat(second.getNode().isStable(message.getToken())).isFalse();
   }
 
   /** Both disks vanish at the moment at which their retirement is stored. */
