@@ -21,6 +21,7 @@ import org.jspecify.annotations.Nullable;
 final class StreamFetch {
   private static final long GATEWAY_STALL_TIMEOUT = 150 * MILLISECOND;
   private static final long SITE_STALL_TIMEOUT = 250 * MILLISECOND;
+  private static final long ROOTED_STALL_TIMEOUT = 5 * SECOND;
   private static final long TRANSFER_TIMEOUT = 3 * SECOND / 2;
   private static final long SEARCH_INTERVAL = 200 * MILLISECOND;
   private static final long COLD_SEARCH_INTERVAL = 5 * SECOND;
@@ -63,6 +64,7 @@ final class StreamFetch {
   private long searchedAt;
   private boolean searching;
   private boolean searchingOtherSites;
+  private boolean treeStalled;
   private boolean parentLackedBatch;
   private String lackingSite = "";
   private long probedAt;
@@ -224,6 +226,7 @@ final class StreamFetch {
             && !(lagDetector.isBypassing() && hasLocalParent())
             && (holding.rooted() || !holder.isLocal())
             && holding.sequence() == probedSequence
+            && (!treeStalled || holding.received() > stream.getReceived())
             && (holding.received() + 1 >= probedSequence || isDuplicatingGateway());
     boolean found =
         searching
@@ -243,6 +246,14 @@ final class StreamFetch {
             && lagDetector.startBypass(holding.received()))
         || (!holding.slow()
             && (preferredIsLevel || faster || (idleLink && startDetour(holder, holding))))) {
+      // Servers with different rosters can take each other as parents, and both seem rooted.
+      treeStalled =
+          !holder.equals(tree.parent())
+              && (treeStalled
+                  || (found
+                      && hasLocalParent()
+                      && parentRooted
+                      && context.getAge(waitingSince) > ROOTED_STALL_TIMEOUT));
       fetchFrom(holder);
       offered = holding.received();
     }
@@ -302,6 +313,7 @@ final class StreamFetch {
   boolean tick() {
     unconfirmedSequence = context.getAge(requiredAt) < SECOND ? unconfirmedSequence : 0;
     boolean incomplete = Math.max(stream.getKnown(), unconfirmedSequence) > stream.getReceived();
+    treeStalled &= incomplete;
     if (!incomplete
         && stream.getLogged() == stream.getReceived()
         && context.getAge(activeAt) > IDLE_TIMEOUT) {
@@ -348,7 +360,7 @@ final class StreamFetch {
     Peer sequencer = links.find(stream.getSequencer());
     long inputs =
         Ids.mix(
-            links.getServingSiteMembers().hashCode(),
+            links.getServingSiteMembers().hashCode() + links.getRoster().getSiteDigest(),
             sequencer != null && sequencer.isResponsive() ? 1 : 2);
     if (inputs != treeInputs
         || tree.gateway()
@@ -424,7 +436,7 @@ final class StreamFetch {
       // The others leave the wide-area link to the gateway, so that a batch enters the site once.
       long gatewayTimeout =
           parent != null && parentRooted
-              ? 5 * SECOND
+              ? ROOTED_STALL_TIMEOUT
               : 500 * MILLISECOND + 150 * MILLISECOND * tree.index();
       search(crossesSites || parentLackedBatch || (hot && stallDuration > gatewayTimeout));
     }
