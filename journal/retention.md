@@ -109,3 +109,17 @@ Seeds 2345 and 2550 also fail without the change to pacing described here; 2368 
 | Extending a segment synced the commit's descriptor on another thread, which could consume a writeback error | The extension has its own descriptor |
 | The protocol ignored a clone, but each of its handshakes closed the original's connections | The transport refuses another incarnation while the connected one is sending |
 | A directory restored with `cp` was not durable, and a power loss two minutes later left an empty manifest | A start syncs every file. Doing all of them before the start ends would cost a device flush for each segment, so the checkpointed ones follow in the background. |
+| Seed 610: a damaged range began with stable batches that every server had trimmed, and its undelivered rest was never requested | The stable, delivered and undelivered parts of a range are repaired separately |
+
+## Unacknowledged ends of streams
+
+Nine real servers with 64 MiB each stayed full for ever after a split. The first guess was batches that named a full server as
+custodian. Classifying the batches of the stopped logs showed 14 to 28 MB on each server in the ends of about 150 side streams,
+which had been closed with batches in flight. No sequencer acknowledges those, so every server kept them, in its reserve too.
+Both named custodians had 95% of these bytes.
+
+| Option | Verdict |
+|---|---|
+| Keep a closed writer until its batches are acknowledged | Does not cover a sequencer that crashed |
+| Release such batches once they are delivered | Acknowledged messages can depend on a batch that no custodian has |
+| Ask the named custodians | Chosen. It needs links to them, so it starts only under pressure. |

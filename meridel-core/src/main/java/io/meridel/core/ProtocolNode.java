@@ -143,6 +143,7 @@ public final class ProtocolNode implements Node {
       case PeerFrame.Holding holding -> {
         parts.replicator.onHolding(peer, holding);
         parts.retention.rangeFetcher.onHolding(peer, holding);
+        parts.retention.custodyConfirmation.onHolding(peer, holding);
       }
       case PeerFrame.Synced synced -> parts.replicator.onSynced(peer, synced);
       case PeerFrame.CustodyRequest request -> parts.sequencer.onCustodyRequest(peer, request);

@@ -42,6 +42,10 @@ public enum Rule {
   RESERVE_ADMITS_ONLY_DELIVERABLE,
   /** The custodians of a batch keep it until their baseline covers it. */
   CUSTODIANS_KEEP_UNSTABLE,
+  /**
+   * A server asks the custodians about the unacknowledged end of a closed stream, to release it.
+   */
+  CONFIRM_CLOSED_STREAMS,
   /** The site of an absent server keeps a copy for it while there is room. */
   THIRD_COPY_IN_ABSENT_SITE,
   /** A server that needs a trimmed batch starts from a peer's baseline. */

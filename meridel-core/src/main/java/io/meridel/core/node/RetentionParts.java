@@ -1,5 +1,6 @@
 package io.meridel.core.node;
 
+import io.meridel.core.Rule;
 import io.meridel.core.checkpoint.BaselineAdoption;
 import io.meridel.core.checkpoint.BaselineDownload;
 import io.meridel.core.checkpoint.BaselineServer;
@@ -7,6 +8,7 @@ import io.meridel.core.checkpoint.Baselines;
 import io.meridel.core.repair.DamageRepair;
 import io.meridel.core.repair.RangeFetcher;
 import io.meridel.core.repair.RangeServer;
+import io.meridel.core.retention.CustodyConfirmation;
 import io.meridel.core.retention.CustodyTransfer;
 import io.meridel.core.retention.HistoryFloor;
 import io.meridel.core.retention.HistoryPins;
@@ -27,6 +29,7 @@ public final class RetentionParts {
   public final KeepRule keepRule;
   public final Reclaimer reclaimer;
   public final CustodyTransfer custodyTransfer;
+  public final CustodyConfirmation custodyConfirmation;
   public final RangeFetcher rangeFetcher;
   public final RangeServer rangeServer;
   public final DamageRepair repair;
@@ -62,6 +65,7 @@ public final class RetentionParts {
     keepRule = new KeepRule(context, parts.streams, baselines, parts.custody, thirdCopyPolicy);
     reclaimer = new Reclaimer(parts, this);
     custodyTransfer = new CustodyTransfer(parts, this);
+    custodyConfirmation = new CustodyConfirmation(parts);
     rangeFetcher = new RangeFetcher(parts, this);
     rangeServer = new RangeServer(parts, this);
     repair = new DamageRepair(parts, this);
@@ -82,6 +86,9 @@ public final class RetentionParts {
     repair.tick();
     rangeFetcher.tick();
     custodyTransfer.tick();
+    if (parts.context.isEnabled(Rule.CONFIRM_CLOSED_STREAMS)) {
+      custodyConfirmation.tick();
+    }
     if (parts.context.getAge(archivedAt) > ARCHIVE_INTERVAL) {
       archivedAt = parts.context.getNow();
       parts.streams.archiveIdle();

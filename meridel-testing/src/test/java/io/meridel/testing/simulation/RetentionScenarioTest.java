@@ -3,7 +3,11 @@ package io.meridel.testing.simulation;
 import static io.meridel.testing.simulation.EventQueue.MILLISECOND;
 import static io.meridel.testing.simulation.EventQueue.SECOND;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import io.meridel.core.Rule;
+import io.meridel.wire.peer.PeerFrame;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Locale;
 import java.util.LongSummaryStatistics;
@@ -107,6 +111,13 @@ class RetentionScenarioTest {
   }
 
   @Test
+  void unacknowledgedEndsOfManyStreamsAreReleased() {
+    closeStreamsDuringAbsence(Set.of());
+    assertThatThrownBy(() -> closeStreamsDuringAbsence(Set.of(Rule.CONFIRM_CLOSED_STREAMS)))
+        .hasMessageContaining("the message is stored");
+  }
+
+  @Test
   void releasedHistoryStillTravelsByRelay() {
     Scenario scenario = new Scenario(new Settings(List.of(6, 1, 1)).limitBudget(BUDGET_BYTES));
     Simulation simulation = scenario.simulation;
@@ -135,6 +146,37 @@ class RetentionScenarioTest {
         new Settings(IntStream.range(0, 14).mapToObj(site -> (320 + site) / 14).toList()),
         16,
         32 * SECOND);
+  }
+
+  /** Kills a sequencer just before each acknowledgement, until the resends exceed one budget. */
+  private static void closeStreamsDuringAbsence(Set<Rule> disabledRules) {
+    Settings settings = new Settings(List.of(5, 2)).limitBudget(BUDGET_BYTES);
+    settings.streamPerServer = true;
+    settings.disabledRules = disabledRules;
+    Scenario scenario = new Scenario(settings);
+    SimulatedServer sequencer = scenario.getServer("site1-1");
+    SimulatedServer absent = scenario.getServer("site2-2");
+    absent.kill();
+    Set<Long> closedStreams = new HashSet<>();
+    scenario.network.setArrivalObserver(
+        (_, frame) -> {
+          if (frame instanceof PeerFrame.Transfer transfer
+              && closedStreams.size() < 70
+              && closedStreams.add(transfer.batch().header().stream())) {
+            scenario.simulation.schedule(
+                0,
+                () -> {
+                  sequencer.kill();
+                  sequencer.start();
+                });
+          }
+        });
+    SimulatedClient client = scenario.simulation.addClient(sequencer);
+    client.publish(1, 30_000);
+    scenario.simulation.waitUntil(
+        "the message is stored", 120 * SECOND, client.getMessages().getFirst()::isStored);
+    absent.start();
+    scenario.finish();
   }
 
   private static void runAbsence(Settings settings, int budgetCount, long durationMicros) {

@@ -1,0 +1,120 @@
+package io.meridel.core.retention;
+
+import static io.meridel.core.runtime.Context.SECOND;
+
+import io.meridel.core.link.Peer;
+import io.meridel.core.log.BatchLocation;
+import io.meridel.core.node.NodeParts;
+import io.meridel.core.runtime.Context;
+import io.meridel.core.stream.StreamState;
+import io.meridel.wire.BatchHeader;
+import io.meridel.wire.Frontier;
+import io.meridel.wire.peer.PeerFrame;
+import java.util.ArrayList;
+import java.util.Collections;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Asks the custodians about delivered batches that no sequencer will acknowledge, because it closed
+ * their stream first. Otherwise every server would keep them until they are stable, and the ends of
+ * many streams could fill the reserve that stability needs.
+ */
+public final class CustodyConfirmation {
+  private static final long QUERY_INTERVAL = SECOND / 2;
+  private static final int MAX_STREAMS_PER_ROUND = 32;
+  private static final int MAX_BATCHES_PER_ANSWER = 256;
+
+  private final NodeParts parts;
+  private final Context context;
+
+  /** For each stream of this round, the durable prefix of each server that has answered. */
+  private final Map<Long, Map<Long, Long>> answersByStream = new HashMap<>();
+
+  private Frontier sampledUnconfirmed = Frontier.EMPTY;
+  private long queriedAt;
+
+  public CustodyConfirmation(NodeParts parts) {
+    this.parts = parts;
+    this.context = parts.context;
+  }
+
+  /** The queries need links to other sites, so they start when a quarter of the log is pinned. */
+  public void tick() {
+    if (context.getAge(queriedAt) < QUERY_INTERVAL) {
+      return;
+    }
+    queriedAt = context.getNow();
+    answersByStream.clear();
+    if (parts.budget.getPinnedBytes() < parts.budget.getLimitBytes() / 4) {
+      return;
+    }
+    List<StreamState> stalled = new ArrayList<>(parts.streams.getUnstable());
+    stalled.removeIf(
+        stream -> sampledUnconfirmed.get(stream.getId()) != getFirstUnconfirmed(stream));
+    sampledUnconfirmed =
+        parts.streams.collect(
+            stream ->
+                getFirstUnconfirmed(stream) <= stream.getDelivered()
+                    ? getFirstUnconfirmed(stream)
+                    : 0);
+    Collections.shuffle(stalled, context.getRandom());
+    stalled.stream().limit(MAX_STREAMS_PER_ROUND).forEach(this::queryCustodians);
+  }
+
+  public void onHolding(Peer holder, PeerFrame.Holding holding) {
+    Map<Long, Long> answers = answersByStream.get(holding.stream());
+    if (answers == null || !holding.available()) {
+      return;
+    }
+    StreamState stream = parts.streams.get(holding.stream());
+    answers.put(holder.getId(), holding.durable());
+    answers.put(context.getSelfId(), stream.getDurable());
+    for (int count = 0; count < MAX_BATCHES_PER_ANSWER; count++) {
+      BatchHeader header = readFirstUnconfirmed(stream);
+      if (header == null || !isConfirmed(header, answers)) {
+        return;
+      }
+      stream.advanceAcknowledged(header.computeLastSequence());
+    }
+  }
+
+  private boolean isConfirmed(BatchHeader header, Map<Long, Long> answers) {
+    return header.custodians().stream()
+        .allMatch(
+            server ->
+                answers.getOrDefault(server, 0L) >= header.computeLastSequence()
+                    && parts.roster.contains(server)
+                    && !parts.links.isLeaving(server));
+  }
+
+  private void queryCustodians(StreamState stream) {
+    BatchHeader header = readFirstUnconfirmed(stream);
+    if (header == null) {
+      return;
+    }
+    answersByStream.put(stream.getId(), new HashMap<>());
+    long self = context.getSelfId();
+    for (long server : header.custodians()) {
+      Peer custodian = server == self ? null : parts.links.require(server);
+      if (custodian != null) {
+        custodian.send(new PeerFrame.Locate(stream.getId(), header.firstSequence(), self, false));
+      }
+    }
+  }
+
+  private @Nullable BatchHeader readFirstUnconfirmed(StreamState stream) {
+    long sequence = getFirstUnconfirmed(stream);
+    BatchLocation location =
+        sequence > stream.getDelivered()
+            ? null
+            : context.getLog().findBatch(stream.getId(), sequence);
+    return location == null ? null : context.getLog().readHeader(location);
+  }
+
+  private static long getFirstUnconfirmed(StreamState stream) {
+    return Math.max(stream.getAcknowledged(), stream.getBaseline()) + 1;
+  }
+}
