@@ -22,6 +22,7 @@ import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Set;
 import java.util.function.Consumer;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -113,7 +114,7 @@ public final class DamageRepair {
       }
     }
     // The active ranges rotate, so that those with no reachable copy do not block the others.
-    List<StreamRange> ranges = damaged.listRanges();
+    List<StreamRange> ranges = damaged.listRanges().stream().flatMap(this::splitRange).toList();
     long offset = context.getNow() / ROTATION_INTERVAL * MAX_ACTIVE_RANGES;
     for (int index = 0; index < Math.min(ranges.size(), MAX_ACTIVE_RANGES); index++) {
       repairRange(ranges.get((int) ((offset + index) % ranges.size())));
@@ -153,6 +154,20 @@ public final class DamageRepair {
       onDamage(new StreamRange(stream, sequence, sequence), "their batch is missing from the log");
     }
     return expected;
+  }
+
+  /** The stable part of a range may be trimmed everywhere, and must not delay the other parts. */
+  private Stream<StreamRange> splitRange(StreamRange range) {
+    StreamState stream = parts.streams.get(range.stream());
+    long first = range.firstSequence();
+    long last = range.lastSequence();
+    long stable = Math.clamp(stream.getStable(), first - 1, last);
+    long logged = Math.clamp(stream.getLogged(), first - 1, last);
+    return Stream.of(
+            new StreamRange(range.stream(), logged + 1, last),
+            new StreamRange(range.stream(), stable + 1, logged),
+            new StreamRange(range.stream(), first, stable))
+        .filter(part -> part.firstSequence() <= part.lastSequence());
   }
 
   private void repairRange(StreamRange range) {
