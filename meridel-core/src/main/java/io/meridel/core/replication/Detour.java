@@ -17,7 +17,7 @@ final class Detour {
   private static final long SAMPLE_INTERVAL = SECOND;
   private static final int MIN_REMAINING_SAMPLES = 4;
   private static final int TRIAL_SAMPLES = 3;
-  private static final int BACKOFF_FACTOR = 3;
+  private static final int BACKOFF_FACTOR = 2;
 
   private final Context context;
   private final StreamState stream;
@@ -33,6 +33,8 @@ final class Detour {
   private long gain;
 
   private long fallbackGain;
+  private long trialStartSequence;
+  private long trialStartedAt;
 
   Detour(Context context, StreamState stream) {
     this.context = context;
@@ -52,8 +54,12 @@ final class Detour {
     if (elapsed < SAMPLE_INTERVAL) {
       return false;
     }
-    sampleCount = elapsed < 2 * SAMPLE_INTERVAL ? sampleCount + 1 : 0;
-    gain = stream.getReceived() - sampledSequence;
+    sampleCount = sampledAt == 0 ? 0 : sampleCount + 1;
+    if (sampleCount > requiredSampleCount) {
+      // No untried site has answered, and a link that failed its trial may only have been busy.
+      triedSites.clear();
+    }
+    gain = (stream.getReceived() - sampledSequence) * SAMPLE_INTERVAL / elapsed;
     sampledSequence = stream.getReceived();
     sampledAt = context.getNow();
     return true;
@@ -66,12 +72,16 @@ final class Detour {
       return null;
     }
     fallback = null;
-    if (!isThrough(current) || gain >= fallbackGain || !previous.isLive()) {
+    // The last sample alone would be low for a stream that is now ahead and yields the link.
+    long trialGain =
+        (stream.getReceived() - trialStartSequence)
+            * SAMPLE_INTERVAL
+            / context.getAge(trialStartedAt);
+    if (!isThrough(current) || trialGain >= fallbackGain || !previous.isLive()) {
       return null;
     }
     parent = previous;
-    // The other link may only have been busy, so it gets another trial after the backoff.
-    triedSites.remove(current.getInfo().site());
+
     return previous;
   }
 
@@ -92,6 +102,8 @@ final class Detour {
     parent = holder;
     fallback = current;
     fallbackGain = gain;
+    trialStartSequence = stream.getReceived();
+    trialStartedAt = context.getNow();
     sampleCount = 0;
     requiredSampleCount *= BACKOFF_FACTOR;
     return true;
