@@ -52,6 +52,7 @@ public final class ViewCoordinator implements Backbone.Listener {
   private long expectedDigest;
   private long expectedSince;
   private long agreedAt;
+  private long leadingSince;
   private long nextRoundAt;
   private int attemptCount;
 
@@ -67,12 +68,8 @@ public final class ViewCoordinator implements Backbone.Listener {
     if (backbone.getOwnCell() == Ids.NONE) {
       round = null;
       agreedAt = context.getNow();
-      // A new leader first waits for its followers and for the other leaders.
-      nextRoundAt =
-          context.getNow()
-              + 2 * SETTLE_TIME
-              + 6 * summaries.getReportInterval()
-              + 6 * links.getMaxRoundTrip();
+      leadingSince = context.getNow();
+      nextRoundAt = 0;
       return;
     }
     if (round != null) {
@@ -106,7 +103,12 @@ public final class ViewCoordinator implements Backbone.Listener {
         context.getAge(Math.max(expectedSince, agreedAt))
                 > SETTLE_TIME + summaries.getReportInterval()
             || context.getAge(agreedAt) > MAX_SETTLE_TIME;
-    if (coordinating && settled && context.getNow() >= nextRoundAt) {
+    // A new leader first waits for its followers and for the other leaders. The wait follows the
+    // current round trip, because a pause of seconds can be in the one from before.
+    boolean discoveryEnded =
+        context.getAge(leadingSince)
+            >= 2 * SETTLE_TIME + 6 * summaries.getReportInterval() + 6 * links.getMaxRoundTrip();
+    if (coordinating && settled && discoveryEnded && context.getNow() >= nextRoundAt) {
       // Later attempts wait longer, for members behind several relays or on slow disks.
       long timeout =
           (BASE_ROUND_TIMEOUT + 3 * links.getMaxRoundTrip()) * Math.max(2, 1 + attemptCount) / 2;
