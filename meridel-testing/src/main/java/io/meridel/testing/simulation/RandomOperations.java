@@ -59,7 +59,7 @@ final class RandomOperations {
                 SimulatedCommand.start(simulation, drawServer(), Administration::startDrain)));
     repeat(2 * SECOND, () -> cancelDrain(drawServer()));
     repeat(6 * SECOND, this::inventPredecessor);
-    repeat(SECOND / 2, () -> declareAwaited(drawServer()));
+    repeat(SECOND / 2, () -> declareAwaited(drawServer(), _ -> true));
     repeat(
         SECOND,
         () ->
@@ -105,7 +105,8 @@ final class RandomOperations {
     waitFor(
         "every message is stored and nothing is held",
         () -> {
-          declareAwaited(drawServer());
+          declareAwaited(drawServer(), _ -> true);
+          declareAwaited(drawServer(), held -> held.reason().equals("lost"));
           return simulation.getClients().stream().noneMatch(SimulatedClient::hasPendingMessages)
               && simulation.getServers().stream()
                   .allMatch(server -> server.getStatus().heldCount() == 0);
@@ -161,9 +162,9 @@ final class RandomOperations {
     }
   }
 
-  private void declareAwaited(SimulatedServer server) {
+  private void declareAwaited(SimulatedServer server, Predicate<NodeStatus.HeldStatus> filter) {
     if (server.isRunning() && !mayMissBothCustodians(server)) {
-      List<NodeStatus.HeldStatus> held = server.getStatus().held();
+      List<NodeStatus.HeldStatus> held = server.getStatus().held().stream().filter(filter).toList();
       if (!held.isEmpty()) {
         commands.add(
             SimulatedCommand.declareLost(
