@@ -74,8 +74,24 @@ history. Held backlog is now limited by the unpinned room.
 - Striping one stream over several paths.
 - Merging small batches, and prefetching headers for delivery. Neither showed as a limit in these runs.
 
-## Real processes on a starved machine
+## After the views merge
 
-At load averages of 120 to 205 on 32 cores, the plain capped merge took 1.11 times the limit. With unequal links it took 6.5 times,
-and with a paused member it did not end in 34 s, although the simulator handles both. Scheduling delay feeds both the link's
-window and the grant rate, so it is the likely cause, but the runs were not instrumented or repeated on a quiet machine.
+On 28 machines live p99 reached 3.3 s just after the views merged. By reading, a feed that was 0.5 to 1 s behind became backlog
+even inside a view, where all live traffic waits for it, and each change of lane stopped it for a round trip and a sync. A view's
+own streams are now never backlog, and a feed that has caught up resends its last round trip on the live lane in place of waiting.
+The old failure could not be reproduced on one machine, so the cause is inferred. Afterwards, 28 servers in 14 sites on 32 cores
+had p99 under 200 ms in every second from the end of the backlog on.
+
+## Real processes
+
+200 Mbit/s, 80 ms, 300,000 messages of 2 KB a side; the limit is 27.7 s.
+
+- Transfer takes about 94% of the spare capacity and ends after about 30 s. Two senders with batches of 512 KiB make the queue swing
+  between 0 and 100 ms, so the link is sometimes idle.
+- The streams of one side drift up to 3 s apart, and that remainder is delivered afterwards at the grant's pace. This grew with the
+  number of streams: 1.12 times the limit with two a side and grants in messages, 1.15 to 1.25 with grants in work and up to seven.
+- A target delay of 45 ms gained nothing (1.24) and failed `PacingScenarioTest`.
+- A long lead of 1 s with bursts of 10 ms gave 1.41 and 1.44, on an overloaded machine. It was dropped without a clean run.
+- With six streams and one link of 50 Mbit/s, the detour took 81 s once and did not end in 70 s once. A stream that got ahead on the
+  wide link yielded it, looked slow in the trial's last second, and went back for good. Judging the whole trial and retrying sites
+  gave 37 s.

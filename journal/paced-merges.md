@@ -14,9 +14,12 @@ Simulator, 3 sites of 2 servers, 80 ms, links of 2 MB/s and one of 0.5 MB/s, 20 
 | Paced | 45 ms | 138.1 s |
 | Unpaced | 72,162 ms | 138.5 s |
 
+With real processes (3 sites, 200 and 50 Mbit/s, 80 ms, 300,000 messages a side), live p99 was 156 ms paced and 36,176 ms
+unpaced, one run each. The unpaced run had not converged after 70 s, but the detour was unreliable at the time.
+
 Pacing costs no convergence time when a link is the limit, so it is the default. `PacingScenarioTest` fails without it.
 
-## The grant rate
+## The grant rate in messages
 
 The first version started at 20,000 messages a second for each stream, grew 6 times a second while the lag was under 40 ms,
 and stopped above 80 ms. Its faults:
@@ -70,12 +73,52 @@ The subscribers are the limit, not transfer or delivery: held backlog stayed at 
 floor of 2 million msg/s for minutes, and reached 10 million for a while. The rate could decay below the floor, where it had no
 effect; it no longer can, but the run was not repeated. Some subscribers fell behind and were trimmed.
 
-That is an open fault. A subscriber that stalls for 2 s stops counting, the merge then runs at full speed, and it cannot catch up,
-although it may be faster than the floor. Holding the floor for such a subscriber for a longer time should fix it, and is untried.
+## Faults that real processes showed
+
+Each server printed its grant rate, lag, held counts and windows four times a second. The earlier guess, that scheduling delay
+on a starved machine caused the failures, was wrong: they all recurred with idle processors.
+
+| Fault | Evidence | Change | After |
+|---|---|---|---|
+| A paused server counted its own pause as subscriber lag | Lag a constant 60 to 80 ms, rate stuck at 1,100 msg/s, no convergence in 70 s | Lag is measured as of the previous tick | 1.04 to 1.18 times the link's limit |
+| The rate counted messages | Where 512 KiB batches gave way to batches of two messages, lag jumped to 340 ms and live p99 to 623 ms | The rate counts work | 381 ms |
+| A stream that waited for a dependency gathered half a second of grant | The used rate jumped from 17 to 136 MiB/s in 0.3 s | The lead follows the stream's own use | 156 to 291 ms |
+| A subscriber over 2 s behind stopped counting | The billion run | It counts until it is 10 s behind, or reads nothing for 5 s | `subscriberThatStallsDuringMergeBecomesLiveAgain`; the billion run still failed |
+| A moment without room in the log switched pacing off | 200 million a side in 2,660 MiB: the used rate tripled, the lagging subscribers pinned the log, live p99 7,733 ms | Without room a server follows its own grant | 344 ms; the billion run passed |
+| A subscription that waited for its cursor counted as live | Simulated merges with disk faults crawled at the minimum rate | It does not count | |
+| The lag probe restarted from 0 when it was reached | Lag read 2,620 ms and then 160 ms, so a hopeless subscriber counted for ever | Lag is the age of the next record | |
+| The minimum rate equalled the streams' growth, with a lead of one feedback delay | 28 saturated machines delivered half of the growth for 25 s | 1.5 times the growth, and a lead of three delays | Not measured by itself |
+| Each foreign stream started at twice the hottest local stream's rate | By reading, after p99 of 0.8 to 1.3 s in the first seconds on 28 machines | Twice the mean | Not measured by itself |
+
+## The grant rate in work
+
+Work is bytes, plus 100 for each message and up to 32 KiB for each batch: a subscriber takes roughly 1 GB, 10 million messages
+or 30,000 batches a second. With a fixed 32 KiB, a merge limited by a 2 MB/s link held its tail of small batches until they had
+left the cache, and a member with a slow disk never caught up. So the batch cost always allows 2,500 batches a second. A start
+below that link's rate had the same effect, so few streams share an initial 8 MiB/s.
+
+Time in the backlog, from the batches' timestamps, was considered as the unit and not built: it misjudges any backlog that was
+written in bursts.
+
+100 million empty messages a side, on 16 shared cores:
+
+| Controller | Rate | Live p99 |
+|---|---|---|
+| The peak used rate times a gain from 2 at no lag to 0 at 250 ms | 6.2 million msg/s | 598 ms; it oscillated with a period of about 2 s |
+| Growth of 4% for each feedback delay after any lag, rising to 25% | 4.6 million msg/s | 360 ms, and mostly under 200 ms |
+
+The second was chosen. On 32 idle cores it gives 9 million msg/s at about 200 ms. Growth `g` a second builds a queue of
+`g t² / 2`, which reaches 40 ms after 0.24 s at the highest growth, and about 120 ms before the grant reacts.
 
 ## A grant that never moves
 
-With disk faults, some simulated merges stayed held for `pacing` until the run ended. A member that grants nothing stays
-level for as long as nobody delivers, so it never leaves the view. A stream is now delivered without a grant once that has
-not moved for 5 s. Of seeds 2301 to 2700 with `--disk-faults`, six failed before and two fail after (2345 and 2368). The
-change alters what a seed does, so that is weak evidence, and why the grant stops in these runs is not established.
+A timeout of 5 s was first added to end the simulated stalls above, whose cause was the waiting subscription. A timeout is still
+right: a site that cannot get a batch grants nothing and stays level for as long as nobody delivers that batch. But it released
+the whole stream, unpaced. It now releases one batch, which is enough to make that site leave the view.
+
+## Open
+
+- Transfer does not follow the subscribers' lag, and takes their processors in the first seconds after a heal. A limit on its lead
+  over delivery would blind the detour and the straggler rule, which both look for servers that are far ahead.
+- With 2 KB messages and no cap, at about 600 MB/s to each server, live p99 was 465 and 926 ms (1,933 ms before the change for
+  logs without room). The billion run had one second at 1,368 ms. Neither was instrumented.
