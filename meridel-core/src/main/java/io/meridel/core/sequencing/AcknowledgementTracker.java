@@ -117,6 +117,7 @@ final class AcknowledgementTracker {
 
   /** Drops all batches without acknowledging them. */
   void clear() {
+    batches.forEach(batch -> withdrawRequests(batch, batch.header().custodians()));
     batches.clear();
   }
 

@@ -28,6 +28,8 @@ final class PublishSession implements Publisher {
   /** How long a run waits for its predecessors to arrive before it is stored as held. */
   private static final long PREDECESSOR_TIMEOUT = 400 * MILLISECOND;
 
+  private static final long SIDE_DRAIN_TIMEOUT = 1000 * MILLISECOND;
+
   private record Entry(
       ProducerRun run,
       Frontier token,
@@ -53,6 +55,7 @@ final class PublishSession implements Publisher {
   private long predecessorJournalEnd = -1;
   private long generation;
   private long blockedSince;
+  private long sideProgressAt;
   private boolean refusing;
   private boolean closed;
 
@@ -132,6 +135,12 @@ final class PublishSession implements Publisher {
   /** Submits the queued runs that can go now. Returns whether it must be called again later. */
   boolean submitQueued() {
     if (sideWriter != null && (sideWriter.isClosed() || isShareable(sideToken))) {
+      // Each run without an acknowledgement would be stored a second time.
+      if (!sideWriter.isClosed()
+          && !submitted.isEmpty()
+          && context.getAge(sideProgressAt) < SIDE_DRAIN_TIMEOUT) {
+        return true;
+      }
       restart();
     }
     while (!queued.isEmpty()) {
@@ -144,6 +153,7 @@ final class PublishSession implements Publisher {
         break;
       } else if (sideWriter != null) {
         sideToken = sideToken.join(entry.token());
+        sideProgressAt = context.getNow();
         sideWriter.append(
             createSubmission(),
             admission.getDependencies().join(sideToken).join(lastStoredToken),
@@ -250,6 +260,8 @@ final class PublishSession implements Publisher {
     boolean held = sideWriter != null && (!admission.isShareable(sideToken) || hasProducerGap());
     if (sideWriter == null) {
       admission.addAcknowledged(lastStoredToken);
+    } else {
+      sideProgressAt = context.getNow();
     }
     listener.onStored(
         new Stored(

@@ -136,12 +136,7 @@ final class StreamWriter {
 
   void tick() {
     tracker.tick();
-    if (tracker.getAcknowledgedSequence() > 0) {
-      services
-          .streams()
-          .get(tracker.getStream())
-          .advanceAcknowledged(tracker.getAcknowledgedSequence());
-    }
+    recordAcknowledged();
     if (services.links().getLivePeers().isEmpty()) {
       reachableSince = context.getNow();
     }
@@ -176,6 +171,16 @@ final class StreamWriter {
     encoded.values().forEach(batch -> batch.bytes().release());
     encoded.clear();
     tracker.clear();
+    recordAcknowledged();
+  }
+
+  private void recordAcknowledged() {
+    if (tracker.getAcknowledgedSequence() > 0) {
+      services
+          .streams()
+          .get(tracker.getStream())
+          .advanceAcknowledged(tracker.getAcknowledgedSequence());
+    }
   }
 
   /** A batch must fit into the replication reserve with space to spare. */
