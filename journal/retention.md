@@ -123,3 +123,18 @@ Both named custodians had 95% of these bytes.
 | Keep a closed writer until its batches are acknowledged | Does not cover a sequencer that crashed |
 | Release such batches once they are delivered | Acknowledged messages can depend on a batch that no custodian has |
 | Ask the named custodians | Chosen. It needs links to them, so it starts only under pressure. |
+
+A second stopped cluster had up to 16 MB on a server in custody records of side streams, which a closed writer never withdrew. A
+closing writer now withdraws them, and a session waits for its acknowledgements before it leaves a side stream. That run had
+also filled reserves with batches that name the full server, which is not mended. With the confirmation alone, the command that
+had stopped this cluster converged 96 s after the heal, in one run.
+
+## Runs on 16 busy cores
+
+`bin/fault-runs absence` was refused twice, at load averages of 75 to 165. In the first run the views fell apart, and each server
+had pinned 52 MiB after half of the traffic, where the formula gives 11. The second had the changes to side streams and was refused
+after 93%, with 50 MiB for 20. The difference may be the load's. Resends to other sequencers and substitute custodians are the
+suspected cause; the logs were not classified. Earlier, on 32 cores, it passed with 1.2 to 1.3 times the formula.
+
+`bin/fault-runs full` lost a subscriber to trimming twice. A round took 30 s. The guess is that the reader paused for over the
+0.5 s after which it is passed. Earlier it passed 50 rounds, with refusals of 22 ms at most.
