@@ -37,3 +37,35 @@ delayed, so an idle cluster is as quick as before.
 - Offered 700,000 msg/s from a cold start with a 2 GiB budget, the cluster delivered 139,000 msg/s
   or less in three runs of three. See [live-speed.md](live-speed.md) for the likely cause, a flaw in
   the measurement.
+
+## Sockets on the protocol thread
+
+The guess was that hand-overs between the I/O threads and the protocol thread were a fifth of the CPU
+time. That thread now reads and writes the control connections itself, once a cycle, and on up to 2
+cores the live ones too.
+
+7 sites of 2 servers with `cores=2` on 16 cores of a busy machine, tmpfs, no delay between sites,
+`meridel bench --rate 4000 --warmup 45s --duration 15s`. Each row includes those above it.
+
+| | CPU µs/msg, all servers | p50 ms | p99 ms |
+|---|---|---|---|
+| Before | 1,950; 2,093 | 20.2; 17.8 | 53.5; 58.6 |
+| Sockets on the protocol thread | 1,980; 2,122 | 16.1; 15.9 | 49.4; 45.8 |
+| Small frames share a buffer; the log's end record waits 50 ms, not 5 | 1,988 | 16.8 | 46.1 |
+| A cycle every 350 µs for each remote site, here 2.1 ms | 1,672 | 26.4 | 55.0 |
+
+The guess was wrong: latency fell by 15% and CPU time did not move. The profile is flat, and even
+trivial functions are slow, which points to caches that are cold after each sleep. Only fewer cycles
+helped, so a small server with many sites now runs fewer, at most 3 ms apart.
+
+Three large servers on 32 idle cores and ext4, at 50,000 msg/s:
+
+| | CPU µs/msg | p50 ms | p99 ms |
+|---|---|---|---|
+| Defaults | 61.0; 60.8; 58.7 | 6.3; 6.2; 5.9 | 11.8; 17.3; 11.1 |
+| Live connections on the protocol thread too | 60.5; 59.1 | 6.3; 6.5 | 12.7; 12.2 |
+| A cycle every 1 ms | 52.9; 58.3 | 8.8; 8.8 | 15.6; 16.8 |
+| Seal and linger 3 ms, one eager run | 56.2 | 7.3 | 21.0 |
+
+None reaches half of Kafka's 96 to 99 µs, and the last two would lose the latency target. The
+defaults stay.

@@ -34,7 +34,7 @@ so the codec was left alone. A lagging subscriber's reads take about 18% of a se
 second group for peers, the sustained rates were 230,626, 562,896 and 614,933, against 381,393, 410,775 and 611,023
 without it, run alternately on a contended host. The best runs are equal, so the change was dropped.
 
-Not tried: one subscription over several connections, which is what Kafka's three consumers for each server have.
+[striped-delivery.md](striped-delivery.md) removed this limit. Separate threads for peers did pay after that.
 
 ## JSON: the client's decompression
 
@@ -51,35 +51,65 @@ on ext4, on a machine that ran nothing else, alternately:
 | With | 470,181; 439,295; 510,666 | 13.4; 13.9; 11.1 | 127; 128; 96 |
 
 The median gains 19%, and the ranges do not overlap. The whole machine's CPU time in a run rose 13%, with more messages
-sent. The next limit on JSON has not been profiled.
+sent.
 
-## Settings
+## The roofline
 
-One run each on a shared machine, so only large differences count, and none of these settles a default.
+With 3 servers a message crosses 6 sockets and enters 3 files. The kernel zeroes, fills and drains a page for each socket.
 
-`--payload json --size 2KiB --warmup 2s --duration 4s --trials 0 --log-budget 2GiB --latency-rate 150000` on ext4 (about
-1.4 GB/s synced), before the prefetch, with the load average rising from 21 to 40:
-
-| Setting | p50 / p99 ms | Server CPU µs/msg |
+| Stage | Limit on this machine | In msg/s |
 |---|---|---|
-| `compression=lz4` | 9.5 / 36 | 47.7 |
-| `compression=zstd` (default) | 18.9 / 126 | 42.5 |
-| `compression=none` | 815 / 2,867 | 46.7 |
-| `compression=none`, `directIo=true` | 4,293 / not sustained | 48.7 |
+| Those copies and their checksums alone, each server's on one core (`bin/benchmark copies`) | | 1,900,000 |
+| The disk, overwriting with `fdatasync` | 3.0 to 5.3 GB/s for all servers | 490,000 to 860,000 |
+| A server's log writer on tmpfs | About 2.5 GB/s | 1,200,000 |
+| A server's protocol thread | 50 to 60% busy at 650,000 | 1,200,000 |
+| A subscriber's listener, which reads bytes that another core wrote | 0.8 to 1 µs | 1,000,000 to 1,200,000 |
+| JSON: zstd at 7 µs, three decompressions at 2 µs, the generator and checker at 5 µs | 32 cores | 1,700,000 |
 
-zstd stays the default because it sends the fewest bytes over wide-area links and keeps the most history in a budget. LZ4
-had the lower latency in bursts. Direct I/O lost, as in [log-writes.md](log-writes.md).
+At about 700,000 msg/s the servers take 19 µs a message and the load process 11 µs, so 21 to 25 of the 32 cores are busy.
+Threads then wait in the run queue about as long as they run. The listeners are 65 to 72% busy, and wait for another 11%.
+In a profile, the kernel's copying and zeroing were a third of the busy time, at about 0.4 µs for each pass over 2 KiB;
+apart from thread wake-ups and CRC32C, no other function had 3%. The probe is quicker because a block stays in one core's
+cache from socket to socket. Giving it 12 MiB of buffers for each thread cost only 7%, so reuse of buffers is not the
+difference. A real batch must wait for two syncs, and five threads touch it. Twice Kafka's rate would need the listener at
+its limit and a third less CPU time.
 
-7 servers on tmpfs at 15,000 msg/s of random payloads, a rate at which servers share sequencers. The load average rose
-from 127 to 164, which probably decided the latencies:
+On JSON, publishers were served on schedule at 900,000 msg/s while subscribers got 530,000 to 560,000. They caught up at
+about 1,200,000 once publishing ended. In a smaller reproduction each listener ran 40% of the time and waited for a core
+55%: it competes with the servers' compression, which it would not on a machine of its own.
 
-| Setting | p50 / p99 ms | Server CPU µs/msg |
-|---|---|---|
-| Defaults | 27 / 103 | 645 |
-| `streamPerServer=true` | 128 / 692 | 603 |
-| `relayFanout=1` | 2,507 / 4,784 | 686 |
+## Each change by itself
 
-Above 8 MiB/s a server sequences for itself anyway, so `streamPerServer` cannot change the highest rate of a small site.
+32 idle cores, 15 s of warm-up, trials of 5 s. A figure is one run. "Of" gives the throughput at that offered rate.
+
+| Change | Before | After | Kept |
+|---|---|---|---|
+| Delivery stripes | 554,000 sustained | 626,000 | Yes |
+| Control connections on the protocol thread | See [cycle-moderation.md](cycle-moderation.md) | | Yes |
+| Record codecs composed from method handles; 14 small servers on a busy machine, µs/msg | 1,980; 2,122; with C1 only 2,225 | 2,002; 2,066; 2,324 | No |
+| 8 I/O threads each for peers and clients, in place of 6 for both | 530,000 of 1,100,000 | 582,000; 557,000 of 1,000,000 | Yes |
+| Subscriber windows and queues 4 times as large | 582,000; 557,000; 676,000 | 630,000; 608,000; 605,000 | No |
+| Also twice the replication windows and a cache of 512 MiB | 605,000 of 900,000 | 654,000 | No |
+| All of these windows, on ext4 | 483,000 of 750,000 | 364,000, with a slower probe too | No |
+| Checksum on the receiving thread, not the listener's | 702,000 of 900,000 | 676,000 | Yes: a damaged batch is now requested again |
+| 12 batches decompressed ahead, in place of 3; catch-up rate, estimated from the drain | 760,000 | 1,200,000 | Yes |
+| Decompression workers that do not sleep between batches; 2 servers on a busy machine | p50 217 ms at 560,000 | 553 ms | No |
+| Small incompressible batches assembled on the protocol thread | 500 wake-ups/s and 5% of the CPU time at 50,000 | Encoder threads under 1%; the total did not measurably change | Yes |
+| TLS in larger pieces | See [tls.md](tls.md) | | Yes |
+| `sync_file_range` after each write, in a plain disk test | 5.0; 5.1 GB/s | 4.8; 5.3 GB/s | No |
+| Huge pages for the JVM, µs/msg at 50,000 | 58.7 | 56.3 | No |
+| Reno in place of BBR on loopback; 2 servers on a busy machine | 655,000 | 654,000 | No |
+
+Not measured by themselves: reusing zstd's decompression contexts, an untimed park for an idle client's writer, and sending
+deliveries of up to 4 KiB in one buffer. Each was 2 to 7% of a profile.
+
+## The measurement
+
+- The disk probe appended to new files and reported 1.2 GB/s, which the log exceeded by half. Overwriting, as the log does,
+  it reports three to four times that.
+- A new virtual machine delivered 131,000 msg/s in its first run, with cold JVMs and untouched memory. `--initial-warmup`
+  now gives every system the same load first.
+- Above 15,000 msg/s a generator thread slept for each message, which took up to 2 cores. It now sleeps 500 µs there.
 
 ## Runs that the machine's load spoiled
 
