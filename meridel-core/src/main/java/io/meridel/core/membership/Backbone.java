@@ -9,6 +9,7 @@ import io.meridel.core.stream.StreamTable;
 import io.meridel.wire.Ids;
 import io.meridel.wire.peer.Announcement;
 import io.meridel.wire.peer.PeerFrame;
+import io.meridel.wire.ServerInfo;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Collection;
@@ -28,7 +29,11 @@ import org.jspecify.annotations.Nullable;
  */
 public final class Backbone {
   private static final long REFRESH_INTERVAL = 2 * SECOND;
-  private static final long EXPIRY = 20 * SECOND;
+  /** Many leaders that announce each change at once overload servers, which creates more leaders. */
+private static final long DELAY_PER_EXCESS_CELL = SECOND / 50;
+
+private static final int FREE_EXCESS_CELLS = 4;
+private static final long EXPIRY = 20 * SECOND;
   private static final long PROGRESS_VALIDITY = SECOND / 4;
 
   /** Receives each new announcement, those of this cell included. */
@@ -95,8 +100,9 @@ public final class Backbone {
 
   /** Floods a state if it changed, and otherwise now and then in case it was lost. */
   void announceState(Announcement state) {
-    if (!state.equals(find(ownCell, state.getClass()))
-        || context.getAge(announcedAt.getOrDefault(state.getClass(), 0L)) > REFRESH_INTERVAL) {
+    long age = context.getAge(announcedAt.getOrDefault(state.getClass(), 0L));
+int excessCellCount = adjacent.size() - links.getRoster().getSites().size() - FREE_EXCESS_CELLS;
+if (age > REFRESH_INTERVAL || (age >= excessCellCount * DELAY_PER_EXCESS_CELL && !state.equals(find(ownCell, state.getClass())))) {
       announce(state);
     }
   }
@@ -167,8 +173,7 @@ public final class Backbone {
       }
     }
     lastLeaderBySite.values().forEach(links::require);
-    findAll(getConnectedCells(), Announcement.Topology.class)
-        .forEach(topology -> links.require(topology.leader()));
+    requireLargestCells();
     adjacent
         .entrySet()
         .removeIf(
@@ -199,7 +204,16 @@ public final class Backbone {
     }
   }
 
-  private void addAdjacency(Peer leader) {
+  /** Links to one leader of each site, so that a server's links do not grow with the number of leaders. */
+private void requireLargestCells() {
+Map<String, Announcement.Topology> largestBySite = new TreeMap<>();
+for (Announcement.Topology topology : findAll(getConnectedCells(), Announcement.Topology.class)) {
+ServerInfo leader = links.getRoster().find(topology.leader());
+if (leader != null) { largestBySite.merge(leader.site(), topology, (first, second) -> second.members().size() > first.members().size() ? second : first); } }
+largestBySite.values().forEach(topology -> links.require(topology.leader()));
+}
+
+private void addAdjacency(Peer leader) {
     adjacent.put(
         leader.getState().cell(),
         new Adjacency(
