@@ -7,9 +7,9 @@ import io.meridel.core.link.Peer;
 import io.meridel.core.runtime.Context;
 import io.meridel.core.stream.StreamTable;
 import io.meridel.wire.Ids;
+import io.meridel.wire.ServerInfo;
 import io.meridel.wire.peer.Announcement;
 import io.meridel.wire.peer.PeerFrame;
-import io.meridel.wire.ServerInfo;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Collection;
@@ -29,11 +29,14 @@ import org.jspecify.annotations.Nullable;
  */
 public final class Backbone {
   private static final long REFRESH_INTERVAL = 2 * SECOND;
-  /** Many leaders that announce each change at once overload servers, which creates more leaders. */
-private static final long DELAY_PER_EXCESS_CELL = SECOND / 50;
 
-private static final int FREE_EXCESS_CELLS = 4;
-private static final long EXPIRY = 20 * SECOND;
+  /**
+   * Many leaders that announce each change at once overload servers, which creates more leaders.
+   */
+  private static final long DELAY_PER_EXCESS_CELL = SECOND / 50;
+
+  private static final int FREE_EXCESS_CELLS = 4;
+  private static final long EXPIRY = 20 * SECOND;
   private static final long PROGRESS_VALIDITY = SECOND / 4;
 
   /** Receives each new announcement, those of this cell included. */
@@ -101,8 +104,10 @@ private static final long EXPIRY = 20 * SECOND;
   /** Floods a state if it changed, and otherwise now and then in case it was lost. */
   void announceState(Announcement state) {
     long age = context.getAge(announcedAt.getOrDefault(state.getClass(), 0L));
-int excessCellCount = adjacent.size() - links.getRoster().getSites().size() - FREE_EXCESS_CELLS;
-if (age > REFRESH_INTERVAL || (age >= excessCellCount * DELAY_PER_EXCESS_CELL && !state.equals(find(ownCell, state.getClass())))) {
+    int excessCellCount = adjacent.size() - links.getRoster().getSites().size() - FREE_EXCESS_CELLS;
+    if (age > REFRESH_INTERVAL
+        || (age >= excessCellCount * DELAY_PER_EXCESS_CELL
+            && !state.equals(find(ownCell, state.getClass())))) {
       announce(state);
     }
   }
@@ -204,16 +209,26 @@ if (age > REFRESH_INTERVAL || (age >= excessCellCount * DELAY_PER_EXCESS_CELL &&
     }
   }
 
-  /** Links to one leader of each site, so that a server's links do not grow with the number of leaders. */
-private void requireLargestCells() {
-Map<String, Announcement.Topology> largestBySite = new TreeMap<>();
-for (Announcement.Topology topology : findAll(getConnectedCells(), Announcement.Topology.class)) {
-ServerInfo leader = links.getRoster().find(topology.leader());
-if (leader != null) { largestBySite.merge(leader.site(), topology, (first, second) -> second.members().size() > first.members().size() ? second : first); } }
-largestBySite.values().forEach(topology -> links.require(topology.leader()));
-}
+  /**
+   * Links to one leader of each site, so that a server's links do not grow with the number of
+   * leaders.
+   */
+  private void requireLargestCells() {
+    Map<String, Announcement.Topology> largestBySite = new TreeMap<>();
+    for (Announcement.Topology topology :
+        findAll(getConnectedCells(), Announcement.Topology.class)) {
+      ServerInfo leader = links.getRoster().find(topology.leader());
+      if (leader != null) {
+        largestBySite.merge(
+            leader.site(),
+            topology,
+            (first, second) -> second.members().size() > first.members().size() ? second : first);
+      }
+    }
+    largestBySite.values().forEach(topology -> links.require(topology.leader()));
+  }
 
-private void addAdjacency(Peer leader) {
+  private void addAdjacency(Peer leader) {
     adjacent.put(
         leader.getState().cell(),
         new Adjacency(

@@ -35,7 +35,8 @@ public final class Election {
   private long leaderlessSince;
   private long unbridgedSince;
   private long leadUntil;
-  private boolean solitary = true; private boolean hasJoinedCell;
+  private boolean solitary = true;
+  private boolean hasJoinedCell;
 
   public Election(Context context, Links links, Summaries summaries, Backbone backbone) {
     this.context = context;
@@ -76,7 +77,8 @@ public final class Election {
     reachableCells = cells;
   }
 
-  public void tick() { hasJoinedCell |= cell != Ids.NONE;
+  public void tick() {
+    hasJoinedCell |= cell != Ids.NONE;
     Peer best =
         links.getLiveSitePeers().stream()
             .filter(peer -> peer.isLeader() && summaries.isMutuallyLevel(peer))
@@ -145,11 +147,12 @@ public final class Election {
             .count();
     boolean leaderExists = links.getLiveSitePeers().stream().anyMatch(Peer::isLeader);
     long leavingDelay = isLeaving() ? 6 * handshake : 0;
-    // At a start, lower servers may only be slow to connect. Leaders' traffic grows with the cube of
-// their number, so each step may only double the candidates; see journal/leader-storm.md.
-long rank = hasJoinedCell ? lowerCount : Math.max(lowerCount, links.getRank());
-long stepCount = Math.min(rank, Long.SIZE + 1 - Long.numberOfLeadingZeros(rank));
-return leavingDelay + (leaderExists ? 2 * handshake : 0) + stepCount * handshake;
+    // At a start, lower servers may only be slow to connect. Leaders' traffic grows with the cube
+    // of
+    // their number, so each step may only double the candidates; see journal/leader-storm.md.
+    long rank = hasJoinedCell ? lowerCount : Math.max(lowerCount, links.getRank());
+    long stepCount = Math.min(rank, Long.SIZE + 1 - Long.numberOfLeadingZeros(rank));
+    return leavingDelay + (leaderExists ? 2 * handshake : 0) + stepCount * handshake;
   }
 
   private boolean isLiveLeader(long server) {

@@ -28,12 +28,17 @@ class ColdStartScenarioTest {
 
     long micros = simulation.waitForOneView(servers, 20 * SECOND);
 
-    long topologyBytes = simulation.getNetwork().getStatistics().getTotalsByType().get("Topology").byteCount;
-    System.out.printf("cold start: up to %d leaders, %d bytes of topologies, one view after %d ms%n", peakLeaderCount[0], topologyBytes, micros / MILLISECOND);
+    long topologyBytes =
+        simulation.getNetwork().getStatistics().getTotalsByType().get("Topology").byteCount;
+    System.out.printf(
+        "cold start: up to %d leaders, %d bytes of topologies, one view after %d ms%n",
+        peakLeaderCount[0], topologyBytes, micros / MILLISECOND);
     assertThat(peakLeaderCount[0]).isLessThan(servers.size() / 2);
   }
 
   private static long countLeaders(List<SimulatedServer> servers) {
-    return servers.stream().filter(server -> server.isRunning() && server.getStatus().roles().contains("leader")).count();
+    return servers.stream()
+        .filter(server -> server.isRunning() && server.getStatus().roles().contains("leader"))
+        .count();
   }
 }

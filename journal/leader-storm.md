@@ -1,0 +1,45 @@
+# 1,000 servers did not form a view
+
+## The run
+
+1,000 virtual machines of one core, as 14 sites, with round trips of 20 to 80 ms. All servers started within about 20 s,
+with empty disks. After two minutes none was ready, 715 or more were still in a view of one, and the largest view had had
+115 members. The run was stopped there, before any load.
+
+The network between those machines sets up a path on first use, which can take seconds when many start at once. Its monitor
+reported 30 machines with missing or full links after 40 s, and about 300 after two minutes. One server that we sampled
+left its core half idle, so the overload was uneven.
+
+## What we infer
+
+A server should have about 85 links. Some machines listed over 200 silent peers, and only leaders open that many. No
+profile or leader count was taken, so the rest is inferred from the code:
+
+1. A server with no live link led a cell after 400 ms. Slow first packets made that nearly every server.
+2. Each leader linked to every other, pinged those links ten times a second, and announced its list of links to all of them
+   on each change. That grows with the cube of the number of leaders.
+3. An overloaded machine's links failed, so it never became level with a better leader and never yielded.
+
+## Why earlier steps missed it
+
+The simulator has no processor limit, and its links came up at once: 1,000 servers formed a view in 3.7 s. A rehearsal on 84
+one-core machines with a roster of 1,000 formed one in 8 s, on a network that sets up all paths in advance. It did expose
+another fault: a leader sent 550 KB/s, mostly the ids of absent servers, which are now a bitmap.
+
+## Changes
+
+- At a start, a server waits for those that precede it in its site's roster, reachable or not. Each step of the wait doubles
+  the number of candidates. The same steps apply after a leader's failure, where all but three used to go at once.
+- A leader seeks links to one leader of each site, not to all.
+- A leader with many more neighbours than there are sites announces changes less often, down to once in 2 s.
+
+In the simulator, with 3 sites of 20 servers whose links come up after 1 to 2 s:
+
+| | Most leaders at once | Bytes of topology announcements | One view after |
+|---|---|---|---|
+| Before | 60 | 3,187,401 | 2.7 s |
+| All three changes | 9 | 58,158 | 2.5 s |
+
+The first change probably gives all of this gain; the other two were not measured apart. **The run on 1,000 machines has not
+been repeated**, so it is unknown whether these suffice. The price is that a server which starts while its site is down
+leads up to 4 s later in a small cluster, and up to 15 s later among 1,000.
