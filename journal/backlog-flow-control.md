@@ -95,3 +95,6 @@ had p99 under 200 ms in every second from the end of the backlog on.
 - With six streams and one link of 50 Mbit/s, the detour took 81 s once and did not end in 70 s once. A stream that got ahead on the
   wide link yielded it, looked slow in the trial's last second, and went back for good. Judging the whole trial and retrying sites
   gave 37 s.
+- A stream that yielded the link for over 5 s looked stalled to the gateway's children, which then fetched it over the wide area
+  too: 1.06 and 1.11 times the stored size. A stream with held batches no longer counts as stalled: 1.01 in both runs. The figures
+  for a slow member and for unequal links were measured before this change.

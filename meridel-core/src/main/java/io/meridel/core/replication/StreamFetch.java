@@ -422,6 +422,16 @@ final class StreamFetch {
       }
       return;
     }
+    if (backlog
+        && responsive
+        && parentRooted
+        && hasLocalParent()
+        && !stream.isSideStream()
+        && stream.getReceived() > stream.getLogged()) {
+      // A stream that is ahead of its delivery yields the gateway's link, which is no stall.
+      waitingSince = context.getNow();
+      return;
+    }
     boolean crossesSites = tree.gateway() || hasRemoteParent();
     if (responsive && stallDuration < (crossesSites ? GATEWAY_STALL_TIMEOUT : SITE_STALL_TIMEOUT)) {
       return;
