@@ -1,7 +1,7 @@
 # First runs on separate machines
 
 Until these runs Meridel had only run on one machine and in the simulator. The hosts have 2 cores, and their network
-tunnels and disk driver take another 0.4 of a core. Hardware and final figures are in `docs/multi-host.md`. No run
+tunnels and disk driver take another 0.4 of a core. Hardware and figures are at the end. No run
 violated a safety promise. Every figure is from one run.
 
 ## 9 hosts, 3 sites
@@ -70,7 +70,9 @@ The network emulation has 8 sites at most, so we used 7, each with two of ours. 
 At only 2,000 msg/s a host is 55 to 85% busy: a server sends 900 to 1,500 control frames a second, and the profile is
 flat, with `writev`, `fdatasync` and `recv` on top. At 12,000 msg/s a hot server's profile adds 14% for zstd.
 
-## Open
+## Open after these runs
+
+[Rerouting](rerouting.md) and [failover in a hot site](hot-site-failover.md) continue from here.
 
 - Flapping misses both latency targets. Seconds without faults have 145 to 400 ms on these hosts. By reading, a reroute
   costs 110 ms of detection and two round trips, and other streams wait for it through their dependencies. The tail
@@ -80,3 +82,65 @@ flat, with `writev`, `fdatasync` and `recv` on top. At 12,000 msg/s a hot server
 - A hot site sends to every other site itself, so a small one sends 5 times what it receives. A binary tree with few
   streams gives up to 2.3. Neither has been measured with large sites.
 - A killed server of the hot site needed about 20 s to catch up.
+
+## Figures of these runs
+
+One server and one recorder on each virtual machine of 2 AMD EPYC cores and 8 GiB, with the C1 compiler alone, fsync on
+and TLS off. Disks append and sync 1 MiB at 180 to 500 MB/s. One TCP connection carries 50 to 60 MB/s inside a site
+and 23 to 30 MB/s at 80 ms, through tunnels that use the same cores. Speeds differ by up to 2 times between machines.
+The first site sends half. JSON compresses 3.7 times. Each figure is one run, and no run violated a safety promise.
+The hosts' clocks were not synchronized, which [inflates these latencies](rerouting.md).
+
+### 28 hosts as 14 sites
+
+Round trips are 20 to 80 ms, except that the sites form 7 pairs with no added delay inside a pair.
+
+| Load | Result |
+|---|---|
+| JSON, 2 KB | At least 21,000 msg/s, at p99 565 ms; no higher rate was tried |
+| Incompressible, 2 KB | At least 7,000 msg/s, at p99 397 ms: 14 MB/s to each disk, and 51 and 62 MB/s out of the hot site's two servers |
+| Sent to received | 0.3 to 1.3, but 3.4 to 5.5 in the hot site |
+
+The limit is the hot site's uplink: its two servers send its traffic to all 13 other sites.
+
+| Fault, at 14,700 msg/s of JSON | Worst live p99 | Recovery |
+|---|---|---|
+| None | 420 ms | |
+| Even split for 15 s | 3.3 s | 179,000 messages in 35 s |
+| One site alone for 15 s | 676 ms | 222,000 messages in 9 s |
+| Power loss on one site for 7 s | 358 ms at the other sites | One view 27 s after the restart |
+
+The longest delay of any message between healthy servers, at the same rate. Each site's two servers share all roles.
+The target is 1 s.
+
+| Faulty server | SIGSTOP for 3 s | Disk stalled for 3 s | SIGKILL and restart |
+|---|---|---|---|
+| Leader, gateway, standby | 493 ms | 794 ms | 446 ms |
+| Sequencer, gateway | 909 ms | 491 ms | 1,630 ms |
+| Hot site, first server | 1,171 ms | 851 ms | 978 ms |
+| Hot site, second server | 1,867 ms | 970 ms | 3,997 ms, before the first had rejoined |
+
+Flapping for 10 minutes at 80 ms and 2,000 msg/s. Every 1 to 5 s a fifth of the sites split off and a tenth of the other
+links break. p99 is that of the worst server in each 10 s interval, between sites that some path connects.
+
+| Measure | Result | Target |
+|---|---|---|
+| p99, median and worst interval | 512 ms and 2,195 ms | 250 ms |
+| The same with views | 688 ms and 2,572 ms | 1 s |
+| Views a minute | 96 | 30 or more |
+| One view after the last heal | 3.8 s | 5 s |
+| Live heap and token length at one server, 6 samples | 45 to 58 MB and 62 to 236 characters, with no trend | flat |
+
+### 9 hosts as 3 sites
+
+Round trips are 40 to 80 ms. These runs used a cycle interval of 3 ms in place of 0.5 ms.
+
+| Run | Result |
+|---|---|
+| JSON at 30,000 msg/s | p99 676 ms; sent to received up to 2.1 |
+| 120,000 msg/s offered for 20 s | 1.8 million accepted, and all delivered 16 s after the load ended |
+| A split of 15 s, at 12,000 msg/s | p99 323 ms in the worst second |
+| One-way loss between two sites | 671 ms |
+| A disk capped at 2 MiB/s | 249 ms at the other servers |
+| Clocks 3 hours ahead and behind | 184 ms |
+| Power loss on all hosts, twice, with one disk wiped | Every server delivered the same 590,560 messages, once |

@@ -36,7 +36,8 @@ On machines, two more:
 
 The schedule redraws all cuts at one instant. So two sites can be "connected at every moment" although the link that
 joins them now was cut until this instant. A message that was in flight then needs a TCP handshake, a greeting, a ping
-and a fetch: five round trips, or 400 ms. No tuning reaches 250 ms for these pairs. Keeping connections through a cut
+and a fetch: five round trips, or 400 ms. No timer reaches 250 ms for these pairs; a transport with fewer round trips might, so
+[the review](fault-test-review.md) kept the target for them, and it is missed. Keeping connections through a cut
 would leave them to TCP's backoff, which is slower.
 
 A [review](fault-test-review.md) counts these pairs as a missed target, and the larger cache as a weaker test.
