@@ -44,3 +44,15 @@ a p50 of 2.9 ms, a p99 of 7.9 ms and 133 µs.
 `meridel bench --rate max --warmup 1s --duration 3s --json` was run once against `meridel dev up --sites 1 --no-proxy`,
 at a later commit. It ended with exit code 0, no violation and 32,765 msg/s. Other work kept the load average near 190,
 so this shows only that the command works.
+
+## `49c2ede` against the baseline
+
+The same command and kind of machine, one run each, the baseline first. The newer generator sleeps less often at high
+rates, and its disk probe differs.
+
+| Version | Sustained msg/s | CPU µs/msg there | p50 / p99 ms at 50,000 | CPU µs/msg at 50,000 |
+|---|---|---|---|---|
+| `baseline` | >577,688 | 20.9 | 2.59 / 5.02 | 124.8 |
+| `49c2ede` | 676,513 | 20.0 | 5.02 / 8.58 | 56.4 |
+
+No trial of the baseline failed, so the gain in rate is at most 17%.

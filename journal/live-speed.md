@@ -116,3 +116,12 @@ deliveries of up to 4 KiB in one buffer. Each was 2 to 7% of a profile.
 - 5 servers on tmpfs, with the load average rising from 40 to 127 during the run: Meridel 293,881 msg/s, then Kafka
   120,735, then JGroups 68,411. The order favours Meridel, so no ratio follows.
 - 10,000 connections at 150,000 msg/s, with a load average near 200: 12,829 msg/s arrived.
+
+## Open after the last runs
+
+- 10,000 apps at 150,000 msg/s had a p99 of 143 and 240 ms with 6 shared I/O threads and trials of 6 s. With the final code
+  and trials of 10 s it was 496 and 293 ms, and 2,597 ms in another run. The virtual CPUs waited 6 s for the host in the
+  first run and 36 s in the second, so a regression from the additional I/O threads is neither shown nor excluded. The
+  clients alone take 15 of the 32 cores.
+- 5 servers on ext4 passed 52,000 of 300,000 msg/s, with no violation. A repeat did not end within 100 s. The load needs
+  3.1 GB/s, about all that the disk gave, but that does not explain so low a figure.

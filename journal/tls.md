@@ -48,7 +48,7 @@ gain of either step was not measured; `bin/benchmark --system meridel-tls,meride
 Two mistakes on the way: the JDK reports `BUFFER_OVERFLOW` from a record's header before the record is complete, which
 made the first version spin, and Netty's engine rejects an empty array of source buffers.
 
-## End to end: the target is missed
+## End to end, with one connection for each subscriber
 
 `bin/benchmark --system meridel,meridel-tls --dir /dev/shm --log-budget 8GiB --size 2KiB --warmup 1s --duration 4s --trials 4 --latency-rate 0`
 on a 32-core virtual machine that ran nothing else. Its host was busy: the last column is how long the virtual CPUs waited
@@ -65,10 +65,19 @@ for it in a run of about 95 s. Even runs had separate I/O threads for peers ([li
 
 Runs 4 and 5 are the credible ones. One I/O thread both encrypts and sends a subscriber's whole stream, and is saturated:
 38% of it in `SslHandler.wrap` and 47% in system calls. Meeting the target needs a subscription spread over several
-connections, or encryption on another thread. Neither is built.
+connections, or encryption on another thread.
 
 Netty's buffer leak sampling took stack traces on that thread, about 2% of its samples, and is now off in the server
 process. That is below what these runs can resolve.
+
+## Stripes and larger pieces
+
+[Delivery stripes](striped-delivery.md) raised the rate on tmpfs to 430,000 msg/s. A profile then showed Netty wrapping
+16 KiB at a time and flushing every few records, and the client's native engine copying heap buffers. Peers and stripes now
+wrap whole batches, reads take up to 256 KiB, and that engine gets direct buffers. At 550,000 msg/s the three together
+lowered p50 from 1,065 to 114 ms, and server CPU time only from 25.8 to 25.3 µs (one run each).
+
+TLS now costs 8% of the sustained rate on ext4 and 19% on tmpfs, where the cores are the limit.
 
 ## Identity
 
