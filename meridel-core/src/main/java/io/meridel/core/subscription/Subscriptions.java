@@ -110,9 +110,14 @@ public final class Subscriptions {
             .filter(
                 subscription ->
                     catchingUp
-                        ? context.getAge(subscription.getProgressAt()) < MAX_ACTIVE_LAG
-                        : context.getAge(subscription.getProgressAt()) < MAX_ACTIVE_PAUSE
+                        ? computePause(subscription) < MAX_ACTIVE_LAG
+                        : computePause(subscription) < MAX_ACTIVE_PAUSE
                             && computeReadLag(subscription) < MAX_ACTIVE_LAG));
+  }
+
+  /** Time in which there was nothing to read is no pause, although nobody polls during it. */
+  private long computePause(JournalSubscription subscription) {
+    return Math.min(context.getAge(subscription.getProgressAt()), computeReadLag(subscription));
   }
 
   private void recordJournalEnd() {
