@@ -138,3 +138,9 @@ suspected cause; the logs were not classified. Earlier, on 32 cores, it passed w
 
 `bin/fault-runs full` lost a subscriber to trimming twice. A round took 30 s. The guess is that the reader paused for over the
 0.5 s after which it is passed. Earlier it passed 50 rounds, with refusals of 22 ms at most.
+
+## An idle subscriber counted as stalled
+
+`bin/fault-runs full` failed three runs of three within 90 s, with `cursor_trimmed`. Nobody polls a subscription while
+nothing is delivered, so after the refusals its last progress was seconds old. The heal's first deliveries could then be trimmed
+before the next poll. A pause now counts only while a record waits. The cause was found by reading; the next run passed 50 repeats.
