@@ -78,3 +78,12 @@ headers gave 351 ms. The profile is flat: the codecs have about 13%, and no othe
 
 Composing each record's codec into one method handle cut the round trip of a control frame from about 400 to 150 ns. It raised
 the CPU time to derive the peer codec from about 160 to 480 ms, which every process and test would pay, so it was dropped.
+
+## Counted runs
+
+Both runs span several consecutive versions, since fixes arrived while they ran.
+
+| Run | Result |
+|---|---|
+| `--operations`, seeds 1 to 100,000 | No violation in 4,820,786 stability reports. Seeds 6704, 14078 and 28476 timed out, because the simulated operator drew among all held streams and did not pick the lost one. It now also follows the status, and with that change alone all three pass. |
+| `--disk-faults`, seeds 1 to 8,000 | Seeds 610 and 1897 found the fault in the repair of a partly trimmed range, and pass with its fix. Seeds 2,001 to 8,000 ran after it, and passed. |
