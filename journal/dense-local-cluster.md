@@ -46,3 +46,6 @@ views of 161 that both stored a message, and after the heal the view had 322 mem
 Pinned to 2 cores, the demo at 300 messages a second used both of them, and its views did not settle in 90 s. Idle,
 the same 9 servers use 0.45 cores, so the cost is that of batches with one message each. At 30 a second the demo passes
 in 36 s. The demo and the untimed tests now publish at most 15 messages a second for each core.
+
+On an idle machine, a later version was ready after 71 s, in 108 to 111 MB for each server, still with `timeScale=6`. An even
+split gave two views after 4.6 s, and 10 s after the heal all 322 were in one view with both sides' messages.

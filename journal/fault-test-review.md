@@ -107,3 +107,16 @@ has stopped. Without the pause it reads all 24 MiB and fails. The control lane's
 | `MaintenanceTest` takes the number of copies from `log dump`, where it expected 1 | Less strict: the three commands only had to agree with each other, and the copies could be listed under any view. It now also asserts one delivered message, and no copy in a view before that of the send. |
 | `OperationsScenarioTest` declares what the status names, for 300 s in place of 200 | The first part is stricter, since it tests the status, and the final count still exposes a declaration that is too wide. The longer limit was not needed, and is 200 s again. |
 | `OperationsScenarioTest` drops only transfers with control records | As strict: the same test still requires a violation of P8 with the rule disabled. |
+
+## Changes that still need an independent check
+
+| Test | Change |
+|---|---|
+| `RandomOperations` | **Narrower:** it declares no loss at a server that has delivered a retirement but lacks an addition. Seed 1853 had declared existing messages lost that way, and broken P3. It also declares entries whose reason is `lost`. |
+| `FinalChecks` | Also checks acknowledgements after the last stability report |
+| `DisabledRuleTest` | Leaves out `CONFIRM_CLOSED_STREAMS`, which has its own scenario |
+| `ClonedServerTest` | Asserts that the originals stay connected only in timed runs |
+| `BatchPrefetcherTest` | Uses a truncated body, since checksums are now verified on receipt |
+| `PeerTransportTest`, `MaintenanceTest`, `OperationsScenarioTest` | The stricter versions described above |
+| Untimed process tests | Servers use only the C1 compiler |
+| `hosts record --split` | A server that is a side by itself also has its own messages counted as held |
