@@ -148,8 +148,7 @@ public final class Election {
     boolean leaderExists = links.getLiveSitePeers().stream().anyMatch(Peer::isLeader);
     long leavingDelay = isLeaving() ? 6 * handshake : 0;
     // At a start, lower servers may only be slow to connect. Leaders' traffic grows with the cube
-    // of
-    // their number, so each step may only double the candidates; see journal/leader-storm.md.
+    // of their number, so each step may only double the candidates; see journal/leader-storm.md.
     long rank = hasJoinedCell ? lowerCount : Math.max(lowerCount, links.getRank());
     long stepCount = Math.min(rank, Long.SIZE + 1 - Long.numberOfLeadingZeros(rank));
     return leavingDelay + (leaderExists ? 2 * handshake : 0) + stepCount * handshake;

@@ -20,7 +20,6 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.function.Consumer;
-import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /** Owns this server's stream writers, and admits the runs that other servers forward to it. */
@@ -69,20 +68,18 @@ public final class Sequencer {
 
   /** Returns whether this server may still append to {@code stream}. */
   public boolean isWriting(long stream) {
-    return Stream.concat(sharedWriters.stream(), sideWriters.stream())
-        .anyMatch(writer -> !writer.isClosed() && writer.getTracker().getStream() == stream);
+    StreamWriter writer = findWriter(stream);
+    return writer != null && !writer.isClosed();
   }
 
   /**
    * Stops writing {@code stream} if {@code sequence} is unacknowledged. Its runs are sent again.
    */
   public void closeIfUnacknowledged(long stream, long sequence) {
-    Stream.concat(sharedWriters.stream(), sideWriters.stream())
-        .filter(
-            writer ->
-                writer.getTracker().getStream() == stream
-                    && writer.getTracker().getAcknowledgedSequence() < sequence)
-        .forEach(StreamWriter::close);
+    StreamWriter writer = findWriter(stream);
+    if (writer != null && writer.getTracker().getAcknowledgedSequence() < sequence) {
+      writer.close();
+    }
   }
 
   public void onForward(Peer sender, PeerFrame.Forward forward) {
@@ -132,7 +129,6 @@ public final class Sequencer {
   }
 
   StreamWriter getSharedWriter(int stripeIndex) {
-
     if (sharedWriters.get(stripeIndex).isClosed()) {
       sharedWriters.set(stripeIndex, new StreamWriter(services, false, stripeIndex));
     }
@@ -167,12 +163,20 @@ public final class Sequencer {
   }
 
   private void withTracker(long stream, Consumer<AcknowledgementTracker> action) {
+    StreamWriter writer = findWriter(stream);
+    if (writer != null) {
+      action.accept(writer.getTracker());
+    }
+  }
+
+  private @Nullable StreamWriter findWriter(long stream) {
     for (List<StreamWriter> writers : List.of(sharedWriters, sideWriters)) {
       for (StreamWriter writer : writers) {
         if (writer.getTracker().getStream() == stream) {
-          action.accept(writer.getTracker());
+          return writer;
         }
       }
     }
+    return null;
   }
 }

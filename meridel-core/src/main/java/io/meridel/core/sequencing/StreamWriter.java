@@ -113,6 +113,9 @@ final class StreamWriter {
 
   /** Seals full batches, and a partial one at most once in the seal interval. */
   void runCycle() {
+    if (pending.isEmpty()) {
+      return;
+    }
     long interval = computeSealInterval();
     Log log = context.getLog();
     // No server can release an unacknowledged batch, so the last ones of a dead stream must fit a
@@ -206,12 +209,12 @@ final class StreamWriter {
   /** Counts the other streams that have advanced since the previous sample. */
   private void sampleActivity() {
     String site = context.getSelf().site();
+    Frontier advanced = dependencies.subtract(activitySample);
     activeRemoteStreamCount =
-        dependencies
-            .subtract(activitySample)
+        advanced
             .map((id, sequence) -> services.streams().get(id).getSite().equals(site) ? 0 : sequence)
             .size();
-    activeLocalStreamCount = dependencies.subtract(activitySample).size() - activeRemoteStreamCount;
+    activeLocalStreamCount = advanced.size() - activeRemoteStreamCount;
     activitySample = dependencies;
     activitySampledAt = context.getNow();
   }
