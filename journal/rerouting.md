@@ -51,3 +51,10 @@ With 2 sites of 14 servers the highest ratio was 1.24 to 1.38 in three runs.
 Each stream of a small site now has its own sender, which only the yielding of the link's window coordinates. The peak of
 held messages in a merge rose to 1,670, so a stream with a long lead now yields 15% in a round trip in place of 5%: 700 to
 1,290 in six seeds.
+
+## Special cases that should be one mechanism
+
+`StreamFetch` has separate rules for leaving and rejoining the relay tree: a lagging parent, a stalled tree, a likely cut, a
+detour, and an exemption from yielding to backlog. One selection of the parent should replace them. The stalled-tree rule only
+repairs cycles, which arise because `RelayTree` depends on each server's own roster. `Links.maintainSiteLink` has collected
+special cases too. Neither was restructured, since that changes timing and needs the fault runs again.

@@ -135,6 +135,8 @@ had stopped this cluster converged 96 s after the heal, in one run.
 had pinned 52 MiB after half of the traffic, where the formula gives 11. The second had the changes to side streams and was refused
 after 93%, with 50 MiB for 20. The difference may be the load's. Resends to other sequencers and substitute custodians are the
 suspected cause; the logs were not classified. Earlier, on 32 cores, it passed with 1.2 to 1.3 times the formula.
+A third run on the busy cores had no refusal, but failed with 1.9 times the formula. On 32 idle cores it then passed with 1.25 to
+1.32 times, and the returning server delivered all in 18.1 s.
 
 `bin/fault-runs full` lost a subscriber to trimming twice. A round took 30 s. The guess is that the reader paused for over the
 0.5 s after which it is passed. Earlier it passed 50 rounds, with refusals of 22 ms at most.
