@@ -3,6 +3,7 @@ package io.meridel.audit.check;
 /** The checks, each with the unit that it counts. */
 enum Check {
   RECORDS("every server has one complete record", "servers"),
+  COVERAGE("every client worked, and healthy servers answered", "conditions"),
   P1("an acknowledgement names two reachable servers", "acknowledgements"),
   P2("an acknowledged message is in every final log", "copies"),
   P3("no delivery precedes a causal predecessor", "deliveries"),
@@ -14,7 +15,7 @@ enum Check {
   P7("every subscription ends with the same set, in time", "messages"),
   P8("every server has what is reported stable", "comparisons"),
   P9_REFUSAL("a refused message is never delivered", "refusals"),
-  P9_BUDGET("the log stays within its budget", "samples"),
+  P9_BUDGET("the log fits its budget, and trims only when it must", "samples"),
   P10("an isolated group accepts and delivers", "messages"),
   P11("messages arrive without a link to their origin", "deliveries"),
   P12("servers that move together deliver the same set", "transitions"),

@@ -87,14 +87,14 @@ public final class CheckCommand implements Callable<Integer> {
     List<Fault> faults = new ArrayList<>(Fault.parseLog(faultLines, history.parameters));
     // No JVM is warm when the load begins, so that counts as a start of all servers.
     faults.addAll(Fault.parseLog(List.of("0 0 unknown *"), history.parameters));
-    checkHistory(
-        history,
+    Topology topology =
         new Topology(
             faults,
             history.getServerCount(),
             (int) tolerance.toMillis(),
-            (int) recovery.toMillis()),
-        report);
+            (int) recovery.toMillis());
+    checkHistory(history, topology, report);
+    new CoverageChecker(history, topology, report).checkClients();
     System.out.println(report.formatText());
     return report.getFailedChecks().isEmpty() ? 0 : 1;
   }
@@ -136,7 +136,7 @@ public final class CheckCommand implements Callable<Integer> {
     new OutcomeChecker(history, topology, report).checkOutcomes();
     new SubscriptionChecker(history, topology, report).checkSubscriptions();
     new CausalChecker(history, topology, report).checkSubscriptions();
-    new ViewChecker(history, report).checkViews();
+    new ViewChecker(history, topology, report).checkViews();
     new StatusChecker(history, topology, report).checkServers();
     new LivenessChecker(history, topology, report).checkTimeLimits();
   }

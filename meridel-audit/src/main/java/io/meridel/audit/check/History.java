@@ -23,6 +23,7 @@ import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.NavigableSet;
 import java.util.Objects;
 import java.util.Set;
 import java.util.TreeSet;
@@ -147,13 +148,8 @@ final class History {
     int[] times = new int[getMessageCount()];
     Arrays.fill(times, NEVER);
     for (Subscription subscription : findSubscriptions(server, SubscriberKind.PINNED)) {
-      for (int index = 0; index < subscription.entries.size(); index++) {
-        Subscription.Entry entry = subscription.entries.get(index);
-        for (int offset = entry.offset(); offset < subscription.getEndOffset(index); offset++) {
-          int message = subscription.getMessage(offset);
-          times[message] = Math.min(times[message], ((Delivered) entry.event()).time());
-        }
-      }
+      subscription.forEachDelivery(
+          (message, time) -> times[message] = Math.min(times[message], time));
     }
     return times;
   }
@@ -236,6 +232,23 @@ final class History {
 
   List<Status> getStatuses(int server) {
     return getEvents(Status.class).stream().filter(status -> status.server() == server).toList();
+  }
+
+  /**
+   * Returns the times at which some log was half full, below which no server trims or refuses. A
+   * log that was trimmed before the run counts as full at its first sample.
+   */
+  NavigableSet<Integer> findFullLogTimes() {
+    NavigableSet<Integer> times = new TreeSet<>();
+    BitSet sampledServers = new BitSet();
+    for (Status status : getEvents(Status.class)) {
+      if (status.usedBytes() >= status.budgetBytes() / 2
+          || (status.trimmed() && !sampledServers.get(status.server()))) {
+        times.add(status.time());
+      }
+      sampledServers.set(status.server());
+    }
+    return times;
   }
 
   boolean hasTrimmed(int server) {

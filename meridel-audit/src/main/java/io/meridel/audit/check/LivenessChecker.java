@@ -36,10 +36,13 @@ record LivenessChecker(History history, Topology topology, Report report) {
 
   /** Returns the bursts with a known origin, except those near a refusal that P9 requires there. */
   private List<History.Burst> selectBursts() {
+    NavigableSet<Integer> fullLogTimes = history.findFullLogTimes();
     Map<Integer, NavigableSet<Integer>> refusalTimes = new HashMap<>();
     for (History.Burst burst : history.bursts) {
       Outcome outcome = history.getOutcome(burst.getEndMessage() - 1);
-      if (outcome != null && outcome.reason().equals("budget_full")) {
+      if (outcome != null
+          && outcome.reason().equals("budget_full")
+          && hasTimeNear(fullLogTimes, burst)) {
         refusalTimes
             .computeIfAbsent(burst.getOrigin(), _ -> new TreeSet<>())
             .add(burst.sent().time());
@@ -49,18 +52,22 @@ record LivenessChecker(History history, Topology topology, Report report) {
         .filter(
             burst ->
                 burst.getOrigin() >= 0
-                    && refusalTimes
-                        .getOrDefault(burst.getOrigin(), Collections.emptyNavigableSet())
-                        .subSet(
-                            burst.sent().time() - TIMEOUT_MILLIS,
-                            burst.sent().time() + TIMEOUT_MILLIS)
-                        .isEmpty())
+                    && !hasTimeNear(
+                        refusalTimes.getOrDefault(
+                            burst.getOrigin(), Collections.emptyNavigableSet()),
+                        burst))
         .toList();
+  }
+
+  private static boolean hasTimeNear(NavigableSet<Integer> times, History.Burst burst) {
+    int time = burst.sent().time();
+    return !times.subSet(time - TIMEOUT_MILLIS, time + TIMEOUT_MILLIS).isEmpty();
   }
 
   private void checkLatency(List<History.Burst> bursts) {
     record Interval(int start, int server) {}
     Map<Interval, IntStream.Builder> latencies = new LinkedHashMap<>();
+    long timedCount = 0;
     for (History.Burst burst : bursts) {
       int time = burst.sent().time();
       BitSet component =
@@ -70,6 +77,7 @@ record LivenessChecker(History history, Topology topology, Report report) {
       if (component.cardinality() < 2) {
         continue;
       }
+      timedCount += (long) burst.sent().count() * component.cardinality();
       for (int server : component.stream().toArray()) {
         IntStream.Builder samples =
             latencies.computeIfAbsent(
@@ -99,6 +107,15 @@ record LivenessChecker(History history, Topology topology, Report report) {
         });
     if (!percentiles.isEmpty()) {
       Collections.sort(percentiles);
+      long pinnedCount =
+          history.bursts.stream()
+              .filter(burst -> burst.getOrigin() >= 0)
+              .mapToLong(burst -> burst.sent().count())
+              .sum();
+      report.addNote(
+          "P6 applied to "
+              + 100 * timedCount / (pinnedCount * history.getServerCount())
+              + "% of the deliveries from publishers that use one server");
       report.addNote(
           "p99 by server and 10 s interval: median "
               + formatLatency(percentiles.get(percentiles.size() / 2))

@@ -61,6 +61,11 @@ final class Report {
               check.unit));
       tally.examples.forEach(example -> text.append("    ").append(example).append('\n'));
     }
+    List<Check> idleChecks =
+        Stream.of(Check.values()).filter(check -> getTally(check).caseCount == 0).toList();
+    if (!idleChecks.isEmpty()) {
+      text.append("\nNot verified, for lack of cases: ").append(idleChecks);
+    }
     return text.append(getFailedChecks().isEmpty() ? "\nPASSED" : "\nFAILED: " + getFailedChecks())
         .toString();
   }

@@ -1,6 +1,7 @@
 package io.meridel.audit.check;
 
 import io.meridel.audit.record.Event;
+import io.meridel.audit.record.Event.Context;
 import io.meridel.audit.record.Event.Stable;
 import io.meridel.audit.record.Event.Status;
 import io.meridel.audit.record.SubscriberKind;
@@ -8,14 +9,16 @@ import java.util.BitSet;
 import java.util.List;
 import java.util.Map;
 import java.util.NavigableMap;
-import java.util.Optional;
+import java.util.NavigableSet;
 import java.util.Set;
 import java.util.TreeMap;
+import java.util.function.ToIntFunction;
 
 /** Checks status samples and reports of stability against each other and the fault log. */
 record StatusChecker(History history, Topology topology, Report report) {
 
   void checkServers() {
+    NavigableSet<Integer> fullLogTimes = history.findFullLogTimes();
     for (int server = 0; server < history.getServerCount(); server++) {
       NavigableMap<Integer, Status> samples = new TreeMap<>();
       for (Status status : history.getStatuses(server)) {
@@ -24,11 +27,18 @@ record StatusChecker(History history, Topology topology, Report report) {
         }
         samples.put(status.requestTime(), status);
         report.addCase(
-            Check.P9_BUDGET, status.usedBytes() <= status.budgetBytes(), status::toString);
+            Check.P9_BUDGET,
+            status.usedBytes() <= status.budgetBytes()
+                && (!status.trimmed()
+                    || fullLogTimes.floor(status.time() + LivenessChecker.TIMEOUT_MILLIS) != null),
+            status::toString);
         checkMembership(status);
       }
+      if (samples.ceilingKey(history.parameters.durationMillis()) != null) {
+        checkFinalStatus(samples.lastEntry().getValue());
+      }
       for (Status status : history.getEvents(Status.class)) {
-        checkDeliveredCount(samples, status.time(), status.stableCount(), status);
+        checkDeliveredCount(samples, status.time(), status.stableCount(), _ -> 0, status);
       }
       checkStableMessages(server, samples);
     }
@@ -41,6 +51,24 @@ record StatusChecker(History history, Topology topology, Report report) {
           status.deliveredCount() >= previous.deliveredCount(),
           () -> status + " follows " + previous);
     }
+  }
+
+  private void checkFinalStatus(Status status) {
+    long expectedCount =
+        history.getEvents(Status.class).stream()
+            .mapToLong(Status::deliveredCount)
+            .max()
+            .orElseThrow();
+    report.addCase(
+        Check.P7,
+        status.deliveredCount() == expectedCount
+            && status.stableCount() == expectedCount
+            && status.heldCount() == 0,
+        () ->
+            "expected "
+                + expectedCount
+                + " delivered and stable messages, and none held, in the last "
+                + status);
   }
 
   private void checkMembership(Status status) {
@@ -89,23 +117,55 @@ record StatusChecker(History history, Topology topology, Report report) {
                   + history.getServerId(server)
                   + " reached only "
                   + history.getServerIds(component));
-      checkDeliveredCount(samples, stable.time(), positions[message], stable);
+      checkDeliveredCount(
+          samples,
+          stable.time(),
+          positions[message],
+          wipe -> countRefetchedMessages(burst, wipe),
+          stable);
     }
   }
 
-  /** The first sample that was requested after {@code time} must have {@code minimumCount}. */
+  /**
+   * Returns how many messages a server has fetched since {@code wipe} if it has delivered {@code
+   * burst}.
+   */
+  private int countRefetchedMessages(History.Burst burst, Fault wipe) {
+    Context context = burst.sent().context();
+    if (burst.sent().time() <= wipe.end() + topology.toleranceMillis) {
+      return 0;
+    }
+    boolean originWiped =
+        burst.getOrigin() >= 0
+            && topology
+                .findLastWipe(
+                    burst.getOrigin(), 0, history.getOutcomeTime(burst.getEndMessage() - 1))
+                .isPresent();
+    return context == null || originWiped ? 1 : context.count() + 1;
+  }
+
+  /**
+   * The first sample that was requested after {@code time} must have {@code count}. A wiped server
+   * truly had what it reported before the wipe, so until it rejoins the view it needs only {@code
+   * countAfterWipe}.
+   */
   private void checkDeliveredCount(
-      NavigableMap<Integer, Status> samples, int time, long minimumCount, Event cause) {
+      NavigableMap<Integer, Status> samples,
+      int time,
+      long count,
+      ToIntFunction<Fault> countAfterWipe,
+      Event cause) {
     Map.Entry<Integer, Status> entry = samples.higherEntry(time + History.CLOCK_ERROR_MILLIS);
     if (entry == null) {
       return;
     }
     Status later = entry.getValue();
-    // A wiped server truly had what it reported before the wipe, and needs time to fetch it again.
-    Optional<Fault> wipe = topology.findLastWipe(later.server(), 0, later.time());
-    if (wipe.isPresent() && !hasRejoined(samples, wipe.get(), later)) {
-      return;
-    }
+    long minimumCount =
+        topology
+            .findLastWipe(later.server(), 0, later.time())
+            .filter(wipe -> !hasRejoined(samples, wipe, later))
+            .map(wipe -> (long) countAfterWipe.applyAsInt(wipe))
+            .orElse(count);
     report.addCase(
         Check.P8,
         later.deliveredCount() >= minimumCount,

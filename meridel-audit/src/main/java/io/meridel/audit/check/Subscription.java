@@ -11,11 +11,16 @@ import java.util.Arrays;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
+import java.util.function.BiConsumer;
 import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
 
 /** What one subscription received. Messages are indexes into {@link History}. */
 final class Subscription {
+  private static final Set<SubscriberKind> TIMED_KINDS =
+      Set.of(SubscriberKind.PINNED, SubscriberKind.VIEWS, SubscriberKind.DURABLE);
+
   /** An event of the subscription, and the number of deliveries before it. */
   record Entry(int offset, Event event) {}
 
@@ -54,7 +59,7 @@ final class Subscription {
   }
 
   void addEntry(Event event) {
-    if (opened.kind() == SubscriberKind.PINNED || opened.kind() == SubscriberKind.VIEWS) {
+    if (TIMED_KINDS.contains(opened.kind())) {
       entries.add(new Entry(count, event));
     }
   }
@@ -74,6 +79,17 @@ final class Subscription {
   /** Returns the offset after the deliveries of the entry at {@code entryIndex}. */
   int getEndOffset(int entryIndex) {
     return entryIndex + 1 < entries.size() ? entries.get(entryIndex + 1).offset() : count;
+  }
+
+  /** Passes each delivery's message and time to {@code consumer}, in order. */
+  void forEachDelivery(BiConsumer<Integer, Integer> consumer) {
+    for (int index = 0; index < entries.size(); index++) {
+      if (entries.get(index).event() instanceof Delivered delivered) {
+        for (int offset = entries.get(index).offset(); offset < getEndOffset(index); offset++) {
+          consumer.accept(messages[offset], delivered.time());
+        }
+      }
+    }
   }
 
   /** Returns each message's first position, counted from 1, or 0 if it was not delivered. */

@@ -4,6 +4,8 @@ import io.meridel.audit.record.Event.Anomaly;
 import io.meridel.audit.record.Event.Closed;
 import io.meridel.audit.record.Event.Opened;
 import io.meridel.audit.record.SubscriberKind;
+import java.util.HashMap;
+import java.util.Map;
 import java.util.Optional;
 import java.util.stream.IntStream;
 
@@ -14,8 +16,9 @@ record SubscriptionChecker(History history, Topology topology, Report report) {
       int[] positions = subscription.computePositions(history.getMessageCount());
       int server = subscription.opened.server();
       Optional<Fault> wipe = topology.findLastWipe(server, 0, History.NEVER);
-      // A wiped server loses its copy of a durable subscription, so messages may repeat.
-      if (subscription.opened.kind() != SubscriberKind.DURABLE || wipe.isEmpty()) {
+      if (subscription.opened.kind() == SubscriberKind.DURABLE) {
+        checkDurableDuplicates(subscription);
+      } else {
         checkDuplicates(subscription, positions);
       }
       if (subscription.opened.kind() == SubscriberKind.REPLAY) {
@@ -62,11 +65,34 @@ record SubscriptionChecker(History history, Topology topology, Report report) {
   private void checkDuplicates(Subscription subscription, int[] positions) {
     for (int offset = 0; offset < subscription.getCount(); offset++) {
       int message = subscription.getMessage(offset);
-      report.addCase(
-          Check.P4_ONCE,
-          positions[message] == offset + 1,
-          () -> subscription.getName() + " got a duplicate of " + history.describeMessage(message));
+      requireFirstDelivery(positions[message] == offset + 1, subscription, message);
     }
+  }
+
+  /**
+   * A wiped server loses its copy of a durable subscription, so a message may repeat across a wipe.
+   */
+  private void checkDurableDuplicates(Subscription subscription) {
+    Map<Integer, Integer> lastTimes = new HashMap<>();
+    subscription.forEachDelivery(
+        (message, time) -> {
+          Integer lastTime = lastTimes.put(message, time);
+          requireFirstDelivery(
+              lastTime == null
+                  || topology
+                      .findLastWipe(
+                          subscription.opened.server(), lastTime - topology.recoveryMillis, time)
+                      .isPresent(),
+              subscription,
+              message);
+        });
+  }
+
+  private void requireFirstDelivery(boolean passed, Subscription subscription, int message) {
+    report.addCase(
+        Check.P4_ONCE,
+        passed,
+        () -> subscription.getName() + " got a duplicate of " + history.describeMessage(message));
   }
 
   private void checkReplayOrder(Subscription live, int firstOffset, int[] replayPositions) {
@@ -87,7 +113,9 @@ record SubscriptionChecker(History history, Topology topology, Report report) {
     Opened opened = subscription.opened;
     int server = opened.server();
     return switch (closed.reason()) {
-      case Closed.CONNACK_MISSING -> true;
+      case Closed.CONNACK_MISSING ->
+          !topology.isHealthy(
+              server, closed.time() - LivenessChecker.TIMEOUT_MILLIS, Math.max(0, closed.time()));
       case Closed.SESSION_LOST ->
           subscription.subscribedTime == History.NEVER
               || history.hasTrimmed(server)

@@ -92,6 +92,11 @@ final class Topology {
                     && start - toleranceMillis <= fault.end());
   }
 
+  /** Returns whether {@code server} itself was free of faults, and had recovered, throughout. */
+  boolean isHealthy(int server, int start, int end) {
+    return getHealthyGraph(start, end).hasLink(server, server);
+  }
+
   Optional<Fault> findLastWipe(int server, int start, int end) {
     return findFaults(server, start, end)
         .filter(fault -> fault.kind() == Fault.Kind.WIPE)

@@ -38,12 +38,14 @@ final class ViewChecker {
   }
 
   private final History history;
+  private final Topology topology;
   private final Report report;
   private final Map<String, List<String>> membersByView = new HashMap<>();
   private final Map<String, List<Transition>> transitionsByView = new LinkedHashMap<>();
 
-  ViewChecker(History history, Report report) {
+  ViewChecker(History history, Topology topology, Report report) {
     this.history = history;
+    this.topology = topology;
     this.report = report;
   }
 
@@ -75,6 +77,8 @@ final class ViewChecker {
     ViewChanged regular = null;
     ViewChanged transitional = null;
     int startOffset = 0;
+    // Only a fault of the server makes a subscription resume. The run starts with one.
+    int continuousSince = -topology.recoveryMillis;
     for (int index = 0; index < subscription.entries.size(); index++) {
       Subscription.Entry entry = subscription.entries.get(index);
       if (!(entry.event() instanceof ViewChanged view)) {
@@ -93,6 +97,15 @@ final class ViewChecker {
         transitional = view;
       } else {
         checkRegularView(view, serverId, regular == null, transitional);
+        if (!view.partial() && transitional != null) {
+          continuousSince = view.time();
+        } else if (regular != null) {
+          requireProperty(
+              view,
+              !topology.isHealthy(
+                  subscription.opened.server(), continuousSince, Math.max(0, view.time())),
+              "is partial or has no transitional view, but its server had no fault");
+        }
         requireProperty(
             view,
             installedIds.add(view.id())

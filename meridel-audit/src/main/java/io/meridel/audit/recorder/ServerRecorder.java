@@ -140,7 +140,13 @@ final class ServerRecorder {
   private Future<?> startTask(Task task) {
     return executor.submit(
         () -> {
-          task.run();
+          try {
+            task.run();
+          } catch (RuntimeException error) {
+            // The future reports it only after the load.
+            System.err.println("a client of " + recording.getServerId() + " has stopped: " + error);
+            throw error;
+          }
           return true;
         });
   }

@@ -12,6 +12,7 @@ import io.meridel.audit.record.Event.Closed;
 import io.meridel.audit.record.Event.Compared;
 import io.meridel.audit.record.Event.Delivered;
 import io.meridel.audit.record.Event.Finished;
+import io.meridel.audit.record.Event.Outcome;
 import io.meridel.audit.record.Event.Result;
 import io.meridel.audit.record.Event.SampledCopy;
 import io.meridel.audit.record.Event.Stable;
@@ -113,6 +114,17 @@ class PlantedViolationTest {
   }
 
   @Test
+  void detectsDurableDuplicateUnlessWipeLiesBetween() {
+    run.addSend(CREW, 1, null, null);
+    run.addSubscription(SubscriberKind.DURABLE, true, CREW);
+    run.extraEvents.add(new Delivered(50_000, "a/DURABLE", "", List.of(CREW.publisher(), -1, 1)));
+    run.faultLog.add("60 70 wipe a");
+    assertFailedChecks(Check.P4_ONCE);
+    run.faultLog.add("30 40 wipe a");
+    assertFailedChecks();
+  }
+
+  @Test
   void detectsChangedDeliveryOrder() {
     run.orders.put("c/REPLAY", List.of(CREW, HOLD, RELEASE));
     assertFailedChecks(Check.P4_ORDER);
@@ -164,6 +176,25 @@ class PlantedViolationTest {
   }
 
   @Test
+  void detectsStalledStability() {
+    run.extraEvents.add(SampleRun.createStatus(110_000, 3, 2));
+    assertFailedChecks(Check.P7);
+    run.extraEvents.add(SampleRun.createStatus(111_000, 3, 3));
+    assertFailedChecks();
+  }
+
+  @Test
+  void detectsStabilityWithoutWipedServer() {
+    run.extraEvents.add(new Stable(30_000, RELEASE));
+    run.extraEvents.add(
+        new Status(31_000, 31_000, 0, 1, 0, 0, 10, 100, false, List.of("a"), List.of("a")));
+    run.faultLog.addAll(List.of("5 10 wipe a", "10 40 unknown a"));
+    assertFailedChecks(Check.P8);
+    run.faultLog.add("25 28 wipe a");
+    assertFailedChecks();
+  }
+
+  @Test
   void detectsStabilityDuringSplit() {
     isolateServerC();
     run.extraEvents.add(new Stable(30_000, HOLD));
@@ -196,6 +227,24 @@ class PlantedViolationTest {
   void detectsExceededBudget() {
     run.extraEvents.add(new Status(1, 1, 0, 0, 0, 0, 101, 100, false, SERVER_IDS, SERVER_IDS));
     assertFailedChecks(Check.P9_BUDGET);
+  }
+
+  @Test
+  void detectsTrimmingUnlessLogIsFull() {
+    run.extraEvents.add(new Status(1, 1, 0, 0, 0, 0, 10, 100, true, SERVER_IDS, SERVER_IDS));
+    assertFailedChecks(Check.P9_BUDGET);
+    run.extraEvents.add(new Status(1, 1, 1, 0, 0, 0, 80, 100, true, SERVER_IDS, SERVER_IDS));
+    assertFailedChecks();
+  }
+
+  @Test
+  void detectsBudgetRefusalUnlessLogIsFull() {
+    run.outcomes.put(
+        RELEASE, new Outcome(SEND_TIME, RELEASE, 1, Result.REFUSED, "budget_full", List.of()));
+    assertFailedChecks(Check.P6);
+    run.extraEvents.add(
+        new Status(SEND_TIME, SEND_TIME, 1, 0, 0, 0, 88, 100, false, SERVER_IDS, SERVER_IDS));
+    assertFailedChecks();
   }
 
   @Test
@@ -249,6 +298,45 @@ class PlantedViolationTest {
   void detectsWrongTransitionalMembers() {
     replaceViewMembers(true, List.of("a", "b"));
     assertFailedChecks(Check.VIEWS);
+  }
+
+  @Test
+  void detectsPartialViewWithoutFault() {
+    run.extraEvents.add(new ViewChanged(60_000, "a/VIEWS", false, "v3", SERVER_IDS, true));
+    run.faultLog.add("50 58 kill b");
+    assertFailedChecks(Check.VIEWS);
+    run.faultLog.add("50 58 kill a");
+    assertFailedChecks();
+  }
+
+  @Test
+  void detectsMissingConnackWithoutFault() {
+    run.addSubscription(SubscriberKind.MQTT3, false);
+    run.extraEvents.add(new Closed(60_000, "a/MQTT3", Closed.CONNACK_MISSING));
+    assertFailedChecks(Check.SESSIONS);
+    run.faultLog.add("50 58 pause a");
+    assertFailedChecks();
+  }
+
+  @Test
+  void detectsIdleClientsAndMissingStatus() {
+    run.extraEvents.add(SampleRun.createStatus(10_000, 0, 0));
+    run.extraEvents.add(SampleRun.createStatus(30_000, 0, 0));
+    run.faultLog.add("12 28 pause a");
+    Report report = new Report(100);
+    new CoverageChecker(new History(run.buildEvents()::forEach), run.createTopology(), report)
+        .checkClients();
+    assertThat(report.getFailedChecks()).containsExactly(Check.COVERAGE);
+    assertThat(report.formatText())
+        .contains(
+            "a has no acknowledgement for the publisher MQTT5",
+            "a has no delivery to the subscriber MQTT3",
+            "a has no status from 0 to 10000 ms",
+            "no awaitStable completed")
+        .doesNotContain(
+            "c has no acknowledgement for the publisher MQTT5",
+            "the subscriber PINNED",
+            "no status from 10000");
   }
 
   @Test

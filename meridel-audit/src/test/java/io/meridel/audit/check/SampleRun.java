@@ -121,12 +121,13 @@ final class SampleRun {
     return events;
   }
 
+  Topology createTopology() {
+    return new Topology(Fault.parseLog(faultLog, PARAMETERS), SERVER_IDS.size(), 2000, 10_000);
+  }
+
   List<Check> findFailedChecks() {
     Report report = new Report(1);
-    CheckCommand.checkHistory(
-        new History(buildEvents()::forEach),
-        new Topology(Fault.parseLog(faultLog, PARAMETERS), SERVER_IDS.size(), 2000, 10_000),
-        report);
+    CheckCommand.checkHistory(new History(buildEvents()::forEach), createTopology(), report);
     return report.getFailedChecks();
   }
 }

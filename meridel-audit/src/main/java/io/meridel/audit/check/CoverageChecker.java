@@ -1,0 +1,61 @@
+package io.meridel.audit.check;
+
+import io.meridel.audit.record.Event.Result;
+import io.meridel.audit.record.Event.Stable;
+import io.meridel.audit.record.Event.Status;
+import io.meridel.audit.record.PublisherKind;
+import io.meridel.audit.record.SubscriberKind;
+import java.util.BitSet;
+import java.util.List;
+import java.util.stream.IntStream;
+
+/** Checks that each client worked, since the other checks find no fault in one that never did. */
+record CoverageChecker(History history, Topology topology, Report report) {
+  void checkClients() {
+    BitSet publishers = new BitSet();
+    history.bursts.stream()
+        .filter(burst -> history.getResult(burst.firstMessage()) == Result.STORED)
+        .forEach(burst -> publishers.set(burst.getPublisher()));
+    for (int server = 0; server < history.getServerCount(); server++) {
+      for (PublisherKind kind : PublisherKind.values()) {
+        requireEvent(
+            publishers.get(kind.getPublisherIndex(server)),
+            server,
+            "acknowledgement for the publisher " + kind);
+      }
+      for (SubscriberKind kind : SubscriberKind.values()) {
+        requireEvent(
+            history.findSubscriptions(server, kind).stream()
+                .anyMatch(subscription -> subscription.getCount() > 0),
+            server,
+            "delivery to the subscriber " + kind);
+      }
+      checkStatusGaps(server);
+    }
+    report.addCase(
+        Check.COVERAGE,
+        !history.getEvents(Stable.class).isEmpty(),
+        () -> "no awaitStable completed");
+  }
+
+  private void checkStatusGaps(int server) {
+    List<Status> statuses = history.getStatuses(server);
+    for (int index = 1; index < statuses.size(); index++) {
+      int start = statuses.get(index - 1).time();
+      int end = statuses.get(index).time();
+      int timeout = LivenessChecker.TIMEOUT_MILLIS;
+      requireEvent(
+          IntStream.iterate(start, time -> time + timeout < end, time -> time + 1000)
+              .noneMatch(time -> topology.isHealthy(server, time, time + timeout)),
+          server,
+          "status from " + start + " to " + end + " ms");
+    }
+  }
+
+  private void requireEvent(boolean present, int server, String description) {
+    report.addCase(
+        Check.COVERAGE,
+        present,
+        () -> "the record of " + history.getServerId(server) + " has no " + description);
+  }
+}
