@@ -7,9 +7,9 @@ import io.meridel.core.link.Peer;
 import io.meridel.core.runtime.Context;
 
 /**
- * Paces the backlog on one wide-area link by its queueing delay, so that backlog takes the spare
- * capacity and leaves the queue short for live traffic. Sends are spread over the round trip, so a
- * window smaller than one batch still has its effect.
+ * Paces the backlog for one child by the queueing delay of the link and of this server's disk, so
+ * that backlog takes the spare capacity and leaves the queues short for live traffic. Sends are
+ * spread over the round trip, so a window smaller than one batch still has its effect.
  */
 final class BacklogWindow {
   private static final long TARGET_DELAY = 30 * MILLISECOND;
@@ -21,6 +21,11 @@ final class BacklogWindow {
   private static final double INITIAL_BYTES = 256 << 10;
   private static final double MAX_BYTES = 256 << 20;
   private static final long MAX_BURST = 2 * MILLISECOND;
+
+  /** Two pings inside a site, which is how long a change of the window takes to show as delay. */
+  private static final long SITE_FEEDBACK_DELAY = 200 * MILLISECOND;
+
+  private static final long WIDE_AREA_FEEDBACK_DELAY = 80 * MILLISECOND;
 
   /** The window outlives short outages, so that each short connection starts at full speed. */
   private static final long RETENTION = 30 * SECOND;
@@ -35,6 +40,7 @@ final class BacklogWindow {
 
   private final Context context;
   private final Peer peer;
+  private final SyncDelay syncDelay;
   private final DelayTolerance tolerance = new DelayTolerance();
   private double windowBytes = INITIAL_BYTES;
   private double peakBytes = INITIAL_BYTES;
@@ -44,8 +50,10 @@ final class BacklogWindow {
   private long limitedAt;
   private long congestedAt;
   private long usedAt;
+  private long sentAt;
 
-  BacklogWindow(Context context, Peer peer) {
+  BacklogWindow(Context context, Peer peer, SyncDelay syncDelay) {
+    this.syncDelay = syncDelay;
     this.context = context;
     this.peer = peer;
     retain();
@@ -57,6 +65,10 @@ final class BacklogWindow {
 
   boolean isExpired() {
     return context.getAge(usedAt) > RETENTION;
+  }
+
+  boolean isSending() {
+    return context.getAge(sentAt) < SECOND;
   }
 
   boolean isOpen() {
@@ -74,10 +86,11 @@ final class BacklogWindow {
   }
 
   void onSent(int length) {
+    sentAt = context.getNow();
     inFlightBytes += length;
     nextSendAt =
         Math.max(nextSendAt, context.getNow() - MAX_BURST)
-            + (long) (length / windowBytes * peer.getRoundTrip());
+            + (long) (length / windowBytes * computeRoundTrip());
   }
 
   void onDiscarded(int length) {
@@ -92,7 +105,8 @@ final class BacklogWindow {
 
     inFlightBytes -= length;
     long delay = measureOwnDelay();
-    long roundTrip = peer.getRoundTrip();
+    long roundTrip = computeRoundTrip();
+    long feedbackDelay = peer.isLocal() ? SITE_FEEDBACK_DELAY : WIDE_AREA_FEEDBACK_DELAY;
 
     double change = GAIN * Math.clamp((double) (TARGET_DELAY - delay) / (roundTrip + 1), -1, 1);
     if (delay > TARGET_DELAY + BUSY_DELAY) {
@@ -103,13 +117,21 @@ final class BacklogWindow {
     if (delay > BUSY_DELAY) {
       congestedAt = context.getNow();
       change -= MAX_YIELD * Math.clamp((double) leadMillis / ReadAhead.LONG_LEAD_MILLIS, 0, 1);
-    } else if (context.getAge(congestedAt) > 4 * (roundTrip + TARGET_DELAY)) {
+    } else if (context.getAge(congestedAt)
+        > 4 * (Math.max(roundTrip, feedbackDelay) + TARGET_DELAY)) {
       change = Math.max(change, 1 - (double) delay / BUSY_DELAY);
     }
+    // On a short link, many windows pass before the next sample of the delay.
+    change *=
+        Math.min(1, Math.max((double) latency, length / windowBytes * roundTrip) / feedbackDelay);
     if (change < 0 || context.getAge(limitedAt) < 2 * roundTrip + TARGET_DELAY) {
       windowBytes =
           Math.clamp(windowBytes + change * Math.min(length, windowBytes), MIN_BYTES, MAX_BYTES);
     }
+  }
+
+  private long computeRoundTrip() {
+    return peer.getRoundTrip() + syncDelay.getQueueingDelay();
   }
 
   private long measureOwnDelay() {
@@ -119,7 +141,7 @@ final class BacklogWindow {
       tolerance.halve();
     }
     peakBytes = Math.max(peakBytes, windowBytes);
-    long delay = peer.getQueueingDelay();
+    long delay = peer.getQueueingDelay() + syncDelay.getQueueingDelay();
     tolerance.record(
         delay, TARGET_DELAY + BUSY_DELAY, windowBytes < peakBytes / 4, context.getNow());
     return Math.max(0, delay - tolerance.getTolerance());

@@ -106,18 +106,20 @@ final class Feed {
     return mode != Mode.CLOSED && id == requestId;
   }
 
-  /** Returns whether the feed sends backlog to another site. */
   boolean isPaced() {
-    return mode == Mode.BACKLOG && !child.isLocal();
+    return mode == Mode.BACKLOG;
   }
 
   /**
    * Lets a paced feed send a little more than its stream grows, whatever the link's delay. Delay
    * from busy processors would otherwise keep a feed that once fell behind from catching up.
+   * Backlog that enters the site has been paced once, and counts as growth inside it.
    */
-  void onLiveAppend() {
+  void onAppended(boolean backlog) {
     BatchLocation location =
-        isPaced() ? context.getLog().findBatch(stream.getId(), stream.getReceived()) : null;
+        isPaced() && (!backlog || child.isLocal())
+            ? context.getLog().findBatch(stream.getId(), stream.getReceived())
+            : null;
     if (location != null) {
       unpacedBytes = Math.min(unpacedBytes + location.length() * 9L / 8, INITIAL_WINDOW_BYTES);
     }

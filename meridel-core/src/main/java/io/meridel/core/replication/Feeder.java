@@ -39,6 +39,7 @@ final class Feeder {
   private final Fetcher fetcher;
   private final CurrentView view;
   private final ReadLatency readLatency;
+  private final SyncDelay syncDelay = new SyncDelay();
   private final Map<Long, StreamFeeds> feedsByStream = new LinkedHashMap<>();
   private final Map<Peer, BacklogWindow> backlogWindows = new LinkedHashMap<>();
 
@@ -69,7 +70,7 @@ final class Feeder {
         feedsByStream.computeIfAbsent(
             stream.getId(), id -> new StreamFeeds(stream, stream.getReceived()));
     BacklogWindow window =
-        backlogWindows.computeIfAbsent(child, peer -> new BacklogWindow(context, peer));
+        backlogWindows.computeIfAbsent(child, peer -> new BacklogWindow(context, peer, syncDelay));
     Feed feed = new Feed(context, view, child, stream, fetch, window, readLatency);
     Feed previous = entry.feeds.put(child, feed);
     if (previous != null) {
@@ -90,9 +91,7 @@ final class Feeder {
       entry.backlogSequence = stream.getReceived();
     }
     for (Feed feed : entry.feeds.values()) {
-      if (!backlog) {
-        feed.onLiveAppend();
-      }
+      feed.onAppended(backlog);
       scheduleFeed(entry, feed);
     }
   }
@@ -149,6 +148,9 @@ final class Feeder {
   }
 
   void tick() {
+    syncDelay.recordSample(
+        fetcher.getSyncDelay(),
+        backlogWindows.values().stream().anyMatch(BacklogWindow::isSending));
     for (StreamFeeds entry : feedsByStream.values()) {
       boolean rooted = fetcher.isRooted(entry.stream);
       entry.feeds.values().removeIf(feed -> !feed.tick(rooted));

@@ -158,6 +158,11 @@ final class Fetcher {
     return fetch != null && fetch.isHot();
   }
 
+  /** Returns the age of the oldest append that is not durable. */
+  long getSyncDelay() {
+    return syncQueue.getCurrentDelay();
+  }
+
   boolean isGateway() {
     return fetches.values().stream().anyMatch(StreamFetch::hasRemoteParent);
   }
