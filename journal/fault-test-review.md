@@ -108,15 +108,15 @@ has stopped. Without the pause it reads all 24 MiB and fails. The control lane's
 | `OperationsScenarioTest` declares what the status names, for 300 s in place of 200 | The first part is stricter, since it tests the status, and the final count still exposes a declaration that is too wide. The longer limit was not needed, and is 200 s again. |
 | `OperationsScenarioTest` drops only transfers with control records | As strict: the same test still requires a violation of P8 with the rule disabled. |
 
-## Changes that still need an independent check
+## Later changes
 
-| Test | Change |
+| Change | Verdict |
 |---|---|
-| `RandomOperations` | **Narrower:** it declares no loss at a server that has delivered a retirement but lacks an addition. Seed 1853 had declared existing messages lost that way, and broken P3. It also declares entries whose reason is `lost`. |
-| `FinalChecks` | Also checks acknowledgements after the last stability report |
-| `DisabledRuleTest` | Leaves out `CONFIRM_CLOSED_STREAMS`, which has its own scenario |
-| `ClonedServerTest` | Asserts that the originals stay connected only in timed runs |
-| `BatchPrefetcherTest` | Uses a truncated body, since checksums are now verified on receipt |
-| `PeerTransportTest`, `MaintenanceTest`, `OperationsScenarioTest` | The stricter versions described above |
-| Untimed process tests | Servers use only the C1 compiler |
-| `hosts record --split` | A server that is a side by itself also has its own messages counted as held |
+| `FinalChecks` asks for one more stability report | As strict. The report passes through the same check of every disk, and an unstable token still fails the run. |
+| `DisabledRuleTest` leaves out `CONFIRM_CLOSED_STREAMS` | As strict. Its seeds never fill a budget, so none could show the rule. `unacknowledgedEndsOfManyStreamsAreReleased` passes with the rule and must fail without it. |
+| `ClonedServerTest` asserts that the originals stay connected only in timed runs | **Too weak.** The default tests checked only the warning, not the refusal. `ClonedPeerTest` now asserts a lower bound on the silence before a clone is admitted, which no slow machine can break. It fails when the refusal is removed and the warning stays. |
+| `BatchPrefetcherTest` damages a batch by truncation | As strict. The class no longer verifies checksums, and `aBatchWithAWrongChecksumIsRequestedAgain` covers the code that does. |
+| `PeerTransportTest` stalls the backlog lane | Stricter. With the read pause removed, it failed again in this review. |
+| `MaintenanceTest` counts deliveries; `OperationsScenarioTest` has 200 s again | As strict as the originals. |
+| Untimed process tests use only the C1 compiler | As strict: no assertion or timeout changed, and servers got slower. A data race that only C2 exposes is left to the demo and the timed runs. |
+| `hosts record --split` counts a lone server's own messages as held | Right. P1 forbids their acknowledgement, so they are not deliverable. The exemption needs a side that is exactly that server's id, and covers only deliveries at that server. |
