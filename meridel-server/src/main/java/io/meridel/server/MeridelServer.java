@@ -132,10 +132,12 @@ public final class MeridelServer implements AutoCloseable {
     // The transport flushes before the sessions' hooks, for latency, and again for what they send.
     loop.addCycleHook(transport::flush);
 
+    // A quarter of these stays free for the log, which stops the server if it cannot open a file.
+    int remainingFileCount = services.getConfig().countRemainingFiles();
     // Recovery can take long, and a supervisor must see the process as healthy meanwhile.
     listenForClients(
         addresses.http(),
-        new SocketLimiter(HttpListener.MAX_CONNECTIONS),
+        new SocketLimiter(Math.min(HttpListener.MAX_CONNECTIONS, remainingFileCount / 4)),
         new HttpListener(new HttpEndpoints(loop, status), authenticator)::initializeChannel);
     SecureRandom random = new SecureRandom();
     SegmentedLog log = new SegmentedLog(createLogConfig(), disk, random);
@@ -151,7 +153,11 @@ public final class MeridelServer implements AutoCloseable {
                 listener,
                 nowMicros));
 
-    listen(peerIo, addresses.peer(), transport::initializeChannel);
+    listen(
+        peerIo,
+        addresses.peer(),
+        new SocketLimiter(remainingFileCount / 2),
+        transport::initializeChannel);
     SocketLimiter socketLimiter = new SocketLimiter(services.getConfig().computeMaxSockets());
     listenForClients(
         addresses.client(),
@@ -199,18 +205,25 @@ public final class MeridelServer implements AutoCloseable {
       listen(
           io,
           address,
+          socketLimiter,
           channel -> {
             if (tls != null) {
               channel.pipeline().addLast(tls.createClientAcceptorHandler(channel.alloc()));
             }
             initializer.accept(channel);
           });
-      listeners.getLast().pipeline().addFirst(socketLimiter);
     }
   }
 
-  private void listen(IoThreads threads, Address address, Consumer<Channel> initializer)
+  private void listen(
+      IoThreads threads,
+      Address address,
+      SocketLimiter socketLimiter,
+      Consumer<Channel> initializer)
       throws IOException {
-    listeners.add(threads.listen(config.server().getBindAddress(address).resolve(), initializer));
+    Channel listener =
+        threads.listen(config.server().getBindAddress(address).resolve(), initializer);
+    listeners.add(listener);
+    listener.pipeline().addFirst(socketLimiter);
   }
 }

@@ -49,6 +49,11 @@ final class MqttConnection extends ChannelInboundHandlerAdapter {
 
   private boolean connectReceived;
   private boolean inputEnded;
+  private boolean packetDecoded;
+
+  /** After a failure the decoder discards its input. */
+  private boolean decoderFailed;
+
   private @Nullable MqttSession session;
 
   MqttConnection(MqttServer server, Channel channel, MqttDecoder decoder) {
@@ -63,6 +68,8 @@ final class MqttConnection extends ChannelInboundHandlerAdapter {
   @Override
   public void channelRead(ChannelHandlerContext context, Object message) {
     MqttMessage packet = (MqttMessage) message;
+    packetDecoded = true;
+    decoderFailed = packet.decoderResult().isFailure();
     if (connectReceived && session == null && !client.isClosing()) {
       earlyPackets.add(packet);
     } else {
@@ -119,6 +126,17 @@ final class MqttConnection extends ChannelInboundHandlerAdapter {
     client.abort();
   }
 
+  /** Closes the connection unless the decoder has produced a packet since the last call. */
+  void requireDecodedPacket() {
+    if (!packetDecoded && !client.isClosing()) {
+      server.closeConnection(
+          writer,
+          new MqttException(
+              Disconnect.MALFORMED_PACKET, "a field exceeds the packet's Remaining Length"));
+    }
+    packetDecoded = decoderFailed;
+  }
+
   private void consumePacket(MqttMessage packet) {
     try {
       if (!client.isClosing()) {
@@ -152,7 +170,7 @@ final class MqttConnection extends ChannelInboundHandlerAdapter {
    */
   private void handleConnect(MqttConnectMessage packet) {
     ConnectRequest request = ConnectRequest.parse(packet, server.services);
-    client.admitClient();
+    client.admitClient(request.user());
     connectReceived = true;
     decoder.setMaxBytesInMessage(server.maxPacketBytes);
     client.setPaused(ClientChannel.PauseReason.HANDSHAKE, true);

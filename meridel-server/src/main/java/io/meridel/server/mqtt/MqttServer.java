@@ -39,9 +39,14 @@ public final class MqttServer {
   /** Adds the protocol's handlers to an accepted channel, after its TLS handler if it has one. */
   public void initializeChannel(Channel channel) {
     MqttDecoder decoder = new MqttDecoder(MqttConnection.MAX_CONNECT_BYTES);
+    MqttConnection connection = new MqttConnection(this, channel, decoder);
     channel
         .pipeline()
-        .addLast(decoder, MqttEncoder.INSTANCE, new MqttConnection(this, channel, decoder));
+        .addLast(
+            new PacketSplitter(connection::requireDecodedPacket),
+            decoder,
+            MqttEncoder.INSTANCE,
+            connection);
   }
 
   /** MQTT 3.1.1 cannot tell a client the cause, so it is logged, at most once a second. */

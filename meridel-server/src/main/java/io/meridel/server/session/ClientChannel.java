@@ -1,5 +1,6 @@
 package io.meridel.server.session;
 
+import io.meridel.server.security.Authenticator;
 import io.meridel.wire.client.ClientProtocol;
 import io.meridel.wire.client.ErrorCode;
 import io.netty.channel.Channel;
@@ -61,7 +62,7 @@ public final class ClientChannel {
         new PartialFrameLimiter(
             this,
             lengthParser,
-            services.handshakeFrames,
+            services.handshakeFrames.getShare(""),
             ClientProtocol.computeMaxClientFrameBytes(services.getConfig().messageLimits()));
     channel.pipeline().addLast(frameLimiter);
     channel.config().setWriteBufferWaterMark(WATER_MARK);
@@ -79,14 +80,15 @@ public final class ClientChannel {
   }
 
   /** Admits an authenticated client, or throws if the server has too many connections. */
-  public void admitClient() {
+  public void admitClient(String user) {
     long count = services.connections.getUsed();
     int limit = services.getConfig().maxConnections();
     if (count > limit) {
       throw new SessionException(
           ErrorCode.LIMIT_EXCEEDED, count + " client connections exceed maxConnections " + limit);
     }
-    frameLimiter.setBudget(services.partialFrames);
+    boolean isUserVerified = !services.getAuthenticator().equals(Authenticator.ALLOW_ALL);
+    frameLimiter.setBudget(services.partialFrames.getShare(isUserVerified ? user : ""));
   }
 
   public Channel getChannel() {

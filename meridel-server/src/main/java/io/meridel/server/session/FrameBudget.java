@@ -1,40 +1,82 @@
 package io.meridel.server.session;
 
+import java.util.Comparator;
+import java.util.HashMap;
 import java.util.LinkedHashSet;
+import java.util.Map;
+import java.util.Optional;
 import java.util.SequencedSet;
 
-/** The memory for partly read frames, which connections get in request order. Thread-safe. */
+/**
+ * The memory for partly read frames. Free memory goes to the waiting user that has the least, and
+ * to that user's connections in request order. A user that has none gets one frame even above the
+ * limit, so no user waits for another's stalled connections. Thread-safe.
+ */
 final class FrameBudget {
   private final long limitBytes;
-  private final SequencedSet<Reservation> waiting = new LinkedHashSet<>();
+  private final Map<String, Share> sharesByUser = new HashMap<>();
   private long usedBytes;
 
   FrameBudget(long limitBytes) {
     this.limitBytes = limitBytes;
   }
 
-  /**
-   * If the reservation has to wait, {@code onGranted} runs later on any thread; it must not block.
-   */
-  synchronized Reservation reserve(int bytes, Runnable onGranted) {
-    Reservation reservation = new Reservation(bytes, onGranted);
-    if (!waiting.isEmpty() || !reservation.tryGrant()) {
-      waiting.add(reservation);
-    }
-    return reservation;
+  /** A share is never removed, so {@code user} must not be a name that a client can invent. */
+  synchronized Share getShare(String user) {
+    return sharesByUser.computeIfAbsent(user, _ -> new Share());
   }
 
   synchronized long getUsedBytes() {
     return usedBytes;
   }
 
+  private Optional<Share> findNextShare() {
+    return sharesByUser.values().stream()
+        .filter(share -> !share.waiting.isEmpty())
+        .min(Comparator.comparingLong(share -> share.grantedBytes));
+  }
+
+  private void grantWaitingReservations() {
+    for (Optional<Share> next = findNextShare();
+        next.isPresent() && next.get().waiting.getFirst().tryGrant();
+        next = findNextShare()) {
+      next.get().waiting.removeFirst().onGranted.run();
+    }
+  }
+
+  /** The reservations of one user. */
+  final class Share {
+    private final SequencedSet<Reservation> waiting = new LinkedHashSet<>();
+    private long grantedBytes;
+
+    /**
+     * If the reservation has to wait, {@code onGranted} runs later on any thread; it must not
+     * block.
+     */
+    Reservation reserve(int bytes, Runnable onGranted) {
+      synchronized (FrameBudget.this) {
+        Reservation reservation = new Reservation(this, bytes, onGranted);
+        if (hasPrecedingWaiter() || !reservation.tryGrant()) {
+          waiting.add(reservation);
+        }
+        return reservation;
+      }
+    }
+
+    private boolean hasPrecedingWaiter() {
+      return findNextShare().filter(next -> next.grantedBytes <= grantedBytes).isPresent();
+    }
+  }
+
   /** The memory of one frame. */
   final class Reservation {
+    private final Share share;
     private final int bytes;
     private final Runnable onGranted;
     private volatile boolean granted;
 
-    private Reservation(int bytes, Runnable onGranted) {
+    private Reservation(Share share, int bytes, Runnable onGranted) {
+      this.share = share;
       this.bytes = bytes;
       this.onGranted = onGranted;
     }
@@ -43,9 +85,10 @@ final class FrameBudget {
       return granted;
     }
 
+    /** Returns whether a connection waits whose user has no more memory than this one's. */
     boolean isBlockingOthers() {
       synchronized (FrameBudget.this) {
-        return granted && !waiting.isEmpty();
+        return granted && share.hasPrecedingWaiter();
       }
     }
 
@@ -53,22 +96,25 @@ final class FrameBudget {
     void release() {
       synchronized (FrameBudget.this) {
         if (granted) {
-          usedBytes -= bytes;
+          chargeBytes(-bytes);
         } else {
-          waiting.remove(this);
+          share.waiting.remove(this);
         }
-        while (!waiting.isEmpty() && waiting.getFirst().tryGrant()) {
-          waiting.removeFirst().onGranted.run();
-        }
+        grantWaitingReservations();
       }
     }
 
     private boolean tryGrant() {
-      if (usedBytes == 0 || usedBytes + bytes <= limitBytes) {
-        usedBytes += bytes;
+      if (share.grantedBytes == 0 || usedBytes + bytes <= limitBytes) {
+        chargeBytes(bytes);
         granted = true;
       }
       return granted;
+    }
+
+    private void chargeBytes(int amount) {
+      share.grantedBytes += amount;
+      usedBytes += amount;
     }
   }
 }

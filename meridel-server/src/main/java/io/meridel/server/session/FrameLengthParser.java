@@ -30,8 +30,13 @@ public abstract class FrameLengthParser {
     };
   }
 
+  /** Returns whether a header is partly parsed. */
+  public final boolean isInHeader() {
+    return byteIndex > 0;
+  }
+
   /** Returns the body's length after the header's last byte, and 0 before. */
-  final long parseByte(int value) {
+  public final long parseByte(int value) {
     if (!addByte(byteIndex++, value)) {
       return 0;
     }

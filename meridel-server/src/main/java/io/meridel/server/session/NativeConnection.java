@@ -131,7 +131,7 @@ public final class NativeConnection extends SimpleChannelInboundHandler<ByteBuf>
       throw new SessionException(
           ErrorCode.INVALID_REQUEST, "producer id " + producer + " is reserved for servers");
     }
-    client.admitClient();
+    client.admitClient(hello.user());
     login =
         new Login(
             producer,

@@ -22,7 +22,7 @@ final class PartialFrameLimiter extends ChannelInboundHandlerAdapter {
   private final ClientChannel client;
   private final FrameLengthParser lengthParser;
   private final ArrayDeque<ByteBuf> queuedInput = new ArrayDeque<>();
-  private FrameBudget budget;
+  private FrameBudget.Share budget;
   private final int maxFrameBytes;
   private FrameBudget.@Nullable Reservation reservation;
 
@@ -35,7 +35,10 @@ final class PartialFrameLimiter extends ChannelInboundHandlerAdapter {
 
   /** A frame reserves at most {@code maxFrameBytes}, because the decoder rejects a larger one. */
   PartialFrameLimiter(
-      ClientChannel client, FrameLengthParser lengthParser, FrameBudget budget, int maxFrameBytes) {
+      ClientChannel client,
+      FrameLengthParser lengthParser,
+      FrameBudget.Share budget,
+      int maxFrameBytes) {
     this.client = client;
     this.lengthParser = lengthParser;
     this.budget = budget;
@@ -43,7 +46,7 @@ final class PartialFrameLimiter extends ChannelInboundHandlerAdapter {
   }
 
   /** Changes the budget of later frames. */
-  void setBudget(FrameBudget budget) {
+  void setBudget(FrameBudget.Share budget) {
     this.budget = budget;
   }
 

@@ -48,16 +48,23 @@ public record SessionConfig(
         new MessageLimits(
             Math.toIntExact(settings.maxPayload().bytes()),
             MessageLimits.DEFAULT.maxSubjectBytes()),
-        limitConnections(
-            settings.maxConnections(),
-            ManagementFactory.getPlatformMXBean(UnixOperatingSystemMXBean.class)
-                .getMaxFileDescriptorCount()),
+        limitConnections(settings.maxConnections(), getFileLimit()),
         Math.min(MAX_BUFFER_BYTES, settings.cores() * BUFFER_BYTES_PER_CORE));
   }
 
   /** Sockets between {@code maxConnections} and this limit get an error that names the cause. */
   public int computeMaxSockets() {
     return Math.clamp(maxConnections * 9L / 8 + 16, 0, Integer.MAX_VALUE);
+  }
+
+  /** Returns how many files the process can open beside its client sockets. */
+  public int countRemainingFiles() {
+    return Math.clamp(getFileLimit() - computeMaxSockets(), 0, Integer.MAX_VALUE);
+  }
+
+  private static long getFileLimit() {
+    return ManagementFactory.getPlatformMXBean(UnixOperatingSystemMXBean.class)
+        .getMaxFileDescriptorCount();
   }
 
   private static int limitConnections(int configuredCount, long fileLimit) {

@@ -27,7 +27,11 @@ public final class SocketLimiter extends ChannelInboundHandlerAdapter {
       context.fireChannelRead(accepted);
     } else {
       log.logWarning(
-          "closed a new client socket, because the limit of " + maxSockets + " are open");
+          "closed a new socket at "
+              + context.channel().localAddress()
+              + ", because the limit of "
+              + maxSockets
+              + " are open");
       // The channel has no event loop yet, which close() needs.
       accepted.unsafe().closeForcibly();
     }

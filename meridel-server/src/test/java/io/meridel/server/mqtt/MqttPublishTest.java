@@ -146,6 +146,14 @@ class MqttPublishTest {
   }
 
   @Test
+  void fieldThatExceedsItsPacketIsMalformed() throws IOException {
+    RawMqttClient client = connect("a");
+    // A PUBLISH of 2 bytes, which declare a topic of 32,512 bytes.
+    client.socket.getOutputStream().write(new byte[] {0x30, 2, 0x7F, 0});
+    client.expectDisconnect(Disconnect.MALFORMED_PACKET, "Remaining Length");
+  }
+
+  @Test
   void topicAliasLastsForOneConnection() throws IOException {
     RawMqttClient subscriber = connect("subscriber");
     subscriber.subscribe("#", 0);

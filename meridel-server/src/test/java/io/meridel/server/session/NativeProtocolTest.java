@@ -165,6 +165,16 @@ class NativeProtocolTest {
           "the frame is reserved", () -> server.getUsage().partialFrameBytes() > usedBytes);
     }
 
+    RawClient otherUser = RawClient.connect(server, SessionFixture.RESTRICTED_USER);
+    otherUser.socket().getOutputStream().write(frame, 0, 100);
+    server.waitUntil(
+        "another user's frame is reserved above the total",
+        () -> server.getUsage().partialFrameBytes() > SessionFixture.BUFFER_BYTES);
+    otherUser.socket().close();
+    server.waitUntil(
+        "that frame is released",
+        () -> server.getUsage().partialFrameBytes() <= SessionFixture.BUFFER_BYTES);
+
     other.send(
         createPublish(1, 1, "a", 1), createPublish(1, 2, "a", 60_000), createPublish(1, 3, "a", 1));
     for (int sequence = 1; sequence <= 3; sequence++) {

@@ -1,10 +1,13 @@
 package io.meridel.testing.process;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.contentOf;
 
 import io.meridel.cli.dev.LocalCluster;
 import io.meridel.cli.workload.Workload;
+import io.meridel.client.MeridelClient;
 import io.meridel.server.config.Address;
+import io.meridel.server.config.ClusterConfig;
 import io.meridel.wire.Frontier;
 import io.meridel.wire.Ids;
 import io.meridel.wire.ProducerId;
@@ -22,12 +25,16 @@ import java.io.IOException;
 import java.net.InetAddress;
 import java.net.Socket;
 import java.nio.charset.StandardCharsets;
+import java.nio.file.Path;
+import java.util.ArrayList;
 import java.util.List;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.extension.RegisterExtension;
 
 /** Bad native frames get an error that names the cause, while a checked workload loses nothing. */
 class BadInputTest {
+  private static final int FILE_LIMIT = 1024;
+
   @RegisterExtension final ProcessCluster harness = new ProcessCluster();
 
   @Test
@@ -60,6 +67,42 @@ class BadInputTest {
     }
     workload.waitForProgress("site1");
     harness.finishAndCheck();
+  }
+
+  @Test
+  void idleSocketsAtThePeerPortLeaveFileDescriptorsForTheLog() throws IOException {
+    LocalCluster cluster = harness.start(1, 2);
+    cluster.killServers("site1-1");
+    List<String> command = new ArrayList<>(List.of("prlimit", "--nofile=" + FILE_LIMIT));
+    command.addAll(
+        Commands.createMeridelCommand(
+            "server", "--config", cluster.getDirectory().getConfigFile(), "--id", "site1-1"));
+    Path logFile = cluster.getDirectory().getLogFile("site1-1");
+    Process server = new ProcessBuilder(command).redirectError(logFile.toFile()).start();
+    List<Socket> sockets = new ArrayList<>();
+    try {
+      MeridelClient client = harness.connectClient(harness.createClientOptions("site1-1"));
+      Address address =
+          ClusterConfig.read(cluster.getDirectory().getConfigFile())
+              .sites()
+              .getFirst()
+              .servers()
+              .getFirst()
+              .peer();
+      while (sockets.size() < FILE_LIMIT) {
+        sockets.add(connect(address));
+      }
+      ProcessCluster.waitUntil(
+          "the server closes a socket",
+          () -> contentOf(logFile.toFile()).contains("closed a new socket"));
+      assertThat(logFile).content().doesNotContain("Too many open files");
+      assertThat(client.getStatus().join()).contains("site1-1");
+    } finally {
+      server.destroyForcibly().onExit().join();
+      for (Socket socket : sockets) {
+        socket.close();
+      }
+    }
   }
 
   private static ClientFrame createHello(long clusterId) {
