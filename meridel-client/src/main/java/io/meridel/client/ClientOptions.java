@@ -24,14 +24,15 @@ public final class ClientOptions {
   Duration failoverTimeout = Duration.ofMillis(400);
   long maxBufferedBytes = 64 << 20;
   boolean compressRuns;
+  boolean orderedFailover;
   ThreadFactory threadFactory = ClientOptions::createDaemonThread;
 
-  /** Takes {@code HOST:PORT[,HOST:PORT...]}, in order of preference. */
+  /** Takes {@code HOST:PORT[,HOST:PORT...]}. The first server is tried first. */
   public ClientOptions(String servers) {
     this(List.of(servers.split(",", -1)));
   }
 
-  /** Takes {@code HOST:PORT} addresses of one cluster, in order of preference. */
+  /** Takes {@code HOST:PORT} addresses of one cluster. The first server is tried first. */
   public ClientOptions(List<String> servers) {
     if (servers.isEmpty()) {
       throw new IllegalArgumentException("servers is empty");
@@ -52,6 +53,7 @@ public final class ClientOptions {
     failoverTimeout = source.failoverTimeout;
     maxBufferedBytes = source.maxBufferedBytes;
     compressRuns = source.compressRuns;
+    orderedFailover = source.orderedFailover;
     threadFactory = source.threadFactory;
   }
 
@@ -67,6 +69,16 @@ public final class ClientOptions {
    */
   public ClientOptions setSslEngineFactory(SslEngineFactory factory) {
     sslEngineFactory = factory;
+    return this;
+  }
+
+  /**
+   * Tries the servers after the first in the listed order, in place of a random one. It is off
+   * because all clients of a failed server would then move to the same one
+   * (journal/hot-site-failover.md). Turn it on if the list ends with servers of other sites.
+   */
+  public ClientOptions setOrderedFailover(boolean enabled) {
+    orderedFailover = enabled;
     return this;
   }
 

@@ -12,7 +12,10 @@ import java.io.IOException;
 import java.net.InetSocketAddress;
 import java.nio.ByteBuffer;
 import java.security.cert.CertificateException;
+import java.util.ArrayList;
+import java.util.Collections;
 import java.util.EnumSet;
+import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Set;
@@ -124,13 +127,17 @@ final class ConnectionManager {
   }
 
   private void runConnections() {
-    int serverCount = options.servers.size();
+    List<InetSocketAddress> servers = new ArrayList<>(options.servers);
+    int serverCount = servers.size();
+    if (!options.orderedFailover) {
+      Collections.shuffle(servers.subList(1, serverCount));
+    }
     int shortConnectionCount = 0;
     long delayMillis = MIN_RECONNECT_MILLIS;
     try {
       for (int index = 0; closed.getCount() > 0; index = (index + 1) % serverCount) {
         long startNanos = System.nanoTime();
-        runConnection(options.servers.get(index));
+        runConnection(servers.get(index));
         if (System.nanoTime() - startNanos >= STABLE_CONNECTION_NANOS) {
           shortConnectionCount = 0;
           delayMillis = MIN_RECONNECT_MILLIS;

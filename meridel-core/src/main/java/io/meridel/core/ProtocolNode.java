@@ -75,6 +75,7 @@ public final class ProtocolNode implements Node {
 
   /** Election follows the summaries, since later parts rely on each follower having one. */
   private void tick() {
+    parts.fitness.tick();
     parts.links.tick(describeState());
     parts.summaries.tick();
     parts.election.tick();
@@ -108,7 +109,8 @@ public final class ProtocolNode implements Node {
         parts.election.getLeaderId(),
         parts.election.getCell(),
         parts.election.isSolitary(),
-        parts.administration.drain.isLeaving());
+        parts.administration.drain.isLeaving(),
+        parts.fitness.isDegraded());
   }
 
   @Override

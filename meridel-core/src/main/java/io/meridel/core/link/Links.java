@@ -31,7 +31,7 @@ public final class Links {
 
   private static final long PAUSE_THRESHOLD = 100 * MILLISECOND;
   private static final long ALTERNATE_PROBE_DURATION = 3 * SECOND / 2;
-  private static final int SLOW_SYNC_MILLIS = 250;
+
   private static final long IDLE_PING_INTERVAL_PER_SERVER = 3 * MILLISECOND;
 
   private record Alternate(long server, int offset, long since) {}
@@ -48,6 +48,7 @@ public final class Links {
   private List<Long> servingSiteMembers = List.of();
   private ServerState ownState = ServerState.UNKNOWN;
   private long observedAt;
+  private long resumedAt;
   private long connectedAt;
   private long cloneWarnedAt;
 
@@ -85,7 +86,13 @@ public final class Links {
     if (gap > PAUSE_THRESHOLD) {
       peers.values().forEach(peer -> peer.discountPause(gap));
       connectedAt += gap;
+      resumedAt = gap > Peer.MIN_FAILURE_TIMEOUT ? observedAt : resumedAt;
     }
+  }
+
+  /** Returns whether a pause that failed this server's links has just ended. */
+  public boolean wasPausedLately() {
+    return context.getAge(resumedAt) < Peer.MIN_FAILURE_TIMEOUT;
   }
 
   public void tick(ServerState state) {
@@ -95,8 +102,7 @@ public final class Links {
             != Integer.highestOneBit(ownState.roomKibibytes())
         || state.leaving() != ownState.leaving()
         || state.solitary() != ownState.solitary()
-        || (state.syncDelayMillis() > SLOW_SYNC_MILLIS)
-            != (ownState.syncDelayMillis() > SLOW_SYNC_MILLIS)
+        || state.degraded() != ownState.degraded()
         || (state.freePermille() == 0) != (ownState.freePermille() == 0)) {
       peers.values().forEach(Peer::schedulePing);
     }
@@ -302,7 +308,7 @@ public final class Links {
         && state.ready()
         && !state.leaving()
         && state.freePermille() > 0
-        && state.syncDelayMillis() <= SLOW_SYNC_MILLIS;
+        && !state.degraded();
   }
 
   /** Applies each preference in turn, unless it would leave nobody. */
@@ -324,11 +330,7 @@ public final class Links {
     retainIfAny(members, server -> getState(server).ready());
     retainIfAny(members, server -> getState(server).freePermille() > 0);
     retainIfAny(members, server -> !getState(server).solitary());
-    // A disk is slow only relative to the others, so that a busy site keeps its roles.
-    int[] delays =
-        members.stream().mapToInt(server -> getState(server).syncDelayMillis()).sorted().toArray();
-    int slowMillis = Math.max(SLOW_SYNC_MILLIS, 3 * delays[(delays.length - 1) / 2]);
-    retainIfAny(members, server -> getState(server).syncDelayMillis() < slowMillis);
+    retainIfAny(members, server -> !getState(server).degraded());
     return members;
   }
 

@@ -14,7 +14,7 @@ import io.meridel.wire.peer.ServerState;
 public final class Peer {
   static final long ACTIVE_PING_INTERVAL = 100 * MILLISECOND;
   private static final long WIDE_AREA_FEED_PING_INTERVAL = 40 * MILLISECOND;
-  private static final long MIN_FAILURE_TIMEOUT = 400 * MILLISECOND;
+  static final long MIN_FAILURE_TIMEOUT = 400 * MILLISECOND;
   private static final long LEASE = 5 * SECOND / 2;
   private static final long MIN_READMISSION_DELAY = 250 * MILLISECOND;
   private static final long MAX_READMISSION_DELAY = 2 * SECOND;
@@ -103,6 +103,11 @@ public final class Peer {
    */
   public boolean isResponsive() {
     return live && context.getAge(frameReceivedAt) < 2 * peerPingInterval + 30 * MILLISECOND;
+  }
+
+  /** Returns whether one ping is overdue, which by itself happens on healthy links too. */
+  public boolean hasMissedPing() {
+    return context.getAge(frameReceivedAt) > peerPingInterval + Links.TICK_INTERVAL / 2;
   }
 
   /** Returns whether the link is live, or is new and has carried a frame just now. */
@@ -200,6 +205,9 @@ public final class Peer {
 
   void onPing(PeerFrame.Ping ping, ServerState newState) {
     long now = context.getNow();
+    if (!isHearing() && !local && context.getSelfId() < id) {
+      openDataConnections();
+    }
     if (!isHearing() || (ping.hearing() && !heardByPeer)) {
       pingSentAt = 0;
       reconnectAt = now + SECOND;
@@ -224,12 +232,14 @@ public final class Peer {
       liveSince = now;
 
       steadyAt = context.getAge(failedAt) < FLAP_MEMORY ? now + readmissionDelay : now;
-      // A handshake when a stream is rerouted would add two wide-area round trips to its delay.
-      for (int key = 0;
-          !local && context.getSelfId() < id && key < Network.MAX_CONNECTIONS_PER_LANE;
-          key++) {
-        send(Lane.LIVE, new PeerFrame.Preconnect(key));
-      }
+    }
+  }
+
+  /** A handshake when a stream is requested would add two wide-area round trips to its delay. */
+  private void openDataConnections() {
+    for (int key = 0; key < Network.MAX_CONNECTIONS_PER_LANE; key++) {
+      send(Lane.LIVE, new PeerFrame.Preconnect(key));
+      send(Lane.BACKLOG, new PeerFrame.Preconnect(key));
     }
   }
 

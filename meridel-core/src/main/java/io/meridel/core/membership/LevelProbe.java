@@ -21,6 +21,7 @@ final class LevelProbe {
   private final StreamTable streams;
   private @Nullable Frontier target;
   private long startedAt;
+  private long lag;
   private boolean level;
 
   LevelProbe(Context context, StreamTable streams) {
@@ -32,6 +33,11 @@ final class LevelProbe {
     return level;
   }
 
+  /** Returns the last measured lag, or the age of the running measurement if that is longer. */
+  long getLag() {
+    return lag;
+  }
+
   /** Takes the other server's latest delivered frontier. */
   void update(Frontier remote) {
     if (target == null) {
@@ -39,10 +45,12 @@ final class LevelProbe {
       startedAt = context.getNow();
     }
     if (streams.covers(StreamState::getDelivered, target)) {
-      level |= context.getAge(startedAt) <= JOIN_LAG;
+      lag = context.getAge(startedAt);
+      level |= lag <= JOIN_LAG;
       target = null;
-    } else if (context.getAge(startedAt) > LEAVE_LAG) {
-      level = false;
+    } else {
+      lag = Math.max(lag, context.getAge(startedAt));
+      level &= context.getAge(startedAt) <= LEAVE_LAG;
     }
   }
 }

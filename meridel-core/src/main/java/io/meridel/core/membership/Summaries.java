@@ -156,6 +156,17 @@ public final class Summaries {
     return report.expanded;
   }
 
+  /** Returns how far this server is behind the median of the site's servers that report to it. */
+  long computeSiteLag() {
+    long[] lags =
+        reports.entrySet().stream()
+            .filter(entry -> entry.getKey().isLocal())
+            .mapToLong(entry -> entry.getValue().probe.getLag())
+            .sorted()
+            .toArray();
+    return lags.length == 0 ? 0 : lags[lags.length / 2];
+  }
+
   /** Returns whether this server keeps up with {@code peer}. */
   boolean isLevelWith(Peer peer) {
     Report report = reports.get(peer);

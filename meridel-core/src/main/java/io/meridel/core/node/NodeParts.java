@@ -18,6 +18,7 @@ import io.meridel.core.membership.CurrentView;
 import io.meridel.core.membership.Election;
 import io.meridel.core.membership.ProgressExchange;
 import io.meridel.core.membership.Readiness;
+import io.meridel.core.membership.RoleFitness;
 import io.meridel.core.membership.Summaries;
 import io.meridel.core.membership.ViewCoordinator;
 import io.meridel.core.membership.ViewInstaller;
@@ -56,6 +57,7 @@ public final class NodeParts {
   public final Replicator replicator;
   public final Summaries summaries;
   public final Readiness readiness;
+  public final RoleFitness fitness;
   public final Admission admission;
   public final Sequencer sequencer;
   public final Publishing publishing;
@@ -95,6 +97,7 @@ public final class NodeParts {
             context, roster, links, streams, view, budget, custody, replicator, encoder);
     summaries = new Summaries(context, roster, streams, journal, view, grantPolicy);
     readiness = new Readiness(context, roster, links, journal, view, summaries);
+    fitness = new RoleFitness(context, links, syncQueue, summaries);
     admission = new Admission(services, journal, readiness, losses);
     sequencer = new Sequencer(services);
     publishing = new Publishing(services, admission, sequencer);

@@ -61,7 +61,7 @@ final class Fetcher {
   /** Asks for a prefix that a reachable server has, in {@code holderSite} if that is not empty. */
   void request(StreamState stream, long sequence, String holderSite) {
     if (sequence > stream.getReceived()) {
-      activate(stream).markHot(stream.getKnown() <= stream.getReceived(), sequence, holderSite);
+      activate(stream).markOffered(sequence, holderSite);
       streams.advanceKnown(stream, sequence);
     }
   }
@@ -72,7 +72,7 @@ final class Fetcher {
       request(stream, sequence, "");
     }
     if (sequence > stream.getReceived()) {
-      activate(stream).markRequired();
+      activate(stream).getMissingRange().markRequired();
     }
   }
 
@@ -114,7 +114,7 @@ final class Fetcher {
   void onOffer(Peer parent, PeerFrame.Offer offer) {
     StreamFetch fetch = fetches.get(offer.stream());
     if (fetch != null) {
-      fetch.onOffer(parent, offer);
+      fetch.getRequest().onOffer(parent, offer);
       request(fetch.getStream(), offer.received(), "");
     }
   }
@@ -139,13 +139,13 @@ final class Fetcher {
 
   void restartAll(Peer parent) {
     fetches.values().stream()
-        .filter(fetch -> fetch.hasParent(parent))
+        .filter(fetch -> fetch.getRequest().hasParent(parent))
         .forEach(StreamFetch::restart);
   }
 
   boolean isParent(StreamState stream, Peer peer) {
     StreamFetch fetch = fetches.get(stream.getId());
-    return fetch != null && fetch.hasParent(peer);
+    return fetch != null && fetch.getRequest().hasParent(peer);
   }
 
   boolean isRooted(StreamState stream) {
@@ -155,7 +155,7 @@ final class Fetcher {
 
   boolean isOffered(StreamState stream) {
     StreamFetch fetch = fetches.get(stream.getId());
-    return fetch != null && fetch.isHot();
+    return fetch != null && fetch.getMissingRange().isOffered();
   }
 
   /** Returns the age of the oldest append that is not durable. */
@@ -164,7 +164,7 @@ final class Fetcher {
   }
 
   boolean isGateway() {
-    return fetches.values().stream().anyMatch(StreamFetch::hasRemoteParent);
+    return fetches.values().stream().anyMatch(fetch -> fetch.getRequest().hasRemoteParent());
   }
 
   void tick() {
@@ -174,7 +174,7 @@ final class Fetcher {
 
     for (StreamFetch fetch : fetches.values()) {
       long heldBytes = deliverer.getHeldBytes(fetch.getStream());
-      fetch.getReadAhead().update(heldBytes, context.getAge(tickedAt));
+      fetch.getRequest().getReadAhead().update(heldBytes, context.getAge(tickedAt));
       if (fetch.isReceivingBacklog()) {
         backlogFetchCount++;
       }
@@ -193,19 +193,21 @@ final class Fetcher {
     for (StreamFetch fetch : fetches.values()) {
       int windowBytes =
           Math.min(
-              fetch.hasLocalParent() ? MAX_SITE_WINDOW_BYTES : MAX_WINDOW_BYTES,
+              fetch.getRequest().hasLocalParent() ? MAX_SITE_WINDOW_BYTES : MAX_WINDOW_BYTES,
               computeWindow(fetch.getStream()));
-      fetch.sendCredit(
-          fetch.isBacklog()
-              ? Math.clamp(computeBacklogWindow(fetch), 0, windowBytes)
-              : windowBytes);
+      fetch
+          .getRequest()
+          .sendCredit(
+              fetch.getRequest().isBacklog()
+                  ? Math.clamp(computeBacklogWindow(fetch), 0, windowBytes)
+                  : windowBytes);
     }
   }
 
   /** Held backlog cannot be freed, so it must leave most of the log's room to live traffic. */
   private long computeBacklogWindow(StreamFetch fetch) {
     int fetchCount = Math.max(1, backlogFetchCount);
-    long diskBytes = diskWindow.computeBytes(fetch.getParentRoundTrip()) / fetchCount;
+    long diskBytes = diskWindow.computeBytes(fetch.getRequest().getParentRoundTrip()) / fetchCount;
     long roomBytes = budget.hasRoom() ? budget.getLimitBytes() - budget.getPinnedBytes() : 0;
     long heldLimit = Math.max(MIN_HELD_BYTES, roomBytes / 4 / fetchCount);
     StreamState stream = fetch.getStream();

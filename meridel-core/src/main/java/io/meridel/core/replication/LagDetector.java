@@ -10,12 +10,15 @@ import io.meridel.core.stream.StreamState;
 final class LagDetector {
   private static final long MAX_LAG = 250 * MILLISECOND;
 
-  /** Bounds the duplicate batches that changes of parent cost an overloaded site. */
+  /** These bound the duplicate batches that changes of parent cost an overloaded site. */
   private static final long BYPASS_DURATION = 5 * SECOND;
+
+  private static final long MIN_BYPASS_INTERVAL = SECOND / 2;
 
   private final Context context;
   private final StreamState stream;
   private long sampledSequence;
+  private long sampledReceived;
   private long sampledAt;
   private long overdueSequence;
   private long bypassedAt;
@@ -33,9 +36,15 @@ final class LagDetector {
     if (lagging && age < MAX_LAG) {
       return false;
     }
-    boolean overdue = lagging && age < 2 * MAX_LAG && !isBypassing();
+    // Another parent cannot help while this server's own disk withholds the credit.
+    boolean overdue =
+        lagging
+            && stream.getDurable() >= sampledReceived
+            && age < 2 * MAX_LAG
+            && context.getAge(bypassedAt) > MIN_BYPASS_INTERVAL;
     overdueSequence = overdue ? Math.max(sampledSequence, stream.getReceived() + 1) : 0;
     sampledSequence = stream.getKnown();
+    sampledReceived = stream.getReceived();
     sampledAt = context.getNow();
     return overdue;
   }

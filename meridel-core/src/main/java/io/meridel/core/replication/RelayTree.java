@@ -33,7 +33,7 @@ record RelayTree(@Nullable Peer parent, boolean gateway, int index) {
     if (stream.getSequencer() == self) {
       return new RelayTree(null, false, 0);
     }
-    long first = selectFirstServer(links.getRoster(), context.getSelf().site(), stream);
+    long first = selectFirstServer(links.getRoster(), context.getSelf().site(), stream, order);
     order.sort(Comparator.comparing(server -> server < first));
     Peer sequencer = links.find(stream.getSequencer());
     if (sequencer != null && sequencer.isLocal() && sequencer.isResponsive()) {
@@ -51,7 +51,8 @@ record RelayTree(@Nullable Peer parent, boolean gateway, int index) {
         links.find(order.get(parentIndex)), false, index < 0 ? order.size() : index);
   }
 
-  private static long selectFirstServer(Roster roster, String site, StreamState stream) {
+  private static long selectFirstServer(
+      Roster roster, String site, StreamState stream, List<Long> serving) {
     List<Long> members = roster.getSiteMembers(site);
     List<String> sites = List.copyOf(roster.getSites());
     if (members.isEmpty()) {
@@ -66,6 +67,11 @@ record RelayTree(@Nullable Peer parent, boolean gateway, int index) {
         sequencerIndex * GOLDEN_RATIO
             + (double) Stripes.decodeIndex(stream.getId()) / Stripes.MAX_COUNT
             + (sites.indexOf(site) + sites.indexOf(stream.getSite()) + 1.0) / sites.size();
-    return members.get((int) (offset * members.size()) % members.size());
+    double position = offset * members.size();
+    long first = members.get((int) position % members.size());
+    // The fraction spreads the streams of an unfit server over the others, and moves no other root.
+    return serving.isEmpty() || serving.contains(first)
+        ? first
+        : serving.get((int) (position % 1 * serving.size()));
   }
 }

@@ -27,6 +27,9 @@ public final class Replicator {
   /** A stream that resumes after this long is announced, since requests for it may have lapsed. */
   private static final long ANNOUNCE_AFTER_IDLE = 5 * SECOND;
 
+  /** Backlog follows a heal, after which this server may be another site's only source. */
+  private static final long ANNOUNCE_BACKLOG_AFTER_IDLE = SECOND;
+
   private final Context context;
   private final StreamTable streams;
   private final Links links;
@@ -38,6 +41,7 @@ public final class Replicator {
   private final Announcer announcer;
   private final Set<StreamState> syncedStreams = new LinkedHashSet<>();
   private final Set<StreamState> custodyStreams = new LinkedHashSet<>();
+  private final Set<Peer> disconnectedPeers = new LinkedHashSet<>();
   private long custodianAt;
   private CopyListener copyListener = (server, stream, durable) -> {};
 
@@ -175,9 +179,11 @@ public final class Replicator {
     fetcher.onHolding(stream, holder, holding);
   }
 
+  /**
+   * A peer's connections mostly end together, so its requests are repeated once, at the next tick.
+   */
   public void onConnectionLost(Peer peer) {
-    feeder.closeAll(peer);
-    fetcher.restartAll(peer);
+    disconnectedPeers.add(peer);
   }
 
   /**
@@ -185,6 +191,9 @@ public final class Replicator {
    * allPresent}, the view is the whole roster, so what nobody offers does not exist.
    */
   public void tick(boolean allPresent) {
+    disconnectedPeers.forEach(feeder::closeAll);
+    disconnectedPeers.forEach(fetcher::restartAll);
+    disconnectedPeers.clear();
     for (Deliverer.HeldStream held : deliverer.listHeld()) {
       if (held.obstacle() instanceof DeliveryRule.MissingDependency missing) {
         requestAwaited(held.stream().isSideStream(), missing.stream(), missing.sequence());
@@ -255,7 +264,8 @@ public final class Replicator {
     deliverer.add(stream, batch, backlog);
     feeder.onAppended(stream, backlog);
     announcer.recordAppend(stream);
-    if (fetcher.recordProgress(stream, batch.bytes().size()) > ANNOUNCE_AFTER_IDLE) {
+    if (fetcher.recordProgress(stream, batch.bytes().size())
+        > (backlog ? ANNOUNCE_BACKLOG_AFTER_IDLE : ANNOUNCE_AFTER_IDLE)) {
       PeerFrame announcement = describe(stream, 0);
       links.getSiteLinks().forEach(peer -> peer.send(announcement));
       if (parent == null || !parent.isLocal()) {

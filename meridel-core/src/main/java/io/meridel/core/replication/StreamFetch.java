@@ -26,41 +26,21 @@ final class StreamFetch {
   private static final long SEARCH_INTERVAL = 200 * MILLISECOND;
   private static final long COLD_SEARCH_INTERVAL = 5 * SECOND;
 
-  /** Without news of a reachable holder for this long, the missing data is taken as unreachable. */
-  private static final long HOT_DURATION = 5 * SECOND / 2;
-
-  private static final long KEEPALIVE_INTERVAL = SECOND;
+  private static final long PROBE_INTERVAL = SECOND;
   private static final long IDLE_TIMEOUT = 10 * SECOND;
 
   private final Context context;
   private final Links links;
   private final StreamState stream;
+  private final FetchRequest request;
+  private final MissingRange missing;
   private final Detour detour;
   private final LagDetector lagDetector;
-  private final ReadAhead readAhead = new ReadAhead();
   private RelayTree tree = new RelayTree(null, false, 0);
   private long treeInputs;
-  private @Nullable Peer parent;
-  private long parentEpoch;
-  private long requestId;
-  private long fetchedAt;
-  private @Nullable Runnable cancelPrevious;
-  private long offered;
-  private boolean parentRooted;
-  private boolean backlog;
-  private int windowBytes;
-  private long creditedDurable;
-  private long creditSentAt;
-  private int creditedLeadMillis;
   private long activeAt;
   private long appendedAt;
   private long waitingSince;
-  private long holderSequence;
-  private boolean parentSlow;
-  private long hotAt;
-  private long requiredAt;
-  private long unconfirmedSequence;
-  private String holderSite = "";
   private long searchedAt;
   private boolean searching;
   private boolean searchingOtherSites;
@@ -78,7 +58,8 @@ final class StreamFetch {
     this.links = links;
     this.stream = stream;
     this.detour = new Detour(context, stream);
-    this.windowBytes = windowBytes;
+    this.request = new FetchRequest(context, stream, windowBytes);
+    this.missing = new MissingRange(context, links, stream, request);
     this.lagDetector = new LagDetector(context, stream);
     this.activeAt = context.getNow();
     this.waitingSince = activeAt;
@@ -88,90 +69,57 @@ final class StreamFetch {
     return stream;
   }
 
-  boolean isBacklog() {
-    return backlog;
+  FetchRequest getRequest() {
+    return request;
+  }
+
+  MissingRange getMissingRange() {
+    return missing;
   }
 
   /** Returns whether backlog is missing, and is arriving unless the window is closed. */
   boolean isReceivingBacklog() {
-    return backlog
+    return request.isBacklog()
         && stream.getKnown() > stream.getReceived()
         && context.getAge(appendedAt) < SECOND;
   }
 
   /** Returns whether delivery keeps up with the transfer of this stream's backlog. */
   boolean isLimitingDelivery() {
-    return isReceivingBacklog() && readAhead.getLeadMillis() < ReadAhead.LONG_LEAD_MILLIS / 2;
-  }
-
-  ReadAhead getReadAhead() {
-    return readAhead;
-  }
-
-  long getParentRoundTrip() {
-    return parent == null ? 0 : parent.getRoundTrip();
-  }
-
-  boolean isHot() {
-    return context.getAge(hotAt) < HOT_DURATION;
-  }
-
-  /** Notes that a held batch waits for the missing data. */
-  void markRequired() {
-    requiredAt = context.getNow();
+    return isReceivingBacklog()
+        && request.getReadAhead().getLeadMillis() < ReadAhead.LONG_LEAD_MILLIS / 2;
   }
 
   /** Notes that a held batch waits for {@code sequence}, which no server is known to have. */
   void markUnconfirmed(long sequence) {
-    if (sequence > Math.max(unconfirmedSequence, stream.getKnown())) {
-      markHot(stream.getKnown() <= stream.getReceived(), sequence, "");
-      unconfirmedSequence = sequence;
+    if (sequence > missing.getEnd()) {
+      markOffered(sequence, "");
     }
-    markRequired();
+    missing.markUnconfirmed(sequence);
   }
 
-  /** Returns whether nobody has offered or needed the missing data for some time. */
   boolean isUnclaimed() {
-    return context.getAge(Math.max(hotAt, requiredAt)) > 2 * HOT_DURATION
-        && resumeCondition == null;
-  }
-
-  boolean hasParent(Peer peer) {
-    return peer.equals(parent);
-  }
-
-  boolean hasLocalParent() {
-    return parent != null && parent.isLocal();
-  }
-
-  boolean hasRemoteParent() {
-    return parent != null && !parent.isLocal();
+    return missing.isUnclaimed() && resumeCondition == null;
   }
 
   /** Returns whether children can rely on this server without forming a cycle. */
   boolean isRooted() {
     return stream.getSequencer() == context.getSelfId()
-        || hasRemoteParent()
-        || (parent != null && parent.equals(tree.parent()) && parentRooted);
+        || request.hasRemoteParent()
+        || (request.hasParent(tree.parent()) && request.isParentRooted());
   }
 
   /** Notes news of a holder of missing data, in {@code site} if that is not empty. */
-  void markHot(boolean wasComplete, long sequence, String site) {
-    if (wasComplete || !isHot()) {
+  void markOffered(long sequence, String site) {
+    if (stream.getKnown() <= stream.getReceived() || !missing.isOffered()) {
       waitingSince = Math.max(waitingSince, context.getNow());
     }
-    hotAt = context.getNow();
-    // The latest news is the least likely to have come over a link that is cut by now.
-    Peer link = links.findSiteLink(site);
-    if (link != null && !link.equals(parent) && (link.isSteady() || findHolder() == null)) {
-      holderSite = site;
-      holderSequence = sequence;
-    }
+    missing.markOffered(sequence, site);
   }
 
   /** Notes an appended batch, and returns the time since the previous one. */
   long recordProgress(int length) {
-    readAhead.recordAppend(length);
+    request.getReadAhead().recordAppend(length);
     long idleDuration = context.getAge(appendedAt);
     appendedAt = context.getNow();
     activeAt = appendedAt;
@@ -183,31 +131,22 @@ final class StreamFetch {
 
   void onTransfer(Peer sender, PeerFrame.Transfer transfer, long nextSequence) {
     sender.recordBatch(transfer.backlog() ? Lane.BACKLOG : Lane.LIVE);
-    if (isCurrent(sender, transfer.requestId())) {
-      backlog = transfer.backlog();
-      cancelPreviousParent();
+    if (request.isCurrent(sender, transfer.requestId())) {
+      request.onTransfer(transfer);
       if (transfer.batch().header().firstSequence() > nextSequence) {
         fetchFrom(sender);
       }
     }
   }
 
-  void onOffer(Peer sender, PeerFrame.Offer offer) {
-    if (isCurrent(sender, offer.requestId())) {
-      offered = offer.received();
-      parentRooted = offer.rooted();
-      parentSlow = offer.slow();
-    }
-  }
-
   void onFeedEnded(Peer sender, PeerFrame.FeedEnded ended) {
-    if (!isCurrent(sender, ended.requestId())) {
+    if (!request.isCurrent(sender, ended.requestId())) {
       return;
     }
     if (ended.missing()) {
-      parent = null;
+      request.cancel();
       parentLackedBatch = true;
-      hotAt = context.getNow();
+      missing.markOffered(0, "");
       waitingSince = context.getNow();
       lackingSite = sender.getInfo().site();
       search(tree.gateway() || !sender.isLocal());
@@ -218,55 +157,36 @@ final class StreamFetch {
 
   /** {@code idleLink} is whether no other backlog needs the link to the holder's site. */
   void onHolding(Peer holder, PeerFrame.Holding holding, boolean idleLink) {
-    if (!holding.available() || holder.equals(parent) || resumeCondition != null) {
+    if (!holding.available() || request.hasParent(holder) || resumeCondition != null) {
       return;
     }
-    boolean preferredIsLevel =
-        holder.equals(tree.parent())
-            && !(lagDetector.isBypassing() && hasLocalParent())
-            && (holding.rooted() || !holder.isLocal())
-            && holding.sequence() == probedSequence
-            && (!treeStalled || holding.received() > stream.getReceived())
-            && (holding.received() + 1 >= probedSequence || isDuplicatingGateway());
     boolean found =
         searching
             && holding.sequence() == stream.getReceived() + 1
             && holding.received() >= holding.sequence()
             && (holder.isLocal() || searchingOtherSites);
-    boolean faster =
-        parent != null
-            && parentSlow
-            && backlog
-            && holder.isLocal() == parent.isLocal()
-            && holding.sequence() > 0
-            && holding.received() > stream.getReceived();
-    if (found
-        || (holder.isLocal()
-            && holding.sequence() > 0
-            && lagDetector.startBypass(holding.received()))
-        || (!holding.slow()
-            && (preferredIsLevel || faster || (idleLink && startDetour(holder, holding))))) {
+    if (found || (!holding.slow() && selectBetterParent(holder, holding, idleLink))) {
       // Servers with different rosters can take each other as parents, and both seem rooted.
       treeStalled =
           !holder.equals(tree.parent())
               && (treeStalled
                   || (found
-                      && hasLocalParent()
-                      && parentRooted
+                      && request.hasLocalParent()
+                      && request.isParentRooted()
                       && context.getAge(waitingSince) > ROOTED_STALL_TIMEOUT));
-      fetchFrom(holder);
-      offered = holding.received();
+      fetchFrom(holder, holding.received());
     }
   }
 
   /** Stops the transfer until {@code condition} holds. */
   void suspend(BooleanSupplier condition) {
     resumeCondition = condition;
-    cancel();
+    request.cancel();
   }
 
   /** Repeats the request, since frames of the current one may be lost. */
   void restart() {
+    Peer parent = request.getParent();
     if (parent != null) {
       fetchFrom(parent);
     }
@@ -282,42 +202,14 @@ final class StreamFetch {
     }
   }
 
-  /** Tells the parent of a new durable prefix, a much larger window or a much shorter lead. */
-  void sendCredit(int newWindowBytes) {
-    int leadMillis =
-        backlog && hasRemoteParent() && context.isEnabled(Rule.STREAMS_ADVANCE_TOGETHER)
-            ? readAhead.getLeadMillis()
-            : 0;
-    boolean due =
-        stream.getDurable() > creditedDurable
-            || newWindowBytes > 2L * windowBytes
-            || leadMillis < creditedLeadMillis * 0.8 - 50
-            || context.getAge(creditSentAt) > KEEPALIVE_INTERVAL;
-    if (windowBytes == 0) {
-      waitingSince = context.getNow();
-    }
-    if (parent == null) {
-      windowBytes = newWindowBytes;
-    } else if (due) {
-      windowBytes = newWindowBytes;
-      creditedDurable = stream.getDurable();
-      creditSentAt = context.getNow();
-      creditedLeadMillis = leadMillis;
-      parent.send(
-          new PeerFrame.Credit(
-              stream.getId(), requestId, creditedDurable, windowBytes, leadMillis));
-    }
-  }
-
   /** Runs the timers. Returns false once the stream is complete and idle. */
   boolean tick() {
-    unconfirmedSequence = context.getAge(requiredAt) < SECOND ? unconfirmedSequence : 0;
-    boolean incomplete = Math.max(stream.getKnown(), unconfirmedSequence) > stream.getReceived();
+    boolean incomplete = missing.getEnd() > stream.getReceived();
     treeStalled &= incomplete;
     if (!incomplete
         && stream.getLogged() == stream.getReceived()
         && context.getAge(activeAt) > IDLE_TIMEOUT) {
-      cancel();
+      request.cancel();
       return false;
     }
     if (resumeCondition != null) {
@@ -328,22 +220,24 @@ final class StreamFetch {
       waitingSince = context.getNow();
     }
     followTree();
+    Peer parent = request.getParent();
     if (parent != null) {
       parent.requireFastPings();
-      if (parentSlow && backlog && incomplete) {
+      if (request.isParentSlow() && request.isBacklog() && incomplete) {
         replaceSlowParent(parent);
       } else if (!parent.isLocal() && isReceivingBacklog() && detour.sample()) {
         reviewRoute(parent);
       }
     }
-    if (incomplete && windowBytes > 0) {
+    if (!request.isWindowOpen()) {
+      waitingSince = context.getNow();
+    } else if (incomplete) {
       handleStall();
     }
-    if (!backlog
-        && windowBytes > 0
-        && parent != null
-        && parent.isLocal()
-        && lagDetector.sampleLag(parent.getRoundTrip())) {
+    if (!request.isBacklog()
+        && request.isWindowOpen()
+        && request.hasLocalParent()
+        && lagDetector.sampleLag(request.getParentRoundTrip())) {
       links.getLiveSitePeers().forEach(peer -> peer.send(createLocate(false)));
     }
     return true;
@@ -353,9 +247,8 @@ final class StreamFetch {
     if (stream.getSite().isEmpty() || resumeCondition != null) {
       return;
     }
-    if (parent != null && (!parent.isUsable() || parent.getEpoch() != parentEpoch)) {
-      cancel();
-    }
+    request.cancelIfParentFailed();
+    Peer parent = request.getParent();
     Peer previousPreferred = tree.parent();
     Peer sequencer = links.find(stream.getSequencer());
     long inputs =
@@ -375,14 +268,14 @@ final class StreamFetch {
     }
     // Another link to the site of a silent parent is likely cut too, so it must answer a probe
     // first.
-    boolean likelyCut = !preferred.isLocal() && hasRemoteParent();
+    boolean likelyCut = !preferred.isLocal() && request.hasRemoteParent();
     if (parent == null ? !parentLackedBatch : parent.equals(previousPreferred) && !likelyCut) {
       fetchFrom(preferred);
     } else if (context.getAge(probedAt)
             > (isDuplicatingGateway() || !preferred.equals(previousPreferred)
                 ? SEARCH_INTERVAL
-                : KEEPALIVE_INTERVAL)
-        && !(backlog && tree.gateway() && detour.isThrough(parent))) {
+                : PROBE_INTERVAL)
+        && !(request.isBacklog() && tree.gateway() && detour.isThrough(parent))) {
       probedAt = context.getNow();
       probedSequence = stream.getReceived() + 1;
       preferred.send(createLocate(false));
@@ -394,26 +287,49 @@ final class StreamFetch {
    * not far ahead yet, so waiting for the gateway costs less than sharing the link with it.
    */
   private boolean isDuplicatingGateway() {
-    return backlog
+    return request.isBacklog()
         && !tree.gateway()
-        && hasRemoteParent()
-        && context.getAge(fetchedAt) < 3 * SECOND;
+        && request.hasRemoteParent()
+        && context.getAge(request.getStartedAt()) < 3 * SECOND;
+  }
+
+  /** Returns whether to leave a parent that is still sending for {@code holder}. */
+  private boolean selectBetterParent(Peer holder, PeerFrame.Holding holding, boolean idleLink) {
+    boolean isReply = holding.sequence() > 0;
+    boolean replacesSlowParent =
+        request.isParentSlow()
+            && request.isBacklog()
+            && holder.isLocal() == request.hasLocalParent()
+            && holding.received() > stream.getReceived();
+    return (isReply && holder.isLocal() && lagDetector.startBypass(holding.received()))
+        || (isReply && replacesSlowParent)
+        || (holder.equals(tree.parent()) && canRejoinTree(holder, holding))
+        || (idleLink && startDetour(holder, holding));
+  }
+
+  private boolean canRejoinTree(Peer preferred, PeerFrame.Holding holding) {
+    return !(lagDetector.isBypassing() && request.hasLocalParent())
+        && (holding.rooted() || !preferred.isLocal())
+        && holding.sequence() == probedSequence
+        && (!treeStalled || holding.received() > stream.getReceived())
+        && (holding.received() + 1 >= probedSequence || isDuplicatingGateway());
   }
 
   private void handleStall() {
+    Peer parent = request.getParent();
     long stallDuration = context.getAge(waitingSince);
-    boolean responsive = parent != null && (parent.isResponsive() || !parent.isLive());
-    if (parent != null && responsive && offered > stream.getReceived()) {
+    boolean responsive = parent != null && !isSuspected(parent);
+    if (parent != null && responsive && request.isParentAhead()) {
       // The parent answers pings and has the data, so the data connection is slow or silent.
       // While batches of other streams arrive it is most likely slow, and a new request would only
       // add to its queue.
       boolean busy =
-          context.getAge(parent.getBatchReceivedAt(backlog ? Lane.BACKLOG : Lane.LIVE))
+          context.getAge(parent.getBatchReceivedAt(request.isBacklog() ? Lane.BACKLOG : Lane.LIVE))
               < TRANSFER_TIMEOUT;
-      if (busy && creditedLeadMillis > ReadAhead.LONG_LEAD_MILLIS) {
+      if (busy && request.isYielding()) {
         waitingSince = context.getNow();
       } else if (stallDuration
-          > (backlog ? 2L : 1L)
+          > (request.isBacklog() ? 2L : 1L)
               * (busy ? 3 : 1)
               * (TRANSFER_TIMEOUT << Math.min(timeoutCount, 3))) {
         timeoutCount++;
@@ -422,45 +338,52 @@ final class StreamFetch {
       }
       return;
     }
-    if (backlog
+    if (request.isBacklog()
         && responsive
-        && parentRooted
-        && hasLocalParent()
+        && request.isParentRooted()
+        && request.hasLocalParent()
         && !stream.isSideStream()
         && stream.getReceived() > stream.getLogged()) {
       // A stream that is ahead of its delivery yields the gateway's link, which is no stall.
       waitingSince = context.getNow();
       return;
     }
-    boolean crossesSites = tree.gateway() || hasRemoteParent();
+    boolean crossesSites = tree.gateway() || request.hasRemoteParent();
     if (responsive && stallDuration < (crossesSites ? GATEWAY_STALL_TIMEOUT : SITE_STALL_TIMEOUT)) {
       return;
     }
-    Peer holder = findHolder();
-    boolean hot = isHot();
-    holderSite = "";
-    if (crossesSites && hot && !parentLackedBatch && holder != null) {
+    Peer holder = missing.findHolder();
+    missing.forgetHolder();
+    if (crossesSites && missing.isOffered() && !parentLackedBatch && holder != null) {
       // That site sent a batch that depends on the missing one, which saves a round trip.
       fetchFrom(holder);
     } else if (context.getAge(searchedAt) > computeSearchInterval()) {
       // The others leave the wide-area link to the gateway, so that a batch enters the site once.
       long gatewayTimeout =
-          parent != null && parentRooted
+          request.isParentRooted()
               ? ROOTED_STALL_TIMEOUT
               : 500 * MILLISECOND + 150 * MILLISECOND * tree.index();
-      search(crossesSites || parentLackedBatch || (hot && stallDuration > gatewayTimeout));
+      search(
+          crossesSites
+              || parentLackedBatch
+              || (missing.isOffered() && stallDuration > gatewayTimeout));
     }
   }
 
-  /** Returns a link, other than the parent, to a site that is known to have the next batch. */
-  private @Nullable Peer findHolder() {
-    Peer link = holderSequence > stream.getReceived() ? links.findSiteLink(holderSite) : null;
-    return link != null && link.isResponsive() && !link.equals(parent) ? link : null;
+  /** One missed ping suffices if the batch has meanwhile reached a third site and been answered. */
+  private boolean isSuspected(Peer parent) {
+    return parent.isLive()
+        && (!parent.isResponsive()
+            || (!parent.isLocal()
+                && !request.isBacklog()
+                && parent.hasMissedPing()
+                && context.getNow() > waitingSince
+                && missing.findHolder() != null));
   }
 
   /** Asks the other servers of the parent's site to take over, while the transfer goes on. */
   private void replaceSlowParent(Peer slowParent) {
-    if (context.getAge(searchedAt) > KEEPALIVE_INTERVAL) {
+    if (context.getAge(searchedAt) > PROBE_INTERVAL) {
       searchedAt = context.getNow();
       if (slowParent.isLocal()) {
         links.getLiveSitePeers().forEach(peer -> peer.send(createLocate(false)));
@@ -480,6 +403,7 @@ final class StreamFetch {
   }
 
   private boolean startDetour(Peer holder, PeerFrame.Holding holding) {
+    Peer parent = request.getParent();
     return parent != null
         && !parent.isLocal()
         && !holder.isLocal()
@@ -490,7 +414,7 @@ final class StreamFetch {
   }
 
   private long computeSearchInterval() {
-    if (!isHot()) {
+    if (!missing.isOffered()) {
       return COLD_SEARCH_INTERVAL;
     }
     if (parentLackedBatch && !searchingOtherSites) {
@@ -520,7 +444,7 @@ final class StreamFetch {
                 || site.equals(lackingSite)
                 || context.getAge(waitingSince) >= SEARCH_INTERVAL;
         // A remote parent that answers and lacks the batch has fallen behind its own site.
-        boolean behind = peer.equals(parent) && peer.isResponsive();
+        boolean behind = request.hasParent(peer) && peer.isResponsive();
         peer.send(createLocate((wide && otherSites) || (parentLackedBatch && likely) || behind));
       }
     }
@@ -531,50 +455,14 @@ final class StreamFetch {
         stream.getId(), stream.getReceived() + 1, context.getSelfId(), relay);
   }
 
-  /** Switches parents. The previous one keeps sending until the new one's first batch arrives. */
   private void fetchFrom(Peer peer) {
-    cancelPreviousParent();
-    Peer previous = parent;
-    if (previous != null && !previous.equals(peer)) {
-      PeerFrame cancel = new PeerFrame.Cancel(stream.getId(), requestId);
-      cancelPrevious = () -> previous.send(cancel);
-      if (backlog) {
-        cancelPreviousParent();
-      }
-    }
-    parent = peer;
-    parentEpoch = peer.getEpoch();
-    fetchedAt = context.getNow();
-    requestId = context.generateId() >>> Integer.SIZE;
-    offered = 0;
-    parentRooted = false;
-    parentSlow = false;
+    fetchFrom(peer, 0);
+  }
+
+  private void fetchFrom(Peer peer, long knownPrefix) {
+    request.start(peer, knownPrefix);
     searching = false;
     parentLackedBatch = false;
     waitingSince = context.getNow() + peer.getRoundTrip();
-    creditedDurable = 0;
-    creditSentAt = context.getNow();
-    peer.requireFastPings();
-    peer.send(
-        new PeerFrame.Fetch(stream.getId(), requestId, stream.getReceived() + 1, windowBytes));
-  }
-
-  private void cancel() {
-    cancelPreviousParent();
-    if (parent != null) {
-      parent.send(new PeerFrame.Cancel(stream.getId(), requestId));
-      parent = null;
-    }
-  }
-
-  private void cancelPreviousParent() {
-    if (cancelPrevious != null) {
-      cancelPrevious.run();
-      cancelPrevious = null;
-    }
-  }
-
-  private boolean isCurrent(Peer sender, long frameRequestId) {
-    return sender.equals(parent) && frameRequestId == requestId;
   }
 }

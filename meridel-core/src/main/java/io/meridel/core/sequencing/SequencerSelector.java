@@ -7,6 +7,7 @@ import io.meridel.core.membership.CurrentView;
 import io.meridel.core.roster.Roster;
 import io.meridel.core.runtime.Context;
 import io.meridel.core.stream.Stripes;
+import io.meridel.wire.peer.ServerState;
 import java.util.Comparator;
 import java.util.HashMap;
 import java.util.List;
@@ -29,6 +30,7 @@ final class SequencerSelector {
   private static final int STRIPE_RATE = 24 << 10;
 
   private static final long SUSPICION_DURATION = 5 * SECOND;
+  private static final int STALLED_SYNC_MILLIS = 1000;
 
   private final Context context;
   private final Links links;
@@ -56,7 +58,8 @@ final class SequencerSelector {
     ownStream =
         links.getState(self).publishRate() > (ownStream ? OWN_STREAM_RATE / 2 : OWN_STREAM_RATE);
     if (candidates.isEmpty()
-        || ((ownStream || context.getConfig().streamPerServer()) && candidates.contains(self))) {
+        || (ownStream && canKeepOwnStream())
+        || (context.getConfig().streamPerServer() && candidates.contains(self))) {
       return self;
     }
     long siteRate =
@@ -90,6 +93,17 @@ final class SequencerSelector {
   /** Returns whether this server is next in line after the site's sequencers. */
   boolean isStandby() {
     return rankCandidates().indexOf(context.getSelfId()) == streamCount;
+  }
+
+  /**
+   * A busy server keeps its stream while it is degraded. Its uncompressed runs would cost it more
+   * than sequencing does, and would overload the next server too.
+   */
+  private boolean canKeepOwnStream() {
+    ServerState state = links.getState(context.getSelfId());
+    return state.freePermille() > 0
+        && state.syncDelayMillis() < STALLED_SYNC_MILLIS
+        && !links.isLeaving(context.getSelfId());
   }
 
   private List<Long> rankCandidates() {

@@ -4,11 +4,14 @@ import static io.meridel.testing.simulation.EventQueue.MILLISECOND;
 import static io.meridel.testing.simulation.EventQueue.SECOND;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.meridel.wire.peer.PeerFrame;
+import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
 import java.util.Set;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.Arguments;
 import org.junit.jupiter.params.provider.CsvSource;
@@ -114,6 +117,48 @@ class FailoverScenarioTest {
         .contains("leader", "sequencer", "standby", "gateway", "relay", "custodian");
     assertThat(victimRoles).as("roles of a server that is alone in its cell").isSubsetOf("leader");
     assertThat(viewCount).as("view changes in 20 s").isLessThanOrEqualTo(6);
+  }
+
+  /** Each return of the roles would rebuild the site's relay trees. */
+  @Test
+  void serverThatIsSlowRepeatedlyStaysWithoutRoles() {
+    SimulatedServer slowServer = scenario.getServer("site1-2");
+    scenario.startTraffic(simulation.getServersExcept(List.of(slowServer)), 10);
+    Runnable end =
+        simulation.repeat(
+            () -> 4 * SECOND, () -> simulation.schedule(400 * MILLISECOND, slowServer.stallDisk()));
+    scenario.runFor(10 * SECOND);
+    List<PeerFrame> requests = new ArrayList<>();
+    scenario.network.setArrivalObserver(
+        (server, frame) -> {
+          if (frame instanceof PeerFrame.Fetch) {
+            requests.add(frame);
+          }
+        });
+    scenario.runFor(8 * SECOND);
+    assertThat(requests).as("changes of parent").isEmpty();
+
+    end.run();
+    simulation.waitUntil("the roles return", 15 * SECOND, () -> !requests.isEmpty());
+    scenario.finish();
+  }
+
+  @Test
+  void busyServerKeepsItsStreamThroughShortDiskStall() {
+    SimulatedServer busyServer = scenario.getServer("site1-2");
+    scenario.startTraffic(busyServer, 50, 1, 250_000);
+    scenario.runFor(2 * SECOND);
+    List<SimulatedServer> forwardTargets = new ArrayList<>();
+    scenario.network.setArrivalObserver(
+        (server, frame) -> {
+          if (frame instanceof PeerFrame.Forward) {
+            forwardTargets.add(server);
+          }
+        });
+    simulation.schedule(500 * MILLISECOND, busyServer.stallDisk());
+    scenario.runFor(SECOND);
+    assertThat(forwardTargets).isEmpty();
+    scenario.finish();
   }
 
   /** A queue builds up on one path. Pings and batches keep arriving, so no timeout fires. */

@@ -14,6 +14,7 @@ import io.meridel.wire.Ids;
  * @param cell the id of that cell, or none
  * @param solitary whether it leads a cell with no other member
  * @param leaving whether it is draining or retired, and so takes no role
+ * @param degraded whether it has lately been too slow or too far behind for roles
  */
 public record ServerState(
     boolean ready,
@@ -25,9 +26,10 @@ public record ServerState(
     long leader,
     long cell,
     boolean solitary,
-    boolean leaving) {
+    boolean leaving,
+    boolean degraded) {
   public static final ServerState UNKNOWN =
-      new ServerState(false, false, 0, 0, 0, 0, Ids.NONE, Ids.NONE, true, false);
+      new ServerState(false, false, 0, 0, 0, 0, Ids.NONE, Ids.NONE, true, false, false);
 
   /** Returns this state as that of a server that neither leads nor follows. */
   public ServerState withoutCell() {
@@ -41,6 +43,7 @@ public record ServerState(
         Ids.NONE,
         Ids.NONE,
         true,
-        leaving);
+        leaving,
+        degraded);
   }
 }

@@ -1,0 +1,183 @@
+package io.meridel.core.replication;
+
+import static io.meridel.core.runtime.Context.SECOND;
+
+import io.meridel.core.Rule;
+import io.meridel.core.link.Peer;
+import io.meridel.core.runtime.Context;
+import io.meridel.core.stream.StreamState;
+import io.meridel.wire.peer.PeerFrame;
+import org.jspecify.annotations.Nullable;
+
+/** The request for one stream at its current parent: the credit, and what the parent has said. */
+final class FetchRequest {
+  private static final long KEEPALIVE_INTERVAL = SECOND;
+
+  private final Context context;
+  private final StreamState stream;
+  private final ReadAhead readAhead = new ReadAhead();
+  private @Nullable Peer parent;
+  private long parentEpoch;
+  private long requestId;
+  private long startedAt;
+  private @Nullable Runnable cancelPrevious;
+  private long offered;
+  private boolean parentRooted;
+  private boolean parentSlow;
+  private boolean backlog;
+  private int windowBytes;
+  private long creditedDurable;
+  private long creditSentAt;
+  private int creditedLeadMillis;
+
+  FetchRequest(Context context, StreamState stream, int windowBytes) {
+    this.context = context;
+    this.stream = stream;
+    this.windowBytes = windowBytes;
+  }
+
+  @Nullable Peer getParent() {
+    return parent;
+  }
+
+  boolean hasParent(@Nullable Peer peer) {
+    return parent != null && parent.equals(peer);
+  }
+
+  boolean hasLocalParent() {
+    return parent != null && parent.isLocal();
+  }
+
+  boolean hasRemoteParent() {
+    return parent != null && !parent.isLocal();
+  }
+
+  long getParentRoundTrip() {
+    return parent == null ? 0 : parent.getRoundTrip();
+  }
+
+  boolean isParentAhead() {
+    return offered > stream.getReceived();
+  }
+
+  boolean isParentRooted() {
+    return parent != null && parentRooted;
+  }
+
+  boolean isParentSlow() {
+    return parent != null && parentSlow;
+  }
+
+  boolean isBacklog() {
+    return backlog;
+  }
+
+  boolean isWindowOpen() {
+    return windowBytes > 0;
+  }
+
+  /** Returns whether the parent was told to serve other streams first. */
+  boolean isYielding() {
+    return creditedLeadMillis > ReadAhead.LONG_LEAD_MILLIS;
+  }
+
+  long getStartedAt() {
+    return startedAt;
+  }
+
+  ReadAhead getReadAhead() {
+    return readAhead;
+  }
+
+  boolean isCurrent(Peer sender, long frameRequestId) {
+    return sender.equals(parent) && frameRequestId == requestId;
+  }
+
+  /** Notes a batch of the current request. */
+  void onTransfer(PeerFrame.Transfer transfer) {
+    backlog = transfer.backlog();
+    cancelPreviousParent();
+  }
+
+  void onOffer(Peer sender, PeerFrame.Offer offer) {
+    if (isCurrent(sender, offer.requestId())) {
+      offered = offer.received();
+      parentRooted = offer.rooted();
+      parentSlow = offer.slow();
+    }
+  }
+
+  /**
+   * Switches to {@code peer}, which has the prefix {@code knownPrefix} at least. The previous
+   * parent keeps sending live batches until the new one's first batch arrives.
+   */
+  void start(Peer peer, long knownPrefix) {
+    cancelPreviousParent();
+    Peer previous = parent;
+    if (previous != null && !previous.equals(peer)) {
+      PeerFrame cancel = new PeerFrame.Cancel(stream.getId(), requestId);
+      cancelPrevious = () -> previous.send(cancel);
+      if (backlog) {
+        cancelPreviousParent();
+      }
+    }
+    parent = peer;
+    parentEpoch = peer.getEpoch();
+    startedAt = context.getNow();
+    requestId = context.generateId() >>> Integer.SIZE;
+    offered = knownPrefix;
+    parentRooted = false;
+    parentSlow = false;
+    creditedDurable = 0;
+    creditSentAt = context.getNow();
+    peer.requireFastPings();
+    peer.send(
+        new PeerFrame.Fetch(stream.getId(), requestId, stream.getReceived() + 1, windowBytes));
+  }
+
+  /** Tells the parent of a new durable prefix, a much larger window or a much shorter lead. */
+  void sendCredit(int newWindowBytes) {
+    int leadMillis =
+        backlog && hasRemoteParent() && context.isEnabled(Rule.STREAMS_ADVANCE_TOGETHER)
+            ? readAhead.getLeadMillis()
+            : 0;
+    boolean due =
+        stream.getDurable() > creditedDurable
+            || newWindowBytes > 2L * windowBytes
+            || leadMillis < creditedLeadMillis * 0.8 - 50
+            || context.getAge(creditSentAt) > KEEPALIVE_INTERVAL;
+    if (parent == null) {
+      windowBytes = newWindowBytes;
+    } else if (due) {
+      windowBytes = newWindowBytes;
+      creditedDurable = stream.getDurable();
+      creditSentAt = context.getNow();
+      creditedLeadMillis = leadMillis;
+      parent.send(
+          new PeerFrame.Credit(
+              stream.getId(), requestId, creditedDurable, windowBytes, leadMillis));
+    }
+  }
+
+  /** Drops a parent whose link has failed since the request. */
+  void cancelIfParentFailed() {
+    if (parent != null && (!parent.isUsable() || parent.getEpoch() != parentEpoch)) {
+      cancel();
+    }
+  }
+
+  void cancel() {
+    cancelPreviousParent();
+    if (parent != null) {
+      parent.send(new PeerFrame.Cancel(stream.getId(), requestId));
+      parent = null;
+    }
+  }
+
+  private void cancelPreviousParent() {
+    if (cancelPrevious != null) {
+      cancelPrevious.run();
+      cancelPrevious = null;
+    }
+  }
+}
