@@ -52,9 +52,38 @@ Each stream of a small site now has its own sender, which only the yielding of t
 held messages in a merge rose to 1,670, so a stream with a long lead now yields 15% in a round trip in place of 5%: 700 to
 1,290 in six seeds.
 
-## Special cases that should be one mechanism
+A model of 320 servers, in which one site sends half, gives these highest ratios of sent to received bytes over ten choices of
+sequencers. The hot site's mean is 1.3 in any design in which it supplies all other sites itself.
 
-`StreamFetch` has separate rules for leaving and rejoining the relay tree: a lagging parent, a stalled tree, a likely cut, a
-detour, and an exemption from yielding to backlog. One selection of the parent should replace them. The stalled-tree rule only
-repairs cycles, which arise because `RelayTree` depends on each server's own roster. `Links.maintainSiteLink` has collected
-special cases too. Neither was restructured, since that changes timing and needs the fault runs again.
+| Streams of the hot site | 2 | 3 | 5 | 10 | 19 |
+|---|---|---|---|---|---|
+| Evenly spaced rotations, as built | 1.62 to 1.79 | 1.62 | 1.44 to 1.54 | 1.42 to 1.49 | 1.35 to 1.42 |
+| Other sites fetch only from a tree's leaves | 1.62 to 1.69 | 1.53 to 1.62 | 1.49 to 1.52 | 1.40 to 1.47 | 1.42 to 1.47 |
+
+The second adds a hop for no clear gain, and was not built. The railway's peak has 10 hot streams.
+
+## Rerouting on evidence
+
+The simulator ran 24 schedules of 30 s with the recorder's rule for held messages, a hot site and a 16 MiB cache. That gives 72
+intervals, each with the p99 of its worst server.
+
+| Change | Typical interval | Over 250 ms | Over 1 s | Worst |
+|---|---|---|---|---|
+| None | 215 ms | 17 | 2 | 1,115 ms |
+| A gateway leaves its parent after one missed ping, if a third site's batch already depends on the missing one | 190 ms | 15 | 2 | 1,196 ms |
+| Also: both data lanes connect at the first ping, and a server announces a stream whose backlog begins to arrive | 188 ms | 11 | 0 | 822 ms |
+
+The first change is the 60 ms timeout that was rejected above, made safe by its condition: a paused parent has sent the batch to
+nobody, so no such dependency arrives. The other two came from traces of the intervals over 1 s, and were not measured apart. Each hop
+of a new path had paid 160 ms for the backlog lane's handshake, and the second hop began only at the next periodic search.
+
+Of the five slow intervals that were traced, four had paths that do not overlap. A healed link carries its first ping after 220 to 460 ms: up to 200 ms
+until the next connection attempt, then TCP, the greeting and the ping. Sending frames behind the greeting would save 80 ms
+and still miss the target.
+
+## One mechanism for parents
+
+`StreamFetch` held the request, the news of holders and five rules for leaving the relay tree. The first two are now `FetchRequest`
+and `MissingRange`, and the reasons to leave a parent that still sends are in one method. One score for all candidates was considered
+and rejected: lag, link capacity and tree position have no common unit. The stalled-tree rule still repairs the cycles that different
+rosters can cause.
