@@ -84,6 +84,12 @@ public final class CompareCommand implements Callable<Integer> {
   Duration initialWarmup = Duration.ZERO;
 
   @Option(
+      names = "--probe-duration",
+      paramLabel = "DURATION",
+      description = "Measured time of the disk probe in each write mode. Default: 6s.")
+  Duration probeDuration = Duration.ofSeconds(6);
+
+  @Option(
       names = "--trials",
       paramLabel = "N",
       description = "Most trials of the rate search; 0 skips it. Default: ${DEFAULT-VALUE}.")
@@ -149,7 +155,7 @@ public final class CompareCommand implements Callable<Integer> {
               ? DEFAULT_PROBE_BYTES
               : logBudget.bytes() * Collections.min(serverCounts);
       DiskProbe.Result disk =
-          DiskProbe.measureBandwidth(directory, Math.min(probeBytes, byteLimit), duration);
+          DiskProbe.measureBandwidth(directory, Math.min(probeBytes, byteLimit), probeDuration);
       output.printf(
           Locale.ROOT,
           "%s, synced: %.0f MB/s buffered, %.0f MB/s direct; %d cores; %s payloads of %d bytes on average, compression ratio %.2f; seed %d%n",

@@ -37,25 +37,28 @@ final class DiskProbe {
   static Result measureBandwidth(Path directory, long totalBytes, Duration duration)
       throws IOException, InterruptedException, ExecutionException {
     String fileSystem = Files.getFileStore(directory).type();
-    // tmpfs has no device to write to directly.
-    double direct =
-        fileSystem.equals("tmpfs") ? 0 : measureWriters(directory, true, totalBytes, duration);
-    return new Result(fileSystem, measureWriters(directory, false, totalBytes, duration), direct);
-  }
-
-  private static double measureWriters(
-      Path directory, boolean isDirect, long totalBytes, Duration duration)
-      throws IOException, InterruptedException, ExecutionException {
     Path probeDirectory = Files.createDirectory(directory.resolve("disk-probe"));
     long fileBytes = totalBytes / WRITER_COUNT;
     try {
-      writeFiles(probeDirectory, isDirect, fileBytes, Duration.ZERO);
-      long startNanos = System.nanoTime();
-      long bytes = writeFiles(probeDirectory, isDirect, fileBytes, duration);
-      return bytes * 1e9 / (System.nanoTime() - startNanos);
+      writeFiles(probeDirectory, false, fileBytes, Duration.ZERO);
+      double buffered = measureWriters(probeDirectory, false, fileBytes, duration);
+      // tmpfs has no device to write to directly.
+      double direct =
+          fileSystem.equals("tmpfs")
+              ? 0
+              : measureWriters(probeDirectory, true, fileBytes, duration);
+      return new Result(fileSystem, buffered, direct);
     } finally {
       Cleanup.deleteDirectory(probeDirectory);
     }
+  }
+
+  private static double measureWriters(
+      Path directory, boolean isDirect, long fileBytes, Duration duration)
+      throws InterruptedException, ExecutionException {
+    long startNanos = System.nanoTime();
+    long bytes = writeFiles(directory, isDirect, fileBytes, duration);
+    return bytes * 1e9 / (System.nanoTime() - startNanos);
   }
 
   private static long writeFiles(
