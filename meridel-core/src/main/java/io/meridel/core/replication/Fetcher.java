@@ -12,6 +12,7 @@ import io.meridel.core.stream.StreamTable;
 import io.meridel.wire.Batch;
 import io.meridel.wire.BatchHeader;
 import io.meridel.wire.peer.PeerFrame;
+import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.Map;
 
@@ -170,15 +171,19 @@ final class Fetcher {
   void tick() {
     fetches.values().removeIf(fetch -> !fetch.tick());
     diskWindow.tick(syncQueue.getCurrentDelay());
-    backlogFetchCount = 0;
+    Map<Long, DiskWindow.Progress> backlogProgress = new HashMap<>();
 
     for (StreamFetch fetch : fetches.values()) {
       long heldBytes = deliverer.getHeldBytes(fetch.getStream());
       fetch.getRequest().getReadAhead().update(heldBytes, context.getAge(tickedAt));
       if (fetch.isReceivingBacklog()) {
-        backlogFetchCount++;
+        StreamState stream = fetch.getStream();
+        backlogProgress.put(
+            stream.getId(), new DiskWindow.Progress(stream.getKnown(), stream.getReceived()));
       }
     }
+    backlogFetchCount = backlogProgress.size();
+    diskWindow.sampleProgress(context.getNow(), backlogProgress);
     tickedAt = context.getNow();
   }
 

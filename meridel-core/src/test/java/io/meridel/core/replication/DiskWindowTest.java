@@ -1,0 +1,40 @@
+package io.meridel.core.replication;
+
+import static io.meridel.core.runtime.Context.MILLISECOND;
+import static io.meridel.core.runtime.Context.SECOND;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.util.Map;
+import org.junit.jupiter.api.Test;
+
+/** One backlog stream of 1 KiB messages, on a disk whose syncs always take 100 ms. */
+final class DiskWindowTest {
+  private static final long SYNC_DELAY = 100 * MILLISECOND;
+  private static final long INITIAL_BACKLOG_COUNT = 2_000_000;
+
+  private final DiskWindow window = new DiskWindow();
+
+  @Test
+  void gainsOnAStreamThatOutgrowsTheMinimumWindow() {
+    assertThat(computeRemainingCount(200_000)).isLessThan(INITIAL_BACKLOG_COUNT * 3 / 4);
+  }
+
+  @Test
+  void keepsTheMinimumWindowWhileThatGainsOnTheStream() {
+    assertThat(computeRemainingCount(5_000)).isLessThan(INITIAL_BACKLOG_COUNT);
+    assertThat(window.computeBytes(0)).isEqualTo(1 << 20);
+  }
+
+  /** Transfers one window for each sync during 30 s. */
+  private long computeRemainingCount(long growthPerSecond) {
+    long known = INITIAL_BACKLOG_COUNT;
+    long received = 0;
+    for (long now = 0; now < 30 * SECOND; now += SYNC_DELAY) {
+      window.tick(SYNC_DELAY);
+      known += growthPerSecond * SYNC_DELAY / SECOND;
+      received += window.computeBytes(0) >> 10;
+      window.sampleProgress(now, Map.of(1L, new DiskWindow.Progress(known, received)));
+    }
+    return known - received;
+  }
+}
