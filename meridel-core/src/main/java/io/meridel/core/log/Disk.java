@@ -22,6 +22,9 @@ public interface Disk extends DiskReader {
   /** Deletes a file if it exists. */
   void delete(String name);
 
+  /** Makes a file's content durable, unless the file is missing. */
+  void syncIfPresent(String name);
+
   void syncDirectory();
 
   /** Returns the total size of all files without blocking. */
@@ -55,9 +58,13 @@ public interface Disk extends DiskReader {
     WRITE,
     SYNC,
     READ,
-    /** Preallocation, reuse and deletion of files. */
+    /** Preallocation and reuse of files. */
     ALLOCATE,
+    /** A deletion can wait for the device's discard, which must not delay the next segment. */
+    DELETE,
     CHECKPOINT,
+    /** Freeing a segment replaces the manifest, and must not wait for a checkpoint's syncs. */
+    MANIFEST,
     /** Compaction, merging and scrubbing. */
     BULK
   }

@@ -35,11 +35,10 @@ final class InheritedFiles {
       files.segments.add(summary.id());
       files.listCheckpointedFiles(summary.id()).forEach(required::remove);
     }
-    required.forEach(files::syncFile);
+    required.forEach(parts.disk()::syncIfPresent);
     files.syncNextSegments();
   }
 
-  /** Uses the queue of deletions, because opening a deleted file would create it again. */
   private void syncNextSegments() {
     List<String> names = new ArrayList<>();
     while (!segments.isEmpty() && names.size() < FILES_PER_TASK) {
@@ -50,7 +49,9 @@ final class InheritedFiles {
       parts
           .disk()
           .execute(
-              Disk.Queue.ALLOCATE, () -> names.forEach(this::syncFile), this::syncNextSegments);
+              Disk.Queue.ALLOCATE,
+              () -> names.forEach(parts.disk()::syncIfPresent),
+              this::syncNextSegments);
     }
   }
 
@@ -59,11 +60,5 @@ final class InheritedFiles {
     return summary == null
         ? List.of()
         : List.of(summary.formatFileName(), summary.formatIndexName());
-  }
-
-  private void syncFile(String name) {
-    try (Disk.Output output = parts.disk().open(name)) {
-      output.sync();
-    }
   }
 }

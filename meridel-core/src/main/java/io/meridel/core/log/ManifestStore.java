@@ -94,7 +94,7 @@ final class ManifestStore {
     }
     Manifest after = edited;
     tasks.submit(
-        Disk.Queue.CHECKPOINT,
+        Disk.Queue.MANIFEST,
         () -> write(before, after),
         written -> {
           manifest = after;

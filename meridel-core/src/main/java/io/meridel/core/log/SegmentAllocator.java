@@ -13,9 +13,10 @@ import org.jspecify.annotations.Nullable;
  * only when it is allocated and synced, so an append never fails for lack of space.
  */
 final class SegmentAllocator {
-  private static final int MAX_FREE_FILES = 4;
+  /** A compaction's output cannot use a free file, so few are kept while one copies. */
+  private static final int MAX_FREE_FILES_WHILE_COPYING = 4;
 
-  /** Deletion takes time, so it starts before new segments and compactions need the space. */
+  /** Deletion takes time, so it starts before the next compactions need the space. */
   private static final int DELETION_LEAD_FILES = 6;
 
   private static final int MAX_DOUBLINGS = 5;
@@ -112,9 +113,7 @@ final class SegmentAllocator {
 
   /** Reuses or deletes a file that the durable manifest no longer refers to. */
   void releaseFile(String name, long size) {
-    if (FileNames.parseAppendedSegment(name) != 0
-        && size == segmentBytes
-        && freeFiles.size() < MAX_FREE_FILES) {
+    if (FileNames.parseAppendedSegment(name) != 0 && size == segmentBytes) {
       freeFiles.add(name);
     } else {
       deleteLater(name, size);
@@ -122,12 +121,23 @@ final class SegmentAllocator {
   }
 
   /**
-   * Deletes the files that wait for reuse, unless {@code allowedBytes} has space for them to spare.
+   * Deletes the free files that do not fit into {@code unreservedBytes}, or that a compaction that
+   * is {@code copying} must replace. A busy log deletes no others, because discards and new
+   * allocations take much of a disk's time (journal/overload.md).
    */
-  void deleteFreeFiles(long allowedBytes) {
-    if ((long) (freeFiles.size() + DELETION_LEAD_FILES) * segmentBytes > allowedBytes) {
-      freeFiles.forEach(name -> deleteLater(name, segmentBytes));
-      freeFiles.clear();
+  void limitFreeFiles(long unreservedBytes, boolean copying) {
+    // A queued deletion counts as done, or each one would cause the next.
+    long fileCount = (unreservedBytes + deletingBytes) / segmentBytes;
+    deleteFreeFiles(
+        copying
+            ? Math.min(MAX_FREE_FILES_WHILE_COPYING, fileCount - DELETION_LEAD_FILES)
+            : fileCount - 1);
+  }
+
+  /** Deletes the files that wait for reuse, except for {@code keptFileCount}. */
+  void deleteFreeFiles(long keptFileCount) {
+    while (freeFiles.size() > Math.max(0, keptFileCount)) {
+      deleteLater(freeFiles.remove(), segmentBytes);
     }
   }
 
@@ -138,7 +148,7 @@ final class SegmentAllocator {
 
   private void deleteLater(String name, long size) {
     deletingBytes += size;
-    disk.execute(Disk.Queue.ALLOCATE, () -> disk.delete(name), () -> deletingBytes -= size);
+    disk.execute(Disk.Queue.DELETE, () -> disk.delete(name), () -> deletingBytes -= size);
   }
 
   private void addSpares() {

@@ -18,6 +18,7 @@ import org.jspecify.annotations.Nullable;
 final class SegmentRewriter {
   private final LogParts parts;
   private final Map<Long, Deque<Job>> jobsBySegment = new HashMap<>();
+  private int copyCount;
 
   /** {@code keep} is null for a job that only rewrites a damaged index. */
   private record Job(long segment, @Nullable Predicate<BatchLocation> keep, Runnable callback) {}
@@ -26,6 +27,13 @@ final class SegmentRewriter {
 
   SegmentRewriter(LogParts parts) {
     this.parts = parts;
+  }
+
+  /** Returns whether a compaction writes a new segment file, or the log still has such a file. */
+  boolean isCopying() {
+    return copyCount > 0
+        || parts.manifests().get().segments().stream()
+            .anyMatch(segment -> segment.compactionId() != 0);
   }
 
   void compact(long segment, Predicate<BatchLocation> keep, Runnable callback) {
@@ -81,6 +89,7 @@ final class SegmentRewriter {
       commitCompaction(job, summary, null);
     } else {
       long fileId = parts.manifests().allocateFileId();
+      copyCount++;
       parts
           .tasks()
           .submit(
@@ -121,7 +130,16 @@ final class SegmentRewriter {
                 manifest.withSegment(old.id(), compacted).advanceJournalStart(old.journalEnd()),
             // The queue runs in order, so the callback finds the old files deleted and their space
             // free.
-            () -> parts.disk().execute(Disk.Queue.ALLOCATE, () -> {}, () -> finish(job)));
+            () ->
+                parts
+                    .disk()
+                    .execute(
+                        Disk.Queue.DELETE,
+                        () -> {},
+                        () -> {
+                          copyCount -= compacted == null ? 0 : 1;
+                          finish(job);
+                        }));
   }
 
   private void finish(Job job) {

@@ -252,7 +252,7 @@ public final class SegmentedLog implements Log {
     }
     budgetBytes = newBudgetBytes;
     allocator.setSegmentBytes(config.computeSegmentBytes(newBudgetBytes));
-    allocator.deleteFreeFiles(computeUnreservedBytes());
+    limitFreeFiles();
   }
 
   @Override
@@ -352,7 +352,7 @@ public final class SegmentedLog implements Log {
       }
       tail.getActive().ensureRemaining(recordBytes);
       allocator.prepare(tail.getActive());
-      allocator.deleteFreeFiles(computeUnreservedBytes());
+      limitFreeFiles();
     }
     return recordBytes;
   }
@@ -367,6 +367,10 @@ public final class SegmentedLog implements Log {
         - allocator.sumSpareBytes(false)
         - allocator.getDeletingBytes()
         - allocator.getSegmentBytes();
+  }
+
+  private void limitFreeFiles() {
+    allocator.limitFreeFiles(computeUnreservedBytes(), rewriter.isCopying());
   }
 
   /** Deletes what an interrupted job left, and counts the files that are not the log's. */
@@ -411,6 +415,6 @@ public final class SegmentedLog implements Log {
     marks.removeRuns(change.garbage().keySet());
     archivedStreams.removeRuns(change.garbage().keySet());
     change.garbage().forEach(allocator::releaseFile);
-    allocator.deleteFreeFiles(computeUnreservedBytes());
+    limitFreeFiles();
   }
 }

@@ -61,6 +61,29 @@ final class SegmentedLogTest {
   }
 
   @Test
+  void keepsFreedFilesForReuseUntilACompactionCopies() {
+    fixture.start();
+    while (fixture.log.getAppendableBytes() > 3 * LogFixture.SEGMENT_BYTES) {
+      appendAndCheckpoint();
+    }
+    fixture.drainEvents();
+    int fileCount = fixture.listFiles(".segment").size();
+    fixture
+        .log
+        .listSegments()
+        .subList(0, 12)
+        .forEach(segment -> fixture.log.compactSegment(segment.id(), _ -> false, () -> {}));
+    fixture.drainEvents();
+    assertThat(fixture.listFiles(".segment")).hasSize(fileCount);
+
+    long oldestSegment = fixture.log.listSegments().getFirst().id();
+    fixture.log.compactSegment(
+        oldestSegment, fixture.log.listBatches(oldestSegment).getFirst()::equals, () -> {});
+    fixture.drainEvents();
+    assertThat(fixture.listFiles(".segment")).hasSize(fileCount - 8);
+  }
+
+  @Test
   void continuesItsIndexesAfterEverythingIsFreed() {
     fixture.start();
     for (int count = 0; count < 100; count++) {

@@ -7,6 +7,7 @@ import io.meridel.wire.SharedBuffer;
 import java.io.IOException;
 import java.nio.channels.FileChannel;
 import java.nio.file.Files;
+import java.nio.file.NoSuchFileException;
 import java.nio.file.Path;
 import java.nio.file.StandardCopyOption;
 import java.nio.file.StandardOpenOption;
@@ -108,6 +109,18 @@ public final class FileDisk implements Disk, AutoCloseable {
     long deletedBytes = path.toFile().length();
     FileOperation.run("delete", path, () -> Files.deleteIfExists(path));
     usedBytes.addAndGet(-deletedBytes);
+  }
+
+  @Override
+  public void syncIfPresent(String name) {
+    Path path = directory.resolve(name);
+    try (FileChannel channel = FileChannel.open(path, StandardOpenOption.WRITE)) {
+      channel.force(false);
+    } catch (NoSuchFileException _) {
+      // Another queue has deleted or renamed the file.
+    } catch (IOException e) {
+      throw FileOperation.describeFailure("sync", path, e);
+    }
   }
 
   @Override

@@ -79,6 +79,11 @@ final class ObservedDisk implements Disk {
   }
 
   @Override
+  public void syncIfPresent(String name) {
+    disk.syncIfPresent(name);
+  }
+
+  @Override
   public void syncDirectory() {
     disk.syncDirectory();
   }

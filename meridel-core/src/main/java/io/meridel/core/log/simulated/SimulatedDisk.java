@@ -174,6 +174,15 @@ public final class SimulatedDisk implements Disk {
   }
 
   @Override
+  public void syncIfPresent(String name) {
+    if (files.containsKey(name)) {
+      try (Output output = open(name)) {
+        output.sync();
+      }
+    }
+  }
+
+  @Override
   public void syncDirectory() {
     countOperation();
     persistDirectory();
