@@ -180,7 +180,10 @@ public final class MeridelClient implements AutoCloseable {
         ServerFrame.Compared::order);
   }
 
-  /** Completes when every server holds the token's messages. It has no timeout of its own. */
+  /**
+   * Completes when every server holds the token's messages, or fails with {@code MESSAGE_LOST} if
+   * an operator declares one of them lost. It has no timeout of its own.
+   */
   public CompletableFuture<@Nullable Void> awaitStable(Token token) {
     Frontier frontier = token.requireCluster(getClusterId());
     return Request.sendWithoutResult(

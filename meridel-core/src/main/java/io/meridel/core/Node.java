@@ -54,6 +54,12 @@ public interface Node {
   /** Returns whether every server of the roster has durably delivered {@code token}. */
   boolean isStable(Frontier token);
 
+  /**
+   * Returns whether the stable {@code token} covers a message that some server may have passed
+   * over. A token that follows the declaration of the loss leaves that message out.
+   */
+  boolean coversLostMessage(Frontier token);
+
   /** Returns the order of two tokens, or null until this server has received their streams. */
   @Nullable CausalOrder compareTokens(Frontier first, Frontier second);
 

@@ -88,7 +88,9 @@ public final class ProtocolNode implements Node {
     parts.replicator.tick(parts.view.getDigest() == parts.roster.getDigest());
     parts.sequencer.tick();
     parts.publishing.tick();
-    parts.groups.tick(parts.publishing);
+    if (parts.budget.canPublishState()) {
+      parts.groups.tick(parts.publishing);
+    }
     parts.barrier.tick();
     parts.retention.tick();
     parts.administration.tick();
@@ -129,6 +131,8 @@ public final class ProtocolNode implements Node {
       case PeerFrame.Preconnect _ -> {}
       case PeerFrame.DrainQuery _,
           PeerFrame.DrainProgress _,
+          PeerFrame.CursorQuery _,
+          PeerFrame.CursorAnswer _,
           PeerFrame.LossQuery _,
           PeerFrame.LossAnswer _ ->
           parts.administration.onFrame(peer, frame);
@@ -171,7 +175,8 @@ public final class ProtocolNode implements Node {
       case PeerFrame.CustodyWithdrawal withdrawal ->
           parts.custody.withdraw(
               new StreamRange(
-                  withdrawal.stream(), withdrawal.firstSequence(), withdrawal.lastSequence()));
+                  withdrawal.stream(), withdrawal.firstSequence(), withdrawal.lastSequence()),
+              withdrawal.acknowledged());
       case PeerFrame.RangeRequest request ->
           parts.retention.rangeServer.onRangeRequest(peer, request);
       case PeerFrame.RangeBatch batch -> parts.retention.rangeFetcher.onRangeBatch(peer, batch);
@@ -225,6 +230,11 @@ public final class ProtocolNode implements Node {
   @Override
   public boolean isStable(Frontier token) {
     return parts.streams.covers(StreamState::getStable, token);
+  }
+
+  @Override
+  public boolean coversLostMessage(Frontier token) {
+    return parts.losses.isCoveredBy(token, parts.streams);
   }
 
   @Override

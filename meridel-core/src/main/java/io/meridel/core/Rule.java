@@ -40,6 +40,12 @@ public enum Rule {
   STRAGGLER_LEAVES_VIEW,
   /** The replication reserve admits only batches whose dependencies are delivered. */
   RESERVE_ADMITS_ONLY_DELIVERABLE,
+  /**
+   * A batch enters the reserve only if other servers keep it, and this one declines its custody.
+   */
+  RESERVE_TAKES_NO_CUSTODY,
+  /** A server that a durable subscription has filled asks its neighbours for the cursor. */
+  QUERY_PINNING_CURSORS,
   /** The custodians of a batch keep it until their baseline covers it. */
   CUSTODIANS_KEEP_UNSTABLE,
   /**

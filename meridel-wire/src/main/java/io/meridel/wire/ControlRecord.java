@@ -25,10 +25,18 @@ public sealed interface ControlRecord {
   @Tag(5)
   record CustodyReplaced(String name) implements ControlRecord {}
 
-  /** Messages of a stream that no server has. {@code opening} is empty if no server knows it. */
+  /**
+   * Messages of a stream that no server has. {@code opening} is empty if no server knows it. {@code
+   * declaration} is this record's own position, which is set on delivery.
+   */
   @Tag(6)
-  record LostStreamRange(long stream, long firstSequence, long lastSequence, Frontier opening)
-      implements ControlRecord {}
+  record LostStreamRange(
+      long stream, long firstSequence, long lastSequence, Frontier opening, Frontier declaration)
+      implements ControlRecord {
+    public LostStreamRange withDeclaration(Frontier position) {
+      return new LostStreamRange(stream, firstSequence, lastSequence, opening, position);
+    }
+  }
 
   /** Messages of a producer that no server has, and that its later messages wait for. */
   @Tag(7)

@@ -83,6 +83,13 @@ public final class LogCommand {
       description = "Give up messages that no server has, and deliver their successors.")
   void declareLost(
       @Mixin ConnectionOptions connection,
+      @Option(
+              names = "--config",
+              required = true,
+              paramLabel = "FILE",
+              description =
+                  "The newest cluster file. Each of its servers must answer or be retired.")
+          Path clusterFile,
       @Option(names = "--dry-run", description = "Print the range and change nothing.")
           boolean dryRun,
       @Parameters(
@@ -93,7 +100,13 @@ public final class LogCommand {
       client.runOperation(
           spec.commandLine(),
           "declare-lost",
-          Map.of("id", waitingFor.replaceFirst(":[0-9]+$", ""), "dryRun", dryRun));
+          Map.of(
+              "id",
+              waitingFor.replaceFirst(":[0-9]+$", ""),
+              "servers",
+              ClusterConfig.read(clusterFile).getRoster(),
+              "dryRun",
+              dryRun));
     }
   }
 

@@ -100,6 +100,8 @@ public final class Administration {
   public void onFrame(Peer sender, PeerFrame frame) {
     switch (frame) {
       case PeerFrame.DrainQuery query -> sender.send(drain.answer(query));
+      case PeerFrame.CursorQuery query -> sender.send(durableSubscriptions.answerQuery(query));
+      case PeerFrame.CursorAnswer answer -> durableSubscriptions.onAnswer(answer);
       case PeerFrame.LossQuery query -> sender.send(LossDeclaration.answer(parts, query));
       default ->
           leasesById.values().forEach(lease -> lease.operation().onAnswer(sender.getId(), frame));

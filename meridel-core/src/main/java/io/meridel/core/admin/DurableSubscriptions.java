@@ -3,6 +3,7 @@ package io.meridel.core.admin;
 import static io.meridel.core.runtime.Context.MILLISECOND;
 import static io.meridel.core.runtime.Context.SECOND;
 
+import io.meridel.core.Rule;
 import io.meridel.core.Subscription;
 import io.meridel.core.journal.JournalRecord;
 import io.meridel.core.node.NodeParts;
@@ -11,6 +12,7 @@ import io.meridel.wire.ControlRecord;
 import io.meridel.wire.ControlRecord.DurableCopy;
 import io.meridel.wire.Frontier;
 import io.meridel.wire.client.ErrorCode;
+import io.meridel.wire.peer.PeerFrame;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.HashMap;
@@ -37,6 +39,9 @@ public final class DurableSubscriptions {
   private static final long MIN_PUBLISH_INTERVAL = SECOND;
   private static final long PUBLISH_INTERVAL_PER_COPY = 10 * MILLISECOND;
 
+  private static final long QUERY_INTERVAL = 100 * MILLISECOND;
+  private static final int MAX_QUERIED_COPIES = 64;
+
   /** A client's user. An administrator may use the subscriptions of every user. */
   public record Caller(String user, boolean admin) {}
 
@@ -62,6 +67,7 @@ public final class DurableSubscriptions {
   private final Set<Long> publishingIds = new HashSet<>();
   private final Set<String> changedNames = new TreeSet<>();
   private long nextPublishAt;
+  private long queriedAt;
 
   DurableSubscriptions(NodeParts parts) {
     this.parts = parts;
@@ -157,8 +163,7 @@ public final class DurableSubscriptions {
             && copy.acknowledged()
             && copy.owner().equals(local.owner())
             && !deletedIds.contains(copy.id())) {
-          setLocal(
-              withCursor(local, parts.streams.compact(local.cursor().join(copy.cursor())), true));
+          followCursor(local, copy.cursor());
         }
       }
       case ControlRecord.DurableCopyRemoved removed -> {
@@ -225,8 +230,36 @@ public final class DurableSubscriptions {
     changedNames.addAll(sharedByName.keySet());
   }
 
+  PeerFrame.CursorAnswer answerQuery(PeerFrame.CursorQuery query) {
+    Frontier cursor =
+        Stream.concat(
+                Stream.ofNullable(localByName.get(query.name())),
+                listRemoteCopies(query.name()).stream())
+            .filter(copy -> copy.acknowledged() && copy.owner().equals(query.owner()))
+            .map(DurableCopy::cursor)
+            .reduce(Frontier.EMPTY, Frontier::join);
+    // The requester lacks the opening frontiers that a compact cursor relies on.
+    return new PeerFrame.CursorAnswer(
+        query.name(), query.id(), parts.streams.expand(cursor), deletedIds.contains(query.id()));
+  }
+
+  void onAnswer(PeerFrame.CursorAnswer answer) {
+    DurableCopy local = localByName.get(answer.name());
+    if (local == null || local.id() != answer.id()) {
+      return;
+    }
+    if (answer.deleted()) {
+      removeLocal(answer.name());
+      parts.journal.append(new JournalRecord.DurableDeleted(answer.name(), List.of()));
+    } else if (!answer.cursor().isEmpty()) {
+      followCursor(local, answer.cursor());
+    }
+  }
+
   void tick() {
+    queryPinningCursors();
     if (changedNames.isEmpty()
+        || !parts.budget.canPublishState()
         || context.getNow() < nextPublishAt
         || !parts.readiness.isReady()
         || !parts.roster.contains(context.getSelfId())) {
@@ -236,6 +269,26 @@ public final class DurableSubscriptions {
         context.getNow()
             + Math.max(MIN_PUBLISH_INTERVAL, changedNames.size() * PUBLISH_INTERVAL_PER_COPY);
     changedNames.removeIf(this::publishChanges);
+  }
+
+  /** The record that advances or deletes a copy can follow more backlog than the copy lets in. */
+  private void queryPinningCursors() {
+    if (parts.budget.hasRoom()
+        || context.getAge(queriedAt) < QUERY_INTERVAL
+        || !context.isEnabled(Rule.QUERY_PINNING_CURSORS)) {
+      return;
+    }
+    queriedAt = context.getNow();
+    Set<String> limiting = Set.copyOf(parts.retention.pins.listLimiting());
+    localByName.values().stream()
+        .filter(copy -> limiting.contains(formatPinName(copy.name())))
+        .limit(MAX_QUERIED_COPIES)
+        .map(copy -> new PeerFrame.CursorQuery(copy.name(), copy.owner(), copy.id()))
+        .forEach(query -> parts.links.getLivePeers().forEach(peer -> peer.send(query)));
+  }
+
+  private void followCursor(DurableCopy local, Frontier cursor) {
+    setLocal(withCursor(local, parts.streams.compact(local.cursor().join(cursor)), true));
   }
 
   /** Returns false if a change must wait for the previous record of its copy to be stored. */

@@ -16,6 +16,7 @@ import io.meridel.wire.ControlRecord;
 import io.meridel.wire.Frontier;
 import io.meridel.wire.Ids;
 import io.meridel.wire.ProducerId;
+import io.meridel.wire.ServerInfo;
 import io.meridel.wire.client.ErrorCode;
 import io.meridel.wire.peer.PeerFrame;
 import java.util.Collection;
@@ -28,8 +29,9 @@ import java.util.stream.Stream;
 
 /**
  * Declares the next messages of a stream or producer lost, at a server that waits for them. Every
- * server of the roster must answer that it has no copy, and so must each retired one that answers.
- * The answers also give the end of the range: it stops before the first batch that still exists.
+ * server of the roster and of the operator's cluster file must answer that it has no copy, and so
+ * must each retired one that answers. The answers also give the end of the range: it stops before
+ * the first batch that still exists.
  */
 public final class LossDeclaration extends Operation {
   private static final long ANSWER_TIMEOUT = 5 * SECOND;
@@ -37,15 +39,19 @@ public final class LossDeclaration extends Operation {
   private static final int MAX_HEADER_READS = 4096;
   private static final int PRODUCER_ID_DIGITS = 32;
 
-  /** {@code id} is that of a stream or producer in hexadecimal, as the status shows it. */
-  public record Request(String id, boolean dryRun) {}
+  /**
+   * {@code id} is that of a stream or producer in hexadecimal, as the status shows it. {@code
+   * servers} are those of the newest cluster file: a server that was retired while it was cut off
+   * may have stored messages with a new one that no reachable server knows.
+   */
+  public record Request(String id, List<ServerInfo> servers, boolean dryRun) {}
 
   private final Request request;
   private final PeerFrame.LossQuery query;
   private final long awaitedSequence;
   private final Map<Long, PeerFrame.LossAnswer> answersByServer = new TreeMap<>();
 
-  /** This server's roster with the changes in the answers, which it cannot deliver yet. */
+  /** This server's roster with the request's servers and the changes in the answers. */
   private final Roster roster;
 
   private long queriedAt;
@@ -54,6 +60,9 @@ public final class LossDeclaration extends Operation {
     super(parts);
     this.request = request;
     this.roster = parts.roster.copy();
+    request.servers().stream()
+        .filter(server -> roster.find(server.computeId()) == null)
+        .forEach(server -> roster.apply(new ControlRecord.AddServer(server)));
     String id = request.id();
     if (!id.matches("[0-9a-f]{16}|[0-9a-f]{32}")) {
       throw new AdminException(
@@ -190,7 +199,7 @@ public final class LossDeclaration extends Operation {
         query.stream() == Ids.NONE
             ? new ControlRecord.LostProducerRange(query.producer(), query.firstSequence(), last)
             : new ControlRecord.LostStreamRange(
-                query.stream(), query.firstSequence(), last, opening);
+                query.stream(), query.firstSequence(), last, opening, Frontier.EMPTY);
     String range =
         (query.stream() == Ids.NONE ? "producer " : "stream ")
             + request.id()

@@ -4,6 +4,7 @@ import io.meridel.core.log.Log;
 import io.meridel.core.stream.StreamState;
 import io.meridel.core.stream.StreamTable;
 import io.meridel.wire.ControlRecord;
+import io.meridel.wire.Frontier;
 import io.meridel.wire.ProducerId;
 import io.meridel.wire.ProducerRun;
 import java.util.LinkedHashSet;
@@ -41,6 +42,20 @@ public final class DeclaredLosses {
                 range.stream() == stream
                     && range.firstSequence() <= sequence
                     && sequence <= range.lastSequence());
+  }
+
+  /** Returns whether {@code token} covers a lost message, and no declaration of its loss. */
+  public boolean isCoveredBy(Frontier token, StreamTable streams) {
+    return streamRanges.stream()
+        .filter(range -> streams.implies(token, Frontier.of(range.stream(), range.firstSequence())))
+        .anyMatch(
+            range ->
+                streamRanges.stream()
+                    .noneMatch(
+                        other ->
+                            other.stream() == range.stream()
+                                && other.firstSequence() == range.firstSequence()
+                                && streams.implies(token, other.declaration())));
   }
 
   /** Returns whether any message of {@code run} is declared lost. */
@@ -81,7 +96,8 @@ public final class DeclaredLosses {
             range.stream(),
             next,
             Math.min(range.lastSequence(), next + Integer.MAX_VALUE - 1),
-            range.opening());
+            range.opening(),
+            range.declaration());
       }
     }
     return null;

@@ -39,6 +39,10 @@ public record JournalRecord(JournalPosition before, Event event) {
   @Tag(5)
   public record CustodyAccepted(StreamRange range) implements Event {}
 
+  /** This server is no custodian of {@code range}, whatever the headers say. */
+  @Tag(7)
+  public record CustodyDeclined(StreamRange range) implements Event {}
+
   /** This log belongs to a founded cluster. */
   @Tag(6)
   public record Established() implements Event {}

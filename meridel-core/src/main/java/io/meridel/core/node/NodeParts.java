@@ -36,6 +36,7 @@ import io.meridel.core.stream.MessageCounts;
 import io.meridel.core.stream.StreamTable;
 import io.meridel.core.subscription.Subscriptions;
 import io.meridel.wire.ControlRecord;
+import io.meridel.wire.Frontier;
 
 /** Constructs the parts of a node and connects them. Each part has one concern. */
 public final class NodeParts {
@@ -81,7 +82,7 @@ public final class NodeParts {
     syncQueue = new SyncQueue(context);
     journal = new Journal(context, syncQueue, streams);
     budget = new Budget(context);
-    custody = new Custody(context, streams, journal, syncQueue);
+    custody = new Custody(context, streams, journal, syncQueue, budget);
     groups = new Groups(context, roster, view);
     subscriptions = new Subscriptions(context, journal, streams, roster, view);
     deliveryState = new DeliveryState(context, streams, counts, this::deliverControlRecord);
@@ -91,7 +92,8 @@ public final class NodeParts {
 
     deliverer =
         new Deliverer(context, streams, journal, deliveryRule, deliveryState, counts, grantPolicy);
-    replicator = new Replicator(context, streams, links, syncQueue, deliverer, budget, view);
+    replicator =
+        new Replicator(context, streams, links, syncQueue, deliverer, budget, custody, view);
     Sequencer.Services services =
         new Sequencer.Services(
             context, roster, links, streams, view, budget, custody, replicator, encoder);
@@ -121,7 +123,10 @@ public final class NodeParts {
   }
 
   private void deliverControlRecord(ControlRecord record, long stream, long sequence) {
-    applyControlRecord(record);
+    applyControlRecord(
+        record instanceof ControlRecord.LostStreamRange loss
+            ? loss.withDeclaration(Frontier.of(stream, sequence))
+            : record);
     if (record instanceof ControlRecord.JoinGroup join) {
       groups.addPosition(new Groups.JoinPosition(join.membershipId(), stream, sequence));
     }

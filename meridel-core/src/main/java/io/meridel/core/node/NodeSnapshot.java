@@ -4,8 +4,8 @@ import io.meridel.core.admin.Administration;
 import io.meridel.core.group.Groups;
 import io.meridel.core.journal.JournalPosition;
 import io.meridel.core.journal.JournalRecord;
+import io.meridel.core.retention.Custody;
 import io.meridel.core.stream.MessageCounts;
-import io.meridel.core.stream.StreamRange;
 import io.meridel.core.stream.StreamState;
 import io.meridel.wire.Codec;
 import io.meridel.wire.ControlRecord;
@@ -26,7 +26,7 @@ public record NodeSnapshot(
     MessageCounts.Snapshot counts,
     List<ControlRecord> controlRecords,
     List<Groups.JoinPosition> joinPositions,
-    List<StreamRange> custody,
+    Custody.Snapshot custody,
     RetentionParts.Snapshot retention,
     Administration.Snapshot administration) {
   public static final Codec<NodeSnapshot> CODEC = Codec.derive(NodeSnapshot.class);
@@ -46,7 +46,7 @@ public record NodeSnapshot(
         parts.counts.createSnapshot(),
         controlRecords,
         parts.groups.listPositions(),
-        parts.custody.createSnapshot(parts.retention.baselines),
+        parts.custody.createSnapshot(),
         parts.retention.createSnapshot(),
         parts.administration.createSnapshot());
   }
@@ -61,7 +61,7 @@ public record NodeSnapshot(
     parts.counts.restore(counts);
     controlRecords.forEach(parts::applyControlRecord);
     joinPositions.forEach(parts.groups::addPosition);
-    custody.forEach(parts.custody::addRange);
+    parts.custody.restore(custody);
     parts.retention.restore(retention);
     parts.administration.restore(administration);
   }

@@ -79,7 +79,8 @@ public final class Recovery implements Log.Replay {
       case JournalRecord.Delivered delivery ->
           delivery.batches().forEach(batch -> replayDelivery(batch, index));
       case JournalRecord.Installed install -> parts.view.set(install);
-      case JournalRecord.CustodyAccepted custody -> parts.custody.addRange(custody.range());
+      case JournalRecord.CustodyAccepted custody -> parts.custody.restoreAccepted(custody.range());
+      case JournalRecord.CustodyDeclined custody -> parts.custody.applyDeclined(custody.range());
       case JournalRecord.Established _ -> parts.readiness.restoreEstablished();
       case JournalRecord.HistoryTrimmed trimmed -> parts.journal.advanceStart(trimmed.index());
       case JournalRecord.BaselineAdvanced baseline ->

@@ -155,7 +155,12 @@ final class FetchRequest {
       creditedLeadMillis = leadMillis;
       parent.send(
           new PeerFrame.Credit(
-              stream.getId(), requestId, creditedDurable, windowBytes, leadMillis));
+              stream.getId(),
+              requestId,
+              creditedDurable,
+              stream.getKept(),
+              windowBytes,
+              leadMillis));
     }
   }
 

@@ -9,6 +9,7 @@ import io.meridel.core.link.Links;
 import io.meridel.core.link.Peer;
 import io.meridel.core.membership.CurrentView;
 import io.meridel.core.retention.Budget;
+import io.meridel.core.retention.Custody;
 import io.meridel.core.runtime.Context;
 import io.meridel.core.runtime.SyncQueue;
 import io.meridel.core.stream.StreamState;
@@ -45,7 +46,7 @@ public final class Replicator {
   private long custodianAt;
   private CopyListener copyListener = (server, stream, durable) -> {};
 
-  /** Learns which prefix of a stream a server, possibly this one, has synced. */
+  /** Learns which prefix of a stream a server, possibly this one, has synced as a custodian. */
   public interface CopyListener {
     void onCopy(long server, long stream, long durable);
   }
@@ -57,13 +58,14 @@ public final class Replicator {
       SyncQueue syncQueue,
       Deliverer deliverer,
       Budget budget,
+      Custody custody,
       CurrentView view) {
     this.context = context;
     this.streams = streams;
     this.links = links;
     this.syncQueue = syncQueue;
     this.deliverer = deliverer;
-    this.gate = new ReserveGate(context, streams, budget);
+    this.gate = new ReserveGate(context, streams, budget, custody);
     this.fetcher = new Fetcher(context, streams, links, syncQueue, deliverer, gate, budget);
     this.feeder = new Feeder(context, fetcher, links, view);
     this.announcer = new Announcer(context, links, stream -> describe(stream, 0));
@@ -87,6 +89,7 @@ public final class Replicator {
   public void onDeliveredElsewhere(Frontier compact) {
     Frontier delivered = streams.expandUndelivered(compact);
     onAvailable(delivered);
+    delivered.forEach((stream, sequence) -> streams.get(stream).advanceSecured(sequence));
     if (context.isEnabled(Rule.DELIVERY_ELSEWHERE_PROVES_COPY)) {
       delivered.forEach((stream, sequence) -> streams.get(stream).advanceCopied(sequence, false));
     }
@@ -127,7 +130,7 @@ public final class Replicator {
   }
 
   public void onCredit(Peer child, PeerFrame.Credit credit) {
-    recordCopy(child, credit.stream(), credit.durable());
+    recordCopy(child, credit.stream(), credit.durable(), credit.kept());
     feeder.onCredit(child, credit);
   }
 
@@ -136,8 +139,9 @@ public final class Replicator {
   }
 
   public void onOffer(Peer parent, PeerFrame.Offer offer) {
-    recordCopy(parent, offer.stream(), offer.durable());
-    streams.get(offer.stream()).advanceAcknowledged(offer.acknowledged());
+    StreamState stream = streams.get(offer.stream());
+    stream.advanceCopied(offer.durable(), parent.isLocal());
+    stream.advanceAcknowledged(offer.acknowledged());
     fetcher.onOffer(parent, offer);
   }
 
@@ -146,7 +150,7 @@ public final class Replicator {
   }
 
   public void onSynced(Peer custodian, PeerFrame.Synced synced) {
-    recordCopy(custodian, synced.stream(), synced.durable());
+    recordCopy(custodian, synced.stream(), synced.durable(), synced.kept());
   }
 
   public void onLocate(Peer sender, PeerFrame.Locate locate) {
@@ -175,7 +179,7 @@ public final class Replicator {
     if (holding.sequencer() != Ids.NONE) {
       stream.setOrigin(holding.sequencer(), holding.site());
     }
-    recordCopy(holder, holding.stream(), holding.durable());
+    recordCopy(holder, holding.stream(), holding.durable(), holding.kept());
     fetcher.onHolding(stream, holder, holding);
   }
 
@@ -218,12 +222,12 @@ public final class Replicator {
   public void runCycle() {
     for (StreamState stream : syncedStreams) {
       feeder.sendOffers(stream);
-      copyListener.onCopy(context.getSelfId(), stream.getId(), stream.getDurable());
+      copyListener.onCopy(context.getSelfId(), stream.getId(), stream.getKept());
     }
     for (StreamState stream : custodyStreams) {
       Peer sequencer = links.require(stream.getSequencer());
       if (sequencer != null && !fetcher.isParent(stream, sequencer)) {
-        sequencer.send(new PeerFrame.Synced(stream.getId(), stream.getDurable()));
+        sequencer.send(new PeerFrame.Synced(stream.getId(), stream.getDurable(), stream.getKept()));
       }
     }
     syncedStreams.clear();
@@ -293,6 +297,7 @@ public final class Replicator {
 
               // A shared stream depends only on what some server had delivered or acknowledged.
               fetcher.request(dependency, sequence, header.site());
+              dependency.advanceSecured(sequence);
               if (context.isEnabled(Rule.DELIVERY_ELSEWHERE_PROVES_COPY)) {
                 dependency.advanceCopied(sequence, false);
               }
@@ -307,9 +312,9 @@ public final class Replicator {
     }
   }
 
-  private void recordCopy(Peer peer, long stream, long durable) {
+  private void recordCopy(Peer peer, long stream, long durable, long kept) {
     streams.get(stream).advanceCopied(durable, peer.isLocal());
-    copyListener.onCopy(peer.getId(), stream, durable);
+    copyListener.onCopy(peer.getId(), stream, kept);
   }
 
   private PeerFrame.Holding describe(StreamState stream, long sequence) {
@@ -324,6 +329,7 @@ public final class Replicator {
         available,
         stream.getReceived(),
         stream.getDurable(),
+        stream.getKept(),
         fetcher.isRooted(stream),
         feeder.isSlow());
   }

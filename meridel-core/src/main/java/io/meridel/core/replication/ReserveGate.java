@@ -3,7 +3,9 @@ package io.meridel.core.replication;
 import io.meridel.core.Rule;
 import io.meridel.core.link.Peer;
 import io.meridel.core.retention.Budget;
+import io.meridel.core.retention.Custody;
 import io.meridel.core.runtime.Context;
+import io.meridel.core.stream.StreamRange;
 import io.meridel.core.stream.StreamState;
 import io.meridel.core.stream.StreamTable;
 import io.meridel.wire.Batch;
@@ -21,8 +23,10 @@ import java.util.function.Consumer;
  * more held batches.
  *
  * <p>The reserve takes only batches whose whole causal past is in the log, since a held batch could
- * crowd out the very batches that it waits for. The others wait here, in memory, so that streams
- * that depend on each other still pass at the speed of the link.
+ * crowd out the very batches that it waits for. Its last part takes only batches that two other
+ * servers keep, and this server declines their custody, so it can free them once they are
+ * delivered. The others wait here, in memory, so that streams that depend on each other still pass
+ * at the speed of the link.
  */
 final class ReserveGate {
   private static final long MAX_WAITING_BYTES = 64 << 20;
@@ -33,6 +37,7 @@ final class ReserveGate {
   private final Context context;
   private final StreamTable streams;
   private final Budget budget;
+  private final Custody custody;
   private final Map<StreamState, ArrayDeque<Arrival>> waitingByStream = new LinkedHashMap<>();
 
   /**
@@ -42,7 +47,8 @@ final class ReserveGate {
 
   private long waitingBytes;
 
-  ReserveGate(Context context, StreamTable streams, Budget budget) {
+  ReserveGate(Context context, StreamTable streams, Budget budget, Custody custody) {
+    this.custody = custody;
     this.context = context;
     this.streams = streams;
     this.budget = budget;
@@ -64,11 +70,20 @@ final class ReserveGate {
     return budget.hasReserve(length)
         && (budget.canHoldBatch()
             || !context.isEnabled(Rule.RESERVE_ADMITS_ONLY_DELIVERABLE)
-            || isDeliverable(stream, header));
+            || isDeliverable(stream, header))
+        && (budget.canPin(length, header.controlRecords())
+            || !context.isEnabled(Rule.RESERVE_TAKES_NO_CUSTODY)
+            || canDecline(stream, header));
   }
 
   /** Notes a batch that is about to be appended. */
   void recordAdmission(StreamState stream, BatchHeader header) {
+    if (!budget.hasRoom()
+        && canDecline(stream, header)
+        && (isNamed(header) || header.computeLastSequence() > stream.getAcknowledged())) {
+      custody.decline(
+          new StreamRange(stream.getId(), header.firstSequence(), header.computeLastSequence()));
+    }
     if (!budget.canHoldBatch() && isDeliverable(stream, header)) {
       deliverableByStream.put(stream, header.computeLastSequence());
     }
@@ -76,6 +91,7 @@ final class ReserveGate {
 
   /** Keeps a batch for {@link #drain}. Returns false if the memory for that is used up. */
   boolean offer(StreamState stream, Arrival arrival) {
+    stream.advanceAcknowledged(arrival.batch().header().acknowledgedSequence());
     SharedBuffer bytes = arrival.batch().bytes();
     if (waitingBytes + bytes.size() > MAX_WAITING_BYTES) {
       return false;
@@ -115,6 +131,19 @@ final class ReserveGate {
       }
       waitingByStream.values().removeIf(ArrayDeque::isEmpty);
     }
+  }
+
+  /**
+   * A named custodian waits while space is being freed, since it may replace a copy that it lost.
+   */
+  private boolean canDecline(StreamState stream, BatchHeader header) {
+    return header.firstSequence() <= stream.getSecured()
+        && (budget.isFull() || !isNamed(header))
+        && context.isEnabled(Rule.RESERVE_TAKES_NO_CUSTODY);
+  }
+
+  private boolean isNamed(BatchHeader header) {
+    return header.custodians().contains(context.getSelfId());
   }
 
   /** A side stream's batch can also wait for its producer, so such batches pass one at a time. */

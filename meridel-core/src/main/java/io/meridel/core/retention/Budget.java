@@ -5,12 +5,18 @@ import static io.meridel.core.runtime.Context.SECOND;
 import io.meridel.core.link.Peer;
 import io.meridel.core.log.Log;
 import io.meridel.core.runtime.Context;
+import io.meridel.wire.ControlRecord;
 import io.meridel.wire.RefusalReason;
 import java.util.List;
 
 /**
- * Divides the log's free space. From the top, in 32nds of the budget: new sends stop at 4, sealing
- * of accepted sends at 3, and replication at 1, which is left for journal records and compaction.
+ * Divides the log's free space. From the top, in 32nds of the budget: new sends stop at 4, new
+ * custody at 3, an operator's records at 2.5, and replication at 1, which is left for journal
+ * records and compaction.
+ *
+ * <p>Invariant: a batch is pinned for other servers only at a moment when {@link #canPin} holds.
+ * Whatever is appended below that limit can be freed once it is delivered, with no help from any
+ * other server. So a backlog of any size can pass through a full log.
  *
  * <p>A send that finds no room waits while space is being freed. It is refused once the log is
  * <em>full</em>: there is no room and nothing can be freed.
@@ -18,7 +24,8 @@ import java.util.List;
 public final class Budget {
   private static final int SHARE_COUNT = 32;
   private static final int SEND_SHARES = 4;
-  private static final int SEAL_SHARES = 3;
+  private static final int PIN_SHARES = 3;
+  private static final double OPERATOR_SHARES = 2.5;
   private static final int REPLICATION_SHARES = 1;
 
   /** What undeliverable batches may take of a log that is more than half pinned. */
@@ -91,9 +98,23 @@ public final class Budget {
     submittedBytes += byteCount;
   }
 
-  /** Returns whether accepted sends fit without using the space that a merge needs. */
-  public boolean canSeal(int batchBytes) {
-    return getAppendableBytes() > batchBytes + SEAL_SHARES * getShareBytes();
+  /**
+   * Returns whether a batch with {@code controlRecords} may be kept until it is stable. An
+   * operator's records have more space, since a retirement may be the only way to stability.
+   */
+  public boolean canPin(long batchBytes, List<ControlRecord> controlRecords) {
+    long remainingBytes = getAppendableBytes() - batchBytes;
+    return remainingBytes > PIN_SHARES * getShareBytes()
+        || (remainingBytes > OPERATOR_SHARES * getShareBytes()
+            && controlRecords.stream().anyMatch(Budget::isOperatorRecord));
+  }
+
+  /**
+   * Returns whether groups and cursors may be published. An operator's record would queue behind
+   * one that does not fit.
+   */
+  public boolean canPublishState() {
+    return canPin(getShareBytes() / 4, List.of());
   }
 
   /** Returns whether a batch fits into the reserve and leaves room for journal records. */
@@ -213,6 +234,14 @@ public final class Budget {
       sampledPosition = position;
       sampledAt = context.getNow();
     }
+  }
+
+  private static boolean isOperatorRecord(ControlRecord record) {
+    return record instanceof ControlRecord.AddServer
+        || record instanceof ControlRecord.RetireServer
+        || record instanceof ControlRecord.CustodyReplaced
+        || record instanceof ControlRecord.LostStreamRange
+        || record instanceof ControlRecord.LostProducerRange;
   }
 
   private long getAppendableBytes() {

@@ -2,7 +2,6 @@ package io.meridel.core.retention;
 
 import static io.meridel.core.runtime.Context.SECOND;
 
-import io.meridel.core.checkpoint.Baselines;
 import io.meridel.core.journal.Journal;
 import io.meridel.core.journal.JournalRecord;
 import io.meridel.core.log.BatchLocation;
@@ -10,11 +9,12 @@ import io.meridel.core.runtime.Context;
 import io.meridel.core.runtime.SyncQueue;
 import io.meridel.core.stream.RangeSet;
 import io.meridel.core.stream.StreamRange;
+import io.meridel.core.stream.StreamState;
 import io.meridel.core.stream.StreamTable;
 import java.util.ArrayDeque;
 import java.util.List;
 
-/** Accepts custody of batches whose headers do not name this server. */
+/** This server's custody where it differs from what the batch headers assign. */
 public final class Custody {
   private static final int MAX_WAITING_REQUESTS = 1024;
   private static final long REQUEST_TIMEOUT = 30 * SECOND;
@@ -27,6 +27,9 @@ public final class Custody {
     long collect(StreamRange range);
   }
 
+  /** The state in a checkpoint. Where the lists overlap, {@code accepted} has precedence. */
+  public record Snapshot(List<StreamRange> accepted, List<StreamRange> declined) {}
+
   private record Request(
       StreamRange range, long nextSequence, long requestedAt, Runnable onGranted) {}
 
@@ -34,7 +37,12 @@ public final class Custody {
   private final StreamTable streams;
   private final Journal journal;
   private final SyncQueue syncQueue;
+  private final Budget budget;
   private final RangeSet ranges = new RangeSet();
+  private final RangeSet declinedRanges = new RangeSet();
+
+  /** The ranges for which a server other than the sequencer may rely on this one. */
+  private final RangeSet permanentRanges = new RangeSet();
 
   /**
    * The part of {@code ranges} that needs no further record. Requests repeat until a grant arrives.
@@ -43,7 +51,9 @@ public final class Custody {
 
   private final ArrayDeque<Request> waiting = new ArrayDeque<>();
 
-  public Custody(Context context, StreamTable streams, Journal journal, SyncQueue syncQueue) {
+  public Custody(
+      Context context, StreamTable streams, Journal journal, SyncQueue syncQueue, Budget budget) {
+    this.budget = budget;
     this.syncQueue = syncQueue;
     this.context = context;
     this.streams = streams;
@@ -54,7 +64,10 @@ public final class Custody {
    * Logs a custody record once the log has {@code range}. Runs {@code onGranted} when both are
    * durable.
    */
-  public void accept(StreamRange range, Runnable onGranted) {
+  public void accept(StreamRange range, boolean withdrawable, Runnable onGranted) {
+    if (!withdrawable) {
+      permanentRanges.add(range);
+    }
     if (waiting.size() == MAX_WAITING_REQUESTS) {
       waiting.remove();
     }
@@ -67,7 +80,7 @@ public final class Custody {
       Request request = waiting.remove();
       StreamRange range = request.range();
       long nextSequence = request.nextSequence();
-      if (streams.get(range.stream()).getReceived() >= range.lastSequence()) {
+      if (canPin(range)) {
         // The range is pinned first, so that no batch is released after it was found.
         ranges.add(range);
         nextSequence =
@@ -82,11 +95,30 @@ public final class Custody {
   }
 
   /**
-   * Ends the custody of an acknowledged range. A restart may bring it back, which only costs space.
+   * Lets this server release a range that two others keep. The record must precede the batches in
+   * the log, or a restarted server could report them to their sequencer as kept.
    */
-  public void withdraw(StreamRange withdrawn) {
+  public void decline(StreamRange range) {
+    if (!ranges.intersects(range)) {
+      applyDeclined(range);
+      journal.append(new JournalRecord.CustodyDeclined(range));
+    }
+  }
+
+  /**
+   * Ends a sequencer's request, and all custody of a range that two other servers have {@code
+   * acknowledged}.
+   */
+  public void withdraw(StreamRange withdrawn, boolean acknowledged) {
+    if (permanentRanges.intersects(withdrawn)) {
+      return;
+    }
     ranges.remove(withdrawn);
     loggedRanges.remove(withdrawn);
+    if (acknowledged) {
+      streams.get(withdrawn.stream()).advanceAcknowledged(withdrawn.lastSequence());
+      decline(withdrawn);
+    }
     for (int remaining = waiting.size(); remaining > 0; remaining--) {
       Request request = waiting.remove();
       StreamRange range = request.range();
@@ -108,23 +140,50 @@ public final class Custody {
 
   /** Returns whether a custody record covers any message of the batch at {@code location}. */
   public boolean hasRecord(BatchLocation location) {
-    return ranges.intersects(location.stream(), location.firstSequence(), location.lastSequence());
+    return ranges.intersects(location.getRange());
   }
 
-  /** Adds a logged range. */
-  public void addRange(StreamRange range) {
+  boolean isDeclined(BatchLocation location) {
+    return declinedRanges.contains(location.getRange()) && !hasRecord(location);
+  }
+
+  boolean isCustodian(BatchLocation location) {
+    return hasRecord(location) || (location.custodian() && !isDeclined(location));
+  }
+
+  public void restoreAccepted(StreamRange range) {
     ranges.add(range);
+    permanentRanges.add(range);
+  }
+
+  public void applyDeclined(StreamRange range) {
+    ranges.remove(range);
+    declinedRanges.add(range);
+    streams.get(range.stream()).advanceDeclined(range.lastSequence());
   }
 
   /** Forgets what the baseline covers and returns the other ranges. */
-  public List<StreamRange> createSnapshot(Baselines baselines) {
-    for (StreamRange range : ranges.listRanges()) {
-      StreamRange covered =
-          new StreamRange(range.stream(), 1, baselines.getSequence(range.stream()));
-      ranges.remove(covered);
-      loggedRanges.remove(covered);
+  public Snapshot createSnapshot() {
+    for (RangeSet set : List.of(ranges, loggedRanges, permanentRanges, declinedRanges)) {
+      for (StreamRange range : set.listRanges()) {
+        set.remove(new StreamRange(range.stream(), 1, streams.get(range.stream()).getBaseline()));
+      }
     }
-    return ranges.listRanges();
+    return new Snapshot(ranges.listRanges(), declinedRanges.listRanges());
+  }
+
+  public void restore(Snapshot snapshot) {
+    snapshot.declined().forEach(this::applyDeclined);
+    snapshot.accepted().forEach(this::restoreAccepted);
+  }
+
+  /** An unacknowledged batch is pinned already, unless it was declined. */
+  private boolean canPin(StreamRange range) {
+    StreamState stream = streams.get(range.stream());
+    return stream.getReceived() >= range.lastSequence()
+        && (budget.canPin(0, List.of())
+            || ranges.contains(range)
+            || range.firstSequence() > Math.max(stream.getAcknowledged(), stream.getDeclined()));
   }
 
   private void grant(Request request) {

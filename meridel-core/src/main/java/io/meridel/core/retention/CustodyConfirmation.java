@@ -30,7 +30,7 @@ public final class CustodyConfirmation {
   private final NodeParts parts;
   private final Context context;
 
-  /** For each stream of this round, the durable prefix of each server that has answered. */
+  /** For each stream of this round, the kept prefix of each server that has answered. */
   private final Map<Long, Map<Long, Long>> answersByStream = new HashMap<>();
 
   private Frontier sampledUnconfirmed = Frontier.EMPTY;
@@ -70,8 +70,8 @@ public final class CustodyConfirmation {
       return;
     }
     StreamState stream = parts.streams.get(holding.stream());
-    answers.put(holder.getId(), holding.durable());
-    answers.put(context.getSelfId(), stream.getDurable());
+    answers.put(holder.getId(), holding.kept());
+    answers.put(context.getSelfId(), stream.getKept());
     for (int count = 0; count < MAX_BATCHES_PER_ANSWER; count++) {
       BatchHeader header = readFirstUnconfirmed(stream);
       if (header == null || !isConfirmed(header, answers)) {

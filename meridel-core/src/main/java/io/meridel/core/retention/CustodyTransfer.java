@@ -49,9 +49,13 @@ public final class CustodyTransfer {
   public record Progress(
       boolean done, long transferredBytes, long remainingBytes, String obstacle) {}
 
-  /** A range that needs {@code copyCount} custodians other than {@code excluded}. */
+  /**
+   * A range that needs {@code copyCount} custodians other than {@code excluded}. Its header has
+   * {@code namedCustodians}.
+   */
   private static final class Transfer {
     final Set<Long> excluded;
+    final List<Long> namedCustodians;
     final int copyCount;
     final long chunkKey;
     final Set<Long> granted = new HashSet<>();
@@ -60,7 +64,8 @@ public final class CustodyTransfer {
     long byteCount;
     long requestedAt;
 
-    Transfer(BatchLocation first, Set<Long> excluded, int copyCount) {
+    Transfer(BatchLocation first, List<Long> namedCustodians, Set<Long> excluded, int copyCount) {
+      this.namedCustodians = namedCustodians;
       this.range = first.getRange();
       this.byteCount = first.length();
       this.chunkKey = ThirdCopyPolicy.computeChunkKey(first);
@@ -73,6 +78,7 @@ public final class CustodyTransfer {
           next.range.stream() == range.stream()
               && next.range.firstSequence() == range.lastSequence() + 1
               && next.excluded.equals(excluded)
+              && next.namedCustodians.equals(namedCustodians)
               && next.copyCount == copyCount
               && requestedAt == 0
               && byteCount < MAX_TRANSFER_BYTES;
@@ -200,7 +206,7 @@ public final class CustodyTransfer {
         && transfers.size() < MAX_TRANSFERS
         && !unscannedBatches.isEmpty()) {
       BatchLocation location = unscannedBatches.remove();
-      boolean custodian = location.custodian() || parts.custody.hasRecord(location);
+      boolean custodian = parts.custody.isCustodian(location);
       if (location.lastSequence() > retention.baselines.getSequence(location.stream())
           && (custodian || (!leavingServers.isEmpty() && !isAcknowledged(location)))) {
         readCount++;
@@ -217,13 +223,21 @@ public final class CustodyTransfer {
     return location.lastSequence() <= parts.streams.get(location.stream()).getAcknowledged();
   }
 
-  /** A hand-over does not rely on custodians that may never have stored the batch. */
+  /**
+   * A hand-over does not rely on named custodians that may never have stored the batch. A custody
+   * record shows that a substitute may have relieved one of them, and that may be the retired
+   * server.
+   */
   private Transfer createTransfer(BatchLocation location) {
     BatchHeader header = log.readHeader(location);
     boolean leaving = !leavingServers.isEmpty();
     Set<Long> keepers = new HashSet<>(List.of(context.getSelfId()));
-    if (header != null && (!leaving || (location.custodian() && isAcknowledged(location)))) {
-      keepers.addAll(header.custodians());
+    List<Long> namedCustodians = header == null ? List.of() : header.custodians();
+    boolean substituted = parts.custody.hasRecord(location);
+    if (leaving
+        ? !substituted && isAcknowledged(location)
+        : !substituted || parts.roster.listUndrained().isEmpty()) {
+      keepers.addAll(namedCustodians);
     }
     keepers.removeIf(server -> !parts.roster.contains(server) || leavingServers.contains(server));
     Set<Long> excluded = new HashSet<>(keepers);
@@ -231,7 +245,8 @@ public final class CustodyTransfer {
     excluded.add(context.getSelfId());
     long eligibleCount =
         parts.roster.getMembers().stream().filter(server -> !excluded.contains(server)).count();
-    return new Transfer(location, excluded, (int) Math.min(eligibleCount, 2 - keepers.size()));
+    return new Transfer(
+        location, namedCustodians, excluded, (int) Math.min(eligibleCount, 2 - keepers.size()));
   }
 
   /** Asks the best reachable servers, and others if those do not answer. Returns true when done. */
@@ -261,7 +276,7 @@ public final class CustodyTransfer {
         transfer.askedAtByServer.putIfAbsent(target.getId(), context.getNow());
         target.send(
             new PeerFrame.CustodyRequest(
-                range.stream(), range.firstSequence(), range.lastSequence()));
+                range.stream(), range.firstSequence(), range.lastSequence(), false));
       }
     }
     return false;
@@ -279,6 +294,7 @@ public final class CustodyTransfer {
         .sorted(
             Comparator.comparingLong((Peer peer) -> countTimeouts(transfer, peer))
                 .thenComparing(peer -> !peer.getState().ready())
+                .thenComparing(peer -> !transfer.namedCustodians.contains(peer.getId()))
                 .thenComparing(peer -> !peer.getInfo().site().equals(site))
                 .thenComparingLong(peer -> Ids.mix(transfer.chunkKey, peer.getId())))
         .limit(count)

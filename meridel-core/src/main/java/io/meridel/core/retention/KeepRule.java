@@ -49,8 +49,11 @@ public final class KeepRule {
     if (lastSequence <= baselines.getSequence(location.stream())) {
       return Need.NONE;
     }
-    boolean custodian = location.custodian() || custody.hasRecord(location);
-    if ((custodian && context.isEnabled(Rule.CUSTODIANS_KEEP_UNSTABLE))
+    if (custody.isDeclined(location)) {
+      if (location.custodian()) {
+        return Need.THIRD_COPY;
+      }
+    } else if ((custody.isCustodian(location) && context.isEnabled(Rule.CUSTODIANS_KEEP_UNSTABLE))
         || lastSequence > stream.getAcknowledged()) {
       return Need.CUSTODY;
     }

@@ -107,7 +107,10 @@ public final class SegmentUsages {
       // Each term only grows, so an equal sum means that none has changed.
       for (long position :
           new long[] {
-            stream.getLogged(), stream.getAcknowledged(), baselines.getSequence(range.stream())
+            stream.getLogged(),
+            stream.getAcknowledged(),
+            stream.getDeclined(),
+            baselines.getSequence(range.stream())
           }) {
         signature += Math.clamp(position, range.firstSequence() - 1, range.lastSequence());
       }

@@ -30,6 +30,7 @@ public final class Roster {
   private final Set<Long> drained = new HashSet<>();
   private final Set<Long> members = new TreeSet<>();
   private final Map<String, List<Long>> membersBySite = new TreeMap<>();
+  private final Set<Long> lossKeys = new HashSet<>();
   private long digest;
   private long siteDigest;
 
@@ -62,6 +63,12 @@ public final class Roster {
           known.merge(add.server().computeId(), add.server(), this::selectEntry);
       case ControlRecord.CustodyReplaced replaced -> drained.add(Ids.hashName(replaced.name()));
       case ControlRecord.RetireServer retire -> retired.add(Ids.hashName(retire.name()));
+      case ControlRecord.LostStreamRange loss -> {
+        if (lossKeys.add(Ids.mix(loss.stream(), loss.firstSequence()))) {
+          rebuildMembers();
+        }
+        return;
+      }
       default -> {
         return;
       }
@@ -142,7 +149,8 @@ public final class Roster {
 
   /**
    * Returns a digest of the members with their sites. Concurrent additions can give one name two
-   * sites.
+   * sites. It includes the declared losses, so that every server knows of a loss before stability
+   * passes over it.
    */
   public long getSiteDigest() {
     return siteDigest;
@@ -160,7 +168,7 @@ public final class Roster {
   private void rebuildMembers() {
     members.clear();
     membersBySite.clear();
-    siteDigest = 0;
+    siteDigest = computeDigest(lossKeys);
     known.forEach(
         (id, server) -> {
           if (!retired.contains(id)) {

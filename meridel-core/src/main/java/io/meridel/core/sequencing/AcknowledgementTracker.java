@@ -155,9 +155,10 @@ final class AcknowledgementTracker {
       Peer peer = links.find(server);
       if (peer != null) {
         peer.send(
-            new PeerFrame.CustodyRequest(stream, range.firstSequence(), range.lastSequence()));
+            new PeerFrame.CustodyRequest(
+                stream, range.firstSequence(), range.lastSequence(), true));
       } else if (server == context.getSelfId()) {
-        custody.accept(range, () -> onGrant(server, range.lastSequence()));
+        custody.accept(range, true, () -> onGrant(server, range.lastSequence()));
       }
     }
   }
@@ -174,8 +175,8 @@ final class AcknowledgementTracker {
   }
 
   /**
-   * Lets the servers that were asked in vain release the batch, or a slow site would keep many
-   * copies. A leaving custodian may have handed the batch over to one of them.
+   * Lets all servers but {@code storedOn} release the batch, or a slow site would keep many copies.
+   * The copy of a leaving server is about to vanish.
    */
   private void withdrawRequests(SealedBatch batch, List<Long> storedOn) {
     long firstSequence = batch.header().firstSequence();
@@ -183,15 +184,19 @@ final class AcknowledgementTracker {
     if (requestedByServer.isEmpty() || storedOn.stream().anyMatch(links::isLeaving)) {
       return;
     }
+    boolean acknowledged = batch.lastSequence() <= acknowledgedSequence;
     for (long server : requestedByServer.keySet()) {
       Peer peer = links.find(server);
       if (storedOn.contains(server)) {
         continue;
       }
       if (peer != null) {
-        peer.send(new PeerFrame.CustodyWithdrawal(stream, firstSequence, batch.lastSequence()));
+        peer.send(
+            new PeerFrame.CustodyWithdrawal(
+                stream, firstSequence, batch.lastSequence(), acknowledged));
       } else if (server == context.getSelfId()) {
-        custody.withdraw(new StreamRange(stream, firstSequence, batch.lastSequence()));
+        custody.withdraw(
+            new StreamRange(stream, firstSequence, batch.lastSequence()), acknowledged);
       }
     }
   }

@@ -103,6 +103,7 @@ public final class Sequencer {
         .custody()
         .accept(
             new StreamRange(request.stream(), request.firstSequence(), request.lastSequence()),
+            request.withdrawable(),
             () ->
                 sequencer.send(
                     new PeerFrame.CustodyGrant(

@@ -258,9 +258,9 @@ final class StreamWriter {
     boolean control = pending.element().submission().isControl();
     int requiredBytes = firstLength + (int) tracker.getUnacknowledgedBytes();
     if (custodians.isEmpty()
-        || !(control
-            ? services.budget().hasReserve(requiredBytes)
-            : services.budget().canSeal(requiredBytes))) {
+        || !services
+            .budget()
+            .canPin(requiredBytes, pending.element().submission().controlRecords())) {
       return false;
     }
     List<Submission> submissions = new ArrayList<>();

@@ -59,6 +59,11 @@ public final class RangeSet {
     return range != null && range.getValue() >= first;
   }
 
+  /** Returns whether the set has any message of {@code range}. */
+  public boolean intersects(StreamRange range) {
+    return intersects(range.stream(), range.firstSequence(), range.lastSequence());
+  }
+
   /** Returns whether the set has every message of {@code range}. */
   public boolean contains(StreamRange range) {
     NavigableMap<Long, Long> ranges = rangesByStream.get(range.stream());

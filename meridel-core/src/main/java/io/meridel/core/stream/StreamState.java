@@ -29,6 +29,8 @@ public final class StreamState {
   private long baseline;
   private long trimmed;
   private long acknowledged;
+  private long secured;
+  private long declined;
   private long copied;
   private long copiedInSite;
   private long claimLimit = Long.MAX_VALUE;
@@ -117,6 +119,24 @@ public final class StreamState {
     return acknowledged;
   }
 
+  /**
+   * Returns the prefix that is known to be acknowledged, or delivered by some server. Two servers
+   * had pinned each of its batches by then, and two keep it until it is stable.
+   */
+  public long getSecured() {
+    return Math.max(secured, acknowledged);
+  }
+
+  /** Returns the highest sequence number whose custody this server has declined. */
+  public long getDeclined() {
+    return declined;
+  }
+
+  /** Returns the durable prefix that may count as a custodian's copy in an acknowledgement. */
+  public long getKept() {
+    return declined <= acknowledged ? getDurable() : Math.min(getDurable(), acknowledged);
+  }
+
   /** Returns the prefix that is known to be durable on another server. */
   public long getCopied() {
     return copied;
@@ -144,6 +164,14 @@ public final class StreamState {
 
   public void advanceAcknowledged(long sequence) {
     acknowledged = Math.max(acknowledged, sequence);
+  }
+
+  public void advanceSecured(long sequence) {
+    secured = Math.max(secured, sequence);
+  }
+
+  public void advanceDeclined(long sequence) {
+    declined = Math.max(declined, sequence);
   }
 
   /** Claims no undelivered batch above {@code sequence}, because the next one is damaged. */

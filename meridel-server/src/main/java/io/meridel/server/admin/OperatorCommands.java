@@ -24,7 +24,7 @@ import java.util.stream.Stream;
  * client passes to {@code poll} until the state is no longer {@code RUNNING}.
  */
 public final class OperatorCommands {
-  private static final int MAX_LIST_SIZE = 1000;
+  private static final int MAX_LIST_SIZE = 4096;
 
   private final LocalConfig config;
   private final NodeLoop loop;
@@ -60,7 +60,10 @@ public final class OperatorCommands {
 
   private CompletableFuture<?> declareLost(JsonNode request) {
     LossDeclaration.Request declaration =
-        new LossDeclaration.Request(readText(request, "id"), request.path("dryRun").asBoolean());
+        new LossDeclaration.Request(
+            readText(request, "id"),
+            readList(request, "servers").map(OperatorCommands::readServer).toList(),
+            request.path("dryRun").asBoolean());
     return start(administration -> administration.startLossDeclaration(declaration));
   }
 

@@ -5,6 +5,7 @@ import io.meridel.core.NodeListener;
 import io.meridel.server.loop.NodeLoop;
 import io.meridel.wire.CausalOrder;
 import io.meridel.wire.Frontier;
+import io.meridel.wire.client.ErrorCode;
 import java.util.LinkedHashSet;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
@@ -28,7 +29,18 @@ final class PendingQueries implements NodeListener {
   }
 
   CompletableFuture<Frontier> awaitStable(Frontier token) {
-    return submit(stabilityQueries, node -> node.isStable(token) ? token : null);
+    return submit(
+        stabilityQueries,
+        node -> {
+          if (!node.isStable(token)) {
+            return null;
+          }
+          if (node.coversLostMessage(token)) {
+            throw new SessionException(
+                ErrorCode.MESSAGE_LOST, "the token covers messages that are declared lost");
+          }
+          return token;
+        });
   }
 
   CompletableFuture<CausalOrder> compareTokens(Frontier first, Frontier second) {
@@ -57,9 +69,13 @@ final class PendingQueries implements NodeListener {
     CompletableFuture<T> result = new CompletableFuture<>();
     BooleanSupplier attempt =
         () -> {
-          T answer = query.apply(loop.getNode());
-          if (answer != null) {
-            result.complete(answer);
+          try {
+            T answer = query.apply(loop.getNode());
+            if (answer != null) {
+              result.complete(answer);
+            }
+          } catch (SessionException failure) {
+            result.completeExceptionally(failure);
           }
           return result.isDone();
         };

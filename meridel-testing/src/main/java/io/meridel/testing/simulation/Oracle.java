@@ -77,7 +77,12 @@ final class Oracle {
         SentMessage message = messages.remove();
         List<String> required = rosterOracle.listRequired(message);
         List<String> exempt =
-            required.stream().filter(name -> rosterOracle.hasPassedOver(name, message)).toList();
+            required.stream()
+                .filter(
+                    name ->
+                        rosterOracle.hasPassedOver(name, message)
+                            && reporter.coversLostMessage(message.getToken()))
+                .toList();
         exempt.forEach(name -> lostCountsByServer.merge(name, 1L, Long::sum));
         required.removeAll(exempt);
         CHECKS.checkStability(

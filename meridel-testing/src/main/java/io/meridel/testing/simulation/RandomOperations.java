@@ -7,7 +7,6 @@ import io.meridel.core.NodeStatus;
 import io.meridel.core.admin.Administration;
 import io.meridel.wire.Frontier;
 import io.meridel.wire.Ids;
-import io.meridel.wire.ServerInfo;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.LinkedHashMap;
@@ -163,7 +162,7 @@ final class RandomOperations {
   }
 
   private void declareAwaited(SimulatedServer server, Predicate<NodeStatus.HeldStatus> filter) {
-    if (server.isRunning() && !mayMissBothCustodians(server)) {
+    if (server.isRunning()) {
       List<NodeStatus.HeldStatus> held = server.getStatus().held().stream().filter(filter).toList();
       if (!held.isEmpty()) {
         commands.add(
@@ -171,16 +170,6 @@ final class RandomOperations {
                 simulation, server, environment.drawElement(held).waitingFor()));
       }
     }
-  }
-
-  /**
-   * A declaration needs no answer from a retired server and cannot ask one whose addition is not
-   * delivered, so it would succeed for messages that those two have stored.
-   */
-  private boolean mayMissBothCustodians(SimulatedServer server) {
-    List<ServerInfo> roster = server.getStatus().roster();
-    Predicate<SimulatedServer> unlisted = other -> !roster.contains(other.getInfo());
-    return added.stream().anyMatch(unlisted) && retirements.keySet().stream().anyMatch(unlisted);
   }
 
   /** Repeats a command, which a server that is still catching up may refuse, until it succeeds. */

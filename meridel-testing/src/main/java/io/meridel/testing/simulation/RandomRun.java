@@ -5,6 +5,7 @@ import static io.meridel.testing.simulation.EventQueue.SECOND;
 
 import io.meridel.core.Rule;
 import io.meridel.wire.message.Compression;
+import java.util.Locale;
 import java.util.Set;
 import java.util.SplittableRandom;
 import java.util.stream.Collectors;
@@ -19,11 +20,14 @@ public final class RandomRun {
     BASIC,
     /** The budgets are small, the traffic exceeds them, and disks go bad. */
     DISK_FAULTS,
+    /** The disk faults, and {@link FillingSplits}. */
+    FULL_LOGS,
     /** See {@link RandomOperations}. */
     OPERATIONS
   }
 
   private final long seed;
+  private final Mix mix;
   private final Settings settings;
   private final Simulation simulation;
 
@@ -34,9 +38,10 @@ public final class RandomRun {
   public RandomRun(long seed, Set<Rule> disabledRules, Trace.Level traceLevel, Mix mix) {
     SplittableRandom random = new SplittableRandom(seed);
     this.seed = seed;
+    this.mix = mix;
     this.settings = Settings.draw(random);
     settings.changesRoster = mix == Mix.OPERATIONS;
-    if (mix == Mix.DISK_FAULTS) {
+    if (mix == Mix.DISK_FAULTS || mix == Mix.FULL_LOGS) {
       settings.limitBudget(SMALL_BUDGET_BYTES);
       settings.compression = Compression.NONE;
       settings.bytesPerSecond = Math.max(settings.bytesPerSecond, 2 * SMALL_BUDGET_BYTES);
@@ -77,8 +82,7 @@ public final class RandomRun {
   public String getReplayCommand() {
     return "bin/simulate --seed "
         + seed
-        + (settings.trimsHistory ? " --disk-faults" : "")
-        + (settings.changesRoster ? " --operations" : "")
+        + (mix == Mix.BASIC ? "" : " --" + mix.name().toLowerCase(Locale.ROOT).replace('_', '-'))
         + settings.disabledRules.stream()
             .map(rule -> " --disable " + rule)
             .sorted()
@@ -101,7 +105,11 @@ public final class RandomRun {
     if (settings.trimsHistory) {
       DiskFaults diskFaults = new DiskFaults(simulation);
       diskFaults.start();
-      simulation.runFor(environment.drawBetween(6 * SECOND, 14 * SECOND));
+      if (mix == Mix.FULL_LOGS) {
+        new FillingSplits(simulation).run();
+      } else {
+        simulation.runFor(environment.drawBetween(6 * SECOND, 14 * SECOND));
+      }
       diskFaults.stop();
     } else if (operations != null) {
       operations.start();

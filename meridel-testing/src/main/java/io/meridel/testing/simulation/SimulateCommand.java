@@ -4,6 +4,7 @@ import io.meridel.core.Rule;
 import java.lang.management.ManagementFactory;
 import java.util.Collections;
 import java.util.HashSet;
+import java.util.List;
 import java.util.Locale;
 import java.util.Set;
 import java.util.concurrent.Callable;
@@ -77,6 +78,11 @@ public final class SimulateCommand implements Callable<Integer> {
   boolean diskFaults;
 
   @Option(
+      names = "--full-logs",
+      description = "As --disk-faults, with splits in which the budgets of all sides fill.")
+  boolean fullLogs;
+
+  @Option(
       names = "--operations",
       description = "Add roster changes, drains, durable subscriptions and lost ranges.")
   boolean operations;
@@ -98,9 +104,9 @@ public final class SimulateCommand implements Callable<Integer> {
 
   @Override
   public Integer call() throws InterruptedException, ExecutionException {
-    if (diskFaults && operations) {
+    if (Collections.frequency(List.of(diskFaults, fullLogs, operations), true) > 1) {
       throw new ParameterException(
-          spec.commandLine(), "Give at most one of --disk-faults and --operations.");
+          spec.commandLine(), "Give at most one of --disk-faults, --full-logs and --operations.");
     }
     if (seed != null && seeds == null) {
       return runOneSeed(seed);
@@ -119,6 +125,9 @@ public final class SimulateCommand implements Callable<Integer> {
   }
 
   private RandomRun.Mix selectMix() {
+    if (fullLogs) {
+      return RandomRun.Mix.FULL_LOGS;
+    }
     return diskFaults
         ? RandomRun.Mix.DISK_FAULTS
         : operations ? RandomRun.Mix.OPERATIONS : RandomRun.Mix.BASIC;

@@ -69,7 +69,10 @@ public final class SimulatedCommand {
   public static SimulatedCommand declareLost(
       Simulation simulation, SimulatedServer at, String waitingFor) {
     LossDeclaration.Request request =
-        new LossDeclaration.Request(waitingFor.substring(0, waitingFor.indexOf(':')), false);
+        new LossDeclaration.Request(
+            waitingFor.substring(0, waitingFor.indexOf(':')),
+            simulation.getServers().stream().map(SimulatedServer::getInfo).toList(),
+            false);
     return start(simulation, at, administration -> administration.startLossDeclaration(request));
   }
 

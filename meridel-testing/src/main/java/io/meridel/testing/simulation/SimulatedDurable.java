@@ -42,7 +42,10 @@ final class SimulatedDurable {
     process.execute(
         () -> {
           Node node = process.getNode();
-          Frontier confirmed = confirmedByServer.getOrDefault(server, Frontier.EMPTY);
+          Frontier confirmed =
+              server.hasLostData()
+                  ? Frontier.EMPTY
+                  : confirmedByServer.getOrDefault(server, Frontier.EMPTY);
           getSubscriptions(server)
               .attach(
                   name,
@@ -55,7 +58,12 @@ final class SimulatedDurable {
                       process.execute(
                           () -> {
                             checkCovered(node, confirmed, cursor, "rewinds");
-                            checkCovered(node, cursor, acknowledged, "skips messages");
+                            // A server that has not heard of the subscription creates it at its
+                            // history floor.
+                            if (!simulation.getSettings().trimsHistory
+                                || node.getStatus().log().historyStartsAfter().isEmpty()) {
+                              checkCovered(node, cursor, acknowledged, "skips messages");
+                            }
                             acknowledge(server, node.getDelivered());
                           });
                     }

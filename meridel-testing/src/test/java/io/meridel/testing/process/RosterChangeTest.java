@@ -10,9 +10,11 @@ import io.meridel.cli.dev.proxy.NetworkFaults;
 import io.meridel.cli.workload.Workload;
 import io.meridel.cli.workload.WorkloadOptions;
 import io.meridel.client.MeridelClient;
+import io.meridel.client.MeridelException;
 import io.meridel.client.Message;
 import io.meridel.client.SubscriptionListener;
 import io.meridel.client.SubscriptionOptions;
+import io.meridel.wire.client.ErrorCode;
 import io.meridel.wire.client.LostRange;
 import io.meridel.wire.client.Token;
 import java.io.IOException;
@@ -115,7 +117,8 @@ class RosterChangeTest {
     operator.waitForStatus(
         "site2", "the release is held", status -> status.path("heldCount").asLong() > 0);
     String declaration =
-        "log declare-lost " + cluster.fetchStatus("site2-1").at("/held/0/waitingFor").asText();
+        formatDeclaration(
+            cluster, cluster.fetchStatus("site2-1").at("/held/0/waitingFor").asText());
     List<String> filteredEvents =
         subscribe("site2-2", new SubscriptionOptions().addFilter("track/+"));
 
@@ -128,6 +131,13 @@ class RosterChangeTest {
     expectedEvents.add("release");
     waitUntil("the subscriber has the release", () -> filteredEvents.contains("release"));
     assertThat(filteredEvents).isEqualTo(expectedEvents);
+    assertThat(client.awaitStable(hold))
+        .failsWithin(TIMEOUT)
+        .withThrowableThat()
+        .havingCause()
+        .isInstanceOfSatisfying(
+            MeridelException.class,
+            failure -> assertThat(failure.getCode()).isEqualTo(ErrorCode.MESSAGE_LOST));
 
     operator.restart("site2");
     String lines =
@@ -172,7 +182,7 @@ class RosterChangeTest {
           JsonNode held = status.at("/held/0");
           String id = held.path("waitingFor").asText();
           if (held.path("reason").asText().equals("lost") && declaredIds.add(id)) {
-            String output = operator.run("site2-1", "log declare-lost " + id);
+            String output = operator.run("site2-1", formatDeclaration(operator.cluster(), id));
             Matcher range = Pattern.compile("declared stream \\w+:(1\\.\\.\\d+)").matcher(output);
             assertThat(range.find()).as(output).isTrue();
             events.add("lost " + range.group(1));
@@ -180,6 +190,10 @@ class RosterChangeTest {
           return status.path("deliveredCount").asLong() > 0;
         });
     return events;
+  }
+
+  private static String formatDeclaration(LocalCluster cluster, String id) {
+    return "log declare-lost --config " + cluster.getDirectory().getConfigFile() + " " + id;
   }
 
   private List<String> subscribe(String server, SubscriptionOptions options) {

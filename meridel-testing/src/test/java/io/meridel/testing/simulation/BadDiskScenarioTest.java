@@ -165,23 +165,9 @@ class BadDiskScenarioTest {
     scenario.simulation.addClient(scenario.getServer("site1-1")).publish(1, PAYLOAD_BYTES);
     scenario.runFor(SECOND);
     server.kill();
-    List<BatchLocation> batches = new ArrayList<>();
-    LogInspector.inspect(
-        server.getObservedDisk(),
-        new LogInspector.Visitor() {
-          @Override
-          public void onBatch(BatchLocation location, BatchHeader header) {
-            batches.add(location);
-          }
-
-          @Override
-          public void onDamage(String description) {
-            throw new AssertionError(description);
-          }
-        });
     // The record header ends where the batch starts.
     overwriteBytes(
-        server, listFiles(server, ".segment").getFirst(), batches.getLast().offset() - 8, 8);
+        server, listFiles(server, ".segment").getFirst(), findLastBatch(server).offset() - 8, 8);
     Runnable heal = scenario.isolate(List.of(server));
     for (int count = 0; count < isolatedStartCount; count++) {
       server.start();
@@ -193,6 +179,43 @@ class BadDiskScenarioTest {
     scenario.runFor(2 * SECOND);
     assertThat(server.getStatus().log().repairedCount()).isOne();
     assertThat(server.getStatus().log().damaged()).isEmpty();
+    scenario.finish();
+  }
+
+  /** A kill before the END record leaves no evidence that the batch was synced. */
+  @Test
+  void custodianRestoresAcknowledgedBatchThatLookedLikeTornTail() {
+    Scenario scenario = createScenario(3, 1);
+    SimulatedServer origin = scenario.getServer("site1-1");
+    SimulatedServer damaged = scenario.getServer("site2-1");
+    SimulatedServer absent = scenario.getServer("site3-1");
+    absent.kill();
+    scenario.runFor(3 * SECOND);
+    SimulatedClient client = scenario.simulation.addClient(damaged);
+    client.setAcknowledgementFilter(
+        _ -> {
+          scenario.simulation.schedule(0, damaged::kill);
+          return true;
+        });
+    SentMessage message = client.publish(1, PAYLOAD_BYTES).getFirst();
+    scenario.runFor(SECOND / 100);
+    Runnable resumeDisk = damaged.stallDisk();
+    scenario.runFor(SECOND);
+    resumeDisk.run();
+    assertThat(message.getStoredOn()).contains(damaged.getName());
+    damaged.markDataLost();
+    overwriteBytes(
+        damaged,
+        listFiles(damaged, ".segment").getFirst(),
+        findLastBatch(damaged).offset() + PAYLOAD_BYTES,
+        1);
+
+    damaged.start();
+    assertThat(damaged.getStatus().log().damaged()).isEmpty();
+    assertThat(damaged.getStatus().heldCount() + damaged.getStatus().deliveredCount()).isZero();
+    scenario.waitForDelivery(message, List.of(damaged), 5 * SECOND);
+    origin.destroy();
+    absent.start();
     scenario.finish();
   }
 
@@ -245,6 +268,24 @@ class BadDiskScenarioTest {
   private static Scenario createScenario(int siteCount, int serversPerSite) {
     return new Scenario(
         Settings.createUniform(siteCount, serversPerSite).limitBudget(BUDGET_BYTES));
+  }
+
+  private static BatchLocation findLastBatch(SimulatedServer server) {
+    List<BatchLocation> batches = new ArrayList<>();
+    LogInspector.inspect(
+        server.getObservedDisk(),
+        new LogInspector.Visitor() {
+          @Override
+          public void onBatch(BatchLocation location, BatchHeader header) {
+            batches.add(location);
+          }
+
+          @Override
+          public void onDamage(String description) {
+            throw new AssertionError(description);
+          }
+        });
+    return batches.getLast();
   }
 
   private static List<String> listFiles(SimulatedServer server, String suffix) {

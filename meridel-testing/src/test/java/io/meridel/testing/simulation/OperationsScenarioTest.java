@@ -9,6 +9,8 @@ import io.meridel.checker.Promise;
 import io.meridel.core.NodeStatus;
 import io.meridel.core.Publisher;
 import io.meridel.core.Rule;
+import io.meridel.core.Subscription;
+import io.meridel.core.admin.LossDeclaration;
 import io.meridel.core.admin.Operation;
 import io.meridel.core.admin.RosterChange;
 import io.meridel.wire.Frontier;
@@ -177,6 +179,85 @@ class OperationsScenarioTest {
         .isLessThan(survivor.getStatus().deliveredCount());
   }
 
+  /** The retirement needs no force, since the other side cannot know of the second custodian. */
+  @Test
+  void declarationNeedsAnswerOfServerThatRetiredOneAdded() {
+    Scenario scenario = createScenario(new Settings(List.of(2, 1)));
+    Simulation simulation = scenario.simulation;
+    SimulatedServer server = scenario.getServer("site1-1");
+    SimulatedServer retired = scenario.getServer("site2-1");
+    Runnable heal = scenario.isolate(List.of(retired));
+    SimulatedServer added = simulation.addServer(retired);
+    added.start();
+    scenario.runFor(2 * SECOND);
+    SimulatedCommand.addServer(simulation, retired, added).await();
+    SimulatedClient client = simulation.addClient(retired);
+    scenario.publishAndWait(client);
+    client.moveTo(server);
+    scenario.publishAndWait(client);
+    SimulatedCommand.retireServers(simulation, server, List.of(retired), false).await();
+    String waitingFor = server.getStatus().held().getFirst().waitingFor();
+
+    var withoutFile = new LossDeclaration.Request(waitingFor.substring(0, 16), List.of(), true);
+    assertThat(
+            SimulatedCommand.start(
+                    simulation, server, admin -> admin.startLossDeclaration(withoutFile))
+                .await()
+                .message())
+        .contains("would declare");
+    assertThat(SimulatedCommand.declareLost(simulation, server, waitingFor).await().message())
+        .contains(added + " did not answer");
+    simulation.removeServer(retired);
+    heal.run();
+    scenario.finish();
+  }
+
+  /** The operator takes a site for destroyed that is only cut off. */
+  @Test
+  void lostRangeThatReturnsIsNeitherDeliveredLateNorStable() {
+    Simulation simulation = new Simulation(1, Settings.createUniform(2, 2));
+    simulation.getSettings().changesRoster = true;
+    simulation.startCluster();
+    SimulatedServer server = simulation.getServer("site1-1");
+    List<SimulatedServer> retired = simulation.getSite(2);
+    Runnable heal = simulation.getNetwork().cut(simulation.getSite(1), retired);
+    simulation.runFor(2 * SECOND);
+    SimulatedClient remoteClient = simulation.addClient(retired.getFirst());
+    SentMessage hold = remoteClient.publish();
+    simulation.runFor(SECOND);
+    SentMessage undeclared = remoteClient.publish();
+    SimulatedClient client = simulation.addClient(server);
+    client.observe(hold, hold.getToken());
+    SentMessage release = client.publish();
+    SimulatedCommand.retireServers(simulation, server, retired, true).await();
+    SimulatedCommand.declareLost(
+            simulation, server, server.getStatus().held().getFirst().waitingFor())
+        .await();
+    simulation.runFor(SECOND);
+    SentMessage later = client.publish();
+    heal.run();
+    simulation.runFor(15 * SECOND);
+
+    List<String> events = new ArrayList<>();
+    Subscription subscription =
+        server.getNode().openSubscription(new Subscription.Start.Earliest(), false);
+    for (Subscription.Event event = subscription.poll();
+        event != null;
+        event = subscription.poll()) {
+      events.add(
+          event instanceof Subscription.Messages messages
+              ? messages.stream() + ":" + messages.firstSequence()
+              : event.getClass().getSimpleName());
+    }
+    assertThat(events)
+        .containsExactly(
+            "Lost", formatPosition(release), formatPosition(later), formatPosition(undeclared));
+    assertThat(server.getNode().coversLostMessage(hold.getToken())).isTrue();
+    assertThat(server.getNode().isStable(later.getToken())).isTrue();
+    assertThat(server.getNode().coversLostMessage(later.getToken())).isFalse();
+    assertThat(retired).allMatch(each -> "retired".equals(each.getStatus().refusalReason()));
+  }
+
   @Test
   void declaredProducerGapReleasesItsSuccessorAndRefusesLateMessages() {
     Scenario scenario = createScenario(Settings.createUniform(1, 3));
@@ -296,6 +377,10 @@ class OperationsScenarioTest {
   private static Scenario createScenario(Settings settings) {
     settings.changesRoster = true;
     return new Scenario(settings);
+  }
+
+  private static String formatPosition(SentMessage message) {
+    return message.stream + ":" + message.streamSequence;
   }
 
   private static long countCopies(Simulation simulation, SentMessage message) {

@@ -7,6 +7,7 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.meridel.core.Rule;
 import io.meridel.wire.peer.PeerFrame;
+import java.util.ArrayList;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Locale;
@@ -118,6 +119,57 @@ class RetentionScenarioTest {
   }
 
   @Test
+  void quickSeedsWithFullLogsPass() {
+    Counters totals = new Counters();
+    for (long seed = 1; seed <= 3; seed++) {
+      RandomRun run = new RandomRun(seed, Set.of(), Trace.Level.OFF, RandomRun.Mix.FULL_LOGS);
+      assertThat(run.execute()).as(run.getReplayCommand()).isNull();
+      totals.addAll(run.getSimulation().getCounters());
+    }
+    assertThat(totals.get("full logs at the end of a split")).isPositive();
+  }
+
+  @Test
+  void fullServerPassesBacklogThatNamesItAsCustodian() {
+    fillWipedServersInSplit(Set.of());
+    assertThatThrownBy(() -> fillWipedServersInSplit(Set.of(Rule.RESERVE_TAKES_NO_CUSTODY)))
+        .hasMessageContaining("no convergence");
+  }
+
+  @Test
+  void abandonedDurableCopyFollowsCursorAheadOfBacklog() {
+    moveDurableAcrossSplit(Set.of());
+    assertThatThrownBy(() -> moveDurableAcrossSplit(Set.of(Rule.QUERY_PINNING_CURSORS)))
+        .hasMessageContaining("no convergence");
+  }
+
+  /** Every disk stalls half of the time, so substitutes acknowledge many batches. */
+  @Test
+  void substituteRelievesNamedCustodian() {
+    Scenario scenario = createScenario(1, 7);
+    Simulation simulation = scenario.simulation;
+    SimulatedServer absent = scenario.getServer("site1-7");
+    absent.kill();
+    List<SimulatedServer> present = simulation.getServersExcept(List.of(absent));
+    List<Runnable> endActions = new ArrayList<>();
+    present.forEach(
+        server ->
+            endActions.add(
+                simulation.flap(50 * MILLISECOND, 240 * MILLISECOND, server::stallDisk)));
+    publishBudgets(scenario, present.subList(0, 1), 1, 20 * SECOND);
+    endActions.forEach(Runnable::run);
+    scenario.runFor(SECOND);
+    long pinnedBytes =
+        present.stream().mapToLong(server -> server.getStatus().log().pinnedBytes()).sum();
+    long storedBytes = simulation.getCounters().get("message copies encoded") * PAYLOAD_BYTES;
+    System.out.println("RATIO " + (double) pinnedBytes / storedBytes);
+    // The open segments and the batches' headers come on top of the two copies.
+    assertThat((double) pinnedBytes / storedBytes).isBetween(2.0, 2.25);
+    absent.start();
+    scenario.finish();
+  }
+
+  @Test
   void releasedHistoryStillTravelsByRelay() {
     Scenario scenario = new Scenario(new Settings(List.of(6, 1, 1)).limitBudget(BUDGET_BYTES));
     Simulation simulation = scenario.simulation;
@@ -146,6 +198,57 @@ class RetentionScenarioTest {
         new Settings(IntStream.range(0, 14).mapToObj(site -> (320 + site) / 14).toList()),
         16,
         32 * SECOND);
+  }
+
+  /**
+   * Two custodians of a whole budget each are wiped, and fill their new disks on different sides.
+   */
+  private static void fillWipedServersInSplit(Set<Rule> disabledRules) {
+    Settings settings = Settings.createUniform(2, 3).limitBudget(BUDGET_BYTES);
+    settings.disabledRules = disabledRules;
+    Scenario scenario = new Scenario(settings);
+    Runnable healSites = scenario.isolate(scenario.simulation.getSite(1));
+    List<Runnable> healActions = new ArrayList<>(List.of(healSites));
+    for (int number = 1; number <= 2; number++) {
+      List<SimulatedServer> site = scenario.simulation.getSite(number);
+      Runnable healThird = scenario.isolate(site.subList(2, 3));
+      publishUntilFull(scenario, site.get(0));
+      healActions.add(scenario.isolate(site.subList(0, 1)));
+      site.get(1).wipeDisk();
+      healThird.run();
+      site.get(1).start();
+      scenario.runFor(3 * SECOND);
+      publishUntilFull(scenario, site.get(2));
+    }
+    healActions.forEach(Runnable::run);
+    scenario.finish();
+  }
+
+  private static void moveDurableAcrossSplit(Set<Rule> disabledRules) {
+    Settings settings = Settings.createUniform(2, 2).limitBudget(BUDGET_BYTES);
+    settings.disabledRules = disabledRules;
+    Scenario scenario = new Scenario(settings);
+    SimulatedServer first = scenario.getServer("site1-1");
+    SimulatedServer second = scenario.getServer("site2-1");
+    SimulatedDurable durable = new SimulatedDurable(scenario.simulation, "billing");
+    durable.visit(first);
+    scenario.runFor(SECOND);
+    Runnable heal = scenario.isolate(scenario.simulation.getSite(1));
+    scenario.simulation.repeat(() -> 100 * MILLISECOND, () -> durable.visit(second));
+    publishUntilFull(scenario, first);
+    publishUntilFull(scenario, second);
+    heal.run();
+    scenario.finish();
+  }
+
+  private static void publishUntilFull(Scenario scenario, SimulatedServer server) {
+    scenario.startTraffic(server, 100, 3, PAYLOAD_BYTES);
+    scenario.simulation.waitUntil(
+        server + " is full",
+        10 * SECOND,
+        () -> "budget_full".equals(server.getStatus().refusalReason()));
+    scenario.stopTraffic();
+    scenario.runFor(SECOND);
   }
 
   /** Kills a sequencer just before each acknowledgement, until the resends exceed one budget. */

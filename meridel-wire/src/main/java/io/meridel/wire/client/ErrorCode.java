@@ -20,7 +20,11 @@ public enum ErrorCode {
   CONFLICT,
   /** The server cannot serve now. The client reconnects, to another server if it has one. */
   UNAVAILABLE,
-  INTERNAL_ERROR;
+  INTERNAL_ERROR,
+  /**
+   * The token covers messages that an operator has declared lost. Its other messages are stable.
+   */
+  MESSAGE_LOST;
 
   /** Returns the code that users see, such as {@code cursor_trimmed}. */
   public String getCode() {

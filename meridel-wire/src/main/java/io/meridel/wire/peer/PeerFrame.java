@@ -66,10 +66,13 @@ public sealed interface PeerFrame {
   /**
    * The child's progress. The parent may send {@code windowBytes} beyond {@code durable}.
    *
+   * @param kept the part of {@code durable} in which the child accepts the custody that headers
+   *     assign
    * @param leadMillis how long the child's held backlog of the stream lasts at its delivery rate
    */
   @Tag(4)
-  record Credit(long stream, long requestId, long durable, int windowBytes, int leadMillis)
+  record Credit(
+      long stream, long requestId, long durable, long kept, int windowBytes, int leadMillis)
       implements PeerFrame {}
 
   /**
@@ -106,6 +109,7 @@ public sealed interface PeerFrame {
    * Answers a {@link Locate}, or with {@code sequence} 0 announces a stream that became active.
    *
    * @param available whether the sender can serve from {@code sequence}, now or when that arrives
+   * @param kept as in {@link Credit}
    */
   @Tag(9)
   record Holding(
@@ -116,17 +120,22 @@ public sealed interface PeerFrame {
       boolean available,
       long received,
       long durable,
+      long kept,
       boolean rooted,
       boolean slow)
       implements PeerFrame {}
 
   /** A custodian that batch headers name tells the sequencer what it has synced. */
   @Tag(10)
-  record Synced(long stream, long durable) implements PeerFrame {}
+  record Synced(long stream, long durable, long kept) implements PeerFrame {}
 
-  /** Asks the receiver to keep a range until it is stable. */
+  /**
+   * Asks the receiver to keep a range until it is stable. Only a sequencer's is {@code
+   * withdrawable}.
+   */
   @Tag(11)
-  record CustodyRequest(long stream, long firstSequence, long lastSequence) implements PeerFrame {}
+  record CustodyRequest(long stream, long firstSequence, long lastSequence, boolean withdrawable)
+      implements PeerFrame {}
 
   /** The sender has synced the range and a custody record for it. */
   @Tag(12)
@@ -289,15 +298,24 @@ public sealed interface PeerFrame {
       implements PeerFrame {}
 
   /**
-   * Two other servers acknowledged the range, so the sequencer withdraws its {@link
-   * CustodyRequest}.
+   * The sequencer withdraws its {@link CustodyRequest}. If two other servers have {@code
+   * acknowledged} the range, the custody that the headers assign ends too.
    */
   @Tag(36)
-  record CustodyWithdrawal(long stream, long firstSequence, long lastSequence)
+  record CustodyWithdrawal(long stream, long firstSequence, long lastSequence, boolean acknowledged)
       implements PeerFrame {}
 
   /** The highest sequence number of a producer that a baseline covers. */
   record BaselineMark(ProducerId producer, long sequence) {}
+
+  /** Asks for the progress of a durable subscription whose copy {@code id} pins a full log. */
+  @Tag(58)
+  record CursorQuery(String name, String owner, long id) implements PeerFrame {}
+
+  /** The copy {@code id} is {@code deleted}, or some copy has the acknowledged {@code cursor}. */
+  @Tag(59)
+  record CursorAnswer(String name, long id, Frontier cursor, boolean deleted)
+      implements PeerFrame {}
 
   /** Asks how the receiver's drain stands, and with {@code start} begins it. */
   @Tag(50)
