@@ -197,6 +197,7 @@ public final class ProtocolNode implements Node {
   public void onConnectionLost(ServerInfo server) {
     Peer peer = parts.links.find(server.computeId());
     if (peer != null && peer.isUsable()) {
+      peer.onConnectionLost();
       parts.replicator.onConnectionLost(peer);
       parts.publishing.onConnectionLost(peer);
     }

@@ -33,6 +33,7 @@ public final class Peer {
   private boolean listedByPeer;
   private long epoch;
   private long frameReceivedAt;
+  private long replyDeadline = Long.MAX_VALUE;
   private long pingReceivedAt;
   private long peerSentMicros;
   private long peerPingInterval = 100 * MILLISECOND;
@@ -99,10 +100,13 @@ public final class Peer {
   }
 
   /**
-   * Returns whether the link is live and has not missed two pings, the earliest sign of failure.
+   * Returns whether the link is live and shows no early sign of failure: two missed pings, or
+   * silence after a lost connection.
    */
   public boolean isResponsive() {
-    return live && context.getAge(frameReceivedAt) < 2 * peerPingInterval + 30 * MILLISECOND;
+    return live
+        && context.getNow() < replyDeadline
+        && context.getAge(frameReceivedAt) < 2 * peerPingInterval + 30 * MILLISECOND;
   }
 
   /** Returns whether one ping is overdue, which by itself happens on healthy links too. */
@@ -187,6 +191,13 @@ public final class Peer {
     reconnectAt = context.getNow() + RECONNECT_INTERVAL;
   }
 
+  /** A running peer sees the loss too and pings at once, if necessary over a new connection. */
+  public void onConnectionLost() {
+    schedulePing();
+    replyDeadline =
+        Math.min(replyDeadline, context.getNow() + 3 * (getRoundTrip() + Links.TICK_INTERVAL));
+  }
+
   /** Notes a frame. Returns false if it is from a second process that claims this peer's name. */
   boolean acceptFrame(long senderIncarnation) {
     if (senderIncarnation != incarnation) {
@@ -200,6 +211,7 @@ public final class Peer {
       pingReceivedAt = 0;
     }
     frameReceivedAt = context.getNow();
+    replyDeadline = Long.MAX_VALUE;
     return true;
   }
 

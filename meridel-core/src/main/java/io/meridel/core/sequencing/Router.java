@@ -145,7 +145,8 @@ final class Router {
     boolean stalled =
         !outstanding.isEmpty()
             && context.getAge(progressAt) > PROGRESS_TIMEOUT << Math.min(failureCount, 4);
-    if ((local != null && local.isClosed()) || (remote != null && !remote.isLive())) {
+    if ((local != null && local.isClosed())
+        || (remote != null && !(moving ? remote.isResponsive() : remote.isLive()))) {
       fail(false);
     } else if (stalled && (remote != null || selected != target)) {
       fail(remote != null);

@@ -39,6 +39,7 @@ final class SequencerSelector {
   private int streamCount = 1;
   private int stripeCount = 1;
   private boolean ownStream;
+  private long selected;
 
   SequencerSelector(Context context, Links links, CurrentView view) {
     this.context = context;
@@ -52,14 +53,19 @@ final class SequencerSelector {
   }
 
   long select() {
+    selected = computeSelection();
+    return selected;
+  }
+
+  private long computeSelection() {
     long self = context.getSelfId();
     List<Long> candidates = rankCandidates();
     // Each threshold to undo a step is half of that to take it, so that routes do not oscillate.
     ownStream =
         links.getState(self).publishRate() > (ownStream ? OWN_STREAM_RATE / 2 : OWN_STREAM_RATE);
     if (candidates.isEmpty()
-        || (ownStream && canKeepOwnStream())
-        || (context.getConfig().streamPerServer() && candidates.contains(self))) {
+        || (ownStream && selected == self && canKeepOwnStream())
+        || ((ownStream || context.getConfig().streamPerServer()) && candidates.contains(self))) {
       return self;
     }
     long siteRate =

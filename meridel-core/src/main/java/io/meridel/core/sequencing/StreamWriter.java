@@ -34,6 +34,10 @@ final class StreamWriter {
 
   private static final long ACTIVITY_SAMPLE_INTERVAL = 250 * MILLISECOND;
   private static final long MIN_SEAL_INTERVAL = 2 * MILLISECOND;
+
+  /** Each producer has its own side stream, so many can open at once. */
+  private static final long MIN_SIDE_SEAL_INTERVAL = 10 * MILLISECOND;
+
   private static final long MAX_SEAL_INTERVAL = 40 * MILLISECOND;
   private static final long ABANDON_TIMEOUT = 3 * SECOND;
   private static final int MAX_IDLE_DEPENDENCIES = 8;
@@ -202,7 +206,7 @@ final class StreamWriter {
             activeRemoteStreamCount * SEAL_INTERVAL_PER_REMOTE_STREAM
                 + Math.max(0, activeLocalStreamCount - FREE_LOCAL_STREAMS)
                     * SEAL_INTERVAL_PER_LOCAL_STREAM),
-        MIN_SEAL_INTERVAL,
+        sideStream ? MIN_SIDE_SEAL_INTERVAL : MIN_SEAL_INTERVAL,
         MAX_SEAL_INTERVAL);
   }
 

@@ -161,6 +161,45 @@ class FailoverScenarioTest {
     scenario.finish();
   }
 
+  /** It lacks what the other sequencer has acknowledged, and would have to hold its own sends. */
+  @Test
+  void busyServerTakesItsStreamBackOnlyWhenItHasCaughtUp() {
+    SimulatedServer busyServer = scenario.getServer("site1-2");
+    List<SimulatedClient> clients = List.of(scenario.startTraffic(busyServer, 50, 1, 250_000));
+    scenario.runFor(2 * SECOND);
+    Runnable resumeTransfers =
+        scenario.network.dropFrames(
+            (server, frame) -> server.equals(busyServer) && frame instanceof PeerFrame.Transfer);
+    simulation.schedule(1200 * MILLISECOND, busyServer.stallDisk());
+    scenario.runFor(2 * SECOND);
+    Scenario.Interval interval = scenario.runFor(3 * SECOND / 2);
+    resumeTransfers.run();
+    scenario.finish();
+    scenario.checkLatency(clients, scenario.getSubscribers(simulation.getSite(2)), interval, 250);
+  }
+
+  @Test
+  void killedSequencerIsReplacedBeforeItMissesTwoPings() {
+    List<SimulatedServer> site = simulation.getSite(1);
+    scenario.publishAndWait(simulation.addClient(site.getFirst()));
+    SimulatedServer sequencer =
+        site.stream()
+            .filter(server -> server.getStatus().roles().contains("sequencer"))
+            .findFirst()
+            .orElseThrow();
+    List<SimulatedServer> others =
+        site.stream().filter(server -> !server.equals(sequencer)).toList();
+    List<SimulatedClient> clients = scenario.startTraffic(others, 100);
+    scenario.runFor(SECOND);
+    sequencer.kill();
+    Scenario.Interval interval = scenario.runFor(SECOND);
+    sequencer.start();
+    scenario.finish();
+    assertThat(
+            scenario.computeLatencyMillis(clients, scenario.getSubscribers(others), interval, 1.0))
+        .isLessThan(150);
+  }
+
   /** A queue builds up on one path. Pings and batches keep arriving, so no timeout fires. */
   @ParameterizedTest
   @CsvSource({
