@@ -45,12 +45,43 @@ over 1 s to under it. It cannot help when all news of the stream comes over the 
 **Ready too early.** A restarted server counted its recovery towards the 1.5 s in which it looks for its site, and
 declared itself ready with no link. It now counts only the time in which it runs.
 
-## Open
+## A site that destabilized itself
 
-A fourth series restarted the clients after every two faults, so that none was at a failing server by an earlier failover. It
-had 3 sites, which sustained 200,000 msg/s, and ran at 140,000. `docs/multi-host.md` has its table: five of twelve cases
-missed, by up to 8 s. No profile was taken. Two causes are likely:
+A fourth series had 3 sites, which sustained 200,000 msg/s, and ran at 140,000. Five of twelve cases missed, by up to 8 s. We guessed
+that a restarted server's backlog was the cause. The old records refute that: the delays began only once the server was ready.
 
-- Backlog inside a site is paced only by the receiver's disk, so a restarted server takes its peers' processors and network.
-  In both runs with SIGKILL, delays rose about 16 s after the kill.
-- Losing one of four servers at 70% leaves the others at 93%, and its clients all move to one of them.
+A fifth run on new machines logged each server's roles, parents and delays for every second. It failed *before* the first fault, with
+delays of 18 s. The slowest machine set off a cycle:
+
+1. One sync took over 250 ms, so its peers took its roles away, and returned them 0.4 s later. Each change rebuilt every relay tree.
+2. Without the sequencer role it forwarded 35 MB/s of uncompressed runs, which cost more than compressing them, and slowed the next server.
+3. The router then replaced its connections. Each of the nine lost connections repeated every request, up to 63 in a second, and each
+   request began with 2 MiB of batches.
+4. The clients timed out, and all moved to the next server in their lists, which became the slowest.
+
+| Change | Reason |
+|---|---|
+| A server judges its own fitness and stays degraded for a growing time | Each peer had used its own median, so they could disagree on the trees |
+| Lag and pauses degrade a server too | A resumed server had been a relay again while it was 3 s behind |
+| A busy server keeps its own stream while degraded | Step 2 |
+| Requests are repeated once in a tick | Step 3 |
+| Clients try the servers after their first in a random order | Step 4. Giving each benchmark client another list would have hidden it from users. |
+| A bypass can be repeated after 0.5 s, and avoids degraded servers | One server had bypassed a slow parent to another, and stayed 4.5 s late |
+
+Together they took that run from 18 s to 1,036 ms, through a SIGKILL at 80% of the highest rate. They were not measured apart on
+machines. The first and third each have a simulator test that fails without them.
+
+That run also showed one server taking all gateway roles of the failed one, as the next in each rotation. They are now spread.
+
+The sixth series ran at 125,000 msg/s, on machines that sustained 175,000 and failed at 200,000. Each fault had new clients.
+
+| SIGSTOP | Frozen disk | SIGKILL |
+|---|---|---|
+| 688, 471, 544, 614 | 585, 598, **1,081**, 831 | 798, 798, 946, 712 |
+
+The miss was caused by the third change. After its disk thawed, the server took its stream back while it still lacked what the other
+sequencer had acknowledged. By our reading its clients then waited 400 ms and went to side streams; it sealed 1,445 batches in a second. A server now
+keeps its stream, but takes it back only when it is fit, and side streams seal at most every 10 ms.
+
+After SIGKILL, peers had waited 230 ms for two missed pings, although the connections were reset at once. A peer that stays silent
+for 60 ms and three round trips after a lost connection is now suspected.
