@@ -75,12 +75,15 @@ public final class ProtocolNode implements Node {
 
   /** Election follows the summaries, since later parts rely on each follower having one. */
   private void tick() {
+    parts.syncQueue.tick();
     parts.fitness.tick();
     parts.links.tick(describeState());
     parts.summaries.tick();
     parts.election.tick();
     parts.readiness.tick();
     parts.grantPolicy.tick(parts.exchange.computeNewsDelay());
+    parts.subscriptions.paceReplays(
+        parts.syncQueue.getSyncDelay(), parts.counts.getDeliveredCount());
     parts.exchange.tick();
     parts.flusher.tick();
     parts.coordinator.tick();

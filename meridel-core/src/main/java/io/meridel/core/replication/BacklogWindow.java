@@ -5,6 +5,7 @@ import static io.meridel.core.runtime.Context.SECOND;
 
 import io.meridel.core.link.Peer;
 import io.meridel.core.runtime.Context;
+import io.meridel.core.runtime.SyncDelay;
 
 /**
  * Paces the backlog for one child by the queueing delay of the link and of this server's disk, so
@@ -50,7 +51,6 @@ final class BacklogWindow {
   private long limitedAt;
   private long congestedAt;
   private long usedAt;
-  private long sentAt;
 
   BacklogWindow(Context context, Peer peer, SyncDelay syncDelay) {
     this.syncDelay = syncDelay;
@@ -65,10 +65,6 @@ final class BacklogWindow {
 
   boolean isExpired() {
     return context.getAge(usedAt) > RETENTION;
-  }
-
-  boolean isSending() {
-    return context.getAge(sentAt) < SECOND;
   }
 
   boolean isOpen() {
@@ -86,7 +82,7 @@ final class BacklogWindow {
   }
 
   void onSent(int length) {
-    sentAt = context.getNow();
+    syncDelay.markBacklog();
     inFlightBytes += length;
     nextSendAt =
         Math.max(nextSendAt, context.getNow() - MAX_BURST)
@@ -131,7 +127,7 @@ final class BacklogWindow {
   }
 
   private long computeRoundTrip() {
-    return peer.getRoundTrip() + syncDelay.getQueueingDelay();
+    return peer.getRoundTrip() + syncDelay.computeExcess();
   }
 
   private long measureOwnDelay() {
@@ -141,7 +137,7 @@ final class BacklogWindow {
       tolerance.halve();
     }
     peakBytes = Math.max(peakBytes, windowBytes);
-    long delay = peer.getQueueingDelay() + syncDelay.getQueueingDelay();
+    long delay = peer.getQueueingDelay() + syncDelay.computeExcess();
     tolerance.record(
         delay, TARGET_DELAY + BUSY_DELAY, windowBytes < peakBytes / 4, context.getNow());
     return Math.max(0, delay - tolerance.getTolerance());

@@ -3,6 +3,8 @@ package io.meridel.core.replication;
 import static io.meridel.core.runtime.Context.MILLISECOND;
 import static io.meridel.core.runtime.Context.SECOND;
 
+import io.meridel.core.link.Links;
+import io.meridel.core.runtime.SyncDelay;
 import java.util.Map;
 
 /**
@@ -13,32 +15,51 @@ import java.util.Map;
  * keeps busy, a server that once fell behind would otherwise never catch up (journal/overload.md).
  */
 final class DiskWindow {
-  private static final long TARGET_DELAY = 50 * MILLISECOND;
+
   private static final long STALL_DELAY = 500 * MILLISECOND;
   private static final double MIN_BYTES = 1 << 20;
+  private static final double INITIAL_BYTES = 4 << 20;
   private static final double MAX_BYTES = 64 << 20;
   private static final double GROWTH_PER_TICK = 1.1;
   private static final double DECAY_PER_TICK = 0.8;
+
+  private static final double RATE_WEIGHT_PER_TICK = 0.2;
+
+  /** The time in which the parent reads and sends a batch, and the credit returns. */
+  private static final long TRANSFER_DELAY = 80 * MILLISECOND;
 
   private static final double MIN_TRANSFER_TO_GROWTH_RATIO = 1.25;
 
   /** The highest sequence numbers of a stream that are known to exist, and that have arrived. */
   record Progress(long known, long received) {}
 
+  private final SyncDelay syncDelay;
+  private long tickPosition;
+  private double bytesPerTick;
   private Map<Long, Progress> sampledProgress = Map.of();
   private long sampledAt;
   private double minBytes = MIN_BYTES;
-  private double windowBytes = MAX_BYTES;
+  private double windowBytes = INITIAL_BYTES;
   private boolean stalled;
 
-  /** Takes the age of the oldest append that is not durable. */
-  void tick(long syncDelay) {
-    stalled = syncDelay > STALL_DELAY;
-    windowBytes =
-        Math.clamp(
-            windowBytes * (syncDelay > TARGET_DELAY ? DECAY_PER_TICK : GROWTH_PER_TICK),
-            minBytes,
-            MAX_BYTES);
+  DiskWindow(SyncDelay syncDelay) {
+    this.syncDelay = syncDelay;
+  }
+
+  void tick(boolean receivingBacklog, long appendedPosition) {
+    stalled = syncDelay.getLatestDelay() > STALL_DELAY;
+    if (receivingBacklog) {
+      syncDelay.markBacklog();
+    }
+    bytesPerTick += RATE_WEIGHT_PER_TICK * (appendedPosition - tickPosition - bytesPerTick);
+    tickPosition = appendedPosition;
+    // An unused window is unproven, and would admit a burst when the senders speed up.
+    double provenBytes =
+        Math.max(
+            INITIAL_BYTES,
+            bytesPerTick * (syncDelay.computeTarget() + TRANSFER_DELAY) / Links.TICK_INTERVAL);
+    double factor = syncDelay.isAboveTarget() ? DECAY_PER_TICK : GROWTH_PER_TICK;
+    windowBytes = Math.clamp(Math.min(windowBytes * factor, provenBytes), minBytes, MAX_BYTES);
   }
 
   /** Compares the transfer of the backlog streams with their growth, once a second. */
@@ -64,6 +85,8 @@ final class DiskWindow {
    * Returns the credit for all backlog streams, which also covers a {@code roundTrip} in flight.
    */
   long computeBytes(long roundTrip) {
-    return stalled ? 0 : (long) (windowBytes * (TARGET_DELAY + roundTrip) / TARGET_DELAY);
+    return stalled
+        ? 0
+        : (long) (windowBytes * (1 + (double) roundTrip / syncDelay.computeTarget()));
   }
 }

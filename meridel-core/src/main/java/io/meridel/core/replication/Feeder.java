@@ -7,6 +7,7 @@ import io.meridel.core.link.Peer;
 import io.meridel.core.log.BatchLocation;
 import io.meridel.core.membership.CurrentView;
 import io.meridel.core.runtime.Context;
+import io.meridel.core.runtime.SyncDelay;
 import io.meridel.core.stream.StreamState;
 import io.meridel.wire.peer.PeerFrame;
 import java.util.ArrayList;
@@ -39,7 +40,7 @@ final class Feeder {
   private final Fetcher fetcher;
   private final CurrentView view;
   private final ReadLatency readLatency;
-  private final SyncDelay syncDelay = new SyncDelay();
+  private final SyncDelay syncDelay;
   private final Map<Long, StreamFeeds> feedsByStream = new LinkedHashMap<>();
   private final Map<Peer, BacklogWindow> backlogWindows = new LinkedHashMap<>();
 
@@ -50,7 +51,8 @@ final class Feeder {
 
   private long sampledAt;
 
-  Feeder(Context context, Fetcher fetcher, Links links, CurrentView view) {
+  Feeder(Context context, Fetcher fetcher, Links links, CurrentView view, SyncDelay syncDelay) {
+    this.syncDelay = syncDelay;
     this.view = view;
     this.context = context;
     this.fetcher = fetcher;
@@ -148,9 +150,7 @@ final class Feeder {
   }
 
   void tick() {
-    syncDelay.recordSample(
-        fetcher.getSyncDelay(),
-        backlogWindows.values().stream().anyMatch(BacklogWindow::isSending));
+
     for (StreamFeeds entry : feedsByStream.values()) {
       boolean rooted = fetcher.isRooted(entry.stream);
       entry.feeds.values().removeIf(feed -> !feed.tick(rooted));

@@ -6,7 +6,7 @@ import io.meridel.core.link.Peer;
 import io.meridel.core.log.Log;
 import io.meridel.core.retention.Budget;
 import io.meridel.core.runtime.Context;
-import io.meridel.core.runtime.SyncQueue;
+import io.meridel.core.runtime.SyncDelay;
 import io.meridel.core.stream.StreamState;
 import io.meridel.core.stream.StreamTable;
 import io.meridel.wire.Batch;
@@ -27,12 +27,12 @@ final class Fetcher {
   private final Context context;
   private final StreamTable streams;
   private final Links links;
-  private final SyncQueue syncQueue;
+
   private final Deliverer deliverer;
   private final ReserveGate gate;
   private final Map<Long, StreamFetch> fetches = new LinkedHashMap<>();
   private final Budget budget;
-  private final DiskWindow diskWindow = new DiskWindow();
+  private final DiskWindow diskWindow;
   private int backlogFetchCount;
 
   private long tickedAt;
@@ -41,7 +41,7 @@ final class Fetcher {
       Context context,
       StreamTable streams,
       Links links,
-      SyncQueue syncQueue,
+      SyncDelay syncDelay,
       Deliverer deliverer,
       ReserveGate gate,
       Budget budget) {
@@ -49,7 +49,7 @@ final class Fetcher {
     this.context = context;
     this.streams = streams;
     this.links = links;
-    this.syncQueue = syncQueue;
+    this.diskWindow = new DiskWindow(syncDelay);
     this.deliverer = deliverer;
     this.gate = gate;
   }
@@ -159,18 +159,13 @@ final class Fetcher {
     return fetch != null && fetch.getMissingRange().isOffered();
   }
 
-  /** Returns the age of the oldest append that is not durable. */
-  long getSyncDelay() {
-    return syncQueue.getCurrentDelay();
-  }
-
   boolean isGateway() {
     return fetches.values().stream().anyMatch(fetch -> fetch.getRequest().hasRemoteParent());
   }
 
   void tick() {
     fetches.values().removeIf(fetch -> !fetch.tick());
-    diskWindow.tick(syncQueue.getCurrentDelay());
+    diskWindow.tick(backlogFetchCount > 0, context.getLog().getAppendedPosition());
     Map<Long, DiskWindow.Progress> backlogProgress = new HashMap<>();
 
     for (StreamFetch fetch : fetches.values()) {

@@ -66,8 +66,9 @@ public final class Replicator {
     this.syncQueue = syncQueue;
     this.deliverer = deliverer;
     this.gate = new ReserveGate(context, streams, budget, custody);
-    this.fetcher = new Fetcher(context, streams, links, syncQueue, deliverer, gate, budget);
-    this.feeder = new Feeder(context, fetcher, links, view);
+    this.fetcher =
+        new Fetcher(context, streams, links, syncQueue.getSyncDelay(), deliverer, gate, budget);
+    this.feeder = new Feeder(context, fetcher, links, view, syncQueue.getSyncDelay());
     this.announcer = new Announcer(context, links, stream -> describe(stream, 0));
   }
 

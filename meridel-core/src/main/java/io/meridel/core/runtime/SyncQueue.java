@@ -13,6 +13,8 @@ public final class SyncQueue {
 
   private final Context context;
   private final ArrayDeque<Waiter> waiters = new ArrayDeque<>();
+  private final SyncDelay syncDelay = new SyncDelay();
+  private long tickMaxDelay;
   private long windowStart;
   private long windowMaxDelay;
   private long previousWindowMaxDelay;
@@ -45,8 +47,18 @@ public final class SyncQueue {
     while (!waiters.isEmpty()
         && waiters.element().position() <= context.getLog().getDurablePosition()) {
       windowMaxDelay = Math.max(windowMaxDelay, getCurrentDelay());
+      tickMaxDelay = Math.max(tickMaxDelay, getCurrentDelay());
       waiters.remove().action().run();
     }
+  }
+
+  public void tick() {
+    syncDelay.recordSample(Math.max(tickMaxDelay, getCurrentDelay()));
+    tickMaxDelay = 0;
+  }
+
+  public SyncDelay getSyncDelay() {
+    return syncDelay;
   }
 
   /** Returns the age of the oldest append that is not durable. */

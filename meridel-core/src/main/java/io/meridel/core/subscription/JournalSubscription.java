@@ -43,6 +43,7 @@ final class JournalSubscription implements Subscription {
   private final boolean withViews;
   private final Consumer<JournalSubscription> onClose;
   private final ArrayDeque<Event> events = new ArrayDeque<>();
+  private final ReplayPacer replayPacer = new ReplayPacer();
   private final Frontier startCursor;
   private @Nullable ShownSet shown;
   private Frontier eventCursor;
@@ -115,6 +116,10 @@ final class JournalSubscription implements Subscription {
         : Math.max(firstIndex, events.isEmpty() ? index : index - 1);
   }
 
+  ReplayPacer getReplayPacer() {
+    return replayPacer;
+  }
+
   /** Returns when the subscriber last took an event or was at the head. */
   long getProgressAt() {
     return progressAt;
@@ -135,6 +140,9 @@ final class JournalSubscription implements Subscription {
 
   @Override
   public @Nullable Event poll() {
+    if (replayPacer.isBlocked() && !ended) {
+      return null;
+    }
 
     if (shown == null && !ended) {
       resumeIfDelivered();
@@ -151,6 +159,7 @@ final class JournalSubscription implements Subscription {
       progressAt = context.getNow();
     }
     if (event instanceof Messages messages) {
+      replayPacer.recordRead(messages.count());
       eventCursor =
           messages
               .cursorBefore()

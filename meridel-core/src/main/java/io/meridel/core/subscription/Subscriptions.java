@@ -7,6 +7,7 @@ import io.meridel.core.journal.Journal;
 import io.meridel.core.membership.CurrentView;
 import io.meridel.core.roster.Roster;
 import io.meridel.core.runtime.Context;
+import io.meridel.core.runtime.SyncDelay;
 import io.meridel.core.stream.StreamTable;
 import java.util.LinkedHashMap;
 import java.util.Map;
@@ -45,6 +46,7 @@ public final class Subscriptions {
   private final TreeMap<Long, Long> timesByEnd = new TreeMap<>();
 
   private long measuredAt;
+  private long sampledDeliveredCount;
 
   public Subscriptions(
       Context context, Journal journal, StreamTable streams, Roster roster, CurrentView view) {
@@ -86,6 +88,24 @@ public final class Subscriptions {
     }
     measuredAt = context.getNow();
     return maxLag;
+  }
+
+  /**
+   * Makes the subscriptions that read history yield the disk and the processors to live traffic.
+   */
+  public void paceReplays(SyncDelay syncDelay, long deliveredCount) {
+    for (JournalSubscription subscription : open.keySet()) {
+      ReplayPacer pacer = subscription.getReplayPacer();
+      boolean replaying = computeReadLag(subscription) >= MAX_LIVE_LAG;
+      if (replaying && computePause(subscription) < MAX_ACTIVE_PAUSE) {
+        syncDelay.markBacklog();
+      }
+      if (pacer.isBlocked()) {
+        context.getListener().onDelivered();
+      }
+      pacer.update(replaying && syncDelay.isAboveTarget(), deliveredCount - sampledDeliveredCount);
+    }
+    sampledDeliveredCount = deliveredCount;
   }
 
   /** Counts the subscriptions that are too far behind to be live. */

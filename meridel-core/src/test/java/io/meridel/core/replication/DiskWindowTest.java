@@ -4,6 +4,7 @@ import static io.meridel.core.runtime.Context.MILLISECOND;
 import static io.meridel.core.runtime.Context.SECOND;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.meridel.core.runtime.SyncDelay;
 import java.util.Map;
 import org.junit.jupiter.api.Test;
 
@@ -12,7 +13,8 @@ final class DiskWindowTest {
   private static final long SYNC_DELAY = 100 * MILLISECOND;
   private static final long INITIAL_BACKLOG_COUNT = 2_000_000;
 
-  private final DiskWindow window = new DiskWindow();
+  private final SyncDelay syncDelay = new SyncDelay();
+  private final DiskWindow window = new DiskWindow(syncDelay);
 
   @Test
   void gainsOnAStreamThatOutgrowsTheMinimumWindow() {
@@ -30,7 +32,8 @@ final class DiskWindowTest {
     long known = INITIAL_BACKLOG_COUNT;
     long received = 0;
     for (long now = 0; now < 30 * SECOND; now += SYNC_DELAY) {
-      window.tick(SYNC_DELAY);
+      syncDelay.recordSample(SYNC_DELAY);
+      window.tick(true, 0);
       known += growthPerSecond * SYNC_DELAY / SECOND;
       received += window.computeBytes(0) >> 10;
       window.sampleProgress(now, Map.of(1L, new DiskWindow.Progress(known, received)));

@@ -1,0 +1,55 @@
+package io.meridel.core.runtime;
+
+import static io.meridel.core.runtime.Context.MILLISECOND;
+
+/**
+ * Measures how much longer appends wait for their sync since this server began to receive, send or
+ * replay backlog. A live message waits for several syncs in a row, and a busy disk and busy
+ * processors both lengthen them.
+ */
+public final class SyncDelay {
+  private static final long MIN_MARGIN = 15 * MILLISECOND;
+  private static final long MAX_MARGIN = 40 * MILLISECOND;
+  private static final double RECENT_WEIGHT = 0.25;
+  private static final double BASELINE_WEIGHT = 0.02;
+  private static final int QUIET_TICK_COUNT = 50;
+
+  private long latestDelay;
+  private double recentDelay;
+  private double baselineDelay = (double) MAX_MARGIN;
+  private long ticksSinceBacklog = QUIET_TICK_COUNT;
+
+  /** Excludes the samples of the next second from the baseline. */
+  public void markBacklog() {
+    ticksSinceBacklog = 0;
+  }
+
+  /** Takes the longest wait of one tick, which is 0 without appends. */
+  public void recordSample(long delay) {
+    ticksSinceBacklog++;
+    latestDelay = delay;
+    recentDelay += RECENT_WEIGHT * (delay - recentDelay);
+    if (delay > 0 && ticksSinceBacklog > QUIET_TICK_COUNT) {
+      // A stall must not raise the baseline by its whole length.
+      baselineDelay += BASELINE_WEIGHT * (Math.min(delay, 2 * computeTarget()) - baselineDelay);
+    }
+  }
+
+  /** Returns the wait that backlog may cause: about twice the baseline. */
+  public long computeTarget() {
+    return (long) baselineDelay + Math.clamp((long) baselineDelay, MIN_MARGIN, MAX_MARGIN);
+  }
+
+  public boolean isAboveTarget() {
+    return latestDelay > computeTarget();
+  }
+
+  public long getLatestDelay() {
+    return latestDelay;
+  }
+
+  /** Returns by how much the mean of the last few samples exceeds the target. */
+  public long computeExcess() {
+    return Math.max(0, (long) recentDelay - computeTarget());
+  }
+}
