@@ -26,7 +26,7 @@ final class GrantRate {
   private static final double MAX_WORK_PER_BATCH = 32 << 10;
 
   /** A low rate is an application's or a link's limit, and says nothing about the server's. */
-  private static final double MIN_BATCHES_PER_SECOND = 2500;
+  private static final double MIN_BATCHES_PER_SECOND = 6000;
 
   /** The rate that all streams together may have without proof. */
   private static final double INITIAL_TOTAL_RATE = 8 << 20;

@@ -15,8 +15,9 @@ import io.meridel.core.runtime.SyncDelay;
 final class BacklogWindow {
   private static final long TARGET_DELAY = 30 * MILLISECOND;
   private static final long BUSY_DELAY = 12 * MILLISECOND;
-  private static final double MAX_YIELD = 0.15;
-  private static final double GAIN = 0.25;
+  private static final double MAX_YIELD = 0.1;
+  private static final double GAIN = 0.12;
+  private static final double RECOVERY_GAIN = 0.15;
   private static final double MAX_DECREASE = 0.5;
   private static final double MIN_BYTES = 16 << 10;
   private static final double INITIAL_BYTES = 256 << 10;
@@ -112,17 +113,26 @@ final class BacklogWindow {
     }
     if (delay > BUSY_DELAY) {
       congestedAt = context.getNow();
-      change -= MAX_YIELD * Math.clamp((double) leadMillis / ReadAhead.LONG_LEAD_MILLIS, 0, 1);
+      if (windowBytes > peakBytes / 16) {
+        change -= MAX_YIELD * Math.clamp((double) leadMillis / ReadAhead.LONG_LEAD_MILLIS, 0, 1);
+      }
     } else if (context.getAge(congestedAt)
         > 4 * (Math.max(roundTrip, feedbackDelay) + TARGET_DELAY)) {
       change = Math.max(change, 1 - (double) delay / BUSY_DELAY);
+    }
+    if (delay < TARGET_DELAY
+        && leadMillis < ReadAhead.LONG_LEAD_MILLIS / 4
+        && windowBytes < peakBytes / 4) {
+      // Delivery waits for a window that has yielded its share.
+      change += RECOVERY_GAIN;
     }
     // On a short link, many windows pass before the next sample of the delay.
     change *=
         Math.min(1, Math.max((double) latency, length / windowBytes * roundTrip) / feedbackDelay);
     if (change < 0 || context.getAge(limitedAt) < 2 * roundTrip + TARGET_DELAY) {
-      windowBytes =
-          Math.clamp(windowBytes + change * Math.min(length, windowBytes), MIN_BYTES, MAX_BYTES);
+      // A batch that exceeds the window stands for several round trips.
+      double factor = Math.clamp(1 + change * length / windowBytes, 1 - MAX_DECREASE, 2);
+      windowBytes = Math.clamp(windowBytes * factor, MIN_BYTES, MAX_BYTES);
     }
   }
 

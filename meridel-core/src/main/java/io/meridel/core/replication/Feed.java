@@ -116,10 +116,10 @@ final class Feed {
    * Backlog that enters the site has been paced once, and counts as growth inside it.
    */
   void onAppended(boolean backlog) {
+    boolean exempt =
+        isPaced() && (!backlog || child.isLocal()) && leadMillis < ReadAhead.LONG_LEAD_MILLIS / 2;
     BatchLocation location =
-        isPaced() && (!backlog || child.isLocal())
-            ? context.getLog().findBatch(stream.getId(), stream.getReceived())
-            : null;
+        exempt ? context.getLog().findBatch(stream.getId(), stream.getReceived()) : null;
     if (location != null) {
       unpacedBytes = Math.min(unpacedBytes + location.length() * 9L / 8, INITIAL_WINDOW_BYTES);
     }
