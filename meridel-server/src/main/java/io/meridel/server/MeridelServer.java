@@ -142,6 +142,7 @@ public final class MeridelServer implements AutoCloseable {
     SecureRandom random = new SecureRandom();
     SegmentedLog log = new SegmentedLog(createLogConfig(), disk, random);
     resourceClosers.push(log::close);
+    loop.setAppendedBytesCounter(log::getAppendedPosition);
     loop.start(
         (listener, nowMicros) ->
             new ProtocolNode(

@@ -18,6 +18,7 @@ import java.util.concurrent.locks.LockSupport;
 import java.util.function.BiConsumer;
 import java.util.function.Consumer;
 import java.util.function.Function;
+import java.util.function.LongSupplier;
 import org.jctools.queues.atomic.MpscUnboundedAtomicArrayQueue;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -34,10 +35,6 @@ public final class NodeLoop implements Executor, AutoCloseable {
   private static final Logger LOG = LoggerFactory.getLogger("node");
   private static final int MAX_TASKS_PER_CYCLE = 1024;
   private static final long MAX_PARK_NANOS = 1_000_000_000;
-  private static final long MIN_CYCLE_INTERVAL_MICROS = 500;
-  private static final long MAX_CYCLE_INTERVAL_MICROS = 3000;
-  private static final long CYCLE_INTERVAL_PER_REMOTE_SITE_MICROS = 350;
-  private static final int CYCLE_BURST = 16;
 
   private final Queue<Runnable> tasks = new MpscUnboundedAtomicArrayQueue<>(1024);
   private final List<NodeListener> listeners = new CopyOnWriteArrayList<>();
@@ -45,13 +42,13 @@ public final class NodeLoop implements Executor, AutoCloseable {
 
   private final long originNanos = System.nanoTime();
   private final long nanosPerMicro;
-  private final long cycleIntervalMicros;
+  private final CycleModerator moderator;
   private final Consumer<Throwable> failureHandler;
   private final Thread thread;
   private final ManualIoEventLoop socketLoop;
   private final CompletableFuture<NodeFactory> factory = new CompletableFuture<>();
   private final CompletableFuture<Node> started = new CompletableFuture<>();
-  private long nextCycleMicros;
+  private LongSupplier appendedBytes = () -> 0;
   private boolean backlogged;
   private volatile boolean closed;
   private volatile long lastCycleMicros;
@@ -67,20 +64,25 @@ public final class NodeLoop implements Executor, AutoCloseable {
    *     so a server stops its process.
    */
   public NodeLoop(String threadName, Consumer<Throwable> failureHandler) {
-    this(threadName, 1, MIN_CYCLE_INTERVAL_MICROS, failureHandler);
+    this(threadName, 1, CycleModerator.MIN_INTERVAL_MICROS, failureHandler);
   }
 
   /** Creates a server's loop, whose clock runs {@code timeScale} times slower than real time. */
   public NodeLoop(LocalConfig config, Consumer<Throwable> failureHandler) {
-    this("node", config.settings().timeScale(), computeCycleIntervalMicros(config), failureHandler);
+    this(
+        "node",
+        config.settings().timeScale(),
+        CycleModerator.computeMinIntervalMicros(
+            config.settings().cores(), config.cluster().sites().size()),
+        failureHandler);
   }
 
   private NodeLoop(
       String threadName,
       int timeScale,
-      long cycleIntervalMicros,
+      long minCycleIntervalMicros,
       Consumer<Throwable> failureHandler) {
-    this.cycleIntervalMicros = cycleIntervalMicros;
+    this.moderator = new CycleModerator(minCycleIntervalMicros);
     this.nanosPerMicro = 1000L * timeScale;
     this.failureHandler = failureHandler;
     this.thread = new FastThreadLocalThread(this::run, threadName);
@@ -91,6 +93,14 @@ public final class NodeLoop implements Executor, AutoCloseable {
             return tasks.isEmpty();
           }
         };
+  }
+
+  /**
+   * Sets the counter of the log's bytes, whose rate lengthens the cycles. It must precede {@link
+   * #start}.
+   */
+  public void setAppendedBytesCounter(LongSupplier counter) {
+    appendedBytes = counter;
   }
 
   /** Starts the thread and waits until the node exists. Tasks queued earlier run after that. */
@@ -180,20 +190,6 @@ public final class NodeLoop implements Executor, AutoCloseable {
     }
   }
 
-  /**
-   * The cycles of many sites' streams can use up a small server. Their batches already wait several
-   * times this long to be sealed, so longer intervals add little latency.
-   */
-  private static long computeCycleIntervalMicros(LocalConfig config) {
-    int remoteSiteCount = config.cluster().sites().size() - 1;
-    return config.settings().cores() > 2
-        ? MIN_CYCLE_INTERVAL_MICROS
-        : Math.clamp(
-            remoteSiteCount * CYCLE_INTERVAL_PER_REMOTE_SITE_MICROS,
-            MIN_CYCLE_INTERVAL_MICROS,
-            MAX_CYCLE_INTERVAL_MICROS);
-  }
-
   private void run() {
     try {
       Node node = factory.resultNow().create(new FanOutListener(), getMonotonicMicros());
@@ -233,19 +229,11 @@ public final class NodeLoop implements Executor, AutoCloseable {
     return deadlineMicros;
   }
 
-  /**
-   * Under load, lets tasks collect instead of waking for each one. Every cycle wakes the disk's and
-   * the sockets' threads, so fewer cycles save most of the CPU time at moderate rates. The burst
-   * allowance keeps an idle server's latency. See journal/cycle-moderation.md.
-   */
   private void moderateCycleRate() {
-    long now = getMonotonicMicros();
-    nextCycleMicros =
-        Math.max(nextCycleMicros, now - CYCLE_BURST * cycleIntervalMicros) + cycleIntervalMicros;
-    if (nextCycleMicros > now && !backlogged) {
-      LockSupport.parkNanos(nanosPerMicro * (nextCycleMicros - now));
+    long delayMicros = moderator.finishCycle(getMonotonicMicros(), appendedBytes.getAsLong());
+    if (delayMicros > 0 && !backlogged) {
+      LockSupport.parkNanos(nanosPerMicro * delayMicros);
     }
-    nextCycleMicros = Math.min(nextCycleMicros, now + cycleIntervalMicros);
   }
 
   /** Polls the sockets at least once, and then until a task is queued or the deadline passes. */

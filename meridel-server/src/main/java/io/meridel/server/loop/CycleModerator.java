@@ -1,0 +1,65 @@
+package io.meridel.server.loop;
+
+/**
+ * Limits the rate of the node's cycles, so that tasks collect under load. Every cycle wakes the
+ * disk's and the sockets' threads, and those wake-ups are most of the CPU time that is not copying.
+ * See journal/cycle-moderation.md.
+ */
+final class CycleModerator {
+  static final long MIN_INTERVAL_MICROS = 500;
+  private static final long MAX_INTERVAL_MICROS = 3000;
+  private static final long INTERVAL_PER_REMOTE_SITE_MICROS = 350;
+
+  /** With longer intervals, one cycle's traffic would not fit the windows of the other threads. */
+  private static final long MAX_TRAFFIC_INTERVAL_MICROS = 2000;
+
+  /** Each microsecond of the interval stands for this many appended bytes a second. */
+  private static final long BYTE_RATE_PER_INTERVAL_MICRO = 300_000;
+
+  private static final long RATE_SAMPLE_MICROS = 250_000;
+
+  /** This many cycles are not delayed after a pause, which keeps an idle server's latency. */
+  private static final int BURST_CYCLE_COUNT = 16;
+
+  private final long minIntervalMicros;
+  private long intervalMicros;
+  private long nextCycleMicros;
+  private long sampledMicros;
+  private long sampledBytes;
+
+  CycleModerator(long minIntervalMicros) {
+    this.minIntervalMicros = minIntervalMicros;
+    this.intervalMicros = minIntervalMicros;
+  }
+
+  /**
+   * The cycles of many sites' streams can use up a small server. Their batches already wait several
+   * times this long to be sealed, so longer intervals add little latency.
+   */
+  static long computeMinIntervalMicros(int cores, int siteCount) {
+    return cores > 2
+        ? MIN_INTERVAL_MICROS
+        : Math.clamp(
+            (siteCount - 1) * INTERVAL_PER_REMOTE_SITE_MICROS,
+            MIN_INTERVAL_MICROS,
+            MAX_INTERVAL_MICROS);
+  }
+
+  /** Notes the end of a cycle and the log's total bytes. Returns the delay of the next cycle. */
+  long finishCycle(long nowMicros, long appendedBytes) {
+    if (nowMicros - sampledMicros >= RATE_SAMPLE_MICROS) {
+      long bytesPerSecond =
+          (appendedBytes - sampledBytes) * 1_000_000 / (nowMicros - sampledMicros);
+      intervalMicros =
+          Math.max(
+              minIntervalMicros,
+              Math.min(MAX_TRAFFIC_INTERVAL_MICROS, bytesPerSecond / BYTE_RATE_PER_INTERVAL_MICRO));
+      sampledMicros = nowMicros;
+      sampledBytes = appendedBytes;
+    }
+    nextCycleMicros =
+        Math.clamp(nextCycleMicros, nowMicros - BURST_CYCLE_COUNT * intervalMicros, nowMicros)
+            + intervalMicros;
+    return Math.max(0, nextCycleMicros - nowMicros);
+  }
+}
