@@ -31,12 +31,14 @@ import org.jspecify.annotations.Nullable;
 /**
  * Batches the app's messages into runs, bounds their memory and reports their outcomes.
  *
- * <p>The open run is sent at once while few runs are in flight. Otherwise it collects messages
- * until it is full or 2 ms old, so batches grow with the load and an idle client adds no delay.
+ * <p>Runs are sent at once while few are in flight. Otherwise they collect until 2 ms after the
+ * previous write, or until they are large, so writes grow with the load and an idle client adds no
+ * delay.
  */
 final class PublishPipeline {
   private static final int MAX_EAGER_RUNS = 2;
   private static final long MAX_LINGER_NANOS = TimeUnit.MILLISECONDS.toNanos(2);
+  private static final int MAX_LINGERING_BYTES = MessageLimits.MAX_RUN_BYTES * 3 / 4;
   private static final long MIN_RETRY_NANOS = TimeUnit.MILLISECONDS.toNanos(100);
   private static final long MAX_RETRY_NANOS = TimeUnit.SECONDS.toNanos(2);
   private static final Refusal CLOSED = new Refusal("client_closed", "the client was closed");
@@ -58,6 +60,13 @@ final class PublishPipeline {
   private long clusterId;
   private @Nullable PendingRun openRun;
   private int nextRunCapacity;
+  private long unsentBytes;
+  private long writtenAtNanos = System.nanoTime();
+  private boolean writingContinuously;
+
+  /** Whether the writer wakes by itself at the end of the linger time. */
+  private boolean lingering;
+
   private long bufferedBytes;
   private long refusalCount;
   private boolean closed;
@@ -175,22 +184,23 @@ final class PublishPipeline {
   long pollTransmissions(int windowBytes, List<ProducerState.Transmission<PendingRun>> output) {
     return callLocked(
         () -> {
-          while (true) {
-            ProducerState.Transmission<PendingRun> transmission =
-                state.pollTransmission(windowBytes);
-            if (transmission != null) {
-              output.add(transmission);
-              continue;
-            }
-            if (openRun == null || !state.canTransmit(openRun.getBlockBytes(), windowBytes)) {
-              return Long.MAX_VALUE;
-            }
-            long lingerNanos = openRun.getStartNanos() + MAX_LINGER_NANOS - System.nanoTime();
-            if (state.getInFlightRunCount() >= MAX_EAGER_RUNS && lingerNanos > 0) {
-              return lingerNanos;
-            }
-            sealOpenRun();
+          long nowNanos = System.nanoTime();
+          boolean due = isEager() || nowNanos - writtenAtNanos >= MAX_LINGER_NANOS;
+          if (due || unsentBytes >= MAX_LINGERING_BYTES) {
+            pollSealedRuns(windowBytes, output);
           }
+          if (due && openRun != null && state.canTransmit(openRun.getBlockBytes(), windowBytes)) {
+            sealOpenRun();
+            pollSealedRuns(windowBytes, output);
+          }
+          if (!output.isEmpty()) {
+            writingContinuously = nowNanos - writtenAtNanos < 2 * MAX_LINGER_NANOS;
+            writtenAtNanos = nowNanos;
+          }
+          long lingerNanos = writtenAtNanos + MAX_LINGER_NANOS - nowNanos;
+          // A busy writer sets its timer before the next message, which then need not wake it.
+          lingering = !isEager() && lingerNanos > 0 && (writingContinuously || hasUnsentRuns());
+          return lingering ? lingerNanos : Long.MAX_VALUE;
         });
   }
 
@@ -198,9 +208,8 @@ final class PublishPipeline {
     runLocked(
         () -> {
           state.onStored(stored);
-          if (openRun != null
-              || waitingRuns.size() + timedOutRuns.size() > state.getInFlightRunCount()) {
-            signalWriter();
+          if (hasUnsentRuns()) {
+            signalWriterUnlessLingering();
           }
         });
   }
@@ -289,7 +298,7 @@ final class PublishPipeline {
         run = new PendingRun(Math.max(contentBytes, nextRunCapacity));
         openRun = run;
         bufferedBytes += run.getChargedBytes();
-        signalWriter();
+        signalWriterUnlessLingering();
       }
       bufferedBytes -= run.getChargedBytes();
       run.add(subject, headers, payload, callback);
@@ -355,7 +364,37 @@ final class PublishPipeline {
       openRun = null;
       state.enqueue(run.getCount(), run.getBlockBytes(), run);
       waitingRuns.add(run);
-      nextRunCapacity = Math.min(MessageLimits.MAX_RUN_BYTES, 2 * run.getBlockBytes());
+      unsentBytes += run.getBlockBytes();
+      // A token can end a run early, which must not make the next ones small.
+      nextRunCapacity =
+          Math.min(
+              MessageLimits.MAX_RUN_BYTES, Math.max(2 * run.getBlockBytes(), nextRunCapacity / 2));
+      signalWriterUnlessLingering();
+    }
+  }
+
+  private void pollSealedRuns(
+      int windowBytes, List<ProducerState.Transmission<PendingRun>> output) {
+    ProducerState.Transmission<PendingRun> transmission;
+    while ((transmission = state.pollTransmission(windowBytes)) != null) {
+      output.add(transmission);
+    }
+    if (state.canTransmit(0, windowBytes)) {
+      unsentBytes = 0;
+    }
+  }
+
+  private boolean hasUnsentRuns() {
+    return openRun != null
+        || waitingRuns.size() + timedOutRuns.size() > state.getInFlightRunCount();
+  }
+
+  private boolean isEager() {
+    return state.getInFlightRunCount() < MAX_EAGER_RUNS;
+  }
+
+  private void signalWriterUnlessLingering() {
+    if (!lingering || isEager() || unsentBytes >= MAX_LINGERING_BYTES) {
       signalWriter();
     }
   }
