@@ -29,6 +29,11 @@ final class RingLoad implements AutoCloseable {
   private static final int PUBLISHING_THREAD_COUNT = 4;
   private static final Duration DRAIN_TIMEOUT = Duration.ofSeconds(20);
 
+  /**
+   * A wake-up for each message would take cores from the servers. Oversleeping counts as latency.
+   */
+  private static final long MIN_SLEEP_NANOS = 500_000;
+
   private final List<App> apps;
   private final List<String> subjects;
   private final long[] sentCounts;
@@ -88,7 +93,7 @@ final class RingLoad implements AutoCloseable {
       if (appIndex % PUBLISHING_THREAD_COUNT == threadIndex) {
         long dueNanos = startNanos + (long) (index * intervalNanos);
         while (dueNanos - System.nanoTime() > 0) {
-          LockSupport.parkNanos(dueNanos - System.nanoTime());
+          LockSupport.parkNanos(Math.max(MIN_SLEEP_NANOS, dueNanos - System.nanoTime()));
         }
         byte[] payload = new byte[payloadBytes];
         random.nextBytes(payload);
