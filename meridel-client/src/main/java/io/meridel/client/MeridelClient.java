@@ -14,8 +14,6 @@ import java.time.Duration;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
-import java.util.concurrent.SynchronousQueue;
-import java.util.concurrent.ThreadPoolExecutor;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Consumer;
 import java.util.function.LongConsumer;
@@ -32,7 +30,7 @@ import org.jspecify.annotations.Nullable;
 public final class MeridelClient implements AutoCloseable {
   private static final Duration DEFAULT_CLOSE_TIMEOUT = Duration.ofSeconds(5);
   private static final int MIN_COMPACTED_ENTRY_COUNT = 16;
-  private static final long IDLE_THREAD_SECONDS = 2;
+
   private static final long MAX_CHECK_INTERVAL_MILLIS = 250;
 
   private final ClientOptions options;
@@ -56,15 +54,7 @@ public final class MeridelClient implements AutoCloseable {
             ? ProducerId.generate(new SecureRandom())
             : ProducerId.hashName(options.producerName);
     producer = unboundProducer.bindToUser(options.user);
-    // Never shut down: its threads end when idle, and outcomes are still reported after close.
-    threads =
-        new ThreadPoolExecutor(
-            0,
-            Integer.MAX_VALUE,
-            IDLE_THREAD_SECONDS,
-            TimeUnit.SECONDS,
-            new SynchronousQueue<>(),
-            options.threadFactory);
+    threads = CallbackExecutors.createExecutor(options.threadFactory);
     pipeline = new PublishPipeline(options, producer, context, new SerialExecutor(threads));
     connections = new ConnectionManager(options, unboundProducer, pipeline, exchanges);
   }
