@@ -42,8 +42,9 @@ import org.slf4j.LoggerFactory;
 /** One running server: the node, with its threads, files and listeners. */
 public final class MeridelServer implements AutoCloseable {
   private static final Logger LOG = LoggerFactory.getLogger("server");
-  private static final long CACHE_BYTES_PER_CORE = 32L << 20;
-  private static final long MAX_CACHE_BYTES = 128L << 20;
+  private static final long SMALL_CACHE_BYTES_PER_CORE = 32L << 20;
+  private static final long CACHE_BYTES_PER_CORE = 96L << 20;
+  private static final long MAX_CACHE_BYTES = 512L << 20;
 
   private final LocalConfig config;
   private final @Nullable Tls tls;
@@ -196,7 +197,20 @@ public final class MeridelServer implements AutoCloseable {
     Settings settings = config.settings();
     return LogConfig.createDefault(
             config.cluster().computeClusterId(), config.server().id(), settings.logBudget().bytes())
-        .withCacheBytes(Math.min(MAX_CACHE_BYTES, settings.cores() * CACHE_BYTES_PER_CORE));
+        .withCacheBytes(computeCacheBytes(settings.cores()));
+  }
+
+  /**
+   * The cache must hold a burst: reading for a subscriber that lags beyond it takes CPU time, which
+   * adds to the lag (journal/live-speed.md). The JVM's default limit on direct memory is the
+   * maximum heap size.
+   */
+  private static long computeCacheBytes(int cores) {
+    return cores <= 2
+        ? cores * SMALL_CACHE_BYTES_PER_CORE
+        : Math.min(
+            cores * CACHE_BYTES_PER_CORE,
+            Math.min(MAX_CACHE_BYTES, Runtime.getRuntime().maxMemory() / 4));
   }
 
   private void listenForClients(

@@ -20,12 +20,13 @@ final class BatchReader {
   private static final int HEADER_HEAP_BYTES = 512;
   private static final int RUN_HEAP_BYTES = 80;
 
-  /** Payloads are outside the heap, and the headers of small batches can outweigh them. */
-  private static final int HEAP_SHARE_DIVISOR = 8;
-
   private final Disk disk;
   private final Catalog catalog;
   private final long maxRecentBytes;
+
+  /** Payloads are outside the heap, and the headers of small batches can outweigh them. */
+  private final long maxRecentHeapBytes;
+
   private final LinkedHashMap<BatchLocation, Recent> recent = new LinkedHashMap<>();
   private final LruCache<BatchLocation, Batch> loaded;
   private final Map<BatchLocation, List<Consumer<@Nullable Batch>>> waiting = new HashMap<>();
@@ -34,11 +35,14 @@ final class BatchReader {
 
   private record Recent(Batch batch, long position) {}
 
-  BatchReader(Disk disk, Catalog catalog, long cacheBytes) {
+  BatchReader(Disk disk, Catalog catalog, LogConfig config) {
     this.disk = disk;
     this.catalog = catalog;
-    maxRecentBytes = cacheBytes;
-    loaded = new LruCache<>(cacheBytes / 4, BatchReader::weigh, batch -> batch.bytes().release());
+    maxRecentBytes = config.cacheBytes();
+    maxRecentHeapBytes = config.computeReadCacheBytes() / 2;
+    loaded =
+        new LruCache<>(
+            config.computeReadCacheBytes(), BatchReader::weigh, batch -> batch.bytes().release());
   }
 
   /** Caches a batch that was appended up to {@code position}. */
@@ -51,7 +55,7 @@ final class BatchReader {
 
   /** Shrinks the cache to its bound, except for batches that are not in their files yet. */
   void evictRecent(long writtenPosition) {
-    while ((recentBytes > maxRecentBytes || recentHeapBytes > maxRecentBytes / HEAP_SHARE_DIVISOR)
+    while ((recentBytes > maxRecentBytes || recentHeapBytes > maxRecentHeapBytes)
         && recent.firstEntry().getValue().position() <= writtenPosition) {
       Batch batch = recent.pollFirstEntry().getValue().batch();
       recentBytes -= weigh(batch);

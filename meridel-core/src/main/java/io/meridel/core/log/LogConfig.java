@@ -9,7 +9,7 @@ package io.meridel.core.log;
  * @param maxSegmentBytes the upper limit on the segment size, which is otherwise 1/64 of the budget
  *     and at least 1 MiB
  * @param cacheBytes the size of the cache of recently appended batches. Batches read from disk and
- *     index blocks each have a cache of a quarter of this size.
+ *     index blocks each have a cache of a quarter of this size, at most 32 MiB.
  * @param checkpointRecordCount the number of records, or of changed producer marks, at which a
  *     checkpoint is due. It is also the number of cached producer marks.
  */
@@ -43,6 +43,11 @@ public record LogConfig(
   public LogConfig withCacheBytes(long bytes) {
     return new LogConfig(
         clusterId, serverName, budgetBytes, maxSegmentBytes, bytes, checkpointRecordCount);
+  }
+
+  /** Returns the size of the cache of batches read from disk, and of that of index blocks. */
+  long computeReadCacheBytes() {
+    return Math.min(cacheBytes / 4, 32 * MIB);
   }
 
   /** Returns the size of new segments under {@code budget}, in whole file system blocks. */

@@ -64,7 +64,7 @@ public final class SegmentedLog implements Log {
     BlockFiles blocks = new BlockFiles(disk, manifest.owner().diskId());
     IndexFiles indexFiles = new IndexFiles(blocks, Ids.hashName(config.serverName()));
     CheckpointedIndex index =
-        new CheckpointedIndex(indexFiles, config.cacheBytes() / 4, this::onDamagedIndex);
+        new CheckpointedIndex(indexFiles, config.computeReadCacheBytes(), this::onDamagedIndex);
     index.update(List.of(), manifest.segments());
     tail = new Tail(manifest.replayStart().journalIndex());
     Catalog catalog = new Catalog(disk, tail, index);
@@ -73,7 +73,7 @@ public final class SegmentedLog implements Log {
         new SegmentAllocator(
             disk, blocks.diskId(), config.computeSegmentBytes(budgetBytes), this::onSegmentReady);
     committer = new GroupCommitter(disk, this::onDurable);
-    reader = new BatchReader(disk, catalog, config.cacheBytes());
+    reader = new BatchReader(disk, catalog, config);
     marks =
         new RunTable<>(
             parts, MarkRun.FORMAT, new LruCache<>(config.checkpointRecordCount(), _ -> 1));
