@@ -168,7 +168,8 @@ final class ConnectionManager {
       writer = establish(attempt, address);
       readFrames(attempt, address);
     } catch (IOException | RuntimeException | OutOfMemoryError e) {
-      String message = Objects.requireNonNullElse(e.getMessage(), e.toString());
+      Throwable cause = e.getCause() instanceof CertificateException rejection ? rejection : e;
+      String message = Objects.requireNonNullElse(cause.getMessage(), cause.toString());
       String reason = attempt == null ? message : attempt.close(message);
       ErrorCode code = classifyError(e);
       if (CONFIGURATION_ERRORS.contains(code)) {

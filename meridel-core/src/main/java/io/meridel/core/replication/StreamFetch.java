@@ -370,15 +370,20 @@ final class StreamFetch {
     }
   }
 
-  /** One missed ping suffices if the batch has meanwhile reached a third site and been answered. */
+  /**
+   * Weak signs suffice if a batch of a third site already depends on the missing one: one missed
+   * ping, or a data connection that is silent while pings arrive.
+   */
   private boolean isSuspected(Peer parent) {
-    return parent.isLive()
-        && (!parent.isResponsive()
-            || (!parent.isLocal()
-                && !request.isBacklog()
-                && parent.hasMissedPing()
-                && context.getNow() > waitingSince
-                && missing.findHolder() != null));
+    if (!parent.isLive() || !parent.isResponsive()) {
+      return parent.isLive();
+    }
+    long dataSilence = context.getAge(Math.max(waitingSince, parent.getBatchReceivedAt(Lane.LIVE)));
+    return !parent.isLocal()
+        && !request.isBacklog()
+        && context.getNow() > waitingSince
+        && (parent.hasMissedPing() || dataSilence > GATEWAY_STALL_TIMEOUT)
+        && missing.findHolder() != null;
   }
 
   /** Asks the other servers of the parent's site to take over, while the transfer goes on. */

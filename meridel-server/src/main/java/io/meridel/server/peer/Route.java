@@ -20,6 +20,12 @@ final class Route implements PeerConnection.Listener {
   private static final long MAX_RECONNECT_DELAY_MICROS = 200_000;
   private static final int MIN_CONNECT_TIMEOUT_MILLIS = 200;
 
+  /** Most cuts are short, so the attempts of about the first 10 s follow each other closely. */
+  private static final int FAST_ATTEMPT_COUNT = 100;
+
+  private static final int FAST_ATTEMPT_INTERVAL_MILLIS = 100;
+  private static final int FAST_ATTEMPTS_PER_NORMAL_TIMEOUT = 8;
+
   /** Below TCP's first SYN retransmission, after which its backoff would delay a heal. */
   private static final int MAX_CONNECT_TIMEOUT_MILLIS = 950;
 
@@ -133,9 +139,15 @@ final class Route implements PeerConnection.Listener {
       reportLoss(connection);
     } else if (connection.equals(connecting)) {
       connecting = null;
-      reconnectDelayMicros = Math.min(2 * reconnectDelayMicros, MAX_RECONNECT_DELAY_MICROS);
+      reconnectDelayMicros =
+          Math.min(
+              2 * reconnectDelayMicros,
+              isRetryingFast() ? FAST_ATTEMPT_INTERVAL_MILLIS * 1000L : MAX_RECONNECT_DELAY_MICROS);
       if (established.isEmpty()) {
         discardQueued();
+        if (isRetryingFast()) {
+          connect();
+        }
       }
     }
   }
@@ -166,11 +178,23 @@ final class Route implements PeerConnection.Listener {
   /** A heal shows only to the next attempt. Some wait longer, in case the round trip has grown. */
   private int computeConnectTimeoutMillis() {
     long roundTripMillis = peer.getRoundTripMillis();
-    return roundTripMillis == 0
-            || key.lane() != Lane.CONTROL
-            || ++attemptCount % ATTEMPTS_PER_MAX_TIMEOUT == 0
+    if (roundTripMillis == 0 || key.lane() != Lane.CONTROL) {
+      return MAX_CONNECT_TIMEOUT_MILLIS;
+    }
+    attemptCount++;
+    if (isRetryingFast() && attemptCount % FAST_ATTEMPTS_PER_NORMAL_TIMEOUT != 0) {
+      return Math.clamp(
+          5 * roundTripMillis / 4, FAST_ATTEMPT_INTERVAL_MILLIS, MAX_CONNECT_TIMEOUT_MILLIS);
+    }
+    return attemptCount % ATTEMPTS_PER_MAX_TIMEOUT == 0 && attemptCount > FAST_ATTEMPT_COUNT / 2
         ? MAX_CONNECT_TIMEOUT_MILLIS
         : Math.clamp(2 * roundTripMillis, MIN_CONNECT_TIMEOUT_MILLIS, MAX_CONNECT_TIMEOUT_MILLIS);
+  }
+
+  private boolean isRetryingFast() {
+    return key.lane() == Lane.CONTROL
+        && peer.getRoundTripMillis() > 0
+        && attemptCount < FAST_ATTEMPT_COUNT;
   }
 
   private void discardQueued() {

@@ -2,12 +2,16 @@ package io.meridel.testing.simulation;
 
 import static io.meridel.testing.simulation.EventQueue.MILLISECOND;
 import static io.meridel.testing.simulation.EventQueue.SECOND;
+import static org.assertj.core.api.Assertions.assertThat;
 
 import io.meridel.checker.LatencyHistory;
 import io.meridel.testing.FlappingSchedule;
+import io.meridel.wire.peer.PeerFrame;
 import java.time.Duration;
 import java.util.ArrayList;
+import java.util.HashSet;
 import java.util.List;
+import java.util.Set;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.condition.EnabledIfSystemProperty;
 
@@ -26,6 +30,33 @@ class ReroutingScenarioTest {
   @EnabledIfSystemProperty(named = "meridel.scale", matches = "true")
   void sitesThatKeepSomePathKeepTheirLatency() {
     runFlapping(1 << 20, TARGET_LIMIT);
+  }
+
+  @Test
+  void silentDataConnectionIsBypassedThroughThirdSite() {
+    Scenario scenario = new Scenario(3, 2);
+    Simulation simulation = scenario.simulation;
+    List<SimulatedClient> clients = scenario.startTraffic(simulation.getServers(), 25);
+    scenario.runFor(SECOND);
+    Set<Long> silentRequests = new HashSet<>();
+
+    Runnable resume =
+        scenario.network.dropFrames(
+            (server, frame) -> {
+              if (server.getSiteIndex() != 1 || !(frame instanceof PeerFrame.Transfer transfer)) {
+                return false;
+              }
+              if (silentRequests.isEmpty() && transfer.batch().header().site().equals("site1")) {
+                silentRequests.add(transfer.requestId());
+              }
+              return silentRequests.contains(transfer.requestId());
+            });
+    Scenario.Interval interval = scenario.runFor(2 * SECOND);
+    resume.run();
+    scenario.finish();
+
+    assertThat(silentRequests).isNotEmpty();
+    scenario.checkLatency(clients, scenario.getSubscribers(simulation.getSite(2)), interval, 400);
   }
 
   private static void runFlapping(long cacheBytes, Duration connectedLimit) {
