@@ -122,14 +122,15 @@ public final class Subscriptions {
 
   /**
    * Ignores the subscribers that have stalled or, unless this server is {@code catchingUp}, lag far
-   * behind.
+   * behind. One that waits for its cursor stalls as soon as it keeps the rest of that out of the
+   * log.
    */
   public long findLowestActiveIndex(boolean catchingUp) {
     return findLowestIndex(
         open.keySet().stream()
             .filter(
                 subscription ->
-                    catchingUp
+                    catchingUp && subscription.hasStarted()
                         ? computePause(subscription) < MAX_ACTIVE_LAG
                         : computePause(subscription) < MAX_ACTIVE_PAUSE
                             && computeReadLag(subscription) < MAX_ACTIVE_LAG));
