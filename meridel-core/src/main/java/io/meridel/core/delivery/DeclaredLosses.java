@@ -3,9 +3,9 @@ package io.meridel.core.delivery;
 import io.meridel.core.log.Log;
 import io.meridel.core.stream.StreamState;
 import io.meridel.core.stream.StreamTable;
+import io.meridel.wire.BatchHeader;
 import io.meridel.wire.ControlRecord;
 import io.meridel.wire.Frontier;
-import io.meridel.wire.ProducerId;
 import io.meridel.wire.ProducerRun;
 import java.util.LinkedHashSet;
 import java.util.List;
@@ -70,15 +70,22 @@ public final class DeclaredLosses {
   }
 
   /**
-   * Returns whether one declaration covers the messages {@code first..last} of {@code producer}.
+   * Returns whether {@code header} is of a side stream, and its producer's previous message is
+   * neither delivered nor declared lost. In a shared stream the dependencies cover that message.
    */
-  boolean covers(ProducerId producer, long first, long last) {
-    return producerRanges.stream()
-        .anyMatch(
-            range ->
-                range.producer().equals(producer)
-                    && range.firstSequence() <= first
-                    && last <= range.lastSequence());
+  public boolean hasProducerGap(BatchHeader header, Log log) {
+    if (!header.sideStream()) {
+      return false;
+    }
+    ProducerRun run = header.runs().getFirst();
+    long next = log.getProducerMark(run.producer()) + 1;
+    return next < run.firstSequence()
+        && producerRanges.stream()
+            .noneMatch(
+                range ->
+                    range.producer().equals(run.producer())
+                        && range.firstSequence() <= next
+                        && run.firstSequence() - 1 <= range.lastSequence());
   }
 
   /**

@@ -89,14 +89,8 @@ public final class DeliveryRule {
             dependencies.getStreamAt(index), dependencies.getSequenceAt(index));
       }
     }
-    // Admission to a shared stream already ensures that dependencies cover the producer's order.
-    ProducerRun firstRun = header.runs().getFirst();
-    if (header.sideStream()
-        && context.getLog().getProducerMark(firstRun.producer()) < firstRun.firstSequence() - 1
-        && !losses.covers(
-            firstRun.producer(),
-            context.getLog().getProducerMark(firstRun.producer()) + 1,
-            firstRun.firstSequence() - 1)) {
+    if (losses.hasProducerGap(header, context.getLog())) {
+      ProducerRun firstRun = header.runs().getFirst();
       return new ProducerGap(firstRun.producer(), firstRun.firstSequence() - 1);
     }
     if (!hasSecondCopy(queue.getStream(), entry)) {

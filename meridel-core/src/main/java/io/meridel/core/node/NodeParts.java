@@ -23,6 +23,7 @@ import io.meridel.core.membership.Summaries;
 import io.meridel.core.membership.ViewCoordinator;
 import io.meridel.core.membership.ViewInstaller;
 import io.meridel.core.replication.Replicator;
+import io.meridel.core.replication.ReserveGate;
 import io.meridel.core.retention.Budget;
 import io.meridel.core.retention.Custody;
 import io.meridel.core.roster.Roster;
@@ -93,7 +94,15 @@ public final class NodeParts {
     deliverer =
         new Deliverer(context, streams, journal, deliveryRule, deliveryState, counts, grantPolicy);
     replicator =
-        new Replicator(context, streams, links, syncQueue, deliverer, budget, custody, view);
+        new Replicator(
+            context,
+            streams,
+            links,
+            syncQueue,
+            deliverer,
+            budget,
+            new ReserveGate(context, streams, budget, custody, losses),
+            view);
     Sequencer.Services services =
         new Sequencer.Services(
             context, roster, links, streams, view, budget, custody, replicator, encoder);

@@ -9,7 +9,6 @@ import io.meridel.core.link.Links;
 import io.meridel.core.link.Peer;
 import io.meridel.core.membership.CurrentView;
 import io.meridel.core.retention.Budget;
-import io.meridel.core.retention.Custody;
 import io.meridel.core.runtime.Context;
 import io.meridel.core.runtime.SyncQueue;
 import io.meridel.core.stream.StreamState;
@@ -58,14 +57,14 @@ public final class Replicator {
       SyncQueue syncQueue,
       Deliverer deliverer,
       Budget budget,
-      Custody custody,
+      ReserveGate gate,
       CurrentView view) {
     this.context = context;
     this.streams = streams;
     this.links = links;
     this.syncQueue = syncQueue;
     this.deliverer = deliverer;
-    this.gate = new ReserveGate(context, streams, budget, custody);
+    this.gate = gate;
     this.fetcher =
         new Fetcher(context, streams, links, syncQueue.getSyncDelay(), deliverer, gate, budget);
     this.feeder = new Feeder(context, fetcher, links, view, syncQueue.getSyncDelay());
@@ -201,7 +200,11 @@ public final class Replicator {
     disconnectedPeers.clear();
     for (Deliverer.HeldStream held : deliverer.listHeld()) {
       if (held.obstacle() instanceof DeliveryRule.MissingDependency missing) {
-        requestAwaited(held.stream().isSideStream(), missing.stream(), missing.sequence());
+        StreamState stream = held.stream();
+        requestAwaited(
+            !stream.isSideStream() || stream.hasRealDependencies(stream.getLogged() + 1),
+            missing.stream(),
+            missing.sequence());
       } else if (held.obstacle() instanceof DeliveryRule.NoSecondCopy) {
         fetcher.findSecondCopy(held.stream());
       }
@@ -210,10 +213,13 @@ public final class Replicator {
       fetcher.forgetUnclaimed();
     }
     gate.forEachWaiting(
-        header ->
-            header
-                .dependencies()
-                .forEach((id, sequence) -> requestAwaited(header.sideStream(), id, sequence)));
+        header -> {
+          boolean real =
+              !header.sideStream()
+                  || streams.get(header.stream()).hasRealDependencies(header.firstSequence());
+          (real ? streams.expandUndelivered(header.dependencies()) : header.dependencies())
+              .forEach((id, sequence) -> requestAwaited(real, id, sequence));
+        });
     fetcher.tick();
     feeder.tick();
     announcer.tick();
@@ -305,11 +311,13 @@ public final class Replicator {
             });
   }
 
-  private void requestAwaited(boolean bySideStream, long stream, long sequence) {
-    if (bySideStream) {
-      fetcher.requestUnconfirmed(streams.get(stream), sequence);
+  private void requestAwaited(boolean real, long id, long sequence) {
+    StreamState stream = streams.get(id);
+    if (real) {
+      stream.advanceSecured(sequence);
+      fetcher.requestQuietly(stream, sequence);
     } else {
-      fetcher.requestQuietly(streams.get(stream), sequence);
+      fetcher.requestUnconfirmed(stream, sequence);
     }
   }
 

@@ -1,6 +1,7 @@
 package io.meridel.core.replication;
 
 import io.meridel.core.Rule;
+import io.meridel.core.delivery.DeclaredLosses;
 import io.meridel.core.link.Peer;
 import io.meridel.core.retention.Budget;
 import io.meridel.core.retention.Custody;
@@ -10,6 +11,7 @@ import io.meridel.core.stream.StreamState;
 import io.meridel.core.stream.StreamTable;
 import io.meridel.wire.Batch;
 import io.meridel.wire.BatchHeader;
+import io.meridel.wire.Frontier;
 import io.meridel.wire.SharedBuffer;
 import java.util.ArrayDeque;
 import java.util.HashMap;
@@ -28,17 +30,29 @@ import java.util.function.Consumer;
  * delivered. The others wait here, in memory, so that streams that depend on each other still pass
  * at the speed of the link.
  */
-final class ReserveGate {
+public final class ReserveGate {
   private static final long MAX_WAITING_BYTES = 64 << 20;
+  private static final long VISIT_INTERVAL = Context.SECOND / 2;
 
   /** A batch with its parent. */
   record Arrival(Peer parent, Batch batch, boolean backlog) {}
 
+  /**
+   * A stream's batches in memory. The first one's dependencies before {@code dependencyIndex} are
+   * met.
+   */
+  private static final class WaitingQueue {
+    final ArrayDeque<Arrival> arrivals = new ArrayDeque<>();
+    int dependencyIndex;
+    long visitedAt;
+  }
+
   private final Context context;
+  private final DeclaredLosses losses;
   private final StreamTable streams;
   private final Budget budget;
   private final Custody custody;
-  private final Map<StreamState, ArrayDeque<Arrival>> waitingByStream = new LinkedHashMap<>();
+  private final Map<StreamState, WaitingQueue> waitingByStream = new LinkedHashMap<>();
 
   /**
    * For each stream, the prefix whose causal past is received, where that is above the delivered.
@@ -47,7 +61,9 @@ final class ReserveGate {
 
   private long waitingBytes;
 
-  ReserveGate(Context context, StreamTable streams, Budget budget, Custody custody) {
+  public ReserveGate(
+      Context context, StreamTable streams, Budget budget, Custody custody, DeclaredLosses losses) {
+    this.losses = losses;
     this.custody = custody;
     this.context = context;
     this.streams = streams;
@@ -60,8 +76,9 @@ final class ReserveGate {
 
   /** Returns the sequence number after the batches that are received or wait here. */
   long getNextSequence(StreamState stream) {
-    ArrayDeque<Arrival> waiting = waitingByStream.get(stream);
-    long last = waiting == null ? 0 : waiting.getLast().batch().header().computeLastSequence();
+    WaitingQueue waiting = waitingByStream.get(stream);
+    long last =
+        waiting == null ? 0 : waiting.arrivals.getLast().batch().header().computeLastSequence();
     return Math.max(last, stream.getReceived()) + 1;
   }
 
@@ -98,13 +115,18 @@ final class ReserveGate {
     }
     bytes.retain();
     waitingBytes += bytes.size();
-    waitingByStream.computeIfAbsent(stream, _ -> new ArrayDeque<>()).add(arrival);
+    waitingByStream.computeIfAbsent(stream, _ -> new WaitingQueue()).arrivals.add(arrival);
     return true;
   }
 
-  /** Visits the first waiting batch of each stream. */
+  /** Visits the first waiting batch of each stream, at once and then in intervals. */
   void forEachWaiting(Consumer<BatchHeader> visitor) {
-    waitingByStream.values().forEach(waiting -> visitor.accept(waiting.element().batch().header()));
+    for (WaitingQueue waiting : waitingByStream.values()) {
+      if (context.getAge(waiting.visitedAt) >= VISIT_INTERVAL) {
+        waiting.visitedAt = context.getNow();
+        visitor.accept(waiting.arrivals.element().batch().header());
+      }
+    }
   }
 
   /** Passes every waiting batch that is admissible now to {@code appender}, the streams in turn. */
@@ -114,13 +136,20 @@ final class ReserveGate {
         .removeIf(entry -> entry.getValue() <= entry.getKey().getLogged());
     for (boolean progressed = !waitingByStream.isEmpty(); progressed; ) {
       progressed = false;
-      for (Map.Entry<StreamState, ArrayDeque<Arrival>> entry : waitingByStream.entrySet()) {
+      boolean holding =
+          budget.canHoldBatch() || !context.isEnabled(Rule.RESERVE_ADMITS_ONLY_DELIVERABLE);
+      for (Map.Entry<StreamState, WaitingQueue> entry : waitingByStream.entrySet()) {
         StreamState stream = entry.getKey();
-        Batch batch = entry.getValue().element().batch();
+        WaitingQueue waiting = entry.getValue();
+        Batch batch = waiting.arrivals.element().batch();
         // An adopted baseline moves the received prefix past waiting batches.
         boolean obsolete = batch.header().firstSequence() <= stream.getReceived();
-        if (obsolete || isAdmissible(stream, batch.header(), batch.bytes().size())) {
-          Arrival arrival = entry.getValue().remove();
+        if (obsolete
+            || ((holding || hasDependencies(waiting))
+                && isAdmissible(stream, batch.header(), batch.bytes().size()))) {
+          Arrival arrival = waiting.arrivals.remove();
+          waiting.dependencyIndex = 0;
+          waiting.visitedAt = 0;
           if (!obsolete) {
             appender.accept(stream, arrival);
           }
@@ -129,7 +158,7 @@ final class ReserveGate {
           progressed = true;
         }
       }
-      waitingByStream.values().removeIf(ArrayDeque::isEmpty);
+      waitingByStream.values().removeIf(waiting -> waiting.arrivals.isEmpty());
     }
   }
 
@@ -146,14 +175,28 @@ final class ReserveGate {
     return header.custodians().contains(context.getSelfId());
   }
 
-  /** A side stream's batch can also wait for its producer, so such batches pass one at a time. */
+  /** The producer's mark is behind while earlier batches of a side stream await their delivery. */
   private boolean isDeliverable(StreamState stream, BatchHeader header) {
-    long predecessor = header.sideStream() ? stream.getLogged() : getDeliverable(stream);
-    return header.firstSequence() == predecessor + 1
-        && streams.covers(
-            dependency ->
-                dependency.isSideStream() ? dependency.getLogged() : getDeliverable(dependency),
-            header.dependencies());
+    return header.firstSequence() == getDeliverable(stream) + 1
+        && streams.covers(this::getDeliverable, header.dependencies())
+        && (getDeliverable(stream) > stream.getLogged()
+            || !losses.hasProducerGap(header, context.getLog()));
+  }
+
+  /**
+   * Hundreds of streams with hundreds of dependencies each can wait, so no met one is checked
+   * again.
+   */
+  private boolean hasDependencies(WaitingQueue waiting) {
+    Frontier dependencies = waiting.arrivals.element().batch().header().dependencies();
+    for (; waiting.dependencyIndex < dependencies.size(); waiting.dependencyIndex++) {
+      long stream = dependencies.getStreamAt(waiting.dependencyIndex);
+      long sequence = dependencies.getSequenceAt(waiting.dependencyIndex);
+      if (getDeliverable(streams.get(stream)) < sequence) {
+        return false;
+      }
+    }
+    return true;
   }
 
   private long getDeliverable(StreamState stream) {

@@ -127,6 +127,14 @@ public final class StreamState {
     return Math.max(secured, acknowledged);
   }
 
+  /**
+   * Returns whether the dependencies of the batch at {@code sequence} are known to exist. A
+   * client's token may name any.
+   */
+  public boolean hasRealDependencies(long sequence) {
+    return sequence <= secured;
+  }
+
   /** Returns the highest sequence number whose custody this server has declined. */
   public long getDeclined() {
     return declined;

@@ -36,7 +36,14 @@ final class FillingSplits {
     Collections.shuffle(servers, random);
     List<SimulatedClient> clients =
         servers.stream().limit(MAX_CLIENT_COUNT).map(simulation::addClient).toList();
-    List<Runnable> stopActions = clients.stream().map(this::startTraffic).toList();
+    List<Runnable> stopActions = new ArrayList<>(clients.stream().map(this::startTraffic).toList());
+    if (environment.drawChance(0.2)) {
+      // Each move to another side opens a side stream that depends on the client's previous one.
+      stopActions.add(
+          simulation.repeat(
+              () -> 100 * MILLISECOND,
+              () -> environment.drawElement(clients).moveTo(environment.drawElement(servers))));
+    }
 
     if (environment.drawChance(0.3)) {
       SimulatedDurable durable = new SimulatedDurable(simulation, "durable");
