@@ -85,7 +85,12 @@ public interface Disk extends DiskReader {
      * Writes consecutive buffers at the end of the file's useful content. Up to 4 KiB of allocated
      * space after them may be zeroed.
      */
-    void append(long offset, List<ByteBuffer> buffers);
+    default void append(long offset, List<ByteBuffer> buffers) {
+      ByteBuffer joined =
+          ByteBuffer.allocate(buffers.stream().mapToInt(ByteBuffer::remaining).sum());
+      buffers.forEach(buffer -> joined.put(buffer.duplicate()));
+      write(offset, joined.flip());
+    }
 
     /** Makes the size and all completed writes durable. */
     void sync();

@@ -130,7 +130,7 @@ public final class Subscriptions {
         open.keySet().stream()
             .filter(
                 subscription ->
-                    catchingUp && subscription.hasStarted()
+                    (catchingUp && subscription.hasStarted())
                         ? computePause(subscription) < MAX_ACTIVE_LAG
                         : computePause(subscription) < MAX_ACTIVE_PAUSE
                             && computeReadLag(subscription) < MAX_ACTIVE_LAG));

@@ -144,14 +144,6 @@ final class ObservedDisk implements Disk {
     }
 
     @Override
-    public void append(long offset, List<ByteBuffer> buffers) {
-      ByteBuffer joined =
-          ByteBuffer.allocate(buffers.stream().mapToInt(ByteBuffer::remaining).sum());
-      buffers.forEach(buffer -> joined.put(buffer.duplicate()));
-      write(offset, joined.flip());
-    }
-
-    @Override
     public void sync() {
       output.sync();
       unsyncedHeaders.forEach(ObservedDisk.this::markSynced);

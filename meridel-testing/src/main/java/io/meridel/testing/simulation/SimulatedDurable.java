@@ -26,6 +26,8 @@ final class SimulatedDurable {
   private final Simulation simulation;
   private final String name;
   private final Map<SimulatedServer, Frontier> confirmedByServer = new HashMap<>();
+  private final Map<SimulatedServer, Integer> dataLossCounts = new HashMap<>();
+  private final Map<SimulatedServer, ServerProcess> visitedProcesses = new HashMap<>();
   private Frontier acknowledged = Frontier.EMPTY;
 
   SimulatedDurable(Simulation simulation, String name) {
@@ -42,10 +44,14 @@ final class SimulatedDurable {
     process.execute(
         () -> {
           Node node = process.getNode();
-          Frontier confirmed =
-              server.hasLostData()
-                  ? Frontier.EMPTY
-                  : confirmedByServer.getOrDefault(server, Frontier.EMPTY);
+          forgetLostCopy(server, process);
+          Frontier confirmed = confirmedByServer.getOrDefault(server, Frontier.EMPTY);
+          if (listHolders(server).isEmpty()) {
+            // A server that has not heard of the subscription creates it at its history floor.
+            Subscription earliest = node.openSubscription(new Subscription.Start.Earliest(), false);
+            acknowledged = acknowledged.join(earliest.getCursor());
+            earliest.close();
+          }
           getSubscriptions(server)
               .attach(
                   name,
@@ -58,12 +64,7 @@ final class SimulatedDurable {
                       process.execute(
                           () -> {
                             checkCovered(node, confirmed, cursor, "rewinds");
-                            // A server that has not heard of the subscription creates it at its
-                            // history floor.
-                            if (!simulation.getSettings().trimsHistory
-                                || node.getStatus().log().historyStartsAfter().isEmpty()) {
-                              checkCovered(node, cursor, acknowledged, "skips messages");
-                            }
+                            checkCovered(node, cursor, acknowledged, "skips messages");
                             acknowledge(server, node.getDelivered());
                           });
                     }
@@ -92,6 +93,15 @@ final class SimulatedDurable {
         "no server lists a copy of " + name,
         30 * SECOND,
         () -> servers.stream().allMatch(other -> listHolders(other).isEmpty()));
+  }
+
+  /** Damage to the disk takes effect on the cursor at the server's next start. */
+  private void forgetLostCopy(SimulatedServer server, ServerProcess process) {
+    if (!process.equals(visitedProcesses.put(server, process))
+        && dataLossCounts.getOrDefault(server, 0) < server.getDataLossCount()) {
+      dataLossCounts.put(server, server.getDataLossCount());
+      confirmedByServer.remove(server);
+    }
   }
 
   private void acknowledge(SimulatedServer server, Frontier cursor) {

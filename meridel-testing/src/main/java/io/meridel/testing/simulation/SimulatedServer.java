@@ -26,7 +26,7 @@ public final class SimulatedServer {
   private @Nullable ServerProcess process;
   private boolean hasPower = true;
   private boolean destroyed;
-  private boolean lostData;
+  private int dataLossCount;
   private int diskFillCount;
   private long wallOffsetMillis;
   private long jitterMicros;
@@ -104,7 +104,7 @@ public final class SimulatedServer {
             file -> {
               long offset = environment.random().nextLong(file.getValue());
               trace("has a bit flipped at " + offset + " of " + file.getKey());
-              lostData = true;
+              dataLossCount++;
               disk.flipBit(file.getKey(), offset, environment.random().nextInt(Byte.SIZE));
             });
   }
@@ -118,7 +118,7 @@ public final class SimulatedServer {
               long size =
                   environment.drawChance(0.5) ? 0 : environment.random().nextLong(file.getValue());
               trace("has " + size + " bytes left of " + file.getKey());
-              lostData = true;
+              dataLossCount++;
               if (size == 0) {
                 disk.deleteFile(file.getKey());
               } else {
@@ -236,12 +236,16 @@ public final class SimulatedServer {
 
   /** Notes that the caller has damaged files through {@link #getObservedDisk}. */
   void markDataLost() {
-    lostData = true;
+    dataLossCount++;
   }
 
   /** Returns whether a fault has ever destroyed synced data of this server. */
   boolean hasLostData() {
-    return lostData;
+    return dataLossCount > 0;
+  }
+
+  int getDataLossCount() {
+    return dataLossCount;
   }
 
   boolean hasPower() {
@@ -263,7 +267,7 @@ public final class SimulatedServer {
   private void replaceDisk(String event, SimulatedDisk replacement) {
     losePower();
     trace(event);
-    lostData = true;
+    dataLossCount++;
     disk = replacement;
     observedDisk.replaceDisk(replacement);
     restoreDiskLatency();

@@ -162,7 +162,7 @@ class RetentionScenarioTest {
     long pinnedBytes =
         present.stream().mapToLong(server -> server.getStatus().log().pinnedBytes()).sum();
     long storedBytes = simulation.getCounters().get("message copies encoded") * PAYLOAD_BYTES;
-    System.out.println("RATIO " + (double) pinnedBytes / storedBytes);
+
     // The open segments and the batches' headers come on top of the two copies.
     assertThat((double) pinnedBytes / storedBytes).isBetween(2.0, 2.25);
     absent.start();

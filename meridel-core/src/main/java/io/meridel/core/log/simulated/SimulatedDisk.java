@@ -334,14 +334,6 @@ public final class SimulatedDisk implements Disk {
     }
 
     @Override
-    public void append(long offset, List<ByteBuffer> buffers) {
-      ByteBuffer joined =
-          ByteBuffer.allocate(buffers.stream().mapToInt(ByteBuffer::remaining).sum());
-      buffers.forEach(buffer -> joined.put(buffer.duplicate()));
-      write(offset, joined.flip());
-    }
-
-    @Override
     public void sync() {
       countOperation();
       file.sync();
