@@ -15,6 +15,8 @@ import org.jspecify.annotations.Nullable;
  * own thread receives and verifies them. The subscriptions' credit bounds its queue.
  */
 final class Stripe {
+  private static final int FRAMES_PER_WRITE = 4096;
+
   private final Connection connection;
 
   /** An empty element follows the last frame. */
@@ -37,7 +39,12 @@ final class Stripe {
     try {
       connection.open(address, sslEngineFactory, hello);
       connection.writeFrame(new ClientFrame.JoinStripe(key));
-      while (true) {
+      for (int frameCount = 1; ; frameCount++) {
+        if (frameCount % FRAMES_PER_WRITE == 0) {
+          // The frame has no effect. BoringSSL closes after 32 key updates with no data between
+          // them.
+          connection.writeFrame(new ClientFrame.Cancel(Long.MAX_VALUE));
+        }
         frames.add(Optional.of(connection.receiveFrame(ClientProtocol.MAX_SERVER_FRAME_BYTES)));
       }
     } catch (IOException | RuntimeException | OutOfMemoryError e) {

@@ -20,12 +20,21 @@ import javax.net.ssl.SSLParameters;
  * small pieces. A native engine copies heap buffers instead.
  */
 final class TlsStream {
+  /**
+   * Half of the JDK's default {@code jdk.tls.keyLimits}. At that limit the JDK requests a key
+   * update for each record until the answer arrives, and BoringSSL closes after 32 consecutive
+   * requests.
+   */
+  static final long KEY_UPDATE_BYTES = 1L << 36;
+
   private static final int INITIAL_BUFFER_BYTES = 1 << 10;
   private static final int MAX_BUFFER_BYTES = 256 << 10;
 
   private final SocketChannel channel;
   private final SSLEngine engine;
+  private final long keyUpdateBytes;
   private final ReentrantLock writeLock = new ReentrantLock();
+  private long bytesSinceKeyUpdate;
   private ByteBuffer receivedCiphertext = ByteBuffer.allocate(INITIAL_BUFFER_BYTES).flip();
   private ByteBuffer unsentCiphertext = ByteBuffer.allocate(0);
 
@@ -34,8 +43,10 @@ final class TlsStream {
 
   /**
    * Completes the handshake, in which the certificate must match the peer host of {@code engine}.
+   * In TLS 1.3, the stream requests new keys after each {@code keyUpdateBytes} that it receives.
    */
-  TlsStream(SocketChannel channel, SSLEngine engine) throws IOException {
+  TlsStream(SocketChannel channel, SSLEngine engine, long keyUpdateBytes) throws IOException {
+    this.keyUpdateBytes = keyUpdateBytes;
     this.channel = channel;
     this.engine = engine;
     engine.setUseClientMode(true);
@@ -110,6 +121,12 @@ final class TlsStream {
     if (status == Status.BUFFER_OVERFLOW) {
       throw new SSLException("a record exceeds " + unreadPlaintext.capacity() + " bytes");
     }
+    if (bytesSinceKeyUpdate >= keyUpdateBytes) {
+      bytesSinceKeyUpdate = 0;
+      if (isJdkEngine() && engine.getSession().getProtocol().equals("TLSv1.3")) {
+        engine.beginHandshake();
+      }
+    }
     runHandshakeSteps();
   }
 
@@ -148,15 +165,20 @@ final class TlsStream {
     } else {
       receivedCiphertext.compact();
     }
-    if (channel.read(receivedCiphertext) < 0) {
+    int byteCount = channel.read(receivedCiphertext);
+    if (byteCount < 0) {
       throw new EOFException(Transport.CLOSED_BY_SERVER);
     }
+    bytesSinceKeyUpdate += byteCount;
     receivedCiphertext.flip();
   }
 
+  private boolean isJdkEngine() {
+    return engine.getClass().getModule().equals(SSLEngine.class.getModule());
+  }
+
   private ByteBuffer allocateCiphertext(int capacity) {
-    boolean jdkEngine = engine.getClass().getModule().equals(SSLEngine.class.getModule());
-    return jdkEngine || capacity < MAX_BUFFER_BYTES
+    return isJdkEngine() || capacity < MAX_BUFFER_BYTES
         ? ByteBuffer.allocate(capacity)
         : ByteBuffer.allocateDirect(capacity);
   }

@@ -30,7 +30,9 @@ final class Transport {
     if (sslEngineFactory != null) {
       tls =
           new TlsStream(
-              channel, sslEngineFactory.createEngine(address.getHostString(), address.getPort()));
+              channel,
+              sslEngineFactory.createEngine(address.getHostString(), address.getPort()),
+              TlsStream.KEY_UPDATE_BYTES);
     }
   }
 

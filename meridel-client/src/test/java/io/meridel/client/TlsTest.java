@@ -11,7 +11,10 @@ import java.io.EOFException;
 import java.io.IOException;
 import java.net.InetAddress;
 import java.net.InetSocketAddress;
+import java.net.ServerSocket;
+import java.net.Socket;
 import java.nio.ByteBuffer;
+import java.nio.channels.SocketChannel;
 import java.nio.file.Path;
 import java.security.KeyStore;
 import java.util.ArrayList;
@@ -88,6 +91,35 @@ class TlsTest {
   @Test
   void echoesBytesAcrossKeyUpdatesInTls13() throws Exception {
     assertEcho("TLSv1.3");
+  }
+
+  @Test
+  void requestsOneKeyUpdateAfterKeyUpdateBytes() throws Exception {
+    int keyUpdateBytes = 1 << 20;
+    ByteBuffer received = ByteBuffer.allocate(keyUpdateBytes * 3 / 2);
+    ExecutorService threads = Executors.newCachedThreadPool();
+    try (ServerSocket listener = new ServerSocket(0, 1, InetAddress.getLoopbackAddress());
+        SocketChannel channel = SocketChannel.open(listener.getLocalSocketAddress());
+        Socket ciphertext = listener.accept();
+        Socket server = sslContext.getSocketFactory().createSocket(ciphertext, null, true)) {
+      Future<?> writer =
+          threads.submit(
+              () -> {
+                server.getOutputStream().write(new byte[received.capacity()]);
+                return true;
+              });
+      TlsStream stream =
+          new TlsStream(channel, sslContext.createSSLEngine("127.0.0.1", 0), keyUpdateBytes);
+      while (received.hasRemaining()) {
+        stream.read(received);
+      }
+      writer.get();
+      channel.shutdownOutput();
+      // One KeyUpdate record has 27 bytes, and up to 16 of padding.
+      assertThat(ciphertext.getInputStream().readAllBytes()).hasSizeBetween(27, 43);
+    } finally {
+      threads.shutdownNow();
+    }
   }
 
   @Test
