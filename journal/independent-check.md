@@ -37,3 +37,33 @@ would pass every test. `meridel-audit` was written from the requirements, the ma
 - Session Present 1 does not prove that an MQTT session survived. An earlier CONNECT whose CONNACK timed out may have created it.
 - A torn segment seemed able to pass as a spare, since only 1 MiB of a spare is searched. Recovery scans all of a sealed
   segment's successor, so it cannot.
+
+## A second review of the checker
+
+The question for each check was how a faulty server could still pass it.
+
+| A server could | Now |
+|---|---|
+| refuse with `budget_full` and an empty log, which exempted it from P6 and P10 | Some log must be half full within 5 s. |
+| report trimmed history, which exempted it from P2 | Some log must have been half full. |
+| mark each view as partial, which exempted it from P12 | The server must have had a fault. |
+| repeat a durable subscription's messages all through a run in which it was wiped once | The wipe must lie between the two deliveries. |
+| never answer an MQTT CONNECT, or never complete `awaitStable` | `SESSIONS` and `COVERAGE` fail. |
+| stop advancing stability, since P8 only bounds it from above | P7 compares the final counts. |
+| report new messages as stable without a wiped server | That server must have their causal past. |
+
+Three servers on 2 cores passed all 24 checks, each with cases, through a pause, a wipe, a kill and two cuts in 215 s
+(worst p99 174 ms). Nine servers with TLS saturated the same cores, and failed only checks that have a time limit.
+
+## A second reading of the code
+
+| Fault | Evidence |
+|---|---|
+| Once it has received `jdk.tls.keyLimits` (128 GiB), the JDK requests a key update for each record until the answer arrives. BoringSSL closes after 32 requests with no data between them. So a Java subscriber at the railway's peak would lose its connection every 7 minutes. | With the limit at 64 MiB, a replay of 90 MB ended with `TOO_MANY_KEY_UPDATES`. With one request at each 16 MiB, it did not. The client now sends one at each 64 GiB, and a stripe sends an occasional frame. Stock MQTT clients on the JDK still reconnect. |
+| Netty's MQTT decoder follows a field's length past the end of its packet. A malformed packet got no answer, and held up to 1 MiB outside the budget. | `fieldThatExceedsItsPacketIsMalformed` timed out. |
+| That decoder keeps a large packet's buffer while one byte of the next is in it. | Reading. `PacketSplitter` removes both. |
+| Only client and HTTP sockets were limited, so idle sockets at the peer port could use the log's file descriptors. | `idleSocketsAtThePeerPortLeaveFileDescriptorsForTheLog` |
+| One user's stalled frames delayed every other user's large frames. | Known. A fixed share for each user would have wasted memory in the usual case of one busy user, so free memory goes to the user that has least. |
+
+Connections between servers never update their keys, and Netty has no call for it; `docs/security.md` says so. No
+mismatch was found in recovery after a failed sync, directory syncs, preallocation, or concatenated zstd frames.
