@@ -120,3 +120,15 @@ has stopped. Without the pause it reads all 24 MiB and fails. The control lane's
 | `MaintenanceTest` counts deliveries; `OperationsScenarioTest` has 200 s again | As strict as the originals. |
 | Untimed process tests use only the C1 compiler | As strict: no assertion or timeout changed, and servers got slower. A data race that only C2 exposes is left to the demo and the timed runs. |
 | `hosts record --split` counts a lone server's own messages as held | Right. P1 forbids their acknowledgement, so they are not deliverable. The exemption needs a side that is exactly that server's id, and covers only deliveries at that server. |
+| `RandomOperations` declares losses at any server again, and passes the whole cluster file | As strict as before it was narrowed. The product now requires that file. A stale file can still declare existing messages, as a scripted test shows. |
+| The oracle exempts a server that passed over a message only if the report marks it as lost | Stricter |
+| `DisabledRuleTest` leaves out `RESERVE_TAKES_NO_CUSTODY` and `QUERY_PINNING_CURSORS` | As strict: each has a scenario that must fail without it. |
+
+## The audit's views after a cut inside a site
+
+On separate machines, `MEMBERSHIP` and `GROUPS` failed in 1 of 6,703 and 6,335 samples. A server had lost its link to its
+site's leader, and was out of the view from 0.67 to 1.19 s after the cut. P6 held.
+
+**Verdict: the check demanded more than is promised.** After a partial cut, views must settle; no failure detector can
+promise that they never change. The manual did imply it, and now states the absence. The check allows it only for the two
+ends of a link inside a site, and only for 3 s. Cuts between sites get no allowance, and all 6,703 samples still count.

@@ -67,3 +67,7 @@ Three servers on 2 cores passed all 24 checks, each with cases, through a pause,
 
 Connections between servers never update their keys, and Netty has no call for it; `docs/security.md` says so. No
 mismatch was found in recovery after a failed sync, directory syncs, preallocation, or concatenated zstd frames.
+
+A starved run failed P5 for one MQTT 3.1.1 subscription. The recorder was at fault: after a session was lost, the old
+HiveMQ client's queued callbacks went into the new subscription's record. For one publisher the old record ended at serial
+166, and the new one had 188 to 195 and then 1,696 on. Callbacks of an ended subscription are now ignored.

@@ -79,6 +79,13 @@ final class DeliveryLog {
     return key;
   }
 
+  /** Ignores a callback that the client of an ended {@code subscription} had still queued. */
+  synchronized void addMessageIfCurrent(String subscription, String subject, byte[] payload) {
+    if (subscription.equals(name)) {
+      addMessage(subject, payload, "");
+    }
+  }
+
   private void appendKey(MessageKey key, String messageViewId) {
     int time = recording.getTime();
     int span = kind == SubscriberKind.PINNED ? TIMED_SPAN_MILLIS : UNTIMED_SPAN_MILLIS;

@@ -21,10 +21,12 @@ final class Mqtt3Subscriber {
       Mqtt3AsyncClient client =
           recording.cluster.createMqtt3Client(
               recording.server, recording.createName("subscriber-" + session));
+      String subscription = log.getContext().subscription();
       client.publishes(
           MqttGlobalPublishFilter.ALL,
           publish ->
-              log.addMessage(publish.getTopic().toString(), publish.getPayloadAsBytes(), ""));
+              log.addMessageIfCurrent(
+                  subscription, publish.getTopic().toString(), publish.getPayloadAsBytes()));
       String reason = followSession(recording, log, client, random);
       if (!recording.isStopped()) {
         log.restartSubscription(reason);

@@ -23,6 +23,8 @@ import io.meridel.audit.record.MessageKey;
 import io.meridel.audit.record.SubscriberKind;
 import java.util.List;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 
 /**
  * Each test plants a violation in a valid record, and expects exactly the listed checks to fail.
@@ -343,6 +345,15 @@ class PlantedViolationTest {
   void detectsViewThatOmitsConnectedServer() {
     run.extraEvents.add(new Status(1, 1, 0, 0, 0, 0, 10, 100, false, List.of("a"), SERVER_IDS));
     assertFailedChecks(Check.MEMBERSHIP);
+  }
+
+  @ParameterizedTest
+  @CsvSource({"49 80 cut b c,true", "46 80 cut b c,false", "49 80 cut a c,false"})
+  void acceptsOmittedServerOnlyShortlyAfterCutInItsSite(String fault, boolean accepted) {
+    run.faultLog.add(fault);
+    run.extraEvents.add(
+        new Status(50_000, 50_000, 0, 0, 0, 0, 10, 100, false, List.of("a", "b"), SERVER_IDS));
+    assertThat(run.findFailedChecks()).isEqualTo(accepted ? List.of() : List.of(Check.MEMBERSHIP));
   }
 
   @Test

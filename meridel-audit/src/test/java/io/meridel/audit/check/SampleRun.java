@@ -23,8 +23,9 @@ import java.util.Map;
 import java.util.function.UnaryOperator;
 
 /**
- * A valid record of the servers a, b and c, in which a test plants one violation. HOLD is sent at
- * a. RELEASE is sent at b, which has delivered HOLD. CREW is concurrent with both.
+ * A valid record of the servers a, b and c, of which b and c share a site. In it a test plants one
+ * violation. HOLD is sent at a. RELEASE is sent at b, which has delivered HOLD. CREW is concurrent
+ * with both.
  */
 final class SampleRun {
   static final List<String> SERVER_IDS = List.of("a", "b", "c");
@@ -56,7 +57,9 @@ final class SampleRun {
         1_800_000_000,
         100_000,
         1,
-        SERVER_IDS.stream().map(id -> new ServerName(id, "site-" + id)).toList(),
+        SERVER_IDS.stream()
+            .map(id -> new ServerName(id, id.equals("a") ? "site-a" : "site-bc"))
+            .toList(),
         server);
   }
 
