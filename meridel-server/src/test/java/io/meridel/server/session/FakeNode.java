@@ -115,6 +115,7 @@ public final class FakeNode {
                     yield null;
                   }
                   case "isStable" -> ((Frontier) arguments[0]).get(STREAM) <= stableSequence;
+                  case "coversLostMessage" -> false;
                   case "compareTokens" ->
                       arguments[0].equals(arguments[1]) ? CausalOrder.EQUAL : null;
                   case "compactToken" -> arguments[0];
