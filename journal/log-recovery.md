@@ -11,7 +11,12 @@ bit flip. Treating every bad record as damage would raise an alarm at each power
 | Keep the synced offset in a separate file or block | A second write location in each commit |
 | Each record states the synced offset | Chosen: free under load, but silent about the last group |
 | Also sync a marker after each commit | Doubles the syncs of an idle log |
-| Write the marker 5 ms later and do not sync it | Chosen for the last group. A power failure may lose it. |
+| Write the marker later and do not sync it | Chosen for the last group, first after 5 ms and then after 50 ms. A power failure may lose it. |
+
+The marker decides only whether damage is reported. Without it the log ends before the damaged record, which is the state of an old
+backup: a sequencer forgets a restarted server's copies, its lower stability report replaces the higher one, and the header still names it as a
+custodian. `BadDiskScenarioTest` kills a custodian at the acknowledgement, damages that batch, and later destroys the other custodian; a
+third server still gets the message. So the longer delay loses nothing.
 
 A segment is synced through its seal before the next is written. That costs one pipeline stall for each segment and
 leaves one file that can be torn.

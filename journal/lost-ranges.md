@@ -24,6 +24,24 @@ the range like a released one.
 - The first version deadlocked in the second case. The retirement of the destroyed custodians follows the lost range, so the
   waiting server never delivered it and kept asking them. Answers now carry the roster changes that their senders have delivered.
 - In that case no batch is held either, since a server fetches nothing past a gap. The status lists such a gap as `missing`.
-- In about 1 of 3,000 seeds the simulated operator declared messages lost that still existed. One side had retired the only
-  server of the other side, which had meanwhile added a second one and taken sends. No server of the first side could know of that
-  copy, so no check can refuse this. The manual states it, and the simulated operator waits for the addition in that state.
+
+## Copies that no reachable server knows
+
+In about 1 of 3,000 seeds the simulated operator declared messages lost that still existed, and the checker reported P3. One side had
+retired the only server of the other side, which needs no `--force`. That server had meanwhile added a second one and taken sends.
+The first reaction was to make the simulated operator wait in that state, which only hid the fault.
+
+| Option | Verdict |
+|---|---|
+| Merge both histories afterwards | Servers that passed over a first batch lack its opening frontier, and the others omit what it implies. Every compact frontier between them is then misread, in stability reports too. |
+| Forbid a lone server to add one | A restart with a new cluster file has the same effect, and a cluster of two could not replace a server. |
+| Require `--force` after any retirement without a drain | The operator's statement that the retired server is destroyed was true in these seeds. |
+| Ignore retired servers after a declaration | Two of them would never learn of their retirement, and would go on acknowledging sends. |
+| Require the cluster file, and ask its servers too | Chosen. No server starts without being in that file. The simulated operator declares at any time again, and any real loss still fails the seed. |
+
+## Stability of a lost message
+
+`awaitStable` completed for a message that no server had, since the stable frontier passes over the range. Failing for every token
+that covers the range would fail for ever, because all later messages follow it. So a token that also covers the declaration is exempt.
+A server that has the range could hear of its stability before it delivers the declaration, so reports count only between servers with
+the same declarations, as with rosters.

@@ -126,7 +126,7 @@ Both named custodians had 95% of these bytes.
 
 A second stopped cluster had up to 16 MB on a server in custody records of side streams, which a closed writer never withdrew. A
 closing writer now withdraws them, and a session waits for its acknowledgements before it leaves a side stream. That run had
-also filled reserves with batches that name the full server, which is not mended. With the confirmation alone, the command that
+also filled reserves with batches that name the full server; see the reserve's invariant below. With the confirmation alone, the command that
 had stopped this cluster converged 96 s after the heal, in one run.
 
 ## Runs on 16 busy cores
@@ -146,3 +146,47 @@ A third run on the busy cores had no refusal, but failed with 1.9 times the form
 `bin/fault-runs full` failed three runs of three within 90 s, with `cursor_trimmed`. Nobody polls a subscription while
 nothing is delivered, so after the refusals its last progress was seconds old. The heal's first deliveries could then be trimmed
 before the next poll. A pause now counts only while a record waits. The cause was found by reading; the next run passed 50 repeats.
+
+## The reserve's invariant
+
+A full server took batches into its reserve that named it or that nobody had confirmed, and could free them only after stability, which
+needed the reserve. Two wiped custodians that fill their new disks in a split reproduce the deadlock.
+
+**Invariant.** A batch is pinned for other servers only at a moment when 3/32 of the budget stays free. Below that, the log takes only
+batches that are deliverable and *secured*: acknowledged, or delivered by some server. A first delivery needs two copies, and neither
+could enter a reserve before it, so two servers keep each secured batch. Hence the reserve can always be freed locally. Every
+predecessor of a delivered batch is secured, so all servers can deliver the union of what any has delivered. That becomes stable and
+frees the custody.
+
+| Option | Verdict |
+|---|---|
+| A larger reserve | A wiped server's old custody can be a whole budget |
+| Refuse batches that name the full server | Their successors wait, and so does stability |
+| Tell the sequencer that the custody is declined | The frame can be lost while a later credit arrives |
+| Log the declined range before the batch, and report a `kept` prefix beside the durable one | Chosen |
+
+`bin/simulate --full-logs` fills all sides of successive splits. Without the rule 2 of its first 80 seeds did not converge, and with it none.
+
+| Finding | Change |
+|---|---|
+| By reading: a copy of a durable subscription whose app has changed sides pins the log, and the record that advances it lies behind the backlog | A server without room asks its neighbours for the cursor |
+| By reading: group and cursor records could fill the reserve, and a retirement would queue behind them | They wait outside the stream |
+| Of the time without reserve, about half was spent on subscriptions. One that waited for its cursor stopped a server that was catching up for 5 s at a time. | It is passed after 0.5 s, as on other servers |
+| Nine real servers on 6 busy cores converged 430 s after a heal, at about 500 msg/s. Clients that went from one refusal to the next had opened 400 chained side streams. Their batches passed the gate one in each cycle, and the gate took 26% of the processor time. | Only a side stream's first waiting batch is checked for a producer gap, and met dependencies are not checked again |
+| That first batch had entered the reserve even with a gap, and nothing secured what only a waiting batch's opening frontier implied | The gate checks the producer's mark, and passes *secured* on to dependencies |
+
+## Surplus custody
+
+`bin/fault-runs absence` on 6 busy cores, stopped after a third of the traffic, with each server's batches classified:
+
+| Mean for a server | MiB |
+|---|---|
+| Named in the header, resends included | 8.8 |
+| As a substitute | 4.2 |
+| Delivered and unconfirmed | 1.2, and up to 3.8 earlier |
+| Held | 2.0 |
+
+Resends were 11% of the messages, about half of them after failed links, so a longer timeout in the router would gain little. The
+substitutes were the surplus: the slow named custodian kept the batch as well. Withdrawing the substitute once the named one has
+caught up would survive a later wipe better, but P2 names the servers of the acknowledgement. So the named one is withdrawn, and keeps
+a third copy. With every disk stalled half of the time, the simulator pins 2.15 times the stored bytes.
