@@ -20,6 +20,12 @@ final class BatchReader {
   private static final int HEADER_HEAP_BYTES = 512;
   private static final int RUN_HEAP_BYTES = 80;
 
+  private static final int MAX_READ_AHEAD_BYTES = 128 << 10;
+  private static final int MAX_READ_AHEAD_BATCHES = 64;
+
+  /** Keeps the read-ahead of many readers in the cache until it is used. */
+  private static final int READ_AHEAD_CACHE_DIVISOR = 64;
+
   private final Disk disk;
   private final Catalog catalog;
   private final long maxRecentBytes;
@@ -81,16 +87,10 @@ final class BatchReader {
       callback.accept(cached);
       cached.bytes().release();
     } else {
-      List<Consumer<@Nullable Batch>> callbacks =
-          waiting.computeIfAbsent(location, _ -> new ArrayList<>());
-      callbacks.add(callback);
-      if (callbacks.size() == 1) {
-        String fileName = catalog.getFileName(location.segment());
-        disk.submit(
-            Disk.Queue.READ,
-            () -> Optional.ofNullable(StoredBatches.readBatch(disk, fileName, location)),
-            batch -> finishRead(location, fileName, batch.orElse(null)));
+      if (!waiting.containsKey(location)) {
+        startRead(location);
       }
+      Objects.requireNonNull(waiting.get(location)).add(callback);
     }
   }
 
@@ -121,6 +121,46 @@ final class BatchReader {
   private @Nullable Batch getCached(BatchLocation location) {
     Recent entry = recent.get(location);
     return entry != null ? entry.batch() : loaded.get(location);
+  }
+
+  private void startRead(BatchLocation first) {
+    List<BatchLocation> locations = selectReadAhead(first);
+    locations.forEach(location -> waiting.put(location, new ArrayList<>()));
+    String fileName = catalog.getFileName(first.segment());
+    disk.submit(
+        Disk.Queue.READ,
+        () ->
+            locations.stream()
+                .map(
+                    location ->
+                        Optional.ofNullable(StoredBatches.readBatch(disk, fileName, location)))
+                .toList(),
+        batches -> {
+          for (int index = 0; index < locations.size(); index++) {
+            finishRead(locations.get(index), fileName, batches.get(index).orElse(null));
+          }
+        });
+  }
+
+  /**
+   * Returns {@code first} and the next small batches of its stream, for each of which a task would
+   * cost more than the read. A batch that is not in its file yet is cached, and so ends the list.
+   */
+  private List<BatchLocation> selectReadAhead(BatchLocation first) {
+    List<BatchLocation> locations = new ArrayList<>();
+    long remainingBytes = Math.min(MAX_READ_AHEAD_BYTES, maxRecentBytes / READ_AHEAD_CACHE_DIVISOR);
+    BatchLocation next = first;
+    do {
+      locations.add(next);
+      remainingBytes -= next.length();
+      next = remainingBytes > 0 ? catalog.findBatch(first.stream(), next.lastSequence() + 1) : null;
+    } while (next != null
+        && locations.size() < MAX_READ_AHEAD_BATCHES
+        && next.length() <= remainingBytes
+        && next.segment() == first.segment()
+        && !waiting.containsKey(next)
+        && getCached(next) == null);
+    return locations;
   }
 
   private void finishRead(BatchLocation location, String fileName, @Nullable Batch batch) {
