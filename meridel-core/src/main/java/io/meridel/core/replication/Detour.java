@@ -15,9 +15,9 @@ import org.jspecify.annotations.Nullable;
  */
 final class Detour {
   private static final long SAMPLE_INTERVAL = SECOND;
-  private static final int MIN_REMAINING_SAMPLES = 4;
+
   private static final int TRIAL_SAMPLES = 3;
-  private static final int BACKOFF_FACTOR = 2;
+  private static final int BACKOFF_FACTOR = 4;
 
   private final Context context;
   private final StreamState stream;
@@ -27,7 +27,7 @@ final class Detour {
   private long sampledAt;
   private long sampledSequence;
   private int sampleCount;
-  private int requiredSampleCount = 2;
+  private int requiredSampleCount = 1;
 
   /** The messages that the last sample gained, and that the last one from the fallback did. */
   private long gain;
@@ -65,21 +65,28 @@ final class Detour {
     return true;
   }
 
-  /** Ends a trial that is due. Returns the previous parent if that was faster, and else null. */
-  @Nullable Peer finishTrial(Peer current) {
+  /**
+   * Ends a trial that is due. Returns the previous parent if that was faster, and else null. A
+   * stream that is not {@code limitingDelivery} has yielded the link, so its rate proves nothing.
+   */
+  @Nullable Peer finishTrial(Peer current, boolean limitingDelivery) {
     Peer previous = fallback;
     if (previous == null || sampleCount < TRIAL_SAMPLES) {
       return null;
     }
     fallback = null;
-    // The last sample alone would be low for a stream that is now ahead and yields the link.
+
     long trialGain =
         (stream.getReceived() - trialStartSequence)
             * SAMPLE_INTERVAL
             / context.getAge(trialStartedAt);
-    if (!isThrough(current) || trialGain >= fallbackGain || !previous.isLive()) {
+    if (!limitingDelivery
+        || !isThrough(current)
+        || trialGain >= fallbackGain
+        || !previous.isLive()) {
       return null;
     }
+    requiredSampleCount *= BACKOFF_FACTOR;
     parent = previous;
 
     return previous;
@@ -87,14 +94,15 @@ final class Detour {
 
   /** Returns whether the rest of the backlog is worth a trial. */
   boolean isTrialDue() {
-    return sampleCount >= requiredSampleCount
-        && stream.getKnown() - stream.getReceived() > MIN_REMAINING_SAMPLES * gain;
+    return fallback == null
+        && sampleCount >= requiredSampleCount
+        && stream.getKnown() - stream.getReceived() > gain;
   }
 
   /** Returns whether to try {@code holder}, which has the prefix {@code received}. */
   boolean startTrial(Peer current, Peer holder, long received) {
     if (!isTrialDue()
-        || received <= stream.getReceived() + 2 * gain
+        || received <= stream.getReceived() + gain
         || !triedSites.add(holder.getInfo().site())) {
       return false;
     }
@@ -105,7 +113,6 @@ final class Detour {
     trialStartSequence = stream.getReceived();
     trialStartedAt = context.getNow();
     sampleCount = 0;
-    requiredSampleCount *= BACKOFF_FACTOR;
     return true;
   }
 }

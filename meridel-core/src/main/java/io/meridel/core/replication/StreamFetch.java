@@ -399,7 +399,7 @@ final class StreamFetch {
   }
 
   private void reviewRoute(Peer current) {
-    Peer fallback = detour.finishTrial(current);
+    Peer fallback = detour.finishTrial(current, isLimitingDelivery());
     if (fallback != null) {
       fetchFrom(fallback);
     } else if (isLimitingDelivery() && detour.isTrialDue()) {
