@@ -7,6 +7,8 @@ import static org.assertj.core.api.Assertions.assertThat;
 import io.meridel.core.runtime.SyncDelay;
 import java.util.Map;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 
 /** One backlog stream of 1 KiB messages, on a disk whose syncs always take 100 ms. */
 final class DiskWindowTest {
@@ -25,6 +27,30 @@ final class DiskWindowTest {
   void keepsTheMinimumWindowWhileThatGainsOnTheStream() {
     assertThat(computeRemainingCount(5_000)).isLessThan(INITIAL_BACKLOG_COUNT);
     assertThat(window.computeBytes(0)).isEqualTo(1 << 20);
+  }
+
+  @Test
+  void unusedWindowDoesNotGrow() {
+    runTicks(MILLISECOND, false, 0);
+
+    assertThat(window.computeBytes(0)).isEqualTo(4 << 20);
+  }
+
+  @ParameterizedTest
+  @CsvSource({"1, 10, 64", "1, 30, 1", "100, 120, 64", "100, 160, 1"})
+  void windowFollowsDelayAboveThatOfLiveTraffic(
+      long liveMillis, long backlogMillis, long expectedMebibytes) {
+    runTicks(liveMillis * MILLISECOND, false, 0);
+    runTicks(backlogMillis * MILLISECOND, true, 32 << 20);
+
+    assertThat(window.computeBytes(0)).isEqualTo(expectedMebibytes << 20);
+  }
+
+  private void runTicks(long delay, boolean receivingBacklog, long bytesPerTick) {
+    for (int tick = 0; tick < 500; tick++) {
+      syncDelay.recordSample(delay);
+      window.tick(receivingBacklog, tick * bytesPerTick);
+    }
   }
 
   /** Transfers one window for each sync during 30 s. */
