@@ -39,6 +39,9 @@ final class ServerCommand implements Callable<Integer> {
     // Netty's default records a stack trace for 1 in 128 buffers, and TLS takes one for each
     // record.
     ResourceLeakDetector.setLevel(ResourceLeakDetector.Level.DISABLED);
+    // Another thread releases most buffers, so a recycled buffer object costs more cache misses
+    // than a new one.
+    System.setProperty("io.netty.recycler.maxCapacityPerThread", "0");
     LocalConfig config = LocalConfig.read(clusterFile, serverId);
     Thread.setDefaultUncaughtExceptionHandler((_, error) -> halt(error));
     MeridelServer server = MeridelServer.start(config, bootstrap, ServerCommand::halt);

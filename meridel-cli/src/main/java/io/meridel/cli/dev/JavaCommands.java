@@ -87,6 +87,8 @@ public final class JavaCommands {
     if (cores < 4) {
       // G1's threads and tables cost more than they gain on so few cores.
       options.addAll(List.of("-XX:+UseSerialGC", "-Xms48m"));
+    } else {
+      options.add("-XX:+UseTransparentHugePages");
     }
     if (serverCount > machineCores) {
       // Every server would compile the same methods with C2, on cores that the servers need.
