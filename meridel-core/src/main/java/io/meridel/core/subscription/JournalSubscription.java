@@ -35,6 +35,11 @@ final class JournalSubscription implements Subscription {
   private static final int MAX_RECORDS_PER_POLL = 4096;
   private static final long LAG_REPORT_VALIDITY = 100 * Context.MILLISECOND;
 
+  /**
+   * Expanding a cursor is quadratic in the number of side streams. An old expansion only pins more.
+   */
+  private static final long EXPANSION_INTERVAL = 100 * Context.MILLISECOND;
+
   private final Context context;
   private final Journal journal;
   private final StreamTable streams;
@@ -47,6 +52,8 @@ final class JournalSubscription implements Subscription {
   private final Frontier startCursor;
   private @Nullable ShownSet shown;
   private Frontier eventCursor;
+  private Frontier expandedCursor = Frontier.EMPTY;
+  private long expandedAt;
   private long index;
 
   /** From this index on, the shown set is a prefix of the local delivery order. */
@@ -104,10 +111,13 @@ final class JournalSubscription implements Subscription {
     long firstIndex = journal.getFirstIndex();
     if (shown == null && !ended) {
       // This server is still catching up with the cursor, and may trim what the cursor covers.
-      Frontier covered = expand(startCursor);
+      if (context.getAge(expandedAt) >= EXPANSION_INTERVAL) {
+        expandedAt = context.getNow();
+        expandedCursor = expand(startCursor);
+      }
       long coveredIndex =
           journal.findLastIndex(
-              Math.max(index, firstIndex), position -> covered.covers(position.delivered()));
+              Math.max(index, firstIndex), position -> expandedCursor.covers(position.delivered()));
       progressAt = coveredIndex > Math.max(index, firstIndex) ? context.getNow() : progressAt;
       index = coveredIndex;
     }
