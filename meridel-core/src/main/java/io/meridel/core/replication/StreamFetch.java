@@ -223,7 +223,7 @@ final class StreamFetch {
     Peer parent = request.getParent();
     if (parent != null) {
       parent.requireFastPings();
-      if (request.isParentSlow() && request.isBacklog() && incomplete) {
+      if (request.isParentSlow() && request.isBacklog() && request.isParentAhead()) {
         replaceSlowParent(parent);
       } else if (!parent.isLocal() && isReceivingBacklog() && detour.sample()) {
         reviewRoute(parent);
