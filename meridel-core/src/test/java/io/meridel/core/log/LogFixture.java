@@ -20,7 +20,7 @@ import java.util.TreeMap;
 import java.util.function.BooleanSupplier;
 
 /** A log on a simulated disk, with an event loop and a record of what it replayed and reported. */
-final class LogFixture implements Log.Replay, Log.Listener {
+public final class LogFixture implements Log.Replay, Log.Listener {
   static final String SERVER_NAME = "site1-1";
   static final int SEGMENT_BYTES = 16 * 1024;
 
@@ -32,7 +32,7 @@ final class LogFixture implements Log.Replay, Log.Listener {
   final List<String> unidentifiedDamage = new ArrayList<>();
   byte[] replayedState;
   LogConfig config = new LogConfig(7, SERVER_NAME, 1 << 20, SEGMENT_BYTES, 8192, 40);
-  Log log;
+  public Log log;
 
   private final PriorityQueue<Event> events =
       new PriorityQueue<>(
@@ -42,7 +42,7 @@ final class LogFixture implements Log.Replay, Log.Listener {
 
   private record Event(long timeMicros, long order, Runnable action) {}
 
-  LogFixture(long seed) {
+  public LogFixture(long seed) {
     random = new SplittableRandom(seed);
     disk = new SimulatedDisk(random.split(), this::schedule);
   }
@@ -84,7 +84,7 @@ final class LogFixture implements Log.Replay, Log.Listener {
     return bytes;
   }
 
-  void start() {
+  public void start() {
     replayedState = null;
     replayedBatches.clear();
     replayedJournal.clear();
@@ -100,7 +100,7 @@ final class LogFixture implements Log.Replay, Log.Listener {
   }
 
   /** Commits and runs events for a second of simulated time, in which all work can finish. */
-  void drainEvents() {
+  public void drainEvents() {
     log.commit();
     runFor(1_000_000);
   }

@@ -8,6 +8,7 @@ import io.meridel.wire.Ids;
 import io.meridel.wire.ProducerId;
 import io.meridel.wire.SharedBuffer;
 import java.nio.ByteBuffer;
+import java.util.ArrayList;
 import java.util.List;
 import org.junit.jupiter.api.Test;
 
@@ -29,6 +30,27 @@ final class SegmentedLogTest {
     assertThatThrownBy(fixture::restart).hasMessageContainingAll("site1-1", "site1-2", "simulated");
     fixture.config = LogConfig.createDefault(8, LogFixture.SERVER_NAME, 1 << 26);
     assertThatThrownBy(fixture::restart).hasMessageContainingAll(Ids.format(7), Ids.format(8));
+  }
+
+  @Test
+  void readsTheNextSmallBatchesOfAStreamAhead() {
+    fixture.config = LogConfig.createDefault(7, LogFixture.SERVER_NAME, 1L << 30);
+    fixture.start();
+    for (long sequence = 1; sequence <= 100; sequence++) {
+      fixture.log.appendBatch(LogFixture.createBatch(STREAM, sequence, 1, 100));
+    }
+    fixture.drainEvents();
+    fixture.restart();
+
+    fixture.readBatchBytes(STREAM, 1);
+
+    List<Long> cachedSequences = new ArrayList<>();
+    for (long sequence : new long[] {2, 64, 65}) {
+      fixture.log.readBatch(
+          fixture.log.findBatch(STREAM, sequence),
+          batch -> cachedSequences.add(batch.header().firstSequence()));
+    }
+    assertThat(cachedSequences).containsExactly(2L, 64L);
   }
 
   @Test

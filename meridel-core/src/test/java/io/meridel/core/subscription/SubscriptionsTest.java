@@ -1,0 +1,83 @@
+package io.meridel.core.subscription;
+
+import static io.meridel.core.runtime.Context.MILLISECOND;
+import static io.meridel.core.runtime.Context.SECOND;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.meridel.core.NodeConfig;
+import io.meridel.core.NodeListener;
+import io.meridel.core.Subscription;
+import io.meridel.core.journal.JournalRecord;
+import io.meridel.core.log.LogFixture;
+import io.meridel.core.node.NodeParts;
+import io.meridel.core.runtime.Context;
+import io.meridel.wire.Frontier;
+import io.meridel.wire.ServerInfo;
+import java.util.List;
+import java.util.Set;
+import java.util.SplittableRandom;
+import org.junit.jupiter.api.Test;
+
+/** Which subscriptions pace a merge and hold back trimming, on a simulated disk. */
+final class SubscriptionsTest {
+  private final LogFixture fixture = new LogFixture(1);
+  private final NodeParts parts;
+  private long nowMicros;
+
+  SubscriptionsTest() {
+    fixture.start();
+    ServerInfo server = new ServerInfo("site1-1", "site1", "site1-1:7400");
+    NodeConfig config =
+        new NodeConfig(server.name(), List.of(server), true, false, 2, true, Set.of());
+    Context context =
+        new Context(config, fixture.log, new SplittableRandom(1), new NodeListener() {}, 0);
+    parts = new NodeParts(context, null, null);
+    appendRecord();
+    measureLagAfter(0);
+  }
+
+  @Test
+  void idleSubscriptionHoldsBackTrimmingUntilItStalls() {
+    parts.subscriptions.open(new Subscription.Start.Latest(), false).poll();
+    long nextIndex = parts.journal.getDurableEnd();
+    measureLagAfter(10 * SECOND);
+
+    appendRecord();
+
+    assertThat(parts.subscriptions.findLowestActiveIndex(false)).isEqualTo(nextIndex);
+    measureLagAfter(0);
+    measureLagAfter(SECOND);
+    assertThat(parts.subscriptions.findLowestActiveIndex(false)).isEqualTo(nextIndex + 1);
+  }
+
+  @Test
+  void pauseOfServerIsNotSubscriberLag() {
+    parts.subscriptions.open(new Subscription.Start.Latest(), false);
+    appendRecord();
+    measureLagAfter(0);
+    measureLagAfter(20 * MILLISECOND);
+
+    assertThat(measureLagAfter(SECOND)).isEqualTo(20 * MILLISECOND);
+  }
+
+  @Test
+  void subscriptionThatWaitsForItsCursorIsNotLive() {
+    parts.subscriptions.open(new Subscription.Start.After(Frontier.EMPTY.advance(7, 1)), false);
+    // The search for free space moves the subscription's index to the end of the journal.
+    parts.subscriptions.findLowestIndex();
+
+    assertThat(measureLagAfter(0)).isEqualTo(Subscriptions.NO_LIVE_SUBSCRIPTION);
+  }
+
+  private void appendRecord() {
+    parts.journal.append(new JournalRecord.Established());
+    fixture.drainEvents();
+    parts.syncQueue.runDue();
+  }
+
+  private long measureLagAfter(long micros) {
+    nowMicros += micros;
+    parts.context.setTime(nowMicros, 0);
+    return parts.subscriptions.measureLiveLag(parts.context.getNow());
+  }
+}
