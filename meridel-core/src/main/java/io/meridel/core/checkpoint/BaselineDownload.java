@@ -140,8 +140,7 @@ public final class BaselineDownload {
     Map<Long, Gap> gaps = new LinkedHashMap<>();
     for (StreamState stream : parts.streams.getUnstable()) {
       long sequence = findFirstMissing(stream);
-      if (sequence <= stream.getReceived()
-          || (sequence <= stream.getKnown() && parts.replicator.isOffered(stream))) {
+      if (sequence <= stream.getReceived() || mayBeTrimmed(stream, sequence)) {
         Gap previous = gapsByStream.get(stream.getId());
         boolean persists = previous != null && previous.sequence() == sequence;
         gaps.put(
@@ -156,6 +155,13 @@ public final class BaselineDownload {
     persistent.stream()
         .limit(MAX_QUERIES)
         .forEach(entry -> query(entry.getKey(), entry.getValue()));
+  }
+
+  /** No server offers a trimmed batch, so it suffices that one has delivered it. */
+  private boolean mayBeTrimmed(StreamState stream, long sequence) {
+    return sequence <= stream.getKnown()
+        && !parts.gate.hasWaiting(stream)
+        && (sequence <= stream.getSecured() || parts.replicator.isOffered(stream));
   }
 
   private void query(long stream, Gap gap) {

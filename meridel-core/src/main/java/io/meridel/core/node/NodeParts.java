@@ -56,6 +56,7 @@ public final class NodeParts {
   public final DeliveryState deliveryState;
   public final Deliverer deliverer;
   public final GrantPolicy grantPolicy;
+  public final ReserveGate gate;
   public final Replicator replicator;
   public final Summaries summaries;
   public final Readiness readiness;
@@ -93,16 +94,8 @@ public final class NodeParts {
 
     deliverer =
         new Deliverer(context, streams, journal, deliveryRule, deliveryState, counts, grantPolicy);
-    replicator =
-        new Replicator(
-            context,
-            streams,
-            links,
-            syncQueue,
-            deliverer,
-            budget,
-            new ReserveGate(context, streams, budget, custody, losses),
-            view);
+    gate = new ReserveGate(context, streams, budget, custody, losses);
+    replicator = new Replicator(context, streams, links, syncQueue, deliverer, budget, gate, view);
     Sequencer.Services services =
         new Sequencer.Services(
             context, roster, links, streams, view, budget, custody, replicator, encoder);

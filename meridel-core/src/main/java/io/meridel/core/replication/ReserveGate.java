@@ -70,7 +70,7 @@ public final class ReserveGate {
     this.budget = budget;
   }
 
-  boolean hasWaiting(StreamState stream) {
+  public boolean hasWaiting(StreamState stream) {
     return waitingByStream.containsKey(stream);
   }
 
