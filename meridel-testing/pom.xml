@@ -32,6 +32,11 @@
       <version>1.4.2</version>
       <scope>test</scope>
     </dependency>
+    <dependency>
+      <groupId>org.junit.platform</groupId>
+      <artifactId>junit-platform-suite</artifactId>
+      <scope>test</scope>
+    </dependency>
   </dependencies>
 
   <build>
@@ -40,6 +45,11 @@
         <artifactId>maven-surefire-plugin</artifactId>
         <configuration>
           <forkCount>${meridel.forkCount}</forkCount>
+          <runOrder>alphabetical</runOrder>
+          <excludes>
+            <!-- SimulationSuiteTest runs these. -Dtest overrides the exclusion. -->
+            <exclude>**/simulation/**</exclude>
+          </excludes>
         </configuration>
       </plugin>
     </plugins>

@@ -38,6 +38,7 @@ final class DataDirectoryFixture {
   /** The durable subscription has acknowledged the messages before this index. */
   static final int ACKNOWLEDGED_COUNT = 40;
 
+  private static final int FILLERS_PER_GROUP = 10;
   private static final List<String> SERVERS = List.of("first", "second");
 
   private DataDirectoryFixture() {}
@@ -72,11 +73,15 @@ final class DataDirectoryFixture {
           waitUntil("all messages are delivered", () -> messages.size() == MESSAGE_COUNT);
           subscription.acknowledge(messages.get(ACKNOWLEDGED_COUNT - 1).getCursor()).join();
           // Random bytes that repeat fill enough of the log for a checkpoint, and little of the
-          // archive.
-          byte[] filler = new byte[1024];
-          new SplittableRandom(1).nextBytes(filler);
-          for (int index = 0; index < FILLER_COUNT; index++) {
-            client.publish("filler", filler).join();
+          // archive. Each group waits for its outcome, so no batch has a repetition to compress.
+          byte[][] fillers = new byte[FILLERS_PER_GROUP][1024];
+          Stream.of(fillers).forEach(new SplittableRandom(1)::nextBytes);
+          for (int group = 0; group < FILLER_COUNT / FILLERS_PER_GROUP; group++) {
+            Stream.of(fillers)
+                .map(filler -> client.publish("filler", filler))
+                .toList()
+                .getLast()
+                .join();
           }
           client.awaitStable(client.getToken()).join();
         });
