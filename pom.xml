@@ -32,6 +32,8 @@
     <maven.compiler.release>25</maven.compiler.release>
     <!-- Unit tests end before the optimizing compiler would repay its CPU time. -->
     <meridel.testJvmOptions>-Xmx1g -XX:+UseSerialGC -XX:TieredStopAtLevel=1</meridel.testJvmOptions>
+    <!-- bin/test raises this. Timed runs need the machine to themselves. -->
+    <meridel.forkCount>1</meridel.forkCount>
   </properties>
 
   <dependencyManagement>
@@ -188,6 +190,7 @@
           <version>3.6.1</version>
           <configuration>
             <argLine>${meridel.testJvmOptions} --enable-native-access=ALL-UNNAMED --sun-misc-unsafe-memory-access=allow</argLine>
+            <forkCount>${meridel.forkCount}</forkCount>
             <failIfNoSpecifiedTests>false</failIfNoSpecifiedTests>
             <systemPropertyVariables>
               <jqwik.database>${project.build.directory}/jqwik-database</jqwik.database>

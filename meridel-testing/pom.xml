@@ -11,8 +11,6 @@
 
   <properties>
     <meridel.testJvmOptions>-XX:+UseSerialGC -Xmn256m -XX:MaxInlineLevel=4 -XX:FreqInlineSize=50 -XX:InlineSmallCode=500</meridel.testJvmOptions>
-    <!-- bin/test raises this. Timed runs need the machine to themselves. -->
-    <meridel.forkCount>1</meridel.forkCount>
   </properties>
 
   <dependencies>
@@ -44,7 +42,6 @@
       <plugin>
         <artifactId>maven-surefire-plugin</artifactId>
         <configuration>
-          <forkCount>${meridel.forkCount}</forkCount>
           <runOrder>alphabetical</runOrder>
           <excludes>
             <!-- SimulationSuiteTest runs these. -Dtest overrides the exclusion. -->

@@ -5,8 +5,8 @@ import org.junit.platform.suite.api.SelectPackages;
 import org.junit.platform.suite.api.Suite;
 
 /**
- * Runs all simulations in one JVM, on half of the cores, so that the protocol is compiled once. It
- * sorts before the process tests, which run beside it (journal/test-suite-time.md).
+ * Runs all simulations in one JVM, so that the protocol is compiled once. It sorts before the
+ * process tests, which run beside it (journal/test-suite-time.md).
  */
 @Suite(failIfNoTests = false)
 @SelectPackages("io.meridel.testing.simulation")
@@ -14,7 +14,4 @@ import org.junit.platform.suite.api.Suite;
 @ConfigurationParameter(
     key = "junit.jupiter.execution.parallel.mode.classes.default",
     value = "concurrent")
-@ConfigurationParameter(
-    key = "junit.jupiter.execution.parallel.config.dynamic.factor",
-    value = "0.5")
 class SimulationSuiteTest {}
