@@ -122,6 +122,7 @@ has stopped. Without the pause it reads all 24 MiB and fails. The control lane's
 | `hosts record --split` counts a lone server's own messages as held | Right. P1 forbids their acknowledgement, so they are not deliverable. The exemption needs a side that is exactly that server's id, and covers only deliveries at that server. |
 | `RandomOperations` declares losses at any server again, and passes the whole cluster file | As strict as before it was narrowed. The product now requires that file. A stale file can still declare existing messages, as a scripted test shows. |
 | The oracle exempts a server that passed over a message only if the report marks it as lost | Stricter |
+| `SimulatedDurable` skips its checks on a server that has lost data or trimmed | **Too wide:** trimming is when a durable cursor matters, and a loss exempted the server for good. Both checks run everywhere again. Only a loss resets what is confirmed, and only a new copy may start at the history floor. |
 | `DisabledRuleTest` leaves out `RESERVE_TAKES_NO_CUSTODY` and `QUERY_PINNING_CURSORS` | As strict: each has a scenario that must fail without it. |
 
 ## The audit's views after a cut inside a site

@@ -40,3 +40,17 @@ On fewer than 4 cores, `bin/test` leaves out `RetentionTest` (180 s), `NetworkFa
 
 On 2 cores of its own on a busy machine, that selection took 16 min 11 s before the compiler options, and 14 min 38 s after them,
 with more tests. Clusters that several tests share would cut more, and were not tried.
+
+## Scheduling
+
+With more tests, the same selection took 16 min 37 s. Both test JVMs ran process tests at the same time, and then both
+compiled the protocol for the simulations. A server's timers cost CPU time in proportion to wall time (a third of its
+protocol thread), so two clusters on 2 cores cost more than their sum: the process tests took 446 s alone, and 971 s in
+all when paired. A profile of the servers was flat again.
+
+| Change, cumulative | `bin/test` |
+|---|---|
+| All simulations in one JVM, on one thread, beside the process tests. The fixture's 3,000 fillers are sent in groups of 10 (73 s to 12 s). | 13 min 37 s |
+| One simulation thread for each core, since the last 80 s had used one core. Two JVMs for unit tests (176 s to 147 s until the last module). | 11 min 9 s |
+
+These are single runs, and the last two had more tests than the first. No assertion or seed was removed.
