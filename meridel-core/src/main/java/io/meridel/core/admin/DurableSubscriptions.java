@@ -66,6 +66,10 @@ public final class DurableSubscriptions {
   private final Set<Long> deletedIds = new HashSet<>();
   private final Set<Long> publishingIds = new HashSet<>();
   private final Set<String> changedNames = new TreeSet<>();
+
+  /** The copies with a cursor from a neighbour's answer, which a restart would lose. */
+  private final Set<String> unloggedNames = new HashSet<>();
+
   private long nextPublishAt;
   private long queriedAt;
 
@@ -107,7 +111,7 @@ public final class DurableSubscriptions {
       throw createNotFound(name);
     }
     DurableCopy advanced = advance(copy, cursor);
-    if (!advanced.equals(copy)) {
+    if (unloggedNames.remove(name) || !advanced.equals(copy)) {
       store(advanced);
     }
     parts.syncQueue.runWhenDurable(onDurable);
@@ -253,6 +257,7 @@ public final class DurableSubscriptions {
       parts.journal.append(new JournalRecord.DurableDeleted(answer.name(), List.of()));
     } else if (!answer.cursor().isEmpty()) {
       followCursor(local, answer.cursor());
+      unloggedNames.add(answer.name());
     }
   }
 
@@ -400,6 +405,7 @@ public final class DurableSubscriptions {
 
   private void removeLocal(String name) {
     localByName.remove(name);
+    unloggedNames.remove(name);
     parts.retention.pins.removePin(formatPinName(name));
     changedNames.add(name);
     endAttachment(name, ErrorCode.NOT_FOUND, "was deleted");
