@@ -72,7 +72,7 @@ history. Held backlog is now limited by the unpinned room.
 
 - One window for each pair of sites. It needs one gateway for all streams of a site, which gives up the striped trees.
 - Striping one stream over several paths.
-- Merging small batches, and prefetching headers for delivery. Neither showed as a limit in these runs.
+- Merging small batches.
 
 ## After the views merge
 
@@ -98,3 +98,34 @@ had p99 under 200 ms in every second from the end of the backlog on.
 - A stream that yielded the link for over 5 s looked stalled to the gateway's children, which then fetched it over the wide area
   too: 1.06 and 1.11 times the stored size. A stream with held batches no longer counts as stalled: 1.01 in both runs. The figures
   for a slow member and for unequal links were measured before this change.
+
+## The last 15%
+
+The same case on 8 cores. Each server printed its windows, and each stream's held bytes, four times a second. Of 34.2 s against a
+limit of 28.0, connecting took 0.7 s, transfer 31.1 s, and delivering the 90 MB that were then held 2.4 s. Each row adds to the one
+before it.
+
+| Change | Times the limit | Live p99, ms |
+|---|---|---|
+| None | 1.22, 1.24 | 111, 156 |
+| [A relative target for syncs](sync-delay.md) | 1.22 | 143 |
+| No minimum rate for a stream that is 1 s ahead; that minimum had sent 70 MB of one stream too early | 1.31, beside another run | 741 |
+| A yielded window stops at 1/16 of its peak, regains 15% a round trip when delivery waits for it, and changes by time rather than by batch; the grant allows 6,000 batches a second in place of 2,500 | 1.16 | 77 |
+| Gain 0.12 in place of 0.25, and yield 0.1 in place of 0.15 | 1.10 | 124 |
+| One task reads up to 64 small batches of a stream | 1.11 | 67 |
+
+The third row alone made the end worse: nothing kept a yielding window open, and the last stream needed seconds to regain the
+link. The parts of the fourth row were not measured apart. The read-ahead gained nothing without a cap (89,000 to 91,000 msg/s against
+89,000 to 94,000), so its one figure above may be noise.
+
+**Unequal links.** The wide link was idle for the last 12 s, while two streams in turn crossed the narrow one. Each trial had doubled
+the wait for the next, and no stream with under 4 s left was given one.
+
+| Detour | Times the limit | Live p99, ms |
+|---|---|---|
+| As before, with the third row above | 1.82 | 189 |
+| With the fourth and fifth rows; a trial after 1 s, and backoff only after a trial that failed while the stream was the limit | 1.54 | 311 |
+| A stream that is ahead keeps its detour; with the read-ahead | 1.41 | 192 |
+
+**A flapping link.** Each 3 s window carries about 62 of 75 MB. Connecting and asking takes 0.25 s, and a cut discards the batches in
+flight. Shortening that would mean sending on connections that may be dead, so it was not tried.

@@ -94,7 +94,7 @@ on a starved machine caused the failures, was wrong: they all recurred with idle
 
 Work is bytes, plus 100 for each message and up to 32 KiB for each batch: a subscriber takes roughly 1 GB, 10 million messages
 or 30,000 batches a second. With a fixed 32 KiB, a merge limited by a 2 MB/s link held its tail of small batches until they had
-left the cache, and a member with a slow disk never caught up. So the batch cost always allows 2,500 batches a second. A start
+left the cache, and a member with a slow disk never caught up. So the batch cost always allows 2,500 batches a second, and later 6,000. A start
 below that link's rate had the same effect, so few streams share an initial 8 MiB/s.
 
 Time in the backlog, from the batches' timestamps, was considered as the unit and not built: it misjudges any backlog that was
@@ -116,9 +116,27 @@ A timeout of 5 s was first added to end the simulated stalls above, whose cause 
 right: a site that cannot get a batch grants nothing and stays level for as long as nobody delivers that batch. But it released
 the whole stream, unpaced. It now releases one batch, which is enough to make that site leave the view.
 
+## Regression tests
+
+Each test was run once with its fix reverted.
+
+| Fix | Test | With it | Without it |
+|---|---|---|---|
+| The rate counts work | `GrantScenarioTest.largerMessagesLowerTheMessageRate` | p99 206 ms | 2,444 ms |
+| No room does not end pacing | `logWithoutRoomStillFollowsItsSubscriber` | 260 messages queued | 900 |
+| Lag of 10 s stops counting | `subscriberThatFallsTenSecondsBehindStopsCounting` | 12.9 s | Over 60 s |
+| 1.5 times the growth | `mergeGainsOnLiveTrafficDespiteLaggingSubscriber` | 10.6 s | Over 60 s |
+| The start is twice the mean | `hotLocalStreamDoesNotSetInitialRateOfEachForeignStream` | p99 170 ms | 525 ms |
+| A pause is no lag; a waiting subscription is not live; an idle one holds back trimming | `SubscriptionsTest` | Passes | All three fail |
+
+Cluster scenarios for the last row gave the same result with and without the fixes, since each needs an event in one particular
+cycle. The lead that follows a stream's use, and the lead of three delays, have no test of their own.
+
 ## Open
 
-- Transfer does not follow the subscribers' lag, and takes their processors in the first seconds after a heal. A limit on its lead
-  over delivery would blind the detour and the straggler rule, which both look for servers that are far ahead.
-- With 2 KB messages and no cap, at about 600 MB/s to each server, live p99 was 465 and 926 ms (1,933 ms before the change for
-  logs without room). The billion run had one second at 1,368 ms. Neither was instrumented.
+- Transfer does not follow the subscribers' lag. A limit on its lead over delivery would blind the detour and the straggler rule, which
+  both look for servers that are far ahead. It follows the [delay of syncs](sync-delay.md), which busy processors lengthen too.
+- One billion run had a second with p99 of 1,368 ms, and was not instrumented. An instrumented run of 550 million a side, with the
+  same ratio of log to backlog on 8 cores, did not repeat it. Its worst second was 485 ms. There, one server's subscriber lag went
+  from 20 to 295 ms in half a second at a nearly constant grant, with syncs under 20 ms and room in the log. The grant keeps a
+  subscriber near its limit, so a short loss of its speed becomes live latency. The subscribers' JVM had no pause over 60 ms.
