@@ -56,3 +56,16 @@ rates, and its disk probe differs.
 | `49c2ede` | 676,513 | 20.0 | 5.02 / 8.58 | 56.4 |
 
 No trial of the baseline failed, so the gain in rate is at most 17%.
+
+## `6708600` against the baseline
+
+The same command with `--trials 4`, on 16 cores while other work used the rest. Three runs each, alternately, the baseline first.
+Each version ran with its own generator. No check failed.
+
+| Version | Sustained msg/s | CPU µs/msg there | p50 ms at 50,000 | p99 ms at 50,000 | CPU µs/msg at 50,000 |
+|---|---|---|---|---|---|
+| `baseline` | 373,999; 224,981; 366,655 | 21.3; 30.9; 22.0 | 3.3; 3.1; 3.3 | 9.3; 6.7; 9.3 | 121; 123; 127 |
+| `6708600` | 597,582; 608,920; 555,937 | 14.6; 14.4; 15.0 | 5.8; 5.9; 6.3 | 9.2; 13.1; 10.4 | 78; 80; 88 |
+
+The medians differ by 63%, which overstates the gain: the search's steps are 30%, and the baseline's failed trials delivered
+410,000 to 418,000 msg/s. Against those it is 43%. The baseline's second run failed its first trial with cold JVMs, and searched below that.

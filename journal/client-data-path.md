@@ -61,3 +61,16 @@ the longest publish-to-delivery time was 487 ms, with no gap or repeat in 5,000 
 The cost is the pings, 100,000 a second at the default, and the ticker's visits. The second row also
 has the change that visits a client only every sixteenth of its failover timeout; the two effects were
 not measured apart. Fewer pings by default would lengthen a subscriber's failover, so the default stays.
+
+## The writer's wake-ups
+
+A busy writer woke when a run opened, when a token sealed it, at each acknowledgement and at the end of the linger time. It now
+keeps its timer set, and sealed runs wait for it too unless they are large. At 300,000 msg/s with 12 publishers and 3
+subscribers on 16 cores, alternately:
+
+| | Cores of the load process | Client threads scheduled a second | p50 ms |
+|---|---|---|---|
+| Before | 4.02; 3.81; 2.82 | 29,128; 30,886; 33,266 | 22.7; 21.4; 19.6 |
+| After | 3.84; 3.62; 2.62 | 22,329; 24,566; 27,191 | 23.6; 21.3; 19.3 |
+
+The servers' CPU time was 1 to 3% higher in each pair.

@@ -69,3 +69,17 @@ Three large servers on 32 idle cores and ext4, at 50,000 msg/s:
 
 None reaches half of Kafka's 96 to 99 µs, and the last two would lose the latency target. The
 defaults stay.
+
+## Longer cycles at high byte rates
+
+At 300,000 msg/s the protocol thread took a quarter of a server's CPU time, and a fifth of that was waking other threads or
+being woken. The interval now grows from 500 µs at 150 MB/s of appends to 2 ms at 600 MB/s. Three servers on tmpfs and 16 cores,
+alternately. The machine's other cores were less busy in the third pair, which shows how much shared caches matter.
+
+| At 300,000 msg/s | CPU µs/msg | p50 ms | p99 ms |
+|---|---|---|---|
+| 500 µs | 23.6; 21.1; 14.0 | 10.2; 8.6; 7.3 | 129; 81; 51 |
+| By byte rate | 21.1; 19.6; 13.5 | 22.7; 21.4; 19.6 | 138; 105; 53 |
+
+We expected more than 4 to 11%: with half the cycles, the thread's time fell only by a quarter. The price is 12 ms at the median,
+where bursts already decide the p99. It is the default because a server at such a rate is short of CPU time, not of latency.

@@ -117,11 +117,31 @@ deliveries of up to 4 KiB in one buffer. Each was 2 to 7% of a profile.
   120,735, then JGroups 68,411. The order favours Meridel, so no ratio follows.
 - 10,000 connections at 150,000 msg/s, with a load average near 200: 12,829 msg/s arrived.
 
-## Open after the last runs
+## Two runs that led to further work
 
-- 10,000 apps at 150,000 msg/s had a p99 of 143 and 240 ms with 6 shared I/O threads and trials of 6 s. With the final code
-  and trials of 10 s it was 496 and 293 ms, and 2,597 ms in another run. The virtual CPUs waited 6 s for the host in the
-  first run and 36 s in the second, so a regression from the additional I/O threads is neither shown nor excluded. The
-  clients alone take 15 of the 32 cores.
-- 5 servers on ext4 passed 52,000 of 300,000 msg/s, with no violation. A repeat did not end within 100 s. The load needs
-  3.1 GB/s, about all that the disk gave, but that does not explain so low a figure.
+- 10,000 apps at 150,000 msg/s had a p99 of 143 and 240 ms with 6 shared I/O threads and trials of 6 s. With separate threads
+  and trials of 10 s it was 496 and 293 ms, and 2,597 ms on a contended host. See [subscriber-fan-out.md](subscriber-fan-out.md).
+- 5 servers on ext4 passed 52,000 of 300,000 msg/s. See [overload.md](overload.md).
+
+## A cache that holds a burst
+
+Near the highest rate, a burst put subscribers more than the cache's 128 MiB behind. Their reads then took up to 16% of a server's
+CPU time, which kept them behind. A server with over 2 cores now caches up to 512 MiB. At 450,000 msg/s on tmpfs and 16 cores,
+alternately:
+
+| Cache | p99 ms | Server CPU µs/msg | Cores of one server's reading threads |
+|---|---|---|---|
+| 128 MiB | 1,884; 248; 289; 344 | 16.6; 16.8; 17.0; 16.6 | 0.41; 0.02; 0.08; 0.04 |
+| About 480 MiB | 246; 236; 255; 229 | 17.7; 16.4; 15.8; 16.1 | Under 0.02 |
+
+## Tried without a gain
+
+| Attempt | Result |
+|---|---|
+| Huge pages at 300,000 msg/s, for the heap and then for `malloc` too | 21.8, 21.5 and 21.1 µs/msg, one run each |
+| zstd with `minMatch=7` | 3 to 10% less time; the ratio rose 1% on dispatch JSON and fell 1 to 3% on source code |
+| zstd with `hashLog` 8 to 12 | No faster, and the ratio fell to as little as 2.8 |
+| zstd level -1 | The ratio fell from 3.8 to 2.2, for at most 40% less time |
+
+Not built: `sendfile` or `vmsplice`. The copy into sockets and its page allocation are 14% of a saturated server's time, so that would
+not give the missing factor, and TLS could not use it.

@@ -22,8 +22,7 @@ subscriber's own reader and the shared one, with no gap and no repeat:
 
 ## Measurements
 
-All with `bin/benchmark clients` on a machine that other work had overloaded; `docs/client-sessions.md` has
-the commands.
+All with `bin/benchmark clients` on a machine that other work had overloaded.
 
 | Run, 10,000 apps, 2 KiB | Result |
 |---|---|
@@ -36,3 +35,28 @@ The first guess was that the one matcher thread is the limit. In the profiled ru
 the protocol thread 32% and each of six I/O threads about 20%, while the JIT compiler still used more than
 a core, the load process 7 cores, and the machine had 2% idle time. No server thread was saturated, so
 nothing was tuned. The target needs a run on an idle machine, with the Java clients in several processes.
+
+## The machine is the limit
+
+A message is three packets on three cold sockets. At 15 msg/s for each app, the servers took about 105 µs for it and the
+clients' process 90 µs, so 150,000 msg/s need nearly all of 32 cores. The servers' socket threads were 58% of their time, and
+62% of that was in the kernel. Halving the cores and the apps shows the knee: on 16 cores, 3,500 apps had a p99 of 54 to 61 ms, and
+5,000 had 192 to 343.
+
+5,000 apps on 16 cores, while other work used the rest. The variants ran in rotation, three times. A run has three trials of
+5 s, and a cell gives each run's last trial. Each row includes those above it.
+
+| | p99 ms | Server CPU µs/msg | Cores of the clients |
+|---|---|---|---|
+| Before | 424; 422; 154 | 107; 109; 105 | 7.0; 6.8; 7.1 |
+| Clients' JVM with the parallel collector, huge pages and platform threads as pollers | Ended at 1,062 in its first trial; 308; 118 | 106; 111; 106 | not read; 6.6; 7.0 |
+| A new virtual thread for each callback, in place of a pool for each client | 276; 258; 228 | 110; 112; 104 | 6.5; 6.5; 6.6 |
+| Servers with huge pages and without Netty's recycler | 247; 199; 139 | 110; 102; 103 | 6.6; 6.7; 6.8 |
+
+Each gain is about 5% of one side's CPU time, which is near the noise. First trials had a p99 of 275 to 1,062 ms, while compilers
+were still running and the clients' heap grew; that heap is now touched at the start. Its pauses were 63 to 236 ms with G1 and 10,000
+apps, and 33 to 70 ms with the parallel collector. The two server options were not measured apart.
+
+No gain, in one run each: callback threads that wait without a timeout, 7 carrier threads in place of 16, compact object headers.
+Not built: one selector for all clients of a JVM. The MQTT apps, which have one, took 55 µs. It would serve only a process with
+thousands of clients, which is a load generator.
