@@ -29,18 +29,18 @@ final class LagDetector {
   }
 
   /** Returns whether to ask for a server that is ahead. */
-  boolean sampleLag(long parentRoundTrip) {
+  boolean sampleLag(long parentRoundTrip, long extraDelay) { long maxLag = MAX_LAG + extraDelay;
     long age = context.getAge(sampledAt);
     // If all news of the stream comes through the parent, only its round trip shows the lag.
     boolean lagging = sampledSequence > stream.getReceived() || parentRoundTrip > 2 * MAX_LAG;
-    if (lagging && age < MAX_LAG) {
+    if (lagging && age < maxLag) {
       return false;
     }
     // Another parent cannot help while this server's own disk withholds the credit.
     boolean overdue =
         lagging
             && stream.getDurable() >= sampledReceived
-            && age < 2 * MAX_LAG
+            && age < 2 * maxLag
             && context.getAge(bypassedAt) > MIN_BYPASS_INTERVAL;
     overdueSequence = overdue ? Math.max(sampledSequence, stream.getReceived() + 1) : 0;
     sampledSequence = stream.getKnown();

@@ -340,6 +340,6 @@ public final class Replicator {
         stream.getDurable(),
         stream.getKept(),
         fetcher.isRooted(stream),
-        feeder.isSlow());
+        feeder.isSlow() || feeder.hasExcessChildren(stream));
   }
 }

@@ -21,7 +21,7 @@ import org.jspecify.annotations.Nullable;
 final class StreamFetch {
   private static final long GATEWAY_STALL_TIMEOUT = 150 * MILLISECOND;
   private static final long SITE_STALL_TIMEOUT = 250 * MILLISECOND;
-  private static final long ROOTED_STALL_TIMEOUT = 5 * SECOND;
+  private static final long DELAY_PER_TREE_LEVEL = 80 * MILLISECOND; private static final long ROOTED_STALL_TIMEOUT = 5 * SECOND;
   private static final long TRANSFER_TIMEOUT = 3 * SECOND / 2;
   private static final long SEARCH_INTERVAL = 200 * MILLISECOND;
   private static final long COLD_SEARCH_INTERVAL = 5 * SECOND;
@@ -36,7 +36,7 @@ final class StreamFetch {
   private final MissingRange missing;
   private final Detour detour;
   private final LagDetector lagDetector;
-  private RelayTree tree = new RelayTree(null, false, 0);
+  private RelayTree tree = RelayTree.NONE;
   private long treeInputs;
   private long activeAt;
   private long appendedAt;
@@ -237,7 +237,7 @@ final class StreamFetch {
     if (!request.isBacklog()
         && request.isWindowOpen()
         && request.hasLocalParent()
-        && lagDetector.sampleLag(request.getParentRoundTrip())) {
+        && lagDetector.sampleLag(request.getParentRoundTrip(), computeDepthDelay())) {
       links.getLiveSitePeers().forEach(peer -> peer.send(createLocate(false)));
     }
     return true;
@@ -349,7 +349,7 @@ final class StreamFetch {
       return;
     }
     boolean crossesSites = tree.gateway() || request.hasRemoteParent();
-    if (responsive && stallDuration < (crossesSites ? GATEWAY_STALL_TIMEOUT : SITE_STALL_TIMEOUT)) {
+    if (responsive && stallDuration < (crossesSites ? GATEWAY_STALL_TIMEOUT : SITE_STALL_TIMEOUT + computeDepthDelay())) {
       return;
     }
     Peer holder = missing.findHolder();
@@ -418,7 +418,10 @@ final class StreamFetch {
         && detour.startTrial(parent, holder, holding.received());
   }
 
-  private long computeSearchInterval() {
+  /** A delay reaches a whole subtree. Its top acts first, so that the rest keep their parents. */
+private long computeDepthDelay() { return Math.clamp(tree.depth() - 1, 0, 4) * DELAY_PER_TREE_LEVEL; }
+
+private long computeSearchInterval() {
     if (!missing.isOffered()) {
       return COLD_SEARCH_INTERVAL;
     }

@@ -1,4 +1,6 @@
 package io.meridel.core.sequencing;
+import io.meridel.core.link.Peer;
+import java.util.stream.Stream;
 
 import static io.meridel.core.runtime.Context.SECOND;
 
@@ -69,8 +71,7 @@ final class SequencerSelector {
       return self;
     }
     long siteRate =
-        links.getServingSiteMembers().stream()
-            .mapToLong(server -> links.getState(server).publishRate())
+        Stream.concat(Stream.of(self), links.getLiveSitePeers().stream().map(Peer::getId)).mapToLong(server -> links.getState(server).publishRate())
             .filter(rate -> rate < OWN_STREAM_RATE)
             .sum();
     int minCount = (int) (siteRate / STREAM_RATE) + 1;
