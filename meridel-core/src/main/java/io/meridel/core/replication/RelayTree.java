@@ -40,7 +40,11 @@ record RelayTree(@Nullable Peer parent, boolean gateway, int index, int depth) {
     String site = context.getSelf().site();
     List<Long> order = new ArrayList<>(links.getRoster().getSiteMembers(site));
     Set<Long> relays = new HashSet<>(links.getServingSiteMembers());
-    if (!order.contains(self)) { order.add(self); }
+    if (relays.equals(Set.of(self)) && links.getState(self).solitary()) {
+  // Any server of a working cell is a better parent than a second wide-area copy.
+  for (Peer peer : links.getLiveSitePeers()) { if (!peer.getState().solitary() && peer.isResponsive()) { relays.remove(self); relays.add(peer.getId()); } }
+}
+if (!order.contains(self)) { order.add(self); }
     double position = computeOffset(links.getRoster(), site, stream) * order.size();
     Collections.rotate(order, -(int) position);
     Peer sequencer = links.find(stream.getSequencer());

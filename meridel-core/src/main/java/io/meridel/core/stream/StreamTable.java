@@ -155,21 +155,16 @@ public final class StreamTable {
    * keeps the cost independent of the cluster's age.
    */
   public Frontier expand(Frontier closed, Predicate<StreamState> pruned) {
-    Map<Long, Long> entries = new HashMap<>();
-    ArrayDeque<Frontier> work = new ArrayDeque<>(List.of(closed));
-    while (!work.isEmpty()) {
-      work.remove()
-          .forEach(
-              (id, sequence) -> {
-                Long previous = entries.get(id);
-                entries.put(id, previous == null ? sequence : Math.max(previous, sequence));
-                StreamState stream = previous == null ? streams.peek(id) : null;
-                if (stream != null && stream.getOpening() != null && !pruned.test(stream)) {
-                  work.add(stream.getOpening());
-                }
-              });
-    }
-    return Frontier.copyOf(entries);
+    Frontier expanded = closed;
+for (Frontier added = closed; !added.isEmpty(); ) {
+  Frontier previous = expanded;
+  for (int index = 0; index < added.size(); index++) {
+    StreamState stream = streams.peek(added.getStreamAt(index));
+    if (stream != null && stream.getOpening() != null && !pruned.test(stream)) { expanded = expanded.join(stream.getOpening()); }
+  }
+  added = expanded.map((id, sequence) -> previous.get(id) == 0 ? sequence : 0);
+}
+return expanded;
   }
 
   /** Returns whether a causally closed frontier covers {@code other} with its implied entries. */

@@ -98,7 +98,25 @@ class HeldMessageScenarioTest {
     scenario.finish();
   }
 
-  /** Such a token can come from a cluster that was restored from backups. */
+  @Test
+void clientThatMovesToLaggingServerOpensNoSideStream() {
+  Scenario scenario = new Scenario(1, 3);
+  Simulation simulation = scenario.simulation;
+  SimulatedClient client = simulation.addClient(simulation.getServers());
+  scenario.waitForDelivery(scenario.publishAndWait(client), simulation.getServers(), SECOND);
+  List<SimulatedServer> followers = simulation.getServers().stream().filter(server -> !server.getStatus().roles().contains("sequencer")).toList();
+  SimulatedServer lagging = followers.getFirst();
+  Runnable resume = scenario.network.dropFrames((server, frame) -> server.equals(lagging) && frame instanceof PeerFrame.Transfer);
+  client.moveTo(followers.getLast());
+  scenario.publishAndWait(client);
+
+  client.moveTo(lagging);
+  simulation.schedule(SECOND, resume);
+  assertThat(scenario.publishAndWait(client).isHeld()).isFalse();
+  scenario.finish();
+}
+
+/** Such a token can come from a cluster that was restored from backups. */
   @Test
   void tokenAheadOfLiveStreamBlocksOnlyItsProducer() {
     Scenario scenario = new Scenario(2, 3);
