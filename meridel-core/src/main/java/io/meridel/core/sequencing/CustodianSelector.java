@@ -14,6 +14,9 @@ final class CustodianSelector {
   private static final long MAX_CHUNK_BYTES = 64 << 20;
   private static final int CHUNKS_PER_BUDGET = 128;
 
+  /** In an overloaded site few servers are serving, and they must not take all of its custody. */
+  private static final int MAX_IMBALANCE_PERMILLE = 125;
+
   private final Context context;
   private final Links links;
   private List<Long> custodians = List.of();
@@ -51,9 +54,16 @@ final class CustodianSelector {
   /** Returns this server and its live neighbours that are not leaving, the best custodian first. */
   List<Long> rankCandidates() {
     Map<Long, Double> scores = new TreeMap<>();
-    scores.put(context.getSelfId(), computeScore(context.getSelfId(), true));
+    int minFreePermille =
+        (int)
+                links.getLiveSitePeers().stream()
+                    .mapToInt(peer -> peer.getState().freePermille())
+                    .average()
+                    .orElse(0)
+            - MAX_IMBALANCE_PERMILLE;
+    scores.put(context.getSelfId(), computeScore(context.getSelfId(), true, minFreePermille));
     for (Peer peer : links.getLivePeers()) {
-      scores.put(peer.getId(), computeScore(peer.getId(), peer.isLocal()));
+      scores.put(peer.getId(), computeScore(peer.getId(), peer.isLocal(), minFreePermille));
     }
     scores.keySet().removeIf(links::isLeaving);
     return scores.entrySet().stream()
@@ -78,11 +88,14 @@ final class CustodianSelector {
   }
 
   /** Each criterion outweighs all later ones; the last is a random share of the free space. */
-  private double computeScore(long server, boolean local) {
+  private double computeScore(long server, boolean local, int minFreePermille) {
     ServerState state = links.getState(server);
     int score = state.roomKibibytes() > 0 ? 32 : 0;
     score += state.freePermille() > 0 ? 16 : 0;
-    score += links.getServingSiteMembers().contains(server) ? 8 : 0;
+    score +=
+        (links.getServingSiteMembers().contains(server) && state.freePermille() >= minFreePermille)
+            ? 8
+            : 0;
     score += state.ready() && state.syncDelayMillis() < 1000 ? 4 : 0;
     score += local ? 2 : 0;
     return score + state.freePermille() / 1000.0 * context.getRandom().nextDouble(0.5, 1);

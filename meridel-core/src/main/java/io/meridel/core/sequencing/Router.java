@@ -22,6 +22,8 @@ import org.jspecify.annotations.Nullable;
  */
 final class Router {
   private static final long PROGRESS_TIMEOUT = 300 * MILLISECOND;
+  private static final long MAX_PROGRESS_TIMEOUT = 16 * PROGRESS_TIMEOUT;
+  private static final long GAP_MEMORY = 10_000 * MILLISECOND;
 
   private record Outstanding(int byteCount, Consumer<Submission.Receipt> onStored) {}
 
@@ -43,6 +45,8 @@ final class Router {
   private long nextIndex;
   private Frontier sentDependencies = Frontier.EMPTY;
   private long progressAt;
+  private long longestGap;
+  private long longestGapAt;
   private int failureCount;
   private boolean draining;
 
@@ -141,10 +145,7 @@ final class Router {
   void tick(long selected, int stripeCount) {
     selectedStripeIndex = routerIndex % stripeCount;
     boolean moving = selected != target || selectedStripeIndex != targetStripeIndex;
-    // The timeout grows while no sequencer makes progress, so that overload causes no resend storm.
-    boolean stalled =
-        !outstanding.isEmpty()
-            && context.getAge(progressAt) > PROGRESS_TIMEOUT << Math.min(failureCount, 4);
+    boolean stalled = !outstanding.isEmpty() && context.getAge(progressAt) > computeTimeout();
     if ((local != null && local.isClosed())
         || (remote != null && !(moving ? remote.isResponsive() : remote.isLive()))) {
       fail(false);
@@ -157,7 +158,23 @@ final class Router {
     }
   }
 
+  /**
+   * Resent runs are stored twice, so the timeout grows while no sequencer makes progress, and while
+   * acknowledgements come with long gaps.
+   */
+  private long computeTimeout() {
+    long gap = context.getAge(longestGapAt) < GAP_MEMORY ? longestGap : 0;
+    return Math.clamp(3 * gap, PROGRESS_TIMEOUT << Math.min(failureCount, 4), MAX_PROGRESS_TIMEOUT);
+  }
+
   private void complete(Submission.Receipt receipt) {
+    long gap = context.getAge(progressAt);
+    if (gap > longestGap || (gap > 0 && context.getAge(longestGapAt) >= GAP_MEMORY)) {
+      longestGap = gap;
+      longestGapAt = context.getNow();
+    } else if (gap > longestGap / 4) {
+      longestGapAt = context.getNow();
+    }
     progressAt = context.getNow();
     failureCount = 0;
     Outstanding run = outstanding.remove();
