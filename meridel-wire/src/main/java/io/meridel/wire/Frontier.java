@@ -87,11 +87,17 @@ public final class Frontier {
   /** Returns whether no entry of {@code other} is above this frontier. */
   public boolean covers(Frontier other) {
     int index = 0;
-for (int otherIndex = 0; otherIndex < other.size(); otherIndex++) {
-  while (index < size() && streams[index] < other.streams[otherIndex]) { index++; }
-  if (index == size() || streams[index] != other.streams[otherIndex] || sequences[index] < other.sequences[otherIndex]) { return false; }
-}
-return true;
+    for (int otherIndex = 0; otherIndex < other.size(); otherIndex++) {
+      while (index < size() && streams[index] < other.streams[otherIndex]) {
+        index++;
+      }
+      if (index == size()
+          || streams[index] != other.streams[otherIndex]
+          || sequences[index] < other.sequences[otherIndex]) {
+        return false;
+      }
+    }
+    return true;
   }
 
   /** Returns the maximum for each stream. */

@@ -17,14 +17,16 @@ import java.util.stream.LongStream;
  */
 public final class RoleFitness {
   private static final long SLOW_SYNC = 250 * MILLISECOND;
-  private static final long STALLED_SYNC = 750 * MILLISECOND; private static final int SLOW_SYNC_FACTOR = 3;
+  private static final long STALLED_SYNC = 750 * MILLISECOND;
+  private static final int SLOW_SYNC_FACTOR = 3;
 
   /** Longer than a failover, so that the children of a failed parent keep their roles. */
   private static final long DEGRADING_LAG = SECOND;
 
   private static final long RECOVERED_LAG = 250 * MILLISECOND;
   private static final long MIN_HOLD_DOWN = SECOND;
-  private static final long HOLD_DOWN_PER_PEER = SECOND / 3; private static final long MAX_HOLD_DOWN = 32 * SECOND;
+  private static final long HOLD_DOWN_PER_PEER = SECOND / 3;
+  private static final long MAX_HOLD_DOWN = 32 * SECOND;
 
   private final Context context;
   private final Links links;
@@ -56,7 +58,11 @@ public final class RoleFitness {
         holdDown =
             context.getAge(recoveredAt) < MAX_HOLD_DOWN
                 ? Math.min(4 * holdDown, MAX_HOLD_DOWN)
-                : Math.clamp(links.getLiveSitePeers().size() * HOLD_DOWN_PER_PEER, MIN_HOLD_DOWN, MAX_HOLD_DOWN); }
+                : Math.clamp(
+                    links.getLiveSitePeers().size() * HOLD_DOWN_PER_PEER,
+                    MIN_HOLD_DOWN,
+                    MAX_HOLD_DOWN);
+      }
       degraded = true;
       slowAt = context.getNow();
       // After a long lag, this server's subscribers still have to catch up.
@@ -84,5 +90,7 @@ public final class RoleFitness {
   }
 
   /** Each degraded server adds to the load of the rest, which must not make them follow. */
-private boolean isSiteShortOfServers() { return 3 * links.getServingSiteMembers().size() < 2 * (links.getLiveSitePeers().size() + 1); }
+  private boolean isSiteShortOfServers() {
+    return 3 * links.getServingSiteMembers().size() < 2 * (links.getLiveSitePeers().size() + 1);
+  }
 }

@@ -64,12 +64,14 @@ final class Feeder {
   }
 
   /** Returns whether {@code stream} has twice the children in this site that its tree gives it. */
-boolean hasExcessChildren(StreamState stream) {
-  StreamFeeds entry = feedsByStream.get(stream.getId());
-  return entry != null && entry.feeds.keySet().stream().filter(Peer::isLocal).count() >= 2L * context.getConfig().relayFanout();
-}
+  boolean hasExcessChildren(StreamState stream) {
+    StreamFeeds entry = feedsByStream.get(stream.getId());
+    return entry != null
+        && entry.feeds.keySet().stream().filter(Peer::isLocal).count()
+            >= 2L * context.getConfig().relayFanout();
+  }
 
-boolean isFeeding() {
+  boolean isFeeding() {
     return feedsByStream.values().stream().anyMatch(entry -> !entry.feeds.isEmpty());
   }
 

@@ -29,7 +29,8 @@ final class LagDetector {
   }
 
   /** Returns whether to ask for a server that is ahead. */
-  boolean sampleLag(long parentRoundTrip, long extraDelay) { long maxLag = MAX_LAG + extraDelay;
+  boolean sampleLag(long parentRoundTrip, long extraDelay) {
+    long maxLag = MAX_LAG + extraDelay;
     long age = context.getAge(sampledAt);
     // If all news of the stream comes through the parent, only its round trip shows the lag.
     boolean lagging = sampledSequence > stream.getReceived() || parentRoundTrip > 2 * MAX_LAG;

@@ -1,7 +1,4 @@
 package io.meridel.core.replication;
-import java.util.Set;
-import java.util.HashSet;
-import java.util.Collections;
 
 import io.meridel.core.link.Links;
 import io.meridel.core.link.Peer;
@@ -11,8 +8,10 @@ import io.meridel.core.stream.StreamState;
 import io.meridel.core.stream.Stripes;
 import io.meridel.wire.Ids;
 import java.util.ArrayList;
-import java.util.Comparator;
+import java.util.Collections;
+import java.util.HashSet;
 import java.util.List;
+import java.util.Set;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -22,7 +21,9 @@ import org.jspecify.annotations.Nullable;
  * spaced, so each server is interior in half of the trees, and the gateways of different sites
  * fetch from different servers. The root is the sequencer, or else the gateway.
  *
- * <p>Positions follow from the roster. An interior server that is not serving swaps with a leaf, so it moves only a few children, and nobody gets more while half of the site serves. See journal/large-sites.md.
+ * <p>Positions follow from the roster. An interior server that is not serving swaps with a leaf, so
+ * it moves only a few children, and nobody gets more while half of the site serves. See
+ * journal/large-sites.md.
  *
  * @param parent the preferred parent, or null if there is none now
  * @param gateway whether this server fetches the stream for its site
@@ -31,25 +32,37 @@ import org.jspecify.annotations.Nullable;
  */
 record RelayTree(@Nullable Peer parent, boolean gateway, int index, int depth) {
   static final RelayTree NONE = new RelayTree(null, false, 0, 0);
+
   /** Any number of consecutive multiples of this, modulo 1, are spread almost evenly. */
   private static final double GOLDEN_RATIO = 0.6180339887;
 
   static RelayTree compute(Context context, Links links, StreamState stream) {
     long self = context.getSelfId();
-    if (stream.getSequencer() == self) { return NONE; }
+    if (stream.getSequencer() == self) {
+      return NONE;
+    }
     String site = context.getSelf().site();
     List<Long> order = new ArrayList<>(links.getRoster().getSiteMembers(site));
     Set<Long> relays = new HashSet<>(links.getServingSiteMembers());
     if (relays.equals(Set.of(self)) && links.getState(self).solitary()) {
-  // Any server of a working cell is a better parent than a second wide-area copy.
-  for (Peer peer : links.getLiveSitePeers()) { if (!peer.getState().solitary() && peer.isResponsive()) { relays.remove(self); relays.add(peer.getId()); } }
-}
-if (!order.contains(self)) { order.add(self); }
+      // Any server of a working cell is a better parent than a second wide-area copy.
+      for (Peer peer : links.getLiveSitePeers()) {
+        if (!peer.getState().solitary() && peer.isResponsive()) {
+          relays.remove(self);
+          relays.add(peer.getId());
+        }
+      }
+    }
+    if (!order.contains(self)) {
+      order.add(self);
+    }
     double position = computeOffset(links.getRoster(), site, stream) * order.size();
     Collections.rotate(order, -(int) position);
     Peer sequencer = links.find(stream.getSequencer());
     if (sequencer != null && sequencer.isLocal() && sequencer.isResponsive()) {
-      if (!order.contains(sequencer.getId())) { order.add(sequencer.getId()); }
+      if (!order.contains(sequencer.getId())) {
+        order.add(sequencer.getId());
+      }
       Collections.swap(order, 0, order.indexOf(sequencer.getId()));
       relays.add(sequencer.getId());
     }
@@ -61,23 +74,37 @@ if (!order.contains(self)) { order.add(self); }
     long parent = Ids.NONE;
     for (int ancestor = index; ancestor > 0; depth++) {
       ancestor = (ancestor - 1) / fanout;
-      if (parent == Ids.NONE && relays.contains(order.get(ancestor))) { parent = order.get(ancestor); }
+      if (parent == Ids.NONE && relays.contains(order.get(ancestor))) {
+        parent = order.get(ancestor);
+      }
     }
-    return parent == Ids.NONE ? new RelayTree(links.findSiteLink(stream.getSite()), true, 0, 0) : new RelayTree(links.find(parent), false, index, depth);
+    return parent == Ids.NONE
+        ? new RelayTree(links.findSiteLink(stream.getSite()), true, 0, 0)
+        : new RelayTree(links.find(parent), false, index, depth);
   }
 
-  /** Each interior position prefers its own leaf. {@code leafOffset}, from 0 to 1, gives one server's positions in different trees to different leaves. */
-  private static void moveRelaysToInterior(List<Long> order, Set<Long> relays, int interiorCount, double leafOffset) {
+  /**
+   * Each interior position prefers its own leaf. {@code leafOffset}, from 0 to 1, gives one
+   * server's positions in different trees to different leaves.
+   */
+  private static void moveRelaysToInterior(
+      List<Long> order, Set<Long> relays, int interiorCount, double leafOffset) {
     int leafCount = order.size() - interiorCount;
-    for (int attempt = 0; attempt < leafCount && !relays.containsAll(order.subList(0, interiorCount)); attempt++) {
+    for (int attempt = 0;
+        attempt < leafCount && !relays.containsAll(order.subList(0, interiorCount));
+        attempt++) {
       for (int index = 0; index < interiorCount; index++) {
         int leaf = interiorCount + (index + attempt + (int) (leafOffset * leafCount)) % leafCount;
-        if (!relays.contains(order.get(index)) && relays.contains(order.get(leaf))) { Collections.swap(order, index, leaf); }
+        if (!relays.contains(order.get(index)) && relays.contains(order.get(leaf))) {
+          Collections.swap(order, index, leaf);
+        }
       }
     }
     // Without a root, each subtree would fetch the stream over the wide-area link.
     for (int index = order.size() - 1; index > 0 && !relays.contains(order.getFirst()); index--) {
-      if (relays.contains(order.get(index))) { Collections.swap(order, 0, index); }
+      if (relays.contains(order.get(index))) {
+        Collections.swap(order, 0, index);
+      }
     }
   }
 
@@ -90,8 +117,7 @@ if (!order.contains(self)) { order.add(self); }
             .filter(server -> Roster.computeSequencerOrder(server) < priority)
             .count();
     return sequencerIndex * GOLDEN_RATIO
-            + (double) Stripes.decodeIndex(stream.getId()) / Stripes.MAX_COUNT
-            + (sites.indexOf(site) + sites.indexOf(stream.getSite()) + 1.0) / sites.size();
-    
+        + (double) Stripes.decodeIndex(stream.getId()) / Stripes.MAX_COUNT
+        + (sites.indexOf(site) + sites.indexOf(stream.getSite()) + 1.0) / sites.size();
   }
 }

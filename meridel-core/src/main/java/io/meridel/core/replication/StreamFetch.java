@@ -21,7 +21,8 @@ import org.jspecify.annotations.Nullable;
 final class StreamFetch {
   private static final long GATEWAY_STALL_TIMEOUT = 150 * MILLISECOND;
   private static final long SITE_STALL_TIMEOUT = 250 * MILLISECOND;
-  private static final long DELAY_PER_TREE_LEVEL = 80 * MILLISECOND; private static final long ROOTED_STALL_TIMEOUT = 5 * SECOND;
+  private static final long DELAY_PER_TREE_LEVEL = 80 * MILLISECOND;
+  private static final long ROOTED_STALL_TIMEOUT = 5 * SECOND;
   private static final long TRANSFER_TIMEOUT = 3 * SECOND / 2;
   private static final long SEARCH_INTERVAL = 200 * MILLISECOND;
   private static final long COLD_SEARCH_INTERVAL = 5 * SECOND;
@@ -349,7 +350,9 @@ final class StreamFetch {
       return;
     }
     boolean crossesSites = tree.gateway() || request.hasRemoteParent();
-    if (responsive && stallDuration < (crossesSites ? GATEWAY_STALL_TIMEOUT : SITE_STALL_TIMEOUT + computeDepthDelay())) {
+    if (responsive
+        && stallDuration
+            < (crossesSites ? GATEWAY_STALL_TIMEOUT : SITE_STALL_TIMEOUT + computeDepthDelay())) {
       return;
     }
     Peer holder = missing.findHolder();
@@ -419,9 +422,11 @@ final class StreamFetch {
   }
 
   /** A delay reaches a whole subtree. Its top acts first, so that the rest keep their parents. */
-private long computeDepthDelay() { return Math.clamp(tree.depth() - 1, 0, 4) * DELAY_PER_TREE_LEVEL; }
+  private long computeDepthDelay() {
+    return Math.clamp(tree.depth() - 1, 0, 4) * DELAY_PER_TREE_LEVEL;
+  }
 
-private long computeSearchInterval() {
+  private long computeSearchInterval() {
     if (!missing.isOffered()) {
       return COLD_SEARCH_INTERVAL;
     }

@@ -101,14 +101,22 @@ public final class Admission {
   }
 
   /** Returns whether {@code token} waits only for streams of this view that are arriving late. */
-boolean isOnlyLate(Frontier token) {
-  Frontier missing = streams.expandUndelivered(token).map((id, sequence) -> isShareable(Frontier.of(id, sequence)) ? 0 : sequence);
-  return !missing.isEmpty() && missing.allMatch((id, sequence) -> {
-    StreamState stream = streams.find(id);
-    return stream != null && stream.getKnown() > stream.getLogged() && view.contains(stream.getSequencer()); });
-}
+  boolean isOnlyLate(Frontier token) {
+    Frontier missing =
+        streams
+            .expandUndelivered(token)
+            .map((id, sequence) -> isShareable(Frontier.of(id, sequence)) ? 0 : sequence);
+    return !missing.isEmpty()
+        && missing.allMatch(
+            (id, sequence) -> {
+              StreamState stream = streams.find(id);
+              return stream != null
+                  && stream.getKnown() > stream.getLogged()
+                  && view.contains(stream.getSequencer());
+            });
+  }
 
-public void setDraining(boolean draining) {
+  public void setDraining(boolean draining) {
     this.draining = draining;
   }
 

@@ -28,10 +28,13 @@ final class PublishSession implements Publisher {
   /** How long a run waits for its predecessors to arrive before it is stored as held. */
   private static final long PREDECESSOR_TIMEOUT = 400 * MILLISECOND;
 
-  /** Under overload many clients fail over, and a side stream for each would add to the load. See journal/large-sites.md. */
-private static final long LATE_PREDECESSOR_TIMEOUT = 10_000 * MILLISECOND;
+  /**
+   * Under overload many clients fail over, and a side stream for each would add to the load. See
+   * journal/large-sites.md.
+   */
+  private static final long LATE_PREDECESSOR_TIMEOUT = 10_000 * MILLISECOND;
 
-private static final long SIDE_DRAIN_TIMEOUT = 1000 * MILLISECOND;
+  private static final long SIDE_DRAIN_TIMEOUT = 1000 * MILLISECOND;
 
   private record Entry(
       ProducerRun run,
@@ -201,7 +204,10 @@ private static final long SIDE_DRAIN_TIMEOUT = 1000 * MILLISECOND;
     if (blockedSince == 0) {
       blockedSince = entry.acceptedAt();
     }
-    if (context.getAge(blockedSince) < PREDECESSOR_TIMEOUT || entry.controlRecords().size() > 0 || (context.getAge(blockedSince) < LATE_PREDECESSOR_TIMEOUT && admission.isOnlyLate(entry.token().join(lastStoredToken)))) {
+    if (context.getAge(blockedSince) < PREDECESSOR_TIMEOUT
+        || entry.controlRecords().size() > 0
+        || (context.getAge(blockedSince) < LATE_PREDECESSOR_TIMEOUT
+            && admission.isOnlyLate(entry.token().join(lastStoredToken)))) {
       return false;
     }
     boolean skipsNumbers =

@@ -1,10 +1,9 @@
 package io.meridel.core.sequencing;
-import io.meridel.core.link.Peer;
-import java.util.stream.Stream;
 
 import static io.meridel.core.runtime.Context.SECOND;
 
 import io.meridel.core.link.Links;
+import io.meridel.core.link.Peer;
 import io.meridel.core.membership.CurrentView;
 import io.meridel.core.roster.Roster;
 import io.meridel.core.runtime.Context;
@@ -14,6 +13,7 @@ import java.util.Comparator;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.stream.Stream;
 
 /**
  * Chooses the sequencer for this server's clients. All servers of a site rank the candidates in the
@@ -71,7 +71,8 @@ final class SequencerSelector {
       return self;
     }
     long siteRate =
-        Stream.concat(Stream.of(self), links.getLiveSitePeers().stream().map(Peer::getId)).mapToLong(server -> links.getState(server).publishRate())
+        Stream.concat(Stream.of(self), links.getLiveSitePeers().stream().map(Peer::getId))
+            .mapToLong(server -> links.getState(server).publishRate())
             .filter(rate -> rate < OWN_STREAM_RATE)
             .sum();
     int minCount = (int) (siteRate / STREAM_RATE) + 1;

@@ -42,7 +42,8 @@ public final class Stability implements Backbone.Listener {
   /** For a log that holds only seconds of traffic, all of which must be stable to be trimmed. */
   private static final long FAST_ROUND_INTERVAL = 60 * MILLISECOND;
 
-  private static final long MAX_ROUND_INTERVAL = 4 * SECOND; private static final long REFRESH_INTERVAL = 2 * SECOND;
+  private static final long MAX_ROUND_INTERVAL = 4 * SECOND;
+  private static final long REFRESH_INTERVAL = 2 * SECOND;
   private static final int SERVERS_PER_ROUND = 20;
 
   /** A server holds stability back once it has lacked a message of this server for this long. */
@@ -70,8 +71,9 @@ public final class Stability implements Backbone.Listener {
   private long clock;
   private long roundAt;
 
-/** The time from the last round to the next tick, or 0 until that tick. */
-private long roundDuration = Links.TICK_INTERVAL;
+  /** The time from the last round to the next tick, or 0 until that tick. */
+  private long roundDuration = Links.TICK_INTERVAL;
+
   private long roundCount;
 
   public Stability(
@@ -136,8 +138,10 @@ private long roundDuration = Links.TICK_INTERVAL;
 
   public void tick() {
     roundDuration = roundDuration == 0 ? context.getAge(roundAt) : roundDuration;
-if (!election.isLeader() || context.getAge(roundAt) < computeRoundInterval()) { return; }
-roundDuration = 0;
+    if (!election.isLeader() || context.getAge(roundAt) < computeRoundInterval()) {
+      return;
+    }
+    roundDuration = 0;
     roundAt = context.getNow();
     PeerFrame.Summary own = summaries.createOwn(null);
     announceMinimum(own);
@@ -162,7 +166,11 @@ roundDuration = 0;
   }
 
   /** With hundreds of unstable streams a round is slow, and must leave time for delivering them. */
-private long computeRoundInterval() { return Math.clamp(4 * (roundDuration - Links.TICK_INTERVAL), budget.isTurningOverFast() ? FAST_ROUND_INTERVAL : ROUND_INTERVAL, MAX_ROUND_INTERVAL);
+  private long computeRoundInterval() {
+    return Math.clamp(
+        4 * (roundDuration - Links.TICK_INTERVAL),
+        budget.isTurningOverFast() ? FAST_ROUND_INTERVAL : ROUND_INTERVAL,
+        MAX_ROUND_INTERVAL);
   }
 
   private void announceMinimum(PeerFrame.Summary own) {

@@ -2,7 +2,6 @@ package io.meridel.core.stream;
 
 import io.meridel.wire.CausalOrder;
 import io.meridel.wire.Frontier;
-import java.util.ArrayDeque;
 import java.util.Collections;
 import java.util.HashMap;
 import java.util.LinkedHashSet;
@@ -156,15 +155,17 @@ public final class StreamTable {
    */
   public Frontier expand(Frontier closed, Predicate<StreamState> pruned) {
     Frontier expanded = closed;
-for (Frontier added = closed; !added.isEmpty(); ) {
-  Frontier previous = expanded;
-  for (int index = 0; index < added.size(); index++) {
-    StreamState stream = streams.peek(added.getStreamAt(index));
-    if (stream != null && stream.getOpening() != null && !pruned.test(stream)) { expanded = expanded.join(stream.getOpening()); }
-  }
-  added = expanded.map((id, sequence) -> previous.get(id) == 0 ? sequence : 0);
-}
-return expanded;
+    for (Frontier added = closed; !added.isEmpty(); ) {
+      Frontier previous = expanded;
+      for (int index = 0; index < added.size(); index++) {
+        StreamState stream = streams.peek(added.getStreamAt(index));
+        if (stream != null && stream.getOpening() != null && !pruned.test(stream)) {
+          expanded = expanded.join(stream.getOpening());
+        }
+      }
+      added = expanded.map((id, sequence) -> previous.get(id) == 0 ? sequence : 0);
+    }
+    return expanded;
   }
 
   /** Returns whether a causally closed frontier covers {@code other} with its implied entries. */

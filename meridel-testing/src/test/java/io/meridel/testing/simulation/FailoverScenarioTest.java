@@ -1,10 +1,10 @@
 package io.meridel.testing.simulation;
-import io.meridel.wire.peer.Lane;
 
 import static io.meridel.testing.simulation.EventQueue.MILLISECOND;
 import static io.meridel.testing.simulation.EventQueue.SECOND;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.meridel.wire.peer.Lane;
 import io.meridel.wire.peer.PeerFrame;
 import java.util.ArrayList;
 import java.util.Arrays;
@@ -202,30 +202,44 @@ class FailoverScenarioTest {
   }
 
   @Test
-void unfitServersOfLargeSiteMoveFewChildrenAndOverloadNobody() {
-  Scenario large = new Scenario(1, 16);
-  List<SimulatedServer> servers = large.simulation.getServers();
-  large.startTraffic(servers.getFirst(), 20, 1, 5000);
-  large.runFor(SECOND);
-  List<SimulatedServer> followers = servers.stream().skip(1).filter(server -> !server.getStatus().roles().contains("sequencer")).limit(5).toList();
-  List<PeerFrame> requests = new ArrayList<>();
-  large.network.setArrivalObserver((server, frame) -> { if (frame instanceof PeerFrame.Fetch) { requests.add(frame); } });
-  for (SimulatedServer server : followers) {
-    large.simulation.schedule(400 * MILLISECOND, server.stallDisk());
-    large.runFor(500 * MILLISECOND);
+  void unfitServersOfLargeSiteMoveFewChildrenAndOverloadNobody() {
+    Scenario large = new Scenario(1, 16);
+    List<SimulatedServer> servers = large.simulation.getServers();
+    large.startTraffic(servers.getFirst(), 20, 1, 5000);
+    large.runFor(SECOND);
+    List<SimulatedServer> followers =
+        servers.stream()
+            .skip(1)
+            .filter(server -> !server.getStatus().roles().contains("sequencer"))
+            .limit(5)
+            .toList();
+    List<PeerFrame> requests = new ArrayList<>();
+    large.network.setArrivalObserver(
+        (server, frame) -> {
+          if (frame instanceof PeerFrame.Fetch) {
+            requests.add(frame);
+          }
+        });
+    for (SimulatedServer server : followers) {
+      large.simulation.schedule(400 * MILLISECOND, server.stallDisk());
+      large.runFor(500 * MILLISECOND);
+    }
+    // A swap moves the two servers and two children.
+    assertThat(requests).hasSizeLessThanOrEqualTo(4 * followers.size());
+
+    TrafficStatistics statistics = large.network.getStatistics();
+    statistics.startMeasurement();
+    large.runFor(2 * SECOND);
+    long publishedBytes = 2 * 20 * 5000;
+    assertThat(servers.subList(1, servers.size()))
+        .allSatisfy(
+            server ->
+                assertThat(statistics.getSentBytes(server, Lane.LIVE))
+                    .isLessThan(3 * publishedBytes));
+    large.finish();
   }
-  // A swap moves the two servers and two children.
-  assertThat(requests).hasSizeLessThanOrEqualTo(4 * followers.size());
 
-  TrafficStatistics statistics = large.network.getStatistics();
-  statistics.startMeasurement();
-  large.runFor(2 * SECOND);
-  long publishedBytes = 2 * 20 * 5000;
-  assertThat(servers.subList(1, servers.size())).allSatisfy(server -> assertThat(statistics.getSentBytes(server, Lane.LIVE)).isLessThan(3 * publishedBytes));
-  large.finish();
-}
-
-/** A queue builds up on one path. Pings and batches keep arriving, so no timeout fires. */
+  /** A queue builds up on one path. Pings and batches keep arriving, so no timeout fires. */
   @ParameterizedTest
   @CsvSource({
     "site1-2,true",

@@ -99,24 +99,29 @@ class HeldMessageScenarioTest {
   }
 
   @Test
-void clientThatMovesToLaggingServerOpensNoSideStream() {
-  Scenario scenario = new Scenario(1, 3);
-  Simulation simulation = scenario.simulation;
-  SimulatedClient client = simulation.addClient(simulation.getServers());
-  scenario.waitForDelivery(scenario.publishAndWait(client), simulation.getServers(), SECOND);
-  List<SimulatedServer> followers = simulation.getServers().stream().filter(server -> !server.getStatus().roles().contains("sequencer")).toList();
-  SimulatedServer lagging = followers.getFirst();
-  Runnable resume = scenario.network.dropFrames((server, frame) -> server.equals(lagging) && frame instanceof PeerFrame.Transfer);
-  client.moveTo(followers.getLast());
-  scenario.publishAndWait(client);
+  void clientThatMovesToLaggingServerOpensNoSideStream() {
+    Scenario scenario = new Scenario(1, 3);
+    Simulation simulation = scenario.simulation;
+    SimulatedClient client = simulation.addClient(simulation.getServers());
+    scenario.waitForDelivery(scenario.publishAndWait(client), simulation.getServers(), SECOND);
+    List<SimulatedServer> followers =
+        simulation.getServers().stream()
+            .filter(server -> !server.getStatus().roles().contains("sequencer"))
+            .toList();
+    SimulatedServer lagging = followers.getFirst();
+    Runnable resume =
+        scenario.network.dropFrames(
+            (server, frame) -> server.equals(lagging) && frame instanceof PeerFrame.Transfer);
+    client.moveTo(followers.getLast());
+    scenario.publishAndWait(client);
 
-  client.moveTo(lagging);
-  simulation.schedule(SECOND, resume);
-  assertThat(scenario.publishAndWait(client).isHeld()).isFalse();
-  scenario.finish();
-}
+    client.moveTo(lagging);
+    simulation.schedule(SECOND, resume);
+    assertThat(scenario.publishAndWait(client).isHeld()).isFalse();
+    scenario.finish();
+  }
 
-/** Such a token can come from a cluster that was restored from backups. */
+  /** Such a token can come from a cluster that was restored from backups. */
   @Test
   void tokenAheadOfLiveStreamBlocksOnlyItsProducer() {
     Scenario scenario = new Scenario(2, 3);
