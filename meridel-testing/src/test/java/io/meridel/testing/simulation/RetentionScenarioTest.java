@@ -208,7 +208,7 @@ class RetentionScenarioTest {
     settings.disabledRules = disabledRules;
     Scenario scenario = new Scenario(settings);
     Runnable healSites = scenario.isolate(scenario.simulation.getSite(1));
-    List<Runnable> healActions = new ArrayList<>(List.of(healSites));
+    List<Runnable> healActions = new ArrayList<>();
     for (int number = 1; number <= 2; number++) {
       List<SimulatedServer> site = scenario.simulation.getSite(number);
       Runnable healThird = scenario.isolate(site.subList(2, 3));
@@ -220,7 +220,10 @@ class RetentionScenarioTest {
       scenario.runFor(3 * SECOND);
       publishUntilFull(scenario, site.get(2));
     }
+    // The old custody arrives while nothing can become stable.
     healActions.forEach(Runnable::run);
+    scenario.runFor(3 * SECOND);
+    healSites.run();
     scenario.finish();
   }
 
