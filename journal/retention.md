@@ -174,6 +174,13 @@ frees the custody.
 | Of the time without reserve, about half was spent on subscriptions. One that waited for its cursor stopped a server that was catching up for 5 s at a time. | It is passed after 0.5 s, as on other servers |
 | Nine real servers on 6 busy cores converged 430 s after a heal, at about 500 msg/s. Clients that went from one refusal to the next had opened 400 chained side streams. Their batches passed the gate one in each cycle, and the gate took 26% of the processor time. | Only a side stream's first waiting batch is checked for a producer gap, and met dependencies are not checked again |
 | That first batch had entered the reserve even with a gap, and nothing secured what only a waiting batch's opening frontier implied | The gate checks the producer's mark, and passes *secured* on to dependencies |
+| A restored sequencer and its site peer were each other's slow parent. Asking the site for a replacement reset the search timer each second, so no other site was asked. | Only a parent that has the batch is replaced |
+| A wiped server needed a second baseline, but spent its queries on streams that waited in the gate, and asked nothing about streams that nobody offered | It asks about secured streams that do not wait |
+| A cursor from a neighbour's answer made an acknowledgement look redundant, so it was not logged, and a power loss rewound it | Such an acknowledgement is logged |
+
+With the changes to the gate, the nine servers stored 611,000 messages instead of 388,000. They still trailed while the load lasted, and were
+within 14,000 messages of each other 27 s after it. Expanding waiting subscriptions' cursors then took 27% of the processor time; it is now
+cached, which was not measured. Both runs passed P7, and failed the time limits of P6, P10, views and groups.
 
 ## Surplus custody
 
@@ -186,7 +193,18 @@ frees the custody.
 | Delivered and unconfirmed | 1.2, and up to 3.8 earlier |
 | Held | 2.0 |
 
-Resends were 11% of the messages, about half of them after failed links, so a longer timeout in the router would gain little. The
-substitutes were the surplus: the slow named custodian kept the batch as well. Withdrawing the substitute once the named one has
+Resends were 11% of the messages, about half of them after failed links, so a longer timeout in the router seemed to gain little. The
+substitutes were the larger surplus: the slow named custodian kept the batch as well. Withdrawing the substitute once the named one has
 caught up would survive a later wipe better, but P2 names the servers of the acknowledgement. So the named one is withdrawn, and keeps
 a third copy. With every disk stalled half of the time, the simulator pins 2.15 times the stored bytes.
+
+The guess about the router was wrong. On 16 cores its 300 ms timeout made 30% of the messages duplicates. Custody also gathered on the
+three servers of a site that were not degraded, 50 MiB on each. The timeout is now three times the longest recent gap between
+acknowledgements, and a server that is an eighth of its budget fuller than its site loses its preference. The two were measured together.
+
+| Code | Cores | Result, as a multiple of the formula |
+|---|---|---|
+| Named custodian withdrawn | 16 | refused, twice |
+| The same | 26 | 1.52 in the first site, which fails |
+| With the timeout and the spreading | 16 | 1.14 to 1.27, with 1.6% duplicates |
+| The same | 22 | 1.13 to 1.18 |
