@@ -61,3 +61,10 @@ cell's servers in every round. A minimum of a whole site now names only the site
   expanded before they are compared, and a long search asks other sites.
 
 Rerouting under flapping has [its own entry](rerouting.md).
+
+## A server in two transitional sets
+
+One of 100,000 seeds with operations broke the agreement on transitional views. A server reported for a round, abandoned it, installed
+another view, and then reported for the first round again through a second leader. The decision listed it under both previous views.
+Remembering past rounds at the member would not survive a restart. So the merge of reports now keeps each server's last one. If that is
+the older report, the server does not find itself in its set and abandons, as any member may.

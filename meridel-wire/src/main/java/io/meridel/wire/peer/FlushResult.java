@@ -18,14 +18,19 @@ public record FlushResult(long viewId, Frontier cut, List<TransitionalSet> sets)
     return new FlushResult(viewId, Frontier.EMPTY, List.of());
   }
 
-  /** Returns the union with other reports of the same round. */
+  /**
+   * Returns the union with other reports of the same round. A server that reported twice, through
+   * two leaders and from two views, stays only in its set of {@code other}.
+   */
   public FlushResult merge(FlushResult other) {
     Map<Long, Set<Long>> members = new TreeMap<>();
     for (List<TransitionalSet> source : List.of(sets, other.sets)) {
       for (TransitionalSet set : source) {
+        members.values().forEach(ids -> set.members().forEach(ids::remove));
         members.computeIfAbsent(set.previousViewId(), key -> new TreeSet<>()).addAll(set.members());
       }
     }
+    members.values().removeIf(Set::isEmpty);
     List<TransitionalSet> merged = new ArrayList<>();
     members.forEach(
         (previousViewId, ids) -> merged.add(new TransitionalSet(previousViewId, List.copyOf(ids))));
