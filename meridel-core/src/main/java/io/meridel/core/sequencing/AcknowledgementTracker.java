@@ -218,13 +218,14 @@ final class AcknowledgementTracker {
       askedServers.clear();
       List<Long> storedOn = List.copyOf(holders.subList(0, 2));
       withdrawRequests(batch, storedOn);
+      // The accepting server may not know a custodian that has just joined the roster.
+      List<String> names = storedOn.stream().map(links::getName).toList();
       long sequence = batch.header().firstSequence();
       for (int index = 0; index < batch.callbacks().size(); index++) {
         batch
             .callbacks()
             .get(index)
-            .accept(
-                new Submission.Receipt(stream, sequence, batch.header().dependencies(), storedOn));
+            .accept(new Submission.Receipt(stream, sequence, batch.header().dependencies(), names));
         sequence += batch.header().runs().get(index).count();
       }
     }

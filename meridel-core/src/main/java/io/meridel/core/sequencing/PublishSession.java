@@ -279,7 +279,7 @@ final class PublishSession implements Publisher {
             receipt.stream(),
             receipt.streamSequence(),
             receipt.dependencies(),
-            publishing.getNames(receipt.storedOn()),
+            receipt.storedOn(),
             held));
   }
 

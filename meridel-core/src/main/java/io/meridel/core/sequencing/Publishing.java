@@ -156,10 +156,6 @@ public final class Publishing {
     return sequencer;
   }
 
-  List<String> getNames(List<Long> servers) {
-    return servers.stream().map(links::getName).toList();
-  }
-
   private void resubmitRuns(int routerIndex) {
     busySessions.forEach(session -> session.onRouteFailure(routers.get(routerIndex)));
     dueSessions.addAll(busySessions);

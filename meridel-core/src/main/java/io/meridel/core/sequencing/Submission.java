@@ -20,7 +20,7 @@ record Submission(
     SharedBuffer block,
     Consumer<Receipt> onStored) {
   /** Where a run is stored, and the dependencies of its batch. */
-  record Receipt(long stream, long streamSequence, Frontier dependencies, List<Long> storedOn) {}
+  record Receipt(long stream, long streamSequence, Frontier dependencies, List<String> storedOn) {}
 
   boolean isControl() {
     return !controlRecords.isEmpty();

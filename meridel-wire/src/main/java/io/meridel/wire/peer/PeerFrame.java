@@ -170,7 +170,7 @@ public sealed interface PeerFrame {
       long firstIndex,
       long stream,
       Frontier dependencies,
-      List<Long> storedOn,
+      List<String> storedOn,
       List<Long> streamSequences)
       implements PeerFrame {}
 
