@@ -68,3 +68,14 @@ A profile of 6 s on 8 cores had 7.1 cores busy, at about 210 MB/s for each of fo
 ours reached 1%. At that cost 32 cores give 460,000 msg/s to each server, or 580,000 without the compiler. One loopback connection
 ends at 780,000. The second read is the only avoidable stage, and would need a cache of the whole lead, which is hundreds of MB. It was
 not built.
+
+## Open: a log that fills during a fast merge
+
+All the runs above had room in the log. On 32 cores, with 3.3 or 4 million messages of 2 KB a side in 11 GiB, live p99 was 1,196, 1,221,
+1,638 and 2,720 ms, and the rate 185,000 to 235,000 msg/s. With 2 million, which never fill the log, p99 was 311 ms. Before these
+changes, 4 million in 13 GiB gave 465 and 926 ms at 292,000 and 321,000 msg/s. The old code was not run in 11 GiB, so a regression, here or
+in the log, is possible.
+
+In the worst run one server had no room for 3.3 s, exactly during the delay. Sends wait for room, while deliverable backlog may use the
+reserve, and so took each freed segment at 150 to 250 MB/s. Node threads also paused for about 100 ms, several times, for an unknown
+reason. The likely fix is to close the backlog's credit while room is short and is being freed.
