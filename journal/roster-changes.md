@@ -29,3 +29,9 @@ seeds). Pings now say whether the sender lists the receiver, and only such a pee
 **One name in two sites.** A report that names a whole site is expanded with the receiver's roster. Two sides that added the same
 name to different sites had equal digests of ids, so each site's report could count for a server that neither had. Reports now
 carry a digest of ids and sites. The digest of ids remains, because it is compared with those of views.
+
+## A cursor that no server could resume
+
+In 2 of 100,000 seeds, two servers that were retired together had delivered an unacknowledged batch that was sealed after their hand-over, each with
+the other as its second copy. It vanished with them, and a subscriber waited for its cursor for ever. A second hand-over would have the same race. A
+leaving server now counts only the copies of servers that remain.

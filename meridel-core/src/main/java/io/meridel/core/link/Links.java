@@ -224,6 +224,14 @@ public final class Links {
     return roster.isRetired(server) || getState(server).leaving();
   }
 
+  /**
+   * Returns whether a copy at {@code peer} permits delivery here. Two leaving servers can vanish
+   * together, and a cursor after a batch that only they had could resume nowhere.
+   */
+  public boolean countsAsSecondCopy(Peer peer) {
+    return !isLeaving(peer.getId()) || !isLeaving(context.getSelfId());
+  }
+
   /** Returns the name of a server, also of a neighbour whose addition is not delivered here. */
   public String getName(long server) {
     Peer peer = peers.get(server);

@@ -95,6 +95,13 @@ public final class Replicator {
     }
   }
 
+  /** Notes for the delivery rule that {@code peer} has synced a prefix of {@code stream}. */
+  public void recordSecondCopy(Peer peer, long stream, long durable) {
+    if (links.countsAsSecondCopy(peer)) {
+      streams.get(stream).advanceCopied(durable, peer.isLocal());
+    }
+  }
+
   public void onTransfer(Peer sender, PeerFrame.Transfer transfer) {
     Batch batch = transfer.batch();
     BatchHeader header = batch.header();
@@ -139,9 +146,8 @@ public final class Replicator {
   }
 
   public void onOffer(Peer parent, PeerFrame.Offer offer) {
-    StreamState stream = streams.get(offer.stream());
-    stream.advanceCopied(offer.durable(), parent.isLocal());
-    stream.advanceAcknowledged(offer.acknowledged());
+    recordSecondCopy(parent, offer.stream(), offer.durable());
+    streams.get(offer.stream()).advanceAcknowledged(offer.acknowledged());
     fetcher.onOffer(parent, offer);
   }
 
@@ -322,7 +328,7 @@ public final class Replicator {
   }
 
   private void recordCopy(Peer peer, long stream, long durable, long kept) {
-    streams.get(stream).advanceCopied(durable, peer.isLocal());
+    recordSecondCopy(peer, stream, durable);
     copyListener.onCopy(peer.getId(), stream, kept);
   }
 

@@ -111,7 +111,7 @@ public final class Sequencer {
   }
 
   public void onCustodyGrant(Peer custodian, PeerFrame.CustodyGrant grant) {
-    services.streams().get(grant.stream()).advanceCopied(grant.lastSequence(), custodian.isLocal());
+    services.replicator().recordSecondCopy(custodian, grant.stream(), grant.lastSequence());
     withTracker(
         grant.stream(), tracker -> tracker.onGrant(custodian.getId(), grant.lastSequence()));
   }

@@ -96,6 +96,32 @@ class OperationsScenarioTest {
     scenario.finish();
   }
 
+  /** A group's join is sealed after the hand-over, and reaches no server that remains. */
+  @Test
+  void cursorOfDrainedServerResumesElsewhere() {
+    Scenario scenario = createScenario(Settings.createUniform(2, 2));
+    Simulation simulation = scenario.simulation;
+    List<SimulatedServer> leaving = simulation.getSite(2);
+    leaving.stream()
+        .map(server -> SimulatedCommand.start(simulation, server, admin -> admin.startDrain()))
+        .toList()
+        .forEach(SimulatedCommand::await);
+    scenario.isolate(leaving);
+    simulation.addMember("track", leaving.getFirst());
+    scenario.runFor(2 * SECOND);
+
+    assertThat(leaving).allMatch(server -> "draining".equals(server.getStatus().refusalReason()));
+    assertThat(
+            scenario
+                .getServer("site1-1")
+                .getNode()
+                .hasDelivered(leaving.getFirst().getNode().getDelivered()))
+        .isTrue();
+    assertThat(leaving.getFirst().getStatus().held())
+        .extracting(NodeStatus.HeldStatus::reason)
+        .contains("second_copy");
+  }
+
   @Test
   void undrainedRetirementCountsAsARiskUntilTheOthersHaveMet() {
     Scenario scenario = createScenario(Settings.createUniform(1, 5));
