@@ -85,3 +85,12 @@ keeps its stream, but takes it back only when it is fit, and side streams seal a
 
 After SIGKILL, peers had waited 230 ms for two missed pings, although the connections were reset at once. A peer that stays silent
 for 60 ms and three round trips after a lost connection is now suspected.
+
+## Open
+
+The seventh series had these changes and those for [large sites](large-sites.md), on new machines with the same highest rate.
+`docs/multi-host.md` has its table. It is worse than the sixth: five cases missed. It had no per-second log, so we do not know whether the code or
+the machines are the reason. These machines also had seconds over 1 s at 150,000 msg/s with no fault.
+
+In the case of 4.9 s, all other servers saw the same p99, and the thawed server fell out of the view twice. So its own clients' messages were
+probably the late ones. The recorder should keep latency by the server that accepted each message, which would settle that.

@@ -81,6 +81,15 @@ Of the five slow intervals that were traced, four had paths that do not overlap.
 until the next connection attempt, then TCP, the greeting and the ping. Sending frames behind the greeting would save 80 ms
 and still miss the target.
 
+On machines, 14 of 61 intervals then missed 250 ms, against 17 before. But that schedule had two cases over 1 s:
+
+| Case | Cause | Change |
+|---|---|---|
+| 1,147 ms | Two sites lost their link just as a third one returned, which was then their only path | For about 10 s, connection attempts follow each other at 100 ms, not 200 to 300 ms |
+| 1,384 ms | One site got nothing of some stream for 2 s while no link changed. That matches the timeout for a silent data connection; it was not traced. | A gateway leaves a parent whose data connection is silent for 150 ms, if a third site has the batch |
+
+The run has not been repeated with these changes.
+
 ## One mechanism for parents
 
 `StreamFetch` held the request, the news of holders and five rules for leaving the relay tree. The first two are now `FetchRequest`
