@@ -35,3 +35,8 @@ carry a digest of ids and sites. The digest of ids remains, because it is compar
 In 2 of 100,000 seeds, two servers that were retired together had delivered an unacknowledged batch that was sealed after their hand-over, each with
 the other as its second copy. It vanished with them, and a subscriber waited for its cursor for ever. A second hand-over would have the same race. A
 leaving server now counts only the copies of servers that remain.
+
+## A custodian with no name
+
+One of 100,000 seeds acknowledged a message with an id in place of a custodian's name: the sequencer knew a new server that the accepting
+server did not. The sequencer now sends the names.
