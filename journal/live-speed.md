@@ -145,3 +145,27 @@ alternately:
 
 Not built: `sendfile` or `vmsplice`. The copy into sockets and its page allocation are 14% of a saturated server's time, so that would
 not give the missing factor, and TLS could not use it.
+
+## The figures before these changes
+
+Trials of 6 s after 15 s of warm-up, on an idle virtual machine. The present figures in `docs/benchmarks.md` are from a day with
+a slower disk, on which Kafka too took up to twice the CPU time, so only ratios compare. Two got worse: the p99 on ext4, which
+was a tenth of Kafka's, and that of 10,000 apps. Old and new code were not run alternately in either case.
+
+| Case | System | Sustained msg/s | CPU µs/msg there | p50 / p99 ms at 50,000 | CPU µs/msg at 50,000 |
+|---|---|---|---|---|---|
+| 3 servers, tmpfs, random | Meridel | 693,243 | 19.1 | 4.8 / 8.2 | 49 |
+| | Meridel, TLS | 559,226 | 28.3 | | |
+| | Kafka, no fsync | 524,709 | 21.9 | 8.3 / 13.5 | 95 |
+| | JGroups, in memory | 706,354 | 11.3 | | |
+| 5 servers, tmpfs, random | Meridel | 437,393 | 38.2 | 5.7 / 10.8 | 124 |
+| | Kafka, no fsync | 392,724 | 38.0 | 9.6 / 20.9 | 254 |
+| | JGroups, in memory | 692,340 | 21.9 | 0.3 / 0.7 | 231 |
+| 3 servers, ext4 at 5,487 MB/s, random | Meridel | 446,459 | 14.7 | 6.2 / 11.1 | 55 |
+| | Meridel, TLS | 409,492 | 25.8 | 6.6 / 12.5 | 72 |
+| | Kafka, fsync | 226,974 | 21.9 | 62.2 / 110.1 | 103 |
+| 3 servers, ext4 at 3,693 MB/s, JSON | Meridel | 747,147 | 14.6 | | |
+| | Meridel, clients compress | 873,227 | 8.7 | | |
+| | Kafka, fsync, zstd | 637,827 | 8.0 | | |
+| 5 servers, ext4 at 1,636 MB/s, JSON | Meridel | 323,548 | 27.4 | | |
+| | Kafka, fsync, zstd | 392,777 | 15.5 | | |

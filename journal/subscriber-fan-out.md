@@ -60,3 +60,8 @@ apps, and 33 to 70 ms with the parallel collector. The two server options were n
 No gain, in one run each: callback threads that wait without a timeout, 7 carrier threads in place of 16, compact object headers.
 Not built: one selector for all clients of a JVM. The MQTT apps, which have one, took 55 µs. It would serve only a process with
 thousands of clients, which is a load generator.
+
+**The full size failed.** With all of these changes, 10,000 apps on 32 cores had a p99 of 2,101 ms on ext4 and 2,015 ms on tmpfs, the
+second on an idle machine. Both were first trials, and a p99 above 1 s ends the run. That is worse than the 293 and 496 ms of
+another day. The servers took only 82 to 85 µs for a message, so runs held several messages, as they do in any overload. A slower
+machine, the first trial's compilation and the clients' new JVM options are all possible causes; none was tested.
