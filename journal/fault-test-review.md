@@ -133,3 +133,13 @@ site's leader, and was out of the view from 0.67 to 1.19 s after the cut. P6 hel
 **Verdict: the check demanded more than is promised.** After a partial cut, views must settle; no failure detector can
 promise that they never change. The manual did imply it, and now states the absence. The check allows it only for the two
 ends of a link inside a site, and only for 3 s. Cuts between sites get no allowance, and all 6,703 samples still count.
+
+## A third review
+
+| Change | Verdict | State |
+|---|---|---|
+| `fillWipedServersInSplit` heals inside the sites first | It lost the simultaneous heal | Both orders now run |
+| `DataDirectoryFixture` sends in groups | As strict | |
+| `MEMBERSHIP` and `GROUPS` exempt the ends of a broken link in a site for 3 s | As strict as "views settle", but the manual says about 1 s and only for the leader's link | Open |
+| The recorder ignores an ended MQTT session's callbacks | They should be recorded under the old subscription | Open |
+| `SimulatedDurable` | It allows a rewind after any damage, where the manual exempts only wipes, and it trusts a server's history floor | Open |

@@ -131,8 +131,10 @@ class RetentionScenarioTest {
 
   @Test
   void fullServerPassesBacklogThatNamesItAsCustodian() {
-    fillWipedServersInSplit(Set.of());
-    assertThatThrownBy(() -> fillWipedServersInSplit(Set.of(Rule.RESERVE_TAKES_NO_CUSTODY)))
+    fillWipedServersInSplit(Set.of(), 0);
+    fillWipedServersInSplit(Set.of(), 3 * SECOND);
+    assertThatThrownBy(
+            () -> fillWipedServersInSplit(Set.of(Rule.RESERVE_TAKES_NO_CUSTODY), 3 * SECOND))
         .hasMessageContaining("no convergence");
   }
 
@@ -203,7 +205,7 @@ class RetentionScenarioTest {
   /**
    * Two custodians of a whole budget each are wiped, and fill their new disks on different sides.
    */
-  private static void fillWipedServersInSplit(Set<Rule> disabledRules) {
+  private static void fillWipedServersInSplit(Set<Rule> disabledRules, long wideAreaHealDelay) {
     Settings settings = Settings.createUniform(2, 3).limitBudget(BUDGET_BYTES);
     settings.disabledRules = disabledRules;
     Scenario scenario = new Scenario(settings);
@@ -222,7 +224,7 @@ class RetentionScenarioTest {
     }
     // The old custody arrives while nothing can become stable.
     healActions.forEach(Runnable::run);
-    scenario.runFor(3 * SECOND);
+    scenario.runFor(wideAreaHealDelay);
     healSites.run();
     scenario.finish();
   }
