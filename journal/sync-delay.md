@@ -69,7 +69,7 @@ ours reached 1%. At that cost 32 cores give 460,000 msg/s to each server, or 580
 ends at 780,000. The second read is the only avoidable stage, and would need a cache of the whole lead, which is hundreds of MB. It was
 not built.
 
-## Open: a log that fills during a fast merge
+## A log that fills during a fast merge
 
 All the runs above had room in the log. On 32 cores, with 3.3 or 4 million messages of 2 KB a side in 11 GiB, live p99 was 1,196, 1,221,
 1,638 and 2,720 ms, and the rate 185,000 to 235,000 msg/s. With 2 million, which never fill the log, p99 was 311 ms. Before these
@@ -78,4 +78,8 @@ in the log, is possible.
 
 In the worst run one server had no room for 3.3 s, exactly during the delay. Sends wait for room, while deliverable backlog may use the
 reserve, and so took each freed segment at 150 to 250 MB/s. Node threads also paused for about 100 ms, several times, for an unknown
-reason. The likely fix is to close the backlog's credit while room is short and is being freed.
+reason.
+
+Backlog now gets no credit while room is short and is being freed, except for 50 of every 500 ms, since freeing may wait for backlog.
+With 4 million in 11 GiB, p99 was then 444 and 533 ms, at 234,000 and 221,000 msg/s. The other figures of `docs/merges.md` were
+measured before this change.

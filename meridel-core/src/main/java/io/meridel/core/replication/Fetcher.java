@@ -206,6 +206,9 @@ final class Fetcher {
 
   /** Held backlog cannot be freed, so it must leave most of the log's room to live traffic. */
   private long computeBacklogWindow(StreamFetch fetch) {
+    if (budget.isBacklogPaused() && links.getState(context.getSelfId()).ready()) {
+      return 0;
+    }
     int fetchCount = Math.max(1, backlogFetchCount);
     long diskBytes = diskWindow.computeBytes(fetch.getRequest().getParentRoundTrip()) / fetchCount;
     long roomBytes = budget.hasRoom() ? budget.getLimitBytes() - budget.getPinnedBytes() : 0;

@@ -43,6 +43,11 @@ public final class Budget {
   private static final long RATE_INTERVAL = SECOND / 10;
   private static final double HEADROOM_SECONDS = 0.3;
 
+  /** Freeing may itself wait for backlog, which therefore flows for a part of each period. */
+  private static final long BACKLOG_PERIOD = SECOND / 2;
+
+  private static final long BACKLOG_OPEN_DURATION = SECOND / 20;
+
   /** A log that turns over within this time needs faster stability rounds. */
   private static final double FAST_TURNOVER_SECONDS = 10;
 
@@ -57,6 +62,7 @@ public final class Budget {
   private long sampledAt;
   private long sampledPosition = -1;
   private double appendRate;
+  private boolean freeing;
   private boolean full;
   private boolean leaving;
 
@@ -78,6 +84,14 @@ public final class Budget {
   public boolean canHoldBatch() {
     return hasRoom()
         && (pinnedBytes <= log.getBudgetBytes() / 2 || heldBytes <= HELD_SHARES * getShareBytes());
+  }
+
+  /** Returns whether backlog must wait, since it would take the room for sends as that is freed. */
+  public boolean isBacklogPaused() {
+    return freeing
+        && !isFull()
+        && getRoomBytes() < getShareBytes() / 2
+        && context.getNow() % BACKLOG_PERIOD >= BACKLOG_OPEN_DURATION;
   }
 
   /** Returns whether sends are refused. */
@@ -210,6 +224,7 @@ public final class Budget {
   /** Takes the result of a search for space. {@code freeing} is whether more is about to come. */
   void update(long pinnedBytes, boolean freeing) {
     this.pinnedBytes = pinnedBytes;
+    this.freeing = freeing;
     long roomBytes = getRoomBytes();
     if (roomBytes > 0) {
       roomAt = context.getNow();
