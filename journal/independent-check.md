@@ -71,3 +71,15 @@ mismatch was found in recovery after a failed sync, directory syncs, preallocati
 A starved run failed P5 for one MQTT 3.1.1 subscription. The recorder was at fault: after a session was lost, the old
 HiveMQ client's queued callbacks went into the new subscription's record. For one publisher the old record ended at serial
 166, and the new one had 188 to 195 and then 1,696 on. Callbacks of an ended subscription are now ignored.
+
+## Runs on separate machines
+
+| Run | Result |
+|---|---|
+| 23 minutes, 1,255,886 messages | P6 passed with a worst interval of 744 ms. `MEMBERSHIP` and `GROUPS` failed in one sample, which led to their 3 s allowance. The full disk refused nothing, since segments are preallocated. |
+| 32 minutes, with a disk filled in the first seconds | `docs/verification.md` has the table. Three small fixes from the simulator and one to backlog pacing came after it. |
+| 6 minutes with full logs | Also there. We had blamed starved processors for the slow recovery on one machine, but it took 94 s on separate ones too. |
+
+The P6 failure of the second run was not traced. The router's timeout had just been made to grow with recent gaps between
+acknowledgements, which is one suspect. The `P10` examples of the third run are MQTT sends, whose refusal is a disconnect, so the check may
+not recognize them as `budget_full`. That does not explain its P6 failures.
