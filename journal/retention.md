@@ -208,3 +208,8 @@ acknowledgements, and a server that is an eighth of its budget fuller than its s
 | The same | 26 | 1.52 in the first site, which fails |
 | With the timeout and the spreading | 16 | 1.14 to 1.27, with 1.6% duplicates |
 | The same | 22 | 1.13 to 1.18 |
+
+## An intermittent hang with a full file system
+
+`bin/fault-runs disk-full` ran twice on one build. It passed once, and once made no progress for over 70 s, before its restart step.
+The full server had left the view. The cause is unknown.
