@@ -54,3 +54,20 @@ rate tried, and power loss was not run.
 p99 passed 1 s in two of eleven intervals, both just after a heal. The hosts were 65% busy before it, and 85 to 95% while backlog
 flowed. Single cycles then took up to 250 ms and syncs up to 650 ms, and a batch passes up to ten servers. The backlog windows of 14 or more
 streams open together, and react only after the first delays. A slower start in large sites is the next thing to try.
+
+## Further measurements
+
+| Run | Result |
+|---|---|
+| 28 servers, 25,000 and 60,000 msg/s | p99 619 ms; overloaded, with 49,000 delivered |
+| 70 servers after the changes, 25,000 msg/s | p99 537 ms |
+| 70 servers before them, three trials after the collapse | Void: half of the recorders never started |
+| The collapsed run of 320 | Its recorders ended early, and the verdict counted 5,143 violations, which we did not read. The cluster was wiped before it converged, so that run proves nothing about loss or order. |
+
+## Structure that these changes left
+
+- `RelayTree.compute` overrides the serving list for a solitary server. That was added when the jitter scenario found such a server
+  acting as a gateway. It belongs in `Links`, where it would also change the choice of custodians and sequencers.
+- A gateway recomputes its whole tree in each tick, though only its wide-area link can have changed. A blocked session likewise expands
+  its token in each cycle for up to 10 s.
+- A stalled disk has three thresholds: 750 ms in `RoleFitness`, 1 s in sequencing and 1.5 s for views.
