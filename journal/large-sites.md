@@ -62,7 +62,7 @@ streams open together, and react only after the first delays. A slower start in 
 | 28 servers, 25,000 and 60,000 msg/s | p99 619 ms; overloaded, with 49,000 delivered |
 | 70 servers after the changes, 25,000 msg/s | p99 537 ms |
 | 70 servers before them, three trials after the collapse | Void: half of the recorders never started |
-| The collapsed run of 320 | Its recorders ended early, and the verdict counted 5,143 violations, which we did not read. The cluster was wiped before it converged, so that run proves nothing about loss or order. |
+| The collapsed run of 320 | Its recorders ended early, and the final comparison counted 5,143 violations; the 20 that it lists are messages that had not arrived. No recorder saw a wrong order or a duplicate. The cluster was wiped before it converged, so loss is not excluded. |
 
 ## Structure that these changes left
 
