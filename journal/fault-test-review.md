@@ -140,6 +140,28 @@ ends of a link inside a site, and only for 3 s. Cuts between sites get no allowa
 |---|---|---|
 | `fillWipedServersInSplit` heals inside the sites first | It lost the simultaneous heal | Both orders now run |
 | `DataDirectoryFixture` sends in groups | As strict | |
-| `MEMBERSHIP` and `GROUPS` exempt the ends of a broken link in a site for 3 s | As strict as "views settle", but the manual says about 1 s and only for the leader's link | Open |
-| The recorder ignores an ended MQTT session's callbacks | They should be recorded under the old subscription | Open |
+| `MEMBERSHIP` and `GROUPS` exempt the ends of a broken link in a site for 3 s | As strict as "views settle", but the manual says about 1 s and only for the leader's link | Only the server that was cut from its site's leader is exempt, for 1.5 s from the first sample that omits it |
+| The recorder ignores an ended MQTT session's callbacks | They should be recorded under the old subscription | They are, so `P3`, `P4_ONCE` and `CONTENT` cover them |
 | `SimulatedDurable` | It allows a rewind after any damage, where the manual exempts only wipes, and it trusts a server's history floor | Open |
+
+## The audit with full logs
+
+A split of 120 s with 64 MiB budgets failed `P6`, `P10`, `MEMBERSHIP` and `GROUPS`. The first guess was that the checker did
+not take an MQTT disconnection for a refusal. That was wrong: no send was refused until 9.6 s after the heal.
+
+| Observation | Verdict |
+|---|---|
+| From 52 s into the split, sends at one server after another had no outcome, for up to 95 s. North had 6 MiB of room, and delivered nothing for 33 s. | P6, P9 and P10 were broken. |
+| A refusal that arrived 77 s late exempted its send, and every send within 5 s of that, stored or not. | **The check was too weak.** It now exempts only messages that were not stored and had a timely outcome. |
+| Messages across the healed link were late, and there was no common view 10 s after the heal. | The check demanded too much: such messages are held, and views merge after logs do. The link is now exempt until the servers are level. With logs under half full, the limit stays 10 s. |
+| The sides did not keep their views: 92 view ids followed the heal. | Against the manual, and still checked. |
+| The durable subscriber acknowledges every 2 to 15 s, and 15 s of this load are 54 MB. A full server then cannot receive. | P9 forbids any other behaviour, so such a server is exempt. The workload stays, and `--prompt-acknowledgements` adds a run without the exemption. |
+
+| Check of the same record | Before | After |
+|---|---|---|
+| `P6`, failed intervals | 92 of 270 | 86 of 249 |
+| `P10`, failed messages | 12,305 of 59,432 | 31,608 of 79,915 |
+| `MEMBERSHIP`, failed samples | 775 | 19 |
+
+The last exemption is wide: 428 samples in this run, each with 10 s of recovery. So only a run with prompt acknowledgements
+shows that a merge through full logs keeps P6. `PlantedViolationTest` plants a violation just outside each exemption.

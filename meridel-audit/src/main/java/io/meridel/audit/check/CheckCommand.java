@@ -137,7 +137,10 @@ public final class CheckCommand implements Callable<Integer> {
     new SubscriptionChecker(history, topology, report).checkSubscriptions();
     new CausalChecker(history, topology, report).checkSubscriptions();
     new ViewChecker(history, topology, report).checkViews();
+    Topology exemptTopology =
+        topology.withExemptions(new FullLogExemptions(history, topology, report).findExemptions());
     new StatusChecker(history, topology, report).checkServers();
-    new LivenessChecker(history, topology, report).checkTimeLimits();
+    new MembershipChecker(history, topology, exemptTopology, report).checkSamples();
+    new LivenessChecker(history, exemptTopology, report).checkTimeLimits();
   }
 }

@@ -44,6 +44,10 @@ final class History {
       return firstMessage + sent.count();
     }
 
+    IntStream getMessages() {
+      return IntStream.range(firstMessage, getEndMessage());
+    }
+
     int getPublisher() {
       return sent.first().publisher();
     }

@@ -18,14 +18,16 @@ record LivenessChecker(History history, Topology topology, Report report) {
   /** The limit for progress between healthy servers where no promise names one. */
   static final int TIMEOUT_MILLIS = 5000;
 
-  private static final int LATENCY_LIMIT_MILLIS = 1000;
+  static final int LATENCY_LIMIT_MILLIS = 1000;
+  static final int CONVERGENCE_LIMIT_MILLIS = 600_000;
   private static final int INTERVAL_MILLIS = 10_000;
-  private static final int CONVERGENCE_LIMIT_MILLIS = 600_000;
 
   void checkTimeLimits() {
-    List<History.Burst> bursts = selectBursts();
-    checkLatency(bursts);
-    bursts.forEach(this::checkIsolatedGroup);
+    List<History.Burst> bursts =
+        history.bursts.stream().filter(burst -> burst.getOrigin() >= 0).toList();
+    BitSet refused = findBudgetRefusals(bursts);
+    checkLatency(bursts, refused);
+    bursts.forEach(burst -> checkIsolatedGroup(burst, refused));
     topology.faults.stream()
         .filter(fault -> fault.kind().isTotal())
         .mapToInt(fault -> fault.end() - topology.toleranceMillis - 1)
@@ -34,37 +36,44 @@ record LivenessChecker(History history, Topology topology, Report report) {
     checkConvergenceTime();
   }
 
-  /** Returns the bursts with a known origin, except those near a refusal that P9 requires there. */
-  private List<History.Burst> selectBursts() {
+  /**
+   * Returns the messages that were not stored because of P9: those sent near the arrival of a
+   * {@code budget_full} from their server. That includes MQTT 3.1.1, whose refusal is only a
+   * disconnection.
+   */
+  private BitSet findBudgetRefusals(List<History.Burst> bursts) {
     NavigableSet<Integer> fullLogTimes = history.findFullLogTimes();
     Map<Integer, NavigableSet<Integer>> refusalTimes = new HashMap<>();
-    for (History.Burst burst : history.bursts) {
+    for (History.Burst burst : bursts) {
       Outcome outcome = history.getOutcome(burst.getEndMessage() - 1);
       if (outcome != null
           && outcome.reason().equals("budget_full")
-          && hasTimeNear(fullLogTimes, burst)) {
-        refusalTimes
-            .computeIfAbsent(burst.getOrigin(), _ -> new TreeSet<>())
-            .add(burst.sent().time());
+          && hasTimeNear(fullLogTimes, outcome.time())) {
+        refusalTimes.computeIfAbsent(burst.getOrigin(), _ -> new TreeSet<>()).add(outcome.time());
       }
     }
-    return history.bursts.stream()
-        .filter(
-            burst ->
-                burst.getOrigin() >= 0
-                    && !hasTimeNear(
-                        refusalTimes.getOrDefault(
-                            burst.getOrigin(), Collections.emptyNavigableSet()),
-                        burst))
-        .toList();
+    BitSet refused = new BitSet();
+    for (History.Burst burst : bursts) {
+      int time = burst.sent().time();
+      if (hasTimeNear(
+          refusalTimes.getOrDefault(burst.getOrigin(), Collections.emptyNavigableSet()), time)) {
+        burst
+            .getMessages()
+            .filter(
+                message ->
+                    history.getResult(message) != Result.STORED
+                        && history.getOutcomeTime(message) <= time + TIMEOUT_MILLIS)
+            .forEach(refused::set);
+      }
+    }
+    return refused;
   }
 
-  private static boolean hasTimeNear(NavigableSet<Integer> times, History.Burst burst) {
-    int time = burst.sent().time();
+  static boolean hasTimeNear(NavigableSet<Integer> times, int time) {
     return !times.subSet(time - TIMEOUT_MILLIS, time + TIMEOUT_MILLIS).isEmpty();
   }
 
-  private void checkLatency(List<History.Burst> bursts) {
+  private void checkLatency(List<History.Burst> bursts, BitSet refused) {
     record Interval(int start, int server) {}
     Map<Interval, IntStream.Builder> latencies = new LinkedHashMap<>();
     long timedCount = 0;
@@ -74,15 +83,16 @@ record LivenessChecker(History history, Topology topology, Report report) {
           topology
               .getHealthyGraph(time, time + LATENCY_LIMIT_MILLIS)
               .getComponent(burst.getOrigin());
-      if (component.cardinality() < 2) {
+      int[] messages = burst.getMessages().filter(message -> !refused.get(message)).toArray();
+      if (component.cardinality() < 2 || messages.length == 0) {
         continue;
       }
-      timedCount += (long) burst.sent().count() * component.cardinality();
+      timedCount += (long) messages.length * component.cardinality();
       for (int server : component.stream().toArray()) {
         IntStream.Builder samples =
             latencies.computeIfAbsent(
                 new Interval(time - time % INTERVAL_MILLIS, server), _ -> IntStream.builder());
-        for (int message = burst.firstMessage(); message < burst.getEndMessage(); message++) {
+        for (int message : messages) {
           int deliveryTime = history.getDeliveryTime(server, message);
           samples.add(deliveryTime == History.NEVER ? History.NEVER : deliveryTime - time);
         }
@@ -107,11 +117,7 @@ record LivenessChecker(History history, Topology topology, Report report) {
         });
     if (!percentiles.isEmpty()) {
       Collections.sort(percentiles);
-      long pinnedCount =
-          history.bursts.stream()
-              .filter(burst -> burst.getOrigin() >= 0)
-              .mapToLong(burst -> burst.sent().count())
-              .sum();
+      long pinnedCount = bursts.stream().mapToLong(burst -> burst.sent().count()).sum();
       report.addNote(
           "P6 applied to "
               + 100 * timedCount / (pinnedCount * history.getServerCount())
@@ -128,7 +134,7 @@ record LivenessChecker(History history, Topology topology, Report report) {
     return millis == History.NEVER ? "infinite (refused or missing)" : millis + " ms";
   }
 
-  private void checkIsolatedGroup(History.Burst burst) {
+  private void checkIsolatedGroup(History.Burst burst, BitSet refused) {
     int time = burst.sent().time();
     int deadline = time + TIMEOUT_MILLIS;
     BitSet component = topology.getHealthyGraph(time, deadline).getComponent(burst.getOrigin());
@@ -137,7 +143,9 @@ record LivenessChecker(History history, Topology topology, Report report) {
             == history.getServerCount()) {
       return;
     }
-    IntStream.range(burst.firstMessage(), burst.getEndMessage())
+    burst
+        .getMessages()
+        .filter(message -> !refused.get(message))
         .forEach(
             message -> {
               List<String> lateServers =

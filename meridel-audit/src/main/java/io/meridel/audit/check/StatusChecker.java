@@ -4,22 +4,17 @@ import io.meridel.audit.record.Event;
 import io.meridel.audit.record.Event.Context;
 import io.meridel.audit.record.Event.Stable;
 import io.meridel.audit.record.Event.Status;
-import io.meridel.audit.record.ServerName;
 import io.meridel.audit.record.SubscriberKind;
 import java.util.BitSet;
 import java.util.List;
 import java.util.Map;
 import java.util.NavigableMap;
 import java.util.NavigableSet;
-import java.util.Set;
 import java.util.TreeMap;
-import java.util.function.Predicate;
 import java.util.function.ToIntFunction;
 
 /** Checks status samples and reports of stability against each other and the fault log. */
 record StatusChecker(History history, Topology topology, Report report) {
-
-  private static final int REJOIN_MILLIS = 3000;
 
   void checkServers() {
     NavigableSet<Integer> fullLogTimes = history.findFullLogTimes();
@@ -36,7 +31,6 @@ record StatusChecker(History history, Topology topology, Report report) {
                 && (!status.trimmed()
                     || fullLogTimes.floor(status.time() + LivenessChecker.TIMEOUT_MILLIS) != null),
             status::toString);
-        checkMembership(status);
       }
       if (samples.ceilingKey(history.parameters.durationMillis()) != null) {
         checkFinalStatus(samples.lastEntry().getValue());
@@ -73,58 +67,6 @@ record StatusChecker(History history, Topology topology, Report report) {
                 + expectedCount
                 + " delivered and stable messages, and none held, in the last "
                 + status);
-  }
-
-  private void checkMembership(Status status) {
-    BitSet component =
-        topology.getHealthyGraph(status.requestTime(), status.time()).getComponent(status.server());
-    BitSet possible =
-        topology
-            .getPossibleGraph(status.requestTime() - LivenessChecker.TIMEOUT_MILLIS, status.time())
-            .getComponent(status.server());
-    if (status.requestTime() < 0 || component.isEmpty() || !component.equals(possible)) {
-      return;
-    }
-    Set<String> expected = history.getServerIds(component);
-    Set<String> required = history.getServerIds(findRequiredMembers(status, component));
-    Predicate<List<String>> isValid =
-        members -> expected.containsAll(members) && members.containsAll(required);
-    report.addCase(
-        Check.MEMBERSHIP,
-        isValid.test(status.viewMembers()),
-        () -> "expected the view " + expected + " in " + status);
-    // Recorders leave the group at different times after the load.
-    if (status.time() < history.parameters.durationMillis()) {
-      report.addCase(
-          Check.GROUPS,
-          isValid.test(status.groupMembers()),
-          () -> "expected the group " + expected + " in " + status);
-    }
-  }
-
-  /** An end of a link inside a site may leave the view for a short time after that link breaks. */
-  private BitSet findRequiredMembers(Status status, BitSet component) {
-    BitSet required = (BitSet) component.clone();
-    List<ServerName> servers = history.parameters.servers();
-    for (Fault fault : topology.faults) {
-      if (status.time() >= fault.start() - topology.toleranceMillis
-          && status.requestTime() <= fault.start() + REJOIN_MILLIS) {
-        component.stream()
-            .filter(
-                server ->
-                    component.stream()
-                        .anyMatch(
-                            peer ->
-                                fault.affectsLink(server, peer)
-                                    && servers.get(server).site().equals(servers.get(peer).site())))
-            .forEach(required::clear);
-      }
-    }
-    if (!required.get(status.server())) {
-      required.clear();
-      required.set(status.server());
-    }
-    return required;
   }
 
   private void checkStableMessages(int server, NavigableMap<Integer, Status> samples) {

@@ -54,13 +54,29 @@ final class Topology {
   final int recoveryMillis;
 
   private final int serverCount;
+  private final List<Fault> exemptions;
   private final Map<List<Fault>, Graph> graphs = new HashMap<>();
 
   Topology(List<Fault> faults, int serverCount, int toleranceMillis, int recoveryMillis) {
+    this(faults, List.of(), serverCount, toleranceMillis, recoveryMillis);
+  }
+
+  private Topology(
+      List<Fault> faults,
+      List<Fault> exemptions,
+      int serverCount,
+      int toleranceMillis,
+      int recoveryMillis) {
     this.faults = faults;
+    this.exemptions = exemptions;
     this.serverCount = serverCount;
     this.toleranceMillis = toleranceMillis;
     this.recoveryMillis = recoveryMillis;
+  }
+
+  /** Returns a copy in which {@code periods} count as faults in the healthy graph only. */
+  Topology withExemptions(List<Fault> periods) {
+    return new Topology(faults, periods, serverCount, toleranceMillis, recoveryMillis);
   }
 
   /** Returns what was free of faults, and had recovered, for the whole interval. */
@@ -79,7 +95,8 @@ final class Topology {
   }
 
   private Graph selectGraph(Predicate<Fault> isActive) {
-    return graphs.computeIfAbsent(faults.stream().filter(isActive).toList(), Graph::new);
+    return graphs.computeIfAbsent(
+        Stream.concat(faults.stream(), exemptions.stream()).filter(isActive).toList(), Graph::new);
   }
 
   /** Returns the faults of {@code server} itself that may overlap the interval. */

@@ -20,9 +20,20 @@ public sealed interface Event {
     UNKNOWN
   }
 
-  /** The first event of a server's record. {@code startSeconds} is a Unix time. */
+  /**
+   * The first event of a server's record.
+   *
+   * @param startSeconds a Unix time
+   * @param promptAcknowledgements whether the durable subscriber also acknowledges while it is
+   *     connected
+   */
   record Started(
-      long startSeconds, int durationMillis, long seed, List<ServerName> servers, int server)
+      long startSeconds,
+      int durationMillis,
+      long seed,
+      boolean promptAcknowledgements,
+      List<ServerName> servers,
+      int server)
       implements Event {}
 
   /**
@@ -94,6 +105,7 @@ public sealed interface Event {
       long usedBytes,
       long budgetBytes,
       boolean trimmed,
+      boolean leader,
       List<String> viewMembers,
       List<String> groupMembers)
       implements Event {}

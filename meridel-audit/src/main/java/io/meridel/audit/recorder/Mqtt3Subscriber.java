@@ -21,12 +21,13 @@ final class Mqtt3Subscriber {
       Mqtt3AsyncClient client =
           recording.cluster.createMqtt3Client(
               recording.server, recording.createName("subscriber-" + session));
-      String subscription = log.getContext().subscription();
+      // A callback that is still queued when the session ends belongs to that session.
+      DeliveryEncoder encoder = log.getEncoder();
       client.publishes(
           MqttGlobalPublishFilter.ALL,
           publish ->
-              log.addMessageIfCurrent(
-                  subscription, publish.getTopic().toString(), publish.getPayloadAsBytes()));
+              log.addMessage(
+                  encoder, publish.getTopic().toString(), publish.getPayloadAsBytes(), ""));
       String reason = followSession(recording, log, client, random);
       if (!recording.isStopped()) {
         log.restartSubscription(reason);

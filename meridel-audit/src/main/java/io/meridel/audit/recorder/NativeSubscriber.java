@@ -15,6 +15,7 @@ import io.meridel.wire.client.ErrorCode;
 import io.meridel.wire.client.LostRange;
 import io.meridel.wire.client.Token;
 import java.util.SplittableRandom;
+import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Future;
 import java.util.function.BooleanSupplier;
 import org.jspecify.annotations.Nullable;
@@ -22,6 +23,7 @@ import org.jspecify.annotations.Nullable;
 /** The subscribers that use the Java client. */
 final class NativeSubscriber {
   private static final int MESSAGES_PER_SAMPLE = 100;
+  private static final int ACKNOWLEDGEMENT_INTERVAL_MILLIS = 100;
 
   record Received(MessageKey key, Message message) {}
 
@@ -71,8 +73,7 @@ final class NativeSubscriber {
       try (MeridelClient client =
               MeridelClient.connect(recording.cluster.createPinnedOptions(server));
           ClientSubscription subscription = client.subscribe(options, listener)) {
-        recording.waitUntil(
-            recording.drawReconnectTime(random), () -> recording.isStopped() || listener.detached);
+        followSubscription(subscription, listener, recording.drawReconnectTime(random));
         if (listener.detached && kind == SubscriberKind.DURABLE) {
           // A trimmed cursor would fail each later attachment too.
           Future<?> deletion = client.deleteDurableSubscription(recording.createName(kind));
@@ -90,6 +91,20 @@ final class NativeSubscriber {
         listener.detachLog();
         recording.delayRetry(kind, error);
       }
+    }
+  }
+
+  private void followSubscription(ClientSubscription subscription, Listener listener, int deadline)
+      throws InterruptedException {
+    boolean prompt =
+        kind == SubscriberKind.DURABLE && recording.parameters.promptAcknowledgements();
+    Future<?> acknowledgement = CompletableFuture.completedFuture(true);
+    while (recording.getTime() < deadline && !recording.isStopped() && !listener.detached) {
+      Received received = lastReceived;
+      if (prompt && received != null && acknowledgement.isDone()) {
+        acknowledgement = subscription.acknowledge(received.message().getCursor());
+      }
+      Thread.sleep(prompt ? ACKNOWLEDGEMENT_INTERVAL_MILLIS : Recording.POLL_MILLIS);
     }
   }
 

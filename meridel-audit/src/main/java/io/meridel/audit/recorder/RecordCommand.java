@@ -80,6 +80,12 @@ public final class RecordCommand implements Callable<Integer> {
       description = "The longest wait for convergence after the load. Default: ${DEFAULT-VALUE}.")
   Duration drainTimeout;
 
+  @Option(
+      names = "--prompt-acknowledgements",
+      description =
+          "Durable subscribers acknowledge every 100 ms, not only before they disconnect. The same for all recorders.")
+  boolean promptAcknowledgements;
+
   @Option(names = "--seed", paramLabel = "N", description = "Default: random.")
   long seed = new SplittableRandom().nextInt(Integer.MAX_VALUE);
 
@@ -130,7 +136,13 @@ public final class RecordCommand implements Callable<Integer> {
       Recording recording =
           new Recording(
               cluster,
-              new Started(startSeconds, (int) duration.toMillis(), seed, names, server),
+              new Started(
+                  startSeconds,
+                  (int) duration.toMillis(),
+                  seed,
+                  promptAcknowledgements,
+                  names,
+                  server),
               file);
       new ServerRecorder(recording, executor)
           .recordRun(rate, (int) duration.plus(drainTimeout).toMillis());

@@ -58,6 +58,7 @@ final class StatusSampler {
             json.requiredAt("/log/usedBytes").asLong(),
             json.requiredAt("/log/budgetBytes").asLong(),
             !json.requiredAt("/log/historyStartsAfter").isEmpty(),
+            json.required("roles").valueStream().anyMatch(role -> role.asText().equals("leader")),
             json.requiredAt("/view/members").valueStream().map(JsonNode::asText).toList(),
             group.getMembers().stream().map(GroupMember::name).toList());
     recording.writeEvent(status);

@@ -15,6 +15,7 @@ import io.meridel.audit.record.Event.Finished;
 import io.meridel.audit.record.Event.Outcome;
 import io.meridel.audit.record.Event.Result;
 import io.meridel.audit.record.Event.SampledCopy;
+import io.meridel.audit.record.Event.Sent;
 import io.meridel.audit.record.Event.Stable;
 import io.meridel.audit.record.Event.Status;
 import io.meridel.audit.record.Event.Subscribed;
@@ -48,6 +49,13 @@ class PlantedViolationTest {
   private void isolateServerC() {
     run.faultLog.add("5 40 cut c");
     run.deliveryTimes[2] = 41_000;
+    assertFailedChecks();
+  }
+
+  private void mergeFullLogs() {
+    isolateServerC();
+    run.deliveryTimes[2] = 70_000;
+    run.extraEvents.add(SampleRun.createLogStatus(40_000, 2, 88, false));
     assertFailedChecks();
   }
 
@@ -189,7 +197,7 @@ class PlantedViolationTest {
   void detectsStabilityWithoutWipedServer() {
     run.extraEvents.add(new Stable(30_000, RELEASE));
     run.extraEvents.add(
-        new Status(31_000, 31_000, 0, 1, 0, 0, 10, 100, false, List.of("a"), List.of("a")));
+        new Status(31_000, 31_000, 0, 1, 0, 0, 10, 100, false, false, List.of("a"), List.of("a")));
     run.faultLog.addAll(List.of("5 10 wipe a", "10 40 unknown a"));
     assertFailedChecks(Check.P8);
     run.faultLog.add("25 28 wipe a");
@@ -227,15 +235,15 @@ class PlantedViolationTest {
 
   @Test
   void detectsExceededBudget() {
-    run.extraEvents.add(new Status(1, 1, 0, 0, 0, 0, 101, 100, false, SERVER_IDS, SERVER_IDS));
+    run.extraEvents.add(SampleRun.createLogStatus(1, 0, 101, false));
     assertFailedChecks(Check.P9_BUDGET);
   }
 
   @Test
   void detectsTrimmingUnlessLogIsFull() {
-    run.extraEvents.add(new Status(1, 1, 0, 0, 0, 0, 10, 100, true, SERVER_IDS, SERVER_IDS));
+    run.extraEvents.add(SampleRun.createLogStatus(1, 0, 10, true));
     assertFailedChecks(Check.P9_BUDGET);
-    run.extraEvents.add(new Status(1, 1, 1, 0, 0, 0, 80, 100, true, SERVER_IDS, SERVER_IDS));
+    run.extraEvents.add(SampleRun.createLogStatus(1, 1, 80, true));
     assertFailedChecks();
   }
 
@@ -244,9 +252,48 @@ class PlantedViolationTest {
     run.outcomes.put(
         RELEASE, new Outcome(SEND_TIME, RELEASE, 1, Result.REFUSED, "budget_full", List.of()));
     assertFailedChecks(Check.P6);
-    run.extraEvents.add(
-        new Status(SEND_TIME, SEND_TIME, 1, 0, 0, 0, 88, 100, false, SERVER_IDS, SERVER_IDS));
+    run.extraEvents.add(SampleRun.createLogStatus(SEND_TIME, 1, 88, false));
     assertFailedChecks();
+  }
+
+  @Test
+  void detectsLateBudgetRefusal() {
+    isolateServerC();
+    run.outcomes.put(
+        RELEASE,
+        new Outcome(SEND_TIME + 6000, RELEASE, 1, Result.REFUSED, "budget_full", List.of()));
+    List<String> side = List.of("a", "b");
+    run.extraEvents.add(new Status(23_000, 23_000, 1, 0, 0, 0, 88, 100, false, false, side, side));
+    assertFailedChecks(Check.P6, Check.P10);
+  }
+
+  @Test
+  void detectsLateStoredMessageBesideBudgetRefusals() {
+    for (MessageKey stored : List.of(HOLD, RELEASE)) {
+      MessageKey refused = new MessageKey(stored.publisher(), 2);
+      run.addSend(refused, 0, null, null);
+      run.outcomes.put(
+          refused, new Outcome(SEND_TIME, refused, 1, Result.REFUSED, "budget_full", List.of()));
+    }
+    run.extraEvents.add(SampleRun.createLogStatus(SEND_TIME, 1, 88, false));
+    assertFailedChecks();
+    run.deliveryTimes[2] = SEND_TIME + 1000;
+    assertFailedChecks(Check.P6);
+  }
+
+  @ParameterizedTest
+  @CsvSource({
+    "2, 94, false, true",
+    "2, 93, false, false",
+    "1, 94, false, false",
+    "2, 94, true, false"
+  })
+  void acceptsLateDeliveryOnlyAtLogThatDurableCursorFills(
+      int server, int usedPercent, boolean prompt, boolean accepted) {
+    run.promptAcknowledgements = prompt;
+    run.deliveryTimes[2] = SEND_TIME + 1000;
+    run.extraEvents.add(SampleRun.createLogStatus(SEND_TIME, server, usedPercent, false));
+    assertThat(run.findFailedChecks()).isEqualTo(accepted ? List.of() : List.of(Check.P6));
   }
 
   @Test
@@ -343,22 +390,78 @@ class PlantedViolationTest {
 
   @Test
   void detectsViewThatOmitsConnectedServer() {
-    run.extraEvents.add(new Status(1, 1, 0, 0, 0, 0, 10, 100, false, List.of("a"), SERVER_IDS));
+    run.extraEvents.add(SampleRun.createViewStatus(1, 0, false, "a"));
     assertFailedChecks(Check.MEMBERSHIP);
   }
 
   @ParameterizedTest
-  @CsvSource({"49 80 cut b c,true", "46 80 cut b c,false", "49 80 cut a c,false"})
-  void acceptsOmittedServerOnlyShortlyAfterCutInItsSite(String fault, boolean accepted) {
+  @CsvSource({
+    "49 80 cut b c, 1, b, true",
+    "46 80 cut b c, 1, b, false", // The cut is 4 s old.
+    "49 80 cut a c, 0, b, false", // The leader is of another site.
+    "49 80 cut b c, 0, b, false", // Neither end is a leader.
+    "49 80 cut b c, 1, c, false" // The leader itself is omitted.
+  })
+  void acceptsOmittedServerOnlyAfterCutFromItsLeader(
+      String fault, int leader, String member, boolean accepted) {
     run.faultLog.add(fault);
-    run.extraEvents.add(
-        new Status(50_000, 50_000, 0, 0, 0, 0, 10, 100, false, List.of("a", "b"), SERVER_IDS));
+    run.extraEvents.add(SampleRun.createViewStatus(40_000, leader, true, "a", "b", "c"));
+    run.extraEvents.add(SampleRun.createViewStatus(50_000, 0, false, "a", member));
     assertThat(run.findFailedChecks()).isEqualTo(accepted ? List.of() : List.of(Check.MEMBERSHIP));
   }
 
   @Test
+  void detectsLongAbsenceAfterCutFromLeader() {
+    run.faultLog.add("49 80 cut b c");
+    run.extraEvents.add(SampleRun.createViewStatus(40_000, 1, true, "a", "b", "c"));
+    run.extraEvents.add(SampleRun.createViewStatus(49_500, 0, false, "a", "b"));
+    run.extraEvents.add(SampleRun.createViewStatus(50_500, 2, false, "c"));
+    assertFailedChecks();
+    run.extraEvents.add(SampleRun.createViewStatus(51_100, 1, true, "a", "b"));
+    assertFailedChecks(Check.MEMBERSHIP);
+  }
+
+  @Test
+  void detectsSeparateViewsUnlessBacklogPassesFullLog() {
+    isolateServerC();
+    run.deliveryTimes[2] = 70_000;
+    run.extraEvents.add(SampleRun.createViewStatus(60_000, 0, false, "a", "b"));
+    assertFailedChecks(Check.MEMBERSHIP);
+    run.extraEvents.add(SampleRun.createLogStatus(40_000, 2, 88, false));
+    assertFailedChecks();
+    run.extraEvents.add(SampleRun.createViewStatus(81_000, 0, false, "a", "b"));
+    assertFailedChecks(Check.MEMBERSHIP);
+  }
+
+  @Test
+  void detectsSideThatLosesItsViewDuringMerge() {
+    mergeFullLogs();
+    run.extraEvents.add(SampleRun.createViewStatus(60_000, 0, false, "a"));
+    assertFailedChecks(Check.MEMBERSHIP);
+  }
+
+  @ParameterizedTest
+  @CsvSource({"60000, 100, true", "60000, 1000, false", "81000, 100, false"})
+  void acceptsLateDeliveryOnlyAcrossUnfinishedMerge(
+      int sendTime, int sideLatency, boolean accepted) {
+    mergeFullLogs();
+    MessageKey live = new MessageKey(HOLD.publisher(), 2);
+    run.extraEvents.add(new Sent(sendTime, live, 1, 0, 0, null, null));
+    run.extraEvents.add(new Outcome(sendTime, live, 1, Result.STORED, "", List.of("a", "b")));
+    for (String server : SERVER_IDS) {
+      int time = sendTime + (server.equals("c") ? 10_000 : sideLatency);
+      for (String kind : List.of("/PINNED", "/REPLAY", "/VIEWS")) {
+        run.extraEvents.add(
+            new Delivered(time, server + kind, "v2", List.of(live.publisher(), 0, 1)));
+      }
+    }
+    assertThat(run.findFailedChecks()).isEqualTo(accepted ? List.of() : List.of(Check.P6));
+  }
+
+  @Test
   void detectsGroupThatOmitsConnectedApp() {
-    run.extraEvents.add(new Status(1, 1, 0, 0, 0, 0, 10, 100, false, SERVER_IDS, List.of("a")));
+    run.extraEvents.add(
+        new Status(1, 1, 0, 0, 0, 0, 10, 100, false, false, SERVER_IDS, List.of("a")));
     assertFailedChecks(Check.GROUPS);
   }
 

@@ -29,7 +29,7 @@ import java.util.function.UnaryOperator;
  */
 final class SampleRun {
   static final List<String> SERVER_IDS = List.of("a", "b", "c");
-  static final Started PARAMETERS = createHeader(0);
+  static final Started PARAMETERS = createHeader(0, false);
   static final MessageKey HOLD = new MessageKey(PublisherKind.PINNED.getPublisherIndex(0), 1);
   static final MessageKey RELEASE = new MessageKey(PublisherKind.PINNED.getPublisherIndex(1), 1);
   static final MessageKey CREW = new MessageKey(PublisherKind.MQTT5.getPublisherIndex(2), 1);
@@ -45,6 +45,7 @@ final class SampleRun {
   final List<String> faultLog = new ArrayList<>();
   final int[] deliveryTimes = {SEND_TIME + 100, SEND_TIME + 100, SEND_TIME + 100};
   UnaryOperator<Event> eventEditor = UnaryOperator.identity();
+  boolean promptAcknowledgements;
 
   SampleRun() {
     addSend(HOLD, 0, null, null);
@@ -52,11 +53,12 @@ final class SampleRun {
     addSend(CREW, 0, null, null);
   }
 
-  private static Started createHeader(int server) {
+  private static Started createHeader(int server, boolean promptAcknowledgements) {
     return new Started(
         1_800_000_000,
         100_000,
         1,
+        promptAcknowledgements,
         SERVER_IDS.stream()
             .map(id -> new ServerName(id, id.equals("a") ? "site-a" : "site-bc"))
             .toList(),
@@ -65,7 +67,28 @@ final class SampleRun {
 
   static Status createStatus(int time, long deliveredCount, long stableCount) {
     return new Status(
-        time, time, 0, deliveredCount, stableCount, 0, 10, 100, false, SERVER_IDS, SERVER_IDS);
+        time,
+        time,
+        0,
+        deliveredCount,
+        stableCount,
+        0,
+        10,
+        100,
+        false,
+        false,
+        SERVER_IDS,
+        SERVER_IDS);
+  }
+
+  static Status createLogStatus(int time, int server, int usedPercent, boolean trimmed) {
+    return new Status(
+        time, time, server, 0, 0, 0, usedPercent, 100, trimmed, false, SERVER_IDS, SERVER_IDS);
+  }
+
+  static Status createViewStatus(int time, int server, boolean leader, String... members) {
+    return new Status(
+        time, time, server, 0, 0, 0, 10, 100, false, leader, List.of(members), SERVER_IDS);
   }
 
   void addSend(MessageKey key, int channel, Context context, MessageKey after) {
@@ -101,8 +124,8 @@ final class SampleRun {
     List<Event> events = new ArrayList<>(sends.values());
     events.addAll(outcomes.values());
     for (int server = 0; server < SERVER_IDS.size(); server++) {
-      events.add(createHeader(server));
-      events.add(new Status(0, 0, server, 0, 0, 0, 10, 100, false, SERVER_IDS, SERVER_IDS));
+      events.add(createHeader(server, promptAcknowledgements));
+      events.add(createLogStatus(0, server, 10, false));
       for (SubscriberKind kind :
           List.of(SubscriberKind.PINNED, SubscriberKind.REPLAY, SubscriberKind.VIEWS)) {
         String name = SERVER_IDS.get(server) + "/" + kind;
