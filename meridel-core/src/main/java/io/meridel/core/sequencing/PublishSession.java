@@ -34,6 +34,9 @@ final class PublishSession implements Publisher {
    */
   private static final long LATE_PREDECESSOR_TIMEOUT = 10_000 * MILLISECOND;
 
+  /** Each check for late predecessors expands the session's token. */
+  private static final long LATE_CHECK_INTERVAL = 100 * MILLISECOND;
+
   private static final long SIDE_DRAIN_TIMEOUT = 1000 * MILLISECOND;
 
   private record Entry(
@@ -61,6 +64,7 @@ final class PublishSession implements Publisher {
   private long predecessorJournalEnd = -1;
   private long generation;
   private long blockedSince;
+  private long lateAt;
   private long sideProgressAt;
   private boolean refusing;
   private boolean closed;
@@ -206,8 +210,12 @@ final class PublishSession implements Publisher {
     }
     if (context.getAge(blockedSince) < PREDECESSOR_TIMEOUT
         || entry.controlRecords().size() > 0
-        || (context.getAge(blockedSince) < LATE_PREDECESSOR_TIMEOUT
-            && admission.isOnlyLate(entry.token().join(lastStoredToken)))) {
+        || context.getAge(lateAt) < LATE_CHECK_INTERVAL) {
+      return false;
+    }
+    if (context.getAge(blockedSince) < LATE_PREDECESSOR_TIMEOUT
+        && admission.isOnlyLate(entry.token().join(lastStoredToken))) {
+      lateAt = context.getNow();
       return false;
     }
     boolean skipsNumbers =
