@@ -67,7 +67,9 @@ public final class DurableSubscriptions {
   private final Set<Long> publishingIds = new HashSet<>();
   private final Set<String> changedNames = new TreeSet<>();
 
-  /** The copies with a cursor from a neighbour's answer, which a restart would lose. */
+  /**
+   * The copies with a cursor from another server, for which the journal has no record of their own.
+   */
   private final Set<String> unloggedNames = new HashSet<>();
 
   private long nextPublishAt;
@@ -257,7 +259,6 @@ public final class DurableSubscriptions {
       parts.journal.append(new JournalRecord.DurableDeleted(answer.name(), List.of()));
     } else if (!answer.cursor().isEmpty()) {
       followCursor(local, answer.cursor());
-      unloggedNames.add(answer.name());
     }
   }
 
@@ -293,6 +294,7 @@ public final class DurableSubscriptions {
   }
 
   private void followCursor(DurableCopy local, Frontier cursor) {
+    unloggedNames.add(local.name());
     setLocal(withCursor(local, parts.streams.compact(local.cursor().join(cursor)), true));
   }
 

@@ -8,26 +8,32 @@ import io.meridel.core.Node;
 import io.meridel.core.Subscription;
 import io.meridel.core.admin.AdminException;
 import io.meridel.core.admin.DurableSubscriptions;
+import io.meridel.core.log.Log;
 import io.meridel.wire.CausalOrder;
 import io.meridel.wire.Frontier;
+import java.nio.charset.StandardCharsets;
+import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.concurrent.atomic.AtomicReference;
 
 /**
  * An app with a durable subscription, which moves between servers. At each attachment its cursor
- * must cover what that server has confirmed, and nothing that the app has not acknowledged.
+ * must cover what that server has confirmed, and nothing that the app has not acknowledged. The
+ * server must still have the history after it.
  */
 final class SimulatedDurable {
-  private static final DurableSubscriptions.Caller CALLER =
-      new DurableSubscriptions.Caller("app", false);
+  static final DurableSubscriptions.Caller CALLER = new DurableSubscriptions.Caller("app", false);
+
+  /** A confirmed cursor, with the disk and the journal record that have it. */
+  private record Confirmation(Frontier cursor, int diskReplacementCount, String record) {}
 
   private final Simulation simulation;
   private final String name;
-  private final Map<SimulatedServer, Frontier> confirmedByServer = new HashMap<>();
-  private final Map<SimulatedServer, Integer> dataLossCounts = new HashMap<>();
-  private final Map<SimulatedServer, ServerProcess> visitedProcesses = new HashMap<>();
+  private final Map<SimulatedServer, List<Confirmation>> confirmationsByServer = new HashMap<>();
+  private final Map<SimulatedServer, String> lastRecordByServer = new HashMap<>();
   private Frontier acknowledged = Frontier.EMPTY;
 
   SimulatedDurable(Simulation simulation, String name) {
@@ -44,13 +50,14 @@ final class SimulatedDurable {
     process.execute(
         () -> {
           Node node = process.getNode();
-          forgetLostCopy(server, process);
-          Frontier confirmed = confirmedByServer.getOrDefault(server, Frontier.EMPTY);
-          if (listHolders(server).isEmpty()) {
+          Frontier confirmed = computeConfirmed(server);
+          // Damage can end a server's history, whatever pins it.
+          if (!confirmed.isEmpty() && !server.hasLostData()) {
+            checkCovered(node, readFloor(node), acknowledged, "is trimmed");
+          }
+          if (confirmed.isEmpty() && listHolders(server).isEmpty() && mayHaveTrimmed(server)) {
             // A server that has not heard of the subscription creates it at its history floor.
-            Subscription earliest = node.openSubscription(new Subscription.Start.Earliest(), false);
-            acknowledged = acknowledged.join(earliest.getCursor());
-            earliest.close();
+            acknowledged = acknowledged.join(readFloor(node));
           }
           getSubscriptions(server)
               .attach(
@@ -95,17 +102,35 @@ final class SimulatedDurable {
         () -> servers.stream().allMatch(other -> listHolders(other).isEmpty()));
   }
 
-  /** Damage to the disk takes effect on the cursor at the server's next start. */
-  private void forgetLostCopy(SimulatedServer server, ServerProcess process) {
-    if (!process.equals(visitedProcesses.put(server, process))
-        && dataLossCounts.getOrDefault(server, 0) < server.getDataLossCount()) {
-      dataLossCounts.put(server, server.getDataLossCount());
-      confirmedByServer.remove(server);
+  /** Leaves out the cursors whose disk was replaced, or whose own record was destroyed. */
+  private Frontier computeConfirmed(SimulatedServer server) {
+    for (Confirmation confirmation :
+        confirmationsByServer.getOrDefault(server, List.of()).reversed()) {
+      if (confirmation.diskReplacementCount() == server.getDiskReplacementCount()
+          && !server.isDestroyedOnDisk(confirmation.record())) {
+        return confirmation.cursor();
+      }
     }
+    return Frontier.EMPTY;
+  }
+
+  /** Only lost data or a log that has been nearly full justifies a history floor. */
+  private boolean mayHaveTrimmed(SimulatedServer server) {
+    return server.hasLostData() || server.getUsedBytes() > simulation.getSettings().budgetBytes / 3;
+  }
+
+  private static Frontier readFloor(Node node) {
+    Subscription earliest = node.openSubscription(new Subscription.Start.Earliest(), false);
+    Frontier floor = earliest.getCursor();
+    earliest.close();
+    return floor;
   }
 
   private void acknowledge(SimulatedServer server, Frontier cursor) {
     acknowledged = acknowledged.join(cursor);
+    Log log = Objects.requireNonNull(server.getProcess()).getLog();
+    long previousEnd = log.getJournalEnd();
+    AtomicReference<Confirmation> confirmation = new AtomicReference<>();
     getSubscriptions(server)
         .acknowledge(
             name,
@@ -113,8 +138,21 @@ final class SimulatedDurable {
             cursor,
             () -> {
               simulation.getCounters().increment("durable cursors confirmed");
-              confirmedByServer.merge(server, cursor, Frontier::join);
+              confirmationsByServer
+                  .computeIfAbsent(server, _ -> new ArrayList<>())
+                  .add(Objects.requireNonNull(confirmation.get()));
             });
+    // A repeated cursor relies on the previous record.
+    if (log.getJournalEnd() > previousEnd) {
+      lastRecordByServer.put(
+          server,
+          new String(
+              Objects.requireNonNull(log.readJournal(log.getJournalEnd() - 1)),
+              StandardCharsets.ISO_8859_1));
+    }
+    confirmation.set(
+        new Confirmation(
+            cursor, server.getDiskReplacementCount(), lastRecordByServer.getOrDefault(server, "")));
   }
 
   private void checkCovered(Node node, Frontier lower, Frontier upper, String failure) {

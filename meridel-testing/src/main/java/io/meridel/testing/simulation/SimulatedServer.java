@@ -5,6 +5,8 @@ import io.meridel.core.NodeStatus;
 import io.meridel.core.log.DiskException;
 import io.meridel.core.log.simulated.SimulatedDisk;
 import io.meridel.wire.ServerInfo;
+import java.nio.charset.StandardCharsets;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
@@ -15,7 +17,18 @@ import org.jspecify.annotations.Nullable;
 public final class SimulatedServer {
   private static final long EPOCH_MILLIS = 1_800_000_000_000L;
   private static final long MIN_DISK_LATENCY_MICROS = 100;
+  private static final int RECORD_HEADER_BYTES = 48;
 
+  /** The content of a segment around a fault, with one character for each byte. */
+  private record Damage(String before, String after) {
+    boolean hasChanged(String payload) {
+      int offset = before.indexOf(payload) - RECORD_HEADER_BYTES;
+      return offset >= 0
+          && !before.regionMatches(offset, after, offset, RECORD_HEADER_BYTES + payload.length());
+    }
+  }
+
+  private final List<Damage> damages = new ArrayList<>();
   private final Cluster cluster;
   private final Environment environment;
   private final ServerInfo info;
@@ -26,7 +39,8 @@ public final class SimulatedServer {
   private @Nullable ServerProcess process;
   private boolean hasPower = true;
   private boolean destroyed;
-  private int dataLossCount;
+  private boolean dataLost;
+  private int diskReplacementCount;
   private int diskFillCount;
   private long wallOffsetMillis;
   private long jitterMicros;
@@ -104,8 +118,10 @@ public final class SimulatedServer {
             file -> {
               long offset = environment.random().nextLong(file.getValue());
               trace("has a bit flipped at " + offset + " of " + file.getKey());
-              dataLossCount++;
-              disk.flipBit(file.getKey(), offset, environment.random().nextInt(Byte.SIZE));
+              damageFile(
+                  file.getKey(),
+                  () ->
+                      disk.flipBit(file.getKey(), offset, environment.random().nextInt(Byte.SIZE)));
             });
   }
 
@@ -118,12 +134,11 @@ public final class SimulatedServer {
               long size =
                   environment.drawChance(0.5) ? 0 : environment.random().nextLong(file.getValue());
               trace("has " + size + " bytes left of " + file.getKey());
-              dataLossCount++;
-              if (size == 0) {
-                disk.deleteFile(file.getKey());
-              } else {
-                disk.truncateFile(file.getKey(), size);
-              }
+              damageFile(
+                  file.getKey(),
+                  size == 0
+                      ? () -> disk.deleteFile(file.getKey())
+                      : () -> disk.truncateFile(file.getKey(), size));
             });
   }
 
@@ -236,16 +251,22 @@ public final class SimulatedServer {
 
   /** Notes that the caller has damaged files through {@link #getObservedDisk}. */
   void markDataLost() {
-    dataLossCount++;
+    dataLost = true;
   }
 
   /** Returns whether a fault has ever destroyed synced data of this server. */
   boolean hasLostData() {
-    return dataLossCount > 0;
+    return dataLost;
   }
 
-  int getDataLossCount() {
-    return dataLossCount;
+  /** Returns how often the disk was wiped or restored from a backup. */
+  int getDiskReplacementCount() {
+    return diskReplacementCount;
+  }
+
+  /** Returns whether a flipped bit or a lost segment has hit the bytes of {@code record}. */
+  boolean isDestroyedOnDisk(String record) {
+    return damages.stream().anyMatch(damage -> damage.hasChanged(record));
   }
 
   boolean hasPower() {
@@ -267,10 +288,23 @@ public final class SimulatedServer {
   private void replaceDisk(String event, SimulatedDisk replacement) {
     losePower();
     trace(event);
-    dataLossCount++;
+    dataLost = true;
+    diskReplacementCount++;
     disk = replacement;
     observedDisk.replaceDisk(replacement);
     restoreDiskLatency();
+  }
+
+  private void damageFile(String name, Runnable fault) {
+    String before = readContent(name);
+    dataLost = true;
+    fault.run();
+    damages.add(new Damage(before, readContent(name)));
+  }
+
+  private String readContent(String name) {
+    int length = Math.toIntExact(disk.listFiles().getOrDefault(name, 0L));
+    return StandardCharsets.ISO_8859_1.decode(disk.read(name, 0, length).getView()).toString();
   }
 
   private Optional<Map.Entry<String, Long>> drawSegmentFile() {
