@@ -78,6 +78,16 @@ public final class DeliveryRule {
     viewGrant = grant;
   }
 
+  /** Returns the prefix of {@code stream} that every member of the view has granted. */
+  public long getViewGrant(StreamState stream) {
+    // A stable batch is at every member already, and grants do not list stable streams.
+    return Math.max(viewGrant.get(stream.getId()), stream.getStable());
+  }
+
+  public long getGrantDelay() {
+    return grantDelay;
+  }
+
   @Nullable Obstacle findObstacle(HeldQueue queue, HeldQueue.Entry entry) {
     BatchHeader header = entry.header();
     Frontier dependencies =
@@ -128,8 +138,7 @@ public final class DeliveryRule {
 
   /** A log without room cannot wait for other members, but still protects its own subscribers. */
   private long computeGrantedSequence(StreamState stream) {
-    // A stable batch is at every member already, and grants do not list stable streams.
-    long granted = Math.max(viewGrant.get(stream.getId()), stream.getStable());
+    long granted = getViewGrant(stream);
     return budget.canHoldBatch()
         ? granted
         : Math.max(granted, grantPolicy.getGrant().get(stream.getId()));

@@ -26,20 +26,24 @@ final class SegmentAllocator {
 
   private final Disk disk;
   private final long diskId;
+  private final LogConfig config;
   private final Runnable readyListener;
   private final Deque<OpenSegment> spares = new ArrayDeque<>();
   private final NavigableMap<Long, OpenSegment> unprepared = new TreeMap<>();
   private final Deque<String> freeFiles = new ArrayDeque<>();
+  private long budgetBytes;
   private int segmentBytes;
   private long lastSegment;
   private long deletingBytes;
   private boolean preparing;
   private boolean diskFull;
 
-  SegmentAllocator(Disk disk, long diskId, int segmentBytes, Runnable readyListener) {
+  SegmentAllocator(Disk disk, long diskId, LogConfig config, Runnable readyListener) {
     this.disk = disk;
     this.diskId = diskId;
-    this.segmentBytes = segmentBytes;
+    this.config = config;
+    this.budgetBytes = config.budgetBytes();
+    this.segmentBytes = config.computeSegmentBytes(budgetBytes);
     this.readyListener = readyListener;
   }
 
@@ -47,7 +51,9 @@ final class SegmentAllocator {
     return segmentBytes;
   }
 
-  void setSegmentBytes(int bytes) {
+  void setBudgetBytes(long newBudgetBytes) {
+    budgetBytes = newBudgetBytes;
+    int bytes = config.computeSegmentBytes(budgetBytes);
     if (bytes != segmentBytes) {
       deleteFreeFiles(0);
       segmentBytes = bytes;
@@ -152,12 +158,24 @@ final class SegmentAllocator {
   }
 
   private void addSpares() {
-    while (spares.size() < (segmentBytes < SMALL_SEGMENT_BYTES ? 2 : 1)) {
+    int spareCount = computeSpareCount();
+    while (spares.size() < spareCount) {
       lastSegment++;
       spares.add(
           new OpenSegment(SegmentFile.of(diskId, lastSegment, 0), computeCapacity(lastSegment)));
       prepare(spares.getLast());
     }
+  }
+
+  /** A log near its budget needs few spares, because it reuses its freed segments. */
+  private int computeSpareCount() {
+    if (segmentBytes >= SMALL_SEGMENT_BYTES) {
+      return 1;
+    }
+    int spareBytes = Math.min(SMALL_SEGMENT_BYTES, 2 * config.maxSegmentBytes());
+    return disk.getUsedBytes() + spareBytes < budgetBytes / 8 * 7
+        ? Math.ceilDiv(spareBytes, segmentBytes)
+        : 2;
   }
 
   /** The first segments double in size, so that a server with little data occupies little space. */

@@ -69,9 +69,7 @@ public final class SegmentedLog implements Log {
     tail = new Tail(manifest.replayStart().journalIndex());
     Catalog catalog = new Catalog(disk, tail, index);
     parts = new LogParts(disk, tasks, manifests, indexFiles, index, tail, catalog);
-    allocator =
-        new SegmentAllocator(
-            disk, blocks.diskId(), config.computeSegmentBytes(budgetBytes), this::onSegmentReady);
+    allocator = new SegmentAllocator(disk, blocks.diskId(), config, this::onSegmentReady);
     committer = new GroupCommitter(disk, this::onDurable);
     reader = new BatchReader(disk, catalog, config);
     marks =
@@ -251,7 +249,7 @@ public final class SegmentedLog implements Log {
       throw new IllegalArgumentException("budgetBytes " + newBudgetBytes + " must be positive");
     }
     budgetBytes = newBudgetBytes;
-    allocator.setSegmentBytes(config.computeSegmentBytes(newBudgetBytes));
+    allocator.setBudgetBytes(newBudgetBytes);
     limitFreeFiles();
   }
 

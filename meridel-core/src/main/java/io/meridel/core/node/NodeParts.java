@@ -94,7 +94,7 @@ public final class NodeParts {
 
     deliverer =
         new Deliverer(context, streams, journal, deliveryRule, deliveryState, counts, grantPolicy);
-    gate = new ReserveGate(context, streams, budget, custody, losses);
+    gate = new ReserveGate(context, streams, budget, custody, losses, links, deliveryRule);
     replicator = new Replicator(context, streams, links, syncQueue, deliverer, budget, gate, view);
     Sequencer.Services services =
         new Sequencer.Services(

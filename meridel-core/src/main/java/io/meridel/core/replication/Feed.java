@@ -24,7 +24,7 @@ final class Feed {
   private static final int MAX_PARALLEL_READS = 32;
   private static final int MAX_READ_BYTES = 8 << 20;
 
-  private record InFlight(BatchLocation location, boolean paced, long sentAt) {}
+  private record InFlight(BatchLocation location, long sentAt) {}
 
   /** A read in progress. Reads may finish in any order, and batches must leave in stream order. */
   private static final class Read {
@@ -56,6 +56,10 @@ final class Feed {
   private final BacklogWindow backlogWindow;
   private final ReadLatency readLatency;
   private final ArrayDeque<InFlight> inFlight = new ArrayDeque<>();
+
+  /** The batches in flight that take a part of the link's backlog window. */
+  private final ArrayDeque<InFlight> pacedInFlight = new ArrayDeque<>();
+
   private final ArrayDeque<Read> reads = new ArrayDeque<>();
   private Mode mode = Mode.LIVE;
   private long nextSequence;
@@ -137,9 +141,14 @@ final class Feed {
       int length = batch.location().length();
       inFlightBytes -= length;
       creditedBytes += length;
-      if (batch.paced()) {
-        backlogWindow.onAcknowledged(length, context.getAge(batch.sentAt()), leadMillis);
-      }
+    }
+    // A batch that waits for the child's log must not keep its own dependencies off the link.
+    long arrivedSequence = Math.max(credit.durable(), credit.waiting());
+    while (!pacedInFlight.isEmpty()
+        && pacedInFlight.element().location().lastSequence() <= arrivedSequence) {
+      InFlight batch = pacedInFlight.remove();
+      backlogWindow.onAcknowledged(
+          batch.location().length(), context.getAge(batch.sentAt()), leadMillis);
     }
     if (mode == Mode.CAUGHT_UP && credit.durable() >= lastBacklogSequence) {
       switchToLiveLane();
@@ -227,11 +236,8 @@ final class Feed {
 
   void close() {
     mode = Mode.CLOSED;
-    for (InFlight batch : inFlight) {
-      if (batch.paced()) {
-        backlogWindow.onDiscarded(batch.location().length());
-      }
-    }
+    pacedInFlight.forEach(batch -> backlogWindow.onDiscarded(batch.location().length()));
+    pacedInFlight.clear();
     inFlight.clear();
     for (Read read : reads) {
       if (read.batch != null) {
@@ -262,10 +268,11 @@ final class Feed {
   private void startRead(BatchLocation location) {
     nextSequence = location.lastSequence() + 1;
     boolean paced = isPaced() && unpacedBytes <= 0;
-    inFlight.add(new InFlight(location, paced, context.getNow()));
+    inFlight.add(new InFlight(location, context.getNow()));
     inFlightBytes += location.length();
     unpacedBytes -= unpacedBytes > 0 ? location.length() : 0;
     if (paced) {
+      pacedInFlight.add(inFlight.getLast());
       backlogWindow.onSent(location.length());
     }
     Read read = new Read(location.length(), mode);

@@ -27,6 +27,7 @@ final class FetchRequest {
   private boolean backlog;
   private int windowBytes;
   private long creditedDurable;
+  private long creditedWaiting;
   private long creditSentAt;
   private int creditedLeadMillis;
 
@@ -129,20 +130,25 @@ final class FetchRequest {
     parentRooted = false;
     parentSlow = false;
     creditedDurable = 0;
+    creditedWaiting = 0;
     creditSentAt = context.getNow();
     peer.requireFastPings();
     peer.send(
         new PeerFrame.Fetch(stream.getId(), requestId, stream.getReceived() + 1, windowBytes));
   }
 
-  /** Tells the parent of a new durable prefix, a much larger window or a much shorter lead. */
-  void sendCredit(int newWindowBytes) {
+  /**
+   * Tells the parent of a new durable or waiting prefix, a much larger window or a much shorter
+   * lead.
+   */
+  void sendCredit(int newWindowBytes, long waiting) {
     int leadMillis =
         backlog && hasRemoteParent() && context.isEnabled(Rule.STREAMS_ADVANCE_TOGETHER)
             ? readAhead.getLeadMillis()
             : 0;
     boolean due =
         stream.getDurable() > creditedDurable
+            || (backlog && waiting > creditedWaiting)
             || newWindowBytes > 2L * windowBytes
             || leadMillis < creditedLeadMillis * 0.8 - 50
             || context.getAge(creditSentAt) > KEEPALIVE_INTERVAL;
@@ -152,6 +158,7 @@ final class FetchRequest {
       windowBytes = newWindowBytes;
       creditedDurable = stream.getDurable();
       creditSentAt = context.getNow();
+      creditedWaiting = waiting;
       creditedLeadMillis = leadMillis;
       parent.send(
           new PeerFrame.Credit(
@@ -159,6 +166,7 @@ final class FetchRequest {
               requestId,
               creditedDurable,
               stream.getKept(),
+              waiting,
               windowBytes,
               leadMillis));
     }

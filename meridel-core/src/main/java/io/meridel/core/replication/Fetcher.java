@@ -200,7 +200,8 @@ final class Fetcher {
           .sendCredit(
               fetch.getRequest().isBacklog()
                   ? Math.clamp(computeBacklogWindow(fetch), 0, windowBytes)
-                  : windowBytes);
+                  : windowBytes,
+              gate.getWaitingSequence(fetch.getStream()));
     }
   }
 

@@ -115,7 +115,7 @@ public final class Replicator {
       requestDependencies(header);
     }
     ReserveGate.Arrival arrival = new ReserveGate.Arrival(sender, batch, transfer.backlog());
-    if (!gate.hasWaiting(stream) && gate.isAdmissible(stream, header, batch.bytes().size())) {
+    if (!gate.hasWaiting(stream) && gate.isAdmissible(stream, arrival)) {
       admit(stream, arrival);
       return;
     }
@@ -268,7 +268,7 @@ public final class Replicator {
   }
 
   private void admit(StreamState stream, ReserveGate.Arrival arrival) {
-    gate.recordAdmission(stream, arrival.batch().header());
+    gate.recordAdmission(stream, arrival);
     append(stream, arrival.batch(), arrival.parent(), arrival.backlog());
   }
 

@@ -2,6 +2,8 @@ package io.meridel.core.replication;
 
 import io.meridel.core.Rule;
 import io.meridel.core.delivery.DeclaredLosses;
+import io.meridel.core.delivery.DeliveryRule;
+import io.meridel.core.link.Links;
 import io.meridel.core.link.Peer;
 import io.meridel.core.retention.Budget;
 import io.meridel.core.retention.Custody;
@@ -52,6 +54,8 @@ public final class ReserveGate {
   private final StreamTable streams;
   private final Budget budget;
   private final Custody custody;
+  private final BacklogLead lead;
+  private final Links links;
   private final Map<StreamState, WaitingQueue> waitingByStream = new LinkedHashMap<>();
 
   /**
@@ -62,7 +66,15 @@ public final class ReserveGate {
   private long waitingBytes;
 
   public ReserveGate(
-      Context context, StreamTable streams, Budget budget, Custody custody, DeclaredLosses losses) {
+      Context context,
+      StreamTable streams,
+      Budget budget,
+      Custody custody,
+      DeclaredLosses losses,
+      Links links,
+      DeliveryRule deliveryRule) {
+    this.links = links;
+    this.lead = new BacklogLead(context, budget, deliveryRule);
     this.losses = losses;
     this.custody = custody;
     this.context = context;
@@ -76,17 +88,28 @@ public final class ReserveGate {
 
   /** Returns the sequence number after the batches that are received or wait here. */
   long getNextSequence(StreamState stream) {
+    return Math.max(getWaitingSequence(stream), stream.getReceived()) + 1;
+  }
+
+  /** Returns the last sequence number that waits here, or 0. */
+  long getWaitingSequence(StreamState stream) {
     WaitingQueue waiting = waitingByStream.get(stream);
-    long last =
-        waiting == null ? 0 : waiting.arrivals.getLast().batch().header().computeLastSequence();
-    return Math.max(last, stream.getReceived()) + 1;
+    return waiting == null ? 0 : waiting.arrivals.getLast().batch().header().computeLastSequence();
   }
 
   /** Returns whether the next batch of {@code stream} may be appended now. */
+  boolean isAdmissible(StreamState stream, Arrival arrival) {
+    return isAdmissible(stream, arrival.batch().header(), arrival.batch().bytes().size())
+        && !(isBacklog(arrival) && mustBacklogWait(stream));
+  }
+
+  /** Returns whether the log has space for the next batch of {@code stream}. */
   boolean isAdmissible(StreamState stream, BatchHeader header, int length) {
     return budget.hasReserve(length)
         && (budget.canHoldBatch()
             || !context.isEnabled(Rule.RESERVE_ADMITS_ONLY_DELIVERABLE)
+            || (isHeldCustody(header)
+                && (budget.hasRoom() || header.firstSequence() > stream.getSecured()))
             || isDeliverable(stream, header))
         && (budget.canPin(length, header.controlRecords())
             || !context.isEnabled(Rule.RESERVE_TAKES_NO_CUSTODY)
@@ -94,7 +117,14 @@ public final class ReserveGate {
   }
 
   /** Notes a batch that is about to be appended. */
-  void recordAdmission(StreamState stream, BatchHeader header) {
+  void recordAdmission(StreamState stream, Arrival arrival) {
+    BatchHeader header = arrival.batch().header();
+    if (isBacklog(arrival)) {
+      budget.recordBacklog();
+      if (budget.isNearHeldLimit()) {
+        lead.addBatch(stream, header.computeLastSequence(), arrival.batch().bytes().size());
+      }
+    }
     if (!budget.hasRoom()
         && canDecline(stream, header)
         && (isNamed(header) || header.computeLastSequence() > stream.getAcknowledged())) {
@@ -110,7 +140,9 @@ public final class ReserveGate {
   boolean offer(StreamState stream, Arrival arrival) {
     stream.advanceAcknowledged(arrival.batch().header().acknowledgedSequence());
     SharedBuffer bytes = arrival.batch().bytes();
-    if (waitingBytes + bytes.size() > MAX_WAITING_BYTES) {
+    // Side streams can wait for a whole split, and must leave memory to the streams that they need.
+    boolean extendsSideStream = arrival.batch().header().sideStream() && hasWaiting(stream);
+    if (waitingBytes + bytes.size() > MAX_WAITING_BYTES / (extendsSideStream ? 2 : 1)) {
       return false;
     }
     bytes.retain();
@@ -134,6 +166,7 @@ public final class ReserveGate {
     deliverableByStream
         .entrySet()
         .removeIf(entry -> entry.getValue() <= entry.getKey().getLogged());
+    lead.removeGranted();
     for (boolean progressed = !waitingByStream.isEmpty(); progressed; ) {
       progressed = false;
       boolean holding =
@@ -145,8 +178,8 @@ public final class ReserveGate {
         // An adopted baseline moves the received prefix past waiting batches.
         boolean obsolete = batch.header().firstSequence() <= stream.getReceived();
         if (obsolete
-            || ((holding || hasDependencies(waiting))
-                && isAdmissible(stream, batch.header(), batch.bytes().size()))) {
+            || ((holding || hasDependencies(waiting) || isHeldCustody(batch.header()))
+                && isAdmissible(stream, waiting.arrivals.element()))) {
           Arrival arrival = waiting.arrivals.remove();
           waiting.dependencyIndex = 0;
           waiting.visitedAt = 0;
@@ -169,6 +202,27 @@ public final class ReserveGate {
     return header.firstSequence() <= stream.getSecured()
         && (budget.isFull() || !isNamed(header))
         && context.isEnabled(Rule.RESERVE_TAKES_NO_CUSTODY);
+  }
+
+  /**
+   * Returns whether no live message waits for the batch. A server that is not ready has no sends.
+   */
+  private boolean isBacklog(Arrival arrival) {
+    BatchHeader header = arrival.batch().header();
+    return (arrival.backlog() || (header.sideStream() && !isNamed(header)))
+        && !custody.isAwaited(header.stream(), header.firstSequence())
+        && links.getState(context.getSelfId()).ready();
+  }
+
+  private boolean mustBacklogWait(StreamState stream) {
+    return (budget.isBacklogPaused() || (budget.isNearHeldLimit() && lead.isExcessive(stream)))
+        && context.isEnabled(Rule.RESERVE_ADMITS_ONLY_DELIVERABLE);
+  }
+
+  /** A side stream is acknowledged while it is held, so its custodians cannot wait for delivery. */
+  private boolean isHeldCustody(BatchHeader header) {
+    return header.sideStream()
+        && (isNamed(header) || custody.isAwaited(header.stream(), header.firstSequence()));
   }
 
   private boolean isNamed(BatchHeader header) {

@@ -27,6 +27,7 @@ public final class Budget {
   private static final int PIN_SHARES = 3;
   private static final double OPERATOR_SHARES = 2.5;
   private static final int REPLICATION_SHARES = 1;
+  private static final long MAX_JOURNAL_RESERVE_BYTES = 2 << 20;
 
   /** What undeliverable batches may take of a log that is more than half pinned. */
   private static final int HELD_SHARES = 4;
@@ -39,11 +40,18 @@ public final class Budget {
    */
   private static final int REUSED_SHARES = 2;
 
-  private static final long MAX_WAIT_FOR_ROOM = 3 * SECOND;
+  private static final long MAX_WAIT_FOR_ROOM = 2 * SECOND / 5;
+  private static final long MAX_WAIT_FOR_BASELINE = 3 * SECOND;
   private static final long RATE_INTERVAL = SECOND / 10;
   private static final double HEADROOM_SECONDS = 0.3;
 
-  /** Freeing may itself wait for backlog, which therefore flows for a part of each period. */
+  /** The room that backlog leaves to sends while space is being freed. */
+  private static final double SEND_ROOM_SHARES = 0.75;
+
+  /** The time in which the sends that were accepted before the log became full are stored. */
+  private static final long SEND_DRAIN_DURATION = 3 * SECOND / 10;
+
+  /** Freeing may itself wait for backlog, so after a pause this long it flows in intervals. */
   private static final long BACKLOG_PERIOD = SECOND / 2;
 
   private static final long BACKLOG_OPEN_DURATION = SECOND / 20;
@@ -59,6 +67,9 @@ public final class Budget {
   private long heldBytes;
   private long peerRoomBytes = Long.MAX_VALUE;
   private long roomAt;
+  private long backlogRoomAt;
+  private long backlogAdmittedAt;
+  private long acceptingAt;
   private long sampledAt;
   private long sampledPosition = -1;
   private double appendRate;
@@ -82,16 +93,33 @@ public final class Budget {
    * each stream's held bytes, but many streams together can take the room that custody needs.
    */
   public boolean canHoldBatch() {
-    return hasRoom()
-        && (pinnedBytes <= log.getBudgetBytes() / 2 || heldBytes <= HELD_SHARES * getShareBytes());
+    return isHeldWithin(HELD_SHARES);
   }
 
-  /** Returns whether backlog must wait, since it would take the room for sends as that is freed. */
+  /**
+   * Returns whether backlog must wait, since it would take the space of sends. It enters the
+   * reserve only when no accepted send needs that.
+   */
   public boolean isBacklogPaused() {
-    return freeing
-        && !isFull()
-        && getRoomBytes() < getShareBytes() / 2
-        && context.getNow() % BACKLOG_PERIOD >= BACKLOG_OPEN_DURATION;
+    if (log.isDiskFull() || (full && (isMostlyPinned() || !freeing))) {
+      return context.getAge(acceptingAt) < SEND_DRAIN_DURATION;
+    }
+    long roomBytes = getRoomBytes();
+    return roomBytes <= 0
+        ? !isBacklogOverdue(roomAt)
+        : freeing
+            && roomBytes < SEND_ROOM_SHARES * getShareBytes()
+            && !isBacklogOverdue(backlogRoomAt);
+  }
+
+  /** Returns whether {@link #canHoldBatch} is false, or a little more backlog can make it so. */
+  public boolean isNearHeldLimit() {
+    return isFull() || !isHeldWithin(HELD_SHARES / 2);
+  }
+
+  /** Notes that the log has taken a batch of backlog. */
+  public void recordBacklog() {
+    backlogAdmittedAt = context.getNow();
   }
 
   /** Returns whether sends are refused. */
@@ -133,7 +161,12 @@ public final class Budget {
 
   /** Returns whether a batch fits into the reserve and leaves room for journal records. */
   public boolean hasReserve(int batchBytes) {
-    return getAppendableBytes() > batchBytes + REPLICATION_SHARES * getShareBytes();
+    // A full file system leaves only the allocated segments, which no compaction can use.
+    long keptBytes =
+        log.isDiskFull() && getRoomBytes() > 0
+            ? Math.min(MAX_JOURNAL_RESERVE_BYTES, getShareBytes() / 2)
+            : REPLICATION_SHARES * getShareBytes();
+    return getAppendableBytes() > batchBytes + keptBytes;
   }
 
   /** Returns the reason for refusing sends while the log is full. */
@@ -202,10 +235,11 @@ public final class Budget {
 
   /** Returns whether a compaction's output fits. The log keeps back the space for one. */
   boolean canCopy(long byteCount) {
+    // Parallel copies must not take the space of sends.
+    int keptShares = hasRoom() && !isFull() ? SEND_SHARES : REUSED_SHARES;
     return log.getUsedBytes() + copiedBytes + byteCount + getShareBytes() / 8
             <= log.getBudgetBytes()
-        && getAppendableBytes()
-            > (copiedBytes == 0 ? 0 : byteCount + REUSED_SHARES * getShareBytes());
+        && getAppendableBytes() > (copiedBytes == 0 ? 0 : byteCount + keptShares * getShareBytes());
   }
 
   /** Changes the bytes that compactions in progress write. */
@@ -222,19 +256,24 @@ public final class Budget {
   }
 
   /** Takes the result of a search for space. {@code freeing} is whether more is about to come. */
-  void update(long pinnedBytes, boolean freeing) {
+  void update(long pinnedBytes, boolean freeing, boolean baselineExpected) {
     this.pinnedBytes = pinnedBytes;
-    this.freeing = freeing;
     long roomBytes = getRoomBytes();
+    boolean hasBacklogRoom = roomBytes >= SEND_ROOM_SHARES * getShareBytes();
+    // A search that ran with enough room has not tried every way to free space.
+    this.freeing = freeing || hasBacklogRoom;
+    backlogRoomAt = hasBacklogRoom ? context.getNow() : backlogRoomAt;
+    acceptingAt = isFull() ? acceptingAt : context.getNow();
+
     if (roomBytes > 0) {
       roomAt = context.getNow();
-      full &= roomBytes < getShareBytes() / 2;
+      full &=
+          roomBytes < getShareBytes() / 2
+              || (isMostlyPinned() && context.getAge(backlogAdmittedAt) < BACKLOG_PERIOD);
     } else {
       // A server that releases other servers' traffic as it arrives is always freeing something.
-      full |=
-          !freeing
-              || (context.getAge(roomAt) > MAX_WAIT_FOR_ROOM
-                  && pinnedBytes > getLimitBytes() / 4 * 3);
+      long timeout = baselineExpected ? MAX_WAIT_FOR_BASELINE : MAX_WAIT_FOR_ROOM;
+      full |= !freeing || (isMostlyPinned() && context.getAge(roomAt) > timeout);
     }
   }
 
@@ -249,6 +288,20 @@ public final class Budget {
       sampledPosition = position;
       sampledAt = context.getNow();
     }
+  }
+
+  private boolean isHeldWithin(int shareCount) {
+    return hasRoom()
+        && (pinnedBytes <= log.getBudgetBytes() / 2 || heldBytes <= shareCount * getShareBytes());
+  }
+
+  private boolean isMostlyPinned() {
+    return pinnedBytes > getLimitBytes() / 4 * 3;
+  }
+
+  private boolean isBacklogOverdue(long pausedAt) {
+    return context.getAge(pausedAt) > BACKLOG_PERIOD
+        && context.getNow() % BACKLOG_PERIOD < BACKLOG_OPEN_DURATION;
   }
 
   private static boolean isOperatorRecord(ControlRecord record) {

@@ -12,7 +12,9 @@ import io.meridel.core.stream.StreamRange;
 import io.meridel.core.stream.StreamState;
 import io.meridel.core.stream.StreamTable;
 import java.util.ArrayDeque;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
 
 /** This server's custody where it differs from what the batch headers assign. */
 public final class Custody {
@@ -50,6 +52,7 @@ public final class Custody {
   private final RangeSet loggedRanges = new RangeSet();
 
   private final ArrayDeque<Request> waiting = new ArrayDeque<>();
+  private final Map<Long, Long> awaitedByStream = new HashMap<>();
 
   public Custody(
       Context context, StreamTable streams, Journal journal, SyncQueue syncQueue, Budget budget) {
@@ -76,6 +79,7 @@ public final class Custody {
 
   /** Serves the requests whose batches have arrived. */
   public void runCycle(Collector collector) {
+    awaitedByStream.clear();
     for (int remaining = waiting.size(); remaining > 0; remaining--) {
       Request request = waiting.remove();
       StreamRange range = request.range();
@@ -90,6 +94,7 @@ public final class Custody {
         grant(request);
       } else if (context.getAge(request.requestedAt()) < REQUEST_TIMEOUT) {
         waiting.add(new Request(range, nextSequence, request.requestedAt(), request.onGranted()));
+        awaitedByStream.merge(range.stream(), range.lastSequence(), Math::max);
       }
     }
   }
@@ -136,6 +141,11 @@ public final class Custody {
                 request.onGranted()));
       }
     }
+  }
+
+  /** Returns whether a request for custody waits for the message at {@code sequence}. */
+  public boolean isAwaited(long stream, long sequence) {
+    return awaitedByStream.getOrDefault(stream, 0L) >= sequence;
   }
 
   /** Returns whether a custody record covers any message of the batch at {@code location}. */

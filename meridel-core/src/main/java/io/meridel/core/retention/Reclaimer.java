@@ -28,7 +28,7 @@ import org.jspecify.annotations.Nullable;
  */
 public final class Reclaimer {
   private static final int MAX_COMPACTIONS = 8;
-  private static final int MAX_INDEX_READS = 8;
+
   private static final long MIN_PLAN_INTERVAL = 2 * MILLISECOND;
   private static final long PLAN_INTERVAL_PER_SEGMENT = 20;
   private static final long IDLE_PLAN_INTERVAL = 200 * MILLISECOND;
@@ -95,7 +95,7 @@ public final class Reclaimer {
     this.deliverer = parts.deliverer;
     this.budget = parts.budget;
     this.retention = retention;
-    this.usages = new SegmentUsages(log, streams, retention.baselines, retention.keepRule);
+    this.usages = new SegmentUsages(context, streams, retention.baselines, retention.keepRule);
   }
 
   /** Returns whether batches of {@code segment} may vanish although they are readable now. */
@@ -118,7 +118,7 @@ public final class Reclaimer {
   private void plan(boolean pressed) {
     List<SegmentInfo> segments = log.listSegments();
     planInterval = Math.max(MIN_PLAN_INTERVAL, segments.size() * PLAN_INTERVAL_PER_SEGMENT);
-    usages.allowReads(MAX_INDEX_READS);
+    usages.startPlan();
     waitsForSpace = false;
     long pinIndex = Math.min(retention.pins.getLimitIndex(), retention.getStagingIndex());
     if (pressed) {
@@ -146,7 +146,10 @@ public final class Reclaimer {
         deliverer.listHeld().stream()
             .mapToLong(held -> deliverer.getHeldBytes(held.stream()))
             .sum());
-    budget.update(pinnedBytes, waitsForSpace || !compactions.isEmpty());
+    budget.update(
+        pinnedBytes,
+        waitsForSpace || !compactions.isEmpty(),
+        retention.baselines.isExpectedWithin(REFUSAL_DELAY));
   }
 
   private void runStep(Step step, List<SegmentInfo> segments, long pinIndex) {

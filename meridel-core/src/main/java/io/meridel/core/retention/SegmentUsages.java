@@ -4,18 +4,29 @@ import io.meridel.core.checkpoint.Baselines;
 import io.meridel.core.log.BatchLocation;
 import io.meridel.core.log.Log;
 import io.meridel.core.log.SegmentInfo;
+import io.meridel.core.runtime.Context;
 import io.meridel.core.stream.StreamRange;
 import io.meridel.core.stream.StreamState;
 import io.meridel.core.stream.StreamTable;
 import java.util.EnumMap;
 import java.util.HashMap;
+import java.util.HashSet;
+import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import org.jspecify.annotations.Nullable;
 
 /**
  * Sums the batches of a segment by need. It reads an index again only if a need may have changed.
  */
 public final class SegmentUsages {
+  private static final int MAX_INDEX_READS = 8;
+
+  /** A large index counts as one further read for each this many batches. */
+  private static final int BATCHES_PER_READ = 512;
+
+  private static final long MAX_ESTIMATE_AGE = 100 * Context.MILLISECOND;
+
   /** The bytes of a segment's batches, by {@link KeepRule.Need}. */
   record Usage(long unneededBytes, long thirdCopyBytes, long custodyBytes, long heldBytes) {
     long getRequiredBytes() {
@@ -23,43 +34,54 @@ public final class SegmentUsages {
     }
   }
 
-  private record CachedUsage(long signature, Usage usage) {}
+  private record CachedUsage(long signature, long readAt, Usage usage) {}
+
+  private final Context context;
 
   private final Log log;
   private final StreamTable streams;
   private final Baselines baselines;
   private final KeepRule keepRule;
   private final Map<Long, CachedUsage> cache = new HashMap<>();
+  private final Set<Long> checkedInPlan = new HashSet<>();
   private int readAllowance;
 
-  public SegmentUsages(Log log, StreamTable streams, Baselines baselines, KeepRule keepRule) {
-    this.log = log;
+  public SegmentUsages(
+      Context context, StreamTable streams, Baselines baselines, KeepRule keepRule) {
+    this.context = context;
+    this.log = context.getLog();
     this.streams = streams;
     this.baselines = baselines;
     this.keepRule = keepRule;
   }
 
-  /** Limits the indexes that later calls read, since they read on the node's thread. */
-  void allowReads(int readCount) {
-    readAllowance = readCount;
+  /** Starts a search for space. It reads few indexes, since it runs on the node's thread. */
+  void startPlan() {
+    readAllowance = MAX_INDEX_READS;
+    checkedInPlan.clear();
   }
 
   /** Returns the current usage, or null if that needs a read and the allowance is used up. */
   @Nullable Usage find(SegmentInfo segment) {
+    CachedUsage cached = cache.get(segment.id());
+    if (cached != null && checkedInPlan.contains(segment.id())) {
+      return cached.usage();
+    }
     if (baselines.covers(segment)) {
       return new Usage(segment.sizeBytes(), 0, 0, 0);
     }
     long signature = computeSignature(segment);
-    CachedUsage cached = cache.get(segment.id());
     if (cached != null && cached.signature() == signature) {
+      checkedInPlan.add(segment.id());
       return cached.usage();
     }
     if (readAllowance == 0) {
       return null;
     }
-    readAllowance--;
+    List<BatchLocation> batches = log.listBatches(segment.id());
+    readAllowance = Math.max(0, readAllowance - 1 - batches.size() / BATCHES_PER_READ);
     Map<KeepRule.Need, Long> bytes = new EnumMap<>(KeepRule.Need.class);
-    for (BatchLocation location : log.listBatches(segment.id())) {
+    for (BatchLocation location : batches) {
       bytes.merge(keepRule.findNeed(location), (long) location.length(), Long::sum);
     }
     Usage usage =
@@ -68,7 +90,7 @@ public final class SegmentUsages {
             bytes.getOrDefault(KeepRule.Need.THIRD_COPY, 0L),
             bytes.getOrDefault(KeepRule.Need.CUSTODY, 0L),
             bytes.getOrDefault(KeepRule.Need.HELD, 0L));
-    cache.put(segment.id(), new CachedUsage(signature, usage));
+    cache.put(segment.id(), new CachedUsage(signature, context.getNow(), usage));
     return usage;
   }
 
@@ -81,8 +103,10 @@ public final class SegmentUsages {
             .allMatch(range -> range.lastSequence() <= streams.get(range.stream()).getStable())) {
       return 0;
     }
-    Usage usage = segment.checkpointed() || baselines.covers(segment) ? find(segment) : null;
     CachedUsage outdated = cache.get(segment.id());
+    boolean recent = outdated != null && context.getAge(outdated.readAt()) < MAX_ESTIMATE_AGE;
+    Usage usage =
+        (segment.checkpointed() && !recent) || baselines.covers(segment) ? find(segment) : null;
     if (usage == null && outdated != null) {
       usage = outdated.usage();
     }

@@ -126,6 +126,50 @@ class BadDiskScenarioTest {
   }
 
   @Test
+  void baselineIsRequestedForDeliveredBatchThatNobodyOffers() {
+    Scenario scenario = createScenario(1, 3);
+    SimulatedServer server = scenario.getServer("site1-3");
+    publishBudgets(scenario, List.of(scenario.getServer("site1-1")), 2, 2 * SECOND);
+    scenario.network.dropFrames((_, frame) -> frame instanceof PeerFrame.BaselineOffer);
+    server.wipeDisk();
+    server.start();
+    scenario.runFor(SECOND);
+    // The news of the delivered messages expires.
+    scenario.network.dropFrames(
+        (receiver, frame) -> receiver.equals(server) && !(frame instanceof PeerFrame.Ping));
+    scenario.runFor(4 * SECOND);
+
+    List<PeerFrame> frames = new ArrayList<>();
+    scenario.network.setArrivalObserver((_, frame) -> frames.add(frame));
+    scenario.runFor(2 * SECOND);
+
+    assertThat(frames).hasAtLeastOneElementOfType(PeerFrame.BaselineQuery.class);
+    scenario.network.dropFrames((_, _) -> false);
+    scenario.finish();
+  }
+
+  /** The log has the smallest segments of a real server, and the client has 2 MiB in flight. */
+  @Test
+  void fullFileSystemStillDeliversAcceptedSends() {
+    Settings settings = Settings.createUniform(1, 3);
+    settings.budgetBytes = 64 << 20;
+    settings.maxSegmentBytes = 256 << 20;
+    Scenario scenario = new Scenario(settings);
+    SimulatedServer server = scenario.getServer("site1-1");
+    SimulatedClient client = scenario.simulation.addClient(server);
+    Runnable freeDisk = server.fillDisk();
+
+    for (int count = 0; count < 64; count++) {
+      client.publish(1, 32 << 10);
+    }
+
+    scenario.waitForDelivery(client.getMessages().getLast(), List.of(server), 2 * SECOND);
+    assertThat(server.getStatus().refusalReason()).isEqualTo("disk_full");
+    freeDisk.run();
+    scenario.finish();
+  }
+
+  @Test
   void emptyDiskReplaysAllWhileNothingIsTrimmed() {
     Scenario scenario = createScenario(1, 3);
     scenario.startTraffic(scenario.getServer("site1-1"), 100, 1, PAYLOAD_BYTES);

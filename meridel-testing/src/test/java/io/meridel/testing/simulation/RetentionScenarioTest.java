@@ -6,6 +6,9 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.meridel.core.Rule;
+import io.meridel.core.Subscription;
+import io.meridel.wire.ControlRecord;
+import io.meridel.wire.Frontier;
 import io.meridel.wire.peer.PeerFrame;
 import java.util.ArrayList;
 import java.util.HashSet;
@@ -13,6 +16,7 @@ import java.util.List;
 import java.util.Locale;
 import java.util.LongSummaryStatistics;
 import java.util.Set;
+import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.condition.EnabledIfSystemProperty;
@@ -172,6 +176,106 @@ class RetentionScenarioTest {
   }
 
   @Test
+  void degradedServersShareCustodyWithFullerOnes() {
+    Scenario scenario = createScenario(1, 7);
+    List<SimulatedServer> servers = scenario.simulation.getServers();
+    servers.getLast().kill();
+    List<Runnable> endActions =
+        servers.subList(2, 6).stream()
+            .map(
+                server ->
+                    scenario.simulation.repeat(
+                        () -> 3 * SECOND / 2,
+                        () -> scenario.simulation.schedule(SECOND / 2, server.pause())))
+            .toList();
+    scenario.runFor(3 * SECOND);
+
+    publishBudgets(scenario, servers.subList(0, 1), 1, 8 * SECOND);
+
+    assertThat(servers.subList(0, 2))
+        .extracting(server -> server.getStatus().log().pinnedBytes())
+        .allMatch(pinnedBytes -> pinnedBytes < BUDGET_BYTES * 2 / 3);
+    endActions.forEach(Runnable::run);
+    servers.getLast().start();
+    scenario.finish();
+  }
+
+  @Test
+  void slowAcknowledgementsExtendResendTimeout() {
+    Scenario scenario = createScenario(1, 3);
+    List<SimulatedServer> servers = scenario.simulation.getServers();
+    scenario.startTraffic(servers, 100);
+
+    for (long stallMillis : List.of(220L, 450L, 450L)) {
+      scenario.runFor(SECOND / 2);
+      servers.forEach(
+          server -> scenario.simulation.schedule(stallMillis * MILLISECOND, server.stallDisk()));
+      scenario.runFor(SECOND / 2);
+    }
+    scenario.finish();
+
+    Counters counters = scenario.simulation.getCounters();
+    assertThat(counters.get("message copies encoded")).isEqualTo(counters.get("messages stored"));
+  }
+
+  @Test
+  void subscriptionThatWaitsForItsCursorDoesNotStallCatchUp() {
+    Scenario scenario = createScenario(1, 5);
+    SimulatedServer absent = scenario.getServer("site1-5");
+    absent.kill();
+    publishBudgets(scenario, List.of(scenario.getServer("site1-1")), 1, 2 * SECOND);
+
+    absent.start();
+    Subscription waiting =
+        absent
+            .getNode()
+            .openSubscription(new Subscription.Start.After(Frontier.of(12_345, 1)), false);
+
+    scenario.simulation.waitUntil(
+        "the server is ready", 4 * SECOND, () -> absent.getStatus().ready());
+    waiting.close();
+    scenario.finish();
+  }
+
+  @Test
+  void acknowledgedCursorSurvivesPowerLossAfterNeighbourReportedIt() {
+    Scenario scenario = createScenario(1, 2);
+    SimulatedServer server = scenario.getServer("site1-1");
+    SimulatedDurable durable = new SimulatedDurable(scenario.simulation, "billing");
+    List<ControlRecord> records = new ArrayList<>();
+    scenario.network.setArrivalObserver(
+        (_, frame) -> {
+          if (frame instanceof PeerFrame.Transfer transfer) {
+            records.addAll(transfer.batch().header().controlRecords());
+          }
+        });
+    durable.visit(server);
+    scenario.runFor(3 * SECOND);
+    scenario.publishAndWait(scenario.simulation.addClient(server));
+    scenario.runFor(SECOND / 10);
+    Frontier cursor = server.getNode().getDelivered();
+    long copyId = ((ControlRecord.DurableCopy) records.getLast()).id();
+    Scenario.injectFrame(
+        scenario.getServer("site1-2"),
+        server,
+        new PeerFrame.CursorAnswer("billing", copyId, cursor, false));
+
+    AtomicBoolean confirmed = new AtomicBoolean();
+    server
+        .getNode()
+        .getAdministration()
+        .durableSubscriptions
+        .acknowledge("billing", SimulatedDurable.CALLER, cursor, () -> confirmed.set(true));
+    scenario.simulation.waitUntil("the cursor is confirmed", SECOND, confirmed::get);
+    server.losePower();
+    server.start();
+
+    assertThat(server.getNode().getAdministration().durableSubscriptions.listCopies())
+        .singleElement()
+        .matches(copy -> copy.cursor().equals(cursor));
+  }
+
+  @Test
   void releasedHistoryStillTravelsByRelay() {
     Scenario scenario = new Scenario(new Settings(List.of(6, 1, 1)).limitBudget(BUDGET_BYTES));
     Simulation simulation = scenario.simulation;
@@ -246,7 +350,7 @@ class RetentionScenarioTest {
     scenario.finish();
   }
 
-  private static void publishUntilFull(Scenario scenario, SimulatedServer server) {
+  static void publishUntilFull(Scenario scenario, SimulatedServer server) {
     scenario.startTraffic(server, 100, 3, PAYLOAD_BYTES);
     scenario.simulation.waitUntil(
         server + " is full",

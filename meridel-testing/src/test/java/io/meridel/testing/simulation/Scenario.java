@@ -5,12 +5,14 @@ import static io.meridel.testing.simulation.EventQueue.SECOND;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.meridel.checker.LatencyHistory;
+import io.meridel.wire.peer.PeerFrame;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Locale;
 import java.util.Map;
+import java.util.Objects;
 
 /**
  * A running cluster with a subscriber at every server, for scripted tests. The system property
@@ -53,6 +55,16 @@ final class Scenario {
 
   Runnable isolate(List<SimulatedServer> side) {
     return network.cut(side, simulation.getServersExcept(side));
+  }
+
+  /** Passes {@code frame} to the node of {@code receiver} as if {@code sender} had sent it. */
+  static void injectFrame(SimulatedServer sender, SimulatedServer receiver, PeerFrame frame) {
+    Objects.requireNonNull(receiver.getProcess())
+        .execute(
+            () ->
+                receiver
+                    .getNode()
+                    .onFrame(sender.getInfo(), sender.getNode().getIncarnation(), frame));
   }
 
   /** Starts one client of small messages at each of {@code servers}. */

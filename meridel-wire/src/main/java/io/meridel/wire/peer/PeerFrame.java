@@ -68,11 +68,18 @@ public sealed interface PeerFrame {
    *
    * @param kept the part of {@code durable} in which the child accepts the custody that headers
    *     assign
+   * @param waiting the last sequence number that waits in memory for the child's log, or 0
    * @param leadMillis how long the child's held backlog of the stream lasts at its delivery rate
    */
   @Tag(4)
   record Credit(
-      long stream, long requestId, long durable, long kept, int windowBytes, int leadMillis)
+      long stream,
+      long requestId,
+      long durable,
+      long kept,
+      long waiting,
+      int windowBytes,
+      int leadMillis)
       implements PeerFrame {}
 
   /**

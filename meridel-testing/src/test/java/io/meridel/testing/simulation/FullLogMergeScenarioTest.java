@@ -1,0 +1,169 @@
+package io.meridel.testing.simulation;
+
+import static io.meridel.testing.simulation.EventQueue.MILLISECOND;
+import static io.meridel.testing.simulation.EventQueue.SECOND;
+import static io.meridel.testing.simulation.RetentionScenarioTest.publishUntilFull;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.meridel.wire.peer.PeerFrame;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Objects;
+import org.junit.jupiter.api.Test;
+
+/** Side streams and backlog on their way through logs that have little or no room. */
+class FullLogMergeScenarioTest {
+  private static final long BUDGET_BYTES = 2 << 20;
+
+  @Test
+  void heldSendsAreStoredOrRefusedAndDoNotBlockMerge() {
+    Scenario scenario = new Scenario(Settings.createUniform(2, 2).limitBudget(2 * BUDGET_BYTES));
+    Simulation simulation = scenario.simulation;
+    List<SimulatedServer> servers =
+        List.of(scenario.getServer("site1-1"), scenario.getServer("site2-1"));
+    Runnable heal = scenario.isolate(simulation.getSite(1));
+    servers.forEach(server -> scenario.startTraffic(server, 100, 1, 10_000));
+    scenario.runFor(3 * SECOND / 2);
+    scenario.stopTraffic();
+
+    for (int index = 0; index < 48; index++) {
+      SimulatedClient client = simulation.addClient(servers.get(index % 2));
+      client.publish();
+      scenario.runFor(20 * MILLISECOND);
+      client.moveTo(servers.get(1 - index % 2));
+    }
+    List<SimulatedClient> clients = simulation.getClients();
+    for (int round = 0; round < 6; round++) {
+      for (SimulatedClient client : clients) {
+        client.publish(1, 20_000);
+        scenario.runFor(10 * MILLISECOND);
+      }
+    }
+    scenario.runFor(SECOND / 2);
+
+    assertThat(clients).noneMatch(SimulatedClient::hasPendingMessages);
+    assertThat(servers).noneMatch(server -> server.getStatus().acceptingSends());
+    heal.run();
+    simulation.waitUntil(
+        "no message is held",
+        8 * SECOND,
+        () ->
+            simulation.getServers().stream()
+                .allMatch(server -> server.getStatus().heldCount() == 0));
+    scenario.finish();
+  }
+
+  @Test
+  void fullServerStaysNearSlowerMemberOfItsView() {
+    Scenario scenario = new Scenario(new Settings(List.of(4, 1, 1)).limitBudget(BUDGET_BYTES));
+    SimulatedServer fast = scenario.getServer("site2-1");
+    SimulatedServer slow = scenario.getServer("site3-1");
+    Runnable heal = scenario.isolate(scenario.simulation.getSite(1));
+    scenario.runFor(SECOND);
+    publishUntilFull(scenario, scenario.getServer("site1-1"));
+    publishUntilFull(scenario, fast);
+    Runnable restoreDisk = slow.slowDisk(10 * MILLISECOND);
+    List<Long> leadCounts = new ArrayList<>();
+    scenario.simulation.repeat(
+        () -> 100 * MILLISECOND,
+        () ->
+            leadCounts.add(fast.getStatus().deliveredCount() - slow.getStatus().deliveredCount()));
+
+    heal.run();
+    scenario.simulation.waitForOneView(scenario.simulation.getServers(), 60 * SECOND);
+
+    // A 32nd of the budget is 16 messages. The view's grant may also cover the slow server's held
+    // ones.
+    assertThat(leadCounts.stream().max(Long::compare).orElseThrow()).isLessThan(100);
+    restoreDisk.run();
+    scenario.finish();
+  }
+
+  /** The side stream has no missing dependency, and waits only for its producer's first message. */
+  @Test
+  void sideStreamEntersReserveOnlyWhenDeliverableAndThenInBulk() {
+    Scenario scenario = new Scenario(new Settings(List.of(2, 4)).limitBudget(BUDGET_BYTES));
+    SimulatedServer full = scenario.getServer("site2-4");
+    SimulatedDurable durable = new SimulatedDurable(scenario.simulation, "billing");
+    durable.visit(full);
+    publishUntilFull(scenario, full);
+    Runnable heal = scenario.isolate(scenario.simulation.getSite(1));
+    SimulatedClient client = scenario.simulation.addClient(scenario.getServer("site1-1"));
+    scenario.publishAndWait(client);
+    client.restartWithoutToken(0);
+    client.moveTo(scenario.getServer("site2-1"));
+    scenario.runFor(2 * SECOND);
+
+    for (int count = 0; count < 60; count++) {
+      scenario.publishAndWait(client);
+    }
+    assertThat(full.getStatus().heldCount()).isZero();
+
+    long previousEnd = getJournalEnd(full);
+    heal.run();
+    scenario.waitForDelivery(client.getMessages().getLast(), List.of(full), 3 * SECOND);
+    assertThat(getJournalEnd(full) - previousEnd).isLessThan(20);
+    durable.deleteEverywhere();
+    scenario.finish();
+  }
+
+  /** The gateway reports slow reads, and receives only the start of the backlog. */
+  @Test
+  void childSearchesOtherSitesWhenItsSlowParentLacksBacklog() {
+    Scenario scenario = new Scenario(2, 2);
+    List<SimulatedServer> site = scenario.simulation.getSite(2);
+    Runnable heal = scenario.isolate(site);
+    SimulatedClient client = scenario.startTraffic(scenario.getServer("site1-1"), 50, 1, 0);
+    scenario.runFor(SECOND);
+    scenario.stopTraffic();
+    scenario.runFor(2 * SECOND);
+    List<SimulatedServer> receivers = new ArrayList<>();
+    Runnable endLoss =
+        scenario.network.dropFrames(
+            (receiver, frame) -> {
+              if (frame instanceof PeerFrame.Transfer transfer) {
+                receivers.add(receiver);
+                return receiver.equals(receivers.getFirst())
+                    && transfer.batch().header().firstSequence() > 10;
+              }
+              return false;
+            });
+    scenario.network.setArrivalObserver(
+        (receiver, frame) -> {
+          if (frame instanceof PeerFrame.Offer offer
+              && !receivers.isEmpty()
+              && !receiver.equals(receivers.getFirst())) {
+            scenario.simulation.schedule(
+                0, () -> Scenario.injectFrame(receivers.getFirst(), receiver, markSlow(offer)));
+          }
+        });
+
+    heal.run();
+
+    scenario.simulation.waitUntil(
+        "the child has the backlog",
+        10 * SECOND,
+        () ->
+            scenario.getSubscribers(site).stream()
+                .anyMatch(
+                    subscriber ->
+                        scenario.hasReceived(subscriber, client.getMessages().getLast())));
+    endLoss.run();
+    scenario.finish();
+  }
+
+  private static PeerFrame markSlow(PeerFrame.Offer offer) {
+    return new PeerFrame.Offer(
+        offer.stream(),
+        offer.requestId(),
+        offer.received(),
+        offer.durable(),
+        offer.acknowledged(),
+        offer.rooted(),
+        true);
+  }
+
+  private static long getJournalEnd(SimulatedServer server) {
+    return Objects.requireNonNull(server.getProcess()).getLog().getJournalEnd();
+  }
+}
