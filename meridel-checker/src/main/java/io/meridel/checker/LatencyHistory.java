@@ -10,7 +10,7 @@ import java.util.function.Consumer;
  */
 public final class LatencyHistory {
   public static final Duration PROMISED_LIMIT = Duration.ofSeconds(1);
-  private static final long INTERVAL_MICROS = 10_000_000;
+  public static final long INTERVAL_MICROS = 10_000_000;
 
   private final String name;
   private final long limitMicros;

@@ -6,6 +6,7 @@ import io.meridel.checker.Violations;
 import java.time.Duration;
 import java.util.List;
 import java.util.Map;
+import java.util.TreeMap;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.TimeUnit;
 import org.HdrHistogram.Histogram;
@@ -24,7 +25,8 @@ public final class LatencyWindow {
 
   private static final long MAX_LATENCY_MICROS = TimeUnit.HOURS.toMicros(1);
 
-  private record Samples(Histogram histogram, LatencyHistory history) {}
+  private record Samples(
+      Histogram histogram, Map<Long, Histogram> histogramByInterval, LatencyHistory history) {}
 
   private final Workload workload;
   private final Filter filter;
@@ -66,11 +68,30 @@ public final class LatencyWindow {
 
   @Override
   public String toString() {
-    return "p50 %d ms, p99 %d ms, max %d ms"
+    List<Long> intervalP99s = computeIntervalP99s();
+    return "p50 %d ms, p99 %d ms, max %d ms; p99 by interval: median %d ms, worst %d ms, %d of %d over the limit"
         .formatted(
             getWorstPercentile(50).toMillis(),
             getWorstPercentile(99).toMillis(),
-            getWorstPercentile(100).toMillis());
+            getWorstPercentile(100).toMillis(),
+            intervalP99s.get(intervalP99s.size() / 2),
+            intervalP99s.getLast(),
+            intervalP99s.stream().filter(millis -> millis >= limit.toMillis()).count(),
+            intervalP99s.size());
+  }
+
+  /** Returns the worst server's p99 of each interval in milliseconds, in ascending order. */
+  private List<Long> computeIntervalP99s() {
+    Map<Long, Long> millisByInterval = new TreeMap<>();
+    for (Samples samples : samplesByServer.values()) {
+      samples
+          .histogramByInterval()
+          .forEach(
+              (interval, histogram) ->
+                  millisByInterval.merge(
+                      interval, histogram.getValueAtPercentile(99) / 1000, Math::max));
+    }
+    return millisByInterval.values().stream().sorted().toList();
   }
 
   /** A refused message is passed with a {@code deliveryMicros} of {@link Long#MAX_VALUE}. */
@@ -88,10 +109,17 @@ public final class LatencyWindow {
             receiver.getServer(),
             server ->
                 new Samples(
-                    new Histogram(MAX_LATENCY_MICROS, 2), new LatencyHistory(server, limit)));
+                    new Histogram(MAX_LATENCY_MICROS, 2),
+                    new TreeMap<>(),
+                    new LatencyHistory(server, limit)));
     long latencyMicros = Math.clamp(deliveryMicros - sendMicros, 0, MAX_LATENCY_MICROS);
     synchronized (samples) {
       samples.histogram().recordValue(latencyMicros);
+      samples
+          .histogramByInterval()
+          .computeIfAbsent(
+              (sendMicros - startMicros) / LatencyHistory.INTERVAL_MICROS, _ -> new Histogram(2))
+          .recordValue(latencyMicros);
       samples.history().recordLatency(sendMicros - startMicros, latencyMicros);
     }
   }

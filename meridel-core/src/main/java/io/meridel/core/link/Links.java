@@ -211,6 +211,20 @@ public final class Links {
     return servingSiteMembers;
   }
 
+  /** Returns the servers of this site that may be parents in this server's relay trees. */
+  public List<Long> listRelays() {
+    if (!ownState.solitary() || !servingSiteMembers.equals(List.of(context.getSelfId()))) {
+      return servingSiteMembers;
+    }
+    // Any server of a working cell is a better parent than a second wide-area copy.
+    List<Long> cellMembers =
+        liveSitePeers.stream()
+            .filter(peer -> !peer.getState().solitary() && peer.isResponsive())
+            .map(Peer::getId)
+            .toList();
+    return cellMembers.isEmpty() ? servingSiteMembers : cellMembers;
+  }
+
   /** Returns the state of this server or of a neighbour. */
   public ServerState getState(long server) {
     Peer peer = peers.get(server);

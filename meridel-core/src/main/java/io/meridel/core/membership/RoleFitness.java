@@ -11,8 +11,8 @@ import java.util.stream.LongStream;
 
 /**
  * Decides whether this server is too slow to relay, sequence or store for others. Each server
- * judges itself, so that its whole site computes the same relay trees. A change rebuilds all of
- * them, so a server that degrades again stays without roles for longer. See
+ * judges itself, so that its whole site computes the same relay trees. A change moves children in
+ * many of them, so a server that degrades again stays without roles for longer. See
  * journal/hot-site-failover.md.
  */
 public final class RoleFitness {

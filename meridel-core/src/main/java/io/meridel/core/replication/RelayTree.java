@@ -43,16 +43,7 @@ record RelayTree(@Nullable Peer parent, boolean gateway, int index, int depth) {
     }
     String site = context.getSelf().site();
     List<Long> order = new ArrayList<>(links.getRoster().getSiteMembers(site));
-    Set<Long> relays = new HashSet<>(links.getServingSiteMembers());
-    if (relays.equals(Set.of(self)) && links.getState(self).solitary()) {
-      // Any server of a working cell is a better parent than a second wide-area copy.
-      for (Peer peer : links.getLiveSitePeers()) {
-        if (!peer.getState().solitary() && peer.isResponsive()) {
-          relays.remove(self);
-          relays.add(peer.getId());
-        }
-      }
-    }
+    Set<Long> relays = new HashSet<>(links.listRelays());
     if (!order.contains(self)) {
       order.add(self);
     }
@@ -79,8 +70,13 @@ record RelayTree(@Nullable Peer parent, boolean gateway, int index, int depth) {
       }
     }
     return parent == Ids.NONE
-        ? new RelayTree(links.findSiteLink(stream.getSite()), true, 0, 0)
+        ? createGateway(links, stream)
         : new RelayTree(links.find(parent), false, index, depth);
+  }
+
+  /** Returns the position of a gateway, whose parent is its present link to the stream's site. */
+  static RelayTree createGateway(Links links, StreamState stream) {
+    return new RelayTree(links.findSiteLink(stream.getSite()), true, 0, 0);
   }
 
   /**

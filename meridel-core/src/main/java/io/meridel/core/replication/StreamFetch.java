@@ -254,12 +254,11 @@ final class StreamFetch {
     Peer sequencer = links.find(stream.getSequencer());
     long inputs =
         Ids.mix(
-            links.getServingSiteMembers().hashCode() + links.getRoster().getSiteDigest(),
+            links.listRelays().hashCode() + links.getRoster().getSiteDigest(),
             sequencer != null && sequencer.isResponsive() ? 1 : 2);
-    if (inputs != treeInputs
-        || tree.gateway()
-        || previousPreferred == null
-        || !previousPreferred.isLive()) {
+    if (inputs == treeInputs && tree.gateway()) {
+      tree = RelayTree.createGateway(links, stream);
+    } else if (inputs != treeInputs || previousPreferred == null || !previousPreferred.isLive()) {
       treeInputs = inputs;
       tree = RelayTree.compute(context, links, stream);
     }
