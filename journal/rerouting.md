@@ -96,3 +96,26 @@ The run has not been repeated with these changes.
 and `MissingRange`, and the reasons to leave a parent that still sends are in one method. One score for all candidates was considered
 and rejected: lag, link capacity and tree position have no common unit. The stalled-tree rule still repairs the cycles that different
 rosters can cause.
+
+## A server that is cut from its site
+
+An audit on machines had one interval with a p99 of 1,117 ms: a split had left one server with another site only. We guessed that it
+asked its dead site peers for custody first. Ranking responsive servers higher is right, but changed only one of twelve simulated
+cases, from 648 to 570 ms.
+
+The cause was in the other site. Its gateway had no link to the survivor, and the one server that had a link waited 500 ms plus
+150 ms for each position in the tree before it used it. That delay exists so that a batch enters a site once.
+
+| Option | Verdict |
+|---|---|
+| A shorter delay | Not built. When a gateway's counterpart dies, all 22 other servers have a link, and would use it together. |
+| A remote custodian fetches straight from the sequencer | Not built. It would not bring the end of the previous sequencer's stream. |
+| The survivor answers the gateway directly | Not built. New connections cost four to six round trips. |
+| A server with a working link offers it, and the gateway accepts one offer | Chosen |
+
+In 90 simulated cuts, with 3, 5 or 7 servers in each of two sites at 80 ms, the longest delay had a median of 811 ms and exceeded 1 s
+in 22 cases, up to 1,767 ms. It now has a median of 521 ms and is at most 793 ms. The same change stops a gateway from choosing a link
+that has just gone silent, which had cost 260 ms in one flapping trace.
+
+That shifted the timing of `degradedServerLosesItsRolesAndSlowsNobody`, and a server with syncs of 2 s stayed its site's leader: it
+had lost that role only by falling 3 s behind. Such a leader now resigns.

@@ -149,6 +149,7 @@ public final class ProtocolNode implements Node {
         parts.replicator.onLocate(peer, locate);
         parts.retention.rangeServer.onLocate(locate);
       }
+      case PeerFrame.RelayOffer offer -> parts.replicator.onRelayOffer(peer, offer);
       case PeerFrame.Holding holding -> {
         parts.replicator.onHolding(peer, holding);
         parts.retention.rangeFetcher.onHolding(peer, holding);

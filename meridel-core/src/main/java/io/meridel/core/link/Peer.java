@@ -114,6 +114,13 @@ public final class Peer {
     return context.getAge(frameReceivedAt) > peerPingInterval + Links.TICK_INTERVAL / 2;
   }
 
+  /**
+   * Returns whether the link works just now. A slowly pinged one stays responsive long after a cut.
+   */
+  public boolean hasRecentFrame() {
+    return isResponsive() && context.getAge(frameReceivedAt) < ACTIVE_PING_INTERVAL;
+  }
+
   /** Returns whether the link is live, or is new and has carried a frame just now. */
   public boolean isUsable() {
     return live || (context.getAge(frameReceivedAt) < SECOND && context.getAge(failedAt) > LEASE);

@@ -7,6 +7,7 @@ import io.meridel.core.link.Links;
 import io.meridel.core.link.Peer;
 import io.meridel.core.runtime.Context;
 import io.meridel.wire.Ids;
+import io.meridel.wire.peer.ServerState;
 import java.util.Comparator;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
@@ -102,8 +103,8 @@ public final class Election {
           && context.getNow() > leadUntil
           && backbone.isReplaceableBy(best.getState().cell())) {
         follow(best);
-      } else if (isLeaving()
-          && followers.stream().anyMatch(peer -> !links.isLeaving(peer.getId()))) {
+      } else if (!canLead(context.getSelfId())
+          && followers.stream().anyMatch(peer -> canLead(peer.getId()))) {
         resign();
       }
       return;
@@ -143,15 +144,15 @@ public final class Election {
                     peer.getState().leader() == Ids.NONE
                         || (peer.getState().leader() != peer.getId()
                             && !isLiveLeader(peer.getState().leader())))
-            .filter(peer -> peer.getId() < context.getSelfId() && !links.isLeaving(peer.getId()))
+            .filter(peer -> peer.getId() < context.getSelfId() && canLead(peer.getId()))
             .count();
     boolean leaderExists = links.getLiveSitePeers().stream().anyMatch(Peer::isLeader);
-    long leavingDelay = isLeaving() ? 6 * handshake : 0;
+    long unfitDelay = canLead(context.getSelfId()) ? 0 : 6 * handshake;
     // At a start, lower servers may only be slow to connect. Leaders' traffic grows with the cube
     // of their number, so each step may only double the candidates; see journal/leader-storm.md.
     long rank = hasJoinedCell ? lowerCount : Math.max(lowerCount, links.getRank());
     long stepCount = Math.min(rank, Long.SIZE + 1 - Long.numberOfLeadingZeros(rank));
-    return leavingDelay + (leaderExists ? 2 * handshake : 0) + stepCount * handshake;
+    return unfitDelay + (leaderExists ? 2 * handshake : 0) + stepCount * handshake;
   }
 
   private boolean isLiveLeader(long server) {
@@ -178,11 +179,12 @@ public final class Election {
         > 2 * summaries.getReportInterval() + STAGGER + links.getRank() * STAGGER / 2;
   }
 
-  private boolean isLeaving() {
-    return links.isLeaving(context.getSelfId());
+  private boolean canLead(long server) {
+    ServerState state = links.getState(server);
+    return !links.isLeaving(server) && !(state.degraded() && state.hasStalledDisk());
   }
 
-  /** Lets a follower take over from a server that is draining or retired. */
+  /** Lets a follower take over from a server that is leaving or whose disk is stalled. */
   private void resign() {
     backbone.setOwnCell(Ids.NONE);
     cell = Ids.NONE;

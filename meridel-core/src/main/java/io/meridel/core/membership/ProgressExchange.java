@@ -28,7 +28,7 @@ import java.util.function.Function;
  * their cell's aggregate to each other, and each leader briefs its site on the result.
  */
 public final class ProgressExchange {
-  private static final int STALLED_SYNC_MILLIS = 1500;
+  private static final int MAX_MEMBER_SYNC_MILLIS = 1500;
 
   private record SentFrame(PeerFrame frame, long epoch, long sentAt) {}
 
@@ -158,7 +158,7 @@ public final class ProgressExchange {
         .removeIf(
             server ->
                 !roster.contains(server)
-                    || links.getState(server).syncDelayMillis() > STALLED_SYNC_MILLIS);
+                    || links.getState(server).syncDelayMillis() > MAX_MEMBER_SYNC_MILLIS);
     boolean agreed = members.values().stream().allMatch(summary -> summary.viewId() == viewId);
     long digest =
         agreed

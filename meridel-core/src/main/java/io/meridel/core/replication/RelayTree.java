@@ -26,12 +26,14 @@ import org.jspecify.annotations.Nullable;
  * journal/large-sites.md.
  *
  * @param parent the preferred parent, or null if there is none now
+ * @param root the server at the root, or null if that is this one
  * @param gateway whether this server fetches the stream for its site
  * @param index the position in breadth-first order
  * @param depth the number of positions above this one
  */
-record RelayTree(@Nullable Peer parent, boolean gateway, int index, int depth) {
-  static final RelayTree NONE = new RelayTree(null, false, 0, 0);
+record RelayTree(
+    @Nullable Peer parent, @Nullable Peer root, boolean gateway, int index, int depth) {
+  static final RelayTree NONE = new RelayTree(null, null, false, 0, 0);
 
   /** Any number of consecutive multiples of this, modulo 1, are spread almost evenly. */
   private static final double GOLDEN_RATIO = 0.6180339887;
@@ -71,12 +73,12 @@ record RelayTree(@Nullable Peer parent, boolean gateway, int index, int depth) {
     }
     return parent == Ids.NONE
         ? createGateway(links, stream)
-        : new RelayTree(links.find(parent), false, index, depth);
+        : new RelayTree(links.find(parent), links.find(order.getFirst()), false, index, depth);
   }
 
   /** Returns the position of a gateway, whose parent is its present link to the stream's site. */
   static RelayTree createGateway(Links links, StreamState stream) {
-    return new RelayTree(links.findSiteLink(stream.getSite()), true, 0, 0);
+    return new RelayTree(links.findSiteLink(stream.getSite()), null, true, 0, 0);
   }
 
   /**

@@ -132,8 +132,15 @@ public final class Replicator {
 
   public void onFetch(Peer child, PeerFrame.Fetch fetch) {
     StreamState stream = streams.get(fetch.stream());
-    fetcher.activate(stream);
+    fetcher.activate(stream).onFetch(child);
     feeder.open(child, stream, fetch);
+  }
+
+  public void onRelayOffer(Peer sender, PeerFrame.RelayOffer offer) {
+    StreamState stream = streams.get(offer.stream());
+    stream.setOrigin(offer.sequencer(), offer.site());
+    fetcher.request(stream, offer.known(), "");
+    fetcher.activate(stream).onRelayOffer(sender);
   }
 
   public void onCredit(Peer child, PeerFrame.Credit credit) {

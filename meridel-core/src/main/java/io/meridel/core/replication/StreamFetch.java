@@ -37,6 +37,7 @@ final class StreamFetch {
   private final MissingRange missing;
   private final Detour detour;
   private final LagDetector lagDetector;
+  private final SubstituteGateway substitute;
   private RelayTree tree = RelayTree.NONE;
   private long treeInputs;
   private long activeAt;
@@ -62,6 +63,7 @@ final class StreamFetch {
     this.request = new FetchRequest(context, stream, windowBytes);
     this.missing = new MissingRange(context, links, stream, request);
     this.lagDetector = new LagDetector(context, stream);
+    this.substitute = new SubstituteGateway(context, links, stream, missing);
     this.activeAt = context.getNow();
     this.waitingSince = activeAt;
   }
@@ -179,6 +181,21 @@ final class StreamFetch {
     }
   }
 
+  void onRelayOffer(Peer sender) {
+    followTree();
+    Peer parent = request.getParent();
+    if (tree.gateway() && resumeCondition == null && (parent == null || !parent.isResponsive())) {
+      fetchFrom(sender);
+    }
+  }
+
+  void onFetch(Peer child) {
+    Peer link = substitute.takeOfferedLink(child);
+    if (link != null && resumeCondition == null) {
+      fetchFrom(link);
+    }
+  }
+
   /** Stops the transfer until {@code condition} holds. */
   void suspend(BooleanSupplier condition) {
     resumeCondition = condition;
@@ -263,7 +280,7 @@ final class StreamFetch {
       tree = RelayTree.compute(context, links, stream);
     }
     Peer preferred = tree.parent();
-    if (preferred == null || preferred.equals(parent)) {
+    if (preferred == null || preferred.equals(parent) || !preferred.isResponsive()) {
       return;
     }
     // Another link to the site of a silent parent is likely cut too, so it must answer a probe
@@ -349,6 +366,11 @@ final class StreamFetch {
       return;
     }
     boolean crossesSites = tree.gateway() || request.hasRemoteParent();
+    if (!crossesSites
+        && stallDuration
+            > (request.isParentRooted() ? GATEWAY_STALL_TIMEOUT : Links.TICK_INTERVAL)) {
+      substitute.offerLink(tree.root());
+    }
     if (responsive
         && stallDuration
             < (crossesSites ? GATEWAY_STALL_TIMEOUT : SITE_STALL_TIMEOUT + computeDepthDelay())) {

@@ -90,13 +90,15 @@ final class CustodianSelector {
   /** Each criterion outweighs all later ones; the last is a random share of the free space. */
   private double computeScore(long server, boolean local, int minFreePermille) {
     ServerState state = links.getState(server);
+    Peer peer = links.find(server);
     int score = state.roomKibibytes() > 0 ? 32 : 0;
     score += state.freePermille() > 0 ? 16 : 0;
     score +=
         (links.getServingSiteMembers().contains(server) && state.freePermille() >= minFreePermille)
             ? 8
             : 0;
-    score += state.ready() && state.syncDelayMillis() < 1000 ? 4 : 0;
+    score +=
+        state.ready() && !state.hasStalledDisk() && (peer == null || peer.isResponsive()) ? 4 : 0;
     score += local ? 2 : 0;
     return score + state.freePermille() / 1000.0 * context.getRandom().nextDouble(0.5, 1);
   }

@@ -32,7 +32,6 @@ final class SequencerSelector {
   private static final int STRIPE_RATE = 24 << 10;
 
   private static final long SUSPICION_DURATION = 5 * SECOND;
-  private static final int STALLED_SYNC_MILLIS = 1000;
 
   private final Context context;
   private final Links links;
@@ -110,7 +109,7 @@ final class SequencerSelector {
   private boolean canKeepOwnStream() {
     ServerState state = links.getState(context.getSelfId());
     return state.freePermille() > 0
-        && state.syncDelayMillis() < STALLED_SYNC_MILLIS
+        && !state.hasStalledDisk()
         && !links.isLeaving(context.getSelfId());
   }
 

@@ -224,13 +224,12 @@ final class StreamWriter {
   }
 
   private boolean isOwnDiskResponsive() {
-    return services.links().getState(context.getSelfId()).syncDelayMillis() < 1000;
+    return !services.links().getState(context.getSelfId()).hasStalledDisk();
   }
 
   private boolean hasIdleCandidate() {
     return services.links().getLivePeers().stream()
-        .anyMatch(
-            peer -> peer.getState().syncDelayMillis() < 1000 && peer.getState().freePermille() > 0);
+        .anyMatch(peer -> !peer.getState().hasStalledDisk() && peer.getState().freePermille() > 0);
   }
 
   /** Continues in a new stream, whose opening frontier implies the entries that went idle. */

@@ -17,6 +17,7 @@ import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.Arguments;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.MethodSource;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** One server of a site fails or degrades. Each server is tried in turn, and with it each role. */
 class FailoverScenarioTest {
@@ -118,6 +119,32 @@ class FailoverScenarioTest {
         .contains("leader", "sequencer", "standby", "gateway", "relay", "custodian");
     assertThat(victimRoles).as("roles of a server that is alone in its cell").isSubsetOf("leader");
     assertThat(viewCount).as("view changes in 20 s").isLessThanOrEqualTo(6);
+  }
+
+  /**
+   * The server loses its sequencer and its custodians, and few of the other site are linked to it.
+   */
+  @ParameterizedTest
+  @ValueSource(strings = {"site1-1", "site1-2", "site1-3", "site1-4", "site1-5"})
+  void serverThatIsCutFromItsSiteSoonStoresAtAnother(String name) {
+    Settings settings = Settings.createUniform(2, 5);
+    settings.minRoundTripMicros = 80 * MILLISECOND;
+    settings.maxRoundTripMicros = 80 * MILLISECOND;
+    Scenario split = new Scenario(settings);
+    SimulatedServer server = split.getServer(name);
+    List<SimulatedServer> side = new ArrayList<>(split.simulation.getSite(2));
+    side.add(server);
+    List<SimulatedClient> clients = split.startTraffic(List.of(server, side.getFirst()), 25);
+    split.runFor(4 * SECOND);
+
+    Runnable heal = split.isolate(side);
+    Scenario.Interval interval = new Scenario.Interval(0, split.runFor(2 * SECOND).endMicros());
+    split.runFor(SECOND);
+    heal.run();
+    split.finish();
+
+    assertThat(split.computeLatencyMillis(clients, split.getSubscribers(side), interval, 1.0))
+        .isLessThan(1000);
   }
 
   /** Each return of the roles would rebuild the site's relay trees. */

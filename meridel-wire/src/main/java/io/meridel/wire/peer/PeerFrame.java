@@ -132,6 +132,13 @@ public sealed interface PeerFrame {
       boolean slow)
       implements PeerFrame {}
 
+  /**
+   * Tells a stream's gateway that the sender has a working link to a holder of the prefix {@code
+   * known}. A gateway without one fetches from the sender.
+   */
+  @Tag(25)
+  record RelayOffer(long stream, long sequencer, String site, long known) implements PeerFrame {}
+
   /** A custodian that batch headers name tells the sequencer what it has synced. */
   @Tag(10)
   record Synced(long stream, long durable, long kept) implements PeerFrame {}

@@ -28,6 +28,8 @@ public record ServerState(
     boolean solitary,
     boolean leaving,
     boolean degraded) {
+  private static final int STALLED_SYNC_MILLIS = 1000;
+
   public static final ServerState UNKNOWN =
       new ServerState(false, false, 0, 0, 0, 0, Ids.NONE, Ids.NONE, true, false, false);
 
@@ -45,5 +47,9 @@ public record ServerState(
         true,
         leaving,
         degraded);
+  }
+
+  public boolean hasStalledDisk() {
+    return syncDelayMillis >= STALLED_SYNC_MILLIS;
   }
 }
