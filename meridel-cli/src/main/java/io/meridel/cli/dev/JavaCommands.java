@@ -90,6 +90,9 @@ public final class JavaCommands {
     } else {
       options.add("-XX:+UseTransparentHugePages");
     }
+    // As in bin/meridel; see journal/compiler-time.md.
+    options.addAll(
+        List.of("-XX:MaxInlineLevel=4", "-XX:FreqInlineSize=50", "-XX:InlineSmallCode=500"));
     if (serverCount > machineCores) {
       // Every server would compile the same methods with C2, on cores that the servers need.
       options.add("-XX:TieredStopAtLevel=1");
