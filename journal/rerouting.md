@@ -103,7 +103,7 @@ An audit on machines had one interval with a p99 of 1,117 ms: a split had left o
 asked its dead site peers for custody first. Ranking responsive servers higher is right, but changed only one of twelve simulated
 cases, from 648 to 570 ms.
 
-The cause was in the other site. Its gateway had no link to the survivor, and the one server that had a link waited 500 ms plus
+The records had no roles, but in the simulator the cause was in the other site. Its gateway had no link to the survivor, and the one server that had a link waited 500 ms plus
 150 ms for each position in the tree before it used it. That delay exists so that a batch enters a site once.
 
 | Option | Verdict |

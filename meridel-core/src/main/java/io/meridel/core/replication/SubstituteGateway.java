@@ -17,6 +17,8 @@ import org.jspecify.annotations.Nullable;
 final class SubstituteGateway {
   private static final long OFFER_INTERVAL = 100 * MILLISECOND;
 
+  private static final long OFFER_VALIDITY = 1000 * MILLISECOND;
+
   private final Context context;
   private final Links links;
   private final StreamState stream;
@@ -53,7 +55,7 @@ final class SubstituteGateway {
    * Returns the link to fetch from if a request of {@code child} accepts an offer, or else null.
    */
   @Nullable Peer takeOfferedLink(Peer child) {
-    if (!child.equals(offeredTo) || context.getAge(offeredAt) > OFFER_INTERVAL) {
+    if (!child.equals(offeredTo) || context.getAge(offeredAt) > OFFER_VALIDITY) {
       return null;
     }
     offeredTo = null;

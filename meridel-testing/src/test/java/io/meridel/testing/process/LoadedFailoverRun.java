@@ -121,7 +121,7 @@ class LoadedFailoverRun {
         analysis.createTimeline().points().subList(WARM_UP_SECONDS, endSecond).stream()
             .map(point -> Math.round(point.liveMaxMs()))
             .toList();
-    String name = "%s on %s %s".formatted(fault, server, roles);
+    String name = "%s on %s %s, seed %d".formatted(fault, server, roles, plan.seed());
     System.out.printf(
         "%s at %,.0f msg/s: max %d ms, by second %s; its own clients' p99 %.0f ms%n",
         name, rate, Collections.max(maxMillisBySecond), maxMillisBySecond, report.heldP99Ms());
