@@ -31,6 +31,9 @@ import java.util.function.Consumer;
  * servers keep, and this server declines their custody, so it can free them once they are
  * delivered. The others wait here, in memory, so that streams that depend on each other still pass
  * at the speed of the link.
+ *
+ * <p>A side stream's custodian takes its held batches as long as it can pin them. Backlog also waits
+ * while sends need the room, or while this server is too far ahead of its view.
  */
 public final class ReserveGate {
   private static final long MAX_WAITING_BYTES = 64 << 20;
@@ -45,7 +48,8 @@ public final class ReserveGate {
    */
   private static final class WaitingQueue {
     final ArrayDeque<Arrival> arrivals = new ArrayDeque<>();
-    int dependencyIndex;
+    long lastSequence;
+int dependencyIndex;
     long visitedAt;
   }
 
@@ -94,7 +98,7 @@ public final class ReserveGate {
   /** Returns the last sequence number that waits here, or 0. */
   long getWaitingSequence(StreamState stream) {
     WaitingQueue waiting = waitingByStream.get(stream);
-    return waiting == null ? 0 : waiting.arrivals.getLast().batch().header().computeLastSequence();
+    return waiting == null ? 0 : waiting.lastSequence;
   }
 
   /** Returns whether the next batch of {@code stream} may be appended now. */
@@ -147,7 +151,9 @@ public final class ReserveGate {
     }
     bytes.retain();
     waitingBytes += bytes.size();
-    waitingByStream.computeIfAbsent(stream, _ -> new WaitingQueue()).arrivals.add(arrival);
+    WaitingQueue waiting = waitingByStream.computeIfAbsent(stream, _ -> new WaitingQueue());
+waiting.arrivals.add(arrival);
+waiting.lastSequence = arrival.batch().header().computeLastSequence();
     return true;
   }
 
@@ -215,8 +221,7 @@ public final class ReserveGate {
   }
 
   private boolean mustBacklogWait(StreamState stream) {
-    return (budget.isBacklogPaused() || (budget.isNearHeldLimit() && lead.isExcessive(stream)))
-        && context.isEnabled(Rule.RESERVE_ADMITS_ONLY_DELIVERABLE);
+    return (budget.isBacklogPaused() || (budget.isNearHeldLimit() && lead.isExcessive(stream))) && context.isEnabled(Rule.BACKLOG_YIELDS_SCARCE_ROOM);
   }
 
   /** A side stream is acknowledged while it is held, so its custodians cannot wait for delivery. */

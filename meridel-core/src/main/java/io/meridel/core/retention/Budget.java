@@ -19,7 +19,7 @@ import java.util.List;
  * other server. So a backlog of any size can pass through a full log.
  *
  * <p>A send that finds no room waits while space is being freed. It is refused once the log is
- * <em>full</em>: there is no room and nothing can be freed.
+ * <em>full</em>: there is no room, and nothing can be freed or most of the log stays pinned.
  */
 public final class Budget {
   private static final int SHARE_COUNT = 32;

@@ -106,7 +106,7 @@ public final class Reclaimer {
   public void runCycle() {
     budget.tick();
     boolean pressed = budget.getRoomBytes() < budget.getHeadroomBytes();
-    boolean busy = pressed && (budget.isTurningOverFast() || !compactions.isEmpty());
+    boolean busy = pressed && (budget.isTurningOverFast() || compactedAt > plannedAt);
     long interval = busy ? planInterval : pressed ? 10 * planInterval : 100 * planInterval;
     if (context.getAge(plannedAt)
         >= (pressed ? interval : Math.max(interval, IDLE_PLAN_INTERVAL))) {

@@ -188,9 +188,11 @@ final class ServerProcess implements NodeListener {
     if (node == null && message.startsWith("abandoning the change to view")) {
       environment.counters().increment("restarts in an open round");
     }
-    environment
-        .counters()
-        .add("baselines adopted", message.contains("after the baseline of") ? 1 : 0);
+    boolean adopted = message.contains("after the baseline of");
+environment.counters().add("baselines adopted", adopted ? 1 : 0);
+if (adopted) {
+server.markBaselineAdopted();
+}
     environment
         .trace()
         .record(Trace.Level.FAULTS, server.getName(), () -> severity + " " + message);

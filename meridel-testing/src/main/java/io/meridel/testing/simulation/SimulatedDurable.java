@@ -51,8 +51,7 @@ final class SimulatedDurable {
         () -> {
           Node node = process.getNode();
           Frontier confirmed = computeConfirmed(server);
-          // Damage can end a server's history, whatever pins it.
-          if (!confirmed.isEmpty() && !server.hasLostData()) {
+          if (!confirmed.isEmpty() && !server.hasLostHistory()) {
             checkCovered(node, readFloor(node), acknowledged, "is trimmed");
           }
           if (confirmed.isEmpty() && listHolders(server).isEmpty() && mayHaveTrimmed(server)) {

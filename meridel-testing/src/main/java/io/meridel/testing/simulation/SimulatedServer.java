@@ -40,6 +40,7 @@ public final class SimulatedServer {
   private boolean hasPower = true;
   private boolean destroyed;
   private boolean dataLost;
+private boolean baselineAdopted;
   private int diskReplacementCount;
   private int diskFillCount;
   private long wallOffsetMillis;
@@ -259,7 +260,16 @@ public final class SimulatedServer {
     return dataLost;
   }
 
-  /** Returns how often the disk was wiped or restored from a backup. */
+  void markBaselineAdopted() {
+baselineAdopted = true;
+}
+
+/** Returns whether damage, or an adoption after a data loss, may have moved the history floor. */
+boolean hasLostHistory() {
+return !damages.isEmpty() || (dataLost && baselineAdopted);
+}
+
+/** Returns how often the disk was wiped or restored from a backup. */
   int getDiskReplacementCount() {
     return diskReplacementCount;
   }

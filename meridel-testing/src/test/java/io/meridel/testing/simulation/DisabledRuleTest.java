@@ -1,4 +1,5 @@
 package io.meridel.testing.simulation;
+import java.util.EnumSet;
 
 import static io.meridel.testing.simulation.EventQueue.SECOND;
 import static org.assertj.core.api.Assertions.assertThat;
@@ -79,8 +80,9 @@ class DisabledRuleTest {
   void reserveStaysFreeForMissingPredecessor() {
     Settings settings = Settings.createUniform(3, 2);
     settings.budgetBytes = 12 << 20;
-    assertNeeded(
-        Rule.RESERVE_ADMITS_ONLY_DELIVERABLE,
+// That rule slows the held backlog down, and would hide whether this one keeps it out.
+settings.disabledRules = Set.of(Rule.BACKLOG_YIELDS_SCARCE_ROOM);
+assertNeeded(Rule.RESERVE_ADMITS_ONLY_DELIVERABLE,
         Promise.P11,
         settings,
         scenario -> {
@@ -243,7 +245,8 @@ class DisabledRuleTest {
   private static void assertNeeded(
       Rule rule, Promise promise, Settings settings, Consumer<Scenario> script) {
     script.accept(new Scenario(settings));
-    settings.disabledRules = Set.of(rule);
+
+settings.disabledRules = EnumSet.of(rule, settings.disabledRules.toArray(Rule[]::new));
     Scenario withoutRule = new Scenario(settings);
     assertThatThrownBy(() -> script.accept(withoutRule))
         .isInstanceOfSatisfying(

@@ -45,8 +45,7 @@ class FullLogMergeScenarioTest {
     assertThat(servers).noneMatch(server -> server.getStatus().acceptingSends());
     heal.run();
     simulation.waitUntil(
-        "no message is held",
-        8 * SECOND,
+        "no message is held", 9 * SECOND / 2,
         () ->
             simulation.getServers().stream()
                 .allMatch(server -> server.getStatus().heldCount() == 0));

@@ -260,7 +260,10 @@ class RetentionScenarioTest {
         server,
         new PeerFrame.CursorAnswer("billing", copyId, cursor, false));
 
-    AtomicBoolean confirmed = new AtomicBoolean();
+    scenario.runFor(SECOND / 10);
+assertThat(getCursor(server)).isEqualTo(cursor);
+
+AtomicBoolean confirmed = new AtomicBoolean();
     server
         .getNode()
         .getAdministration()
@@ -270,9 +273,7 @@ class RetentionScenarioTest {
     server.losePower();
     server.start();
 
-    assertThat(server.getNode().getAdministration().durableSubscriptions.listCopies())
-        .singleElement()
-        .matches(copy -> copy.cursor().equals(cursor));
+    assertThat(getCursor(server)).isEqualTo(cursor);
   }
 
   @Test
@@ -426,7 +427,11 @@ class RetentionScenarioTest {
         .isBetween(0.95 * formulaBytes, 1.15 * formulaBytes + BUDGET_BYTES / 32.0);
   }
 
-  private static Scenario createScenario(int siteCount, int serversPerSite) {
+  private static Frontier getCursor(SimulatedServer server) {
+return server.getNode().getAdministration().durableSubscriptions.listCopies().getFirst().cursor();
+}
+
+private static Scenario createScenario(int siteCount, int serversPerSite) {
     return new Scenario(
         Settings.createUniform(siteCount, serversPerSite).limitBudget(BUDGET_BYTES));
   }
