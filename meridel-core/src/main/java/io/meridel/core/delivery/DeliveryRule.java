@@ -139,7 +139,7 @@ public final class DeliveryRule {
   /** A log without room cannot wait for other members, but still protects its own subscribers. */
   private long computeGrantedSequence(StreamState stream) {
     long granted = getViewGrant(stream);
-    return budget.canHoldBatch()
+    return budget.hasRoom()
         ? granted
         : Math.max(granted, grantPolicy.getGrant().get(stream.getId()));
   }
