@@ -187,7 +187,7 @@ final class FetchRequest {
     }
   }
 
-  private void cancelPreviousParent() {
+  void cancelPreviousParent() {
     if (cancelPrevious != null) {
       cancelPrevious.run();
       cancelPrevious = null;

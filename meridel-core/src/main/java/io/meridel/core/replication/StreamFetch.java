@@ -139,6 +139,9 @@ final class StreamFetch {
       if (transfer.batch().header().firstSequence() > nextSequence) {
         fetchFrom(sender);
       }
+    } else if (transfer.backlog()) {
+      // A previous parent gets no credit, so its backlog would occupy the link's window.
+      request.cancelPreviousParent();
     }
   }
 

@@ -7,13 +7,16 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import io.meridel.wire.peer.PeerFrame;
 import java.util.ArrayList;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Objects;
+import java.util.Set;
 import org.junit.jupiter.api.Test;
 
 /** Side streams and backlog on their way through logs that have little or no room. */
 class FullLogMergeScenarioTest {
   private static final long BUDGET_BYTES = 2 << 20;
+  private static final int SIDE_STREAM_COUNT = 48;
 
   @Test
   void heldSendsAreStoredOrRefusedAndDoNotBlockMerge() {
@@ -26,7 +29,7 @@ class FullLogMergeScenarioTest {
     scenario.runFor(3 * SECOND / 2);
     scenario.stopTraffic();
 
-    for (int index = 0; index < 48; index++) {
+    for (int index = 0; index < SIDE_STREAM_COUNT; index++) {
       SimulatedClient client = simulation.addClient(servers.get(index % 2));
       client.publish();
       scenario.runFor(20 * MILLISECOND);
@@ -43,12 +46,23 @@ class FullLogMergeScenarioTest {
 
     assertThat(clients).noneMatch(SimulatedClient::hasPendingMessages);
     assertThat(servers).noneMatch(server -> server.getStatus().acceptingSends());
+    Set<Long> transferredStreams = new HashSet<>();
+    scenario.network.setArrivalObserver(
+        (receiver, frame) -> {
+          if (frame instanceof PeerFrame.Transfer transfer
+              && transfer.batch().header().sideStream()
+              && !transfer.batch().header().site().equals(receiver.getInfo().site())) {
+            transferredStreams.add(transfer.batch().header().stream());
+          }
+        });
     heal.run();
+    // Each waits in memory for the end of a shared stream, and must not keep the others off the
+    // link.
     simulation.waitUntil(
-        "no message is held", 9 * SECOND / 2,
-        () ->
-            simulation.getServers().stream()
-                .allMatch(server -> server.getStatus().heldCount() == 0));
+        "every side stream has crossed the link",
+        SECOND,
+        () -> transferredStreams.size() >= SIDE_STREAM_COUNT);
+    simulation.waitForOneView(simulation.getServers(), 5 * SECOND);
     scenario.finish();
   }
 
