@@ -38,10 +38,12 @@ public enum Rule {
   BACKLOG_AVOIDS_NARROW_LINK,
   /** The grant of a member that is far slower than its cell does not count. */
   STRAGGLER_LEAVES_VIEW,
-  /** The replication reserve admits only deliverable batches, and held ones that need a custodian. */
-RESERVE_ADMITS_ONLY_DELIVERABLE,
-/** In a log with little room, backlog waits for sends and for the other members of the view. */
-BACKLOG_YIELDS_SCARCE_ROOM,
+  /**
+   * The replication reserve admits only deliverable batches, and held ones that need a custodian.
+   */
+  RESERVE_ADMITS_ONLY_DELIVERABLE,
+  /** In a log with little room, backlog waits for sends and for the other members of the view. */
+  BACKLOG_YIELDS_SCARCE_ROOM,
   /**
    * A batch enters the reserve only if other servers keep it, and this one declines its custody.
    */

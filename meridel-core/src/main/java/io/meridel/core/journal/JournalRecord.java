@@ -25,10 +25,17 @@ public record JournalRecord(JournalPosition before, Event event) {
   @Tag(2)
   public record Flushed(long viewId) implements Event {}
 
-  /** A view is installed, and any open round closes. All of {@code cut} is delivered. */
+  /**
+   * A view is installed, and any open round closes. All of {@code cut} is delivered. {@code
+   * previousMembers} outlast the trimming of the previous view's record.
+   */
   @Tag(3)
   public record Installed(
-      long viewId, List<Long> members, List<Long> transitionalMembers, Frontier cut)
+      long viewId,
+      List<Long> members,
+      List<Long> transitionalMembers,
+      List<Long> previousMembers,
+      Frontier cut)
       implements Event {}
 
   /** The open round closes without a view change. */

@@ -12,7 +12,7 @@ import java.util.random.RandomGenerator;
 /** The regular view that this server installed last. */
 public final class CurrentView {
   private JournalRecord.Installed installed =
-      new JournalRecord.Installed(Ids.NONE, List.of(), List.of(), Frontier.EMPTY);
+      new JournalRecord.Installed(Ids.NONE, List.of(), List.of(), List.of(), Frontier.EMPTY);
   private Set<Long> members = new HashSet<>();
   private long digest;
 

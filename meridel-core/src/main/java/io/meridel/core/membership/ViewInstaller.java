@@ -56,6 +56,7 @@ public final class ViewInstaller {
             CurrentView.generateId(view.getId(), context.getRandom()),
             self,
             self,
+            view.getMembers(),
             journal.getHead().delivered()));
   }
 
@@ -98,7 +99,7 @@ public final class ViewInstaller {
             : flushedFrontier;
     decided =
         new JournalRecord.Installed(
-            result.viewId(), result.listMembers(), transitionalMembers, cut);
+            result.viewId(), result.listMembers(), transitionalMembers, view.getMembers(), cut);
     if (isOpen()) {
       replicator.onDeliveredElsewhere(cut);
       deliverer.markUrgent(cut);

@@ -32,8 +32,8 @@ import java.util.function.Consumer;
  * delivered. The others wait here, in memory, so that streams that depend on each other still pass
  * at the speed of the link.
  *
- * <p>A side stream's custodian takes its held batches as long as it can pin them. Backlog also waits
- * while sends need the room, or while this server is too far ahead of its view.
+ * <p>A side stream's custodian takes its held batches as long as it can pin them. Backlog also
+ * waits while sends need the room, or while this server is too far ahead of its view.
  */
 public final class ReserveGate {
   private static final long MAX_WAITING_BYTES = 64 << 20;
@@ -49,7 +49,7 @@ public final class ReserveGate {
   private static final class WaitingQueue {
     final ArrayDeque<Arrival> arrivals = new ArrayDeque<>();
     long lastSequence;
-int dependencyIndex;
+    int dependencyIndex;
     long visitedAt;
   }
 
@@ -152,8 +152,8 @@ int dependencyIndex;
     bytes.retain();
     waitingBytes += bytes.size();
     WaitingQueue waiting = waitingByStream.computeIfAbsent(stream, _ -> new WaitingQueue());
-waiting.arrivals.add(arrival);
-waiting.lastSequence = arrival.batch().header().computeLastSequence();
+    waiting.arrivals.add(arrival);
+    waiting.lastSequence = arrival.batch().header().computeLastSequence();
     return true;
   }
 
@@ -221,7 +221,8 @@ waiting.lastSequence = arrival.batch().header().computeLastSequence();
   }
 
   private boolean mustBacklogWait(StreamState stream) {
-    return (budget.isBacklogPaused() || (budget.isNearHeldLimit() && lead.isExcessive(stream))) && context.isEnabled(Rule.BACKLOG_YIELDS_SCARCE_ROOM);
+    return (budget.isBacklogPaused() || (budget.isNearHeldLimit() && lead.isExcessive(stream)))
+        && context.isEnabled(Rule.BACKLOG_YIELDS_SCARCE_ROOM);
   }
 
   /** A side stream is acknowledged while it is held, so its custodians cannot wait for delivery. */

@@ -247,18 +247,32 @@ final class JournalSubscription implements Subscription {
     viewId = position.viewId();
     shown = resumed != null ? resumed : new ShownSet(streams, position.delivered(), Frontier.EMPTY);
     eventCursor = shown.getCursor();
-    if (withViews && viewId != Ids.NONE) {
-      JournalRecord record = journal.read(position.viewIndex());
-      JournalRecord.Installed view =
-          record != null && record.event() instanceof JournalRecord.Installed install
-              ? install
-              : currentView.getInstalled();
-      if (view.viewId() == viewId) {
-        events.add(
-            new ViewChange(
-                false, viewId, roster.getSortedNames(view.members()), true, eventCursor));
-      }
+    List<Long> members = withViews && viewId != Ids.NONE ? findViewMembers(position) : null;
+    if (members != null) {
+      events.add(new ViewChange(false, viewId, roster.getSortedNames(members), true, eventCursor));
     }
+  }
+
+  /**
+   * A view's own record may be trimmed, so the next view's repeats its members. Returns null after
+   * damage.
+   */
+  private @Nullable List<Long> findViewMembers(JournalPosition position) {
+    if (currentView.getId() == position.viewId()) {
+      return currentView.getMembers();
+    }
+    JournalRecord record = journal.read(position.viewIndex());
+    if (record != null && record.event() instanceof JournalRecord.Installed own) {
+      return own.members();
+    }
+    record = journal.read(journal.getHead().viewIndex());
+    while (record != null && record.event() instanceof JournalRecord.Installed later) {
+      if (record.before().viewIndex() <= position.viewIndex()) {
+        return record.before().viewId() == position.viewId() ? later.previousMembers() : null;
+      }
+      record = journal.read(record.before().viewIndex());
+    }
+    return null;
   }
 
   /** Reads the record at {@code index}. Returns false if the subscription must wait. */

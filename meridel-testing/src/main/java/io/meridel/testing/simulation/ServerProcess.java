@@ -189,10 +189,10 @@ final class ServerProcess implements NodeListener {
       environment.counters().increment("restarts in an open round");
     }
     boolean adopted = message.contains("after the baseline of");
-environment.counters().add("baselines adopted", adopted ? 1 : 0);
-if (adopted) {
-server.markBaselineAdopted();
-}
+    environment.counters().add("baselines adopted", adopted ? 1 : 0);
+    if (adopted) {
+      server.markBaselineAdopted();
+    }
     environment
         .trace()
         .record(Trace.Level.FAULTS, server.getName(), () -> severity + " " + message);

@@ -40,7 +40,7 @@ public final class SimulatedServer {
   private boolean hasPower = true;
   private boolean destroyed;
   private boolean dataLost;
-private boolean baselineAdopted;
+  private boolean baselineAdopted;
   private int diskReplacementCount;
   private int diskFillCount;
   private long wallOffsetMillis;
@@ -261,15 +261,15 @@ private boolean baselineAdopted;
   }
 
   void markBaselineAdopted() {
-baselineAdopted = true;
-}
+    baselineAdopted = true;
+  }
 
-/** Returns whether damage, or an adoption after a data loss, may have moved the history floor. */
-boolean hasLostHistory() {
-return !damages.isEmpty() || (dataLost && baselineAdopted);
-}
+  /** Returns whether damage, or an adoption after a data loss, may have moved the history floor. */
+  boolean hasLostHistory() {
+    return !damages.isEmpty() || (dataLost && baselineAdopted);
+  }
 
-/** Returns how often the disk was wiped or restored from a backup. */
+  /** Returns how often the disk was wiped or restored from a backup. */
   int getDiskReplacementCount() {
     return diskReplacementCount;
   }

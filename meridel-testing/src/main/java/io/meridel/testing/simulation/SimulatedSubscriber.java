@@ -245,7 +245,9 @@ public final class SimulatedSubscriber {
       require(
           !withViews
               || (transitionalView == null
-                  && (regularView == null || regularView.viewId() == messages.viewId())),
+                  && (regularView == null
+                      ? server.hasLostData()
+                      : regularView.viewId() == messages.viewId())),
           () -> history.getName() + " got " + messages + " in " + regularView);
       waiting = true;
       process

@@ -1,5 +1,4 @@
 package io.meridel.testing.simulation;
-import java.util.EnumSet;
 
 import static io.meridel.testing.simulation.EventQueue.SECOND;
 import static org.assertj.core.api.Assertions.assertThat;
@@ -8,6 +7,7 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import io.meridel.checker.Promise;
 import io.meridel.core.Rule;
 import io.meridel.wire.peer.PeerFrame;
+import java.util.EnumSet;
 import java.util.List;
 import java.util.Set;
 import java.util.function.Consumer;
@@ -80,9 +80,10 @@ class DisabledRuleTest {
   void reserveStaysFreeForMissingPredecessor() {
     Settings settings = Settings.createUniform(3, 2);
     settings.budgetBytes = 12 << 20;
-// That rule slows the held backlog down, and would hide whether this one keeps it out.
-settings.disabledRules = Set.of(Rule.BACKLOG_YIELDS_SCARCE_ROOM);
-assertNeeded(Rule.RESERVE_ADMITS_ONLY_DELIVERABLE,
+    // That rule slows the held backlog down, and would hide whether this one keeps it out.
+    settings.disabledRules = Set.of(Rule.BACKLOG_YIELDS_SCARCE_ROOM);
+    assertNeeded(
+        Rule.RESERVE_ADMITS_ONLY_DELIVERABLE,
         Promise.P11,
         settings,
         scenario -> {
@@ -246,7 +247,7 @@ assertNeeded(Rule.RESERVE_ADMITS_ONLY_DELIVERABLE,
       Rule rule, Promise promise, Settings settings, Consumer<Scenario> script) {
     script.accept(new Scenario(settings));
 
-settings.disabledRules = EnumSet.of(rule, settings.disabledRules.toArray(Rule[]::new));
+    settings.disabledRules = EnumSet.of(rule, settings.disabledRules.toArray(Rule[]::new));
     Scenario withoutRule = new Scenario(settings);
     assertThatThrownBy(() -> script.accept(withoutRule))
         .isInstanceOfSatisfying(

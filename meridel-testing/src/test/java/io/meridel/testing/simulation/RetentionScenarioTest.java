@@ -261,9 +261,9 @@ class RetentionScenarioTest {
         new PeerFrame.CursorAnswer("billing", copyId, cursor, false));
 
     scenario.runFor(SECOND / 10);
-assertThat(getCursor(server)).isEqualTo(cursor);
+    assertThat(getCursor(server)).isEqualTo(cursor);
 
-AtomicBoolean confirmed = new AtomicBoolean();
+    AtomicBoolean confirmed = new AtomicBoolean();
     server
         .getNode()
         .getAdministration()
@@ -274,6 +274,25 @@ AtomicBoolean confirmed = new AtomicBoolean();
     server.start();
 
     assertThat(getCursor(server)).isEqualTo(cursor);
+  }
+
+  @Test
+  void replayStartsWithPastViewWhoseRecordIsTrimmed() {
+    Scenario scenario = createScenario(1, 3);
+    SimulatedServer server = scenario.getServer("site1-1");
+    publishBudgets(scenario, List.of(server), 1, SECOND);
+    scenario.getServer("site1-3").kill();
+    scenario.runFor(SECOND);
+    scenario.getServer("site1-2").kill();
+    scenario.simulation.waitForOneView(List.of(server), 5 * SECOND);
+
+    Subscription replay =
+        server.getNode().openSubscription(new Subscription.Start.Earliest(), true);
+
+    assertThat(replay.poll())
+        .isInstanceOfSatisfying(
+            Subscription.ViewChange.class,
+            view -> assertThat(view.members()).containsExactly("site1-1", "site1-2", "site1-3"));
   }
 
   @Test
@@ -428,10 +447,16 @@ AtomicBoolean confirmed = new AtomicBoolean();
   }
 
   private static Frontier getCursor(SimulatedServer server) {
-return server.getNode().getAdministration().durableSubscriptions.listCopies().getFirst().cursor();
-}
+    return server
+        .getNode()
+        .getAdministration()
+        .durableSubscriptions
+        .listCopies()
+        .getFirst()
+        .cursor();
+  }
 
-private static Scenario createScenario(int siteCount, int serversPerSite) {
+  private static Scenario createScenario(int siteCount, int serversPerSite) {
     return new Scenario(
         Settings.createUniform(siteCount, serversPerSite).limitBudget(BUDGET_BYTES));
   }
