@@ -67,6 +67,7 @@ public final class Budget {
   private long heldBytes;
   private long peerRoomBytes = Long.MAX_VALUE;
   private long roomAt;
+  private long noRoomAt;
   private long backlogRoomAt;
   private long backlogAdmittedAt;
   private long acceptingAt;
@@ -235,11 +236,11 @@ public final class Budget {
 
   /** Returns whether a compaction's output fits. The log keeps back the space for one. */
   boolean canCopy(long byteCount) {
-    // Parallel copies must not take the space of sends.
-    int keptShares = hasRoom() && !isFull() ? SEND_SHARES : REUSED_SHARES;
+
     return log.getUsedBytes() + copiedBytes + byteCount + getShareBytes() / 8
             <= log.getBudgetBytes()
-        && getAppendableBytes() > (copiedBytes == 0 ? 0 : byteCount + keptShares * getShareBytes());
+        && getAppendableBytes()
+            > (copiedBytes == 0 ? 0 : byteCount + countSharesKeptFromCopies() * getShareBytes());
   }
 
   /** Changes the bytes that compactions in progress write. */
@@ -267,10 +268,9 @@ public final class Budget {
 
     if (roomBytes > 0) {
       roomAt = context.getNow();
-      full &=
-          roomBytes < getShareBytes() / 2
-              || (isMostlyPinned() && context.getAge(backlogAdmittedAt) < BACKLOG_PERIOD);
+      full &= roomBytes < getShareBytes() / 2 || isPassingBacklog();
     } else {
+      noRoomAt = context.getNow();
       // A server that releases other servers' traffic as it arrives is always freeing something.
       long timeout = baselineExpected ? MAX_WAIT_FOR_BASELINE : MAX_WAIT_FOR_ROOM;
       full |= !freeing || (isMostlyPinned() && context.getAge(roomAt) > timeout);
@@ -288,6 +288,22 @@ public final class Budget {
       sampledPosition = position;
       sampledAt = context.getNow();
     }
+  }
+
+  /** Parallel copies must not take the space that new or accepted sends still have. */
+  private int countSharesKeptFromCopies() {
+    if (hasRoom()) {
+      return SEND_SHARES;
+    }
+    return !isFull() && canPin(0, List.of()) ? PIN_SHARES : REUSED_SHARES;
+  }
+
+  /**
+   * Backlog is not paced without room, so the view needs some time to catch up before sends resume.
+   */
+  private boolean isPassingBacklog() {
+    return context.getAge(backlogAdmittedAt) < BACKLOG_PERIOD
+        && (isMostlyPinned() || context.getAge(noRoomAt) < BACKLOG_PERIOD);
   }
 
   private boolean isHeldWithin(int shareCount) {
