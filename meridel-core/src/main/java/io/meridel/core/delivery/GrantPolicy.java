@@ -1,4 +1,7 @@
 package io.meridel.core.delivery;
+import java.util.List;
+import java.util.Comparator;
+import java.util.ArrayList;
 
 import static io.meridel.core.runtime.Context.SECOND;
 
@@ -14,8 +17,8 @@ import java.util.Map;
 
 /**
  * Computes this server's grant: how much backlog it has durably and its live subscribers can take.
- * The grant of each stream advances at the {@link GrantRate}, but not below the rate at which the
- * backlog is delivered in time.
+ * The streams share the {@link GrantRate}, and each gets at least the rate at which the backlog is
+ * delivered in time.
  */
 public final class GrantPolicy {
   private static final long MERGE_DEADLINE = 8 * 60 * SECOND;
@@ -49,8 +52,7 @@ public final class GrantPolicy {
 
   /** Notes the batch that ends the received prefix of {@code stream}. */
   void recordBatch(StreamState stream, long firstSequence, int length) {
-    double work = rate.estimateWork(stream.getReceived() - firstSequence + 1, length);
-    getStreamGrant(stream.getId()).getIndex().addBatch(firstSequence, stream.getReceived(), work);
+    getStreamGrant(stream.getId()).getIndex().addBatch(firstSequence, stream.getReceived(), length);
   }
 
   /**
@@ -65,7 +67,7 @@ public final class GrantPolicy {
     long lag = subscriptions.measureLiveLag(mergeStartedAt);
     double usedRate = sampleUsedRate(seconds, merging);
     double feedbackSeconds = (double) feedbackDelay / SECOND;
-    rate.recordSample(usedRate, streamGrants.size(), lag, feedbackDelay);
+    rate.recordSample(usedRate, streamGrants.size(), lag, feedbackDelay, seconds);
     if (merging) {
       rate.adaptRate(seconds, feedbackSeconds);
     } else {
@@ -84,28 +86,31 @@ public final class GrantPolicy {
     }
   }
 
-  private Frontier advanceGrants(Frontier durable, double seconds, double feedbackSeconds) {
-    double minimumRate = computeMinimumRate(durable);
-    return durable.map(
-        (stream, sequence) ->
-            isForeign(stream)
-                ? getStreamGrant(stream).advanceGrant(rate, minimumRate, seconds, feedbackSeconds)
-                : sequence);
-  }
+  /** Divides the rate equally, and gives what one stream cannot use to the others. */
+private Frontier advanceGrants(Frontier durable, double seconds, double feedbackSeconds) {
+List<StreamGrant> foreign = new ArrayList<>();
+durable.forEach((stream, _) -> {
+if (isForeign(stream)) {
+foreign.add(getStreamGrant(stream));
+}});
+double minimumRate = computeMinimumRate(foreign);
+foreign.forEach(streamGrant -> streamGrant.updateBounds(rate, foreign.size(), minimumRate, feedbackSeconds));
+foreign.sort(Comparator.comparingDouble(StreamGrant::computeDemand));
+double remainingWork = rate.computeRate() * seconds;
+for (int index = 0; index < foreign.size(); index++) {
+remainingWork -= foreign.get(index).advanceGrant(remainingWork / (foreign.size() - index), seconds);
+}
+return durable.map(
+(stream, sequence) -> isForeign(stream) ? getStreamGrant(stream).computeGrantedSequence() : sequence); }
 
-  /**
-   * Returns the used rate of the busiest stream of a merge. Before a merge it is the mean of all
-   * streams, since one hot stream's rate for each of many others would be far too high a start.
-   */
-  private double sampleUsedRate(double seconds, boolean merging) {
-    DoubleSummaryStatistics rates = new DoubleSummaryStatistics();
-    streamGrants.forEach(
-        (stream, streamGrant) -> {
-          double usedRate = streamGrant.sampleUsedRate(seconds);
-          rates.accept(merging && !isForeign(stream) ? 0 : usedRate);
-        });
-    return merging ? Math.max(0, rates.getMax()) : rates.getAverage();
-  }
+/** Returns the used rate of the foreign streams, or before a merge that of all streams. */
+private double sampleUsedRate(double seconds, boolean merging) {
+double totalRate = 0;
+for (Map.Entry<Long, StreamGrant> entry : streamGrants.entrySet()) {
+double usedRate = entry.getValue().sampleUsedRate(seconds, rate.computeWorkPerBatch());
+totalRate += merging && !isForeign(entry.getKey()) ? 0 : usedRate;
+}
+return totalRate; }
 
   private void sampleGrowth() {
     double seconds = (double) context.getAge(sampledAt) / SECOND;
@@ -120,20 +125,10 @@ public final class GrantPolicy {
    * Returns the messages a second that end the merge by its deadline. The streams depend on each
    * other, so each gets the rate that the longest needs.
    */
-  private double computeMinimumRate(Frontier durable) {
+  private double computeMinimumRate(List<StreamGrant> foreign) {
     long remainingTime =
         Math.max(MIN_REMAINING_TIME, MERGE_DEADLINE - context.getAge(mergeStartedAt));
-    double minimumRate = 0;
-    for (int index = 0; index < durable.size(); index++) {
-      long stream = durable.getStreamAt(index);
-      if (isForeign(stream)) {
-        minimumRate =
-            Math.max(
-                minimumRate,
-                getStreamGrant(stream).computeRequiredRate((double) remainingTime / SECOND));
-      }
-    }
-    return minimumRate;
+    return foreign.stream().mapToDouble(streamGrant -> streamGrant.computeRequiredRate((double) remainingTime / SECOND)).max().orElse(0);
   }
 
   private boolean isForeign(long stream) {

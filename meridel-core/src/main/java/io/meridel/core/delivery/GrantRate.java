@@ -3,7 +3,7 @@ package io.meridel.core.delivery;
 import static io.meridel.core.runtime.Context.MILLISECOND;
 
 /**
- * Finds the work a second, for each stream, that the live subscribers take with a short lag. The
+ * Finds the backlog's work a second that the live subscribers take with a short lag. The
  * rate changes by a fraction in each feedback delay, so that its overshoot is small in a cluster of
  * any size. The constants are explained in journal/paced-merges.md.
  */
@@ -22,17 +22,26 @@ final class GrantRate {
 
   private static final double BASELINE_FALL_SECONDS = 2;
 
-  private static final double WORK_PER_MESSAGE = 100;
+  
   private static final double MAX_WORK_PER_BATCH = 32 << 10;
 
   /** A low rate is an application's or a link's limit, and says nothing about the server's. */
   private static final double MIN_BATCHES_PER_SECOND = 6000;
 
-  /** The rate that all streams together may have without proof. */
-  private static final double INITIAL_TOTAL_RATE = 8 << 20;
+  /** The rate that needs no proof. */
+private static final double INITIAL_RATE = 4 << 20;
 
   private static final double MIN_RATE = 1 << 20;
   private static final double MAX_RATE_TO_USED_RATE = 2;
+private static final double LAGGING_RATE_TO_USED_RATE = 1.25;
+
+/**
+* Each step of the grant is a burst of 40 ms or more, and a lag of 10 ms is reported. Subscribers
+* with no lag at all are therefore idle for three quarters of the time.
+*/
+private static final double IDLE_RATE_TO_USED_RATE = 3;
+
+private static final double IDLE_GROWTH = 0.7;
   private static final double MIN_GROWTH = 0.04;
   private static final double MAX_GROWTH = 0.25;
   private static final double GROWTH_INCREMENT = 0.01;
@@ -42,31 +51,29 @@ final class GrantRate {
 
   private double rate = MIN_RATE;
   private double usedRate;
-  private double ceiling;
+  private double initialRate;
+private double secondsWithoutLag;
   private double growth = MAX_GROWTH;
   private double baselineLag;
 
   /** The lag above baseline and target, as a multiple of the target. */
   private double excess;
 
-  /**
-   * Returns the work of delivering a batch: its bytes, and a fixed cost for it and for each
-   * message. A message count alone misjudges it by orders of magnitude when sizes or batching
-   * change.
-   */
-  double estimateWork(long messageCount, int length) {
-    return length
-        + messageCount * WORK_PER_MESSAGE
-        + Math.min(MAX_WORK_PER_BATCH, rate / MIN_BATCHES_PER_SECOND);
-  }
+  double computeWorkPerBatch() {
+return Math.min(MAX_WORK_PER_BATCH, rate / MIN_BATCHES_PER_SECOND); }
 
-  /** Takes the rate that a stream has lately used, and the longest lag of a live subscriber. */
-  void recordSample(double streamRate, int streamCount, long lag, long feedbackDelay) {
-    double initialRate = Math.max(MIN_RATE, INITIAL_TOTAL_RATE / Math.max(2, streamCount));
-    ceiling = Math.max(initialRate, MAX_RATE_TO_USED_RATE * streamRate);
-    usedRate = streamRate;
-    double targetLag = Math.max(MIN_TARGET_LAG, TARGET_LAG_PER_FEEDBACK_DELAY * feedbackDelay);
-    excess = (lag - baselineLag) / targetLag - 1;
+/** Takes the rate that the streams have lately used, and the longest lag of a live subscriber. */
+void recordSample(double newUsedRate, int streamCount, long lag, long feedbackDelay, double seconds) {
+initialRate = Math.max(INITIAL_RATE, MIN_RATE * streamCount);
+usedRate = newUsedRate;
+secondsWithoutLag = lag > 0 ? 0 : secondsWithoutLag + seconds;
+double targetLag = Math.max(MIN_TARGET_LAG, TARGET_LAG_PER_FEEDBACK_DELAY * feedbackDelay);
+boolean wasLagging = isLagging();
+excess = (lag - baselineLag) / targetLag - 1;
+if (isLagging() && !wasLagging) {
+// The rate has grown while the lag built up, and a decrease would first remove only that excess.
+rate = Math.clamp(LAGGING_RATE_TO_USED_RATE * usedRate, MIN_RATE, rate);
+}
   }
 
   /**
@@ -76,13 +83,15 @@ final class GrantRate {
   void trackLiveTraffic(long lag, double seconds) {
     double change = Math.min(lag, MAX_BASELINE_LAG) - baselineLag;
     baselineLag += change * seconds / (change > 0 ? BASELINE_RISE_SECONDS : BASELINE_FALL_SECONDS);
-    rate = ceiling;
+    rate = Math.max(initialRate, usedRate);
     growth = MAX_GROWTH;
   }
 
   /** Follows a sample during a merge. */
   void adaptRate(double seconds, double feedbackSeconds) {
     double periods = seconds / feedbackSeconds;
+boolean idle = secondsWithoutLag > feedbackSeconds;
+double ceiling = Math.max(initialRate, (idle ? IDLE_RATE_TO_USED_RATE : MAX_RATE_TO_USED_RATE) * usedRate);
     growth = isLagging() ? MIN_GROWTH : Math.min(MAX_GROWTH, growth + GROWTH_INCREMENT * periods);
     if (isLagging()) {
       rate = Math.max(MIN_RATE, rate * Math.exp(-MAX_DECREASE * computeOverload() * periods));
@@ -90,7 +99,7 @@ final class GrantRate {
       // An unused rate is unproven, and would cause a burst when another limit is lifted.
       rate += (ceiling - rate) * seconds / UNUSED_RATE_SECONDS;
     } else {
-      rate *= Math.exp(growth * Math.min(1, -excess) * periods);
+      rate *= Math.exp((idle ? IDLE_GROWTH : growth) * Math.min(1, -excess) * periods);
       // Whole batches exceed a low grant, and show that the subscribers take more.
       rate = growth < MAX_GROWTH ? rate : Math.max(rate, usedRate);
     }

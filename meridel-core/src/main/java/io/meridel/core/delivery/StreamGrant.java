@@ -8,7 +8,7 @@ final class StreamGrant {
    * The grant runs ahead by these multiples of the allowed and the used work of one feedback delay.
    * A stream that waits for a dependency thus has a short lead, and resumes without a burst.
    */
-  private static final double ALLOWED_LEAD = 0.25;
+  private static final double ALLOWED_LEAD = 0.4;
 
   private static final double USED_LEAD = 1.25;
 
@@ -23,7 +23,12 @@ final class StreamGrant {
   private final StreamState stream;
   private final WorkIndex index;
   private double deliveredWork;
-  private double grantedWork;
+  /** The granted work that is not delivered. It is negative after a batch that exceeded the grant. */
+private double leadWork;
+
+private double maxLeadWork;
+private double requiredRate;
+private long sampledDelivered;
   private double usedRate;
   private long sampledKnown;
   private double sampledGrowth;
@@ -33,6 +38,7 @@ final class StreamGrant {
     this.stream = stream;
     this.index = new WorkIndex(stream.getDelivered());
     this.sampledKnown = stream.getKnown();
+this.sampledDelivered = stream.getDelivered();
   }
 
   WorkIndex getIndex() {
@@ -40,12 +46,15 @@ final class StreamGrant {
   }
 
   /** Returns the recently delivered work a second, {@code seconds} after the previous call. */
-  double sampleUsedRate(double seconds) {
-    double previousWork = deliveredWork;
-    index.trimTo(stream.getDelivered());
-    deliveredWork = index.computeWork((double) stream.getDelivered());
-    usedRate += (deliveredWork - previousWork - usedRate * seconds) / USED_RATE_SECONDS;
-    return usedRate;
+  double sampleUsedRate(double seconds, double workPerBatch) {
+index.setWorkPerBatch(workPerBatch);
+double previousWork = index.computeWork((double) sampledDelivered);
+sampledDelivered = stream.getDelivered();
+index.trimTo(sampledDelivered);
+deliveredWork = index.computeWork((double) sampledDelivered);
+leadWork -= deliveredWork - previousWork;
+usedRate += (deliveredWork - previousWork - usedRate * seconds) / USED_RATE_SECONDS;
+return usedRate;
   }
 
   /** Takes the lower of two samples, since news of a backlog looks like one sample's growth. */
@@ -71,28 +80,38 @@ final class StreamGrant {
   }
 
   /**
-   * Advances the grant for {@code seconds}, by at least {@code minimumRate} messages a second, and
-   * returns the granted sequence number. A grant that reaches into a batch releases all of it;
-   * lagging subscribers get up to a second to process that excess.
-   */
-  long advanceGrant(
-      GrantRate grantRate, double minimumRate, double seconds, double feedbackSeconds) {
-    double requiredWork =
-        index.computeWork(stream.getDelivered() + Math.max(1, minimumRate * feedbackSeconds))
-            - deliveredWork;
-    double rate = Math.max(grantRate.computeRate(), requiredWork / feedbackSeconds);
-    boolean lagging = grantRate.isLagging();
-    double maxDebt = lagging ? rate : 0;
-    double leadRate =
-        Math.min(ALLOWED_LEAD * rate + USED_LEAD * usedRate, lagging ? rate : 2 * rate);
-    double maxLead = Math.max(REQUIRED_LEAD * requiredWork, leadRate * feedbackSeconds);
-    double durableWork = index.computeWork((double) stream.getDurable());
-    grantedWork =
-        Math.min(
-            Math.max(grantedWork, deliveredWork - maxDebt) + rate * seconds,
-            Math.min(deliveredWork + maxLead, durableWork));
-    return grantedWork <= deliveredWork
-        ? 0
-        : Math.min(stream.getDurable(), (long) Math.ceil(index.computeSequence(grantedWork)));
-  }
+* Sets the bounds for {@link #advanceGrant}, for one of {@code streamCount} streams that needs
+* {@code minimumRate} messages a second. A grant that reaches into a batch releases all of it;
+* lagging subscribers get up to a second to process that excess.
+*/
+void updateBounds(GrantRate grantRate, int streamCount, double minimumRate, double feedbackSeconds) {
+double requiredWork =
+index.computeWork(stream.getDelivered() + Math.max(1, minimumRate * feedbackSeconds))
+- deliveredWork;
+requiredRate = requiredWork / feedbackSeconds;
+double shareRate = Math.max(grantRate.computeRate() / streamCount, requiredRate);
+boolean lagging = grantRate.isLagging();
+double leadRate =
+Math.min(ALLOWED_LEAD * shareRate + USED_LEAD * usedRate, (lagging ? 1 : 2) * grantRate.computeRate());
+maxLeadWork = Math.min(Math.max(REQUIRED_LEAD * requiredWork, leadRate * feedbackSeconds),
+index.computeWork((double) stream.getDurable()) - deliveredWork);
+leadWork = Math.min(Math.max(leadWork, lagging ? -shareRate : 0), maxLeadWork);
+}
+
+/** Returns the most work that {@link #advanceGrant} would take. */
+double computeDemand() {
+return maxLeadWork - leadWork;
+}
+
+/** Grants up to {@code offeredWork}, or what {@code seconds} require, and returns the amount. */
+double advanceGrant(double offeredWork, double seconds) {
+double work = Math.min(computeDemand(), Math.max(offeredWork, requiredRate * seconds));
+leadWork += work;
+return work;
+}
+
+long computeGrantedSequence() {
+return leadWork <= 0
+? 0
+: Math.min(stream.getDurable(), (long) Math.ceil(index.computeSequence(deliveredWork + leadWork))); }
 }

@@ -5,9 +5,11 @@ import java.util.function.ToDoubleFunction;
 
 /**
  * Converts between the sequence numbers of a stream's undelivered messages and the cumulative work
- * of delivering them.
+ * of delivering them: their bytes, and a cost for each message and each batch. A message count
+ * alone misjudges it by orders of magnitude when sizes or batching change.
  */
 final class WorkIndex {
+private static final double WORK_PER_MESSAGE = 100;
 
   /** The estimate for messages that arrived before a restart, or have not arrived. */
   private static final int DEFAULT_MESSAGE_WORK = 2048;
@@ -17,23 +19,29 @@ final class WorkIndex {
   /** The spacing grows with the indexed work, so the point count is logarithmic in it. */
   private static final int SPACING_DIVISOR = 1024;
 
-  private record Point(double sequence, double work) {}
+  /** {@code work} leaves out the cost of the batches, which changes with the grant rate. */
+private record Point(double sequence, double work, long batchCount) {}
 
   /** The points between {@code first} and {@code last}. */
   private final ArrayDeque<Point> points = new ArrayDeque<>();
 
   private Point first;
   private Point last;
+private double workPerBatch;
 
   /** Starts with a work of 0 at {@code sequence}. */
   WorkIndex(long sequence) {
-    first = new Point(sequence, 0);
+    first = new Point(sequence, 0, 0);
     last = first;
   }
 
-  void addBatch(long firstSequence, long lastSequence, double work) {
-    extendTo(firstSequence - 1, (firstSequence - 1 - last.sequence()) * DEFAULT_MESSAGE_WORK);
-    extendTo(lastSequence, work);
+  void setWorkPerBatch(double work) {
+workPerBatch = work;
+}
+
+void addBatch(long firstSequence, long lastSequence, int length) {
+extendTo(firstSequence - 1, (firstSequence - 1 - last.sequence()) * DEFAULT_MESSAGE_WORK);
+extendTo(lastSequence, length + (lastSequence - firstSequence + 1) * WORK_PER_MESSAGE);
   }
 
   /** Drops the points that no lookup at or above {@code sequence} needs. */
@@ -45,15 +53,17 @@ final class WorkIndex {
 
   double computeWork(double sequence) {
     return sequence >= last.sequence()
-        ? last.work() + (sequence - last.sequence()) * DEFAULT_MESSAGE_WORK
-        : interpolate(sequence, Point::sequence, Point::work);
-  }
+? sumWork(last) + (sequence - last.sequence()) * DEFAULT_MESSAGE_WORK
+: interpolate(sequence, Point::sequence, this::sumWork); }
 
-  double computeSequence(double work) {
-    return work >= last.work()
-        ? last.sequence() + (work - last.work()) / DEFAULT_MESSAGE_WORK
-        : interpolate(work, Point::work, Point::sequence);
-  }
+double computeSequence(double work) {
+return work >= sumWork(last)
+? last.sequence() + (work - sumWork(last)) / DEFAULT_MESSAGE_WORK
+: interpolate(work, this::sumWork, Point::sequence); }
+
+private double sumWork(Point point) {
+return point.work() + point.batchCount() * workPerBatch;
+}
 
   private void extendTo(long sequence, double work) {
     if (sequence > last.sequence()) {
@@ -62,7 +72,7 @@ final class WorkIndex {
           >= Math.max(MIN_POINT_SPACING, (last.work() - first.work()) / SPACING_DIVISOR)) {
         points.add(last);
       }
-      last = new Point(sequence, last.work() + work);
+      last = new Point(sequence, last.work() + work, last.batchCount() + 1);
     }
   }
 

@@ -1,4 +1,5 @@
 package io.meridel.core.subscription;
+import io.meridel.core.link.Links;
 
 import static io.meridel.core.runtime.Context.SECOND;
 
@@ -142,7 +143,8 @@ public final class Subscriptions {
   }
 
   private void recordJournalEnd() {
-    timesByEnd.putIfAbsent(journal.getDurableEnd(), timesByEnd.isEmpty() ? 0 : context.getNow());
+    // On average, the records since the previous measurement are half of that interval old.
+timesByEnd.putIfAbsent(journal.getDurableEnd(), timesByEnd.isEmpty() ? 0 : context.getNow() - Links.TICK_INTERVAL / 2);
     while (timesByEnd.size() > 1
         && context.getAge(timesByEnd.higherEntry(timesByEnd.firstKey()).getValue())
             > 2 * MAX_MEASURED_LAG) {
