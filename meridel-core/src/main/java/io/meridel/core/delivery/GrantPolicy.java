@@ -1,7 +1,4 @@
 package io.meridel.core.delivery;
-import java.util.List;
-import java.util.Comparator;
-import java.util.ArrayList;
 
 import static io.meridel.core.runtime.Context.SECOND;
 
@@ -11,8 +8,10 @@ import io.meridel.core.stream.StreamState;
 import io.meridel.core.stream.StreamTable;
 import io.meridel.core.subscription.Subscriptions;
 import io.meridel.wire.Frontier;
-import java.util.DoubleSummaryStatistics;
+import java.util.ArrayList;
+import java.util.Comparator;
 import java.util.HashMap;
+import java.util.List;
 import java.util.Map;
 
 /**
@@ -87,30 +86,38 @@ public final class GrantPolicy {
   }
 
   /** Divides the rate equally, and gives what one stream cannot use to the others. */
-private Frontier advanceGrants(Frontier durable, double seconds, double feedbackSeconds) {
-List<StreamGrant> foreign = new ArrayList<>();
-durable.forEach((stream, _) -> {
-if (isForeign(stream)) {
-foreign.add(getStreamGrant(stream));
-}});
-double minimumRate = computeMinimumRate(foreign);
-foreign.forEach(streamGrant -> streamGrant.updateBounds(rate, foreign.size(), minimumRate, feedbackSeconds));
-foreign.sort(Comparator.comparingDouble(StreamGrant::computeDemand));
-double remainingWork = rate.computeRate() * seconds;
-for (int index = 0; index < foreign.size(); index++) {
-remainingWork -= foreign.get(index).advanceGrant(remainingWork / (foreign.size() - index), seconds);
-}
-return durable.map(
-(stream, sequence) -> isForeign(stream) ? getStreamGrant(stream).computeGrantedSequence() : sequence); }
+  private Frontier advanceGrants(Frontier durable, double seconds, double feedbackSeconds) {
+    List<StreamGrant> foreign = new ArrayList<>();
+    durable.forEach(
+        (stream, _) -> {
+          if (isForeign(stream)) {
+            foreign.add(getStreamGrant(stream));
+          }
+        });
+    double minimumRate = computeMinimumRate(foreign);
+    foreign.forEach(
+        streamGrant ->
+            streamGrant.updateBounds(rate, foreign.size(), minimumRate, feedbackSeconds));
+    foreign.sort(Comparator.comparingDouble(StreamGrant::computeDemand));
+    double remainingWork = rate.computeRate() * seconds;
+    for (int index = 0; index < foreign.size(); index++) {
+      remainingWork -=
+          foreign.get(index).advanceGrant(remainingWork / (foreign.size() - index), seconds);
+    }
+    return durable.map(
+        (stream, sequence) ->
+            isForeign(stream) ? getStreamGrant(stream).computeGrantedSequence() : sequence);
+  }
 
-/** Returns the used rate of the foreign streams, or before a merge that of all streams. */
-private double sampleUsedRate(double seconds, boolean merging) {
-double totalRate = 0;
-for (Map.Entry<Long, StreamGrant> entry : streamGrants.entrySet()) {
-double usedRate = entry.getValue().sampleUsedRate(seconds, rate.computeWorkPerBatch());
-totalRate += merging && !isForeign(entry.getKey()) ? 0 : usedRate;
-}
-return totalRate; }
+  /** Returns the used rate of the foreign streams, or before a merge that of all streams. */
+  private double sampleUsedRate(double seconds, boolean merging) {
+    double totalRate = 0;
+    for (Map.Entry<Long, StreamGrant> entry : streamGrants.entrySet()) {
+      double usedRate = entry.getValue().sampleUsedRate(seconds, rate.computeWorkPerBatch());
+      totalRate += merging && !isForeign(entry.getKey()) ? 0 : usedRate;
+    }
+    return totalRate;
+  }
 
   private void sampleGrowth() {
     double seconds = (double) context.getAge(sampledAt) / SECOND;
@@ -128,7 +135,11 @@ return totalRate; }
   private double computeMinimumRate(List<StreamGrant> foreign) {
     long remainingTime =
         Math.max(MIN_REMAINING_TIME, MERGE_DEADLINE - context.getAge(mergeStartedAt));
-    return foreign.stream().mapToDouble(streamGrant -> streamGrant.computeRequiredRate((double) remainingTime / SECOND)).max().orElse(0);
+    return foreign.stream()
+        .mapToDouble(
+            streamGrant -> streamGrant.computeRequiredRate((double) remainingTime / SECOND))
+        .max()
+        .orElse(0);
   }
 
   private boolean isForeign(long stream) {

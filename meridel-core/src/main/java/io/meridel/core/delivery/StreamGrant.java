@@ -23,12 +23,15 @@ final class StreamGrant {
   private final StreamState stream;
   private final WorkIndex index;
   private double deliveredWork;
-  /** The granted work that is not delivered. It is negative after a batch that exceeded the grant. */
-private double leadWork;
 
-private double maxLeadWork;
-private double requiredRate;
-private long sampledDelivered;
+  /**
+   * The granted work that is not delivered. It is negative after a batch that exceeded the grant.
+   */
+  private double leadWork;
+
+  private double maxLeadWork;
+  private double requiredRate;
+  private long sampledDelivered;
   private double usedRate;
   private long sampledKnown;
   private double sampledGrowth;
@@ -38,7 +41,7 @@ private long sampledDelivered;
     this.stream = stream;
     this.index = new WorkIndex(stream.getDelivered());
     this.sampledKnown = stream.getKnown();
-this.sampledDelivered = stream.getDelivered();
+    this.sampledDelivered = stream.getDelivered();
   }
 
   WorkIndex getIndex() {
@@ -47,14 +50,14 @@ this.sampledDelivered = stream.getDelivered();
 
   /** Returns the recently delivered work a second, {@code seconds} after the previous call. */
   double sampleUsedRate(double seconds, double workPerBatch) {
-index.setWorkPerBatch(workPerBatch);
-double previousWork = index.computeWork((double) sampledDelivered);
-sampledDelivered = stream.getDelivered();
-index.trimTo(sampledDelivered);
-deliveredWork = index.computeWork((double) sampledDelivered);
-leadWork -= deliveredWork - previousWork;
-usedRate += (deliveredWork - previousWork - usedRate * seconds) / USED_RATE_SECONDS;
-return usedRate;
+    index.setWorkPerBatch(workPerBatch);
+    double previousWork = index.computeWork((double) sampledDelivered);
+    sampledDelivered = stream.getDelivered();
+    index.trimTo(sampledDelivered);
+    deliveredWork = index.computeWork((double) sampledDelivered);
+    leadWork -= deliveredWork - previousWork;
+    usedRate += (deliveredWork - previousWork - usedRate * seconds) / USED_RATE_SECONDS;
+    return usedRate;
   }
 
   /** Takes the lower of two samples, since news of a backlog looks like one sample's growth. */
@@ -80,38 +83,46 @@ return usedRate;
   }
 
   /**
-* Sets the bounds for {@link #advanceGrant}, for one of {@code streamCount} streams that needs
-* {@code minimumRate} messages a second. A grant that reaches into a batch releases all of it;
-* lagging subscribers get up to a second to process that excess.
-*/
-void updateBounds(GrantRate grantRate, int streamCount, double minimumRate, double feedbackSeconds) {
-double requiredWork =
-index.computeWork(stream.getDelivered() + Math.max(1, minimumRate * feedbackSeconds))
-- deliveredWork;
-requiredRate = requiredWork / feedbackSeconds;
-double shareRate = Math.max(grantRate.computeRate() / streamCount, requiredRate);
-boolean lagging = grantRate.isLagging();
-double leadRate =
-Math.min(ALLOWED_LEAD * shareRate + USED_LEAD * usedRate, (lagging ? 1 : 2) * grantRate.computeRate());
-maxLeadWork = Math.min(Math.max(REQUIRED_LEAD * requiredWork, leadRate * feedbackSeconds),
-index.computeWork((double) stream.getDurable()) - deliveredWork);
-leadWork = Math.min(Math.max(leadWork, lagging ? -shareRate : 0), maxLeadWork);
-}
+   * Sets the bounds for {@link #advanceGrant}, for one of {@code streamCount} streams that needs
+   * {@code minimumRate} messages a second. A grant that reaches into a batch releases all of it;
+   * busy subscribers get up to a second to process that excess.
+   */
+  void updateBounds(
+      GrantRate grantRate, int streamCount, double minimumRate, double feedbackSeconds) {
+    double requiredWork =
+        index.computeWork(stream.getDelivered() + Math.max(1, minimumRate * feedbackSeconds))
+            - deliveredWork;
+    requiredRate = requiredWork / feedbackSeconds;
+    double shareRate = Math.max(grantRate.computeRate() / streamCount, requiredRate);
 
-/** Returns the most work that {@link #advanceGrant} would take. */
-double computeDemand() {
-return maxLeadWork - leadWork;
-}
+    double leadRate =
+        Math.min(
+            ALLOWED_LEAD * shareRate + USED_LEAD * usedRate,
+            (grantRate.isLagging() ? 1 : 2) * grantRate.computeRate());
+    maxLeadWork =
+        Math.min(
+            Math.max(REQUIRED_LEAD * requiredWork, leadRate * feedbackSeconds),
+            index.computeWork((double) stream.getDurable()) - deliveredWork);
+    leadWork =
+        Math.min(Math.max(leadWork, grantRate.isUnderestimated() ? 0 : -shareRate), maxLeadWork);
+  }
 
-/** Grants up to {@code offeredWork}, or what {@code seconds} require, and returns the amount. */
-double advanceGrant(double offeredWork, double seconds) {
-double work = Math.min(computeDemand(), Math.max(offeredWork, requiredRate * seconds));
-leadWork += work;
-return work;
-}
+  /** Returns the most work that {@link #advanceGrant} would take. */
+  double computeDemand() {
+    return maxLeadWork - leadWork;
+  }
 
-long computeGrantedSequence() {
-return leadWork <= 0
-? 0
-: Math.min(stream.getDurable(), (long) Math.ceil(index.computeSequence(deliveredWork + leadWork))); }
+  /** Grants up to {@code offeredWork}, or what {@code seconds} require, and returns the amount. */
+  double advanceGrant(double offeredWork, double seconds) {
+    double work = Math.min(computeDemand(), Math.max(offeredWork, requiredRate * seconds));
+    leadWork += work;
+    return work;
+  }
+
+  long computeGrantedSequence() {
+    return leadWork <= 0
+        ? 0
+        : Math.min(
+            stream.getDurable(), (long) Math.ceil(index.computeSequence(deliveredWork + leadWork)));
+  }
 }

@@ -9,7 +9,7 @@ import java.util.function.ToDoubleFunction;
  * alone misjudges it by orders of magnitude when sizes or batching change.
  */
 final class WorkIndex {
-private static final double WORK_PER_MESSAGE = 100;
+  private static final double WORK_PER_MESSAGE = 100;
 
   /** The estimate for messages that arrived before a restart, or have not arrived. */
   private static final int DEFAULT_MESSAGE_WORK = 2048;
@@ -20,14 +20,14 @@ private static final double WORK_PER_MESSAGE = 100;
   private static final int SPACING_DIVISOR = 1024;
 
   /** {@code work} leaves out the cost of the batches, which changes with the grant rate. */
-private record Point(double sequence, double work, long batchCount) {}
+  private record Point(double sequence, double work, long batchCount) {}
 
   /** The points between {@code first} and {@code last}. */
   private final ArrayDeque<Point> points = new ArrayDeque<>();
 
   private Point first;
   private Point last;
-private double workPerBatch;
+  private double workPerBatch;
 
   /** Starts with a work of 0 at {@code sequence}. */
   WorkIndex(long sequence) {
@@ -36,12 +36,12 @@ private double workPerBatch;
   }
 
   void setWorkPerBatch(double work) {
-workPerBatch = work;
-}
+    workPerBatch = work;
+  }
 
-void addBatch(long firstSequence, long lastSequence, int length) {
-extendTo(firstSequence - 1, (firstSequence - 1 - last.sequence()) * DEFAULT_MESSAGE_WORK);
-extendTo(lastSequence, length + (lastSequence - firstSequence + 1) * WORK_PER_MESSAGE);
+  void addBatch(long firstSequence, long lastSequence, int length) {
+    extendTo(firstSequence - 1, (firstSequence - 1 - last.sequence()) * DEFAULT_MESSAGE_WORK);
+    extendTo(lastSequence, length + (lastSequence - firstSequence + 1) * WORK_PER_MESSAGE);
   }
 
   /** Drops the points that no lookup at or above {@code sequence} needs. */
@@ -53,17 +53,19 @@ extendTo(lastSequence, length + (lastSequence - firstSequence + 1) * WORK_PER_ME
 
   double computeWork(double sequence) {
     return sequence >= last.sequence()
-? sumWork(last) + (sequence - last.sequence()) * DEFAULT_MESSAGE_WORK
-: interpolate(sequence, Point::sequence, this::sumWork); }
+        ? sumWork(last) + (sequence - last.sequence()) * DEFAULT_MESSAGE_WORK
+        : interpolate(sequence, Point::sequence, this::sumWork);
+  }
 
-double computeSequence(double work) {
-return work >= sumWork(last)
-? last.sequence() + (work - sumWork(last)) / DEFAULT_MESSAGE_WORK
-: interpolate(work, this::sumWork, Point::sequence); }
+  double computeSequence(double work) {
+    return work >= sumWork(last)
+        ? last.sequence() + (work - sumWork(last)) / DEFAULT_MESSAGE_WORK
+        : interpolate(work, this::sumWork, Point::sequence);
+  }
 
-private double sumWork(Point point) {
-return point.work() + point.batchCount() * workPerBatch;
-}
+  private double sumWork(Point point) {
+    return point.work() + point.batchCount() * workPerBatch;
+  }
 
   private void extendTo(long sequence, double work) {
     if (sequence > last.sequence()) {

@@ -41,6 +41,7 @@ final class DiskWindow {
   private double minBytes = MIN_BYTES;
   private double windowBytes = INITIAL_BYTES;
   private boolean stalled;
+  private boolean congested;
 
   DiskWindow(SyncDelay syncDelay) {
     this.syncDelay = syncDelay;
@@ -60,6 +61,12 @@ final class DiskWindow {
             bytesPerTick * (syncDelay.computeTarget() + TRANSFER_DELAY) / Links.TICK_INTERVAL);
     double factor = syncDelay.isAboveTarget() ? DECAY_PER_TICK : GROWTH_PER_TICK;
     windowBytes = Math.clamp(Math.min(windowBytes * factor, provenBytes), minBytes, MAX_BYTES);
+    congested = windowBytes < Math.min(provenBytes, MAX_BYTES);
+  }
+
+  /** Returns whether the window limits the transfer. */
+  boolean isCongested() {
+    return congested;
   }
 
   /** Compares the transfer of the backlog streams with their growth, once a second. */

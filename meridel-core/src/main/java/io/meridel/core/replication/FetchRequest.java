@@ -26,6 +26,7 @@ final class FetchRequest {
   private boolean parentSlow;
   private boolean backlog;
   private int windowBytes;
+  private long windowClosedUntil;
   private long creditedDurable;
   private long creditedWaiting;
   private long creditSentAt;
@@ -55,6 +56,11 @@ final class FetchRequest {
 
   long getParentRoundTrip() {
     return parent == null ? 0 : parent.getRoundTrip();
+  }
+
+  /** Returns the prefix that the parent is known to have. */
+  long getOffered() {
+    return offered;
   }
 
   boolean isParentAhead() {
@@ -137,11 +143,18 @@ final class FetchRequest {
         new PeerFrame.Fetch(stream.getId(), requestId, stream.getReceived() + 1, windowBytes));
   }
 
+  /** Gives the next request, and the credits of the next {@code duration}, no window. */
+void closeWindowFor(long duration) {
+windowBytes = 0;
+windowClosedUntil = context.getNow() + duration;
+}
+
   /**
    * Tells the parent of a new durable or waiting prefix, a much larger window or a much shorter
    * lead.
    */
-  void sendCredit(int newWindowBytes, long waiting) {
+  void sendCredit(int availableBytes, long waiting) {
+int newWindowBytes = context.getNow() < windowClosedUntil ? 0 : availableBytes;
     int leadMillis =
         backlog && hasRemoteParent() && context.isEnabled(Rule.STREAMS_ADVANCE_TOGETHER)
             ? readAhead.getLeadMillis()

@@ -33,6 +33,7 @@ final class Fetcher {
   private final Map<Long, StreamFetch> fetches = new LinkedHashMap<>();
   private final Budget budget;
   private final DiskWindow diskWindow;
+  private final LinkRates linkRates;
   private int backlogFetchCount;
 
   private long tickedAt;
@@ -50,13 +51,15 @@ final class Fetcher {
     this.streams = streams;
     this.links = links;
     this.diskWindow = new DiskWindow(syncDelay);
+    this.linkRates = new LinkRates(context);
     this.deliverer = deliverer;
     this.gate = gate;
   }
 
   StreamFetch activate(StreamState stream) {
     return fetches.computeIfAbsent(
-        stream.getId(), id -> new StreamFetch(context, links, stream, computeWindow(stream)));
+        stream.getId(),
+        id -> new StreamFetch(context, links, stream, linkRates, computeWindow(stream)));
   }
 
   /** Asks for a prefix that a reachable server has, in {@code holderSite} if that is not empty. */
@@ -96,8 +99,8 @@ final class Fetcher {
   }
 
   /** Notes an appended batch, and returns the time since the stream's previous one. */
-  long recordProgress(StreamState stream, int length) {
-    return activate(stream).recordProgress(length);
+  long recordProgress(StreamState stream, Batch batch) {
+    return activate(stream).recordProgress(batch);
   }
 
   /** Stops fetching until the log can admit {@code rejected}. */
@@ -134,7 +137,10 @@ final class Fetcher {
     StreamFetch fetch = fetches.get(stream.getId());
     if (fetch != null) {
       fetch.followTree();
-      fetch.onHolding(holder, holding, fetch.isLimitingDelivery() && isIdleLink(holder));
+      fetch.onHolding(
+          holder,
+          holding,
+          fetch.isMissingBacklog() && isIdleLink(holder, fetch.isLimitingDelivery()));
     }
   }
 
@@ -166,11 +172,17 @@ final class Fetcher {
   void tick() {
     fetches.values().removeIf(fetch -> !fetch.tick());
     diskWindow.tick(backlogFetchCount > 0, context.getLog().getAppendedPosition());
+    long horizonMillis =
+        fetches.values().stream()
+            .filter(StreamFetch::isReceivingBacklog)
+            .mapToLong(fetch -> fetch.getRequest().getReadAhead().getTimestampMillis())
+            .min()
+            .orElse(Long.MAX_VALUE);
     Map<Long, DiskWindow.Progress> backlogProgress = new HashMap<>();
 
     for (StreamFetch fetch : fetches.values()) {
       long heldBytes = deliverer.getHeldBytes(fetch.getStream());
-      fetch.getRequest().getReadAhead().update(heldBytes, context.getAge(tickedAt));
+      fetch.getRequest().getReadAhead().update(horizonMillis, heldBytes, context.getAge(tickedAt));
       if (fetch.isReceivingBacklog()) {
         StreamState stream = fetch.getStream();
         backlogProgress.put(
@@ -210,6 +222,12 @@ final class Fetcher {
     if (budget.isBacklogPaused() && links.getState(context.getSelfId()).ready()) {
       return 0;
     }
+    if (diskWindow.isCongested()
+        && fetch.getRequest().getReadAhead().getLeadMillis() > ReadAhead.LONG_LEAD_MILLIS
+        && !fetch.getStream().isSideStream()) {
+      // Any credit admits a whole batch, which is an equal share of a small window.
+      return 0;
+    }
     int fetchCount = Math.max(1, backlogFetchCount);
     long diskBytes = diskWindow.computeBytes(fetch.getRequest().getParentRoundTrip()) / fetchCount;
     long roomBytes = budget.hasRoom() ? budget.getLimitBytes() - budget.getPinnedBytes() : 0;
@@ -220,12 +238,11 @@ final class Fetcher {
         : Math.min(diskBytes, heldLimit - deliverer.getHeldBytes(stream));
   }
 
-  private boolean isIdleLink(Peer link) {
+  /** A stream that is {@code limitingDelivery} may take the link from those that are not. */
+  private boolean isIdleLink(Peer link, boolean limitingDelivery) {
     return fetches.values().stream()
-        .noneMatch(
-            fetch ->
-                fetch.isLimitingDelivery()
-                    && fetch.getStream().getSite().equals(link.getInfo().site()));
+        .filter(limitingDelivery ? StreamFetch::isLimitingDelivery : StreamFetch::isMissingBacklog)
+        .noneMatch(fetch -> fetch.getStream().getSite().equals(link.getInfo().site()));
   }
 
   /** Bounds how far the transfer of a stream runs ahead of its delivery, and of the disk. */

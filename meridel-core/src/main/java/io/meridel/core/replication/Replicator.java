@@ -288,7 +288,7 @@ public final class Replicator {
     deliverer.add(stream, batch, backlog);
     feeder.onAppended(stream, backlog);
     announcer.recordAppend(stream);
-    if (fetcher.recordProgress(stream, batch.bytes().size())
+    if (fetcher.recordProgress(stream, batch)
         > (backlog ? ANNOUNCE_BACKLOG_AFTER_IDLE : ANNOUNCE_AFTER_IDLE)) {
       PeerFrame announcement = describe(stream, 0);
       links.getSiteLinks().forEach(peer -> peer.send(announcement));

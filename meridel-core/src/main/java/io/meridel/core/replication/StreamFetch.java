@@ -8,6 +8,7 @@ import io.meridel.core.link.Links;
 import io.meridel.core.link.Peer;
 import io.meridel.core.runtime.Context;
 import io.meridel.core.stream.StreamState;
+import io.meridel.wire.Batch;
 import io.meridel.wire.Ids;
 import io.meridel.wire.peer.Lane;
 import io.meridel.wire.peer.PeerFrame;
@@ -35,7 +36,7 @@ final class StreamFetch {
   private final StreamState stream;
   private final FetchRequest request;
   private final MissingRange missing;
-  private final Detour detour;
+  private final BacklogRoute backlogRoute;
   private final LagDetector lagDetector;
   private final SubstituteGateway substitute;
   private RelayTree tree = RelayTree.NONE;
@@ -55,12 +56,13 @@ final class StreamFetch {
   private int timeoutCount;
   private @Nullable BooleanSupplier resumeCondition;
 
-  StreamFetch(Context context, Links links, StreamState stream, int windowBytes) {
+  StreamFetch(
+      Context context, Links links, StreamState stream, LinkRates linkRates, int windowBytes) {
     this.context = context;
     this.links = links;
     this.stream = stream;
-    this.detour = new Detour(context, stream);
     this.request = new FetchRequest(context, stream, windowBytes);
+    this.backlogRoute = new BacklogRoute(context, stream, request, linkRates);
     this.missing = new MissingRange(context, links, stream, request);
     this.lagDetector = new LagDetector(context, stream);
     this.substitute = new SubstituteGateway(context, links, stream, missing);
@@ -80,17 +82,18 @@ final class StreamFetch {
     return missing;
   }
 
-  /** Returns whether backlog is missing, and is arriving unless the window is closed. */
-  boolean isReceivingBacklog() {
-    return request.isBacklog()
-        && stream.getKnown() > stream.getReceived()
-        && context.getAge(appendedAt) < SECOND;
+  boolean isMissingBacklog() {
+    return request.isBacklog() && stream.getKnown() > stream.getReceived();
   }
 
-  /** Returns whether delivery keeps up with the transfer of this stream's backlog. */
+  /** Returns whether backlog is missing, and is arriving unless the window is closed. */
+  boolean isReceivingBacklog() {
+    return isMissingBacklog() && context.getAge(appendedAt) < SECOND;
+  }
+
+  /** Returns whether the backlog's other streams wait for this one. */
   boolean isLimitingDelivery() {
-    return isReceivingBacklog()
-        && request.getReadAhead().getLeadMillis() < ReadAhead.LONG_LEAD_MILLIS / 2;
+    return isReceivingBacklog() && request.getReadAhead().hasShortLead();
   }
 
   /** Notes that a held batch waits for {@code sequence}, which no server is known to have. */
@@ -121,8 +124,8 @@ final class StreamFetch {
   }
 
   /** Notes an appended batch, and returns the time since the previous one. */
-  long recordProgress(int length) {
-    request.getReadAhead().recordAppend(length);
+  long recordProgress(Batch batch) {
+    request.getReadAhead().recordAppend(batch.bytes().size(), batch.header().timestampMillis());
     long idleDuration = context.getAge(appendedAt);
     appendedAt = context.getNow();
     activeAt = appendedAt;
@@ -246,8 +249,12 @@ final class StreamFetch {
       parent.requireFastPings();
       if (request.isParentSlow() && request.isBacklog() && request.isParentAhead()) {
         replaceSlowParent(parent);
-      } else if (!parent.isLocal() && isReceivingBacklog() && detour.sample()) {
-        reviewRoute(parent);
+      } else if (!parent.isLocal()
+          && isMissingBacklog()
+          && request.isWindowOpen()
+          && context.isEnabled(Rule.BACKLOG_AVOIDS_NARROW_LINK)
+          && backlogRoute.sampleRate(parent)) {
+        links.getSiteLinks().forEach(peer -> peer.send(createLocate(false)));
       }
     }
     if (!request.isWindowOpen()) {
@@ -295,7 +302,7 @@ final class StreamFetch {
             > (isDuplicatingGateway() || !preferred.equals(previousPreferred)
                 ? SEARCH_INTERVAL
                 : PROBE_INTERVAL)
-        && !(request.isBacklog() && tree.gateway() && detour.isThrough(parent))) {
+        && !(tree.gateway() && backlogRoute.isDetour())) {
       probedAt = context.getNow();
       probedSequence = stream.getReceived() + 1;
       preferred.send(createLocate(false));
@@ -324,7 +331,7 @@ final class StreamFetch {
     return (isReply && holder.isLocal() && lagDetector.startBypass(holding.received()))
         || (isReply && replacesSlowParent)
         || (holder.equals(tree.parent()) && canRejoinTree(holder, holding))
-        || (idleLink && startDetour(holder, holding));
+        || backlogRoute.selectParent(holder, holding.received(), idleLink);
   }
 
   private boolean canRejoinTree(Peer preferred, PeerFrame.Holding holding) {
@@ -361,11 +368,14 @@ final class StreamFetch {
     if (request.isBacklog()
         && responsive
         && request.isParentRooted()
-        && request.hasLocalParent()
+        && (request.hasLocalParent() || backlogRoute.isDetour())
         && !stream.isSideStream()
         && stream.getReceived() > stream.getLogged()) {
       // A stream that is ahead of its delivery yields the gateway's link, which is no stall.
       waitingSince = context.getNow();
+      return;
+    }
+    if (responsive && backlogRoute.isDetour() && stallDuration < BacklogRoute.STALL_TIMEOUT) {
       return;
     }
     boolean crossesSites = tree.gateway() || request.hasRemoteParent();
@@ -423,26 +433,6 @@ final class StreamFetch {
         slowParent.send(createLocate(true));
       }
     }
-  }
-
-  private void reviewRoute(Peer current) {
-    Peer fallback = detour.finishTrial(current, isLimitingDelivery());
-    if (fallback != null) {
-      fetchFrom(fallback);
-    } else if (isLimitingDelivery() && detour.isTrialDue()) {
-      links.getSiteLinks().forEach(peer -> peer.send(createLocate(false)));
-    }
-  }
-
-  private boolean startDetour(Peer holder, PeerFrame.Holding holding) {
-    Peer parent = request.getParent();
-    return parent != null
-        && !parent.isLocal()
-        && !holder.isLocal()
-        && !holder.getInfo().site().equals(parent.getInfo().site())
-        && isLimitingDelivery()
-        && context.isEnabled(Rule.BACKLOG_AVOIDS_NARROW_LINK)
-        && detour.startTrial(parent, holder, holding.received());
   }
 
   /** A delay reaches a whole subtree. Its top acts first, so that the rest keep their parents. */

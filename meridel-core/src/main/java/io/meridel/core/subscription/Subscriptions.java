@@ -1,10 +1,10 @@
 package io.meridel.core.subscription;
-import io.meridel.core.link.Links;
 
 import static io.meridel.core.runtime.Context.SECOND;
 
 import io.meridel.core.Subscription;
 import io.meridel.core.journal.Journal;
+import io.meridel.core.link.Links;
 import io.meridel.core.membership.CurrentView;
 import io.meridel.core.roster.Roster;
 import io.meridel.core.runtime.Context;
@@ -144,7 +144,9 @@ public final class Subscriptions {
 
   private void recordJournalEnd() {
     // On average, the records since the previous measurement are half of that interval old.
-timesByEnd.putIfAbsent(journal.getDurableEnd(), timesByEnd.isEmpty() ? 0 : context.getNow() - Links.TICK_INTERVAL / 2);
+    timesByEnd.putIfAbsent(
+        journal.getDurableEnd(),
+        timesByEnd.isEmpty() ? 0 : context.getNow() - Links.TICK_INTERVAL / 2);
     while (timesByEnd.size() > 1
         && context.getAge(timesByEnd.higherEntry(timesByEnd.firstKey()).getValue())
             > 2 * MAX_MEASURED_LAG) {

@@ -1,0 +1,38 @@
+package io.meridel.core.replication;
+
+import static io.meridel.core.runtime.Context.SECOND;
+
+import io.meridel.core.link.Peer;
+import io.meridel.core.runtime.Context;
+import java.util.HashMap;
+import java.util.Map;
+import java.util.OptionalDouble;
+
+/** The highest recent byte rate at which a stream's backlog arrived from each site. */
+final class LinkRates {
+  /** A link that was slow may only have been busy, so it is tried again after this long. */
+  private static final long VALIDITY = 30 * SECOND;
+
+  private static final double DECAY_PER_SAMPLE = 0.97;
+
+  private record Peak(double bytesPerSecond, long measuredAt) {}
+
+  private final Context context;
+  private final Map<String, Peak> peaksBySite = new HashMap<>();
+
+  LinkRates(Context context) {
+    this.context = context;
+  }
+
+  void recordRate(Peer sender, double bytesPerSecond) {
+    double peak = Math.max(bytesPerSecond, DECAY_PER_SAMPLE * findRate(sender).orElse(0));
+    peaksBySite.put(sender.getInfo().site(), new Peak(peak, context.getNow()));
+  }
+
+  OptionalDouble findRate(Peer sender) {
+    Peak peak = peaksBySite.get(sender.getInfo().site());
+    return peak == null || context.getAge(peak.measuredAt()) > VALIDITY
+        ? OptionalDouble.empty()
+        : OptionalDouble.of(peak.bytesPerSecond());
+  }
+}
