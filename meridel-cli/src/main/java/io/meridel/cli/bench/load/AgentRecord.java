@@ -90,7 +90,7 @@ public record AgentRecord(
    * @param heldCounts the held messages, by scheduled second
    * @param arrivalCounts all messages, by second of arrival. Second 0 includes earlier ones.
    * @param lastBacklogMicros the arrival of the last unscheduled message
-   * @param lastHeldMicros the arrival of the last held message
+   * @param lastHeldMicros the arrival of the last held message that was late
    */
   public record Received(
       @Nullable String cursor,

@@ -149,7 +149,10 @@ final class DeliveryRecorder {
     if (heldClassifier.isHeld(clientIndex, scheduledMicros, latencyMicros)) {
       heldCounts.addCount(second, 1);
       heldLatency.recordValue(latencyMicros);
-      lastHeldMicros = lastArrivalMicros;
+      // A planned split that does not take place delays nothing.
+      if (latencyMicros >= HeldClassifier.TIMELY_MICROS) {
+        lastHeldMicros = lastArrivalMicros;
+      }
       return;
     }
     while (liveLatencies.size() <= second) {

@@ -9,7 +9,7 @@ import java.util.Comparator;
  */
 final class HeldClassifier {
   private static final long IN_FLIGHT_MICROS = 1_000_000;
-  private static final long TIMELY_MICROS = 200_000;
+  static final long TIMELY_MICROS = 200_000;
 
   private final LoadPlan plan;
   private final LoadPlan.Split[][] splitsByServer;
