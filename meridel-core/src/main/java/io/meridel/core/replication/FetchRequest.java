@@ -144,17 +144,17 @@ final class FetchRequest {
   }
 
   /** Gives the next request, and the credits of the next {@code duration}, no window. */
-void closeWindowFor(long duration) {
-windowBytes = 0;
-windowClosedUntil = context.getNow() + duration;
-}
+  void closeWindowFor(long duration) {
+    windowBytes = 0;
+    windowClosedUntil = context.getNow() + duration;
+  }
 
   /**
    * Tells the parent of a new durable or waiting prefix, a much larger window or a much shorter
    * lead.
    */
   void sendCredit(int availableBytes, long waiting) {
-int newWindowBytes = context.getNow() < windowClosedUntil ? 0 : availableBytes;
+    int newWindowBytes = context.getNow() < windowClosedUntil ? 0 : availableBytes;
     int leadMillis =
         backlog && hasRemoteParent() && context.isEnabled(Rule.STREAMS_ADVANCE_TOGETHER)
             ? readAhead.getLeadMillis()
