@@ -25,8 +25,8 @@ record CoverageChecker(History history, Topology topology, Report report) {
       }
       for (SubscriberKind kind : SubscriberKind.values()) {
         requireEvent(
-            history.findSubscriptions(server, kind).stream()
-                .anyMatch(subscription -> subscription.getCount() > 0),
+            hasDelivery(server, kind)
+                || (kind == SubscriberKind.REPLAY && mayHaveNoHistory(server)),
             server,
             "delivery to the subscriber " + kind);
       }
@@ -36,6 +36,20 @@ record CoverageChecker(History history, Topology topology, Report report) {
         Check.COVERAGE,
         !history.getEvents(Stable.class).isEmpty(),
         () -> "no awaitStable completed");
+  }
+
+  private boolean hasDelivery(int server, SubscriberKind kind) {
+    return history.findSubscriptions(server, kind).stream()
+        .anyMatch(subscription -> subscription.getCount() > 0);
+  }
+
+  /**
+   * Trimming can move the history floor to the head. Another server must show that replay works.
+   */
+  private boolean mayHaveNoHistory(int server) {
+    return history.hasTrimmed(server)
+        && IntStream.range(0, history.getServerCount())
+            .anyMatch(other -> hasDelivery(other, SubscriberKind.REPLAY));
   }
 
   private void checkStatusGaps(int server) {

@@ -52,6 +52,13 @@ class PlantedViolationTest {
     assertFailedChecks();
   }
 
+  private Report checkCoverage() {
+    Report report = new Report(100);
+    new CoverageChecker(new History(run.buildEvents()::forEach), run.createTopology(), report)
+        .checkClients();
+    return report;
+  }
+
   private void mergeFullLogs() {
     isolateServerC();
     run.deliveryTimes[2] = 70_000;
@@ -372,9 +379,7 @@ class PlantedViolationTest {
     run.extraEvents.add(SampleRun.createStatus(10_000, 0, 0));
     run.extraEvents.add(SampleRun.createStatus(30_000, 0, 0));
     run.faultLog.add("12 28 pause a");
-    Report report = new Report(100);
-    new CoverageChecker(new History(run.buildEvents()::forEach), run.createTopology(), report)
-        .checkClients();
+    Report report = checkCoverage();
     assertThat(report.getFailedChecks()).containsExactly(Check.COVERAGE);
     assertThat(report.formatText())
         .contains(
@@ -386,6 +391,17 @@ class PlantedViolationTest {
             "c has no acknowledgement for the publisher MQTT5",
             "the subscriber PINNED",
             "no status from 10000");
+  }
+
+  @Test
+  void detectsEmptyReplayUnlessLogIsTrimmedAndAnotherReplayWorks() {
+    String violation = "a has no delivery to the subscriber REPLAY";
+    run.orders.put("a/REPLAY", List.of());
+    assertThat(checkCoverage().formatText()).contains(violation);
+    run.extraEvents.add(SampleRun.createLogStatus(1, 0, 80, true));
+    assertThat(checkCoverage().formatText()).doesNotContain(violation);
+    SERVER_IDS.forEach(server -> run.orders.put(server + "/REPLAY", List.of()));
+    assertThat(checkCoverage().formatText()).contains(violation);
   }
 
   @Test
