@@ -211,5 +211,24 @@ acknowledgements, and a server that is an eighth of its budget fuller than its s
 
 ## An intermittent hang with a full file system
 
-`bin/fault-runs disk-full` ran twice on one build. It passed once, and once made no progress for over 70 s, before its restart step.
-The full server had left the view. The cause is unknown.
+`bin/fault-runs disk-full` made no progress in two of three runs. The full server had left the view, which suggested a stuck send.
+In fact its reader lacked the last 357 of 4,909 messages, which the other two servers had acknowledged. The 2 MiB of allocated segments
+were less than the replication reserve, so the server took no batch at all, and the test passed only if none was in flight.
+
+| Option | Verdict |
+|---|---|
+| Admit only as many sends as the allocated segments hold | It would limit every server's bytes in flight to one or two segments |
+| Poll the free space | Another program can take it all between two polls |
+| Keep 8 MiB allocated, and use all but 1 to 2 MiB of it for batches | Chosen. A server with more in flight delivers the rest when space returns. |
+
+## The first view of a trimmed history
+
+An audit with full logs found a subscription with views that got messages before any view. It had started at the history floor, in a
+view whose record was trimmed and that was no longer current. The simulator had allowed a missing first view. A view's record now
+repeats the previous view's members. A cache of recent views would not survive a restart, and starting at the next view would skip messages.
+
+## Durable cursors and damage
+
+The simulator allowed a cursor to rewind after any damage. It now compares the damaged file with the cursor's own journal record. By
+reading, a cursor that had followed another server's record was not logged when the app acknowledged it, so damage to any earlier
+delivery record could rewind it. Surviving the loss of the record itself would need a second server in each acknowledgement.
