@@ -32,6 +32,7 @@ class DisabledRuleTest {
         "DELIVERY_ELSEWHERE_PROVES_COPY",
         "DEPEND_ONLY_ON_TWO_COPIES",
         "RESERVE_ADMITS_ONLY_DELIVERABLE",
+        "BACKLOG_YIELDS_SCARCE_ROOM",
         "RESERVE_TAKES_NO_CUSTODY",
         "QUERY_PINNING_CURSORS",
         "CUSTODIANS_KEEP_UNSTABLE",
@@ -245,9 +246,14 @@ class DisabledRuleTest {
 
   private static void assertNeeded(
       Rule rule, Promise promise, Settings settings, Consumer<Scenario> script) {
+    Set<Rule> maskingRules = settings.disabledRules;
     script.accept(new Scenario(settings));
+    if (!maskingRules.isEmpty()) {
+      settings.disabledRules = Set.of();
+      script.accept(new Scenario(settings));
+    }
 
-    settings.disabledRules = EnumSet.of(rule, settings.disabledRules.toArray(Rule[]::new));
+    settings.disabledRules = EnumSet.of(rule, maskingRules.toArray(Rule[]::new));
     Scenario withoutRule = new Scenario(settings);
     assertThatThrownBy(() -> script.accept(withoutRule))
         .isInstanceOfSatisfying(

@@ -5,8 +5,10 @@ import static io.meridel.testing.simulation.EventQueue.SECOND;
 import static io.meridel.testing.simulation.RetentionScenarioTest.publishUntilFull;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.meridel.core.Rule;
 import io.meridel.wire.peer.PeerFrame;
 import java.util.ArrayList;
+import java.util.Collections;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Objects;
@@ -63,12 +65,29 @@ class FullLogMergeScenarioTest {
         SECOND,
         () -> transferredStreams.size() >= SIDE_STREAM_COUNT);
     simulation.waitForOneView(simulation.getServers(), 5 * SECOND);
+    simulation.waitUntil(
+        "no message is held",
+        2 * SECOND,
+        () ->
+            simulation.getServers().stream()
+                .allMatch(server -> server.getStatus().heldCount() == 0));
     scenario.finish();
   }
 
   @Test
   void fullServerStaysNearSlowerMemberOfItsView() {
-    Scenario scenario = new Scenario(new Settings(List.of(4, 1, 1)).limitBudget(BUDGET_BYTES));
+    // A 32nd of the budget is 16 messages, and the backlog has several streams.
+    long leadCount = measureMaxLeadCount(Set.of());
+
+    assertThat(leadCount).isLessThan(100);
+    assertThat(measureMaxLeadCount(Set.of(Rule.BACKLOG_YIELDS_SCARCE_ROOM)))
+        .isGreaterThan(leadCount * 3 / 2);
+  }
+
+  private static long measureMaxLeadCount(Set<Rule> disabledRules) {
+    Settings settings = new Settings(List.of(4, 1, 1)).limitBudget(BUDGET_BYTES);
+    settings.disabledRules = disabledRules;
+    Scenario scenario = new Scenario(settings);
     SimulatedServer fast = scenario.getServer("site2-1");
     SimulatedServer slow = scenario.getServer("site3-1");
     Runnable heal = scenario.isolate(scenario.simulation.getSite(1));
@@ -85,11 +104,10 @@ class FullLogMergeScenarioTest {
     heal.run();
     scenario.simulation.waitForOneView(scenario.simulation.getServers(), 60 * SECOND);
 
-    // A 32nd of the budget is 16 messages. The view's grant may also cover the slow server's held
-    // ones.
-    assertThat(leadCounts.stream().max(Long::compare).orElseThrow()).isLessThan(100);
+    long maxLeadCount = Collections.max(leadCounts);
     restoreDisk.run();
     scenario.finish();
+    return maxLeadCount;
   }
 
   /** The side stream has no missing dependency, and waits only for its producer's first message. */
