@@ -45,7 +45,7 @@ public final class Budget {
   private static final long RATE_INTERVAL = SECOND / 10;
   private static final double HEADROOM_SECONDS = 0.3;
 
-  /** The room that backlog leaves to sends while space is being freed. */
+  /** The space that backlog leaves to live traffic while space is being freed. */
   private static final double SEND_ROOM_SHARES = 0.75;
 
   /** The time in which the sends that were accepted before the log became full are stored. */
@@ -103,7 +103,7 @@ public final class Budget {
    */
   public boolean isBacklogPaused() {
     if (log.isDiskFull() || (full && (isMostlyPinned() || !freeing))) {
-      return context.getAge(acceptingAt) < SEND_DRAIN_DURATION;
+      return context.getAge(acceptingAt) < SEND_DRAIN_DURATION || isReserveKeptForLiveBatches();
     }
     long roomBytes = getRoomBytes();
     return roomBytes <= 0
@@ -236,7 +236,6 @@ public final class Budget {
 
   /** Returns whether a compaction's output fits. The log keeps back the space for one. */
   boolean canCopy(long byteCount) {
-
     return log.getUsedBytes() + copiedBytes + byteCount + getShareBytes() / 8
             <= log.getBudgetBytes()
         && getAppendableBytes()
@@ -304,6 +303,14 @@ public final class Budget {
   private boolean isPassingBacklog() {
     return context.getAge(backlogAdmittedAt) < BACKLOG_PERIOD
         && (isMostlyPinned() || context.getAge(noRoomAt) < BACKLOG_PERIOD);
+  }
+
+  /** Other servers may still take sends, which must not wait here for space to be freed. */
+  private boolean isReserveKeptForLiveBatches() {
+    return freeing
+        && !log.isDiskFull()
+        && getAppendableBytes() < (REPLICATION_SHARES + SEND_ROOM_SHARES) * getShareBytes()
+        && !isBacklogOverdue(roomAt);
   }
 
   private boolean isHeldWithin(int shareCount) {
