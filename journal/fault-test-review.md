@@ -142,7 +142,7 @@ ends of a link inside a site, and only for 3 s. Cuts between sites get no allowa
 | `DataDirectoryFixture` sends in groups | As strict | |
 | `MEMBERSHIP` and `GROUPS` exempt the ends of a broken link in a site for 3 s | As strict as "views settle", but the manual says about 1 s and only for the leader's link | Only the server that was cut from its site's leader is exempt, for 1.5 s from the first sample that omits it |
 | The recorder ignores an ended MQTT session's callbacks | They should be recorded under the old subscription | They are, so `P3`, `P4_ONCE` and `CONTENT` cover them |
-| `SimulatedDurable` | It allows a rewind after any damage, where the manual exempts only wipes, and it trusts a server's history floor | Open |
+| `SimulatedDurable` | It allows a rewind after any damage, where the manual exempts only wipes, and it trusts a server's history floor | A rewind needs a wipe, or damage to the cursor's own record, as the manual now says. A floor past the cursor fails. |
 
 ## The audit with full logs
 
@@ -165,3 +165,21 @@ not take an MQTT disconnection for a refusal. That was wrong: no send was refuse
 
 The last exemption is wide: 428 samples in this run, each with 10 s of recovery. So only a run with prompt acknowledgements
 shows that a merge through full logs keeps P6. `PlantedViolationTest` plants a violation just outside each exemption.
+
+A later run failed `COVERAGE`, because one server's final replay was empty; the others had 368 to 40,116 messages. No amount of
+history is promised after trimming, so that check was wrong. An empty replay now passes only on a trimmed log, and not on all servers.
+
+The narrower allowance for views needs each server's role, which older records lack. The 32-minute record therefore fails 3 samples,
+for an absence of 0.55 s. It passes once the leaders of the next run, with the same names, are written into it.
+
+## A fourth review
+
+| Change | Verdict | State |
+|---|---|---|
+| Disabling `RESERVE_ADMITS_ONLY_DELIVERABLE` also disabled the new waits of backlog | Less strict: the test no longer showed that this rule is needed | The waits have their own rule and scenario. The script passes with and without them, and fails without both rules. |
+| `heldSendsAreStoredOrRefusedAndDoNotBlockMerge` waited for one view in place of no held message | Less strict: level servers can all hold the same side streams | Both are asserted, within the original 8 s |
+| `SimulatedDurable` skipped its new check of the floor after any data loss | Too wide: it included cursors confirmed after a wipe | Only damage or an adopted baseline exempts a server, though for the rest of the run |
+| `SimulatedSubscriber` requires a view before the first message | Stricter. A server that has lost data is still exempt. | |
+| The data directory fixture was written again | As strict: a view's record has a new field, and no version is released | |
+| A merge's catch-up time counts only held messages that took 200 ms or more | Right: it had counted timely messages in planned cuts that never happened. Earlier figures with `--flap` are about 5 s higher for that reason alone. | |
+| `LoadedFailoverRun` is new | As strict as its target. It has no limit for the faulty server's own clients, or for deliveries at that server. | |
