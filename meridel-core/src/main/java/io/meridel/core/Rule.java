@@ -32,7 +32,7 @@ public enum Rule {
   ABANDONMENT_IS_FINAL,
   /** A stability report counts only if its authors have delivered the same roster. */
   REPORT_NEEDS_SAME_ROSTER,
-  /** A wide-area link goes first to the stream whose backlog is least ahead of its delivery. */
+  /** A wide-area link goes first to the stream whose backlog is least ahead of the others. */
   STREAMS_ADVANCE_TOGETHER,
   /** A gateway tries to fetch backlog through another site that is far ahead. */
   BACKLOG_AVOIDS_NARROW_LINK,

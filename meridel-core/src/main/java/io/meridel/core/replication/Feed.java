@@ -117,8 +117,8 @@ final class Feed {
   /**
    * Lets a paced feed send a little more than its stream grows, whatever the link's delay. Delay
    * from busy processors would otherwise keep a feed that once fell behind from catching up. A
-   * stream that is far ahead of its delivery needs no such minimum. Backlog that enters the site
-   * has been paced once, and counts as growth inside it.
+   * stream that is far ahead of the others needs no such minimum. Backlog that enters the site has
+   * been paced once, and counts as growth inside it.
    */
   void onAppended(boolean backlog) {
     boolean exempt =

@@ -57,7 +57,8 @@ final class SubscriptionsTest {
     measureLagAfter(0);
     measureLagAfter(20 * MILLISECOND);
 
-    assertThat(measureLagAfter(SECOND)).isEqualTo(20 * MILLISECOND);
+    // The record counts as half a tick old when it is first seen.
+    assertThat(measureLagAfter(SECOND)).isEqualTo(30 * MILLISECOND);
   }
 
   @Test

@@ -85,6 +85,25 @@ class GrantScenarioTest {
     assertThat(split.measureLiveLatencyMillis(3)).isLessThan(250);
   }
 
+  @Test
+  void streamsThatBecomeDeliverableTogetherShareTheRate() {
+    Settings settings = Settings.createUniform(2, 4);
+    settings.cacheBytes = 64 << 20;
+    settings.streamPerServer = true;
+    Split split = new Split(settings);
+    split.publishBacklog(2, 5, 10_000);
+    split
+        .simulation
+        .getSite(2)
+        .forEach(server -> split.scenario.startTraffic(server, 50, 5, 10_000));
+    split.scenario.runFor(SECOND);
+    split.scenario.stopTraffic();
+    split.subscriber.setMessagesPerSecond(500);
+    split.scenario.runFor(SECOND);
+
+    assertThat(split.measureLiveLatencyMillis(5)).isLessThan(250);
+  }
+
   private static Settings createSettings() {
     Settings settings = Settings.createUniform(2, 2);
     settings.cacheBytes = 64 << 20;
