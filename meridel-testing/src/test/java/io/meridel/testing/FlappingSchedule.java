@@ -11,8 +11,8 @@ import java.util.Set;
 import java.util.SplittableRandom;
 import java.util.concurrent.ConcurrentSkipListMap;
 import java.util.function.BiConsumer;
+import java.util.function.Predicate;
 import java.util.random.RandomGenerator;
-import java.util.stream.Stream;
 
 /** Draws random cuts between sites, and remembers which sites were connected at what time. */
 public final class FlappingSchedule {
@@ -66,15 +66,18 @@ public final class FlappingSchedule {
   }
 
   public void recordHeal(long nowMicros) {
-    recordEpoch(Set.of(), nowMicros);
+    // Another class of set would deoptimize every subscriber's filter, and delay their callbacks.
+    recordEpoch(new HashSet<>(), nowMicros);
   }
 
   /** Returns whether some path joined the two sites at every moment. */
   public boolean hasStayedConnected(
       String senderSite, String receiverSite, long sendMicros, long deliveryMicros) {
-    return findEpochs(sendMicros, deliveryMicros)
-        .map(Epoch::components)
-        .allMatch(components -> components.get(senderSite).equals(components.get(receiverSite)));
+    return matchesAllEpochs(
+        sendMicros,
+        deliveryMicros,
+        true,
+        epoch -> epoch.components().get(senderSite).equals(epoch.components().get(receiverSite)));
   }
 
   /**
@@ -83,19 +86,27 @@ public final class FlappingSchedule {
    */
   public boolean hasOverlappingPaths(
       String senderSite, String receiverSite, long sendMicros, long deliveryMicros) {
-    return findEpochs(sendMicros, deliveryMicros)
-            .skip(1)
-            .map(Epoch::overlapComponents)
-            .allMatch(components -> components.get(senderSite).equals(components.get(receiverSite)))
+    return matchesAllEpochs(
+            sendMicros,
+            deliveryMicros,
+            false,
+            epoch ->
+                epoch
+                    .overlapComponents()
+                    .get(senderSite)
+                    .equals(epoch.overlapComponents().get(receiverSite)))
         && hasStayedConnected(senderSite, receiverSite, sendMicros, deliveryMicros);
   }
 
   /** Narrows {@link #hasStayedConnected} to sites whose traffic needed no other route. */
   public boolean hasStayedLinked(
       String senderSite, String receiverSite, long sendMicros, long deliveryMicros) {
-    Set<String> link = Set.copyOf(List.of(senderSite, receiverSite));
-    return findEpochs(sendMicros, deliveryMicros)
-        .noneMatch(epoch -> epoch.cutLinks().contains(link));
+    if (senderSite.equals(receiverSite)) {
+      return true;
+    }
+    Set<String> link = Set.of(senderSite, receiverSite);
+    return matchesAllEpochs(
+        sendMicros, deliveryMicros, true, epoch -> !epoch.cutLinks().contains(link));
   }
 
   private void recordEpoch(Set<Set<String>> cutLinks, long nowMicros) {
@@ -122,9 +133,16 @@ public final class FlappingSchedule {
     return componentBySite;
   }
 
-  private Stream<Epoch> findEpochs(long sendMicros, long deliveryMicros) {
+  private boolean matchesAllEpochs(
+      long sendMicros, long deliveryMicros, boolean includesFirst, Predicate<Epoch> condition) {
     long startMicros = epochByStartMicros.floorKey(sendMicros - CONNECTED_BEFORE_SEND_MICROS);
     long endMicros = Math.min(deliveryMicros, sendMicros + CONNECTED_AFTER_SEND_MICROS);
-    return epochByStartMicros.subMap(startMicros, true, endMicros, true).values().stream();
+    for (Epoch epoch :
+        epochByStartMicros.subMap(startMicros, includesFirst, endMicros, true).values()) {
+      if (!condition.test(epoch)) {
+        return false;
+      }
+    }
+    return true;
   }
 }
