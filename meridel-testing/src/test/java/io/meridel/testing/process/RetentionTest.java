@@ -138,8 +138,9 @@ class RetentionTest {
         listFiles(dataDirectory).stream()
             .filter(file -> file.toString().endsWith(".segment"))
             .toList();
+    // Up to eight of the last files are spares, and the damaged one must precede the checkpoint.
     try (RandomAccessFile file =
-        new RandomAccessFile(segments.get(segments.size() - 10).toFile(), "rw")) {
+        new RandomAccessFile(segments.get(segments.size() - 16).toFile(), "rw")) {
       file.setLength(file.length() / 2);
     }
     cluster.startServers("site1-3");
