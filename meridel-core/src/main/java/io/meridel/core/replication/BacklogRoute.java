@@ -18,6 +18,9 @@ final class BacklogRoute {
 
   private static final long SAMPLE_INTERVAL = SECOND / 2;
 
+  /** A link's rate from the time when other streams shared it says little once it is idle. */
+  private static final long IDLE_LINK_RATE_VALIDITY = 2 * SECOND;
+
   /** A rate is only one stream's share of a link, so smaller differences mean nothing. */
   private static final double MIN_SPEEDUP = 2;
 
@@ -47,7 +50,7 @@ final class BacklogRoute {
     return request.isBacklog() && request.hasParent(detourParent);
   }
 
-  /** Measures the rate from {@code parent}, and returns whether a sample has just ended. */
+  /** Measures the rate from {@code parent}, and returns whether to ask the other sites now. */
   boolean sampleRate(Peer parent) {
     long elapsed = context.getAge(sampledAt);
     if (elapsed < SAMPLE_INTERVAL) {
@@ -66,7 +69,8 @@ final class BacklogRoute {
         && isFarAhead(request.getOffered())) {
       linkRates.recordRate(parent, bytesPerSecond);
     }
-    return complete;
+    // Thousands of side streams can wait at once.
+    return complete && (gainedCount > 0 || !stream.isSideStream());
   }
 
   /**
@@ -96,15 +100,16 @@ final class BacklogRoute {
    * Nobody knows the capacity of an unused link, so an idle one counts as fast until it is tried.
    */
   private boolean isBetterLink(Peer parent, Peer holder, boolean idleLink) {
+    boolean startsDetour = idleLink && isOrigin(parent);
     double holderRate =
         linkRates
-            .findRate(holder)
+            .findRate(holder, startsDetour ? IDLE_LINK_RATE_VALIDITY : LinkRates.VALIDITY)
             .orElse(idleLink || isOrigin(holder) ? Double.POSITIVE_INFINITY : 0);
     double parentRate =
         isFarAhead(request.getOffered())
-            ? linkRates.findRate(parent).orElse(bytesPerSecond)
+            ? linkRates.findRate(parent, LinkRates.VALIDITY).orElse(bytesPerSecond)
             : bytesPerSecond;
-    return (idleLink && isOrigin(parent))
+    return startsDetour
         ? MIN_SPEEDUP * holderRate > parentRate
         : request.getReadAhead().hasShortLead() && holderRate > MIN_SPEEDUP * parentRate;
   }

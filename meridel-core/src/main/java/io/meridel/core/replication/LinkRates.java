@@ -10,8 +10,9 @@ import java.util.OptionalDouble;
 
 /** The highest recent byte rate at which a stream's backlog arrived from each site. */
 final class LinkRates {
+
   /** A link that was slow may only have been busy, so it is tried again after this long. */
-  private static final long VALIDITY = 30 * SECOND;
+  static final long VALIDITY = 30 * SECOND;
 
   private static final double DECAY_PER_SAMPLE = 0.97;
 
@@ -25,13 +26,13 @@ final class LinkRates {
   }
 
   void recordRate(Peer sender, double bytesPerSecond) {
-    double peak = Math.max(bytesPerSecond, DECAY_PER_SAMPLE * findRate(sender).orElse(0));
+    double peak = Math.max(bytesPerSecond, DECAY_PER_SAMPLE * findRate(sender, VALIDITY).orElse(0));
     peaksBySite.put(sender.getInfo().site(), new Peak(peak, context.getNow()));
   }
 
-  OptionalDouble findRate(Peer sender) {
+  OptionalDouble findRate(Peer sender, long maxAge) {
     Peak peak = peaksBySite.get(sender.getInfo().site());
-    return peak == null || context.getAge(peak.measuredAt()) > VALIDITY
+    return peak == null || context.getAge(peak.measuredAt()) > maxAge
         ? OptionalDouble.empty()
         : OptionalDouble.of(peak.bytesPerSecond());
   }
