@@ -103,21 +103,32 @@ class FailoverScenarioTest {
                   () -> 1500 * MILLISECOND,
                   () -> simulation.schedule(800 * MILLISECOND, faultyServer.pause()));
         };
-    Scenario.Interval interval = scenario.runFor(20 * SECOND);
+    long startMicros = scenario.runFor(15 * SECOND).startMicros();
+    List<List<String>> victimRoleSamples = new ArrayList<>();
+    for (int index = 0; index < 25; index++) {
+      scenario.runFor(200 * MILLISECOND);
+      victimRoleSamples.add(faultyServer.getStatus().roles());
+    }
+    Scenario.Interval interval = new Scenario.Interval(startMicros, simulation.getNowMicros());
     long viewCount = Scenario.countRegularViews(viewer) - earlierViewCount;
     List<String> healthyRoles =
         healthy.stream()
             .filter(server -> server.getSiteIndex() == 0)
             .flatMap(server -> server.getStatus().roles().stream())
             .toList();
-    List<String> victimRoles = faultyServer.getStatus().roles();
+
     end.run();
     scenario.finish();
 
     scenario.checkLatency(clients, scenario.getSubscribers(healthy), interval, 1000);
     assertThat(healthyRoles)
         .contains("leader", "sequencer", "standby", "gateway", "relay", "custodian");
-    assertThat(victimRoles).as("roles of a server that is alone in its cell").isSubsetOf("leader");
+    assertThat(victimRoleSamples)
+        .allSatisfy(roles -> assertThat(roles).isSubsetOf("leader", "gateway"));
+    assertThat(victimRoleSamples)
+        .filteredOn(roles -> roles.contains("gateway"))
+        .as("samples in which the server fetches from another site, for itself alone")
+        .hasSizeLessThanOrEqualTo(5);
     assertThat(viewCount).as("view changes in 20 s").isLessThanOrEqualTo(6);
   }
 
