@@ -129,3 +129,10 @@ the wait for the next, and no stream with under 4 s left was given one.
 
 **A flapping link.** Each 3 s window carries about 62 of 75 MB. Connecting and asking takes 0.25 s, and a cut discards the batches in
 flight. Shortening that would mean sending on connections that may be dead, so it was not tried.
+
+The ratios of 1.39 to 1.45 for that link were partly an error of the benchmark. It stops cutting once the sides have converged, but
+counted the timely messages of the next planned cut as held. One run printed 43.0 s, or 1.39, where the traced server had delivered everything
+after about 37.8 s, or 1.22. Only late messages count now, and the
+next run printed 37.8 s, or 1.25. That is a change of measurement and no gain.
+
+The lead and the detour were later [replaced](backlog-routes.md).

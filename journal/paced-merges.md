@@ -110,6 +110,38 @@ written in bursts.
 The second was chosen. On 32 idle cores it gives 9 million msg/s at about 200 ms. Growth `g` a second builds a queue of
 `g t² / 2`, which reaches 40 ms after 0.24 s at the highest growth, and about 120 ms before the grant reacts.
 
+## One rate for all streams
+
+The rate applied to each stream, so the subscribers' load jumped whenever more streams became deliverable. A busy site opens up to
+six. On 32 cores the first three seconds of a merge delivered 5,000, 17,000 and 72,000 messages of 2 KB, and the fourth 320,000.
+
+| Change | Reason |
+|---|---|
+| The streams share one rate, and what one cannot use goes to the others | `streamsThatBecomeDeliverableTogetherShareTheRate` |
+| A merge starts at the total live rate | It started at twice the mean for each stream, of which often only one could be delivered |
+| With no lag for a whole feedback delay, the rate doubles in each delay, up to 3 times its use | Grants arrive as bursts, so no lag means a mostly idle subscriber |
+| A record counts as half a tick old when it is first seen | A lag under 20 to 40 ms at the server read as 0 |
+| The first lag cuts the rate to 1.25 times its use | The faster growth overshoots further |
+| The excess of a whole batch is paid off unless the subscribers are idle or have not lagged lately | With empty messages, use was 30 to 60% above the rate |
+| The cost of a batch is fixed at the grant, not at its arrival | Small batches that arrived during the ramp cost almost nothing later |
+
+They were measured together, one run each, with real processes on 6 cores unless stated.
+
+| Case | Before | After |
+|---|---|---|
+| The test above, simulated: live p99 | 591 ms | 138 ms |
+| 250,000 of 2 KB and a subscriber of 30,000 msg/s: that subscriber's peak lag | 281 ms | 119 ms |
+| The same: time, and the other subscribers' p99, which peaks during the transfer | 12.6 s, 136 ms | 11.4 s, 228 ms |
+| 100,000 of 2 KB over 200 Mbit/s, and a subscriber of 8,000 msg/s; before on 8 cores | 24.9 s, p99 157 ms | 39.8 s, 309 ms |
+| 30 million empty messages, without the sixth change | 18.1 s, p99 418 ms | 17.3 s, 326 ms |
+
+The run with 8,000 msg/s is probably a regression, and was not traced. One batch of 512 KiB takes that subscriber over 30 ms, so single
+batches cross the target lag. Each crossing now cuts the rate, and their excess is no longer free.
+
+Two other weaknesses remain. A merge ends with the live traffic that queued behind it, in small batches, and on saturated processors those
+cost more than 32 KiB of work: p99 is then 350 to 440 ms for 2 or 3 s. And small batches raise the rate to hundreds of MB/s, so by
+reading, large batches right after them reach a slow subscriber as a burst.
+
 ## A grant that never moves
 
 A timeout of 5 s was first added to end the simulated stalls above, whose cause was the waiting subscription. A timeout is still

@@ -73,13 +73,39 @@ not built.
 
 All the runs above had room in the log. On 32 cores, with 3.3 or 4 million messages of 2 KB a side in 11 GiB, live p99 was 1,196, 1,221,
 1,638 and 2,720 ms, and the rate 185,000 to 235,000 msg/s. With 2 million, which never fill the log, p99 was 311 ms. Before these
-changes, 4 million in 13 GiB gave 465 and 926 ms at 292,000 and 321,000 msg/s. The old code was not run in 11 GiB, so a regression, here or
-in the log, is possible.
+changes, 4 million in 13 GiB gave 465 and 926 ms at 292,000 and 321,000 msg/s. The old code was not run in 11 GiB, and part of the difference was a
+[regression](#the-lost-quarter-of-the-rate).
 
 In the worst run one server had no room for 3.3 s, exactly during the delay. Sends wait for room, while deliverable backlog may use the
 reserve, and so took each freed segment at 150 to 250 MB/s. Node threads also paused for about 100 ms, several times, for an unknown
 reason.
 
 Backlog now gets no credit while room is short and is being freed, except for 50 of every 500 ms, since freeing may wait for backlog.
-With 4 million in 11 GiB, p99 was then 444 and 533 ms, at 234,000 and 221,000 msg/s. The other figures of `docs/merges.md` were
-measured before this change.
+With 4 million in 11 GiB, p99 was then 444 and 533 ms, at 234,000 and 221,000 msg/s.
+
+## The lost quarter of the rate
+
+The rate with 2 KB messages had fallen from about 300,000 to 230,000 msg/s. We looked for a costlier data path, and the profile
+showed none. Each stream's bytes, printed four times a second, showed the cause: the disk window, which is the limit since it has a
+relative target, gave six streams equal shares. Four of them could not be delivered yet. So 500 MB were held while delivery waited
+for a stream with a sixth of the bandwidth, and the subscribers had all that to take after the transfer.
+
+A stream with a long [lead](backlog-routes.md#the-lead) now gets no credit while the disk window is the limit. The runs below
+alternated, with 700,000 messages a side at 5,000 live msg/s on 6 cores. The last row includes the
+[shared grant rate](paced-merges.md#one-rate-for-all-streams) and other work of the same hour, which were not measured apart.
+
+| Version | Merge rate, 1,000 msg/s | CPU, µs | Live p99, ms |
+|---|---|---|---|
+| `b296e8b`, fixed target | 67, 62, 57 | 21.1, 23.3, 24.9 | 590, 602, 598 |
+| `562eb29` | 43, 44, 47 | 31.7, 29.9, 28.6 | 733, 303, 393 |
+| `e8c24db` | 53, 70, 58 | 24.7, 18.0, 21.1 | 1,229, 332, 389 |
+
+CPU is that of the servers and the proxy from the heal to the end, for each message that one server merges. It includes live traffic
+and the JIT compiler, which took a third. All six cores were busy, so it mostly mirrors the time.
+
+On 32 cores, the runs in 11 GiB also fell to under 150,000 msg/s for five seconds when the log first filled, and then reached 260,000
+to 470,000.
+
+Two runs with a million messages, one before and one after the changes, had syncs on tmpfs that stood still for 0.8 to 1.8 s. The
+1,229 ms above looks the same. The likely cause is the allocation of the only spare segment: 176 MiB took 80 ms alone and up to 480 ms
+in runs without a stall. No stall occurred while that was measured.
