@@ -119,3 +119,24 @@ that has just gone silent, which had cost 260 ms in one flapping trace.
 
 That shifted the timing of `degradedServerLosesItsRolesAndSlowsNobody`, and a server with syncs of 2 s stayed its site's leader: it
 had lost that role only by falling 3 s behind. Such a leader now resigns.
+
+The same test then showed a server with 2 s of jitter fetching from the other site for itself, for over 1 s at a time. It now prefers
+any live server of a working cell, and as a degraded server it waits 5 s before it searches other sites. That passes the test's seed and
+one more; with seed 3, one of twelve cases still exceeds the limit. The cost is a second wide-area copy, and no promise is affected.
+
+## Flapping on one machine
+
+28 servers, the proxy and 56 subscribers shared 19 cores at 1,000 msg/s, while other work used the rest. Three runs had a stall of 1.5 to
+2.9 s at every subscriber of the large component, each after 115 s of traffic. We suspected the last heal, then the cost of the latency
+filters, then a checkpoint. But the servers had no pause and no gap in their sends. The stall was gone once the subscribers' JVM ran without C2,
+which points to a deoptimization in all of its threads at once. The run now uses only C1 in that JVM and in its servers.
+
+The other slow deliveries had two forms:
+
+| Form | Time from the last batch before the cut |
+|---|---|
+| An ordinary reroute, 280 to 340 ms | 145 ms to the request, since a third site's evidence comes no sooner than two missed pings; 90 ms for the answer; 25 ms to deliver; up to 40 ms before the seal |
+| Paths that do not overlap, 800 to 960 ms | 250 ms to connect, 200 ms until the third site has the backlog's start, 200 ms until news of its end arrives, and 150 ms to fetch and deliver |
+
+Not built: a standing request at a third site as soon as a gateway loses its link. It should save 200 ms of the second form, but every
+real split would then start its merge over two hops.

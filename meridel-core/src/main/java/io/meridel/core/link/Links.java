@@ -16,8 +16,10 @@ import java.util.Iterator;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.TreeMap;
 import java.util.function.Predicate;
+import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -219,9 +221,10 @@ public final class Links {
     // Any server of a working cell is a better parent than a second wide-area copy.
     List<Long> cellMembers =
         liveSitePeers.stream()
-            .filter(peer -> !peer.getState().solitary() && peer.isResponsive())
+            .filter(peer -> !peer.getState().solitary())
             .map(Peer::getId)
-            .toList();
+            .collect(Collectors.toCollection(ArrayList::new));
+    retainIfAny(cellMembers, server -> Objects.requireNonNull(peers.get(server)).isResponsive());
     return cellMembers.isEmpty() ? servingSiteMembers : cellMembers;
   }
 

@@ -396,8 +396,9 @@ final class StreamFetch {
       fetchFrom(holder);
     } else if (context.getAge(searchedAt) > computeSearchInterval()) {
       // The others leave the wide-area link to the gateway, so that a batch enters the site once.
+      // A degraded server is more likely the cause of its stall than the gateway is.
       long gatewayTimeout =
-          request.isParentRooted()
+          request.isParentRooted() || links.getState(context.getSelfId()).degraded()
               ? ROOTED_STALL_TIMEOUT
               : 500 * MILLISECOND + 150 * MILLISECOND * tree.index();
       search(

@@ -51,7 +51,8 @@ class FlappingRun {
         harness.start(
             ClusterSpec.create(SITE_COUNT, SERVERS_PER_SITE)
                 .withLink(LinkSettings.UNIMPAIRED.withRtt(Duration.ofMillis(80)))
-                .withSettings(Map.of("logBudget", ProcessCluster.LONG_RUN_LOG_BUDGET)));
+                .withSettings(Map.of("logBudget", ProcessCluster.LONG_RUN_LOG_BUDGET))
+                .addJvmOptions(List.of("-XX:TieredStopAtLevel=1")));
     Workload workload =
         harness.startWorkload(new WorkloadOptions(ProcessCluster.DEFAULT_RATE, 0, true, false));
     Topology topology = cluster.getTopology();
