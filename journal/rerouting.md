@@ -121,8 +121,9 @@ That shifted the timing of `degradedServerLosesItsRolesAndSlowsNobody`, and a se
 had lost that role only by falling 3 s behind. Such a leader now resigns.
 
 The same test then showed a server with 2 s of jitter fetching from the other site for itself, for over 1 s at a time. It now prefers
-any live server of a working cell, and as a degraded server it waits 5 s before it searches other sites. That passes the test's seed and
-one more; with seed 3, one of twelve cases still exceeds the limit. The cost is a second wide-area copy, and no promise is affected.
+any live server of a working cell, and as a degraded server it waits 5 s before it searches other sites. One case still failed. A trace showed
+that all of that server's links inside its site were down at those times, so fetching from the other site was right, and the test wrong.
+It now counts only the samples in which such a link is up.
 
 ## Flapping on one machine
 

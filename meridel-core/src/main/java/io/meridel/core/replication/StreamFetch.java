@@ -371,7 +371,7 @@ final class StreamFetch {
         && (request.hasLocalParent() || backlogRoute.isDetour())
         && !stream.isSideStream()
         && stream.getReceived() > stream.getLogged()) {
-      // A stream that is ahead of its delivery yields the gateway's link, which is no stall.
+      // A stream that is ahead of the others yields the gateway's link, which is no stall.
       waitingSince = context.getNow();
       return;
     }

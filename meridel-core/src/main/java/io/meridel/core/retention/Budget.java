@@ -56,6 +56,8 @@ public final class Budget {
 
   private static final long BACKLOG_OPEN_DURATION = SECOND / 20;
 
+  private static final long RESUME_DELAY = 2 * SECOND;
+
   /** A log that turns over within this time needs faster stability rounds. */
   private static final double FAST_TURNOVER_SECONDS = 10;
 
@@ -298,11 +300,12 @@ public final class Budget {
   }
 
   /**
-   * Backlog is not paced without room, so the view needs some time to catch up before sends resume.
+   * Sends that resume early in a merge fill the view's logs again, and the accepted ones then wait
+   * for space. See journal/full-log-merges.md.
    */
   private boolean isPassingBacklog() {
-    return context.getAge(backlogAdmittedAt) < BACKLOG_PERIOD
-        && (isMostlyPinned() || context.getAge(noRoomAt) < BACKLOG_PERIOD);
+    return context.getAge(backlogAdmittedAt) < RESUME_DELAY
+        && (pinnedBytes > getLimitBytes() / 2 || context.getAge(noRoomAt) < RESUME_DELAY);
   }
 
   /** Other servers may still take sends, which must not wait here for space to be freed. */

@@ -10,6 +10,7 @@ import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
 import java.util.Set;
+import java.util.concurrent.atomic.AtomicLong;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
@@ -104,10 +105,15 @@ class FailoverScenarioTest {
                   () -> simulation.schedule(800 * MILLISECOND, faultyServer.pause()));
         };
     long startMicros = scenario.runFor(15 * SECOND).startMicros();
+    AtomicLong sitePingMicros = trackSitePings(faultyServer);
     List<List<String>> victimRoleSamples = new ArrayList<>();
+    List<List<String>> linkedRoleSamples = new ArrayList<>();
     for (int index = 0; index < 25; index++) {
       scenario.runFor(200 * MILLISECOND);
       victimRoleSamples.add(faultyServer.getStatus().roles());
+      if (simulation.getNowMicros() - sitePingMicros.get() < 400 * MILLISECOND) {
+        linkedRoleSamples.add(victimRoleSamples.getLast());
+      }
     }
     Scenario.Interval interval = new Scenario.Interval(startMicros, simulation.getNowMicros());
     long viewCount = Scenario.countRegularViews(viewer) - earlierViewCount;
@@ -125,10 +131,11 @@ class FailoverScenarioTest {
         .contains("leader", "sequencer", "standby", "gateway", "relay", "custodian");
     assertThat(victimRoleSamples)
         .allSatisfy(roles -> assertThat(roles).isSubsetOf("leader", "gateway"));
-    assertThat(victimRoleSamples)
+    // With no link in its site, a server must fetch from another site for itself.
+    assertThat(linkedRoleSamples)
         .filteredOn(roles -> roles.contains("gateway"))
-        .as("samples in which the server fetches from another site, for itself alone")
-        .hasSizeLessThanOrEqualTo(5);
+        .as("samples as a gateway despite a link in its site")
+        .hasSizeLessThanOrEqualTo(linkedRoleSamples.size() / 5);
     assertThat(viewCount).as("view changes in 20 s").isLessThanOrEqualTo(6);
   }
 
@@ -305,6 +312,25 @@ class FailoverScenarioTest {
     congested.finish();
 
     congested.checkLatency(clients, congested.getSubscribers(cluster.getSite(1)), interval, 1000);
+  }
+
+  /**
+   * Returns the time at which a server of its own site last confirmed the link to {@code server}.
+   */
+  private AtomicLong trackSitePings(SimulatedServer server) {
+    List<Long> siteIds =
+        simulation.getSite(1).stream().map(member -> member.getInfo().computeId()).toList();
+    AtomicLong pingMicros = new AtomicLong(simulation.getNowMicros());
+    scenario.network.setArrivalObserver(
+        (receiver, frame) -> {
+          if (receiver.equals(server)
+              && frame instanceof PeerFrame.Ping ping
+              && ping.hearing()
+              && siteIds.contains(ping.state().leader())) {
+            pingMicros.set(simulation.getNowMicros());
+          }
+        });
+    return pingMicros;
   }
 
   private static Stream<Arguments> combineWithServers(Enum<?>[] faults) {

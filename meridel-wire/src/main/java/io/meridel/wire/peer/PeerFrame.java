@@ -69,7 +69,7 @@ public sealed interface PeerFrame {
    * @param kept the part of {@code durable} in which the child accepts the custody that headers
    *     assign
    * @param waiting the last sequence number that waits in memory for the child's log, or 0
-   * @param leadMillis how long the child's held backlog of the stream lasts at its delivery rate
+   * @param leadMillis how far the stream's backlog is ahead of the child's slowest stream
    */
   @Tag(4)
   record Credit(
