@@ -197,3 +197,32 @@ did not change the case. The cause is unknown.
 **Verdict: the test demanded more than is promised**, which is that the roles move and nobody else is slowed. It now takes 25 samples in
 5 s. That is stricter for `sequencer`, `standby`, `relay` and `custodian`, which no sample may have, and less strict for `gateway`, which
 five may have. Latency and view limits are unchanged. The review itself proposed this replacement, so it had no second check.
+
+## A fifth review
+
+These verdicts come from reading the code. No test was run.
+
+| Change | Verdict |
+|---|---|
+| A degraded server's `gateway` role counts only while it has a link in its site | As strict as scenario 11: latency and view limits are unchanged, and no sample may have `relay`, so the server feeds nobody. **The `gateway` assertion can be vacuous:** no minimum of linked samples is required, and jitter removes them. Slow disks and pauses get the allowance of 20% with no recorded need. |
+| The audit exempts only messages that were not stored and had a timely outcome | Stricter than before, but **weaker than P6 and P10**. "Half full" means the used bytes of any server. Trimming starts above that, so in a long run it always holds, and a wrong but prompt `budget_full` passes. The check needs the refusing server's pinned bytes. |
+| The audit exempts a healed link until the servers are level | **Too wide.** It has the same "half full" condition, so it also covers heals with little pinned data. Any lag of 1 s between any two servers extends it, up to 600 s, and 10 s of recovery follow. Each side's P6 and view, and P7, can still fail. |
+| The audit exempts a server whose log is 15/16 full | Less strict: nothing shows that a cursor is the cause. Only `--prompt-acknowledgements` tests P6 there. |
+| `MEMBERSHIP` and `GROUPS` after a cut from the leader | Stricter, with planted violations outside each bound |
+| `COVERAGE` accepts an empty replay | As strict as the promise: it needs a trimmed log and another server's replay. |
+| The MQTT recorder keeps an ended session's callbacks | Stricter: they were discarded. |
+| The flapping run uses only C1 | The limits are unchanged and can fail, but **the configuration is narrower**. The subscribers run the Java client, and deoptimization is inferred, not traced, so apps may stall too. The evidence does not concern the servers. `docs/testing.md` does not mention C1. |
+| `RetentionTest` truncates the 16th segment from the end | As strict. It still requires `repairedCount` above 0, so damage that is not repaired fails it. |
+
+### Refusal until half of a full log is unpinned
+
+**Verdict: no deadlock, but the refusal has no time limit, and the audit cannot judge it.** A log with room accepts sends 2 s after its
+last batch of backlog, so a quiet cluster recovers.
+
+- `ReserveGate.isBacklog` also counts the live side streams of other custodians. One such batch every 2 s keeps a log that was once full
+  refusing, with no merge, while over 7/16 of its budget is pinned, as by an absent server. Before, that took 21/32 and a batch every 0.5 s.
+  Such a server also offers no custody.
+- The condition on `noRoomAt` ignores pinned bytes. A log with few of them refuses for as long as backlog exhausts its room once in 2 s.
+- A prompt refusal is better for an app than a stalled send. But the audit removes refused messages from P6, whereas the requirements count
+  them as infinitely late. Fewer failed intervals therefore show no gain without the number and duration of refusals.
+- The change has no test and no recorded measurement, and is close to an option that [was rejected](full-log-merges.md): refusal until the merge ends.
