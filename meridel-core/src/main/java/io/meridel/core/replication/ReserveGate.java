@@ -124,7 +124,10 @@ public final class ReserveGate {
   void recordAdmission(StreamState stream, Arrival arrival) {
     BatchHeader header = arrival.batch().header();
     if (isBacklog(arrival)) {
-      budget.recordBacklog();
+      // A live side stream can last for ever, and must not prolong a refusal.
+      if (arrival.backlog() || hasWaiting(stream)) {
+        budget.recordBacklog();
+      }
       if (budget.isNearHeldLimit()) {
         lead.addBatch(stream, header.computeLastSequence(), arrival.batch().bytes().size());
       }

@@ -133,9 +133,11 @@ class FailoverScenarioTest {
         .allSatisfy(roles -> assertThat(roles).isSubsetOf("leader", "gateway"));
     // With no link in its site, a server must fetch from another site for itself.
     assertThat(linkedRoleSamples)
+        .hasSizeGreaterThanOrEqualTo(degradation == Degradation.JITTER ? 0 : 10)
         .filteredOn(roles -> roles.contains("gateway"))
         .as("samples as a gateway despite a link in its site")
-        .hasSizeLessThanOrEqualTo(linkedRoleSamples.size() / 5);
+        .hasSizeLessThanOrEqualTo(
+            degradation == Degradation.JITTER ? linkedRoleSamples.size() / 5 : 0);
     assertThat(viewCount).as("view changes in 20 s").isLessThanOrEqualTo(6);
   }
 
