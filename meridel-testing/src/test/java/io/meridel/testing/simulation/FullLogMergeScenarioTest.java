@@ -5,12 +5,15 @@ import static io.meridel.testing.simulation.EventQueue.SECOND;
 import static io.meridel.testing.simulation.RetentionScenarioTest.publishUntilFull;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.meridel.core.NodeStatus;
 import io.meridel.core.Rule;
 import io.meridel.wire.peer.PeerFrame;
 import java.util.ArrayList;
 import java.util.Collections;
+import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
+import java.util.Map;
 import java.util.Objects;
 import java.util.Set;
 import org.junit.jupiter.api.Test;
@@ -108,6 +111,43 @@ class FullLogMergeScenarioTest {
     restoreDisk.run();
     scenario.finish();
     return maxLeadCount;
+  }
+
+  /** Slow disks keep the backlog arriving for several seconds. */
+  @Test
+  void sendsResumeDuringMergeOnlyWhenHalfOfLogIsUnpinned() {
+    Scenario scenario = new Scenario(Settings.createUniform(2, 2).limitBudget(BUDGET_BYTES));
+    List<SimulatedServer> servers = scenario.simulation.getServers();
+    Runnable heal = scenario.isolate(scenario.simulation.getSite(1));
+    scenario.runFor(SECOND);
+    publishUntilFull(scenario, scenario.getServer("site1-1"));
+    publishUntilFull(scenario, scenario.getServer("site2-1"));
+    List<Runnable> restoreActions =
+        servers.stream().map(server -> server.slowDisk(10 * MILLISECOND)).toList();
+    servers.forEach(server -> scenario.startTraffic(server, 20, 1, 4000));
+    scenario.runFor(SECOND);
+    assertThat(servers).noneMatch(server -> server.getStatus().acceptingSends());
+    Map<SimulatedServer, Long> pinnedBytesAtResume = new HashMap<>();
+
+    heal.run();
+    scenario.simulation.waitUntil(
+        "every server has resumed sends",
+        20 * SECOND,
+        () -> {
+          for (SimulatedServer server : servers) {
+            NodeStatus status = server.getStatus();
+            if (status.acceptingSends()) {
+              pinnedBytesAtResume.putIfAbsent(server, status.log().pinnedBytes());
+            }
+          }
+          return pinnedBytesAtResume.size() == servers.size();
+        });
+
+    // 7/16 of the budget is half of the space above the reserve.
+    assertThat(Collections.max(pinnedBytesAtResume.values()))
+        .isLessThanOrEqualTo(BUDGET_BYTES * 7 / 16);
+    restoreActions.forEach(Runnable::run);
+    scenario.finish();
   }
 
   /** The side stream has no missing dependency, and waits only for its producer's first message. */
