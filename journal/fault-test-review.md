@@ -226,3 +226,43 @@ last batch of backlog, so a quiet cluster recovers.
 - A prompt refusal is better for an app than a stalled send. But the audit removes refused messages from P6, whereas the requirements count
   them as infinitely late. Fewer failed intervals therefore show no gain without the number and duration of refusals.
 - The change has no test and no recorded measurement, and is close to an option that [was rejected](full-log-merges.md): refusal until the merge ends.
+
+## Exemptions by pinned bytes
+
+The audit now records `log.pinnedBytes` and `log.pinnedBy`, and the [three exemptions](../docs/verification.md) use them. Older records lack both
+fields, so their full-log runs cannot be checked again.
+
+| Exemption | Planted violations, which the earlier conditions exempted |
+|---|---|
+| A refusal | All logs are 88% used and 43% pinned; only one of two peers is pinned |
+| A healed link | Separate views after a heal, with a log that is 88% used and 43% pinned |
+| A server | A log that is 94% used, but only 65% pinned, or pinned only by an absent server |
+
+One local run had 9 servers with 64 MiB each, `--rate 200 --prompt-acknowledgements`, a split of 100 s and 309,138 messages. It passed with
+the old and the new exemptions, with identical reports: worst p99 652 ms, a merge of 33 s, and no cases for P11. Of its 1,737 status samples,
+1,597 met the old condition and 671 the new. Each server's Java publisher had its last refusal at most 0.5 s after the last such sample.
+
+What remains:
+
+- **`pinnedBy` is weak evidence of the cause.** It names any cursor that is behind the journal's end: 1,693 of those samples. The status does not
+  separate a cursor's bytes from custody. No sample was 15/16 full, so only planted records test that exemption.
+- Logs were half pinned 46 to 54 s before their first refusal. A wrong refusal in that period would pass.
+- A server may also refuse with few pinned bytes, while backlog exhausts its room. The audit allows only 5 s of that.
+- Any lag of 1 s still extends a merge's exemption.
+
+### A regression test for the refusal
+
+The first attempt looked for sends that are refused again after they have resumed. The earlier rule showed none in 8 simulated configurations.
+`sendsResumeDuringMergeOnlyWhenHalfOfLogIsUnpinned` checks the pinned bytes at which sends resume instead. In seeds 1 to 3 it passes, and fails
+with the earlier rule, at 53 to 64% of the budget against a limit of 44%. It does not check the two delays of 2 s.
+
+The rule does not shorten every merge. Simulated, seed 1, 2 sites of 2 servers with 2 MiB each, and messages of 4,000 bytes:
+
+| Messages a second for each server | `slowDisk` | Heal to one view, earlier rule | Present rule |
+|---|---|---|---|
+| 100 | none | 2.6 s | 2.7 s |
+| 100 | 5 ms | 5.0 s | 2.8 s |
+| 20 | 10 ms | 4.9 s | 4.1 s |
+| 40 | 10 ms | 10.7 s | 4.0 s |
+| 60 | 10 ms | 20.3 s | 4.4 s |
+| 30 | 20 ms | 9.5 s | **29.2 s**, cause unknown |

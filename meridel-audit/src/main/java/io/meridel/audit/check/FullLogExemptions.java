@@ -18,12 +18,13 @@ record FullLogExemptions(History history, Topology topology, Report report) {
 
   /** Messages that cross a healed link are held while the backlog passes through full logs. */
   private Stream<Fault> findMerges() {
-    NavigableSet<Integer> fullLogTimes = history.findFullLogTimes();
+    List<NavigableSet<Integer>> pinnedTimes = history.findHalfPinnedTimes();
     return topology.faults.stream()
         .filter(
             fault ->
                 fault.kind().affectsLinks()
-                    && LivenessChecker.hasTimeNear(fullLogTimes, fault.end()))
+                    && pinnedTimes.stream()
+                        .anyMatch(times -> LivenessChecker.hasTimeNear(times, fault.end())))
         .map(
             fault -> {
               int end = findMergeEnd(fault.end());
@@ -68,7 +69,7 @@ record FullLogExemptions(History history, Topology topology, Report report) {
   private Stream<Fault> findPinnedLogs() {
     List<Status> samples =
         history.getEvents(Status.class).stream()
-            .filter(status -> status.usedBytes() * 16 >= status.budgetBytes() * 15)
+            .filter(FullLogExemptions::isFullWithDurablePin)
             .toList();
     if (history.parameters.promptAcknowledgements() || samples.isEmpty()) {
       return Stream.empty();
@@ -82,5 +83,12 @@ record FullLogExemptions(History history, Topology topology, Report report) {
               return new Fault(
                   status.requestTime(), status.time(), Fault.Kind.UNKNOWN, servers, new BitSet());
             });
+  }
+
+  /** 21/32 of the budget is 3/4 of the space above the reserve. */
+  private static boolean isFullWithDurablePin(Status status) {
+    return status.usedBytes() * 16 >= status.budgetBytes() * 15
+        && status.pinnedBytes() * 32 > status.budgetBytes() * 21
+        && status.pinnedBy().stream().anyMatch(name -> name.startsWith("durable subscription "));
   }
 }

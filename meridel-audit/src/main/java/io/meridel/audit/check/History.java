@@ -239,10 +239,10 @@ final class History {
   }
 
   /**
-   * Returns the times at which some log was half full, below which no server trims or refuses. A
-   * log that was trimmed before the run counts as full at its first sample.
+   * Returns the times at which some log was half full, below which no server trims. A log that was
+   * trimmed before the run counts as full at its first sample.
    */
-  NavigableSet<Integer> findFullLogTimes() {
+  NavigableSet<Integer> findHalfUsedTimes() {
     NavigableSet<Integer> times = new TreeSet<>();
     BitSet sampledServers = new BitSet();
     for (Status status : getEvents(Status.class)) {
@@ -251,6 +251,23 @@ final class History {
         times.add(status.time());
       }
       sampledServers.set(status.server());
+    }
+    return times;
+  }
+
+  /**
+   * Returns, by server index, the times at which {@code pinnedBytes} exceeded half of the space
+   * above the reserve, which is 7/16 of the budget.
+   */
+  List<NavigableSet<Integer>> findHalfPinnedTimes() {
+    List<NavigableSet<Integer>> times = new ArrayList<>();
+    for (int server = 0; server < getServerCount(); server++) {
+      times.add(new TreeSet<>());
+    }
+    for (Status status : getEvents(Status.class)) {
+      if (status.pinnedBytes() * 16 > status.budgetBytes() * 7) {
+        times.get(status.server()).add(status.time());
+      }
     }
     return times;
   }

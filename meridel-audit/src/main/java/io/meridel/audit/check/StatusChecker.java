@@ -17,7 +17,7 @@ import java.util.function.ToIntFunction;
 record StatusChecker(History history, Topology topology, Report report) {
 
   void checkServers() {
-    NavigableSet<Integer> fullLogTimes = history.findFullLogTimes();
+    NavigableSet<Integer> halfUsedTimes = history.findHalfUsedTimes();
     for (int server = 0; server < history.getServerCount(); server++) {
       NavigableMap<Integer, Status> samples = new TreeMap<>();
       for (Status status : history.getStatuses(server)) {
@@ -29,7 +29,7 @@ record StatusChecker(History history, Topology topology, Report report) {
             Check.P9_BUDGET,
             status.usedBytes() <= status.budgetBytes()
                 && (!status.trimmed()
-                    || fullLogTimes.floor(status.time() + LivenessChecker.TIMEOUT_MILLIS) != null),
+                    || halfUsedTimes.floor(status.time() + LivenessChecker.TIMEOUT_MILLIS) != null),
             status::toString);
       }
       if (samples.ceilingKey(history.parameters.durationMillis()) != null) {

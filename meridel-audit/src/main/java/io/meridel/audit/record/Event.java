@@ -104,6 +104,8 @@ public sealed interface Event {
       long heldCount,
       long usedBytes,
       long budgetBytes,
+      long pinnedBytes,
+      List<String> pinnedBy,
       boolean trimmed,
       boolean leader,
       List<String> viewMembers,

@@ -57,6 +57,8 @@ final class StatusSampler {
             json.required("heldCount").asLong(),
             json.requiredAt("/log/usedBytes").asLong(),
             json.requiredAt("/log/budgetBytes").asLong(),
+            json.requiredAt("/log/pinnedBytes").asLong(),
+            json.requiredAt("/log/pinnedBy").valueStream().map(JsonNode::asText).toList(),
             !json.requiredAt("/log/historyStartsAfter").isEmpty(),
             json.required("roles").valueStream().anyMatch(role -> role.asText().equals("leader")),
             json.requiredAt("/view/members").valueStream().map(JsonNode::asText).toList(),

@@ -62,7 +62,7 @@ class PlantedViolationTest {
   private void mergeFullLogs() {
     isolateServerC();
     run.deliveryTimes[2] = 70_000;
-    run.extraEvents.add(SampleRun.createLogStatus(40_000, 2, 88, false));
+    run.extraEvents.add(SampleRun.createPinnedStatus(40_000, 2, 88, 44));
     assertFailedChecks();
   }
 
@@ -204,7 +204,21 @@ class PlantedViolationTest {
   void detectsStabilityWithoutWipedServer() {
     run.extraEvents.add(new Stable(30_000, RELEASE));
     run.extraEvents.add(
-        new Status(31_000, 31_000, 0, 1, 0, 0, 10, 100, false, false, List.of("a"), List.of("a")));
+        new Status(
+            31_000,
+            31_000,
+            0,
+            1,
+            0,
+            0,
+            10,
+            100,
+            10,
+            List.of(),
+            false,
+            false,
+            List.of("a"),
+            List.of("a")));
     run.faultLog.addAll(List.of("5 10 wipe a", "10 40 unknown a"));
     assertFailedChecks(Check.P8);
     run.faultLog.add("25 28 wipe a");
@@ -254,13 +268,22 @@ class PlantedViolationTest {
     assertFailedChecks();
   }
 
-  @Test
-  void detectsBudgetRefusalUnlessLogIsFull() {
+  @ParameterizedTest
+  @CsvSource({
+    "0, 44, 0, true",
+    "43, 43, 43, false", // Trimming can free each log.
+    "88, 0, 0, false", // The peer c has space.
+    "44, 0, 44, true"
+  })
+  void acceptsBudgetRefusalOnlyIfServerOrAllPeersArePinned(
+      int pinnedPercentA, int pinnedPercentB, int pinnedPercentC, boolean accepted) {
     run.outcomes.put(
         RELEASE, new Outcome(SEND_TIME, RELEASE, 1, Result.REFUSED, "budget_full", List.of()));
     assertFailedChecks(Check.P6);
-    run.extraEvents.add(SampleRun.createLogStatus(SEND_TIME, 1, 88, false));
-    assertFailedChecks();
+    run.extraEvents.add(SampleRun.createPinnedStatus(SEND_TIME, 0, 88, pinnedPercentA));
+    run.extraEvents.add(SampleRun.createPinnedStatus(SEND_TIME, 1, 88, pinnedPercentB));
+    run.extraEvents.add(SampleRun.createPinnedStatus(SEND_TIME, 2, 88, pinnedPercentC));
+    assertThat(run.findFailedChecks()).isEqualTo(accepted ? List.of() : List.of(Check.P6));
   }
 
   @Test
@@ -270,7 +293,8 @@ class PlantedViolationTest {
         RELEASE,
         new Outcome(SEND_TIME + 6000, RELEASE, 1, Result.REFUSED, "budget_full", List.of()));
     List<String> side = List.of("a", "b");
-    run.extraEvents.add(new Status(23_000, 23_000, 1, 0, 0, 0, 88, 100, false, false, side, side));
+    run.extraEvents.add(
+        new Status(23_000, 23_000, 1, 0, 0, 0, 88, 100, 88, List.of(), false, false, side, side));
     assertFailedChecks(Check.P6, Check.P10);
   }
 
@@ -282,7 +306,8 @@ class PlantedViolationTest {
       run.outcomes.put(
           refused, new Outcome(SEND_TIME, refused, 1, Result.REFUSED, "budget_full", List.of()));
     }
-    run.extraEvents.add(SampleRun.createLogStatus(SEND_TIME, 1, 88, false));
+    run.extraEvents.add(SampleRun.createPinnedStatus(SEND_TIME, 0, 88, 88));
+    run.extraEvents.add(SampleRun.createPinnedStatus(SEND_TIME, 1, 88, 88));
     assertFailedChecks();
     run.deliveryTimes[2] = SEND_TIME + 1000;
     assertFailedChecks(Check.P6);
@@ -290,16 +315,24 @@ class PlantedViolationTest {
 
   @ParameterizedTest
   @CsvSource({
-    "2, 94, false, true",
-    "2, 93, false, false",
-    "1, 94, false, false",
-    "2, 94, true, false"
+    "2, 94, 66, durable subscription audit, false, true",
+    "2, 93, 66, durable subscription audit, false, false",
+    "2, 94, 65, durable subscription audit, false, false",
+    "2, 94, 94, server a, false, false",
+    "1, 94, 66, durable subscription audit, false, false",
+    "2, 94, 66, durable subscription audit, true, false"
   })
   void acceptsLateDeliveryOnlyAtLogThatDurableCursorFills(
-      int server, int usedPercent, boolean prompt, boolean accepted) {
+      int server,
+      int usedPercent,
+      int pinnedPercent,
+      String pinnedBy,
+      boolean prompt,
+      boolean accepted) {
     run.promptAcknowledgements = prompt;
     run.deliveryTimes[2] = SEND_TIME + 1000;
-    run.extraEvents.add(SampleRun.createLogStatus(SEND_TIME, server, usedPercent, false));
+    run.extraEvents.add(
+        SampleRun.createPinnedStatus(SEND_TIME, server, usedPercent, pinnedPercent, pinnedBy));
     assertThat(run.findFailedChecks()).isEqualTo(accepted ? List.of() : List.of(Check.P6));
   }
 
@@ -443,7 +476,9 @@ class PlantedViolationTest {
     run.deliveryTimes[2] = 70_000;
     run.extraEvents.add(SampleRun.createViewStatus(60_000, 0, false, "a", "b"));
     assertFailedChecks(Check.MEMBERSHIP);
-    run.extraEvents.add(SampleRun.createLogStatus(40_000, 2, 88, false));
+    run.extraEvents.add(SampleRun.createPinnedStatus(39_000, 2, 88, 43));
+    assertFailedChecks(Check.MEMBERSHIP);
+    run.extraEvents.add(SampleRun.createPinnedStatus(40_000, 2, 88, 44));
     assertFailedChecks();
     run.extraEvents.add(SampleRun.createViewStatus(81_000, 0, false, "a", "b"));
     assertFailedChecks(Check.MEMBERSHIP);
@@ -477,7 +512,8 @@ class PlantedViolationTest {
   @Test
   void detectsGroupThatOmitsConnectedApp() {
     run.extraEvents.add(
-        new Status(1, 1, 0, 0, 0, 0, 10, 100, false, false, SERVER_IDS, List.of("a")));
+        new Status(
+            1, 1, 0, 0, 0, 0, 10, 100, 10, List.of(), false, false, SERVER_IDS, List.of("a")));
     assertFailedChecks(Check.GROUPS);
   }
 

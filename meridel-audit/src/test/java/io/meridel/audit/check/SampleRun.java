@@ -75,6 +75,8 @@ final class SampleRun {
         0,
         10,
         100,
+        10,
+        List.of(),
         false,
         false,
         SERVER_IDS,
@@ -83,12 +85,57 @@ final class SampleRun {
 
   static Status createLogStatus(int time, int server, int usedPercent, boolean trimmed) {
     return new Status(
-        time, time, server, 0, 0, 0, usedPercent, 100, trimmed, false, SERVER_IDS, SERVER_IDS);
+        time,
+        time,
+        server,
+        0,
+        0,
+        0,
+        usedPercent,
+        100,
+        0,
+        List.of(),
+        trimmed,
+        false,
+        SERVER_IDS,
+        SERVER_IDS);
+  }
+
+  static Status createPinnedStatus(
+      int time, int server, int usedPercent, int pinnedPercent, String... pinnedBy) {
+    return new Status(
+        time,
+        time,
+        server,
+        0,
+        0,
+        0,
+        usedPercent,
+        100,
+        pinnedPercent,
+        List.of(pinnedBy),
+        false,
+        false,
+        SERVER_IDS,
+        SERVER_IDS);
   }
 
   static Status createViewStatus(int time, int server, boolean leader, String... members) {
     return new Status(
-        time, time, server, 0, 0, 0, 10, 100, false, leader, List.of(members), SERVER_IDS);
+        time,
+        time,
+        server,
+        0,
+        0,
+        0,
+        10,
+        100,
+        10,
+        List.of(),
+        false,
+        leader,
+        List.of(members),
+        SERVER_IDS);
   }
 
   void addSend(MessageKey key, int channel, Context context, MessageKey after) {
