@@ -36,3 +36,20 @@ prompt acknowledgements and no TLS. Each row is one run and adds to the row abov
 
 Whether the last run is a regression or noise is not known. Its delays all came in the merge, after sends had resumed. With no processor
 limit, the simulator's slowest message took 0.5 to 0.6 s at 1.5 times this load relative to the budget. At 8 times, an early version took 3.2 s.
+
+## When sends resume
+
+The same code on 22 cores passed every check, with a worst p99 of 608 ms. We took the misses for saturation, and were only partly right:
+on nine machines of 2 cores it failed again. The records showed that all was well while the servers refused. They resumed 6 to 8 s after the heal,
+and were full again 5 s later. Sends that had been accepted by then waited up to 7 s, and the view split.
+
+A log that has refused now goes on refusing during a merge until half of it is unpinned, in place of a quarter, and it has had room for
+2 s, in place of 0.5. Each row is one run on those machines, with TLS, real disks, 1,800 msg/s and a split of 120 s.
+
+| Rule | Intervals that miss P6 | Worst p99 | Views kept | Merge | Sends resume after | Refused as `budget_full` in all |
+|---|---|---|---|---|---|---|
+| A quarter, 0.5 s | 12 of 249 | 7.2 s | No | 47 s | 6 to 11 s, with further refusals until 18 s | 24,013 |
+| Half, 2 s | 0 | 913 ms | Yes | 31 s | 17 to 27 s | 33,728 |
+
+So a part of the gain is refusals in place of delays. A refusal tells the app at once, whereas a delayed send holds up everything that depends
+on it. In the simulator the rule shortened four of six merges and [tripled one](fault-test-review.md), for a reason that is not known.

@@ -141,3 +141,10 @@ The other slow deliveries had two forms:
 
 Not built: a standing request at a third site as soon as a gateway loses its link. It should save 200 ms of the second form, but every
 real split would then start its merge over two hops.
+
+The three runs before that change had worst intervals of 2,867, 2,293 and 1,466 ms. A run of 10 minutes on the 19 cores had one of 1,859 ms,
+between sites whose paths did not overlap. It had no trace, and the first 4 minutes of its schedule did not show it again. The figures in
+`docs/multi-host.md` are from one later run with a new seed, on all 32 cores, four of which also ran builds.
+
+Live heap rose from about 25 to 35 MiB in both long runs. In a run with three sites, two class histograms 5 minutes apart differed mostly
+in `BatchLocation` and `RangeIndex.Entry`, which the index block cache holds. No run was long enough to show the plateau.
