@@ -69,3 +69,16 @@ Each version ran with its own generator. No check failed.
 
 The medians differ by 63%, which overstates the gain: the search's steps are 30%, and the baseline's failed trials delivered
 410,000 to 418,000 msg/s. Against those it is 43%. The baseline's second run failed its first trial with cold JVMs, and searched below that.
+
+## `ace8e95` against the baseline
+
+Fixed 2 KiB messages and `--log-budget 4GiB --trials 4` on an idle virtual machine, three runs each, alternately. Only the newer version has an
+initial warm-up, which favours it. The baseline's first run was again the machine's first. No check failed.
+
+| Version | Sustained msg/s | CPU µs/msg there | p99 ms at 50,000 | CPU µs/msg at 50,000 |
+|---|---|---|---|---|
+| `baseline` | 155,121; 586,200; 631,042 | 44.2; 21.6; 21.3 | 6.2; 4.1; 4.1 | 114; 116; 119 |
+| `ace8e95` | 709,231; 780,294; 757,083 | 16.2; 15.6; 16.1 | 8.7; 8.7; 8.6 | 50; 54; 50 |
+
+The median rate is 29% higher, and the latency at 50,000 msg/s twice as high. In the same runs, with 15 s of warm-up for every system, Meridel had
+1.25 to 1.43 times Kafka's rate. The 1.76 and 1.80 that we had measured with 8 s did not hold.

@@ -89,8 +89,35 @@ for 60 ms and three round trips after a lost connection is now suspected.
 ## Open
 
 The seventh series had these changes and those for [large sites](large-sites.md), on new machines with the same highest rate.
-`docs/multi-host.md` has its table. It is worse than the sixth: five cases missed. It had no per-second log, so we do not know whether the code or
+
+| SIGSTOP | Frozen disk | SIGKILL |
+|---|---|---|
+| **1,097**, 716, 557, 565 | **4,915**, 446, 346, 501 | 741, **1,277**, **1,261**, **1,011** |
+
+It is worse than the sixth: five cases missed. It had no per-second log, so we do not know whether the code or
 the machines are the reason. These machines also had seconds over 1 s at 150,000 msg/s with no fault.
 
 In the case of 4.9 s, all other servers saw the same p99, and the thawed server fell out of the view twice. So its own clients' messages were
 probably the late ones. The recorder should keep latency by the server that accepted each message, which would settle that.
+
+## On one machine
+
+`LoadedFailoverRun` keeps the failed server's own clients apart for a whole case. Its eight servers, their clients and the proxy share the cores.
+
+| Run | Cores | Logs | Rate, msg/s | Cases over 1 s | Worst |
+|---|---|---|---|---|---|
+| 1 | 19; other work on the rest | Disk | 159,000, 70% of its search | 1 of 12 | 1,012 ms |
+| 2, SIGKILL only | The same | Disk | 158,000, no search | 3 of 4 | 2,310 ms |
+| 3, also [less inlining](compiler-time.md) | The same | Disk | The same | 3 of 4 | 1,335 ms |
+| 4, instrumented | The same | Disk | The same | 2 of 3, both already before the fault | 1,958 ms |
+| 5 | 32; builds on two | Disk | 217,000, 70% | 3 of 12 | 3,211 ms |
+| 6 | 32, idle | tmpfs | 195,000, 70% | 0 of 12 | 545 ms |
+
+In runs 2 to 4 the cores were about 87% busy. In the case of run 4 that we read, two healthy servers delivered every batch within 370 ms
+of its seal, failover included, so most of the delay arose in the clients' process.
+
+Run 5 wrote 1 GB/s to one device. We sampled it only during the last five cases: the miss among them fell into the one second in which writes
+took 9 ms in place of under 1. The miss of 3.2 s began 5 s after the stalled server had returned, with no change of view. A stall of the
+device would explain it, and run 6 agrees with that. So would a fault of ours that needs a real disk. Only separate disks can decide.
+
+In run 6 the unlimited warm-up put the subscribers more than a log budget behind, and they ended with `cursor_trimmed`. That phase is not checked.

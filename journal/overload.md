@@ -61,3 +61,9 @@ for the slowest server would restore the rate, and was not built: one bad disk w
 With reuse, the device is busy over 95% of the time. Three servers caused 400 to 480 cache flushes a second, one for each 5 MB,
 against one for each 11 MB in the probe. Every segment costs several: its header, its name, its index and its share of checkpoints
 and manifests. Doubling the budget, and so the segments, did not help: 353,632 msg/s against 372,341, one run each on the shared disk.
+
+## Five servers on ext4, again
+
+At `ace8e95` five servers passed only 105,000 msg/s, where `562eb29` had sustained 210,500. Three servers had passed 363,000 a few minutes
+earlier. We tried both versions alternately, but all four runs hit their timeout of 60 s before a first result, two of them still in the disk probe.
+That suggests a throttled device, and does not exclude a regression.

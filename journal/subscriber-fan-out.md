@@ -65,3 +65,14 @@ thousands of clients, which is a load generator.
 second on an idle machine. Both were first trials, and a p99 above 1 s ends the run. That is worse than the 293 and 496 ms of
 another day. The servers took only 82 to 85 µs for a message, so runs held several messages, as they do in any overload. A slower
 machine, the first trial's compilation and the clients' new JVM options are all possible causes; none was tested.
+
+**It was no regression.** We next guessed a single poller thread, but the JDK starts one for every four cores. Then `c04d88a`, which had given the
+better figures, and `e8d6fea` ran alternately on an idle virtual machine. Cells are p99 in ms at 120,000 and twice at 150,000 msg/s.
+
+| Version | Run 1 | Run 2 | Run 3 | p99 of three servers on ext4 at 50,000 msg/s |
+|---|---|---|---|---|
+| `c04d88a` | 4,305 | 153, 423, 297 | 341, 735, 292 | 13.7, 12.7, 11.3 |
+| `e8d6fea` | 511, 1,394 | 80, 194, 146 | 238, 299, 232 | 15.1, 20.9, 13.3 |
+
+Each version's first run waited two to five times as long for the host's processors as its others. With under 20% of spare time, that is an overload.
+The last column shows that most of the p99 of 69 ms on ext4 was the disk of that day, although the newer version was slower in each pair.
