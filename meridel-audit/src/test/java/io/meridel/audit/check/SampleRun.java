@@ -84,25 +84,21 @@ final class SampleRun {
   }
 
   static Status createLogStatus(int time, int server, int usedPercent, boolean trimmed) {
-    return new Status(
-        time,
-        time,
-        server,
-        0,
-        0,
-        0,
-        usedPercent,
-        100,
-        0,
-        List.of(),
-        trimmed,
-        false,
-        SERVER_IDS,
-        SERVER_IDS);
+    return createUsageStatus(time, server, usedPercent, 0, List.of(), trimmed);
   }
 
   static Status createPinnedStatus(
       int time, int server, int usedPercent, int pinnedPercent, String... pinnedBy) {
+    return createUsageStatus(time, server, usedPercent, pinnedPercent, List.of(pinnedBy), false);
+  }
+
+  private static Status createUsageStatus(
+      int time,
+      int server,
+      int usedPercent,
+      int pinnedPercent,
+      List<String> pinnedBy,
+      boolean trimmed) {
     return new Status(
         time,
         time,
@@ -113,8 +109,8 @@ final class SampleRun {
         usedPercent,
         100,
         pinnedPercent,
-        List.of(pinnedBy),
-        false,
+        pinnedBy,
+        trimmed,
         false,
         SERVER_IDS,
         SERVER_IDS);
