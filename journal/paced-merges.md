@@ -172,3 +172,18 @@ cycle. The lead that follows a stream's use, and the lead of three delays, have 
   same ratio of log to backlog on 8 cores, did not repeat it. Its worst second was 485 ms. There, one server's subscriber lag went
   from 20 to 295 ms in half a second at a nearly constant grant, with syncs under 20 ms and room in the log. The grant keeps a
   subscriber near its limit, so a short loss of its speed becomes live latency. The subscribers' JVM had no pause over 60 ms.
+
+## The shared grant rate on 32 cores
+
+One run each, on different days, so the versions did not alternate.
+
+| Backlog a side | Before | After |
+|---|---|---|
+| 100 million, empty | 11.8 and 12.2 s; live p99 194 and 246 ms | 11.5 s; 168 ms |
+| 1 billion, empty | 97.6 s; 430 ms | 93.2 s; 199 ms |
+| 2 million of 2 KB | 9.5 s; 311 ms | **15.7 s; 782 ms** |
+| 4 million of 2 KB | 17.7 and 18.9 s; 444 and 533 ms | 16.7 s; **619 ms** |
+| 100,000 at 14 sites | 11.1 s; 381 ms | 4.7 s; 301 ms |
+
+The run of 2 million was the first of its series, and a build used two cores at its start. Neither is confirmed as the cause.
+The slow subscriber's 39.8 s did not repeat on 32 cores: it took 25.8 s, at 114 ms. We left the grant unchanged.

@@ -148,3 +148,5 @@ between sites whose paths did not overlap. It had no trace, and the first 4 minu
 
 Live heap rose from about 25 to 35 MiB in both long runs. In a run with three sites, two class histograms 5 minutes apart differed mostly
 in `BatchLocation` and `RangeIndex.Entry`, which the index block cache holds. No run was long enough to show the plateau.
+
+Before these changes, 57 simulated schedules of 30 s had no interval over 1 s. The worst p99 was 895 ms, and the slowest message in it took 1,031 ms.

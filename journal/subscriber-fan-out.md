@@ -76,3 +76,15 @@ better figures, and `e8d6fea` ran alternately on an idle virtual machine. Cells 
 
 Each version's first run waited two to five times as long for the host's processors as its others. With under 20% of spare time, that is an overload.
 The last column shows that most of the p99 of 69 ms on ext4 was the disk of that day, although the newer version was slower in each pair.
+
+Further single runs on 19 cores, while other work used the rest:
+
+| Apps, msg/s | Variant | p99 ms, by trial | CPU µs/msg, servers and clients |
+|---|---|---|---|
+| 6,000 at 90,000 | Defaults | 38, 65, 45 | 86 to 89; about 100 |
+| 10,000 at 90,000 to 130,000 | Defaults | 282, 631, 438, 658, 1,582 | 101 down to 77; not read |
+| 6,600 at 99,000 | Defaults | 216, 179, 184 | 89 to 95; 90 |
+| 6,600 at 99,000 | Half the servers' I/O threads; 10 carrier threads, and no thread tracking or JVMTI transitions in the clients | 663, 289, 276 | 85 to 93; 82 |
+
+The last variant was dropped. Not built: delaying small writes by up to 30 ms, so that an acknowledgement and a delivery share a packet.
+It might save 18% of the machine's time, but would only add latency on a server that has its own cores.
