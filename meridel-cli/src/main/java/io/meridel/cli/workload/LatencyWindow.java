@@ -25,8 +25,13 @@ public final class LatencyWindow {
 
   private static final long MAX_LATENCY_MICROS = TimeUnit.HOURS.toMicros(1);
 
-  private record Samples(
-      Histogram histogram, Map<Long, Histogram> histogramByInterval, LatencyHistory history) {}
+  private record Samples(Map<Long, Histogram> histogramByInterval, LatencyHistory history) {
+    Histogram sumIntervals() {
+      Histogram total = new Histogram(2);
+      histogramByInterval.values().forEach(total::add);
+      return total;
+    }
+  }
 
   private final Workload workload;
   private final Filter filter;
@@ -53,7 +58,7 @@ public final class LatencyWindow {
   public Duration getWorstPercentile(double percentile) {
     long micros =
         samplesByServer.values().stream()
-            .mapToLong(samples -> samples.histogram().getValueAtPercentile(percentile))
+            .mapToLong(samples -> samples.sumIntervals().getValueAtPercentile(percentile))
             .max()
             .orElseThrow(() -> new IllegalStateException("the latency window has no delivery"));
     return Duration.ofNanos(micros * 1_000);
@@ -107,14 +112,10 @@ public final class LatencyWindow {
     Samples samples =
         samplesByServer.computeIfAbsent(
             receiver.getServer(),
-            server ->
-                new Samples(
-                    new Histogram(MAX_LATENCY_MICROS, 2),
-                    new TreeMap<>(),
-                    new LatencyHistory(server, limit)));
+            server -> new Samples(new TreeMap<>(), new LatencyHistory(server, limit)));
+
     long latencyMicros = Math.clamp(deliveryMicros - sendMicros, 0, MAX_LATENCY_MICROS);
     synchronized (samples) {
-      samples.histogram().recordValue(latencyMicros);
       samples
           .histogramByInterval()
           .computeIfAbsent(
