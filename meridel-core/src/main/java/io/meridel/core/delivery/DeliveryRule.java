@@ -24,7 +24,9 @@ import org.jspecify.annotations.Nullable;
  * anybody sees the delivery. Only pacing depends on the view, and safety does not rest on it.
  */
 public final class DeliveryRule {
-  private static final long GRANT_TIMEOUT = 5000 * MILLISECOND;
+  /** A member that lacks a batch for this long stops pacing the view, and then leaves it. */
+  public static final long GRANT_TIMEOUT = 5000 * MILLISECOND;
+
   private static final long SITE_COPY_TIMEOUT = 200 * MILLISECOND;
 
   /** Why a batch waits. */

@@ -1,7 +1,6 @@
 package io.meridel.core.replication;
 
 import static io.meridel.core.runtime.Context.MILLISECOND;
-import static io.meridel.core.runtime.Context.SECOND;
 
 import io.meridel.core.delivery.DeliveryRule;
 import io.meridel.core.retention.Budget;
@@ -19,9 +18,6 @@ import java.util.Map;
  */
 final class BacklogLead {
   private static final long MAX_LEAD_DURATION = 100 * MILLISECOND;
-
-  /** A member that lacks a batch for this long has left the view. */
-  private static final long GRANT_TIMEOUT = 5 * SECOND;
 
   private record Admitted(long lastSequence, long startBytes, long endBytes, long admittedAt) {}
 
@@ -60,7 +56,8 @@ final class BacklogLead {
           long granted = deliveryRule.getViewGrant(stream);
           while (!batches.isEmpty()
               && (batches.getFirst().lastSequence() <= granted
-                  || context.getAge(batches.getFirst().admittedAt()) > GRANT_TIMEOUT)) {
+                  || context.getAge(batches.getFirst().admittedAt())
+                      > DeliveryRule.GRANT_TIMEOUT)) {
             batches.removeFirst();
           }
         });

@@ -1,5 +1,7 @@
 package io.meridel.core.replication;
 
+import static io.meridel.core.runtime.Context.MILLISECOND;
+
 import io.meridel.core.link.Links;
 import io.meridel.core.link.Peer;
 import io.meridel.core.roster.Roster;
@@ -34,6 +36,8 @@ import org.jspecify.annotations.Nullable;
 record RelayTree(
     @Nullable Peer parent, @Nullable Peer root, boolean gateway, int index, int depth) {
   static final RelayTree NONE = new RelayTree(null, null, false, 0, 0);
+
+  private static final long DELAY_PER_LEVEL = 80 * MILLISECOND;
 
   /** Any number of consecutive multiples of this, modulo 1, are spread almost evenly. */
   private static final double GOLDEN_RATIO = 0.6180339887;
@@ -79,6 +83,11 @@ record RelayTree(
   /** Returns the position of a gateway, whose parent is its present link to the stream's site. */
   static RelayTree createGateway(Links links, StreamState stream) {
     return new RelayTree(links.findSiteLink(stream.getSite()), null, true, 0, 0);
+  }
+
+  /** A delay reaches a whole subtree. Its top acts first, so that the rest keep their parents. */
+  long computeDepthDelay() {
+    return Math.clamp(depth - 1, 0, 4) * DELAY_PER_LEVEL;
   }
 
   /**

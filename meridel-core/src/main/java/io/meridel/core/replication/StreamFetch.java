@@ -12,6 +12,7 @@ import io.meridel.wire.Batch;
 import io.meridel.wire.Ids;
 import io.meridel.wire.peer.Lane;
 import io.meridel.wire.peer.PeerFrame;
+import java.util.Objects;
 import java.util.function.BooleanSupplier;
 import org.jspecify.annotations.Nullable;
 
@@ -20,11 +21,9 @@ import org.jspecify.annotations.Nullable;
  * when known data does not arrive, and returns to the tree once the preferred parent has caught up.
  */
 final class StreamFetch {
-  private static final long GATEWAY_STALL_TIMEOUT = 150 * MILLISECOND;
-  private static final long SITE_STALL_TIMEOUT = 250 * MILLISECOND;
-  private static final long DELAY_PER_TREE_LEVEL = 80 * MILLISECOND;
+
   private static final long ROOTED_STALL_TIMEOUT = 5 * SECOND;
-  private static final long TRANSFER_TIMEOUT = 3 * SECOND / 2;
+
   private static final long SEARCH_INTERVAL = 200 * MILLISECOND;
   private static final long COLD_SEARCH_INTERVAL = 5 * SECOND;
 
@@ -37,13 +36,14 @@ final class StreamFetch {
   private final FetchRequest request;
   private final MissingRange missing;
   private final BacklogRoute backlogRoute;
+  private final StallDetector stallDetector;
   private final LagDetector lagDetector;
   private final SubstituteGateway substitute;
   private RelayTree tree = RelayTree.NONE;
   private long treeInputs;
   private long activeAt;
   private long appendedAt;
-  private long waitingSince;
+
   private long searchedAt;
   private boolean searching;
   private boolean searchingOtherSites;
@@ -53,7 +53,7 @@ final class StreamFetch {
   private long probedAt;
   private long probedSequence;
   private long copySearchedAt;
-  private int timeoutCount;
+
   private @Nullable BooleanSupplier resumeCondition;
 
   StreamFetch(
@@ -64,10 +64,10 @@ final class StreamFetch {
     this.request = new FetchRequest(context, stream, windowBytes);
     this.backlogRoute = new BacklogRoute(context, stream, request, linkRates);
     this.missing = new MissingRange(context, links, stream, request);
+    this.stallDetector = new StallDetector(context, stream, request, missing, backlogRoute);
     this.lagDetector = new LagDetector(context, stream);
     this.substitute = new SubstituteGateway(context, links, stream, missing);
     this.activeAt = context.getNow();
-    this.waitingSince = activeAt;
   }
 
   StreamState getStream() {
@@ -118,7 +118,7 @@ final class StreamFetch {
   /** Notes news of a holder of missing data, in {@code site} if that is not empty. */
   void markOffered(long sequence, String site) {
     if (stream.getKnown() <= stream.getReceived() || !missing.isOffered()) {
-      waitingSince = Math.max(waitingSince, context.getNow());
+      stallDetector.restartTimer(Math.max(0, -stallDetector.getWaitDuration()));
     }
     missing.markOffered(sequence, site);
   }
@@ -129,9 +129,8 @@ final class StreamFetch {
     long idleDuration = context.getAge(appendedAt);
     appendedAt = context.getNow();
     activeAt = appendedAt;
-    waitingSince = appendedAt;
+    stallDetector.recordProgress();
     searching = false;
-    timeoutCount = 0;
     return idleDuration;
   }
 
@@ -156,7 +155,7 @@ final class StreamFetch {
       request.cancel();
       parentLackedBatch = true;
       missing.markOffered(0, "");
-      waitingSince = context.getNow();
+      stallDetector.restartTimer(0);
       lackingSite = sender.getInfo().site();
       search(tree.gateway() || !sender.isLocal());
     } else {
@@ -182,7 +181,7 @@ final class StreamFetch {
                   || (found
                       && request.hasLocalParent()
                       && request.isParentRooted()
-                      && context.getAge(waitingSince) > ROOTED_STALL_TIMEOUT));
+                      && stallDetector.getWaitDuration() > ROOTED_STALL_TIMEOUT));
       fetchFrom(holder, holding.received());
     }
   }
@@ -241,7 +240,7 @@ final class StreamFetch {
         return true;
       }
       resumeCondition = null;
-      waitingSince = context.getNow();
+      stallDetector.restartTimer(0);
     }
     followTree();
     Peer parent = request.getParent();
@@ -258,14 +257,14 @@ final class StreamFetch {
       }
     }
     if (!request.isWindowOpen()) {
-      waitingSince = context.getNow();
+      stallDetector.restartTimer(0);
     } else if (incomplete) {
       handleStall();
     }
     if (!request.isBacklog()
         && request.isWindowOpen()
         && request.hasLocalParent()
-        && lagDetector.sampleLag(request.getParentRoundTrip(), computeDepthDelay())) {
+        && lagDetector.sampleLag(request.getParentRoundTrip(), tree.computeDepthDelay())) {
       links.getLiveSitePeers().forEach(peer -> peer.send(createLocate(false)));
     }
     return true;
@@ -344,51 +343,34 @@ final class StreamFetch {
 
   private void handleStall() {
     Peer parent = request.getParent();
-    long stallDuration = context.getAge(waitingSince);
-    boolean responsive = parent != null && !isSuspected(parent);
-    if (parent != null && responsive && request.isParentAhead()) {
-      // The parent answers pings and has the data, so the data connection is slow or silent.
-      // While batches of other streams arrive it is most likely slow, and a new request would only
-      // add to its queue.
-      boolean busy =
-          context.getAge(parent.getBatchReceivedAt(request.isBacklog() ? Lane.BACKLOG : Lane.LIVE))
-              < TRANSFER_TIMEOUT;
-      if (busy && request.isYielding()) {
-        waitingSince = context.getNow();
-      } else if (stallDuration
-          > (request.isBacklog() ? 2L : 1L)
-              * (busy ? 3 : 1)
-              * (TRANSFER_TIMEOUT << Math.min(timeoutCount, 3))) {
-        timeoutCount++;
-        parent.reconnect();
+    switch (stallDetector.diagnoseWait(tree)) {
+      case EXPECTED_DELAY -> {}
+      case SILENT_CONNECTION -> {
+        Objects.requireNonNull(parent).reconnect();
         fetchFrom(parent);
       }
-      return;
+      case LATE -> offerLinkToGateway();
+      case STALLED -> {
+        offerLinkToGateway();
+        replaceStalledParent();
+      }
     }
-    if (request.isBacklog()
-        && responsive
-        && request.isParentRooted()
-        && (request.hasLocalParent() || backlogRoute.isDetour())
-        && !stream.isSideStream()
-        && stream.getReceived() > stream.getLogged()) {
-      // A stream that is ahead of the others yields the gateway's link, which is no stall.
-      waitingSince = context.getNow();
-      return;
-    }
-    if (responsive && backlogRoute.isDetour() && stallDuration < BacklogRoute.STALL_TIMEOUT) {
-      return;
-    }
-    boolean crossesSites = tree.gateway() || request.hasRemoteParent();
-    if (!crossesSites
-        && stallDuration
-            > (request.isParentRooted() ? GATEWAY_STALL_TIMEOUT : Links.TICK_INTERVAL)) {
+  }
+
+  private boolean isCrossingSites() {
+    return tree.gateway() || request.hasRemoteParent();
+  }
+
+  private void offerLinkToGateway() {
+    long timeout =
+        request.isParentRooted() ? StallDetector.GATEWAY_STALL_TIMEOUT : Links.TICK_INTERVAL;
+    if (!isCrossingSites() && stallDetector.getWaitDuration() > timeout) {
       substitute.offerLink(tree.root());
     }
-    if (responsive
-        && stallDuration
-            < (crossesSites ? GATEWAY_STALL_TIMEOUT : SITE_STALL_TIMEOUT + computeDepthDelay())) {
-      return;
-    }
+  }
+
+  private void replaceStalledParent() {
+    boolean crossesSites = isCrossingSites();
     Peer holder = missing.findHolder();
     missing.forgetHolder();
     if (crossesSites && missing.isOffered() && !parentLackedBatch && holder != null) {
@@ -404,24 +386,8 @@ final class StreamFetch {
       search(
           crossesSites
               || parentLackedBatch
-              || (missing.isOffered() && stallDuration > gatewayTimeout));
+              || (missing.isOffered() && stallDetector.getWaitDuration() > gatewayTimeout));
     }
-  }
-
-  /**
-   * Weak signs suffice if a batch of a third site already depends on the missing one: one missed
-   * ping, or a data connection that is silent while pings arrive.
-   */
-  private boolean isSuspected(Peer parent) {
-    if (!parent.isLive() || !parent.isResponsive()) {
-      return parent.isLive();
-    }
-    long dataSilence = context.getAge(Math.max(waitingSince, parent.getBatchReceivedAt(Lane.LIVE)));
-    return !parent.isLocal()
-        && !request.isBacklog()
-        && context.getNow() > waitingSince
-        && (parent.hasMissedPing() || dataSilence > GATEWAY_STALL_TIMEOUT)
-        && missing.findHolder() != null;
   }
 
   /** Asks the other servers of the parent's site to take over, while the transfer goes on. */
@@ -436,11 +402,6 @@ final class StreamFetch {
     }
   }
 
-  /** A delay reaches a whole subtree. Its top acts first, so that the rest keep their parents. */
-  private long computeDepthDelay() {
-    return Math.clamp(tree.depth() - 1, 0, 4) * DELAY_PER_TREE_LEVEL;
-  }
-
   private long computeSearchInterval() {
     if (!missing.isOffered()) {
       return COLD_SEARCH_INTERVAL;
@@ -448,7 +409,7 @@ final class StreamFetch {
     if (parentLackedBatch && !searchingOtherSites) {
       return 0;
     }
-    return context.getAge(waitingSince) > 2 * SECOND ? SECOND : SEARCH_INTERVAL;
+    return stallDetector.getWaitDuration() > 2 * SECOND ? SECOND : SEARCH_INTERVAL;
   }
 
   /**
@@ -461,7 +422,7 @@ final class StreamFetch {
     searchingOtherSites = otherSites;
     PeerFrame locate = createLocate(false);
     links.getLiveSitePeers().forEach(peer -> peer.send(locate));
-    boolean wide = context.getAge(waitingSince) > SECOND;
+    boolean wide = stallDetector.getWaitDuration() > SECOND;
 
     if (otherSites || wide || stream.getSite().isEmpty()) {
       // A released batch is left only at its custodians, which are mostly in the stream's site.
@@ -470,7 +431,7 @@ final class StreamFetch {
         boolean likely =
             site.equals(stream.getSite())
                 || site.equals(lackingSite)
-                || context.getAge(waitingSince) >= SEARCH_INTERVAL;
+                || stallDetector.getWaitDuration() >= SEARCH_INTERVAL;
         // A remote parent that answers and lacks the batch has fallen behind its own site.
         boolean behind = request.hasParent(peer) && peer.isResponsive();
         peer.send(createLocate((wide && otherSites) || (parentLackedBatch && likely) || behind));
@@ -491,6 +452,6 @@ final class StreamFetch {
     request.start(peer, knownPrefix);
     searching = false;
     parentLackedBatch = false;
-    waitingSince = context.getNow() + peer.getRoundTrip();
+    stallDetector.restartTimer(peer.getRoundTrip());
   }
 }

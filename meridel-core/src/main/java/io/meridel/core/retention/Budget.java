@@ -45,17 +45,6 @@ public final class Budget {
   private static final long RATE_INTERVAL = SECOND / 10;
   private static final double HEADROOM_SECONDS = 0.3;
 
-  /** The space that backlog leaves to live traffic while space is being freed. */
-  private static final double SEND_ROOM_SHARES = 0.75;
-
-  /** The time in which the sends that were accepted before the log became full are stored. */
-  private static final long SEND_DRAIN_DURATION = 3 * SECOND / 10;
-
-  /** Freeing may itself wait for backlog, so after a pause this long it flows in intervals. */
-  private static final long BACKLOG_PERIOD = SECOND / 2;
-
-  private static final long BACKLOG_OPEN_DURATION = SECOND / 20;
-
   private static final long RESUME_DELAY = 2 * SECOND;
 
   /** A log that turns over within this time needs faster stability rounds. */
@@ -63,6 +52,7 @@ public final class Budget {
 
   private final Context context;
   private final Log log;
+  private final BacklogThrottle throttle;
   private long submittedBytes;
   private long copiedBytes;
   private long pinnedBytes;
@@ -70,9 +60,7 @@ public final class Budget {
   private long peerRoomBytes = Long.MAX_VALUE;
   private long roomAt;
   private long noRoomAt;
-  private long backlogRoomAt;
   private long backlogAdmittedAt;
-  private long acceptingAt;
   private long sampledAt;
   private long sampledPosition = -1;
   private double appendRate;
@@ -84,6 +72,7 @@ public final class Budget {
     this.context = context;
     this.log = context.getLog();
     this.roomAt = context.getNow();
+    this.throttle = new BacklogThrottle(context, this);
   }
 
   /** Returns whether there is room outside the reserve. */
@@ -99,20 +88,9 @@ public final class Budget {
     return isHeldWithin(HELD_SHARES);
   }
 
-  /**
-   * Returns whether backlog must wait, since it would take the space of sends. It enters the
-   * reserve only when no accepted send needs that.
-   */
+  /** Returns whether backlog must wait, since it would take the space of sends. */
   public boolean isBacklogPaused() {
-    if (log.isDiskFull() || (full && (isMostlyPinned() || !freeing))) {
-      return context.getAge(acceptingAt) < SEND_DRAIN_DURATION || isReserveKeptForLiveBatches();
-    }
-    long roomBytes = getRoomBytes();
-    return roomBytes <= 0
-        ? !isBacklogOverdue(roomAt)
-        : freeing
-            && roomBytes < SEND_ROOM_SHARES * getShareBytes()
-            && !isBacklogOverdue(backlogRoomAt);
+    return throttle.isPaused(freeing, roomAt);
   }
 
   /** Returns whether {@link #canHoldBatch} is false, or a little more backlog can make it so. */
@@ -230,6 +208,15 @@ public final class Budget {
     return freeBytes - SEND_SHARES * getShareBytes();
   }
 
+  /** Returns the free bytes that replicated batches may take, those of the reserve included. */
+  long getReplicationRoomBytes() {
+    return getAppendableBytes() - REPLICATION_SHARES * getShareBytes();
+  }
+
+  boolean isMostlyPinned() {
+    return pinnedBytes > getLimitBytes() / 4 * 3;
+  }
+
   /** Returns the room at which trimming starts. It covers the appends during a slow sync. */
   long getHeadroomBytes() {
     long shareBytes = getShareBytes();
@@ -261,11 +248,9 @@ public final class Budget {
   void update(long pinnedBytes, boolean freeing, boolean baselineExpected) {
     this.pinnedBytes = pinnedBytes;
     long roomBytes = getRoomBytes();
-    boolean hasBacklogRoom = roomBytes >= SEND_ROOM_SHARES * getShareBytes();
     // A search that ran with enough room has not tried every way to free space.
-    this.freeing = freeing || hasBacklogRoom;
-    backlogRoomAt = hasBacklogRoom ? context.getNow() : backlogRoomAt;
-    acceptingAt = isFull() ? acceptingAt : context.getNow();
+    this.freeing = freeing || throttle.hasBacklogRoom();
+    throttle.sampleRoom();
 
     if (roomBytes > 0) {
       roomAt = context.getNow();
@@ -308,26 +293,9 @@ public final class Budget {
         && (pinnedBytes > getLimitBytes() / 2 || context.getAge(noRoomAt) < RESUME_DELAY);
   }
 
-  /** Other servers may still take sends, which must not wait here for space to be freed. */
-  private boolean isReserveKeptForLiveBatches() {
-    return freeing
-        && !log.isDiskFull()
-        && getAppendableBytes() < (REPLICATION_SHARES + SEND_ROOM_SHARES) * getShareBytes()
-        && !isBacklogOverdue(roomAt);
-  }
-
   private boolean isHeldWithin(int shareCount) {
     return hasRoom()
         && (pinnedBytes <= log.getBudgetBytes() / 2 || heldBytes <= shareCount * getShareBytes());
-  }
-
-  private boolean isMostlyPinned() {
-    return pinnedBytes > getLimitBytes() / 4 * 3;
-  }
-
-  private boolean isBacklogOverdue(long pausedAt) {
-    return context.getAge(pausedAt) > BACKLOG_PERIOD
-        && context.getNow() % BACKLOG_PERIOD < BACKLOG_OPEN_DURATION;
   }
 
   private static boolean isOperatorRecord(ControlRecord record) {
