@@ -71,7 +71,7 @@ public final class StatusReporter {
 
   public NodeStatus createStatus() {
     Roster roster = parts.roster;
-    RefusalReason refusal = parts.admission.findRefusal();
+    RefusalReason refusal = parts.admission.findSendObstacle();
     List<NodeStatus.HeldStatus> held =
         Stream.concat(
                 parts.deliverer.listHeld().stream()

@@ -89,6 +89,18 @@ public final class Admission {
   }
 
   /**
+   * Returns why no send can be acknowledged now, or null. Unlike {@link #findRefusal}, this
+   * includes a loss of all links that is shorter than {@link #ISOLATION_TIMEOUT}, which may expire
+   * at any moment.
+   */
+  public @Nullable RefusalReason findSendObstacle() {
+    RefusalReason refusal = findRefusal();
+    return refusal == null && links.getLivePeers().isEmpty()
+        ? RefusalReason.NO_SECOND_SERVER
+        : refusal;
+  }
+
+  /**
    * Returns whether a shared stream can carry a run with {@code token} without holding others up.
    */
   boolean isShareable(Frontier token) {

@@ -49,6 +49,23 @@ class PartitionScenarioTest {
   }
 
   @Test
+  void serverWithoutLinksReportsThatBeforeItRefusesSends() {
+    Scenario scenario = new Scenario(1, 3);
+    SimulatedServer server = scenario.getServer("site1-1");
+    SimulatedClient client = scenario.simulation.addClient(server);
+    Runnable heal = scenario.isolate(List.of(server));
+    scenario.runFor(SECOND);
+
+    assertThat(server.getStatus().acceptingSends()).isFalse();
+    assertThat(server.getStatus().refusalReason()).isEqualTo("no_second_server");
+    SentMessage delayed = client.publish();
+    scenario.runFor(SECOND / 10);
+    heal.run();
+    scenario.finish();
+    assertThat(delayed.isStored()).isTrue();
+  }
+
+  @Test
   void fourteenIsolatedSitesMergeWithoutTraffic() {
     Scenario scenario = new Scenario(14, 2);
     Simulation simulation = scenario.simulation;
