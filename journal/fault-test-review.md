@@ -265,4 +265,4 @@ The rule does not shorten every merge. Simulated, seed 1, 2 sites of 2 servers w
 | 20 | 10 ms | 4.9 s | 4.1 s |
 | 40 | 10 ms | 10.7 s | 4.0 s |
 | 60 | 10 ms | 20.3 s | 4.4 s |
-| 30 | 20 ms | 9.5 s | **29.2 s**, cause unknown |
+| 30 | 20 ms | 9.5 s | **29.2 s**, [overloaded](full-log-merges.md#when-sends-resume) |

@@ -52,4 +52,8 @@ A log that has refused now goes on refusing during a merge until half of it is u
 | Half, 2 s | 0 | 913 ms | Yes | 31 s | 17 to 27 s | 33,728 |
 
 So a part of the gain is refusals in place of delays. A refusal tells the app at once, whereas a delayed send holds up everything that depends
-on it. In the simulator the rule shortened four of six merges and [tripled one](fault-test-review.md), for a reason that is not known.
+on it. In the simulator the rule shortened four of six merges and [tripled one](fault-test-review.md).
+
+That merge was overloaded. With syncs of 20 ms, its logs of 2 MiB pass about 130 messages a second, and the live traffic is 120. A trace shows
+the sends resuming after 4 to 8 s, and the sides then staying 1 to 2 s apart, so the time to one view is mostly chance: 12, 79, 15 and over 120 s
+in four seeds. At 80 messages a second, eight seeds took 11 to 21 s. One seed could not compare the two rules there.

@@ -5,6 +5,7 @@ import static io.meridel.testing.simulation.EventQueue.SECOND;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.meridel.core.Rule;
+import java.time.Duration;
 import java.util.List;
 import java.util.Set;
 import org.junit.jupiter.api.Test;
@@ -50,6 +51,17 @@ class BacklogScenarioTest {
     merge.scenario.runFor(2 * SECOND);
 
     assertThat(merge.measureSeconds(List.of(paused))).isLessThan(MAX_SECONDS);
+  }
+
+  /** Streams take turns by their timestamps, and the busiest one's are hours off. */
+  @ParameterizedTest
+  @ValueSource(ints = {-3, 3})
+  void wrongSequencerClockDoesNotSlowMerge(int offsetHours) {
+    Settings settings = createSettings(2, Set.of());
+    settings.streamPerServer = true;
+    Scenario scenario = new Scenario(settings);
+    scenario.getServer("site1-1").jumpWallClock(Duration.ofHours(offsetHours).toMillis());
+    assertThat(new Merge(scenario).measureSeconds(List.of())).isLessThan(MAX_SECONDS);
   }
 
   private static double measureNarrowLinkSeconds(Set<Rule> disabledRules) {
@@ -101,7 +113,11 @@ class BacklogScenarioTest {
     private final List<SimulatedClient> clients;
 
     Merge(Settings settings) {
-      scenario = new Scenario(settings);
+      this(new Scenario(settings));
+    }
+
+    Merge(Scenario scenario) {
+      this.scenario = scenario;
       simulation = scenario.simulation;
       heal = scenario.isolate(simulation.getSite(1));
       clients =
