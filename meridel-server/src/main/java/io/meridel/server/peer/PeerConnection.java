@@ -227,6 +227,9 @@ final class PeerConnection extends ChannelInboundHandlerAdapter {
               });
     } else {
       reportHello();
+      // Netty fires no channelInactive for a channel that closes while its deregistration is
+      // pending.
+      reportClosed();
     }
   }
 

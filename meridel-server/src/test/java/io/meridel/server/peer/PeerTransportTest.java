@@ -15,6 +15,7 @@ import io.meridel.wire.peer.Lane;
 import io.meridel.wire.peer.PeerFrame;
 import io.netty.buffer.ByteBuf;
 import io.netty.buffer.ByteBufAllocator;
+import io.netty.buffer.ByteBufUtil;
 import io.netty.buffer.Unpooled;
 import java.net.InetAddress;
 import java.net.Socket;
@@ -196,43 +197,55 @@ class PeerTransportTest {
   void survivesMutatedHellosAndFrames() throws Exception {
     try (var receiver = new TransportFixture("b");
         var valid = new TransportFixture("d")) {
-      ByteBuf stream = Unpooled.buffer();
-      FrameEncoder encoder = new FrameEncoder(ByteBufAllocator.DEFAULT);
-      Consumer<ByteBuf> output =
-          buffer -> {
-            stream.writeBytes(buffer);
-            buffer.release();
-          };
-      encoder.encode(
-          PeerHello.CODEC,
-          new PeerHello(
-              1,
-              Ids.hashName("rail"),
-              new ServerInfo("a", "site", "localhost:1"),
-              1,
-              "b",
-              0,
-              Lane.LIVE,
-              0),
-          output);
-      encoder.encode(
-          PeerFrame.CODEC,
-          new PeerFrame.Transfer(1, false, TransportFixture.createBatch(1, 20)),
-          output);
+      byte[] stream = encodeHelloAndFrame("a", Lane.LIVE);
       Random random = new Random(1);
       for (int round = 0; round < 500; round++) {
-        byte[] bytes = io.netty.buffer.ByteBufUtil.getBytes(stream);
+        byte[] bytes = stream.clone();
         bytes[random.nextInt(bytes.length)] = (byte) random.nextInt();
-        try (Socket socket =
-            new Socket(
-                InetAddress.getLoopbackAddress(), Address.parse(receiver.info.address()).port())) {
-          socket.getOutputStream().write(bytes);
-        }
+        sendAndClose(receiver, bytes);
       }
       valid.send(receiver.info, 2);
       for (String event = ""; !event.equals("d:2"); event = receiver.takeEvent()) {
         assertThat(event).doesNotStartWith("failure");
       }
+    }
+  }
+
+  /** The end of the connection arrives while the channel moves to the node's thread. */
+  @Test
+  void reportsAConnectionThatClosesRightAfterItsHello() throws Exception {
+    try (var receiver = new TransportFixture("b")) {
+      for (int round = 0; round < 50; round++) {
+        String sender = "a" + round;
+        sendAndClose(receiver, encodeHelloAndFrame(sender, Lane.CONTROL));
+        assertThat(List.of(receiver.takeEvent(), receiver.takeEvent()))
+            .containsExactly(sender + ":1", "lost " + sender);
+      }
+    }
+  }
+
+  private static byte[] encodeHelloAndFrame(String sender, Lane lane) {
+    ByteBuf stream = Unpooled.buffer();
+    FrameEncoder encoder = new FrameEncoder(ByteBufAllocator.DEFAULT);
+    Consumer<ByteBuf> output =
+        buffer -> {
+          stream.writeBytes(buffer);
+          buffer.release();
+        };
+    ServerInfo info = new ServerInfo(sender, "site", "localhost:1");
+    encoder.encode(
+        PeerHello.CODEC, new PeerHello(1, Ids.hashName("rail"), info, 1, "b", 0, lane, 0), output);
+    encoder.encode(
+        PeerFrame.CODEC,
+        new PeerFrame.Transfer(1, false, TransportFixture.createBatch(1, 20)),
+        output);
+    return ByteBufUtil.getBytes(stream);
+  }
+
+  private static void sendAndClose(TransportFixture receiver, byte[] bytes) throws Exception {
+    int port = Address.parse(receiver.info.address()).port();
+    try (Socket socket = new Socket(InetAddress.getLoopbackAddress(), port)) {
+      socket.getOutputStream().write(bytes);
     }
   }
 
