@@ -23,6 +23,7 @@ import java.util.Map;
 import java.util.Random;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.ToLongFunction;
+import java.util.regex.Pattern;
 import org.assertj.core.api.SoftAssertions;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.extension.RegisterExtension;
@@ -36,6 +37,7 @@ class FlappingRun {
   private static final long SEED = Long.getLong("meridel.seed", new Random().nextLong());
   private static final int SAMPLE_COUNT = 10;
   private static final String SAMPLED_SERVER = "site1-1";
+  private static final Pattern USED_KIB = Pattern.compile("total .*, used (\\d+)K");
 
   /** A batch's header lists the same entries as the token of each of its messages. */
   private record Sample(long liveHeapKib, long tokenBytes, long headerEntryCount) {}
@@ -125,12 +127,15 @@ class FlappingRun {
     return samples;
   }
 
-  /** The histogram follows a full collection, and its last line is {@code Total COUNT BYTES}. */
+  /**
+   * A full collection moves all live objects to the old generation, which is listed last. A class
+   * histogram would pause the server for twice as long.
+   */
   private static long measureLiveHeapKib(long pid) {
     Path jcmd = Path.of(System.getProperty("java.home"), "bin", "jcmd");
-    String histogram =
-        Commands.runCommand(Commands.CHECKOUT, jcmd, pid, "GC.class_histogram").strip();
-    return Long.parseLong(histogram.substring(histogram.lastIndexOf(' ') + 1)) >> 10;
+    Commands.runCommand(Commands.CHECKOUT, jcmd, pid, "GC.run");
+    String generations = Commands.runCommand(Commands.CHECKOUT, jcmd, pid, "GC.heap_info");
+    return Long.parseLong(USED_KIB.matcher(generations).results().toList().getLast().group(1));
   }
 
   private static void assertFlat(String name, List<Sample> samples, ToLongFunction<Sample> value) {
