@@ -21,6 +21,8 @@ public final class Peer {
   private static final long RECONNECT_INTERVAL = 5 * SECOND;
   private static final long FLAP_MEMORY = 10 * SECOND;
 
+  private static final long LATENESS_HALF_LIFE = 10 * SECOND;
+
   private final Context context;
   private final Network network;
   private final ServerInfo info;
@@ -50,6 +52,8 @@ public final class Peer {
   private long liveReceivedAt;
   private long backlogReceivedAt;
   private long reconnectAt;
+  private long maxLateness;
+  private long maxLatenessAt;
 
   private final DelayEstimator roundTrip = new DelayEstimator();
   private DelayEstimator outboundDelay = new DelayEstimator();
@@ -112,6 +116,15 @@ public final class Peer {
   /** Returns whether one ping is overdue, which by itself happens on healthy links too. */
   public boolean hasMissedPing() {
     return context.getAge(frameReceivedAt) > peerPingInterval + Links.TICK_INTERVAL / 2;
+  }
+
+  /** Returns whether a ping is overdue by twice as much as any recent frame that did arrive. */
+  public boolean isUnusuallySilent() {
+    return hasMissedPing() && getSilenceDuration() > peerPingInterval + 2 * maxLateness;
+  }
+
+  public long getSilenceDuration() {
+    return context.getAge(frameReceivedAt);
   }
 
   /**
@@ -217,9 +230,18 @@ public final class Peer {
       state = ServerState.UNKNOWN;
       pingReceivedAt = 0;
     }
+    recordLateness();
     frameReceivedAt = context.getNow();
     replyDeadline = Long.MAX_VALUE;
     return true;
+  }
+
+  private void recordLateness() {
+    long lateness = getSilenceDuration() - peerPingInterval;
+    if (live && (lateness > maxLateness || context.getAge(maxLatenessAt) > LATENESS_HALF_LIFE)) {
+      maxLateness = Math.max(maxLateness / 2, lateness);
+      maxLatenessAt = context.getNow();
+    }
   }
 
   void onPing(PeerFrame.Ping ping, ServerState newState) {

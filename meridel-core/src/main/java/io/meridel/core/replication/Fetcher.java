@@ -98,11 +98,6 @@ final class Fetcher {
     return transfer.batch().header().firstSequence() == nextSequence;
   }
 
-  /** Notes an appended batch, and returns the time since the stream's previous one. */
-  long recordProgress(StreamState stream, Batch batch) {
-    return activate(stream).recordProgress(batch);
-  }
-
   /** Stops fetching until the log can admit {@code rejected}. */
   void suspend(StreamState stream, Batch rejected) {
     BatchHeader header = rejected.header();

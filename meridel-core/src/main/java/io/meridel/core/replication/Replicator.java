@@ -39,6 +39,7 @@ public final class Replicator {
   private final Fetcher fetcher;
   private final Feeder feeder;
   private final Announcer announcer;
+  private final PendingSearches pendingSearches;
   private final Set<StreamState> syncedStreams = new LinkedHashSet<>();
   private final Set<StreamState> custodyStreams = new LinkedHashSet<>();
   private final Set<Peer> disconnectedPeers = new LinkedHashSet<>();
@@ -68,6 +69,7 @@ public final class Replicator {
     this.fetcher =
         new Fetcher(context, streams, links, syncQueue.getSyncDelay(), deliverer, gate, budget);
     this.feeder = new Feeder(context, fetcher, links, view, syncQueue.getSyncDelay());
+    this.pendingSearches = new PendingSearches(context, this::describe);
     this.announcer = new Announcer(context, links, stream -> describe(stream, 0));
   }
 
@@ -179,6 +181,9 @@ public final class Replicator {
     PeerFrame.Holding holding = describe(stream, locate.sequence());
     if (locate.requester() == sender.getId()) {
       sender.send(holding);
+      if (!sender.isLocal() && holding.received() < locate.sequence()) {
+        pendingSearches.addSearch(sender, stream, locate.sequence());
+      }
     } else if (holding.available() && holding.received() >= locate.sequence()) {
       Peer requester = links.require(locate.requester());
       if (requester != null) {
@@ -236,6 +241,7 @@ public final class Replicator {
     fetcher.tick();
     feeder.tick();
     announcer.tick();
+    pendingSearches.removeExpired();
   }
 
   /** Reports this cycle's finished syncs to parents, children and sequencers. */
@@ -285,10 +291,12 @@ public final class Replicator {
     context.getLog().appendBatch(batch);
     stream.describe(header);
     streams.advanceReceived(stream, lastSequence);
-    deliverer.add(stream, batch, backlog);
+    StreamFetch fetch = fetcher.activate(stream);
+    deliverer.add(stream, batch, backlog && !fetch.wasLiveRecently());
     feeder.onAppended(stream, backlog);
     announcer.recordAppend(stream);
-    if (fetcher.recordProgress(stream, batch)
+    pendingSearches.answerSearches(stream);
+    if (fetch.recordProgress(batch, backlog)
         > (backlog ? ANNOUNCE_BACKLOG_AFTER_IDLE : ANNOUNCE_AFTER_IDLE)) {
       PeerFrame announcement = describe(stream, 0);
       links.getSiteLinks().forEach(peer -> peer.send(announcement));

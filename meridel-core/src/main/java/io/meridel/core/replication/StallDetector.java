@@ -32,6 +32,7 @@ final class StallDetector {
   private final BacklogRoute backlogRoute;
   private long waitingSince;
   private int timeoutCount;
+  private boolean hedged;
 
   StallDetector(
       Context context,
@@ -57,7 +58,14 @@ final class StallDetector {
     waitingSince = context.getNow() + delay;
   }
 
+  /** Notes a request to {@code parent}. A {@code hedged} one yields at once to a known holder. */
+  void recordRequest(Peer parent, boolean hedged) {
+    restartTimer(hedged ? 0 : parent.getRoundTrip());
+    this.hedged = hedged;
+  }
+
   void recordProgress() {
+    hedged = false;
     restartTimer(0);
     timeoutCount = 0;
   }
@@ -126,7 +134,7 @@ final class StallDetector {
     return !parent.isLocal()
         && !request.isBacklog()
         && getWaitDuration() > 0
-        && (parent.hasMissedPing() || dataSilence > GATEWAY_STALL_TIMEOUT)
+        && (parent.hasMissedPing() || hedged || dataSilence > GATEWAY_STALL_TIMEOUT)
         && missing.findHolder() != null;
   }
 }

@@ -30,6 +30,9 @@ final class StreamFetch {
   private static final long PROBE_INTERVAL = SECOND;
   private static final long IDLE_TIMEOUT = 10 * SECOND;
 
+  /** A stream that resumes within this time can still keep the latency limit of live traffic. */
+  private static final long MAX_OUTAGE_DURATION = SECOND;
+
   private final Context context;
   private final Links links;
   private final StreamState stream;
@@ -37,12 +40,14 @@ final class StreamFetch {
   private final MissingRange missing;
   private final BacklogRoute backlogRoute;
   private final StallDetector stallDetector;
+  private final HedgePolicy hedgePolicy;
   private final LagDetector lagDetector;
   private final SubstituteGateway substitute;
   private RelayTree tree = RelayTree.NONE;
   private long treeInputs;
   private long activeAt;
   private long appendedAt;
+  private long liveAppendedAt;
 
   private long searchedAt;
   private boolean searching;
@@ -65,6 +70,7 @@ final class StreamFetch {
     this.backlogRoute = new BacklogRoute(context, stream, request, linkRates);
     this.missing = new MissingRange(context, links, stream, request);
     this.stallDetector = new StallDetector(context, stream, request, missing, backlogRoute);
+    this.hedgePolicy = new HedgePolicy(context, links, stream, request);
     this.lagDetector = new LagDetector(context, stream);
     this.substitute = new SubstituteGateway(context, links, stream, missing);
     this.activeAt = context.getNow();
@@ -123,12 +129,18 @@ final class StreamFetch {
     missing.markOffered(sequence, site);
   }
 
+  /** Returns whether backlog that arrives now only fills a short outage of a live stream. */
+  boolean wasLiveRecently() {
+    return context.getAge(liveAppendedAt) < MAX_OUTAGE_DURATION;
+  }
+
   /** Notes an appended batch, and returns the time since the previous one. */
-  long recordProgress(Batch batch) {
+  long recordProgress(Batch batch, boolean backlog) {
     request.getReadAhead().recordAppend(batch.bytes().size(), batch.header().timestampMillis());
     long idleDuration = context.getAge(appendedAt);
     appendedAt = context.getNow();
     activeAt = appendedAt;
+    liveAppendedAt = backlog ? liveAppendedAt : appendedAt;
     stallDetector.recordProgress();
     searching = false;
     return idleDuration;
@@ -189,7 +201,9 @@ final class StreamFetch {
   void onRelayOffer(Peer sender) {
     followTree();
     Peer parent = request.getParent();
-    if (tree.gateway() && resumeCondition == null && (parent == null || !parent.isResponsive())) {
+    if (tree.gateway()
+        && resumeCondition == null
+        && (parent == null || !parent.isResponsive() || hasLostPath())) {
       fetchFrom(sender);
     }
   }
@@ -222,6 +236,14 @@ final class StreamFetch {
       copySearchedAt = context.getNow();
       PeerFrame locate = createLocate(false);
       links.getLivePeers().forEach(peer -> peer.send(locate));
+    } else if (request.hasRemoteParent()
+        && !request.isBacklog()
+        && context.getAge(appendedAt) < SEARCH_INTERVAL) {
+      // Two servers of a site that both have remote parents exchange no offers or credits.
+      links.getLiveSitePeers().stream()
+          .filter(peer -> tree.gateway() ? peer.isResponsive() : peer.equals(tree.parent()))
+          .limit(context.getConfig().relayFanout())
+          .forEach(peer -> peer.send(createLocate(false)));
     }
   }
 
@@ -261,6 +283,7 @@ final class StreamFetch {
     } else if (incomplete) {
       handleStall();
     }
+    handleOutage();
     if (!request.isBacklog()
         && request.isWindowOpen()
         && request.hasLocalParent()
@@ -298,7 +321,7 @@ final class StreamFetch {
     if (parent == null ? !parentLackedBatch : parent.equals(previousPreferred) && !likelyCut) {
       fetchFrom(preferred);
     } else if (context.getAge(probedAt)
-            > (isDuplicatingGateway() || !preferred.equals(previousPreferred)
+            > (isNewSecondGateway() || !preferred.equals(previousPreferred)
                 ? SEARCH_INTERVAL
                 : PROBE_INTERVAL)
         && !(tree.gateway() && backlogRoute.isDetour())) {
@@ -309,12 +332,10 @@ final class StreamFetch {
   }
 
   /**
-   * Returns whether this server has just begun to fetch backlog in place of a late gateway. It is
-   * not far ahead yet, so waiting for the gateway costs less than sharing the link with it.
+   * Returns whether this server has just begun to fetch from another site in place of the gateway.
    */
-  private boolean isDuplicatingGateway() {
-    return request.isBacklog()
-        && !tree.gateway()
+  private boolean isNewSecondGateway() {
+    return !tree.gateway()
         && request.hasRemoteParent()
         && context.getAge(request.getStartedAt()) < 3 * SECOND;
   }
@@ -338,7 +359,36 @@ final class StreamFetch {
         && (holding.rooted() || !preferred.isLocal())
         && holding.sequence() == probedSequence
         && (!treeStalled || holding.received() > stream.getReceived())
-        && (holding.received() + 1 >= probedSequence || isDuplicatingGateway());
+        // Early in a backlog, waiting for the gateway costs less than sharing the link with it.
+        && (holding.received() + 1 >= probedSequence
+            || (request.isBacklog() && isNewSecondGateway()));
+  }
+
+  /** Looks for another path for a live stream, without waiting for news of a missing batch. */
+  private void handleOutage() {
+    Peer link = hedgePolicy.selectLink(context.getAge(appendedAt));
+    if (link != null) {
+      fetchFrom(link);
+      stallDetector.recordRequest(link, true);
+      // All sites may have left a paused parent for each other, and must return when it resumes.
+      probedAt = 0;
+    } else if (hasLostPath()
+        && (context.getAge(searchedAt) > SEARCH_INTERVAL
+            || links.getSiteLinks().stream().anyMatch(peer -> peer.getLiveSince() > searchedAt))) {
+      search(true);
+    }
+  }
+
+  /** Returns whether a live stream has just stopped at a gateway that has no link to its site. */
+  private boolean hasLostPath() {
+    Peer origin = tree.parent();
+    return tree.gateway()
+        && (origin == null || !origin.isResponsive())
+        && !stream.getSite().equals(context.getSelf().site())
+        && !request.isBacklog()
+        && context.getAge(appendedAt) > SEARCH_INTERVAL
+        && wasLiveRecently()
+        && context.getAge(request.getStartedAt()) > 2 * request.getParentRoundTrip();
   }
 
   private void handleStall() {
@@ -452,6 +502,6 @@ final class StreamFetch {
     request.start(peer, knownPrefix);
     searching = false;
     parentLackedBatch = false;
-    stallDetector.restartTimer(peer.getRoundTrip());
+    stallDetector.recordRequest(peer, false);
   }
 }

@@ -14,6 +14,8 @@ import java.util.List;
 import java.util.Set;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.condition.EnabledIfSystemProperty;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** Fourteen sites at an 80 ms round trip, with the changing cuts of {@link FlappingSchedule}. */
 class ReroutingScenarioTest {
@@ -59,12 +61,72 @@ class ReroutingScenarioTest {
     scenario.checkLatency(clients, scenario.getSubscribers(simulation.getSite(2)), interval, 400);
   }
 
-  private static void runFlapping(long cacheBytes, Duration connectedLimit) {
-    Settings settings = Settings.createUniform(SITE_COUNT, 2);
+  /** The third site sends nothing, so none of its batches reveals the missing ones. */
+  @Test
+  void silentLinkIsBypassedWithoutNewsOfMissingBatches() {
+    Scenario scenario = createScenario(3, 16 << 20);
+    Simulation simulation = scenario.simulation;
+    List<SimulatedClient> clients = scenario.startTraffic(simulation.getSite(1), 100);
+    long startMicros = scenario.runFor(2 * SECOND).endMicros();
+    scenario.runFor(SECOND);
+    Runnable heal = scenario.network.cut(simulation.getSite(1), simulation.getSite(2));
+    Scenario.Interval interval =
+        new Scenario.Interval(startMicros, scenario.runFor(SECOND).endMicros());
+    heal.run();
+    scenario.finish();
+
+    List<SimulatedSubscriber> receivers = scenario.getSubscribers(simulation.getSite(2));
+    assertThat(scenario.computeLatencyMillis(clients, receivers, interval, 1))
+        .isLessThan(TARGET_LIMIT.toMillis());
+  }
+
+  @Test
+  void streamResumesThroughSiteThatReturnsAtTheMomentOfTheCut() {
+    Scenario scenario = createScenario(3, 16 << 20);
+    Simulation simulation = scenario.simulation;
+    List<SimulatedClient> clients = scenario.startTraffic(simulation.getSite(1), 25);
+    scenario.runFor(SECOND);
+    Runnable healThirdSite = scenario.isolate(simulation.getSite(3));
+    scenario.runFor(3 * SECOND);
+    healThirdSite.run();
+    Runnable heal = scenario.network.cut(simulation.getSite(1), simulation.getSite(2));
+    Scenario.Interval interval = scenario.runFor(2 * SECOND);
+    heal.run();
+    scenario.finish();
+
+    List<SimulatedSubscriber> receivers = scenario.getSubscribers(simulation.getSite(2));
+    assertThat(scenario.computeLatencyMillis(clients, receivers, interval, 1))
+        .isLessThan(LatencyHistory.PROMISED_LIMIT.toMillis());
+  }
+
+  /** For a moment both fetch from the other site, and each needs the other's copy to deliver. */
+  @ParameterizedTest
+  @ValueSource(strings = {"site2-1", "site2-2"})
+  void gatewayTakesOverFromItsSubstituteWithoutDelay(String name) {
+    Scenario scenario = createScenario(2, 16 << 20);
+    Simulation simulation = scenario.simulation;
+    List<SimulatedClient> clients = scenario.startTraffic(simulation.getSite(1), 25);
+    scenario.runFor(SECOND);
+    Runnable heal = scenario.network.cut(simulation.getSite(1), List.of(scenario.getServer(name)));
+    scenario.runFor(3 * SECOND);
+    heal.run();
+    Scenario.Interval interval = scenario.runFor(3 * SECOND);
+    scenario.finish();
+
+    List<SimulatedSubscriber> receivers = scenario.getSubscribers(simulation.getSite(2));
+    assertThat(scenario.computeLatencyMillis(clients, receivers, interval, 1)).isLessThan(150);
+  }
+
+  private static Scenario createScenario(int siteCount, long cacheBytes) {
+    Settings settings = Settings.createUniform(siteCount, 2);
     settings.minRoundTripMicros = 80 * MILLISECOND;
     settings.maxRoundTripMicros = 80 * MILLISECOND;
     settings.cacheBytes = cacheBytes;
-    Scenario scenario = new Scenario(settings);
+    return new Scenario(settings);
+  }
+
+  private static void runFlapping(long cacheBytes, Duration connectedLimit) {
+    Scenario scenario = createScenario(SITE_COUNT, cacheBytes);
     Simulation simulation = scenario.simulation;
     List<String> sites = new ArrayList<>();
     for (int site = 1; site <= SITE_COUNT; site++) {
