@@ -1,0 +1,58 @@
+# Rerouting before a batch is known to be missing
+
+## Problem
+
+After the work in [rerouting.md](rerouting.md), 32 of 61 intervals of the flapping run missed 250 ms, and one earlier interval of 1,859 ms
+had no explanation. An ordinary reroute waited 145 ms for a third site's batch that depends on the missing one.
+
+## A hedged request
+
+A gateway now asks a third site as soon as its parent's ping is overdue, while the parent may still send. We had rejected a fixed timeout of
+60 ms, since busy machines pause for that long. The threshold is therefore twice the greatest recent lateness of a frame on that link, and at
+least 10 ms. A false alarm raises it, so a noisy link stops hedging.
+
+| Choice of the third site | Verdict |
+|---|---|
+| The same one for all gateways of a stream | Not built. It would take all the traffic of a site that loses many links. |
+| The next site in name order whose link has just carried a frame | Chosen. Two sites rarely choose each other. |
+
+Simulated, 20 schedules of 40 s at 14 sites. Cells are the median interval's p99 at the worst server, and the intervals over 250 ms of 80.
+
+| Rule | Direct link stayed up | Some path at every moment |
+|---|---|---|
+| No hedge | 190 ms; 3 | 202 ms; 19 |
+| Hedge, and wait a round trip for its answer | 130 ms; 3 | 167 ms; 14 |
+| Hedge, and go to a known holder at once (chosen) | 122 ms; 2 | 159 ms; 14 |
+
+**Real processes gained nothing from it alone:** 30 of 62 intervals missed 250 ms, and one had 1,654 ms, which breaks P6. So we traced every
+connection, request and wait of a real run. A harder schedule made the rare cases frequent: 5 sites, with 30% of the links cut, five runs of 3 minutes.
+
+## What the traces showed
+
+| Cause | Evidence | Change | By itself |
+|---|---|---|---|
+| A connection that closed right after its hello stayed established. Its channel was moving to the protocol's thread, and Netty then fires no `channelInactive`. All frames went into it until the next reconnection. | About 70 of 12,000 healed links took 1.3 s or more, where the others took 0.2 to 0.6 s | The move reports the closure | None of 21,000 took 1 s |
+| Two servers of a site both had remote parents, so neither heard of the other's copy. Each batch waited out the 200 ms for a local copy, for up to 1 s. | 1,197 logged waits in the hard runs | Such a server asks its neighbours in the tree, and rejoins the tree sooner | 227 waits; in the simulator, 250 to 54 ms |
+| A search came just before the batch, and the next one 200 ms later. It began only 150 ms after news of the loss. | 300 to 400 ms from the batch's arrival at the third site to the request | A gateway with no path searches at once and over each new link, and the other site answers again when it has the batch | 55 to 125 ms in most traces |
+| The gap of a live stream counted as backlog once the view had split, and waited for a grant | 240 to 480 ms | Backlog is not paced within 1 s of the stream's last live batch | Only with the row above: in the simulator, a median of 1,070 to 820 ms |
+| The run's own heap sample, a class histogram, paused a server for 135 to 535 ms | Most misses between directly linked servers followed one | It collects and reads the heap's size | About 110 ms |
+
+The first cause probably also explains the interval of 1,859 ms, and the silent data connection on machines of 2 cores. Neither had a trace.
+
+**Failed:** a gateway with no path took any site that announced the stream as its parent. The hard runs' slowest message stayed above 1.2 s,
+because announcements came before the old link had failed, or from sites that fetched from this one. It was removed.
+
+| Code | Worst interval of each hard run, ms | 14 sites, the same seed: intervals over 250 ms; worst |
+|---|---|---|
+| Before | | 32 of 61; 716 ms |
+| Hedge | 667, 1,105, 1,425, 860, 1,097 | 30 of 62; 1,654 ms |
+| Also local copies and the failed rule | 806, 1,130, 1,490, 487, 991 | |
+| Hedge, closures, local copies and searches | 716, 995, 909, 491, 806 | |
+| All changes, with tracing on | | 10 of 62; 761 ms |
+
+## What remains
+
+- A pair whose only path breaks as another heals needs 230 ms to connect and two fetches: 500 to 800 ms.
+- A stream that was already on a detour needs about 250 ms: 40 to seal, 80 in flight, 50 to notice and 80 to fetch.
+- In the hard runs, single messages took up to 1,146 ms over a path of three hops, of which two were new.
+- The one slow interval that had no such cause coincided with pauses of 50 to 110 ms in six servers.
