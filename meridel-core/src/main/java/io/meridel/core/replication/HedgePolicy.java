@@ -12,7 +12,7 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * Moves a live stream to a third site as soon as its wide-area parent is unusually silent, before
- * any batch is known to be missing. See journal/rerouting.md.
+ * any batch is known to be missing. See journal/hedged-rerouting.md.
  */
 record HedgePolicy(Context context, Links links, StreamState stream, FetchRequest request) {
   /** A stream that has been idle for longer probably has no batch in flight. */
@@ -31,7 +31,7 @@ record HedgePolicy(Context context, Links links, StreamState stream, FetchReques
         || !parent.isUnusuallySilent()) {
       return null;
     }
-    // Each site takes its successor, so that two sites with the same loss do not choose each other.
+    // Each site takes its successor, so that among many sites few choose each other.
     String site = context.getSelf().site();
     return links.getSiteLinks().stream()
         .filter(link -> isCandidate(link, parent))
@@ -45,6 +45,8 @@ record HedgePolicy(Context context, Links links, StreamState stream, FetchReques
   private boolean isCandidate(Peer link, Peer parent) {
     return link.getSilenceDuration() < parent.getSilenceDuration() / 3
         && context.getAge(link.getLiveSince()) > MIN_LINK_AGE
+        && link.getState().ready()
+        && !link.getState().degraded()
         && !link.getInfo().site().equals(parent.getInfo().site());
   }
 }

@@ -58,6 +58,11 @@ final class StallDetector {
     waitingSince = context.getNow() + delay;
   }
 
+  /** Returns whether the last request was only a guess, and no batch has arrived since. */
+  boolean isHedged() {
+    return hedged;
+  }
+
   /** Notes a request to {@code parent}. A {@code hedged} one yields at once to a known holder. */
   void recordRequest(Peer parent, boolean hedged) {
     restartTimer(hedged ? 0 : parent.getRoundTrip());

@@ -58,6 +58,7 @@ final class StreamFetch {
   private long probedAt;
   private long probedSequence;
   private long copySearchedAt;
+  private long sampledDurable;
 
   private @Nullable BooleanSupplier resumeCondition;
 
@@ -203,7 +204,7 @@ final class StreamFetch {
     Peer parent = request.getParent();
     if (tree.gateway()
         && resumeCondition == null
-        && (parent == null || !parent.isResponsive() || hasLostPath())) {
+        && (parent == null || !parent.isResponsive() || (!parent.isLocal() && hasLostPath()))) {
       fetchFrom(sender);
     }
   }
@@ -231,12 +232,15 @@ final class StreamFetch {
 
   /** Asks the neighbours what they have synced, if the parent and children have not said so. */
   void findSecondCopy() {
+    boolean siteCopyOverdue = stream.getCopiedInSite() < sampledDurable;
+    sampledDurable = stream.getDurable();
     if (context.getAge(Math.max(appendedAt, copySearchedAt))
         > (context.getAge(activeAt) < IDLE_TIMEOUT ? SEARCH_INTERVAL : SECOND)) {
       copySearchedAt = context.getNow();
       PeerFrame locate = createLocate(false);
       links.getLivePeers().forEach(peer -> peer.send(locate));
     } else if (request.hasRemoteParent()
+        && siteCopyOverdue
         && !request.isBacklog()
         && context.getAge(appendedAt) < SEARCH_INTERVAL) {
       // Two servers of a site that both have remote parents exchange no offers or credits.
@@ -372,6 +376,13 @@ final class StreamFetch {
       stallDetector.recordRequest(link, true);
       // All sites may have left a paused parent for each other, and must return when it resumes.
       probedAt = 0;
+    } else if (hasGatewayLostParent()) {
+      substitute.offerLink(tree.root());
+    } else if (!wasLiveRecently()) {
+      // Gateways that have hedged to each other would seem rooted for the whole split.
+      if (stallDetector.isHedged() && !request.isParentAhead()) {
+        request.cancel();
+      }
     } else if (hasLostPath()
         && (context.getAge(searchedAt) > SEARCH_INTERVAL
             || links.getSiteLinks().stream().anyMatch(peer -> peer.getLiveSince() > searchedAt))) {
@@ -379,7 +390,16 @@ final class StreamFetch {
     }
   }
 
-  /** Returns whether a live stream has just stopped at a gateway that has no link to its site. */
+  /** If that gateway is also the site's leader, no news of missing batches arrives either. */
+  private boolean hasGatewayLostParent() {
+    return !isCrossingSites()
+        && !request.isParentRooted()
+        && !request.isBacklog()
+        && !stream.isSideStream()
+        && context.getAge(Math.max(appendedAt, request.getStartedAt())) > SEARCH_INTERVAL;
+  }
+
+  /** Returns whether a live stream has stopped at a gateway that has no link to its site. */
   private boolean hasLostPath() {
     Peer origin = tree.parent();
     return tree.gateway()
@@ -387,7 +407,6 @@ final class StreamFetch {
         && !stream.getSite().equals(context.getSelf().site())
         && !request.isBacklog()
         && context.getAge(appendedAt) > SEARCH_INTERVAL
-        && wasLiveRecently()
         && context.getAge(request.getStartedAt()) > 2 * request.getParentRoundTrip();
   }
 
@@ -414,7 +433,7 @@ final class StreamFetch {
   private void offerLinkToGateway() {
     long timeout =
         request.isParentRooted() ? StallDetector.GATEWAY_STALL_TIMEOUT : Links.TICK_INTERVAL;
-    if (!isCrossingSites() && stallDetector.getWaitDuration() > timeout) {
+    if (!isCrossingSites() && missing.isOffered() && stallDetector.getWaitDuration() > timeout) {
       substitute.offerLink(tree.root());
     }
   }

@@ -36,7 +36,7 @@ final class SubstituteGateway {
 
   /** Sends an offer to {@code gateway}, if one is due and a link to a likely holder works. */
   void offerLink(@Nullable Peer gateway) {
-    if (gateway == null || !missing.isOffered() || context.getAge(offeredAt) < OFFER_INTERVAL) {
+    if (gateway == null || context.getAge(offeredAt) < OFFER_INTERVAL) {
       return;
     }
     Peer holder = missing.findHolder();

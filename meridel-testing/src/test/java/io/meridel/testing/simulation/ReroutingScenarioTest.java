@@ -117,8 +117,63 @@ class ReroutingScenarioTest {
     assertThat(scenario.computeLatencyMillis(clients, receivers, interval, 1)).isLessThan(150);
   }
 
+  /** The gateways of the other two sites have hedged to each other when the link returns. */
+  @ParameterizedTest
+  @ValueSource(strings = {"site2-1", "site2-2"})
+  void firstLinkToIsolatedSiteCarriesItsStream(String name) {
+    Scenario scenario = createScenario(3, 16 << 20);
+    Simulation simulation = scenario.simulation;
+    List<SimulatedServer> origin = simulation.getSite(1);
+    List<SimulatedClient> clients = scenario.startTraffic(origin, 25);
+    scenario.runFor(2 * SECOND);
+    List<SimulatedServer> others = new ArrayList<>(simulation.getServersExcept(origin));
+    others.remove(scenario.getServer(name));
+    Runnable healOthers = scenario.network.cut(origin, others);
+    Runnable healFirst = scenario.network.cut(origin, List.of(scenario.getServer(name)));
+    scenario.runFor(2 * SECOND);
+    healFirst.run();
+    scenario.runFor(SECOND);
+    Scenario.Interval interval = scenario.runFor(2 * SECOND);
+    healOthers.run();
+    scenario.finish();
+
+    scenario.checkLatency(clients, scenario.getSubscribers(simulation.getSite(2)), interval, 1000);
+  }
+
+  /** The gateway is also the leader, and there is no third site, so nobody hears of the message. */
+  @Test
+  void oneSubstituteReplacesGatewayThatLosesAllWideAreaLinks() {
+    Scenario scenario = createScenario(new Settings(List.of(2, 12)), 16 << 20);
+    Simulation simulation = scenario.simulation;
+    SimulatedClient client = simulation.addClient(scenario.getServer("site1-1"));
+    scenario.waitForDelivery(client.publish(), simulation.getServers(), SECOND);
+    scenario.runFor(2 * SECOND);
+    client.publish();
+    scenario.runFor(200 * MILLISECOND);
+    List<SimulatedServer> gateways =
+        simulation.getSite(2).stream()
+            .filter(server -> server.getStatus().roles().contains("gateway"))
+            .toList();
+    Runnable heal = scenario.network.cut(simulation.getSite(1), gateways);
+    List<PeerFrame> requests = new ArrayList<>();
+    scenario.network.setArrivalObserver(
+        (receiver, frame) -> {
+          if (receiver.getSiteIndex() == 0 && frame instanceof PeerFrame.Fetch) {
+            requests.add(frame);
+          }
+        });
+    scenario.waitForDelivery(client.publish(), simulation.getServers(), SECOND);
+
+    assertThat(requests).hasSize(1);
+    heal.run();
+    scenario.finish();
+  }
+
   private static Scenario createScenario(int siteCount, long cacheBytes) {
-    Settings settings = Settings.createUniform(siteCount, 2);
+    return createScenario(Settings.createUniform(siteCount, 2), cacheBytes);
+  }
+
+  private static Scenario createScenario(Settings settings, long cacheBytes) {
     settings.minRoundTripMicros = 80 * MILLISECOND;
     settings.maxRoundTripMicros = 80 * MILLISECOND;
     settings.cacheBytes = cacheBytes;
