@@ -50,8 +50,20 @@ because announcements came before the old link had failed, or from sites that fe
 | Hedge, closures, local copies and searches | 716, 995, 909, 491, 806 | |
 | All changes, with tracing on | | 10 of 62; 761 ms |
 
+## Review
+
+An independent review, and tests written for it, found more. Figures are simulated.
+
+| Finding | Change |
+|---|---|
+| When a site is cut from all others, gateways hedge to each other and seem rooted. If one other server then regained a link, its offer was refused: 6.5 s, where the earlier code took 0.9 s. | A hedge that brings nothing ends after 1 s, and a gateway without a path accepts an offer. |
+| A gateway without a path accepted every offer. With 23 servers a reroute took 250 to 390 ms, but up to three copies of the stream kept entering the site. | It accepts one. The bytes are as before, and so is the slowest reroute, 970 ms. |
+| The question for a local copy went out in every tick of a busy gateway | It waits until this server's own copy has been durable for a tick. |
+| With two sites, a server that was both gateway and leader lost its wide-area links. Nobody heard of the missing batch for 1 s. The earlier code had this too. | Servers offer their links as soon as their gateway has no parent: 1,380 to 520 ms. |
+
 ## What remains
 
+- Why one accepted offer can take 970 ms was not traced. We suspect that the substitute rejoins a parent that still seems rooted.
 - A pair whose only path breaks as another heals needs 230 ms to connect and two fetches: 500 to 800 ms.
 - A stream that was already on a detour needs about 250 ms: 40 to seal, 80 in flight, 50 to notice and 80 to fetch.
 - In the hard runs, single messages took up to 1,146 ms over a path of three hops, of which two were new.

@@ -30,9 +30,6 @@ final class StreamFetch {
   private static final long PROBE_INTERVAL = SECOND;
   private static final long IDLE_TIMEOUT = 10 * SECOND;
 
-  /** A stream that resumes within this time can still keep the latency limit of live traffic. */
-  private static final long MAX_OUTAGE_DURATION = SECOND;
-
   private final Context context;
   private final Links links;
   private final StreamState stream;
@@ -40,14 +37,12 @@ final class StreamFetch {
   private final MissingRange missing;
   private final BacklogRoute backlogRoute;
   private final StallDetector stallDetector;
-  private final HedgePolicy hedgePolicy;
+  private final OutageDetector outage;
   private final LagDetector lagDetector;
   private final SubstituteGateway substitute;
   private RelayTree tree = RelayTree.NONE;
   private long treeInputs;
   private long activeAt;
-  private long appendedAt;
-  private long liveAppendedAt;
 
   private long searchedAt;
   private boolean searching;
@@ -71,7 +66,7 @@ final class StreamFetch {
     this.backlogRoute = new BacklogRoute(context, stream, request, linkRates);
     this.missing = new MissingRange(context, links, stream, request);
     this.stallDetector = new StallDetector(context, stream, request, missing, backlogRoute);
-    this.hedgePolicy = new HedgePolicy(context, links, stream, request);
+    this.outage = new OutageDetector(context, links, stream, request);
     this.lagDetector = new LagDetector(context, stream);
     this.substitute = new SubstituteGateway(context, links, stream, missing);
     this.activeAt = context.getNow();
@@ -95,7 +90,7 @@ final class StreamFetch {
 
   /** Returns whether backlog is missing, and is arriving unless the window is closed. */
   boolean isReceivingBacklog() {
-    return isMissingBacklog() && context.getAge(appendedAt) < SECOND;
+    return isMissingBacklog() && outage.getIdleDuration() < SECOND;
   }
 
   /** Returns whether the backlog's other streams wait for this one. */
@@ -132,16 +127,15 @@ final class StreamFetch {
 
   /** Returns whether backlog that arrives now only fills a short outage of a live stream. */
   boolean wasLiveRecently() {
-    return context.getAge(liveAppendedAt) < MAX_OUTAGE_DURATION;
+    return outage.wasLiveRecently();
   }
 
   /** Notes an appended batch, and returns the time since the previous one. */
   long recordProgress(Batch batch, boolean backlog) {
     request.getReadAhead().recordAppend(batch.bytes().size(), batch.header().timestampMillis());
-    long idleDuration = context.getAge(appendedAt);
-    appendedAt = context.getNow();
-    activeAt = appendedAt;
-    liveAppendedAt = backlog ? liveAppendedAt : appendedAt;
+    long idleDuration = outage.getIdleDuration();
+    outage.recordAppend(backlog);
+    activeAt = context.getNow();
     stallDetector.recordProgress();
     searching = false;
     return idleDuration;
@@ -204,7 +198,9 @@ final class StreamFetch {
     Peer parent = request.getParent();
     if (tree.gateway()
         && resumeCondition == null
-        && (parent == null || !parent.isResponsive() || (!parent.isLocal() && hasLostPath()))) {
+        && (parent == null
+            || !parent.isResponsive()
+            || (!parent.isLocal() && outage.hasLostPath(tree)))) {
       fetchFrom(sender);
     }
   }
@@ -234,7 +230,7 @@ final class StreamFetch {
   void findSecondCopy() {
     boolean siteCopyOverdue = stream.getCopiedInSite() < sampledDurable;
     sampledDurable = stream.getDurable();
-    if (context.getAge(Math.max(appendedAt, copySearchedAt))
+    if (Math.min(outage.getIdleDuration(), context.getAge(copySearchedAt))
         > (context.getAge(activeAt) < IDLE_TIMEOUT ? SEARCH_INTERVAL : SECOND)) {
       copySearchedAt = context.getNow();
       PeerFrame locate = createLocate(false);
@@ -242,7 +238,7 @@ final class StreamFetch {
     } else if (request.hasRemoteParent()
         && siteCopyOverdue
         && !request.isBacklog()
-        && context.getAge(appendedAt) < SEARCH_INTERVAL) {
+        && outage.getIdleDuration() < SEARCH_INTERVAL) {
       // Two servers of a site that both have remote parents exchange no offers or credits.
       links.getLiveSitePeers().stream()
           .filter(peer -> tree.gateway() ? peer.isResponsive() : peer.equals(tree.parent()))
@@ -370,44 +366,24 @@ final class StreamFetch {
 
   /** Looks for another path for a live stream, without waiting for news of a missing batch. */
   private void handleOutage() {
-    Peer link = hedgePolicy.selectLink(context.getAge(appendedAt));
+    Peer link = outage.selectHedgeLink();
     if (link != null) {
       fetchFrom(link);
       stallDetector.recordRequest(link, true);
       // All sites may have left a paused parent for each other, and must return when it resumes.
       probedAt = 0;
-    } else if (hasGatewayLostParent()) {
+    } else if (outage.hasGatewayLostParent(tree)) {
       substitute.offerLink(tree.root());
     } else if (!wasLiveRecently()) {
       // Gateways that have hedged to each other would seem rooted for the whole split.
       if (stallDetector.isHedged() && !request.isParentAhead()) {
         request.cancel();
       }
-    } else if (hasLostPath()
+    } else if (outage.hasLostPath(tree)
         && (context.getAge(searchedAt) > SEARCH_INTERVAL
             || links.getSiteLinks().stream().anyMatch(peer -> peer.getLiveSince() > searchedAt))) {
       search(true);
     }
-  }
-
-  /** If that gateway is also the site's leader, no news of missing batches arrives either. */
-  private boolean hasGatewayLostParent() {
-    return !isCrossingSites()
-        && !request.isParentRooted()
-        && !request.isBacklog()
-        && !stream.isSideStream()
-        && context.getAge(Math.max(appendedAt, request.getStartedAt())) > SEARCH_INTERVAL;
-  }
-
-  /** Returns whether a live stream has stopped at a gateway that has no link to its site. */
-  private boolean hasLostPath() {
-    Peer origin = tree.parent();
-    return tree.gateway()
-        && (origin == null || !origin.isResponsive())
-        && !stream.getSite().equals(context.getSelf().site())
-        && !request.isBacklog()
-        && context.getAge(appendedAt) > SEARCH_INTERVAL
-        && context.getAge(request.getStartedAt()) > 2 * request.getParentRoundTrip();
   }
 
   private void handleStall() {
