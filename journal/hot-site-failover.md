@@ -118,6 +118,6 @@ of its seal, failover included, so most of the delay arose in the clients' proce
 
 Run 5 wrote 1 GB/s to one device. We sampled it only during the last five cases: the miss among them fell into the one second in which writes
 took 9 ms in place of under 1. The miss of 3.2 s began 5 s after the stalled server had returned, with no change of view. A stall of the
-device would explain it, and run 6 agrees with that. So would a fault of ours that needs a real disk. Only separate disks can decide.
+device would explain it, and run 6 agrees with that. So would a fault of ours that needs a real disk. [machine-noise.md](machine-noise.md) traces such delays in later runs.
 
 In run 6 the unlimited warm-up put the subscribers more than a log budget behind, and they ended with `cursor_trimmed`. That phase is not checked.

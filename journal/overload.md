@@ -66,4 +66,4 @@ and manifests. Doubling the budget, and so the segments, did not help: 353,632 m
 
 At `ace8e95` five servers passed only 105,000 msg/s, where `562eb29` had sustained 210,500. Three servers had passed 363,000 a few minutes
 earlier. We tried both versions alternately, but all four runs hit their timeout of 60 s before a first result, two of them still in the disk probe.
-That suggests a throttled device, and does not exclude a regression.
+That suggests a throttled device, and does not exclude a regression. [machine-noise.md](machine-noise.md) has the later comparison.
