@@ -266,3 +266,24 @@ The rule does not shorten every merge. Simulated, seed 1, 2 sites of 2 servers w
 | 40 | 10 ms | 10.7 s | 4.0 s |
 | 60 | 10 ms | 20.3 s | 4.4 s |
 | 30 | 20 ms | 9.5 s | **29.2 s**, [overloaded](full-log-merges.md#when-sends-resume) |
+
+## A sixth review
+
+| Change | Verdict |
+|---|---|
+| `FlappingRun` reads the heap's size after a full collection, in place of a class histogram | As strict for growth: the limit is unchanged. The figure can include some dead space, and with G1 also new objects. **It is milder for latency,** which is acceptable because the pause was never a scheduled fault. But the fall from 32 to 10 slow intervals in [hedged-rerouting.md](hedged-rerouting.md) includes this change. |
+| `SlowServerTest` is unchanged, and [the status](status-without-links.md) reports a loss of all links at once | A real fix: no send can be acknowledged then. A narrow race remains, since the test polls six servers and then sends. It fails if a server loses its links after its poll, and the rest takes over 1.5 s. |
+| New tests of a connection that closes after its hello, of that status, and of three reroutes: a silent link, a returning site and a gateway's takeover | All five fail on the earlier code. The returning site does so narrowly, with 1,050 ms against 1,000. |
+| `wrongSequencerClockDoesNotSlowMerge` | It also passes on the earlier code, as it guards no change. It checks the merge's time limit, not an unchanged duration. |
+
+No test caught the cycle of hedged gateways, a stall of 6.5 s that was found by reading and then simulated. After the fix, the same
+scenario takes 756 to 985 ms in four seeds. If the cut lasts 15 s in place of 2 or 4, the slowest message after the heal takes up to 1,181 ms, as it did before hedging.
+
+The review also proposed that a gateway accept only one relay offer, and that cost latency. Simulated, seed 1, 2 sites of 23 servers,
+with each server cut from the other site in turn:
+
+| A gateway without a path accepts | The three slow reroutes, ms | Most wide-area bytes in a cut's first second, as a multiple of the payload |
+|---|---|---|
+| Every offer | 292, 290, 331 | 2.0 |
+| None while its parent is local (present rule) | 970, 291, 971 | 1.3 |
+| Also one when that parent is not rooted after 200 ms (not run against the test suite) | 292, 291, 331 | 1.3 |
