@@ -38,6 +38,8 @@ connection, request and wait of a real run. A harder schedule made the rare case
 | The run's own heap sample, a class histogram, paused a server for 135 to 535 ms | Most misses between directly linked servers followed one | It collects and reads the heap's size | About 110 ms |
 
 The first cause probably also explains the interval of 1,859 ms, and the silent data connection on machines of 2 cores. Neither had a trace.
+Its regression test then failed on 2 cores, through a second race: the protocol's thread could report the closure before the hello, which dropped the
+connection's frames. The listener of the move is now added first. That took the test from 4 failures in 4 runs of 3,000 connections to none.
 
 **Failed:** a gateway with no path took any site that announced the stream as its parent. The hard runs' slowest message stayed above 1.2 s,
 because announcements came before the old link had failed, or from sites that fetched from this one. It was removed.

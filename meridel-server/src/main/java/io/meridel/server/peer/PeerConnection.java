@@ -216,15 +216,17 @@ final class PeerConnection extends ChannelInboundHandlerAdapter {
   private void moveToNodeThread(Channel deregistered) {
     if (deregistered.isActive()) {
       eventLoop = context.loop().getSocketLoop();
-      eventLoop
-          .register(deregistered)
-          .addListener(
-              result -> {
-                reportHello();
-                if (!result.isSuccess()) {
-                  reportClosed();
-                }
-              });
+      // A listener that is added after the registration could run after the channel's first events.
+      eventLoop.register(
+          deregistered
+              .newPromise()
+              .addListener(
+                  result -> {
+                    reportHello();
+                    if (!result.isSuccess()) {
+                      reportClosed();
+                    }
+                  }));
     } else {
       reportHello();
       // Netty fires no channelInactive for a channel that closes while its deregistration is
