@@ -54,3 +54,6 @@ all when paired. A profile of the servers was flat again.
 | One simulation thread for each core, since the last 80 s had used one core. Two JVMs for unit tests (176 s to 147 s until the last module). | 11 min 9 s |
 
 These are single runs, and the last two had more tests than the first. No assertion or seed was removed.
+
+With further tests, and the machine's other cores busy, the run took 15 min 1 s, of which the simulations took 703 s. The three longest
+simulations of latency, 367 s together, now run only on 4 or more cores.

@@ -13,6 +13,7 @@ import java.util.Set;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
+import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.Arguments;
@@ -51,6 +52,7 @@ class FailoverScenarioTest {
 
   @ParameterizedTest
   @MethodSource("listFailures")
+  @Tag("long")
   void noMessageOfHealthyServerTakesOneSecond(Failure failure, String victimName) {
     SimulatedServer faultyServer = scenario.getServer(victimName);
     List<SimulatedServer> healthy = simulation.getServersExcept(List.of(faultyServer));

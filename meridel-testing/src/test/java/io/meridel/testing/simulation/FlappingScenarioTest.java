@@ -8,6 +8,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Locale;
 import java.util.function.Supplier;
+import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.condition.EnabledIfSystemProperty;
 
@@ -20,6 +21,7 @@ class FlappingScenarioTest {
   private static final int STEADY_SITE_COUNT = 3;
 
   @Test
+  @Tag("long")
   void deliveryContinuesThroughOneMinuteOfFlapping() {
     runFlapping(1);
   }

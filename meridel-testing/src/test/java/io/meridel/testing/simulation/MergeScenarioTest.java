@@ -7,6 +7,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import io.meridel.core.Subscription;
 import java.util.List;
 import java.util.Locale;
+import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedClass;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -66,6 +67,7 @@ class MergeScenarioTest {
 
   @ParameterizedTest
   @EnumSource
+  @Tag("long")
   void mergeFillsTheLinkAndSparesLiveTraffic(Impairment impairment) {
     Runnable heal = scenario.isolate(left);
     SimulatedClient leftBacklog = scenario.startTraffic(left.getFirst(), 100, 10, PAYLOAD_BYTES);
