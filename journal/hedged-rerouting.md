@@ -52,6 +52,8 @@ because announcements came before the old link had failed, or from sites that fe
 | Hedge, closures, local copies and searches | 716, 995, 909, 491, 806 | |
 | All changes, with tracing on | | 10 of 62; 761 ms |
 
+The last row includes the shorter heap sample, so a part of its gain is the test's.
+
 ## Review
 
 An independent review, and tests written for it, found more. Figures are simulated.
@@ -64,6 +66,12 @@ An independent review, and tests written for it, found more. Figures are simulat
 | With two sites, a server that was both gateway and leader lost its wide-area links. Nobody heard of the missing batch for 1 s. The earlier code had this too. | Servers offer their links as soon as their gateway has no parent: 1,380 to 520 ms. |
 
 ## What remains
+
+The final code, with a new seed, missed 250 ms in 20 of 62 intervals, and its worst had 872 ms. Tests used two of the cores for half of that run. It had no trace,
+so its slowest message, of 1,163 ms, is unexplained. In the merge of 14 sites, wide-area bytes went from 1.07 to 1.13 times the stored size to 1.09 to 1.16, in one run each.
+
+A run of 35 minutes with 3 sites, before the review's changes and beside benchmarks, showed no trend in the heap: 26, 23, 18, 23, 28, 26, 21, 22, 28 and 30 MiB.
+Its headers grew from 3 to 5 entries, which fails the run's limit of 1.5 times. A stream rolls only at eight idle entries.
 
 - Why one accepted offer can take 970 ms was not traced. We suspect that the substitute rejoins a parent that still seems rooted.
 - A pair whose only path breaks as another heals needs 230 ms to connect and two fetches: 500 to 800 ms.

@@ -57,3 +57,5 @@ Two instrumented runs at 170,000 msg/s provoked more:
 
 So the late messages had left the servers, and waited for processor time in the one process that holds all clients. We had suspected the return of
 a server's roles, since the delays follow the end of a fault. That is also when the returning server and its subscriber catch up on the same cores.
+
+A later run on the disk, with cold memory and almost no stolen time, passed all twelve cases at 188,000 msg/s. Its slowest message took 844 ms.
