@@ -78,3 +78,13 @@ Its headers grew from 3 to 5 entries, which fails the run's limit of 1.5 times. 
 - A stream that was already on a detour needs about 250 ms: 40 to seal, 80 in flight, 50 to notice and 80 to fetch.
 - In the hard runs, single messages took up to 1,146 ms over a path of three hops, of which two were new.
 - The one slow interval that had no such cause coincided with pauses of 50 to 110 ms in six servers.
+
+## Further measurements
+
+- **Failed:** asking for a local copy only at a server with no local child. A former child's feed stays open for a while, so the gateway's return
+  took 151 and 153 ms in two of four seeds, against a limit of 150.
+- With a third site that sends nothing, the hedge took the slowest simulated message from 319 to 325 ms down to 178 to 240, in eight seeds.
+- Beside simulations on the same cores, the merge of 14 sites took 12.1 s at a live p99 of 578 ms, with 1.10 to 1.17 times the stored size.
+  Without them it took 5.5 s. The merge over unequal links took 1.43 times its limit beside them, and was not repeated.
+- The 35-minute run missed 250 ms in 24 of 212 intervals, and its worst had 884 ms. Its three sites formed 26 views a minute, below the run's minimum of 30.
+- After the review's changes, 100,000 seeds with `--operations` and 1,000 with `--full-logs` had no violation.

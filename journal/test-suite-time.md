@@ -57,3 +57,6 @@ These are single runs, and the last two had more tests than the first. No assert
 
 With further tests, and the machine's other cores busy, the run took 15 min 1 s, of which the simulations took 703 s. The three longest
 simulations of latency, 367 s together, now run only on 4 or more cores.
+
+The next run passed in 18 min 8 s. Two full runs and a simulation used the other cores, and the host took up to 6, so it does not show what
+leaving them out gains. The time on an idle machine is not known.
