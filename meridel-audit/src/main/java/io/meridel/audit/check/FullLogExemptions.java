@@ -5,7 +5,6 @@ import java.util.BitSet;
 import java.util.IntSummaryStatistics;
 import java.util.List;
 import java.util.Map;
-import java.util.NavigableSet;
 import java.util.TreeMap;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
@@ -18,12 +17,11 @@ record FullLogExemptions(History history, Topology topology, Report report) {
 
   /** Messages that cross a healed link are held while the backlog passes through full logs. */
   private Stream<Fault> findMerges() {
-    List<NavigableSet<Integer>> pinnedTimes = history.findHalfPinnedTimes();
     return topology.faults.stream()
         .filter(
             fault ->
                 fault.kind().affectsLinks()
-                    && pinnedTimes.stream()
+                    && history.halfPinnedTimes.stream()
                         .anyMatch(times -> LivenessChecker.hasTimeNear(times, fault.end())))
         .map(
             fault -> {

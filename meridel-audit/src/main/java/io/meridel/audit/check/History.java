@@ -70,6 +70,12 @@ final class History {
   /** The messages that any subscription received. */
   final BitSet deliveredMessages = new BitSet();
 
+  /**
+   * By server index, the times at which {@code pinnedBytes} exceeded half of the space above the
+   * reserve, which is 7/16 of the budget.
+   */
+  final List<NavigableSet<Integer>> halfPinnedTimes;
+
   private final List<Event> otherEvents = new ArrayList<>();
   private final List<Burst> burstByMessage = new ArrayList<>();
   private final Map<Integer, List<Integer>> messagesByPublisher = new HashMap<>();
@@ -93,6 +99,7 @@ final class History {
             .orElseThrow(() -> new IllegalArgumentException("found no readable record"));
     deliveryTimes = new int[getServerCount()][];
     Arrays.setAll(deliveryTimes, this::computeDeliveryTimes);
+    halfPinnedTimes = findHalfPinnedTimes();
   }
 
   private void addBurst(Sent sent) {
@@ -255,11 +262,7 @@ final class History {
     return times;
   }
 
-  /**
-   * Returns, by server index, the times at which {@code pinnedBytes} exceeded half of the space
-   * above the reserve, which is 7/16 of the budget.
-   */
-  List<NavigableSet<Integer>> findHalfPinnedTimes() {
+  private List<NavigableSet<Integer>> findHalfPinnedTimes() {
     List<NavigableSet<Integer>> times = new ArrayList<>();
     for (int server = 0; server < getServerCount(); server++) {
       times.add(new TreeSet<>());

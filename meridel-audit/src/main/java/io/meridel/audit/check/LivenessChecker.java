@@ -42,14 +42,13 @@ record LivenessChecker(History history, Topology topology, Report report) {
    * disconnection.
    */
   private BitSet findBudgetRefusals(List<History.Burst> bursts) {
-    List<NavigableSet<Integer>> pinnedTimes = history.findHalfPinnedTimes();
     Topology withoutExemptions = topology.withExemptions(List.of());
     Map<Integer, NavigableSet<Integer>> refusalTimes = new HashMap<>();
     for (History.Burst burst : bursts) {
       Outcome outcome = history.getOutcome(burst.getEndMessage() - 1);
       if (outcome != null
           && outcome.reason().equals("budget_full")
-          && isRefusalAllowed(withoutExemptions, pinnedTimes, burst.getOrigin(), outcome.time())) {
+          && isRefusalAllowed(withoutExemptions, burst.getOrigin(), outcome.time())) {
         refusalTimes.computeIfAbsent(burst.getOrigin(), _ -> new TreeSet<>()).add(outcome.time());
       }
     }
@@ -71,13 +70,12 @@ record LivenessChecker(History history, Topology topology, Report report) {
   }
 
   /** A send needs space at {@code server} and at one of its peers. */
-  private static boolean isRefusalAllowed(
-      Topology topology, List<NavigableSet<Integer>> pinnedTimes, int server, int time) {
+  private boolean isRefusalAllowed(Topology topology, int server, int time) {
     Topology.Graph healthy = topology.getHealthyGraph(time, time);
-    return hasTimeNear(pinnedTimes.get(server), time)
-        || IntStream.range(0, pinnedTimes.size())
+    return hasTimeNear(history.halfPinnedTimes.get(server), time)
+        || IntStream.range(0, history.halfPinnedTimes.size())
             .filter(peer -> peer != server && healthy.hasLink(server, peer))
-            .allMatch(peer -> hasTimeNear(pinnedTimes.get(peer), time));
+            .allMatch(peer -> hasTimeNear(history.halfPinnedTimes.get(peer), time));
   }
 
   static boolean hasTimeNear(NavigableSet<Integer> times, int time) {

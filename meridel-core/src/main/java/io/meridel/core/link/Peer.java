@@ -110,12 +110,12 @@ public final class Peer {
   public boolean isResponsive() {
     return live
         && context.getNow() < replyDeadline
-        && context.getAge(frameReceivedAt) < 2 * peerPingInterval + 30 * MILLISECOND;
+        && getSilenceDuration() < 2 * peerPingInterval + 30 * MILLISECOND;
   }
 
   /** Returns whether one ping is overdue, which by itself happens on healthy links too. */
   public boolean hasMissedPing() {
-    return context.getAge(frameReceivedAt) > peerPingInterval + Links.TICK_INTERVAL / 2;
+    return getSilenceDuration() > peerPingInterval + Links.TICK_INTERVAL / 2;
   }
 
   /** Returns whether a ping is overdue by twice as much as any recent frame that did arrive. */
@@ -131,12 +131,12 @@ public final class Peer {
    * Returns whether the link works just now. A slowly pinged one stays responsive long after a cut.
    */
   public boolean hasRecentFrame() {
-    return isResponsive() && context.getAge(frameReceivedAt) < ACTIVE_PING_INTERVAL;
+    return isResponsive() && getSilenceDuration() < ACTIVE_PING_INTERVAL;
   }
 
   /** Returns whether the link is live, or is new and has carried a frame just now. */
   public boolean isUsable() {
-    return live || (context.getAge(frameReceivedAt) < SECOND && context.getAge(failedAt) > LEASE);
+    return live || (getSilenceDuration() < SECOND && context.getAge(failedAt) > LEASE);
   }
 
   public long getPingReceivedAt() {
@@ -287,8 +287,7 @@ public final class Peer {
   /** Detects failure and sends a due ping. Returns false once neither side needs the link. */
   boolean tick(long pingInterval, ServerState ownState, boolean listed) {
     long now = context.getNow();
-    if (now > Math.max(requiredUntil, requiredByPeerUntil)
-        && context.getAge(frameReceivedAt) > LEASE) {
+    if (now > Math.max(requiredUntil, requiredByPeerUntil) && getSilenceDuration() > LEASE) {
       fail();
       network.disconnect(info, 0);
       return false;

@@ -6,6 +6,7 @@ import io.meridel.core.Rule;
 import io.meridel.core.link.Peer;
 import io.meridel.core.runtime.Context;
 import io.meridel.core.stream.StreamState;
+import io.meridel.wire.Batch;
 import io.meridel.wire.peer.PeerFrame;
 import org.jspecify.annotations.Nullable;
 
@@ -25,6 +26,7 @@ final class FetchRequest {
   private boolean parentRooted;
   private boolean parentSlow;
   private boolean backlog;
+  private boolean hedged;
   private int windowBytes;
   private long windowClosedUntil;
   private long creditedDurable;
@@ -52,6 +54,16 @@ final class FetchRequest {
 
   boolean hasRemoteParent() {
     return parent != null && !parent.isLocal();
+  }
+
+  /** Returns whether this server brings the stream into its site. */
+  boolean isCrossingSites(RelayTree tree) {
+    return tree.gateway() || hasRemoteParent();
+  }
+
+  /** Returns whether the parent is only a guess, and no batch has arrived since the request. */
+  boolean isHedged() {
+    return hedged;
   }
 
   long getParentRoundTrip() {
@@ -106,6 +118,12 @@ final class FetchRequest {
     cancelPreviousParent();
   }
 
+  /** Notes an appended batch, from any parent. */
+  void recordAppend(Batch batch) {
+    readAhead.recordAppend(batch.bytes().size(), batch.header().timestampMillis());
+    hedged = false;
+  }
+
   void onOffer(Peer sender, PeerFrame.Offer offer) {
     if (isCurrent(sender, offer.requestId())) {
       offered = offer.received();
@@ -118,7 +136,7 @@ final class FetchRequest {
    * Switches to {@code peer}, which has the prefix {@code knownPrefix} at least. The previous
    * parent keeps sending live batches until the new one's first batch arrives.
    */
-  void start(Peer peer, long knownPrefix) {
+  void start(Peer peer, long knownPrefix, boolean hedged) {
     cancelPreviousParent();
     Peer previous = parent;
     if (previous != null && !previous.equals(peer)) {
@@ -133,6 +151,7 @@ final class FetchRequest {
     startedAt = context.getNow();
     requestId = context.generateId() >>> Integer.SIZE;
     offered = knownPrefix;
+    this.hedged = hedged;
     parentRooted = false;
     parentSlow = false;
     creditedDurable = 0;

@@ -68,8 +68,7 @@ final class OutageDetector {
 
   /** If that gateway is also the site's leader, no news of missing batches arrives either. */
   boolean hasGatewayLostParent(RelayTree tree) {
-    return !tree.gateway()
-        && !request.hasRemoteParent()
+    return !request.isCrossingSites(tree)
         && !request.isParentRooted()
         && !request.isBacklog()
         && !stream.isSideStream()

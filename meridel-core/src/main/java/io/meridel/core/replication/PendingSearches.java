@@ -36,14 +36,16 @@ final class PendingSearches {
   /** Must follow each append to {@code stream}. */
   void answerSearches(StreamState stream) {
     Map<Peer, Search> searches = searchesByStream.get(stream);
-    if (searches != null) {
-      searches.forEach(
-          (requester, search) -> {
-            if (search.sequence() <= stream.getReceived()) {
-              requester.send(describer.apply(stream, search.sequence()));
-            }
-          });
-      searches.values().removeIf(search -> search.sequence() <= stream.getReceived());
+    if (searches == null) {
+      return;
+    }
+    for (var iterator = searches.entrySet().iterator(); iterator.hasNext(); ) {
+      Map.Entry<Peer, Search> entry = iterator.next();
+      long sequence = entry.getValue().sequence();
+      if (sequence <= stream.getReceived()) {
+        entry.getKey().send(describer.apply(stream, sequence));
+        iterator.remove();
+      }
     }
   }
 

@@ -32,7 +32,6 @@ final class StallDetector {
   private final BacklogRoute backlogRoute;
   private long waitingSince;
   private int timeoutCount;
-  private boolean hedged;
 
   StallDetector(
       Context context,
@@ -50,7 +49,7 @@ final class StallDetector {
 
   /** Returns the length of the wait, which is negative until a new parent can have answered. */
   long getWaitDuration() {
-    return context.getNow() - waitingSince;
+    return context.getAge(waitingSince);
   }
 
   /** Starts the wait again, {@code delay} from now. */
@@ -58,19 +57,12 @@ final class StallDetector {
     waitingSince = context.getNow() + delay;
   }
 
-  /** Returns whether the last request was only a guess, and no batch has arrived since. */
-  boolean isHedged() {
-    return hedged;
-  }
-
-  /** Notes a request to {@code parent}. A {@code hedged} one yields at once to a known holder. */
-  void recordRequest(Peer parent, boolean hedged) {
-    restartTimer(hedged ? 0 : parent.getRoundTrip());
-    this.hedged = hedged;
+  /** Notes a new request. A hedged one yields at once to a known holder. */
+  void recordRequest() {
+    restartTimer(request.isHedged() ? 0 : request.getParentRoundTrip());
   }
 
   void recordProgress() {
-    hedged = false;
     restartTimer(0);
     timeoutCount = 0;
   }
@@ -92,7 +84,7 @@ final class StallDetector {
       return Diagnosis.EXPECTED_DELAY;
     }
     long timeout =
-        tree.gateway() || request.hasRemoteParent()
+        request.isCrossingSites(tree)
             ? GATEWAY_STALL_TIMEOUT
             : SITE_STALL_TIMEOUT + tree.computeDepthDelay();
     return getWaitDuration() < timeout ? Diagnosis.LATE : Diagnosis.STALLED;
@@ -139,7 +131,7 @@ final class StallDetector {
     return !parent.isLocal()
         && !request.isBacklog()
         && getWaitDuration() > 0
-        && (parent.hasMissedPing() || hedged || dataSilence > GATEWAY_STALL_TIMEOUT)
+        && (parent.hasMissedPing() || request.isHedged() || dataSilence > GATEWAY_STALL_TIMEOUT)
         && missing.findHolder() != null;
   }
 }

@@ -132,7 +132,7 @@ final class StreamFetch {
 
   /** Notes an appended batch, and returns the time since the previous one. */
   long recordProgress(Batch batch, boolean backlog) {
-    request.getReadAhead().recordAppend(batch.bytes().size(), batch.header().timestampMillis());
+    request.recordAppend(batch);
     long idleDuration = outage.getIdleDuration();
     outage.recordAppend(backlog);
     activeAt = context.getNow();
@@ -189,7 +189,7 @@ final class StreamFetch {
                       && request.hasLocalParent()
                       && request.isParentRooted()
                       && stallDetector.getWaitDuration() > ROOTED_STALL_TIMEOUT));
-      fetchFrom(holder, holding.received());
+      fetchFrom(holder, holding.received(), false);
     }
   }
 
@@ -368,15 +368,14 @@ final class StreamFetch {
   private void handleOutage() {
     Peer link = outage.selectHedgeLink();
     if (link != null) {
-      fetchFrom(link);
-      stallDetector.recordRequest(link, true);
+      fetchFrom(link, 0, true);
       // All sites may have left a paused parent for each other, and must return when it resumes.
       probedAt = 0;
     } else if (outage.hasGatewayLostParent(tree)) {
       substitute.offerLink(tree.root());
     } else if (!wasLiveRecently()) {
       // Gateways that have hedged to each other would seem rooted for the whole split.
-      if (stallDetector.isHedged() && !request.isParentAhead()) {
+      if (request.isHedged() && !request.isParentAhead()) {
         request.cancel();
       }
     } else if (outage.hasLostPath(tree)
@@ -402,20 +401,18 @@ final class StreamFetch {
     }
   }
 
-  private boolean isCrossingSites() {
-    return tree.gateway() || request.hasRemoteParent();
-  }
-
   private void offerLinkToGateway() {
     long timeout =
         request.isParentRooted() ? StallDetector.GATEWAY_STALL_TIMEOUT : Links.TICK_INTERVAL;
-    if (!isCrossingSites() && missing.isOffered() && stallDetector.getWaitDuration() > timeout) {
+    if (!request.isCrossingSites(tree)
+        && missing.isOffered()
+        && stallDetector.getWaitDuration() > timeout) {
       substitute.offerLink(tree.root());
     }
   }
 
   private void replaceStalledParent() {
-    boolean crossesSites = isCrossingSites();
+    boolean crossesSites = request.isCrossingSites(tree);
     Peer holder = missing.findHolder();
     missing.forgetHolder();
     if (crossesSites && missing.isOffered() && !parentLackedBatch && holder != null) {
@@ -490,13 +487,13 @@ final class StreamFetch {
   }
 
   private void fetchFrom(Peer peer) {
-    fetchFrom(peer, 0);
+    fetchFrom(peer, 0, false);
   }
 
-  private void fetchFrom(Peer peer, long knownPrefix) {
-    request.start(peer, knownPrefix);
+  private void fetchFrom(Peer peer, long knownPrefix, boolean hedged) {
+    request.start(peer, knownPrefix, hedged);
     searching = false;
     parentLackedBatch = false;
-    stallDetector.recordRequest(peer, false);
+    stallDetector.recordRequest();
   }
 }
