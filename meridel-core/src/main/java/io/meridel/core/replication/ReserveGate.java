@@ -132,6 +132,9 @@ public final class ReserveGate {
         lead.addBatch(stream, header.computeLastSequence(), arrival.batch().bytes().size());
       }
     }
+    if (!isNamed(header)) {
+      budget.recordSpareCopy();
+    }
     if (!budget.hasRoom()
         && canDecline(stream, header)
         && (isNamed(header) || header.computeLastSequence() > stream.getAcknowledged())) {

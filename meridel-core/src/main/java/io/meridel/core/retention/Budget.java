@@ -40,8 +40,8 @@ public final class Budget {
    */
   private static final int REUSED_SHARES = 2;
 
-  private static final long MAX_WAIT_FOR_ROOM = 2 * SECOND / 5;
-  private static final long MAX_WAIT_FOR_BASELINE = 3 * SECOND;
+  private static final long MAX_WAIT_FOR_ROOM = 3 * SECOND;
+  private static final long MAX_WAIT_FOR_CONTENDED_ROOM = 2 * SECOND / 5;
   private static final long RATE_INTERVAL = SECOND / 10;
   private static final double HEADROOM_SECONDS = 0.3;
 
@@ -61,6 +61,7 @@ public final class Budget {
   private long roomAt;
   private long noRoomAt;
   private long backlogAdmittedAt;
+  private long spareCopyAdmittedAt;
   private long sampledAt;
   private long sampledPosition = -1;
   private double appendRate;
@@ -101,6 +102,11 @@ public final class Budget {
   /** Notes that the log has taken a batch of backlog. */
   public void recordBacklog() {
     backlogAdmittedAt = context.getNow();
+  }
+
+  /** Notes that the log has taken a batch that names other servers as its custodians. */
+  public void recordSpareCopy() {
+    spareCopyAdmittedAt = context.getNow();
   }
 
   /** Returns whether sends are refused. */
@@ -258,7 +264,9 @@ public final class Budget {
     } else {
       noRoomAt = context.getNow();
       // A server that releases other servers' traffic as it arrives is always freeing something.
-      long timeout = baselineExpected ? MAX_WAIT_FOR_BASELINE : MAX_WAIT_FOR_ROOM;
+      boolean contended =
+          !baselineExpected && context.getAge(spareCopyAdmittedAt) < MAX_WAIT_FOR_ROOM;
+      long timeout = contended ? MAX_WAIT_FOR_CONTENDED_ROOM : MAX_WAIT_FOR_ROOM;
       full |= !freeing || (isMostlyPinned() && context.getAge(roomAt) > timeout);
     }
   }
