@@ -1,7 +1,6 @@
 package io.meridel.core;
 
 import io.meridel.core.admin.Administration;
-import io.meridel.wire.Batch;
 import io.meridel.wire.CausalOrder;
 import io.meridel.wire.Frontier;
 import io.meridel.wire.ProducerId;
@@ -39,12 +38,6 @@ public interface Node {
 
   /** Opens a reader of all delivered messages and, if {@code withViews}, of view changes. */
   Subscription openSubscription(Subscription.Start start, boolean withViews);
-
-  /**
-   * Reads the batch that contains {@code sequence}. {@code callback} runs at once or later and
-   * borrows the batch. It gets null if the batch was freed or is being repaired.
-   */
-  void readBatch(long stream, long sequence, Consumer<@Nullable Batch> callback);
 
   /** Returns the compact frontier of what this server has durably delivered. */
   Frontier getDelivered();

@@ -10,7 +10,6 @@ import io.meridel.core.node.StatusReporter;
 import io.meridel.core.runtime.Context;
 import io.meridel.core.stream.StreamRange;
 import io.meridel.core.stream.StreamState;
-import io.meridel.wire.Batch;
 import io.meridel.wire.CausalOrder;
 import io.meridel.wire.Frontier;
 import io.meridel.wire.ProducerId;
@@ -215,11 +214,6 @@ public final class ProtocolNode implements Node {
   @Override
   public Subscription openSubscription(Subscription.Start start, boolean withViews) {
     return parts.subscriptions.open(start, withViews);
-  }
-
-  @Override
-  public void readBatch(long stream, long sequence, Consumer<@Nullable Batch> callback) {
-    parts.retention.repair.readBatch(stream, sequence, callback);
   }
 
   @Override

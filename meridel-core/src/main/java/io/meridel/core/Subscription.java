@@ -1,14 +1,23 @@
 package io.meridel.core;
 
+import io.meridel.wire.Batch;
 import io.meridel.wire.Frontier;
 import io.meridel.wire.client.LostRange;
 import java.util.List;
+import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
 /** Reads what a server has delivered, once and in causal order. The caller filters by subject. */
 public interface Subscription {
   /** Returns the next event, or null until {@link NodeListener#onDelivered} is next called. */
   @Nullable Event poll();
+
+  /**
+   * Reads the batch of {@code messages}, which {@link #poll} has just returned. {@code callback}
+   * runs at once or later and borrows the batch. It gets null if the batch was freed or is being
+   * repaired.
+   */
+  void readBatch(Messages messages, Consumer<@Nullable Batch> callback);
 
   /** Returns whether the events so far amount to exactly what the server has delivered. */
   boolean isAtHead();
@@ -37,8 +46,8 @@ public interface Subscription {
   sealed interface Event {}
 
   /**
-   * Consecutive messages of the batch that {@link Node#readBatch} returns for {@code
-   * firstSequence}. The cursor after the message at stream sequence {@code s} is {@code
+   * Consecutive messages of the batch that {@link #readBatch} returns for {@code firstSequence}.
+   * The cursor after the message at stream sequence {@code s} is {@code
    * cursorBefore.advance(stream, s)}.
    *
    * @param viewId the view in which they are delivered. If the batch's view differs from both this

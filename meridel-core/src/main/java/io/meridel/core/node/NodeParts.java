@@ -36,8 +36,11 @@ import io.meridel.core.stability.Stability;
 import io.meridel.core.stream.MessageCounts;
 import io.meridel.core.stream.StreamTable;
 import io.meridel.core.subscription.Subscriptions;
+import io.meridel.wire.Batch;
 import io.meridel.wire.ControlRecord;
 import io.meridel.wire.Frontier;
+import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
 
 /** Constructs the parts of a node and connects them. Each part has one concern. */
 public final class NodeParts {
@@ -86,7 +89,7 @@ public final class NodeParts {
     budget = new Budget(context);
     custody = new Custody(context, streams, journal, syncQueue, budget);
     groups = new Groups(context, roster, view);
-    subscriptions = new Subscriptions(context, journal, streams, roster, view);
+    subscriptions = new Subscriptions(context, journal, streams, roster, view, this::readBatch);
     deliveryState = new DeliveryState(context, streams, counts, this::deliverControlRecord);
     grantPolicy = new GrantPolicy(context, streams, subscriptions, view);
     DeliveryRule deliveryRule =
@@ -122,6 +125,10 @@ public final class NodeParts {
     groups.apply(record);
     losses.apply(record);
     administration.apply(record);
+  }
+
+  private void readBatch(long stream, long sequence, Consumer<@Nullable Batch> callback) {
+    retention.repair.readBatch(stream, sequence, callback);
   }
 
   private void deliverControlRecord(ControlRecord record, long stream, long sequence) {

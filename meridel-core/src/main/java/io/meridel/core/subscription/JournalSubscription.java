@@ -12,6 +12,7 @@ import io.meridel.core.roster.Roster;
 import io.meridel.core.runtime.Context;
 import io.meridel.core.stream.StreamState;
 import io.meridel.core.stream.StreamTable;
+import io.meridel.wire.Batch;
 import io.meridel.wire.BatchHeader;
 import io.meridel.wire.ControlRecord;
 import io.meridel.wire.Frontier;
@@ -45,11 +46,16 @@ final class JournalSubscription implements Subscription {
   private final StreamTable streams;
   private final Roster roster;
   private final CurrentView currentView;
+  private final BatchSource batchSource;
   private final boolean withViews;
   private final Consumer<JournalSubscription> onClose;
   private final ArrayDeque<Event> events = new ArrayDeque<>();
   private final ReplayPacer replayPacer = new ReplayPacer();
   private final Frontier startCursor;
+
+  /** For each read in progress, a journal index that is not above the delivery of its batch. */
+  private final ArrayDeque<Long> readIndexes = new ArrayDeque<>();
+
   private @Nullable ShownSet shown;
   private Frontier eventCursor;
   private Frontier expandedCursor = Frontier.EMPTY;
@@ -75,6 +81,7 @@ final class JournalSubscription implements Subscription {
       StreamTable streams,
       Roster roster,
       CurrentView currentView,
+      BatchSource batchSource,
       Start start,
       boolean withViews,
       Consumer<JournalSubscription> onClose) {
@@ -83,6 +90,7 @@ final class JournalSubscription implements Subscription {
     this.streams = streams;
     this.roster = roster;
     this.currentView = currentView;
+    this.batchSource = batchSource;
     this.withViews = withViews;
     this.onClose = onClose;
     this.startCursor = start instanceof Start.After after ? after.cursor() : Frontier.EMPTY;
@@ -123,16 +131,18 @@ final class JournalSubscription implements Subscription {
     }
     return ended || index < firstIndex
         ? Long.MAX_VALUE
-        : Math.max(firstIndex, events.isEmpty() ? index : index - 1);
+        : Math.max(
+            firstIndex,
+            Objects.requireNonNullElse(readIndexes.peek(), events.isEmpty() ? index : index - 1));
   }
 
   ReplayPacer getReplayPacer() {
     return replayPacer;
   }
 
-  /** Returns when the subscriber last took an event or was at the head. */
+  /** Returns when the subscriber last took an event, was at the head or waited for the disk. */
   long getProgressAt() {
-    return progressAt;
+    return readIndexes.isEmpty() ? progressAt : context.getNow();
   }
 
   /** A longer lag takes longer to drain, so its report is valid for longer. */
@@ -178,6 +188,20 @@ final class JournalSubscription implements Subscription {
       eventCursor = lost.cursor();
     }
     return event;
+  }
+
+  @Override
+  public void readBatch(Messages messages, Consumer<@Nullable Batch> callback) {
+    Long readIndex = index - 1;
+    readIndexes.add(readIndex);
+    batchSource.readBatch(
+        messages.stream(),
+        messages.firstSequence(),
+        batch -> {
+          readIndexes.remove(readIndex);
+          progressAt = context.getNow();
+          callback.accept(batch);
+        });
   }
 
   @Override

@@ -39,6 +39,7 @@ public final class Subscriptions {
   private final StreamTable streams;
   private final Roster roster;
   private final CurrentView view;
+  private final BatchSource batchSource;
 
   /** The open subscriptions, with the time at which each was last live. */
   private final Map<JournalSubscription, Long> open = new LinkedHashMap<>();
@@ -50,18 +51,24 @@ public final class Subscriptions {
   private long sampledDeliveredCount;
 
   public Subscriptions(
-      Context context, Journal journal, StreamTable streams, Roster roster, CurrentView view) {
+      Context context,
+      Journal journal,
+      StreamTable streams,
+      Roster roster,
+      CurrentView view,
+      BatchSource batchSource) {
     this.context = context;
     this.journal = journal;
     this.streams = streams;
     this.roster = roster;
     this.view = view;
+    this.batchSource = batchSource;
   }
 
   public Subscription open(Subscription.Start start, boolean withViews) {
     JournalSubscription subscription =
         new JournalSubscription(
-            context, journal, streams, roster, view, start, withViews, open::remove);
+            context, journal, streams, roster, view, batchSource, start, withViews, open::remove);
     open.put(subscription, 0L);
     return subscription;
   }

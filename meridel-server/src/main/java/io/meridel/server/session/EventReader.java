@@ -1,6 +1,5 @@
 package io.meridel.server.session;
 
-import io.meridel.core.Node;
 import io.meridel.core.Subscription;
 import io.meridel.wire.Batch;
 import io.meridel.wire.Frontier;
@@ -18,7 +17,6 @@ final class EventReader {
   private static final int MAX_PENDING_READS = 16;
   private static final int MAX_EVENTS_PER_POLL = 256;
 
-  private final Node node;
   private final Subscription subscription;
   private final DeliveryQueue queue;
   private final Quota totalReads;
@@ -41,8 +39,7 @@ final class EventReader {
     @Nullable Delivery delivery;
   }
 
-  EventReader(Node node, Subscription subscription, DeliveryQueue queue, Quota totalReads) {
-    this.node = node;
+  EventReader(Subscription subscription, DeliveryQueue queue, Quota totalReads) {
     this.subscription = subscription;
     this.queue = queue;
     this.totalReads = totalReads;
@@ -100,9 +97,8 @@ final class EventReader {
     switch (event) {
       case Subscription.Messages range -> {
         totalReads.charge(1);
-        node.readBatch(
-            range.stream(),
-            range.firstSequence(),
+        subscription.readBatch(
+            range,
             batch -> {
               totalReads.release(1);
               complete(slot, retainBatch(range, batch));

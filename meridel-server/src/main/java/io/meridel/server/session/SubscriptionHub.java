@@ -1,6 +1,5 @@
 package io.meridel.server.session;
 
-import io.meridel.core.Node;
 import io.meridel.core.NodeListener;
 import io.meridel.core.Subscription;
 import io.meridel.server.loop.NodeLoop;
@@ -142,8 +141,7 @@ final class SubscriptionHub implements NodeListener {
   }
 
   private EventReader openReader(Subscription.Start start, boolean withViews, DeliveryQueue queue) {
-    Node node = loop.getNode();
-    return new EventReader(node, node.openSubscription(start, withViews), queue, totalReads);
+    return new EventReader(loop.getNode().openSubscription(start, withViews), queue, totalReads);
   }
 
   private void activate(Feed feed) {

@@ -110,10 +110,7 @@ public final class FakeNode {
                           (ProducerId) arguments[0], (Publisher.Listener) arguments[1]);
                   case "openSubscription" ->
                       new FakeSubscription((Subscription.Start) arguments[0]);
-                  case "readBatch" -> {
-                    readBatch((long) arguments[1], (Consumer<Batch>) arguments[2]);
-                    yield null;
-                  }
+
                   case "isStable" -> ((Frontier) arguments[0]).get(STREAM) <= stableSequence;
                   case "coversLostMessage" -> false;
                   case "compareTokens" ->
@@ -161,16 +158,6 @@ public final class FakeNode {
     lastSequence += run.count();
     listener.onDelivered();
     return first;
-  }
-
-  private void readBatch(long sequence, Consumer<Batch> callback) {
-    Batch batch = batches.floorEntry(sequence).getValue();
-    if (random.nextBoolean()) {
-      callback.accept(batch);
-    } else {
-      pendingReads.add(() -> callback.accept(batch));
-      loop.execute(() -> pendingReads.remove(random.nextInt(pendingReads.size())).run());
-    }
   }
 
   private final class FakePublisher implements Publisher {
@@ -237,6 +224,17 @@ public final class FakeNode {
       Event event = new Messages(STREAM, sequence + 1, (int) (last - sequence), getCursor(), 1, 1);
       sequence = last;
       return event;
+    }
+
+    @Override
+    public void readBatch(Messages messages, Consumer<Batch> callback) {
+      Batch batch = batches.floorEntry(messages.firstSequence()).getValue();
+      if (random.nextBoolean()) {
+        callback.accept(batch);
+      } else {
+        pendingReads.add(() -> callback.accept(batch));
+        loop.execute(() -> pendingReads.remove(random.nextInt(pendingReads.size())).run());
+      }
     }
 
     @Override

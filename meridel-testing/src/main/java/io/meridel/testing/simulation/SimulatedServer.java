@@ -175,6 +175,11 @@ public final class SimulatedServer {
     return traceFault("disk stall", () -> disk.setStalled(--diskStallCount > 0));
   }
 
+  public void delayNextRead(long delayMicros) {
+    trace("the next read is delayed by " + delayMicros + " us");
+    disk.delayNextRead(delayMicros);
+  }
+
   public Runnable slowDisk(long maxLatencyMicros) {
     disk.setLatency(maxLatencyMicros / 4, maxLatencyMicros);
     return traceFault("disk latency of " + maxLatencyMicros + " us", this::restoreDiskLatency);

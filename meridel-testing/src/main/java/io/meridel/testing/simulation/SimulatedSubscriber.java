@@ -18,6 +18,7 @@ import io.meridel.wire.message.MessageReader;
 import java.nio.ByteBuffer;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Objects;
 import java.util.function.Consumer;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
@@ -136,12 +137,8 @@ public final class SimulatedSubscriber {
     environment.counters().increment("subscribers trimmed");
     trimCount++;
     history =
-        SubscriberHistory.createSparse(
-            history.getName(),
-            Simulation.MAX_CLIENTS,
-            Environment
-                .FAIL); // An app that keeps moving between servers with different floors would
-    // otherwise never finish.
+        SubscriberHistory.createSparse(history.getName(), Simulation.MAX_CLIENTS, Environment.FAIL);
+    // An app that keeps moving between servers with different floors would otherwise never finish.
     start =
         trimCount < MAX_REPLAYS
             ? new Subscription.Start.Earliest()
@@ -250,11 +247,9 @@ public final class SimulatedSubscriber {
                       : regularView.viewId() == messages.viewId())),
           () -> history.getName() + " got " + messages + " in " + regularView);
       waiting = true;
-      process
-          .getNode()
+      Objects.requireNonNull(subscription)
           .readBatch(
-              messages.stream(),
-              messages.firstSequence(),
+              messages,
               batch -> {
                 if (batch == null) {
                   environment.counters().increment("batch reads retried");

@@ -37,6 +37,7 @@ public final class SimulatedDisk implements Disk {
   private long capacityBytes = Long.MAX_VALUE;
   private long operationsUntilCrash = Long.MAX_VALUE;
   private long crashCount;
+  private long nextReadDelayMicros;
   private boolean stalled;
 
   /** Runs events in simulated time. The disk calls back only from inside these events. */
@@ -69,6 +70,11 @@ public final class SimulatedDisk implements Disk {
   public void setStalled(boolean stalled) {
     this.stalled = stalled;
     queues.forEach(TaskQueue::startNext);
+  }
+
+  /** Delays the next submitted read. Later ones overtake it, as on a server's other threads. */
+  public void delayNextRead(long delayMicros) {
+    nextReadDelayMicros = delayMicros;
   }
 
   /** Limits the total size of the files. A limit below the current size fails every allocation. */
@@ -206,6 +212,11 @@ public final class SimulatedDisk implements Disk {
 
   @Override
   public <T> void submit(Queue queue, Supplier<T> task, Consumer<T> callback) {
+    if (queue == Queue.READ && nextReadDelayMicros > 0) {
+      scheduleUntilCrash(nextReadDelayMicros, () -> submit(queue, task, callback));
+      nextReadDelayMicros = 0;
+      return;
+    }
     TaskQueue tasks = queues.get(List.of(Queue.values()).indexOf(queue));
     tasks.pending.add(
         () -> {

@@ -1,0 +1,12 @@
+package io.meridel.core.subscription;
+
+import io.meridel.wire.Batch;
+import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
+
+/** Reads delivered batches for subscriptions. */
+@FunctionalInterface
+public interface BatchSource {
+  /** Lends the batch that contains {@code sequence} to {@code callback}, or passes null. */
+  void readBatch(long stream, long sequence, Consumer<@Nullable Batch> callback);
+}

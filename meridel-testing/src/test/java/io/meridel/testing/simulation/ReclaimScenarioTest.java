@@ -1,0 +1,57 @@
+package io.meridel.testing.simulation;
+
+import static io.meridel.testing.simulation.EventQueue.MILLISECOND;
+import static io.meridel.testing.simulation.EventQueue.SECOND;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.util.List;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
+/** Freeing log space on a slow disk. */
+class ReclaimScenarioTest {
+  private static final long BUDGET_BYTES = 2 << 20;
+
+  /** The log turns over in 0.5 s, and the read takes longer than a subscriber may pause. */
+  @Test
+  void slowReadDoesNotTrimSubscriber() {
+    Settings settings = Settings.createUniform(1, 3).limitBudget(BUDGET_BYTES);
+    settings.cacheBytes = 0;
+    settings.streamPerServer = true;
+    Scenario scenario = new Scenario(settings);
+    SimulatedServer server = scenario.getServer("site1-3");
+    scenario.simulation.schedule(100 * MILLISECOND, () -> server.delayNextRead(2 * SECOND));
+
+    RetentionScenarioTest.publishBudgets(
+        scenario, List.of(scenario.getServer("site1-1")), 6, 3 * SECOND);
+    scenario.finish();
+
+    assertThat(server.getStatus().log().historyStartsAfter()).isNotEmpty();
+    assertThat(scenario.getSubscriber(server).getTrimCount()).isZero();
+  }
+
+  /** The batches leave a tenth of each segment unused, which only a copy of the segment frees. */
+  @ParameterizedTest
+  @ValueSource(longs = {5, 10, 20})
+  void logThatHasRefusedStaysFullDuringSplit(long diskLatencyMillis) {
+    Scenario scenario = new Scenario(Settings.createUniform(2, 2).limitBudget(BUDGET_BYTES));
+    List<SimulatedServer> site = scenario.simulation.getSite(1);
+    Runnable heal = scenario.isolate(site);
+    List<Runnable> endActions =
+        site.stream().map(server -> server.slowDisk(diskLatencyMillis * MILLISECOND)).toList();
+    SimulatedClient client = scenario.startTraffic(site.getFirst(), 100, 1, 14_000);
+    scenario.simulation.waitUntil(
+        "a send is refused",
+        30 * SECOND,
+        () -> client.getMessages().stream().anyMatch(SentMessage::isRefused));
+    scenario.stopTraffic();
+
+    scenario.runFor(3 * SECOND);
+
+    assertThat(site.getFirst().getStatus().refusalReason()).isEqualTo("budget_full");
+    endActions.forEach(Runnable::run);
+    heal.run();
+    scenario.finish();
+  }
+}
