@@ -46,9 +46,8 @@ public interface Subscription {
   sealed interface Event {}
 
   /**
-   * Consecutive messages of the batch that {@link #readBatch} returns for {@code firstSequence}.
-   * The cursor after the message at stream sequence {@code s} is {@code
-   * cursorBefore.advance(stream, s)}.
+   * Consecutive messages of the batch that {@link #readBatch} returns. The cursor after the message
+   * at stream sequence {@code s} is {@code cursorBefore.advance(stream, s)}.
    *
    * @param viewId the view in which they are delivered. If the batch's view differs from both this
    *     and {@code nextViewId}, the messages are recovered.

@@ -209,6 +209,8 @@ final class StreamFetch {
     Peer link = substitute.takeOfferedLink(child);
     if (link != null && resumeCondition == null) {
       fetchFrom(link);
+      // The tree seems rooted until the gateway's change has passed through it.
+      probedAt = context.getNow();
     }
   }
 

@@ -150,11 +150,8 @@ class ReroutingScenarioTest {
     scenario.runFor(2 * SECOND);
     client.publish();
     scenario.runFor(200 * MILLISECOND);
-    List<SimulatedServer> gateways =
-        simulation.getSite(2).stream()
-            .filter(server -> server.getStatus().roles().contains("gateway"))
-            .toList();
-    Runnable heal = scenario.network.cut(simulation.getSite(1), gateways);
+    Runnable heal =
+        scenario.network.cut(simulation.getSite(1), findGateways(simulation.getSite(2)));
     List<PeerFrame> requests = new ArrayList<>();
     scenario.network.setArrivalObserver(
         (receiver, frame) -> {
@@ -167,6 +164,36 @@ class ReroutingScenarioTest {
     assertThat(requests).hasSize(1);
     heal.run();
     scenario.finish();
+  }
+
+  /** A deep tree still seems rooted when the gateway begins to fetch from its substitute. */
+  @Test
+  void substituteInLargeSiteDoesNotRejoinTree() {
+    Settings settings = Settings.createUniform(2, 23);
+    settings.streamPerServer = true;
+    Scenario scenario = createScenario(settings, 16 << 20);
+    Simulation simulation = scenario.simulation;
+    List<SimulatedServer> site = simulation.getSite(2);
+    List<SimulatedClient> clients = scenario.startTraffic(simulation.getSite(1).subList(0, 3), 25);
+    scenario.runFor(3 * SECOND);
+
+    for (SimulatedServer gateway : findGateways(site)) {
+      Runnable heal = scenario.network.cut(simulation.getSite(1), List.of(gateway));
+      Scenario.Interval interval = scenario.runFor(SECOND / 2);
+      scenario.runFor(SECOND);
+      assertThat(scenario.computeLatencyMillis(clients, scenario.getSubscribers(site), interval, 1))
+          .isLessThan(500);
+      heal.run();
+      scenario.runFor(SECOND);
+    }
+    scenario.finish();
+  }
+
+  private static List<SimulatedServer> findGateways(List<SimulatedServer> site) {
+    List<SimulatedServer> gateways =
+        site.stream().filter(server -> server.getStatus().roles().contains("gateway")).toList();
+    assertThat(gateways).isNotEmpty();
+    return gateways;
   }
 
   private static Scenario createScenario(int siteCount, long cacheBytes) {
