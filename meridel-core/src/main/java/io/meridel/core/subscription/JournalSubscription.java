@@ -140,9 +140,13 @@ final class JournalSubscription implements Subscription {
     return replayPacer;
   }
 
-  /** Returns when the subscriber last took an event, was at the head or waited for the disk. */
+  /** Returns when the subscriber last took an event or a batch, or was at the head. */
   long getProgressAt() {
-    return readIndexes.isEmpty() ? progressAt : context.getNow();
+    return progressAt;
+  }
+
+  boolean hasPendingRead() {
+    return !readIndexes.isEmpty();
   }
 
   /** A longer lag takes longer to drain, so its report is valid for longer. */
@@ -199,7 +203,7 @@ final class JournalSubscription implements Subscription {
         messages.firstSequence(),
         batch -> {
           readIndexes.remove(readIndex);
-          progressAt = context.getNow();
+          progressAt = batch == null ? progressAt : context.getNow();
           callback.accept(batch);
         });
   }

@@ -31,6 +31,12 @@ public final class Subscriptions {
 
   private static final long MAX_ACTIVE_PAUSE = SECOND / 2;
 
+  /**
+   * The limit for a pause that this server may have caused. It is below the timeout of a damaged
+   * batch's read, after which a client subscribes again.
+   */
+  private static final long MAX_SERVER_PAUSE = 4 * SECOND;
+
   /** A subscription that lags by this much is slower than a merge may be, and stops counting. */
   private static final long MAX_MEASURED_LAG = 10 * SECOND;
 
@@ -137,11 +143,14 @@ public final class Subscriptions {
     return findLowestIndex(
         open.keySet().stream()
             .filter(
-                subscription ->
-                    (catchingUp && subscription.hasStarted())
-                        ? computePause(subscription) < MAX_ACTIVE_LAG
-                        : computePause(subscription) < MAX_ACTIVE_PAUSE
-                            && computeReadLag(subscription) < MAX_ACTIVE_LAG));
+                subscription -> isActive(subscription, catchingUp && subscription.hasStarted())));
+  }
+
+  private boolean isActive(JournalSubscription subscription, boolean catchingUp) {
+    long maxPause =
+        catchingUp || subscription.hasPendingRead() ? MAX_SERVER_PAUSE : MAX_ACTIVE_PAUSE;
+    return computePause(subscription) < maxPause
+        && (catchingUp || computeReadLag(subscription) < MAX_ACTIVE_LAG);
   }
 
   /** Time in which there was nothing to read is no pause, although nobody polls during it. */

@@ -17,11 +17,14 @@ import java.util.List;
 import java.util.Set;
 import java.util.SplittableRandom;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** Which subscriptions pace a merge and hold back trimming, on a simulated disk. */
 final class SubscriptionsTest {
   private final LogFixture fixture = new LogFixture(1);
   private final NodeParts parts;
+  private final Subscriptions subscriptions;
   private long nowMicros;
 
   SubscriptionsTest() {
@@ -32,27 +35,50 @@ final class SubscriptionsTest {
     Context context =
         new Context(config, fixture.log, new SplittableRandom(1), new NodeListener() {}, 0);
     parts = new NodeParts(context, null, null);
+    BatchSource stalledSource = (_, _, _) -> {};
+    subscriptions =
+        new Subscriptions(
+            context, parts.journal, parts.streams, parts.roster, parts.view, stalledSource);
     appendRecord();
     measureLagAfter(0);
   }
 
   @Test
   void idleSubscriptionHoldsBackTrimmingUntilItStalls() {
-    parts.subscriptions.open(new Subscription.Start.Latest(), false).poll();
+    subscriptions.open(new Subscription.Start.Latest(), false).poll();
     long nextIndex = parts.journal.getDurableEnd();
     measureLagAfter(10 * SECOND);
 
     appendRecord();
 
-    assertThat(parts.subscriptions.findLowestActiveIndex(false)).isEqualTo(nextIndex);
+    assertThat(subscriptions.findLowestActiveIndex(false)).isEqualTo(nextIndex);
     measureLagAfter(0);
     measureLagAfter(SECOND);
-    assertThat(parts.subscriptions.findLowestActiveIndex(false)).isEqualTo(nextIndex + 1);
+    assertThat(subscriptions.findLowestActiveIndex(false)).isEqualTo(nextIndex + 1);
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void pendingReadHoldsBackTrimmingForLessThanItsTimeout(boolean catchingUp) {
+
+    Subscription subscription = subscriptions.open(new Subscription.Start.Latest(), false);
+    subscription.poll();
+    long readIndex = parts.journal.getDurableEnd() - 1;
+    subscription.readBatch(new Subscription.Messages(7, 1, 1, Frontier.EMPTY, 1, 1), _ -> {});
+    measureLagAfter(0);
+    appendRecord();
+
+    measureLagAfter(0);
+    measureLagAfter(3 * SECOND);
+    assertThat(subscriptions.findLowestActiveIndex(catchingUp)).isEqualTo(readIndex);
+    measureLagAfter(3 * SECOND / 2);
+    assertThat(subscriptions.findLowestActiveIndex(catchingUp))
+        .isEqualTo(parts.journal.getDurableEnd());
   }
 
   @Test
   void pauseOfServerIsNotSubscriberLag() {
-    parts.subscriptions.open(new Subscription.Start.Latest(), false);
+    subscriptions.open(new Subscription.Start.Latest(), false);
     appendRecord();
     measureLagAfter(0);
     measureLagAfter(20 * MILLISECOND);
@@ -63,9 +89,9 @@ final class SubscriptionsTest {
 
   @Test
   void subscriptionThatWaitsForItsCursorIsNotLive() {
-    parts.subscriptions.open(new Subscription.Start.After(Frontier.EMPTY.advance(7, 1)), false);
+    subscriptions.open(new Subscription.Start.After(Frontier.EMPTY.advance(7, 1)), false);
     // The search for free space moves the subscription's index to the end of the journal.
-    parts.subscriptions.findLowestIndex();
+    subscriptions.findLowestIndex();
 
     assertThat(measureLagAfter(0)).isEqualTo(Subscriptions.NO_LIVE_SUBSCRIPTION);
   }
@@ -79,6 +105,6 @@ final class SubscriptionsTest {
   private long measureLagAfter(long micros) {
     nowMicros += micros;
     parts.context.setTime(nowMicros, 0);
-    return parts.subscriptions.measureLiveLag(parts.context.getNow());
+    return subscriptions.measureLiveLag(parts.context.getNow());
   }
 }
