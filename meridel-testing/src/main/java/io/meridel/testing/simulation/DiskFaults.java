@@ -20,6 +20,7 @@ final class DiskFaults {
     ABSENCE,
     LONG_SPLIT,
     FULL_DISK,
+    SLOW_READS,
     WIPE,
     OLD_BACKUP,
     BIT_FLIP,
@@ -99,6 +100,11 @@ final class DiskFaults {
         yield simulation.getNetwork().cut(side, simulation.getServersExcept(side));
       }
       case FULL_DISK -> server.fillDisk();
+      case SLOW_READS ->
+          simulation.repeat(
+              () -> environment.drawBetween(MILLISECOND, 200 * MILLISECOND),
+              () ->
+                  server.delayNextRead(Settings.choose(random, 5, 20, 20, 100, 700) * MILLISECOND));
       case WIPE -> {
         faultyServer.wipeDisk();
         yield faultyServer::start;
