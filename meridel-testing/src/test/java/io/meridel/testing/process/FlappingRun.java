@@ -54,7 +54,8 @@ class FlappingRun {
             ClusterSpec.create(SITE_COUNT, SERVERS_PER_SITE)
                 .withLink(LinkSettings.UNIMPAIRED.withRtt(Duration.ofMillis(80)))
                 .withSettings(Map.of("logBudget", ProcessCluster.LONG_RUN_LOG_BUDGET))
-                .addJvmOptions(List.of("-XX:TieredStopAtLevel=1")));
+                // By default, a full collection may leave dead objects in 5% of the old generation.
+                .addJvmOptions(List.of("-XX:TieredStopAtLevel=1", "-XX:MarkSweepDeadRatio=0")));
     Workload workload =
         harness.startWorkload(new WorkloadOptions(ProcessCluster.DEFAULT_RATE, 0, true, false));
     Topology topology = cluster.getTopology();
