@@ -286,4 +286,4 @@ with each server cut from the other site in turn:
 |---|---|---|
 | Every offer | 292, 290, 331 | 2.0 |
 | None while its parent is local (present rule) | 970, 291, 971 | 1.3 |
-| Also one when that parent is not rooted after 200 ms (not run against the test suite) | 292, 291, 331 | 1.3 |
+| Also one when that parent is not rooted after 200 ms ([not kept](hedged-rerouting.md#the-substitute-that-left-its-link)) | 292, 291, 331 | 1.3 |

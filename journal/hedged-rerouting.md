@@ -73,7 +73,6 @@ so its slowest message, of 1,163 ms, is unexplained. In the merge of 14 sites, w
 A run of 35 minutes with 3 sites, before the review's changes and beside benchmarks, showed no trend in the heap: 26, 23, 18, 23, 28, 26, 21, 22, 28 and 30 MiB.
 Its headers grew from 3 to 5 entries, which fails the run's limit of 1.5 times. A stream rolls only at eight idle entries.
 
-- Why one accepted offer can take 970 ms was not traced. We suspect that the substitute rejoins a parent that still seems rooted.
 - A pair whose only path breaks as another heals needs 230 ms to connect and two fetches: 500 to 800 ms.
 - A stream that was already on a detour needs about 250 ms: 40 to seal, 80 in flight, 50 to notice and 80 to fetch.
 - In the hard runs, single messages took up to 1,146 ms over a path of three hops, of which two were new.
@@ -88,3 +87,25 @@ Its headers grew from 3 to 5 entries, which fails the run's limit of 1.5 times. 
   Without them it took 5.5 s. The merge over unequal links took 1.43 times its limit beside them, and was not repeated.
 - The 35-minute run missed 250 ms in 24 of 212 intervals, and its worst had 884 ms. Its three sites formed 26 views a minute, below the run's minimum of 30.
 - After the review's changes, 100,000 seeds with `--operations` and 1,000 with `--full-logs` had no violation.
+
+## The substitute that left its link
+
+In a site of 23 servers, replacing a gateway that had lost its wide-area links took up to 970 ms. A trace showed the substitute
+leaving its link 20 ms after the gateway had accepted it. Its parent in the tree still claimed to be rooted, since that flag
+moves one level in each tick. The site then had a cycle until another server's timeout.
+
+Simulated, 2 sites of 23 servers at an 80 ms round trip, three streams, each server cut from the other site in turn:
+
+| Change | Seeds | Slowest message of each gateway's cut, ms |
+|---|---|---|
+| None | 3 | 905 to 970, and once 271 |
+| The gateway accepts a second offer when its parent is not rooted after 200 ms | 3 | 271 to 352 |
+| **The substitute delays its first probe of the tree by 200 ms** | 6 | 232 to 292 |
+
+The last prevents the cycle where the second only ends it. In the second after a gateway's return, wide-area bytes reach 1.9 times the payload with all three.
+
+## The heap that seemed to grow
+
+With 14 sites the heap samples rose from 23 to 35 MiB in 10 minutes. Class histograms of one server, after 6 and 14 minutes, had 17.7 and 16.8 MiB
+of filler: dead objects that the serial collector leaves in up to 5% of the old generation. The run now turns that off.
+The rest went from 24 to 29 MiB, and about half of that was index entries, which checkpoints and the index cache bound.
