@@ -287,3 +287,32 @@ with each server cut from the other site in turn:
 | Every offer | 292, 290, 331 | 2.0 |
 | None while its parent is local (present rule) | 970, 291, 971 | 1.3 |
 | Also one when that parent is not rooted after 200 ms ([not kept](hedged-rerouting.md#the-substitute-that-left-its-link)) | 292, 291, 331 | 1.3 |
+
+## A seventh review
+
+| Change | Verdict |
+|---|---|
+| `FlappingRun` sets `MarkSweepDeadRatio=0` | As strict, by reading: the limit is unchanged, and no live object is excluded. |
+| `FakeNode`, the audit's `halfPinnedTimes`, the earlier cases of `SubscriptionsTest` and `ReroutingScenarioTest` | As strict, by reading. |
+| `DiskFaults` adds slow reads, which changes each seed's faults | The 11 quick seeds still pass without the new kind. **But they cover less:** no lost segment in place of 2, and 1 wipe in place of 14. |
+
+Each part of [the reclaiming](reclaiming-on-slow-disks.md) and rerouting changes was undone by itself:
+
+| Mutation | Test that fails |
+|---|---|
+| A pending read does not keep its batch | `pendingReadHoldsBackTrimmingForLessThanItsTimeout`, but not `slowReadDoesNotTrimSubscriber` |
+| A pending read does not extend the allowed pause | Both of those |
+| Room is always contended | `logThatHasRefusedStaysFullDuringSplit`, only at 20 ms |
+| The substitute probes the tree at once | `substituteInLargeSiteDoesNotRejoinTree`, with 910 ms |
+| Room is never contended | No reclaiming or retention scenario; now `sendToContendedLogIsRefusedWithinOneSecond` |
+| A completed read is not progress | No case of `SubscriptionsTest`; now `onlySuccessfulReadCountsAsProgress` |
+
+Simulations of the reviewed code, with budgets of 2 MiB:
+
+- **Two subscribers of a damaged batch deadlock a catch-up,** as they did before. Each pins the log for 4 s of every 5, so at an offset
+  of 2.5 s they leave no gap. The server was not ready after 660 s; with one subscriber it took 4.5 s. A prototype in which a wait for
+  repair makes a subscription inactive was ready within 2.5 s in three seeds.
+- One slow read now delays other clients if the log turns over meanwhile. At 1.6 MB/s, a read of 2 s raised p99 from its server to another
+  from 4 to 1,074 ms. With a read of 10 s, a different server refused 951 of about 2,000 sends, where it refused none without the longer pause.
+- With a disk latency of 20 ms, the first refusal came 3.8 to 4.0 s after its send in a side of two servers, against 1.0 to 1.7 s before.
+  Sides of three or four servers exchange spare copies, so they still refuse and then have room again during the split.

@@ -11,11 +11,14 @@ import io.meridel.core.journal.JournalRecord;
 import io.meridel.core.log.LogFixture;
 import io.meridel.core.node.NodeParts;
 import io.meridel.core.runtime.Context;
+import io.meridel.wire.Batch;
 import io.meridel.wire.Frontier;
 import io.meridel.wire.ServerInfo;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Set;
 import java.util.SplittableRandom;
+import java.util.function.Consumer;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
@@ -25,6 +28,7 @@ final class SubscriptionsTest {
   private final LogFixture fixture = new LogFixture(1);
   private final NodeParts parts;
   private final Subscriptions subscriptions;
+  private final List<Consumer<Batch>> readCallbacks = new ArrayList<>();
   private long nowMicros;
 
   SubscriptionsTest() {
@@ -35,7 +39,7 @@ final class SubscriptionsTest {
     Context context =
         new Context(config, fixture.log, new SplittableRandom(1), new NodeListener() {}, 0);
     parts = new NodeParts(context, null, null);
-    BatchSource stalledSource = (_, _, _) -> {};
+    BatchSource stalledSource = (_, _, callback) -> readCallbacks.add(callback);
     subscriptions =
         new Subscriptions(
             context, parts.journal, parts.streams, parts.roster, parts.view, stalledSource);
@@ -60,7 +64,6 @@ final class SubscriptionsTest {
   @ParameterizedTest
   @ValueSource(booleans = {false, true})
   void pendingReadHoldsBackTrimmingForLessThanItsTimeout(boolean catchingUp) {
-
     Subscription subscription = subscriptions.open(new Subscription.Start.Latest(), false);
     subscription.poll();
     long readIndex = parts.journal.getDurableEnd() - 1;
@@ -74,6 +77,42 @@ final class SubscriptionsTest {
     measureLagAfter(3 * SECOND / 2);
     assertThat(subscriptions.findLowestActiveIndex(catchingUp))
         .isEqualTo(parts.journal.getDurableEnd());
+  }
+
+  @Test
+  void oldestPendingReadHoldsBackTrimming() {
+    Subscription subscription = subscriptions.open(new Subscription.Start.Latest(), false);
+    long firstIndex = parts.journal.getDurableEnd();
+    for (long sequence = 1; sequence <= 3; sequence++) {
+      appendRecord();
+      subscription.poll();
+      subscription.readBatch(
+          new Subscription.Messages(7, sequence, 1, Frontier.EMPTY, 1, 1), _ -> {});
+    }
+
+    readCallbacks.get(1).accept(null);
+    assertThat(subscriptions.findLowestIndex()).isEqualTo(firstIndex);
+    readCallbacks.get(0).accept(null);
+    assertThat(subscriptions.findLowestIndex()).isEqualTo(firstIndex + 2);
+    readCallbacks.get(2).accept(null);
+    assertThat(subscriptions.findLowestIndex()).isEqualTo(firstIndex + 3);
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void onlySuccessfulReadCountsAsProgress(boolean successful) {
+    Subscription subscription = subscriptions.open(new Subscription.Start.Latest(), false);
+    subscription.poll();
+    long nextIndex = parts.journal.getDurableEnd();
+    subscription.readBatch(new Subscription.Messages(7, 1, 1, Frontier.EMPTY, 1, 1), _ -> {});
+    appendRecord();
+    measureLagAfter(0);
+    measureLagAfter(2 * SECOND);
+
+    readCallbacks.getFirst().accept(successful ? new Batch(null, null) : null);
+
+    assertThat(subscriptions.findLowestActiveIndex(false))
+        .isEqualTo(successful ? nextIndex : nextIndex + 1);
   }
 
   @Test

@@ -54,4 +54,32 @@ class ReclaimScenarioTest {
     heal.run();
     scenario.finish();
   }
+
+  /** Custody pins most of the log, and another site's batches take all the space that is freed. */
+  @Test
+  void sendToContendedLogIsRefusedWithinOneSecond() {
+    Scenario scenario = new Scenario(new Settings(List.of(2, 6, 1)).limitBudget(BUDGET_BYTES));
+    List<SimulatedServer> site = scenario.simulation.getSite(1);
+    SimulatedServer absent = scenario.getServer("site3-1");
+    absent.kill();
+    scenario.startTraffic(site.getFirst(), 100, 1, 4000);
+    scenario.runFor(3800 * MILLISECOND);
+    scenario.stopTraffic();
+    List<Runnable> endActions =
+        site.stream().map(server -> server.slowDisk(20 * MILLISECOND)).toList();
+    scenario.startTraffic(scenario.getServer("site2-1"), 250, 1, 4000);
+    SimulatedClient client = scenario.startTraffic(site.getFirst(), 20, 1, 0);
+
+    scenario.simulation.waitUntil(
+        "a send is refused",
+        10 * SECOND,
+        () -> client.getMessages().stream().anyMatch(SentMessage::isRefused));
+
+    SentMessage refused =
+        client.getMessages().stream().filter(SentMessage::isRefused).findFirst().orElseThrow();
+    assertThat(scenario.simulation.getNowMicros() - refused.getSendMicros()).isLessThan(SECOND);
+    endActions.forEach(Runnable::run);
+    absent.start();
+    scenario.finish();
+  }
 }
