@@ -18,8 +18,10 @@ import io.meridel.wire.Batch;
 import io.meridel.wire.Frontier;
 import io.meridel.wire.Ids;
 import java.util.ArrayDeque;
+import java.util.HashMap;
 import java.util.LinkedHashSet;
 import java.util.List;
+import java.util.Map;
 import java.util.Set;
 import java.util.function.Consumer;
 import java.util.stream.Stream;
@@ -53,8 +55,12 @@ public final class DamageRepair {
   private final RangeSet damaged = new RangeSet();
   private final Set<StreamState> limitedStreams = new LinkedHashSet<>();
   private final ArrayDeque<WaitingRead> waitingReads = new ArrayDeque<>();
+
+  /** The attempts at each range since it changed or the view became the whole roster. */
+  private final Map<StreamRange, Integer> attemptCounts = new HashMap<>();
+
   private long repairedAt;
-  private long progressAt;
+
   private long nextScrubAt;
   private long repairedCount;
 
@@ -69,7 +75,6 @@ public final class DamageRepair {
   public void onDamage(StreamRange range, String description) {
     if (!damaged.intersects(range.stream(), range.firstSequence(), range.firstSequence())) {
       context.logWarning("messages " + formatRange(range) + " are damaged: " + description);
-      progressAt = context.getNow();
     }
     damaged.add(range);
     limitClaims();
@@ -115,6 +120,7 @@ public final class DamageRepair {
     }
     // The active ranges rotate, so that those with no reachable copy do not block the others.
     List<StreamRange> ranges = damaged.listRanges().stream().flatMap(this::splitRange).toList();
+    attemptCounts.keySet().retainAll(Set.copyOf(ranges));
     long offset = context.getNow() / ROTATION_INTERVAL * MAX_ACTIVE_RANGES;
     for (int index = 0; index < Math.min(ranges.size(), MAX_ACTIVE_RANGES); index++) {
       repairRange(ranges.get((int) ((offset + index) % ranges.size())));
@@ -185,11 +191,10 @@ public final class DamageRepair {
     damaged.remove(new StreamRange(stream, first, next - 1));
     if (next > first || last < range.lastSequence()) {
       repairedCount += Math.max(0, Math.min(next, last + 1) - start);
-      progressAt = context.getNow();
       parts.syncQueue.runWhenDurable(this::limitClaims);
     } else if (parts.view.getDigest() != parts.roster.getDigest()) {
-      progressAt = context.getNow();
-    } else if (context.getAge(progressAt) > SEARCH_TIMEOUT) {
+      attemptCounts.clear();
+    } else if (attemptCounts.merge(range, 1, Integer::sum) > SEARCH_TIMEOUT / REPAIR_INTERVAL) {
       StreamState state = parts.streams.get(stream);
       if (first <= state.getStable()) {
         abandonHistory(new StreamRange(stream, first, Math.min(last, state.getStable())));
