@@ -196,8 +196,12 @@ final class StreamFetch {
   void onRelayOffer(Peer sender) {
     followTree();
     Peer parent = request.getParent();
+    // The sender's link probably lacks a released batch too, and a custodian is about to answer.
+    boolean awaitingCustodian =
+        parentLackedBatch && stallDetector.getWaitDuration() < 2 * SEARCH_INTERVAL;
     if (tree.gateway()
         && resumeCondition == null
+        && !awaitingCustodian
         && (parent == null
             || !parent.isResponsive()
             || (!parent.isLocal() && outage.hasLostPath(tree)))) {

@@ -189,6 +189,33 @@ class ReroutingScenarioTest {
     scenario.finish();
   }
 
+  /** Each chunk is left only at its custodians, so the gateway has no parent during each search. */
+  @Test
+  void gatewayNeedsNoSubstituteForReleasedBacklog() {
+    Scenario scenario = createScenario(new Settings(List.of(2, 7)).limitBudget(2 << 20), 1 << 20);
+    Simulation simulation = scenario.simulation;
+    Runnable heal = scenario.isolate(simulation.getSite(1));
+    SimulatedClient client =
+        RetentionScenarioTest.publishBudgets(
+                scenario, List.of(scenario.getServer("site2-1")), 2, 2 * SECOND)
+            .getFirst();
+    Set<SimulatedServer> parents = new HashSet<>();
+    scenario.network.setArrivalObserver(
+        (receiver, frame) -> {
+          if (receiver.getSiteIndex() == 0
+              && frame instanceof PeerFrame.Fetch fetch
+              && fetch.firstSequence() > 100) {
+            parents.add(receiver);
+          }
+        });
+
+    heal.run();
+    scenario.waitForDelivery(client.getMessages().getLast(), simulation.getSite(1), 30 * SECOND);
+
+    assertThat(parents).as("new parents inside the site after the first chunks").isEmpty();
+    scenario.finish();
+  }
+
   private static List<SimulatedServer> findGateways(List<SimulatedServer> site) {
     List<SimulatedServer> gateways =
         site.stream().filter(server -> server.getStatus().roles().contains("gateway")).toList();
