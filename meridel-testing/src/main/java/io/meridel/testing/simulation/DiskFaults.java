@@ -20,7 +20,6 @@ final class DiskFaults {
     ABSENCE,
     LONG_SPLIT,
     FULL_DISK,
-    SLOW_READS,
     WIPE,
     OLD_BACKUP,
     BIT_FLIP,
@@ -67,12 +66,22 @@ final class DiskFaults {
         simulation.repeat(
             () -> environment.drawBetween(SECOND / 2, 4 * SECOND),
             () -> inject(environment.drawElement(kinds))));
+    if (environment.drawChance(0.3)) {
+      stopActions.add(
+          simulation.repeat(
+              () -> environment.drawBetween(MILLISECOND, 200 * MILLISECOND), this::delayRead));
+    }
   }
 
   /** Ends the traffic and every fault, which leaves all servers running. */
   void stop() {
     stopActions.forEach(Runnable::run);
     List.copyOf(pendingEnds).forEach(this::endFault);
+  }
+
+  private void delayRead() {
+    environment.counters().increment("fault slow_read");
+    drawServer().delayNextRead(Settings.choose(random, 5, 20, 20, 100, 700) * MILLISECOND);
   }
 
   private void inject(Kind kind) {
@@ -100,11 +109,6 @@ final class DiskFaults {
         yield simulation.getNetwork().cut(side, simulation.getServersExcept(side));
       }
       case FULL_DISK -> server.fillDisk();
-      case SLOW_READS ->
-          simulation.repeat(
-              () -> environment.drawBetween(MILLISECOND, 200 * MILLISECOND),
-              () ->
-                  server.delayNextRead(Settings.choose(random, 5, 20, 20, 100, 700) * MILLISECOND));
       case WIPE -> {
         faultyServer.wipeDisk();
         yield faultyServer::start;

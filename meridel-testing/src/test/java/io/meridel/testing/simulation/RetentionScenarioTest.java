@@ -36,7 +36,19 @@ class RetentionScenarioTest {
       assertThat(run.execute()).as(run.getReplayCommand()).isNull();
       totals.addAll(run.getSimulation().getCounters());
     }
-    assertThat(List.of("custody checks", "journal HistoryTrimmed", "subscribers trimmed"))
+    assertThat(
+            List.of(
+                "custody checks",
+                "journal HistoryTrimmed",
+                "subscribers trimmed",
+                "fault absence",
+                "fault long_split",
+                "fault full_disk",
+                "fault wipe",
+                "fault old_backup",
+                "fault bit_flip",
+                "fault lost_segment",
+                "fault slow_read"))
         .allMatch(name -> totals.get(name) > 0);
   }
 
