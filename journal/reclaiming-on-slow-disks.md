@@ -25,10 +25,23 @@ disk ran reads in order and a compaction begins with a read. A server has four r
 | The log delays a compaction until the segment's reads end | Not built. The subscriber would still count as stalled while it waits for the disk. |
 | Pass a stalled subscriber only when live traffic needs the space | Not built. It does not protect a read in progress. |
 | A subscription keeps the batches that it reads, and a pending read counts as progress | 3 of 1,500 seeds with disk faults and reordered reads never converged. In the one that we examined, a subscriber waited for a damaged batch that no server had. That pinned the log of a server that was catching up, and the batch is given up only once all servers share a view. |
-| **The same, but a pending read only raises the allowed pause to 4 s** | Chosen; those three seeds pass. |
+| The same, but a pending read only raises the allowed pause to 4 s | Those three seeds pass. [A review](fault-test-review.md#a-seventh-review) showed that two such subscribers still block the catch-up, as they always had, and that one slow read now delayed other clients' sends by over 1 s. |
+| **The longer pause applies only to a log that is full or passing backlog, and a wait for repair holds nothing back** | Chosen. With live traffic that turns the log over during one read, the subscriber is trimmed and the sends go on. |
 
-The allowed pause at a server that is catching up was 5 s, like the timeout of a damaged batch's read, after which the client subscribes again.
-The log could then be freed for about 40 ms in every 5 s. That limit is now 4 s too. `--disk-faults` now delays single reads.
+`--disk-faults` now delays single reads. As one more kind of fault, that took the place of wipes and lost segments in the quick seeds. It is therefore
+added to 30% of the runs, and the quick seeds assert that every kind occurs. The first 6,000 seeds with it had two failures, neither from a slow read:
+
+| Seed | Cause | Change |
+|---|---|---|
+| 991 | All damaged ranges shared one timer of 10 s, which each new finding of the scrub restarted. An unrepairable batch held 80 messages for over 30 s. | Each range counts its own attempts. With over 32 ranges the search takes longer in all, but none is given up untried. |
+| 2647 | A released backlog took nearly all of the 30 s allowed. At the end of each chunk the gateway accepted a relay offer, and then ignored the custodians' answers. | It declines offers for the first 400 ms of such a search. |
+
+The second change by itself, simulated: seconds to deliver 4 MiB of released backlog at a 100 ms round trip, with budgets of 2 MiB, in five seeds.
+
+| Site sizes | Before | After |
+|---|---|---|
+| 3 and 7 | 9.4, 7.2, 9.6, 7.4, 7.0 | 5.4, 5.7, 7.6, 4.6, 4.2 |
+| 3, 4 and 7 | 9.8, 9.1, 7.4, 10.2, 9.9 | 8.0, 7.6, 5.8, 8.9, 8.1 |
 
 ## A refusal while space was being freed
 
@@ -39,4 +52,11 @@ take the room of sends. On a slow disk this lasted over 0.4 s, so the server ref
 |---|---|
 | Refuse until the pinned bytes fall | Not built. One slow moment could cost a quarter of the budget for a whole split. |
 | Always wait 3 s | Not built. Where other servers' traffic takes all that is freed, sends would miss P6 and then be refused anyway. |
-| **Wait 3 s unless batches in other servers' custody have arrived in the last 3 s** | Chosen. A send to such a log can now wait up to 3 s where it was refused after 0.4 s. |
+| **Wait 3 s unless batches in other servers' custody have arrived in the last 3 s** | Chosen. A send to such a log can now wait up to 3 s where it was refused after 0.4 s. Sides of three or more servers always exchange such batches, and gain nothing. |
+
+## The other process tests under load
+
+The 13 classes that start clusters ran six times each, eight at once on 20 cores, with no failure. Beside bursts of synced writes, which made
+syncs take up to 2 s, they ran four more times. `RollingRestartTest` then failed once: its servers lost their links for over 1.5 s, and refused sends.
+It passed 54 further runs under that load, in which we sampled blocked threads. The protocol thread syncs only during recovery. This machine evicts unused
+pages, and reads of files blocked server threads for up to 0.5 s, so class loading is our guess. The cause is not established.

@@ -293,10 +293,10 @@ public final class Budget {
   }
 
   /**
-   * Sends that resume early in a merge fill the view's logs again, and the accepted ones then wait
-   * for space. See journal/full-log-merges.md.
+   * Returns whether a merge keeps the log short of room. Sends that resume during it fill the
+   * view's logs again, and the accepted ones then wait for space. See journal/full-log-merges.md.
    */
-  private boolean isPassingBacklog() {
+  boolean isPassingBacklog() {
     return context.getAge(backlogAdmittedAt) < RESUME_DELAY
         && (pinnedBytes > getLimitBytes() / 2 || context.getAge(noRoomAt) < RESUME_DELAY);
   }

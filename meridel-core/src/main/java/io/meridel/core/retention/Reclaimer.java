@@ -165,7 +165,7 @@ public final class Reclaimer {
     boolean lastStep = step == Step.PASS_STALLED_SUBSCRIBERS;
     long readerIndex =
         lastStep
-            ? subscriptions.findLowestActiveIndex(!readiness.isReady())
+            ? subscriptions.findLowestActiveIndex(selectTolerance())
             : subscriptions.findLowestIndex();
     long limitIndex = Math.max(journal.getFirstIndex(), Math.min(pinIndex, readerIndex));
     for (int index = 0; index < segments.size(); index++) {
@@ -202,6 +202,15 @@ public final class Reclaimer {
         }
       }
     }
+  }
+
+  private Subscriptions.Tolerance selectTolerance() {
+    if (!readiness.isReady()) {
+      return Subscriptions.Tolerance.ANY_LAG;
+    }
+    return budget.isFull() || budget.isPassingBacklog()
+        ? Subscriptions.Tolerance.SLOW_READS
+        : Subscriptions.Tolerance.SHORT_PAUSES;
   }
 
   /** Returns what compacting {@code segment} would do, or null if it does not pay in this step. */

@@ -41,6 +41,9 @@ final class JournalSubscription implements Subscription {
    */
   private static final long EXPANSION_INTERVAL = 100 * Context.MILLISECOND;
 
+  /** {@code journalIndex} is not above the record that delivered the batch. */
+  private record PendingRead(long journalIndex, long stream, long sequence) {}
+
   private final Context context;
   private final Journal journal;
   private final StreamTable streams;
@@ -53,8 +56,7 @@ final class JournalSubscription implements Subscription {
   private final ReplayPacer replayPacer = new ReplayPacer();
   private final Frontier startCursor;
 
-  /** For each read in progress, a journal index that is not above the delivery of its batch. */
-  private final ArrayDeque<Long> readIndexes = new ArrayDeque<>();
+  private final ArrayDeque<PendingRead> pendingReads = new ArrayDeque<>();
 
   private @Nullable ShownSet shown;
   private Frontier eventCursor;
@@ -129,11 +131,12 @@ final class JournalSubscription implements Subscription {
       progressAt = coveredIndex > Math.max(index, firstIndex) ? context.getNow() : progressAt;
       index = coveredIndex;
     }
-    return ended || index < firstIndex
-        ? Long.MAX_VALUE
-        : Math.max(
-            firstIndex,
-            Objects.requireNonNullElse(readIndexes.peek(), events.isEmpty() ? index : index - 1));
+    if (ended || index < firstIndex) {
+      return Long.MAX_VALUE;
+    }
+    long eventIndex = events.isEmpty() ? index : index - 1;
+    return Math.max(
+        firstIndex, hasPendingRead() ? pendingReads.element().journalIndex() : eventIndex);
   }
 
   ReplayPacer getReplayPacer() {
@@ -146,7 +149,12 @@ final class JournalSubscription implements Subscription {
   }
 
   boolean hasPendingRead() {
-    return !readIndexes.isEmpty();
+    return !pendingReads.isEmpty();
+  }
+
+  boolean isAwaitingRepair() {
+    PendingRead oldest = pendingReads.peek();
+    return oldest != null && context.getLog().findBatch(oldest.stream(), oldest.sequence()) == null;
   }
 
   /** A longer lag takes longer to drain, so its report is valid for longer. */
@@ -196,13 +204,13 @@ final class JournalSubscription implements Subscription {
 
   @Override
   public void readBatch(Messages messages, Consumer<@Nullable Batch> callback) {
-    Long readIndex = index - 1;
-    readIndexes.add(readIndex);
+    PendingRead read = new PendingRead(index - 1, messages.stream(), messages.firstSequence());
+    pendingReads.add(read);
     batchSource.readBatch(
-        messages.stream(),
-        messages.firstSequence(),
+        read.stream(),
+        read.sequence(),
         batch -> {
-          readIndexes.remove(readIndex);
+          pendingReads.remove(read);
           progressAt = batch == null ? progressAt : context.getNow();
           callback.accept(batch);
         });

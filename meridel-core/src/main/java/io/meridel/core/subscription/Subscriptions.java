@@ -31,14 +31,21 @@ public final class Subscriptions {
 
   private static final long MAX_ACTIVE_PAUSE = SECOND / 2;
 
-  /**
-   * The limit for a pause that this server may have caused. It is below the timeout of a damaged
-   * batch's read, after which a client subscribes again.
-   */
+  /** The limit for a pause that this server may have caused. */
   private static final long MAX_SERVER_PAUSE = 4 * SECOND;
 
   /** A subscription that lags by this much is slower than a merge may be, and stops counting. */
   private static final long MAX_MEASURED_LAG = 10 * SECOND;
+
+  /** The delays with which a subscriber still holds back trimming. */
+  public enum Tolerance {
+    /** Sends wait for the space, so only a short pause and a bounded lag are allowed. */
+    SHORT_PAUSES,
+    /** A pause may be longer while the subscriber waits for the disk. */
+    SLOW_READS,
+    /** Any pause may be longer, and the lag has no limit. */
+    ANY_LAG
+  }
 
   private final Context context;
   private final Journal journal;
@@ -135,22 +142,22 @@ public final class Subscriptions {
   }
 
   /**
-   * Ignores the subscribers that have stalled or, unless this server is {@code catchingUp}, lag far
-   * behind. One that waits for its cursor stalls as soon as it keeps the rest of that out of the
-   * log.
+   * Ignores the subscribers that exceed {@code tolerance}. One that waits for its cursor stalls as
+   * soon as it keeps the rest of that out of the log.
    */
-  public long findLowestActiveIndex(boolean catchingUp) {
+  public long findLowestActiveIndex(Tolerance tolerance) {
     return findLowestIndex(
-        open.keySet().stream()
-            .filter(
-                subscription -> isActive(subscription, catchingUp && subscription.hasStarted())));
+        open.keySet().stream().filter(subscription -> isActive(subscription, tolerance)));
   }
 
-  private boolean isActive(JournalSubscription subscription, boolean catchingUp) {
-    long maxPause =
-        catchingUp || subscription.hasPendingRead() ? MAX_SERVER_PAUSE : MAX_ACTIVE_PAUSE;
-    return computePause(subscription) < maxPause
-        && (catchingUp || computeReadLag(subscription) < MAX_ACTIVE_LAG);
+  /** A damaged batch is given up only after a catch-up, which its readers must not block. */
+  private boolean isActive(JournalSubscription subscription, Tolerance tolerance) {
+    boolean lagAllowed = tolerance == Tolerance.ANY_LAG && subscription.hasStarted();
+    boolean pauseAllowed =
+        lagAllowed || (tolerance == Tolerance.SLOW_READS && subscription.hasPendingRead());
+    return computePause(subscription) < (pauseAllowed ? MAX_SERVER_PAUSE : MAX_ACTIVE_PAUSE)
+        && (lagAllowed || computeReadLag(subscription) < MAX_ACTIVE_LAG)
+        && !subscription.isAwaitingRepair();
   }
 
   /** Time in which there was nothing to read is no pause, although nobody polls during it. */

@@ -55,7 +55,7 @@ public final class LogFixture implements Log.Replay, Log.Listener {
   }
 
   /** Builds a batch whose body follows from its stream and first sequence number. */
-  static Batch createBatch(long stream, long firstSequence, int count, int bodyBytes) {
+  public static Batch createBatch(long stream, long firstSequence, int count, int bodyBytes) {
     BatchHeader header =
         new BatchHeader(
             stream,

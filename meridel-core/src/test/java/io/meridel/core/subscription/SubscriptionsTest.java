@@ -21,6 +21,7 @@ import java.util.SplittableRandom;
 import java.util.function.Consumer;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.EnumSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
 /** Which subscriptions pace a merge and hold back trimming, on a simulated disk. */
@@ -33,6 +34,7 @@ final class SubscriptionsTest {
 
   SubscriptionsTest() {
     fixture.start();
+    fixture.log.appendBatch(LogFixture.createBatch(7, 1, 3, 100));
     ServerInfo server = new ServerInfo("site1-1", "site1", "site1-1:7400");
     NodeConfig config =
         new NodeConfig(server.name(), List.of(server), true, false, 2, true, Set.of());
@@ -55,15 +57,17 @@ final class SubscriptionsTest {
 
     appendRecord();
 
-    assertThat(subscriptions.findLowestActiveIndex(false)).isEqualTo(nextIndex);
+    assertThat(subscriptions.findLowestActiveIndex(Subscriptions.Tolerance.SHORT_PAUSES))
+        .isEqualTo(nextIndex);
     measureLagAfter(0);
     measureLagAfter(SECOND);
-    assertThat(subscriptions.findLowestActiveIndex(false)).isEqualTo(nextIndex + 1);
+    assertThat(subscriptions.findLowestActiveIndex(Subscriptions.Tolerance.SHORT_PAUSES))
+        .isEqualTo(nextIndex + 1);
   }
 
   @ParameterizedTest
-  @ValueSource(booleans = {false, true})
-  void pendingReadHoldsBackTrimmingForLessThanItsTimeout(boolean catchingUp) {
+  @EnumSource(names = {"SLOW_READS", "ANY_LAG"})
+  void pendingReadHoldsBackTrimmingForLessThanItsTimeout(Subscriptions.Tolerance tolerance) {
     Subscription subscription = subscriptions.open(new Subscription.Start.Latest(), false);
     subscription.poll();
     long readIndex = parts.journal.getDurableEnd() - 1;
@@ -73,9 +77,9 @@ final class SubscriptionsTest {
 
     measureLagAfter(0);
     measureLagAfter(3 * SECOND);
-    assertThat(subscriptions.findLowestActiveIndex(catchingUp)).isEqualTo(readIndex);
+    assertThat(subscriptions.findLowestActiveIndex(tolerance)).isEqualTo(readIndex);
     measureLagAfter(3 * SECOND / 2);
-    assertThat(subscriptions.findLowestActiveIndex(catchingUp))
+    assertThat(subscriptions.findLowestActiveIndex(tolerance))
         .isEqualTo(parts.journal.getDurableEnd());
   }
 
@@ -111,7 +115,7 @@ final class SubscriptionsTest {
 
     readCallbacks.getFirst().accept(successful ? new Batch(null, null) : null);
 
-    assertThat(subscriptions.findLowestActiveIndex(false))
+    assertThat(subscriptions.findLowestActiveIndex(Subscriptions.Tolerance.SLOW_READS))
         .isEqualTo(successful ? nextIndex : nextIndex + 1);
   }
 

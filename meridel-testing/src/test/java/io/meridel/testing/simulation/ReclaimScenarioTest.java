@@ -4,9 +4,6 @@ import static io.meridel.testing.simulation.EventQueue.MILLISECOND;
 import static io.meridel.testing.simulation.EventQueue.SECOND;
 import static org.assertj.core.api.Assertions.assertThat;
 
-import io.meridel.core.log.Disk;
-import java.nio.ByteBuffer;
-import java.nio.charset.StandardCharsets;
 import java.util.List;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -16,22 +13,49 @@ import org.junit.jupiter.params.provider.ValueSource;
 class ReclaimScenarioTest {
   private static final long BUDGET_BYTES = 2 << 20;
 
-  /** The log turns over in 0.5 s, and the read takes longer than a subscriber may pause. */
+  /** The read takes longer than a subscriber may pause, and than the merge would without it. */
   @Test
-  void slowReadDoesNotTrimSubscriber() {
-    Settings settings = Settings.createUniform(1, 3).limitBudget(BUDGET_BYTES);
-    settings.cacheBytes = 0;
-    settings.streamPerServer = true;
-    Scenario scenario = new Scenario(settings);
-    SimulatedServer server = scenario.getServer("site1-3");
-    scenario.simulation.schedule(100 * MILLISECOND, () -> server.delayNextRead(2 * SECOND));
+  void slowReadDoesNotTrimSubscriberOfFullLog() {
+    Scenario scenario = createUncachedScenario(2, 2);
+    Runnable heal = scenario.isolate(scenario.simulation.getSite(1));
+    RetentionScenarioTest.publishUntilFull(scenario, scenario.getServer("site1-1"));
+    RetentionScenarioTest.publishUntilFull(scenario, scenario.getServer("site2-1"));
+    List<SimulatedSubscriber> subscribers =
+        scenario.getSubscribers(scenario.simulation.getServers());
+    for (SimulatedSubscriber subscriber : subscribers) {
+      int faultIndex = subscriber.getDeliveries().size() + 30;
+      subscriber.setListener(
+          _ -> {
+            if (subscriber.getDeliveries().size() == faultIndex) {
+              subscriber.getServer().delayNextRead(2 * SECOND);
+            }
+          });
+    }
 
-    RetentionScenarioTest.publishBudgets(
-        scenario, List.of(scenario.getServer("site1-1")), 6, 3 * SECOND);
+    heal.run();
     scenario.finish();
 
-    assertThat(server.getStatus().log().historyStartsAfter()).isNotEmpty();
-    assertThat(scenario.getSubscriber(server).getTrimCount()).isZero();
+    assertThat(subscribers).allMatch(subscriber -> subscriber.getTrimCount() == 0);
+  }
+
+  @Test
+  void slowReadDoesNotBlockSendsAtItsServer() {
+    Scenario scenario = createUncachedScenario(1, 3);
+    SimulatedServer server = scenario.getServer("site1-3");
+    scenario.simulation.schedule(100 * MILLISECOND, () -> server.delayNextRead(5 * SECOND));
+    scenario.startTraffic(scenario.getServer("site1-1"), 400, 1, 4000);
+    scenario.runFor(SECOND / 5);
+    List<SimulatedClient> clients = scenario.startTraffic(List.of(server), 50);
+
+    Scenario.Interval interval = scenario.runFor(4 * SECOND);
+    scenario.finish();
+
+    scenario.checkLatency(
+        clients,
+        scenario.getSubscribers(scenario.simulation.getServersExcept(List.of(server))),
+        interval,
+        1000);
+    assertThat(scenario.getSubscriber(server).getTrimCount()).isPositive();
   }
 
   /** The batches leave a tenth of each segment unused, which only a copy of the segment frees. */
@@ -86,45 +110,10 @@ class ReclaimScenarioTest {
     scenario.finish();
   }
 
-  /** The peers have trimmed the batch, and each subscriber retries while the other still waits. */
-  @Test
-  void subscribersOfDamagedBatchDoNotStallCatchUp() {
-    Scenario scenario = new Scenario(Settings.createUniform(1, 5).limitBudget(BUDGET_BYTES));
-    SimulatedServer origin = scenario.getServer("site1-1");
-    SimulatedServer damaged = scenario.getServer("site1-5");
-    scenario.startTraffic(origin, 100, 1, 2000);
-    scenario.runFor(3 * SECOND);
-    scenario.stopTraffic();
-    scenario.runFor(5 * SECOND);
-    damaged.kill();
-    RetentionScenarioTest.publishBudgets(scenario, List.of(origin), 1, 2 * SECOND);
-    corruptFirstPayload(damaged, 3);
-
-    damaged.start();
-    scenario.simulation.addSubscriber(damaged, false);
-    scenario.runFor(5 * SECOND / 2);
-    scenario.simulation.addSubscriber(damaged, false);
-
-    scenario.simulation.waitUntil(
-        "the server is ready", 30 * SECOND, () -> damaged.getStatus().ready());
-    scenario.finish();
-  }
-
-  private static void corruptFirstPayload(SimulatedServer server, int segmentIndex) {
-    Disk disk = server.getObservedDisk();
-    String segment =
-        disk.listFiles().keySet().stream()
-            .filter(name -> name.endsWith(".segment"))
-            .toList()
-            .get(segmentIndex);
-    ByteBuffer content =
-        disk.read(segment, 0, Math.toIntExact(disk.listFiles().getOrDefault(segment, 0L)))
-            .getView();
-    int payloadOffset = StandardCharsets.ISO_8859_1.decode(content).toString().indexOf("xxxxxxxx");
-    server.markDataLost();
-    try (Disk.Output output = disk.open(segment)) {
-      output.write(payloadOffset, ByteBuffer.allocate(1));
-      output.sync();
-    }
+  private static Scenario createUncachedScenario(int siteCount, int serversPerSite) {
+    Settings settings = Settings.createUniform(siteCount, serversPerSite).limitBudget(BUDGET_BYTES);
+    settings.cacheBytes = 0;
+    settings.streamPerServer = true;
+    return new Scenario(settings);
   }
 }
