@@ -43,6 +43,12 @@ The second change by itself, simulated: seconds to deliver 4 MiB of released bac
 | 3 and 7 | 9.4, 7.2, 9.6, 7.4, 7.0 | 5.4, 5.7, 7.6, 4.6, 4.2 |
 | 3, 4 and 7 | 9.8, 9.1, 7.4, 10.2, 9.9 | 8.0, 7.6, 5.8, 8.9, 8.1 |
 
+## New files before the deletion of free ones
+
+Seed 847 of the next 6,000 exceeded its budget by 1%. A burst had opened three segments whose files did not exist yet, so their space was reserved.
+Four free files did not fit beside that reservation, and their deletion was queued. The three segments then got new files before the deletions ran.
+The allocator now keeps one free file for each segment that waits for one.
+
 ## A refusal while space was being freed
 
 Large batches leave about an eighth of each 1 MiB segment unused. A nearly full log copies its segments to free that, and the copies in progress

@@ -35,7 +35,7 @@ final class SegmentAllocator {
   private int segmentBytes;
   private long lastSegment;
   private long deletingBytes;
-  private boolean preparing;
+  private @Nullable OpenSegment preparing;
   private boolean diskFull;
 
   SegmentAllocator(Disk disk, long diskId, LogConfig config, Runnable readyListener) {
@@ -134,15 +134,27 @@ final class SegmentAllocator {
   void limitFreeFiles(long unreservedBytes, boolean copying) {
     // A queued deletion counts as done, or each one would cause the next.
     long fileCount = (unreservedBytes + deletingBytes) / segmentBytes;
-    deleteFreeFiles(
+    long keptFileCount =
         copying
             ? Math.min(MAX_FREE_FILES_WHILE_COPYING, fileCount - DELETION_LEAD_FILES)
-            : fileCount - 1);
+            : fileCount - 1;
+    deleteFreeFiles(Math.max(0, keptFileCount) + countSegmentsAwaitingFile());
+  }
+
+  /** Their space is reserved, and a new file for one could precede the deletion of a free file. */
+  private long countSegmentsAwaitingFile() {
+    return unprepared.values().stream()
+        .filter(segment -> !segment.equals(preparing) && canReuseFile(segment))
+        .count();
+  }
+
+  private boolean canReuseFile(OpenSegment segment) {
+    return segment.output == null && segment.capacity >= segmentBytes;
   }
 
   /** Deletes the files that wait for reuse, except for {@code keptFileCount}. */
   void deleteFreeFiles(long keptFileCount) {
-    while (freeFiles.size() > Math.max(0, keptFileCount)) {
+    while (freeFiles.size() > keptFileCount) {
       deleteLater(freeFiles.remove(), segmentBytes);
     }
   }
@@ -185,14 +197,14 @@ final class SegmentAllocator {
   }
 
   private void prepareNext() {
-    if (preparing || unprepared.isEmpty()) {
+    if (preparing != null || unprepared.isEmpty()) {
       return;
     }
-    preparing = true;
     OpenSegment segment = unprepared.firstEntry().getValue();
+    preparing = segment;
     int capacity = segment.capacity;
     Disk.Output existing = segment.output;
-    String freeFile = existing == null && capacity >= segmentBytes ? freeFiles.poll() : null;
+    String freeFile = canReuseFile(segment) ? freeFiles.poll() : null;
     // Leaves room for the checkpoints and compactions that free segments.
     long reserveBytes = Math.min(capacity, segmentBytes);
     Supplier<Disk.Output> task =
@@ -223,7 +235,7 @@ final class SegmentAllocator {
   }
 
   private void resume() {
-    preparing = false;
+    preparing = null;
     prepareNext();
   }
 
