@@ -9,7 +9,9 @@ server logs. Each row below repeats the test with real processes.
 | Servers paused for 0.7 or 2.5 s | 28 | 0 | 2 |
 | The clients' process paused for 0.9 or 1.5 s | 20 | 0 | 0 |
 | 3% of the batch reads delayed by 0.7 s | 8 | 1 | 0 |
-| Nine clusters and the delayed reads, with both changes below in their first form | 27 | 0 | 0 |
+| The same, six clusters at once beside simulations | 18 | 5 | 0 |
+| The same, with the changes below | 24 | 0 | 0 |
+| Nine clusters on 16 cores and the delayed reads, with the first form of those changes | 27 | 0 | 0 |
 
 The first guess, a subscriber that paused for over 0.5 s, was wrong: it has 24 MiB of queues, and the merge is paced by its lag. Only the slow read
 reproduced the symptom, so it is the likely cause of the original failure, and not a proven one.
@@ -33,8 +35,11 @@ added to 30% of the runs, and the quick seeds assert that every kind occurs. The
 
 | Seed | Cause | Change |
 |---|---|---|
-| 991 | All damaged ranges shared one timer of 10 s, which each new finding of the scrub restarted. An unrepairable batch held 80 messages for over 30 s. | Each range counts its own attempts. With over 32 ranges the search takes longer in all, but none is given up untried. |
+| 991 | All damaged ranges shared one timer of 10 s, which each new finding of the scrub restarted. An unrepairable batch held 80 messages for over 30 s. | Each range counts its own attempts without an offer. Giving up 300 ranges takes 95 s in place of 10, but none is given up untried. |
 | 2647 | A released backlog took nearly all of the 30 s allowed. At the end of each chunk the gateway accepted a relay offer, and then ignored the custodians' answers. | It declines offers for the first 400 ms of such a search. |
+
+The first change at first counted every attempt. A review showed that it gave up batches that were queued on a slow link: of 60 batches of 250 kB
+at 500 kB/s, 12 were repaired, against 48 with the shared timer. Now that an offer restarts the count, all 60 are.
 
 The second change by itself, simulated: seconds to deliver 4 MiB of released backlog at a 100 ms round trip, with budgets of 2 MiB, in five seeds.
 

@@ -56,11 +56,10 @@ public final class DamageRepair {
   private final Set<StreamState> limitedStreams = new LinkedHashSet<>();
   private final ArrayDeque<WaitingRead> waitingReads = new ArrayDeque<>();
 
-  /** The attempts at each range since it changed or the view became the whole roster. */
+  /** The attempts at each range in a row that had the whole roster in the view and no offer. */
   private final Map<StreamRange, Integer> attemptCounts = new HashMap<>();
 
   private long repairedAt;
-
   private long nextScrubAt;
   private long repairedCount;
 
@@ -194,6 +193,8 @@ public final class DamageRepair {
       parts.syncQueue.runWhenDurable(this::limitClaims);
     } else if (parts.view.getDigest() != parts.roster.getDigest()) {
       attemptCounts.clear();
+    } else if (retention.rangeFetcher.isObtainable(range)) {
+      attemptCounts.remove(range);
     } else if (attemptCounts.merge(range, 1, Integer::sum) > SEARCH_TIMEOUT / REPAIR_INTERVAL) {
       StreamState state = parts.streams.get(stream);
       if (first <= state.getStable()) {

@@ -37,6 +37,8 @@ public final class RangeFetcher implements Custody.Collector {
     long leasedAt;
     long nextSearchAt;
     long searchInterval;
+    long offeredAt;
+    boolean declined;
     @Nullable Peer holder;
   }
 
@@ -80,6 +82,14 @@ public final class RangeFetcher implements Custody.Collector {
     return sequence;
   }
 
+  /**
+   * Returns whether a server has lately offered the next batch of {@code range}, and it may fit.
+   */
+  boolean isObtainable(StreamRange range) {
+    Job job = jobs.get(new Key(range.stream(), range.lastSequence()));
+    return job != null && !job.declined && context.getAge(job.offeredAt) < TRANSFER_TIMEOUT;
+  }
+
   public void onHolding(Peer holder, PeerFrame.Holding holding) {
     if (!holding.available() || holding.received() < holding.sequence()) {
       return;
@@ -99,15 +109,18 @@ public final class RangeFetcher implements Custody.Collector {
     BatchHeader header = batch.header();
     long lastSequence = header.computeLastSequence();
     // What only other servers need must not take the reserve from what this one has to deliver.
-    if (!parts.budget.hasReserve(batch.bytes().size())
-        || (!parts.budget.hasRoom() && retention.floor.covers(header.stream(), lastSequence))) {
-      return;
-    }
+    boolean declined =
+        !parts.budget.hasReserve(batch.bytes().size())
+            || (!parts.budget.hasRoom() && retention.floor.covers(header.stream(), lastSequence));
     jobs.forEach(
         (key, job) -> {
           if (key.stream() != header.stream()
               || job.nextSequence < header.firstSequence()
               || job.nextSequence > Math.min(lastSequence, key.lastSequence())) {
+            return;
+          }
+          job.declined = declined;
+          if (declined) {
             return;
           }
           if (log.findBatch(header.stream(), lastSequence) == null) {
@@ -169,6 +182,7 @@ public final class RangeFetcher implements Custody.Collector {
 
   private void request(Key key, Job job, Peer holder) {
     job.holder = holder;
+    job.offeredAt = context.getNow();
     job.nextSearchAt = context.getNow() + TRANSFER_TIMEOUT;
     holder.require();
     holder.send(new PeerFrame.RangeRequest(key.stream(), job.nextSequence, key.lastSequence()));

@@ -54,10 +54,8 @@ final class JournalSubscription implements Subscription {
   private final Consumer<JournalSubscription> onClose;
   private final ArrayDeque<Event> events = new ArrayDeque<>();
   private final ReplayPacer replayPacer = new ReplayPacer();
-  private final Frontier startCursor;
-
   private final ArrayDeque<PendingRead> pendingReads = new ArrayDeque<>();
-
+  private final Frontier startCursor;
   private @Nullable ShownSet shown;
   private Frontier eventCursor;
   private Frontier expandedCursor = Frontier.EMPTY;

@@ -9,7 +9,7 @@ import java.nio.charset.StandardCharsets;
 import java.util.List;
 import org.junit.jupiter.api.Test;
 
-/** Stable batches of which no server has a good copy. */
+/** When a server gives up a damaged, stable batch. */
 class DamagedHistoryScenarioTest {
   private static final long BUDGET_BYTES = 2 << 20;
 
@@ -55,6 +55,30 @@ class DamagedHistoryScenarioTest {
 
     assertThat(damaged.getStatus().log().repairedCount()).isPositive();
     assertThat(damaged.getStatus().log().historyStartsAfter()).isNotEmpty();
+  }
+
+  @Test
+  void batchThatWaitsForSlowLinkIsNotGivenUp() {
+    Settings settings = Settings.createUniform(2, 1);
+    settings.maxSegmentBytes = 64 << 10;
+    settings.trimsHistory = true;
+    settings.cacheBytes = 0;
+    Scenario scenario = new Scenario(settings);
+    SimulatedServer damaged = scenario.getServer("site1-1");
+    scenario.startTraffic(damaged, 20, 1, 25_000);
+    scenario.runFor(4 * SECOND);
+    scenario.finish();
+    scenario.network.setCapacity(damaged, scenario.getServer("site2-1"), 50_000);
+
+    for (int segmentIndex = 1; segmentIndex <= 30; segmentIndex++) {
+      corruptFirstPayload(damaged, segmentIndex);
+    }
+
+    scenario.simulation.waitUntil(
+        "all 30 batches are repaired",
+        60 * SECOND,
+        () -> damaged.getStatus().log().repairedCount() == 30);
+    assertThat(damaged.getStatus().log().historyStartsAfter()).isEmpty();
   }
 
   private static void corruptFirstPayload(SimulatedServer server, int segmentIndex) {
