@@ -3,10 +3,12 @@ package io.meridel.testing.simulation;
 import static io.meridel.testing.simulation.EventQueue.SECOND;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.meridel.core.Subscription;
 import io.meridel.core.log.Disk;
 import java.nio.ByteBuffer;
 import java.nio.charset.StandardCharsets;
 import java.util.List;
+import java.util.Objects;
 import org.junit.jupiter.api.Test;
 
 /** When a server gives up a damaged, stable batch. */
@@ -60,25 +62,35 @@ class DamagedHistoryScenarioTest {
   @Test
   void batchThatWaitsForSlowLinkIsNotGivenUp() {
     Settings settings = Settings.createUniform(2, 1);
-    settings.maxSegmentBytes = 64 << 10;
+    settings.maxSegmentBytes = 256 << 10;
     settings.trimsHistory = true;
     settings.cacheBytes = 0;
     Scenario scenario = new Scenario(settings);
     SimulatedServer damaged = scenario.getServer("site1-1");
-    scenario.startTraffic(damaged, 20, 1, 25_000);
+    scenario.startTraffic(damaged, 20, 1, 100_000);
     scenario.runFor(4 * SECOND);
     scenario.finish();
-    scenario.network.setCapacity(damaged, scenario.getServer("site2-1"), 50_000);
+    scenario.network.setCapacity(damaged, scenario.getServer("site2-1"), 200_000);
 
     for (int segmentIndex = 1; segmentIndex <= 30; segmentIndex++) {
       corruptFirstPayload(damaged, segmentIndex);
     }
+
+    Objects.requireNonNull(damaged.getProcess()).execute(() -> readAllBatches(damaged));
 
     scenario.simulation.waitUntil(
         "all 30 batches are repaired",
         60 * SECOND,
         () -> damaged.getStatus().log().repairedCount() == 30);
     assertThat(damaged.getStatus().log().historyStartsAfter()).isEmpty();
+  }
+
+  private static void readAllBatches(SimulatedServer server) {
+    Subscription replay =
+        server.getNode().openSubscription(new Subscription.Start.Earliest(), false);
+    while (replay.poll() instanceof Subscription.Messages messages) {
+      replay.readBatch(messages, _ -> {});
+    }
   }
 
   private static void corruptFirstPayload(SimulatedServer server, int segmentIndex) {
