@@ -316,3 +316,38 @@ Simulations of the reviewed code, with budgets of 2 MiB:
   from 4 to 1,074 ms. With a read of 10 s, a different server refused 951 of about 2,000 sends, where it refused none without the longer pause.
 - With a disk latency of 20 ms, the first refusal came 3.8 to 4.0 s after its send in a side of two servers, against 1.0 to 1.7 s before.
   Sides of three or four servers exchange spare copies, so they still refuse and then have room again during the split.
+
+## An eighth review
+
+| Change | Verdict |
+|---|---|
+| `slowReadDoesNotTrimSubscriber` is replaced by `slowReadDoesNotTrimSubscriberOfFullLog` and `slowReadDoesNotBlockSendsAtItsServer` | **Less strict for subscribers, and stricter for sends.** The old test fails on the new code, and the second new test asserts its opposite: live traffic trims a subscriber whose read is slow. That is acceptable, because P6 is a promise and such trimming is documented. The latency check omits the subscriber of the slow server. |
+| `SubscriptionsTest` takes a tolerance | The limits are unchanged, and three cases are new. The 4 s for a pending read no longer apply to a ready log outside a merge that is not full, and no unit test has a pending read there. |
+| `DiskFaults` adds slow reads beside the other kinds; `quickSeedsWithBadDisksPass` asserts each kind | Stricter. Its 8 seeds have 16 wipes, 3 lost segments and 475 slow reads, but only one absence and one old backup. |
+
+| Mutation | Test that fails |
+|---|---|
+| The earlier `SegmentAllocator` | `fullBudgetKeepsOneFreeFileForEachWaitingSegment`, with three deletions in place of one |
+| The earlier `DamageRepair` | `furtherDamageDoesNotProlongSearch` |
+| The earlier `StreamFetch` | `gatewayNeedsNoSubstituteForReleasedBacklog` |
+| A subscriber that waits for a repair stays active | `subscribersOfDamagedBatchDoNotStallCatchUp` |
+| A pending read does not keep its batch | `slowReadDoesNotTrimSubscriberOfFullLog`, and three cases of `SubscriptionsTest` |
+| A ready server never waits 4 s for a read | `slowReadDoesNotTrimSubscriberOfFullLog` |
+| It always does | `slowReadDoesNotBlockSendsAtItsServer`, with 161 of 200 messages late |
+| It does so only while full, or only while passing backlog | **No case of `ReclaimScenarioTest`,** for either |
+
+**The count of attempts for each range gave up repairable batches,** which no test caught. A range counted attempts while its transfer was queued behind
+others. Simulated with two sites of one server and all damage found at once, these are the repaired batches:
+
+| Damaged batches | Link, kB/s | One shared timer | A count for each range | Prototype: progress resets the counts of offered ranges | Prototype: any arriving batch does |
+|---|---|---|---|---|---|
+| 8 of 1 MB | 500 | 8 | 4 | 8 | 8 |
+| 30 of 250 kB | 500 | 30 | 19 | 30 | 30 |
+| 60 of 250 kB | 1,250 | 60 | 48 | 60 | 60 |
+| 60 of 250 kB | 500 | 48 | 12 | 48 | 60 |
+
+In the chosen fix an offer resets the count, and `batchThatWaitsForSlowLinkIsNotGivenUp` tests it. This review only read that fix and its test.
+A log that has no space for an offered batch still gives it up after 10 s, as it did before.
+
+One suspicion was not confirmed: that extending files for oversized batches could precede the deletion of free files. Bursts of three batch sizes,
+up to a whole segment, used at most 96% of the budget in 20 seeds each, with either allocator.

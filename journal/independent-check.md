@@ -83,3 +83,12 @@ HiveMQ client's queued callbacks went into the new subscription's record. For on
 The P6 failure of the second run was not traced. The router's timeout had just been made to grow with recent gaps between
 acknowledgements, which is one suspect. The `P10` examples of the third run are MQTT sends, whose refusal is a disconnect, so the check may
 not recognize them as `budget_full`. That does not explain its P6 failures.
+
+## A run after the changes to reclaiming
+
+`bin/audit-local --minutes 10 --seed 1469496945` ran once on 32 idle cores, after [those changes](reclaiming-on-slow-disks.md). All 24 checks had cases
+and passed, with 544,538 messages and a worst p99 of 354 ms. The previous run had 765 ms on 12 shared cores and with another seed, so the two show no gain.
+
+P1 to P12, views, groups, tokens, sessions and content each still have a check, and the 66 cases of `PlantedViolationTest` pass. The checker's only
+change since the previous run computes the half-pinned times once. This run fills no log and damages no batch. It therefore does not exercise
+the changes to trimming, file reuse, repair or released backlog, which rest on the simulator and the other tests.
