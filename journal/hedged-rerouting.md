@@ -104,8 +104,26 @@ Simulated, 2 sites of 23 servers at an 80 ms round trip, three streams, each ser
 
 The last prevents the cycle where the second only ends it. In the second after a gateway's return, wide-area bytes reach 1.9 times the payload with all three.
 
-## The heap that seemed to grow
+## The growing heap
 
 With 14 sites the heap samples rose from 23 to 35 MiB in 10 minutes. Class histograms of one server, after 6 and 14 minutes, had 17.7 and 16.8 MiB
 of filler: dead objects that the serial collector leaves in up to 5% of the old generation. The run now turns that off.
 The rest went from 24 to 29 MiB, and about half of that was index entries, which checkpoints and the index cache bound.
+Without the filler, the next run still rose from 20 to 31 MiB. Our guess is the index cache filling, but no run with 14 sites has shown the heap level off.
+
+## A relay that is itself behind
+
+That run (seed 5476124308236820661) broke P6 in one interval, with 1,171 ms. Sites 1, 11 and 14 had been apart for 3.8 s. Then the link between 1 and 11
+broke at the moment at which both rejoined the others. The same cuts took 512 to 591 ms in three simulated seeds, and 425 ms in one seed before the change
+to the substitute. So we repeated them with real processes for 80 s, for two pairs of sites, beside other clusters. The median interval had a p99 of 765 ms and the worst 1,892 ms.
+One typical trace:
+
+| ms after the change | Event |
+|---|---|
+| 200 | The new links are up |
+| 370 | The other sites get the first of 4.3 s of site 11's backlog |
+| 800 | One of them has the batch that site 1 lacks, and site 1 requests it |
+| 890 | The batch arrives, 944 ms old |
+
+A server holds a prefix of each stream, so it relays nothing new until it has the backlog. This delay grows with the length of the split.
+Two options are untried: forwarding a fetch to the stream's site without logging its batches, and a larger first window for a backlog that a third site waits for.

@@ -54,6 +54,12 @@ Seed 847 of the next 6,000 exceeded its budget by 1%. A burst had opened three s
 Four free files did not fit beside that reservation, and their deletion was queued. The three segments then got new files before the deletions ran.
 The allocator now keeps one free file for each segment that waits for one.
 
+After that change, 3 of 1,000 seeds with `--full-logs` missed the simulator's limit of 30 s, where none had before. All have syncs of 20 ms, and converge
+in 30.2 to 32.9 s. In seeds 408 and 714 a durable subscription has moved to a server that is merging too. Its old copy pins a full log until the new server has delivered
+the pinned messages, so the two merges run in sequence. We first suspected that the cursor did not reach the old server, but it does. Seed 906 is slow throughout.
+Over the 45 seeds with such disks and 8 or more servers, the mean went from 13.7 to 14.6 s, counting a failure as 30 s. Whether the change causes that or only
+alters each run's events is not known. These seeds still fail.
+
 ## A refusal while space was being freed
 
 Large batches leave about an eighth of each 1 MiB segment unused. A nearly full log copies its segments to free that, and the copies in progress
