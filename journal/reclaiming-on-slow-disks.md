@@ -77,3 +77,11 @@ The 13 classes that start clusters ran six times each, eight at once on 20 cores
 syncs take up to 2 s, they ran four more times. `RollingRestartTest` then failed once: its servers lost their links for over 1.5 s, and refused sends.
 It passed 54 further runs under that load, in which we sampled blocked threads. The protocol thread syncs only during recovery. This machine evicts unused
 pages, and reads of files blocked server threads for up to 0.5 s, so class loading is our guess. The cause is not established.
+
+## Refusals at half of the budget
+
+`bin/fault-runs absence` refused a send in three of three runs, on 30 cores beside `bin/test` on the other two. The code before all changes above
+did so too, in one run. After the first run, no log had over 35 of 56 MiB pinned. In the traces the estimate passed 42 MiB, which is 3/4, while compactions
+were running, so the timeout of 0.4 s applied. Of that, 1 to 15 MiB was known to be required; 27 to 41 segments had no checkpoint or no current usage.
+A segment that was never examined counts whole, and a search reads only 8 indexes. The untried fix is to base that timeout on the bytes known to be required.
+The estimate also controls held batches and the choice of custodians.
