@@ -127,3 +127,4 @@ One typical trace:
 
 A server holds a prefix of each stream, so it relays nothing new until it has the backlog. This delay grows with the length of the split.
 Two options are untried: forwarding a fetch to the stream's site without logging its batches, and a larger first window for a backlog that a third site waits for.
+One earlier run of those repeated cuts used an outdated build by mistake, and was discarded. Whether the change to the substitute made this case slower is not known.

@@ -169,3 +169,9 @@ was a tenth of Kafka's, and that of 10,000 apps. Old and new code were not run a
 | | Kafka, fsync, zstd | 637,827 | 8.0 | | |
 | 5 servers, ext4 at 1,636 MB/s, JSON | Meridel | 323,548 | 27.4 | | |
 | | Kafka, fsync, zstd | 392,777 | 15.5 | | |
+
+## A later run on tmpfs
+
+After [the changes to reclaiming](reclaiming-on-slow-disks.md), one run with 3 servers sustained 836,767 msg/s at 14.6 µs each, against Kafka's 471,933 at 29.8 µs.
+At 50,000 msg/s, p99 was 13.3 against 13.8 ms, and a message took 79 against 162 µs. Both systems used more CPU time there than in the three
+earlier runs, and our p99 had been 8.7 ms. Nothing on the live path was made faster, so we claim no gain.

@@ -85,3 +85,11 @@ did so too, in one run. After the first run, no log had over 35 of 56 MiB pinned
 were running, so the timeout of 0.4 s applied. Of that, 1 to 15 MiB was known to be required; 27 to 41 segments had no checkpoint or no current usage.
 A segment that was never examined counts whole, and a search reads only 8 indexes. The untried fix is to base that timeout on the bytes known to be required.
 The estimate also controls held batches and the choice of custodians.
+
+## Further measurements
+
+- **Failed:** a simulated fault that stalled all reads. It also stalled compactions, so the old code passed. Only a read that others overtake shows the defect.
+- The 45 slow seeds with `--full-logs` had a mean of 13.5 s and no failure before the changes to gateways, repair and the allocator, and without slow reads.
+  With only the declining of relay offers undone, they had 14.7 s and two failures, so that change is not the cause.
+- **Failed:** tracing the three failing seeds with a scheduled sampler. The extra events changed the runs, and all three passed.
+- With reordered reads, 1,500 seeds with `--operations` and 100 with `--full-logs` passed. After the allocator's change, `--disk-faults` passed seeds 6,001 to 9,000.

@@ -60,3 +60,4 @@ simulations of latency, 367 s together, now run only on 4 or more cores.
 
 The next run passed in 18 min 8 s. Two full runs and a simulation used the other cores, and the host took up to 6, so it does not show what
 leaving them out gains. A third run of the same code took 10 min 28 s, with process tests on the other cores and the same disk.
+With the tests of reclaiming and repair, it took 13 min 55 s, beside a full run and clusters of 48 servers.
