@@ -14,8 +14,16 @@ import io.meridel.wire.CausalOrder;
 import io.meridel.wire.Frontier;
 import io.meridel.wire.ProducerId;
 import io.meridel.wire.ServerInfo;
+import io.meridel.wire.peer.AdminFrame;
+import io.meridel.wire.peer.CustodyFrame;
+import io.meridel.wire.peer.LinkFrame;
+import io.meridel.wire.peer.MembershipFrame;
 import io.meridel.wire.peer.PeerFrame;
+import io.meridel.wire.peer.RepairFrame;
+import io.meridel.wire.peer.ReplicationFrame;
+import io.meridel.wire.peer.SequencingFrame;
 import io.meridel.wire.peer.ServerState;
+import io.meridel.wire.peer.SubscriptionFrame;
 import java.util.List;
 import java.util.function.Consumer;
 import java.util.random.RandomGenerator;
@@ -129,70 +137,71 @@ public final class ProtocolNode implements Node {
       return;
     }
     switch (frame) {
-      case PeerFrame.Ping ping -> parts.links.onPing(peer, ping);
-      case PeerFrame.Preconnect _ -> {}
-      case PeerFrame.DrainQuery _,
-          PeerFrame.DrainProgress _,
-          PeerFrame.CursorQuery _,
-          PeerFrame.CursorAnswer _,
-          PeerFrame.LossQuery _,
-          PeerFrame.LossAnswer _ ->
+      case LinkFrame.Ping ping -> parts.links.onPing(peer, ping);
+      case LinkFrame.Preconnect _ -> {}
+      case AdminFrame.DrainQuery _,
+          AdminFrame.DrainProgress _,
+          SubscriptionFrame.CursorQuery _,
+          SubscriptionFrame.CursorAnswer _,
+          AdminFrame.LossQuery _,
+          AdminFrame.LossAnswer _ ->
           parts.administration.onFrame(peer, frame);
-      case PeerFrame.Transfer transfer -> parts.replicator.onTransfer(peer, transfer);
-      case PeerFrame.Fetch fetch -> parts.replicator.onFetch(peer, fetch);
-      case PeerFrame.Credit credit -> parts.replicator.onCredit(peer, credit);
-      case PeerFrame.Offer offer -> parts.replicator.onOffer(peer, offer);
-      case PeerFrame.Cancel cancel -> parts.replicator.onCancel(peer, cancel);
-      case PeerFrame.FeedEnded ended -> parts.replicator.onFeedEnded(peer, ended);
-      case PeerFrame.Locate locate -> {
+      case ReplicationFrame.Transfer transfer -> parts.replicator.onTransfer(peer, transfer);
+      case ReplicationFrame.Fetch fetch -> parts.replicator.onFetch(peer, fetch);
+      case ReplicationFrame.Credit credit -> parts.replicator.onCredit(peer, credit);
+      case ReplicationFrame.Offer offer -> parts.replicator.onOffer(peer, offer);
+      case ReplicationFrame.Cancel cancel -> parts.replicator.onCancel(peer, cancel);
+      case ReplicationFrame.FeedEnded ended -> parts.replicator.onFeedEnded(peer, ended);
+      case ReplicationFrame.Locate locate -> {
         parts.replicator.onLocate(peer, locate);
         parts.retention.rangeServer.onLocate(locate);
       }
-      case PeerFrame.RelayOffer offer -> parts.replicator.onRelayOffer(peer, offer);
-      case PeerFrame.Holding holding -> {
+      case ReplicationFrame.RelayOffer offer -> parts.replicator.onRelayOffer(peer, offer);
+      case ReplicationFrame.Holding holding -> {
         parts.replicator.onHolding(peer, holding);
         parts.retention.rangeFetcher.onHolding(peer, holding);
         parts.retention.custodyConfirmation.onHolding(peer, holding);
       }
-      case PeerFrame.Synced synced -> parts.replicator.onSynced(peer, synced);
-      case PeerFrame.CustodyRequest request -> parts.sequencer.onCustodyRequest(peer, request);
-      case PeerFrame.CustodyGrant grant -> {
+      case ReplicationFrame.Synced synced -> parts.replicator.onSynced(peer, synced);
+      case CustodyFrame.CustodyRequest request -> parts.sequencer.onCustodyRequest(peer, request);
+      case CustodyFrame.CustodyGrant grant -> {
         parts.sequencer.onCustodyGrant(peer, grant);
         parts.retention.custodyTransfer.onGrant(peer, grant);
       }
-      case PeerFrame.Forward forward -> parts.sequencer.onForward(peer, forward);
-      case PeerFrame.ForwardStored stored -> parts.publishing.onStored(stored);
-      case PeerFrame.ForwardRejected rejected -> parts.publishing.onRejected(rejected);
-      case PeerFrame.Summary summary -> parts.exchange.onSummary(peer, summary);
-      case PeerFrame.Briefing briefing -> parts.exchange.onBriefing(peer, briefing);
-      case PeerFrame.Reachability reachability -> parts.exchange.onReachability(peer, reachability);
-      case PeerFrame.Stable stable -> parts.stability.onStable(peer, stable);
-      case PeerFrame.Flood flood -> parts.backbone.onFlood(peer, flood);
-      case PeerFrame.FlushRequest request ->
+      case SequencingFrame.Forward forward -> parts.sequencer.onForward(peer, forward);
+      case SequencingFrame.ForwardStored stored -> parts.publishing.onStored(stored);
+      case SequencingFrame.ForwardRejected rejected -> parts.publishing.onRejected(rejected);
+      case MembershipFrame.Summary summary -> parts.exchange.onSummary(peer, summary);
+      case MembershipFrame.Briefing briefing -> parts.exchange.onBriefing(peer, briefing);
+      case MembershipFrame.Reachability reachability ->
+          parts.exchange.onReachability(peer, reachability);
+      case MembershipFrame.Stable stable -> parts.stability.onStable(peer, stable);
+      case MembershipFrame.Flood flood -> parts.backbone.onFlood(peer, flood);
+      case MembershipFrame.FlushRequest request ->
           parts.installer.flush(
               request.viewId(),
               request.timeoutMicros(),
-              report -> peer.send(new PeerFrame.FlushReply(report)));
-      case PeerFrame.FlushReply reply -> parts.flusher.onReport(peer.getId(), reply.result());
-      case PeerFrame.FlushDecision decision -> parts.installer.onDecision(decision.result());
-      case PeerFrame.CustodyWithdrawal withdrawal ->
+              report -> peer.send(new MembershipFrame.FlushReply(report)));
+      case MembershipFrame.FlushReply reply -> parts.flusher.onReport(peer.getId(), reply.result());
+      case MembershipFrame.FlushDecision decision -> parts.installer.onDecision(decision.result());
+      case CustodyFrame.CustodyWithdrawal withdrawal ->
           parts.custody.withdraw(
               new StreamRange(
                   withdrawal.stream(), withdrawal.firstSequence(), withdrawal.lastSequence()),
               withdrawal.acknowledged());
-      case PeerFrame.RangeRequest request ->
+      case RepairFrame.RangeRequest request ->
           parts.retention.rangeServer.onRangeRequest(peer, request);
-      case PeerFrame.RangeBatch batch -> parts.retention.rangeFetcher.onRangeBatch(peer, batch);
-      case PeerFrame.BaselineQuery query -> {
+      case RepairFrame.RangeBatch batch -> parts.retention.rangeFetcher.onRangeBatch(peer, batch);
+      case RepairFrame.BaselineQuery query -> {
         // A server that lacks a lost range passes over it, and keeps the history around it.
         if (!parts.losses.contains(query.stream(), query.sequence())) {
           parts.retention.baselineServer.onQuery(query);
         }
       }
-      case PeerFrame.BaselineOffer offer -> parts.retention.download.onOffer(peer, offer);
-      case PeerFrame.BaselineRequest request ->
+      case RepairFrame.BaselineOffer offer -> parts.retention.download.onOffer(peer, offer);
+      case RepairFrame.BaselineRequest request ->
           parts.retention.baselineServer.onRequest(peer, request);
-      case PeerFrame.BaselinePage page -> parts.retention.download.onPage(page);
+      case RepairFrame.BaselinePage page -> parts.retention.download.onPage(page);
     }
   }
 

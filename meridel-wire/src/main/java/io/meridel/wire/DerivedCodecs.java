@@ -101,7 +101,7 @@ final class DerivedCodecs {
     record Subtype(int tag, Codec<Object> codec) {}
     Map<Integer, Subtype> byTag = new HashMap<>();
     Map<Class<?>, Subtype> byClass = new HashMap<>();
-    for (Class<?> permitted : type.getPermittedSubclasses()) {
+    for (Class<?> permitted : listImplementations(type)) {
       Tag tag =
           Objects.requireNonNull(permitted.getAnnotation(Tag.class), permitted + " has no @Tag");
       Subtype subtype = new Subtype(tag.value(), derive(permitted));
@@ -125,6 +125,15 @@ final class DerivedCodecs {
           }
           return subtype.codec().read(reader);
         });
+  }
+
+  /** Returns the classes that {@code type} permits, directly or through sealed subtypes. */
+  private static List<Class<?>> listImplementations(Class<?> type) {
+    return type.isSealed()
+        ? Arrays.stream(type.getPermittedSubclasses())
+            .flatMap(subtype -> listImplementations(subtype).stream())
+            .toList()
+        : List.of(type);
   }
 
   private static <T> Codec<Object> create(

@@ -9,7 +9,9 @@ import io.meridel.core.runtime.Context;
 import io.meridel.wire.ControlRecord;
 import io.meridel.wire.Ids;
 import io.meridel.wire.client.ErrorCode;
+import io.meridel.wire.peer.AdminFrame;
 import io.meridel.wire.peer.PeerFrame;
+import io.meridel.wire.peer.SubscriptionFrame;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
@@ -99,10 +101,11 @@ public final class Administration {
 
   public void onFrame(Peer sender, PeerFrame frame) {
     switch (frame) {
-      case PeerFrame.DrainQuery query -> sender.send(drain.answer(query));
-      case PeerFrame.CursorQuery query -> sender.send(durableSubscriptions.answerQuery(query));
-      case PeerFrame.CursorAnswer answer -> durableSubscriptions.onAnswer(answer);
-      case PeerFrame.LossQuery query -> sender.send(LossDeclaration.answer(parts, query));
+      case AdminFrame.DrainQuery query -> sender.send(drain.answer(query));
+      case SubscriptionFrame.CursorQuery query ->
+          sender.send(durableSubscriptions.answerQuery(query));
+      case SubscriptionFrame.CursorAnswer answer -> durableSubscriptions.onAnswer(answer);
+      case AdminFrame.LossQuery query -> sender.send(LossDeclaration.answer(parts, query));
       default ->
           leasesById.values().forEach(lease -> lease.operation().onAnswer(sender.getId(), frame));
     }

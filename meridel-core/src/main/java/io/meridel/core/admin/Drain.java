@@ -5,7 +5,7 @@ import io.meridel.core.node.NodeParts;
 import io.meridel.core.retention.CustodyTransfer;
 import io.meridel.core.runtime.Context;
 import io.meridel.wire.Ids;
-import io.meridel.wire.peer.PeerFrame;
+import io.meridel.wire.peer.AdminFrame;
 import java.util.List;
 import java.util.Set;
 import java.util.stream.Stream;
@@ -59,7 +59,7 @@ public final class Drain {
           requireTwoCustodians(self);
         }
         started = true;
-        PeerFrame.DrainProgress progress = answer(new PeerFrame.DrainQuery(Ids.NONE, self, true));
+        AdminFrame.DrainProgress progress = answer(new AdminFrame.DrainQuery(Ids.NONE, self, true));
         if (progress.done()) {
           finish(
               "drained "
@@ -74,7 +74,7 @@ public final class Drain {
     };
   }
 
-  PeerFrame.DrainProgress answer(PeerFrame.DrainQuery query) {
+  AdminFrame.DrainProgress answer(AdminFrame.DrainQuery query) {
     boolean included = leavingServers.containsAll(query.leavingServers());
     if (query.start() && !included) {
       setLeavingServers(
@@ -83,7 +83,7 @@ public final class Drain {
               .toList());
     }
     CustodyTransfer.Progress progress = parts.retention.custodyTransfer.getProgress();
-    return new PeerFrame.DrainProgress(
+    return new AdminFrame.DrainProgress(
         query.queryId(),
         included && progress.done(),
         progress.transferredBytes(),
@@ -91,7 +91,7 @@ public final class Drain {
         progress.obstacle());
   }
 
-  static String describe(String server, PeerFrame.DrainProgress progress) {
+  static String describe(String server, AdminFrame.DrainProgress progress) {
     return "draining "
         + server
         + ": "

@@ -12,7 +12,7 @@ import io.meridel.wire.ControlRecord;
 import io.meridel.wire.ControlRecord.DurableCopy;
 import io.meridel.wire.Frontier;
 import io.meridel.wire.client.ErrorCode;
-import io.meridel.wire.peer.PeerFrame;
+import io.meridel.wire.peer.SubscriptionFrame;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.HashMap;
@@ -236,7 +236,7 @@ public final class DurableSubscriptions {
     changedNames.addAll(sharedByName.keySet());
   }
 
-  PeerFrame.CursorAnswer answerQuery(PeerFrame.CursorQuery query) {
+  SubscriptionFrame.CursorAnswer answerQuery(SubscriptionFrame.CursorQuery query) {
     Frontier cursor =
         Stream.concat(
                 Stream.ofNullable(localByName.get(query.name())),
@@ -245,11 +245,11 @@ public final class DurableSubscriptions {
             .map(DurableCopy::cursor)
             .reduce(Frontier.EMPTY, Frontier::join);
     // The requester lacks the opening frontiers that a compact cursor relies on.
-    return new PeerFrame.CursorAnswer(
+    return new SubscriptionFrame.CursorAnswer(
         query.name(), query.id(), parts.streams.expand(cursor), deletedIds.contains(query.id()));
   }
 
-  void onAnswer(PeerFrame.CursorAnswer answer) {
+  void onAnswer(SubscriptionFrame.CursorAnswer answer) {
     DurableCopy local = localByName.get(answer.name());
     if (local == null || local.id() != answer.id()) {
       return;
@@ -289,7 +289,7 @@ public final class DurableSubscriptions {
     localByName.values().stream()
         .filter(copy -> limiting.contains(formatPinName(copy.name())))
         .limit(MAX_QUERIED_COPIES)
-        .map(copy -> new PeerFrame.CursorQuery(copy.name(), copy.owner(), copy.id()))
+        .map(copy -> new SubscriptionFrame.CursorQuery(copy.name(), copy.owner(), copy.id()))
         .forEach(query -> parts.links.getLivePeers().forEach(peer -> peer.send(query)));
   }
 

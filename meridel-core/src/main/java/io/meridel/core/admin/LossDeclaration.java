@@ -18,6 +18,7 @@ import io.meridel.wire.Ids;
 import io.meridel.wire.ProducerId;
 import io.meridel.wire.ServerInfo;
 import io.meridel.wire.client.ErrorCode;
+import io.meridel.wire.peer.AdminFrame;
 import io.meridel.wire.peer.PeerFrame;
 import java.util.Collection;
 import java.util.HexFormat;
@@ -47,9 +48,9 @@ public final class LossDeclaration extends Operation {
   public record Request(String id, List<ServerInfo> servers, boolean dryRun) {}
 
   private final Request request;
-  private final PeerFrame.LossQuery query;
+  private final AdminFrame.LossQuery query;
   private final long awaitedSequence;
-  private final Map<Long, PeerFrame.LossAnswer> answersByServer = new TreeMap<>();
+  private final Map<Long, AdminFrame.LossAnswer> answersByServer = new TreeMap<>();
 
   /** This server's roster with the request's servers and the changes in the answers. */
   private final Roster roster;
@@ -75,7 +76,7 @@ public final class LossDeclaration extends Operation {
           new ProducerId(
               high, HexFormat.fromHexDigitsToLong(id, PRODUCER_ID_DIGITS / 2, PRODUCER_ID_DIGITS));
       query =
-          new PeerFrame.LossQuery(
+          new AdminFrame.LossQuery(
               context.generateId(),
               Ids.NONE,
               producer,
@@ -83,7 +84,7 @@ public final class LossDeclaration extends Operation {
     } else {
       StreamState stream = parts.streams.find(high);
       query =
-          new PeerFrame.LossQuery(
+          new AdminFrame.LossQuery(
               context.generateId(),
               high,
               new ProducerId(0, 0),
@@ -103,10 +104,10 @@ public final class LossDeclaration extends Operation {
   /**
    * Describes what this server has of the stream or producer, from the queried sequence number on.
    */
-  static PeerFrame.LossAnswer answer(NodeParts parts, PeerFrame.LossQuery query) {
+  static AdminFrame.LossAnswer answer(NodeParts parts, AdminFrame.LossQuery query) {
     if (query.stream() == Ids.NONE) {
       long mark = parts.context.getLog().getProducerMark(query.producer());
-      return new PeerFrame.LossAnswer(
+      return new AdminFrame.LossAnswer(
           query.queryId(),
           mark >= query.firstSequence() ? query.firstSequence() : findHeldSequence(parts, query),
           mark,
@@ -117,7 +118,7 @@ public final class LossDeclaration extends Operation {
     StreamState stream = parts.streams.get(query.stream());
     boolean inBaseline =
         parts.retention.baselines.getSequence(query.stream()) >= query.firstSequence();
-    return new PeerFrame.LossAnswer(
+    return new AdminFrame.LossAnswer(
         query.queryId(),
         inBaseline ? query.firstSequence() : findStoredSequence(parts.context.getLog(), query),
         stream.getReceived(),
@@ -128,7 +129,7 @@ public final class LossDeclaration extends Operation {
 
   @Override
   void onAnswer(long server, PeerFrame answer) {
-    if (answer instanceof PeerFrame.LossAnswer lossAnswer
+    if (answer instanceof AdminFrame.LossAnswer lossAnswer
         && lossAnswer.queryId() == query.queryId()) {
       answersByServer.put(server, lossAnswer);
       lossAnswer.rosterChanges().forEach(roster::apply);
@@ -177,12 +178,12 @@ public final class LossDeclaration extends Operation {
   }
 
   private void declare() {
-    Collection<PeerFrame.LossAnswer> answers = answersByServer.values();
+    Collection<AdminFrame.LossAnswer> answers = answersByServer.values();
     long stored =
-        answers.stream().mapToLong(PeerFrame.LossAnswer::storedSequence).min().orElseThrow();
+        answers.stream().mapToLong(AdminFrame.LossAnswer::storedSequence).min().orElseThrow();
     long last = stored - 1;
-    if (stored == PeerFrame.LossAnswer.NOT_STORED) {
-      if (answers.stream().anyMatch(PeerFrame.LossAnswer::writing)) {
+    if (stored == AdminFrame.LossAnswer.NOT_STORED) {
+      if (answers.stream().anyMatch(AdminFrame.LossAnswer::writing)) {
         throw AdminException.createConflict(
             "stream "
                 + request.id()
@@ -190,11 +191,11 @@ public final class LossDeclaration extends Operation {
       }
       last =
           answers.stream()
-              .mapToLong(PeerFrame.LossAnswer::received)
+              .mapToLong(AdminFrame.LossAnswer::received)
               .reduce(awaitedSequence, Math::max);
     }
     Frontier opening =
-        answers.stream().map(PeerFrame.LossAnswer::opening).reduce(Frontier.EMPTY, Frontier::join);
+        answers.stream().map(AdminFrame.LossAnswer::opening).reduce(Frontier.EMPTY, Frontier::join);
     ControlRecord record =
         query.stream() == Ids.NONE
             ? new ControlRecord.LostProducerRange(query.producer(), query.firstSequence(), last)
@@ -234,8 +235,8 @@ public final class LossDeclaration extends Operation {
   }
 
   /** Returns the start of the stream's first readable batch that starts in the queried range. */
-  private static long findStoredSequence(Log log, PeerFrame.LossQuery query) {
-    long lowest = PeerFrame.LossAnswer.NOT_STORED;
+  private static long findStoredSequence(Log log, AdminFrame.LossQuery query) {
+    long lowest = AdminFrame.LossAnswer.NOT_STORED;
     for (SegmentInfo segment : log.listSegments()) {
       long limit = lowest;
       if (segment.streams().stream()
@@ -262,9 +263,9 @@ public final class LossDeclaration extends Operation {
    * Returns the producer's lowest queried sequence number that a held batch contains or may
    * contain.
    */
-  private static long findHeldSequence(NodeParts parts, PeerFrame.LossQuery query) {
+  private static long findHeldSequence(NodeParts parts, AdminFrame.LossQuery query) {
     Log log = parts.context.getLog();
-    long lowest = PeerFrame.LossAnswer.NOT_STORED;
+    long lowest = AdminFrame.LossAnswer.NOT_STORED;
     int readCount = 0;
     for (StreamState stream : parts.streams.getUnstable()) {
       for (long next = stream.getLogged() + 1; next <= stream.getReceived(); ) {

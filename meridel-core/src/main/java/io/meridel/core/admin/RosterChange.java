@@ -10,6 +10,7 @@ import io.meridel.wire.ControlRecord;
 import io.meridel.wire.Ids;
 import io.meridel.wire.ServerInfo;
 import io.meridel.wire.client.ErrorCode;
+import io.meridel.wire.peer.AdminFrame;
 import io.meridel.wire.peer.PeerFrame;
 import java.util.ArrayList;
 import java.util.HashSet;
@@ -32,7 +33,7 @@ public final class RosterChange extends Operation {
   public record Request(
       List<ServerInfo> added, List<String> retired, boolean force, boolean dryRun) {}
 
-  private record Answer(PeerFrame.DrainProgress progress, long receivedAt) {}
+  private record Answer(AdminFrame.DrainProgress progress, long receivedAt) {}
 
   private final Request request;
   private final Drain drain;
@@ -60,7 +61,7 @@ public final class RosterChange extends Operation {
 
   @Override
   void onAnswer(long server, PeerFrame answer) {
-    if (answer instanceof PeerFrame.DrainProgress progress && progress.queryId() == queryId) {
+    if (answer instanceof AdminFrame.DrainProgress progress && progress.queryId() == queryId) {
       answersByServer.put(server, new Answer(progress, context.getNow()));
     }
   }
@@ -120,7 +121,7 @@ public final class RosterChange extends Operation {
   }
 
   private void query(long server) {
-    PeerFrame.DrainQuery query = new PeerFrame.DrainQuery(queryId, retiring, draining);
+    AdminFrame.DrainQuery query = new AdminFrame.DrainQuery(queryId, retiring, draining);
     Peer peer = parts.links.require(server);
     if (peer != null) {
       peer.send(query);

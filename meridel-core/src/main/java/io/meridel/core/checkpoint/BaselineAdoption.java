@@ -12,7 +12,7 @@ import io.meridel.core.stream.StreamRange;
 import io.meridel.core.stream.StreamState;
 import io.meridel.wire.ControlRecord;
 import io.meridel.wire.Frontier;
-import io.meridel.wire.peer.PeerFrame;
+import io.meridel.wire.peer.RepairFrame;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
@@ -220,7 +220,7 @@ public final class BaselineAdoption {
     }
   }
 
-  private void applyMark(PeerFrame.BaselineMark mark) {
+  private void applyMark(RepairFrame.BaselineMark mark) {
     long previous = context.getLog().getProducerMark(mark.producer());
     if (context.isEnabled(Rule.BASELINE_CARRIES_MARKS)) {
       context.getLog().setProducerMark(mark.producer(), mark.sequence());

@@ -11,6 +11,7 @@ import io.meridel.core.runtime.Context;
 import io.meridel.core.stream.StreamState;
 import io.meridel.wire.ProducerId;
 import io.meridel.wire.peer.PeerFrame;
+import io.meridel.wire.peer.RepairFrame;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.Collections;
@@ -75,7 +76,7 @@ public final class BaselineDownload {
     return download == null ? Long.MAX_VALUE : download.firstIndex;
   }
 
-  public void onOffer(Peer source, PeerFrame.BaselineOffer offer) {
+  public void onOffer(Peer source, RepairFrame.BaselineOffer offer) {
     if (download == null
         && !adoption.isPending()
         && findFirstMissing(parts.streams.get(offer.stream())) == offer.sequence()) {
@@ -84,7 +85,7 @@ public final class BaselineDownload {
     }
   }
 
-  public void onPage(PeerFrame.BaselinePage page) {
+  public void onPage(RepairFrame.BaselinePage page) {
     Download current = download;
     if (current == null
         || page.requestId() != current.requestId
@@ -166,10 +167,10 @@ public final class BaselineDownload {
 
   private void query(long stream, Gap gap) {
     long self = context.getSelfId();
-    PeerFrame local = new PeerFrame.BaselineQuery(stream, gap.sequence(), self, false);
+    PeerFrame local = new RepairFrame.BaselineQuery(stream, gap.sequence(), self, false);
     parts.links.getLiveSitePeers().forEach(peer -> peer.send(local));
     PeerFrame remote =
-        new PeerFrame.BaselineQuery(
+        new RepairFrame.BaselineQuery(
             stream, gap.sequence(), self, gap.intervalCount() % QUERIES_PER_RELAY == 0);
     parts.links.getSiteLinks().forEach(peer -> peer.send(remote));
   }
@@ -187,7 +188,7 @@ public final class BaselineDownload {
     current.requestedAt = context.getNow();
     current.attemptCount++;
     current.source.send(
-        new PeerFrame.BaselineRequest(
+        new RepairFrame.BaselineRequest(
             current.requestId,
             current.checkpoint,
             current.state.length,

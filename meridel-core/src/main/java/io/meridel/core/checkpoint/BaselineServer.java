@@ -7,6 +7,7 @@ import io.meridel.wire.Ids;
 import io.meridel.wire.ProducerId;
 import io.meridel.wire.peer.Lane;
 import io.meridel.wire.peer.PeerFrame;
+import io.meridel.wire.peer.RepairFrame;
 import java.util.Arrays;
 import java.util.List;
 
@@ -28,10 +29,10 @@ public final class BaselineServer {
     this.baselines = baselines;
   }
 
-  public void onQuery(PeerFrame.BaselineQuery query) {
+  public void onQuery(RepairFrame.BaselineQuery query) {
     if (query.relay()) {
       PeerFrame relayed =
-          new PeerFrame.BaselineQuery(query.stream(), query.sequence(), query.requester(), false);
+          new RepairFrame.BaselineQuery(query.stream(), query.sequence(), query.requester(), false);
       links.getLiveSitePeers().forEach(peer -> peer.send(relayed));
     }
     if (log.findBatch(query.stream(), query.sequence()) == null
@@ -39,12 +40,12 @@ public final class BaselineServer {
       Peer requester = links.require(query.requester());
       if (requester != null && baselines.lease(baselines.getId())) {
         requester.send(
-            new PeerFrame.BaselineOffer(query.stream(), query.sequence(), baselines.getId()));
+            new RepairFrame.BaselineOffer(query.stream(), query.sequence(), baselines.getId()));
       }
     }
   }
 
-  public void onRequest(Peer requester, PeerFrame.BaselineRequest request) {
+  public void onRequest(Peer requester, RepairFrame.BaselineRequest request) {
     long id = request.checkpoint();
     if (!baselines.lease(id)) {
       return;
@@ -60,15 +61,15 @@ public final class BaselineServer {
         statePart.length == 0 && request.afterProducer().isEmpty()
             ? log.readArchivedStreams(id, request.afterStream(), STREAM_PAGE_BYTES)
             : List.of();
-    List<PeerFrame.BaselineMark> marks = List.of();
+    List<RepairFrame.BaselineMark> marks = List.of();
     if (statePart.length == 0 && streams.isEmpty()) {
       ProducerId after = request.afterProducer().stream().findFirst().orElse(null);
       marks =
           log.readProducerMarks(id, after, MARKS_PER_PAGE).stream()
-              .map(mark -> new PeerFrame.BaselineMark(mark.producer(), mark.sequence()))
+              .map(mark -> new RepairFrame.BaselineMark(mark.producer(), mark.sequence()))
               .toList();
     }
     requester.send(
-        Lane.BACKLOG, new PeerFrame.BaselinePage(request.requestId(), statePart, streams, marks));
+        Lane.BACKLOG, new RepairFrame.BaselinePage(request.requestId(), statePart, streams, marks));
   }
 }

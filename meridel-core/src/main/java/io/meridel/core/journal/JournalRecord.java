@@ -7,7 +7,7 @@ import io.meridel.wire.Codec;
 import io.meridel.wire.ControlRecord;
 import io.meridel.wire.Frontier;
 import io.meridel.wire.Tag;
-import io.meridel.wire.peer.PeerFrame;
+import io.meridel.wire.peer.RepairFrame;
 import java.util.List;
 
 /** What a server decided, in the order of its log. */
@@ -66,7 +66,7 @@ public record JournalRecord(JournalPosition before, Event event) {
 
   /** Producer marks of a peer's baseline. They have no effect until it is adopted. */
   @Tag(12)
-  public record MarksStaged(List<PeerFrame.BaselineMark> marks) implements Event {}
+  public record MarksStaged(List<RepairFrame.BaselineMark> marks) implements Event {}
 
   /** Archived streams of a peer's baseline. They have no effect until it is adopted. */
   @Tag(14)

@@ -7,7 +7,7 @@ import io.meridel.core.Network;
 import io.meridel.core.roster.Roster;
 import io.meridel.core.runtime.Context;
 import io.meridel.wire.ServerInfo;
-import io.meridel.wire.peer.PeerFrame;
+import io.meridel.wire.peer.LinkFrame;
 import io.meridel.wire.peer.ServerState;
 import java.util.ArrayList;
 import java.util.Collection;
@@ -75,7 +75,7 @@ public final class Links {
     return null;
   }
 
-  public void onPing(Peer peer, PeerFrame.Ping ping) {
+  public void onPing(Peer peer, LinkFrame.Ping ping) {
     ServerState state = ping.state();
     // Until its addition is delivered here, a server is in no cell and so in no view of this one.
     peer.onPing(ping, roster.find(peer.getId()) == null ? state.withoutCell() : state);

@@ -7,6 +7,7 @@ import io.meridel.core.Network;
 import io.meridel.core.runtime.Context;
 import io.meridel.wire.ServerInfo;
 import io.meridel.wire.peer.Lane;
+import io.meridel.wire.peer.LinkFrame;
 import io.meridel.wire.peer.PeerFrame;
 import io.meridel.wire.peer.ServerState;
 
@@ -244,7 +245,7 @@ public final class Peer {
     }
   }
 
-  void onPing(PeerFrame.Ping ping, ServerState newState) {
+  void onPing(LinkFrame.Ping ping, ServerState newState) {
     long now = context.getNow();
     if (!isHearing() && !local && context.getSelfId() < id) {
       openDataConnections();
@@ -279,8 +280,8 @@ public final class Peer {
   /** A handshake when a stream is requested would add two wide-area round trips to its delay. */
   private void openDataConnections() {
     for (int key = 0; key < Network.MAX_CONNECTIONS_PER_LANE; key++) {
-      send(Lane.LIVE, new PeerFrame.Preconnect(key));
-      send(Lane.BACKLOG, new PeerFrame.Preconnect(key));
+      send(Lane.LIVE, new LinkFrame.Preconnect(key));
+      send(Lane.BACKLOG, new LinkFrame.Preconnect(key));
     }
   }
 
@@ -308,7 +309,7 @@ public final class Peer {
       announcedInterval = interval;
       long echo = isHearing() ? peerSentMicros + context.getAge(pingReceivedAt) : 0;
       send(
-          new PeerFrame.Ping(
+          new LinkFrame.Ping(
               now,
               echo,
               (int) (interval / MILLISECOND),

@@ -9,7 +9,7 @@ import io.meridel.core.stream.StreamTable;
 import io.meridel.wire.Ids;
 import io.meridel.wire.ServerInfo;
 import io.meridel.wire.peer.Announcement;
-import io.meridel.wire.peer.PeerFrame;
+import io.meridel.wire.peer.MembershipFrame;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Collection;
@@ -41,7 +41,7 @@ public final class Backbone {
 
   /** Receives each new announcement, those of this cell included. */
   public interface Listener {
-    void onAnnouncement(PeerFrame.Flood flood);
+    void onAnnouncement(MembershipFrame.Flood flood);
 
     /**
      * {@code leader} became adjacent. Unless it was connected by relay, it missed announcements.
@@ -51,7 +51,7 @@ public final class Backbone {
 
   /** The latest announcement of each kind from one cell. */
   private static final class CellRecord {
-    final Map<Class<?>, PeerFrame.Flood> floods = new LinkedHashMap<>();
+    final Map<Class<?>, MembershipFrame.Flood> floods = new LinkedHashMap<>();
     long updatedAt;
     long progressAt;
   }
@@ -98,7 +98,7 @@ public final class Backbone {
   /** Floods an event or a new state. */
   public void announce(Announcement announcement) {
     announcedAt.put(announcement.getClass(), context.getNow());
-    accept(null, new PeerFrame.Flood(ownCell, ++version, announcement));
+    accept(null, new MembershipFrame.Flood(ownCell, ++version, announcement));
   }
 
   /** Floods a state if it changed, and otherwise now and then in case it was lost. */
@@ -112,7 +112,7 @@ public final class Backbone {
     }
   }
 
-  public void onFlood(Peer sender, PeerFrame.Flood flood) {
+  public void onFlood(Peer sender, MembershipFrame.Flood flood) {
     if (ownCell != Ids.NONE && flood.cell() != ownCell) {
       accept(sender, flood);
     }
@@ -121,7 +121,7 @@ public final class Backbone {
   /** Returns the latest announcement of {@code kind} from {@code cell}, or null. */
   <T extends Announcement> @Nullable T find(long cell, Class<T> kind) {
     CellRecord record = cells.get(cell);
-    PeerFrame.Flood flood = record == null ? null : record.floods.get(kind);
+    MembershipFrame.Flood flood = record == null ? null : record.floods.get(kind);
     return flood == null ? null : kind.cast(flood.announcement());
   }
 
@@ -239,7 +239,7 @@ public final class Backbone {
     for (Class<?> kind : List.of(Announcement.Progress.class, Announcement.Topology.class)) {
       for (long cell : getConnectedCells()) {
         CellRecord record = cells.get(cell);
-        PeerFrame.Flood flood = record == null ? null : record.floods.get(kind);
+        MembershipFrame.Flood flood = record == null ? null : record.floods.get(kind);
         if (flood != null && (cell == ownCell || !connectedBefore)) {
           leader.send(flood);
         }
@@ -248,9 +248,9 @@ public final class Backbone {
     listeners.forEach(listener -> listener.onAdjacent(leader, connectedBefore));
   }
 
-  private void accept(@Nullable Peer sender, PeerFrame.Flood flood) {
+  private void accept(@Nullable Peer sender, MembershipFrame.Flood flood) {
     CellRecord record = cells.computeIfAbsent(flood.cell(), cell -> new CellRecord());
-    PeerFrame.Flood previous = record.floods.get(flood.announcement().getClass());
+    MembershipFrame.Flood previous = record.floods.get(flood.announcement().getClass());
     if (previous != null && previous.version() >= flood.version()) {
       return;
     }

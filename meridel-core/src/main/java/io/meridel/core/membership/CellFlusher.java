@@ -6,6 +6,7 @@ import io.meridel.core.runtime.Context;
 import io.meridel.wire.Ids;
 import io.meridel.wire.peer.Announcement;
 import io.meridel.wire.peer.FlushResult;
+import io.meridel.wire.peer.MembershipFrame;
 import io.meridel.wire.peer.PeerFrame;
 import java.util.HashSet;
 import java.util.List;
@@ -33,7 +34,7 @@ public final class CellFlusher implements Backbone.Listener {
   }
 
   @Override
-  public void onAnnouncement(PeerFrame.Flood flood) {
+  public void onAnnouncement(MembershipFrame.Flood flood) {
     Announcement announcement = flood.announcement();
     if (announcement instanceof Announcement.Proposal proposal
         && proposal.cells().contains(backbone.getOwnCell())) {
@@ -48,7 +49,7 @@ public final class CellFlusher implements Backbone.Listener {
       coordinatorCell =
           backbone.getConnectedCells().contains(flood.cell()) ? flood.cell() : Ids.NONE;
       sendToMembers(
-          new PeerFrame.FlushRequest(proposal.viewId(), proposal.timeoutMicros()),
+          new MembershipFrame.FlushRequest(proposal.viewId(), proposal.timeoutMicros()),
           () ->
               installer.flush(
                   proposal.viewId(),
@@ -83,7 +84,8 @@ public final class CellFlusher implements Backbone.Listener {
   private void finishRound(FlushResult decision) {
     collecting = false;
     coordinatorCell = Ids.NONE;
-    sendToMembers(new PeerFrame.FlushDecision(decision), () -> installer.onDecision(decision));
+    sendToMembers(
+        new MembershipFrame.FlushDecision(decision), () -> installer.onDecision(decision));
   }
 
   private void sendToMembers(PeerFrame frame, Runnable ownAction) {

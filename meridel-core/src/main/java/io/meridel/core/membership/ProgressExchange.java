@@ -15,6 +15,7 @@ import io.meridel.wire.Frontier;
 import io.meridel.wire.Ids;
 import io.meridel.wire.ServerInfo;
 import io.meridel.wire.peer.Announcement;
+import io.meridel.wire.peer.MembershipFrame;
 import io.meridel.wire.peer.PeerFrame;
 import java.util.HashMap;
 import java.util.List;
@@ -78,13 +79,13 @@ public final class ProgressExchange {
     return 3 * (summaries.getReportInterval() + Links.TICK_INTERVAL) + links.getMaxRoundTrip();
   }
 
-  public void onSummary(Peer sender, PeerFrame.Summary summary) {
+  public void onSummary(Peer sender, MembershipFrame.Summary summary) {
     summaries.onSummary(sender, summary);
     replicator.onDeliveredElsewhere(summary.delivered());
     replicator.onAvailable(summary.pending());
   }
 
-  public void onBriefing(Peer sender, PeerFrame.Briefing briefing) {
+  public void onBriefing(Peer sender, MembershipFrame.Briefing briefing) {
     onSummary(sender, briefing.summary());
     replicator.onAvailable(briefing.available());
     if (election.isLedBy(sender)) {
@@ -93,7 +94,7 @@ public final class ProgressExchange {
     }
   }
 
-  public void onReachability(Peer sender, PeerFrame.Reachability reachability) {
+  public void onReachability(Peer sender, MembershipFrame.Reachability reachability) {
     if (election.isLedBy(sender)) {
       election.setReachableCells(reachability.cells());
       reachableSites = reachability.sites();
@@ -114,7 +115,7 @@ public final class ProgressExchange {
         .removeIf(
             sent ->
                 context.getAge(sent.sentAt())
-                    > (sent.frame() instanceof PeerFrame.Reachability ? 3 * SECOND : SECOND));
+                    > (sent.frame() instanceof MembershipFrame.Reachability ? 3 * SECOND : SECOND));
     if (election.isLeader()) {
       lead();
     }
@@ -144,7 +145,7 @@ public final class ProgressExchange {
 
   /** A server whose disk is stalled cannot log a flush record, so it is left out of views. */
   private void announceTopology() {
-    Map<Long, PeerFrame.Summary> members = new TreeMap<>();
+    Map<Long, MembershipFrame.Summary> members = new TreeMap<>();
     members.put(context.getSelfId(), summaries.createOwn(null));
     election
         .getFollowers()
@@ -152,7 +153,7 @@ public final class ProgressExchange {
             follower ->
                 members.put(follower.getId(), Objects.requireNonNull(summaries.find(follower))));
     long viewId =
-        members.values().stream().mapToLong(PeerFrame.Summary::viewId).max().orElseThrow();
+        members.values().stream().mapToLong(MembershipFrame.Summary::viewId).max().orElseThrow();
     members
         .keySet()
         .removeIf(
@@ -163,7 +164,7 @@ public final class ProgressExchange {
     long digest =
         agreed
             ? members.values().stream()
-                .mapToLong(PeerFrame.Summary::viewDigest)
+                .mapToLong(MembershipFrame.Summary::viewDigest)
                 .findFirst()
                 .orElse(Ids.NONE)
             : Ids.NONE;
@@ -177,11 +178,11 @@ public final class ProgressExchange {
   }
 
   private void lead() {
-    PeerFrame.Summary own = summaries.createOwn(null);
+    MembershipFrame.Summary own = summaries.createOwn(null);
     Frontier available = own.pending();
     Frontier grant = computeCellGrant(own);
     for (Peer follower : election.getFollowers()) {
-      PeerFrame.Summary summary = Objects.requireNonNull(summaries.find(follower));
+      MembershipFrame.Summary summary = Objects.requireNonNull(summaries.find(follower));
       available = available.join(summary.delivered()).join(summary.pending());
     }
     backbone.announceState(
@@ -211,13 +212,13 @@ public final class ProgressExchange {
             .sorted()
             .toList();
     PeerFrame reachability =
-        new PeerFrame.Reachability(List.copyOf(backbone.getConnectedCells()), reachableSites);
+        new MembershipFrame.Reachability(List.copyOf(backbone.getConnectedCells()), reachableSites);
     Frontier undeliveredAvailable = selectUndelivered(available);
     Frontier undeliveredGrant = selectUndelivered(grant);
     for (Peer peer : links.getLiveSitePeers()) {
       // The leader's own pending entries are among the available ones.
-      PeerFrame.Summary summary =
-          new PeerFrame.Summary(
+      MembershipFrame.Summary summary =
+          new MembershipFrame.Summary(
               summaries.isLevelWith(peer),
               own.viewId(),
               own.viewDigest(),
@@ -225,7 +226,8 @@ public final class ProgressExchange {
               own.delivered(),
               Frontier.EMPTY,
               Frontier.EMPTY);
-      sendIfChanged(peer, new PeerFrame.Briefing(summary, undeliveredAvailable, undeliveredGrant));
+      sendIfChanged(
+          peer, new MembershipFrame.Briefing(summary, undeliveredAvailable, undeliveredGrant));
       if (election.getFollowers().contains(peer)) {
         sendIfChanged(peer, reachability);
       }
@@ -233,22 +235,22 @@ public final class ProgressExchange {
   }
 
   /** Returns the lowest grant of the cell's members, stragglers aside. */
-  private Frontier computeCellGrant(PeerFrame.Summary own) {
+  private Frontier computeCellGrant(MembershipFrame.Summary own) {
     if (stragglers.isSampleDue() && context.isEnabled(Rule.STRAGGLER_LEAVES_VIEW)) {
-      stragglers.sample(collectFrontiers(own, PeerFrame.Summary::pending));
+      stragglers.sample(collectFrontiers(own, MembershipFrame.Summary::pending));
     }
-    Map<Long, Frontier> grants = collectFrontiers(own, PeerFrame.Summary::grant);
+    Map<Long, Frontier> grants = collectFrontiers(own, MembershipFrame.Summary::grant);
     grants.keySet().removeIf(stragglers::contains);
     return grants.values().stream().reduce(Frontier::meet).orElse(Frontier.EMPTY);
   }
 
   /** Returns each member's expanded delivered frontier, joined with {@code entries}. */
   private Map<Long, Frontier> collectFrontiers(
-      PeerFrame.Summary own, Function<PeerFrame.Summary, Frontier> entries) {
+      MembershipFrame.Summary own, Function<MembershipFrame.Summary, Frontier> entries) {
     Map<Long, Frontier> frontiers = new HashMap<>();
     frontiers.put(context.getSelfId(), streams.expand(own.delivered()).join(entries.apply(own)));
     for (Peer follower : election.getFollowers()) {
-      PeerFrame.Summary summary = Objects.requireNonNull(summaries.find(follower));
+      MembershipFrame.Summary summary = Objects.requireNonNull(summaries.find(follower));
       frontiers.put(
           follower.getId(), summaries.getExpandedDelivered(follower).join(entries.apply(summary)));
     }

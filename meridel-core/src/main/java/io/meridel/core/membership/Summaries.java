@@ -12,7 +12,7 @@ import io.meridel.core.runtime.Context;
 import io.meridel.core.stream.StreamState;
 import io.meridel.core.stream.StreamTable;
 import io.meridel.wire.Frontier;
-import io.meridel.wire.peer.PeerFrame;
+import io.meridel.wire.peer.MembershipFrame;
 import java.util.LinkedHashMap;
 import java.util.Map;
 import java.util.Objects;
@@ -28,11 +28,11 @@ public final class Summaries {
   private static final class Report {
     final long epoch;
     final LevelProbe probe;
-    PeerFrame.Summary summary;
+    MembershipFrame.Summary summary;
     long receivedAt;
     @Nullable Frontier expanded;
 
-    Report(long epoch, LevelProbe probe, PeerFrame.Summary summary) {
+    Report(long epoch, LevelProbe probe, MembershipFrame.Summary summary) {
       this.epoch = epoch;
       this.probe = probe;
       this.summary = summary;
@@ -104,13 +104,13 @@ public final class Summaries {
   }
 
   /** Describes this server to {@code receiver}, or to itself if that is null. */
-  public PeerFrame.Summary createOwn(@Nullable Peer receiver) {
+  public MembershipFrame.Summary createOwn(@Nullable Peer receiver) {
     Frontier delivered = journal.getDurableHead().delivered();
     Frontier pending = collectPending();
     if (!context.isEnabled(Rule.EXPAND_ONLY_CLOSED_FRONTIERS)) {
       delivered = streams.compact(delivered.join(pending));
     }
-    return new PeerFrame.Summary(
+    return new MembershipFrame.Summary(
         receiver == null || isLevelWith(receiver),
         view.getId(),
         view.getDigest(),
@@ -120,7 +120,7 @@ public final class Summaries {
         grantPolicy.getGrant());
   }
 
-  public void onSummary(Peer sender, PeerFrame.Summary summary) {
+  public void onSummary(Peer sender, MembershipFrame.Summary summary) {
     Report report = reports.get(sender);
     if (report == null || report.epoch != sender.getEpoch()) {
       report = new Report(sender.getEpoch(), new LevelProbe(context, streams), summary);
@@ -142,7 +142,7 @@ public final class Summaries {
     reports.values().forEach(report -> report.probe.update(report.summary.delivered()));
   }
 
-  public PeerFrame.@Nullable Summary find(Peer peer) {
+  public MembershipFrame.@Nullable Summary find(Peer peer) {
     Report report = reports.get(peer);
     return report == null ? null : report.summary;
   }

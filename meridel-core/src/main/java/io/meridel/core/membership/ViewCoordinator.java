@@ -9,7 +9,7 @@ import io.meridel.core.runtime.Context;
 import io.meridel.wire.Ids;
 import io.meridel.wire.peer.Announcement;
 import io.meridel.wire.peer.FlushResult;
-import io.meridel.wire.peer.PeerFrame;
+import io.meridel.wire.peer.MembershipFrame;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Set;
@@ -120,7 +120,7 @@ public final class ViewCoordinator implements Backbone.Listener {
   }
 
   @Override
-  public void onAnnouncement(PeerFrame.Flood flood) {
+  public void onAnnouncement(MembershipFrame.Flood flood) {
     long cell = flood.cell();
     Announcement announcement = flood.announcement();
     if (announcement instanceof Announcement.Proposal proposal

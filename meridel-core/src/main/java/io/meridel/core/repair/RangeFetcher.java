@@ -14,6 +14,8 @@ import io.meridel.core.stream.StreamRange;
 import io.meridel.wire.Batch;
 import io.meridel.wire.BatchHeader;
 import io.meridel.wire.peer.PeerFrame;
+import io.meridel.wire.peer.RepairFrame;
+import io.meridel.wire.peer.ReplicationFrame;
 import java.util.LinkedHashMap;
 import java.util.Map;
 import org.jspecify.annotations.Nullable;
@@ -90,7 +92,7 @@ public final class RangeFetcher implements Custody.Collector {
     return job != null && !job.declined && context.getAge(job.offeredAt) < TRANSFER_TIMEOUT;
   }
 
-  public void onHolding(Peer holder, PeerFrame.Holding holding) {
+  public void onHolding(Peer holder, ReplicationFrame.Holding holding) {
     if (!holding.available() || holding.received() < holding.sequence()) {
       return;
     }
@@ -104,7 +106,7 @@ public final class RangeFetcher implements Custody.Collector {
         });
   }
 
-  public void onRangeBatch(Peer sender, PeerFrame.RangeBatch frame) {
+  public void onRangeBatch(Peer sender, RepairFrame.RangeBatch frame) {
     Batch batch = frame.batch();
     BatchHeader header = batch.header();
     long lastSequence = header.computeLastSequence();
@@ -168,10 +170,10 @@ public final class RangeFetcher implements Custody.Collector {
   /** Asks this site first, so that a repair crosses a wide-area link only if it must. */
   private void search(Key key, Job job) {
     long self = context.getSelfId();
-    PeerFrame local = new PeerFrame.Locate(key.stream(), job.nextSequence, self, false);
+    PeerFrame local = new ReplicationFrame.Locate(key.stream(), job.nextSequence, self, false);
     parts.links.getLiveSitePeers().forEach(peer -> peer.send(local));
     if (job.searchInterval > 0) {
-      PeerFrame relayed = new PeerFrame.Locate(key.stream(), job.nextSequence, self, true);
+      PeerFrame relayed = new ReplicationFrame.Locate(key.stream(), job.nextSequence, self, true);
       parts.links.getSiteLinks().forEach(peer -> peer.send(relayed));
     }
     job.holder = null;
@@ -185,6 +187,6 @@ public final class RangeFetcher implements Custody.Collector {
     job.offeredAt = context.getNow();
     job.nextSearchAt = context.getNow() + TRANSFER_TIMEOUT;
     holder.require();
-    holder.send(new PeerFrame.RangeRequest(key.stream(), job.nextSequence, key.lastSequence()));
+    holder.send(new RepairFrame.RangeRequest(key.stream(), job.nextSequence, key.lastSequence()));
   }
 }

@@ -11,7 +11,8 @@ import io.meridel.core.runtime.Context;
 import io.meridel.core.stream.StreamRange;
 import io.meridel.core.stream.StreamState;
 import io.meridel.wire.peer.Lane;
-import io.meridel.wire.peer.PeerFrame;
+import io.meridel.wire.peer.RepairFrame;
+import io.meridel.wire.peer.ReplicationFrame;
 import java.util.Map;
 import java.util.TreeMap;
 import org.jspecify.annotations.Nullable;
@@ -47,11 +48,11 @@ public final class RangeServer {
     this.retention = retention;
   }
 
-  public void onRangeRequest(Peer requester, PeerFrame.RangeRequest request) {
+  public void onRangeRequest(Peer requester, RepairFrame.RangeRequest request) {
     sendBatch(requester, request, log.findBatch(request.stream(), request.firstSequence()), 0, 1);
   }
 
-  public void onLocate(PeerFrame.Locate locate) {
+  public void onLocate(ReplicationFrame.Locate locate) {
     StreamState stream = parts.streams.find(locate.stream());
     long sequence = locate.sequence();
     if (!locate.relay()
@@ -81,7 +82,7 @@ public final class RangeServer {
   /** Sends one batch and then the next, which keeps them in order with one read at a time. */
   private void sendBatch(
       Peer requester,
-      PeerFrame.RangeRequest request,
+      RepairFrame.RangeRequest request,
       @Nullable BatchLocation location,
       long sentBytes,
       int batchCount) {
@@ -101,7 +102,7 @@ public final class RangeServer {
           long totalBytes = sentBytes + location.length();
           boolean endsReply =
               next == null || totalBytes >= MAX_REPLY_BYTES || batchCount == MAX_REPLY_BATCHES;
-          requester.send(Lane.BACKLOG, new PeerFrame.RangeBatch(endsReply, next != null, batch));
+          requester.send(Lane.BACKLOG, new RepairFrame.RangeBatch(endsReply, next != null, batch));
           sendBatch(requester, request, endsReply ? null : next, totalBytes, batchCount + 1);
         });
   }

@@ -9,7 +9,7 @@ import io.meridel.core.runtime.Context;
 import io.meridel.core.stream.StreamState;
 import io.meridel.wire.Batch;
 import io.meridel.wire.peer.Lane;
-import io.meridel.wire.peer.PeerFrame;
+import io.meridel.wire.peer.ReplicationFrame;
 import java.util.ArrayDeque;
 import org.jspecify.annotations.Nullable;
 
@@ -79,7 +79,7 @@ final class Feed {
       CurrentView view,
       Peer child,
       StreamState stream,
-      PeerFrame.Fetch fetch,
+      ReplicationFrame.Fetch fetch,
       BacklogWindow backlogWindow,
       ReadLatency readLatency) {
     this.readLatency = readLatency;
@@ -130,7 +130,7 @@ final class Feed {
     }
   }
 
-  void onCredit(PeerFrame.Credit credit) {
+  void onCredit(ReplicationFrame.Credit credit) {
     creditedAt = context.getNow();
     windowBytes = credit.windowBytes();
     leadMillis = credit.leadMillis();
@@ -160,7 +160,7 @@ final class Feed {
       offeredAt = context.getNow();
       offeredRooted = rooted;
       child.send(
-          new PeerFrame.Offer(
+          new ReplicationFrame.Offer(
               stream.getId(),
               requestId,
               stream.getReceived(),
@@ -229,7 +229,7 @@ final class Feed {
 
   void end(boolean missing) {
     if (mode != Mode.CLOSED) {
-      child.send(new PeerFrame.FeedEnded(stream.getId(), requestId, missing));
+      child.send(new ReplicationFrame.FeedEnded(stream.getId(), requestId, missing));
       close();
     }
   }
@@ -307,7 +307,7 @@ final class Feed {
       }
       child.send(
           next.mode == Mode.LIVE ? Lane.LIVE : Lane.BACKLOG,
-          new PeerFrame.Transfer(requestId, next.mode == Mode.BACKLOG, next.batch));
+          new ReplicationFrame.Transfer(requestId, next.mode == Mode.BACKLOG, next.batch));
       next.batch.bytes().release();
     }
   }

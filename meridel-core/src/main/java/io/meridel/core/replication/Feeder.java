@@ -9,7 +9,7 @@ import io.meridel.core.membership.CurrentView;
 import io.meridel.core.runtime.Context;
 import io.meridel.core.runtime.SyncDelay;
 import io.meridel.core.stream.StreamState;
-import io.meridel.wire.peer.PeerFrame;
+import io.meridel.wire.peer.ReplicationFrame;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.LinkedHashMap;
@@ -75,7 +75,7 @@ final class Feeder {
     return feedsByStream.values().stream().anyMatch(entry -> !entry.feeds.isEmpty());
   }
 
-  void open(Peer child, StreamState stream, PeerFrame.Fetch fetch) {
+  void open(Peer child, StreamState stream, ReplicationFrame.Fetch fetch) {
     StreamFeeds entry =
         feedsByStream.computeIfAbsent(
             stream.getId(), id -> new StreamFeeds(stream, stream.getReceived()));
@@ -106,18 +106,18 @@ final class Feeder {
     }
   }
 
-  void onCredit(Peer child, PeerFrame.Credit credit) {
+  void onCredit(Peer child, ReplicationFrame.Credit credit) {
     StreamFeeds entry = feedsByStream.get(credit.stream());
     Feed feed = entry == null ? null : entry.feeds.get(child);
     if (entry == null || feed == null || !feed.isServing(credit.requestId())) {
-      child.send(new PeerFrame.FeedEnded(credit.stream(), credit.requestId(), false));
+      child.send(new ReplicationFrame.FeedEnded(credit.stream(), credit.requestId(), false));
       return;
     }
     feed.onCredit(credit);
     scheduleFeed(entry, feed);
   }
 
-  void onCancel(Peer child, PeerFrame.Cancel cancel) {
+  void onCancel(Peer child, ReplicationFrame.Cancel cancel) {
     StreamFeeds entry = feedsByStream.get(cancel.stream());
     Feed feed = entry == null ? null : entry.feeds.get(child);
     if (feed != null && feed.isServing(cancel.requestId())) {

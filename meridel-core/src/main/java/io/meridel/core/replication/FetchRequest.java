@@ -8,6 +8,7 @@ import io.meridel.core.runtime.Context;
 import io.meridel.core.stream.StreamState;
 import io.meridel.wire.Batch;
 import io.meridel.wire.peer.PeerFrame;
+import io.meridel.wire.peer.ReplicationFrame;
 import org.jspecify.annotations.Nullable;
 
 /** The request for one stream at its current parent: the credit, and what the parent has said. */
@@ -113,7 +114,7 @@ final class FetchRequest {
   }
 
   /** Notes a batch of the current request. */
-  void onTransfer(PeerFrame.Transfer transfer) {
+  void onTransfer(ReplicationFrame.Transfer transfer) {
     backlog = transfer.backlog();
     cancelPreviousParent();
   }
@@ -124,7 +125,7 @@ final class FetchRequest {
     hedged = false;
   }
 
-  void onOffer(Peer sender, PeerFrame.Offer offer) {
+  void onOffer(Peer sender, ReplicationFrame.Offer offer) {
     if (isCurrent(sender, offer.requestId())) {
       offered = offer.received();
       parentRooted = offer.rooted();
@@ -140,7 +141,7 @@ final class FetchRequest {
     cancelPreviousParent();
     Peer previous = parent;
     if (previous != null && !previous.equals(peer)) {
-      PeerFrame cancel = new PeerFrame.Cancel(stream.getId(), requestId);
+      PeerFrame cancel = new ReplicationFrame.Cancel(stream.getId(), requestId);
       cancelPrevious = () -> previous.send(cancel);
       if (backlog) {
         cancelPreviousParent();
@@ -159,7 +160,8 @@ final class FetchRequest {
     creditSentAt = context.getNow();
     peer.requireFastPings();
     peer.send(
-        new PeerFrame.Fetch(stream.getId(), requestId, stream.getReceived() + 1, windowBytes));
+        new ReplicationFrame.Fetch(
+            stream.getId(), requestId, stream.getReceived() + 1, windowBytes));
   }
 
   /** Gives the next request, and the credits of the next {@code duration}, no window. */
@@ -193,7 +195,7 @@ final class FetchRequest {
       creditedWaiting = waiting;
       creditedLeadMillis = leadMillis;
       parent.send(
-          new PeerFrame.Credit(
+          new ReplicationFrame.Credit(
               stream.getId(),
               requestId,
               creditedDurable,
@@ -214,7 +216,7 @@ final class FetchRequest {
   void cancel() {
     cancelPreviousParent();
     if (parent != null) {
-      parent.send(new PeerFrame.Cancel(stream.getId(), requestId));
+      parent.send(new ReplicationFrame.Cancel(stream.getId(), requestId));
       parent = null;
     }
   }

@@ -11,7 +11,7 @@ import io.meridel.core.stream.StreamState;
 import io.meridel.core.stream.StreamTable;
 import io.meridel.wire.Batch;
 import io.meridel.wire.BatchHeader;
-import io.meridel.wire.peer.PeerFrame;
+import io.meridel.wire.peer.ReplicationFrame;
 import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.Map;
@@ -92,7 +92,7 @@ final class Fetcher {
   }
 
   /** Returns whether the transfer's batch is the next of its stream. */
-  boolean acceptTransfer(StreamState stream, Peer sender, PeerFrame.Transfer transfer) {
+  boolean acceptTransfer(StreamState stream, Peer sender, ReplicationFrame.Transfer transfer) {
     long nextSequence = gate.getNextSequence(stream);
     activate(stream).onTransfer(sender, transfer, nextSequence);
     return transfer.batch().header().firstSequence() == nextSequence;
@@ -110,7 +110,7 @@ final class Fetcher {
                     || gate.isAdmissible(stream, header, length));
   }
 
-  void onOffer(Peer parent, PeerFrame.Offer offer) {
+  void onOffer(Peer parent, ReplicationFrame.Offer offer) {
     StreamFetch fetch = fetches.get(offer.stream());
     if (fetch != null) {
       fetch.getRequest().onOffer(parent, offer);
@@ -118,14 +118,14 @@ final class Fetcher {
     }
   }
 
-  void onFeedEnded(Peer parent, PeerFrame.FeedEnded ended) {
+  void onFeedEnded(Peer parent, ReplicationFrame.FeedEnded ended) {
     StreamFetch fetch = fetches.get(ended.stream());
     if (fetch != null) {
       fetch.onFeedEnded(parent, ended);
     }
   }
 
-  void onHolding(StreamState stream, Peer holder, PeerFrame.Holding holding) {
+  void onHolding(StreamState stream, Peer holder, ReplicationFrame.Holding holding) {
     if (holding.available() || holding.sequence() == 0) {
       request(stream, holding.received(), holder.getInfo().site());
     }

@@ -18,6 +18,7 @@ import io.meridel.wire.BatchHeader;
 import io.meridel.wire.Frontier;
 import io.meridel.wire.Ids;
 import io.meridel.wire.peer.PeerFrame;
+import io.meridel.wire.peer.ReplicationFrame;
 import java.util.LinkedHashSet;
 import java.util.Set;
 import org.jspecify.annotations.Nullable;
@@ -104,7 +105,7 @@ public final class Replicator {
     }
   }
 
-  public void onTransfer(Peer sender, PeerFrame.Transfer transfer) {
+  public void onTransfer(Peer sender, ReplicationFrame.Transfer transfer) {
     Batch batch = transfer.batch();
     BatchHeader header = batch.header();
     StreamState stream = streams.get(header.stream());
@@ -132,53 +133,54 @@ public final class Replicator {
     gate.drain(this::admit);
   }
 
-  public void onFetch(Peer child, PeerFrame.Fetch fetch) {
+  public void onFetch(Peer child, ReplicationFrame.Fetch fetch) {
     StreamState stream = streams.get(fetch.stream());
     fetcher.activate(stream).onFetch(child);
     feeder.open(child, stream, fetch);
   }
 
-  public void onRelayOffer(Peer sender, PeerFrame.RelayOffer offer) {
+  public void onRelayOffer(Peer sender, ReplicationFrame.RelayOffer offer) {
     StreamState stream = streams.get(offer.stream());
     stream.setOrigin(offer.sequencer(), offer.site());
     fetcher.request(stream, offer.known(), "");
     fetcher.activate(stream).onRelayOffer(sender);
   }
 
-  public void onCredit(Peer child, PeerFrame.Credit credit) {
+  public void onCredit(Peer child, ReplicationFrame.Credit credit) {
     recordCopy(child, credit.stream(), credit.durable(), credit.kept());
     feeder.onCredit(child, credit);
   }
 
-  public void onCancel(Peer child, PeerFrame.Cancel cancel) {
+  public void onCancel(Peer child, ReplicationFrame.Cancel cancel) {
     feeder.onCancel(child, cancel);
   }
 
-  public void onOffer(Peer parent, PeerFrame.Offer offer) {
+  public void onOffer(Peer parent, ReplicationFrame.Offer offer) {
     recordSecondCopy(parent, offer.stream(), offer.durable());
     streams.get(offer.stream()).advanceAcknowledged(offer.acknowledged());
     fetcher.onOffer(parent, offer);
   }
 
-  public void onFeedEnded(Peer parent, PeerFrame.FeedEnded ended) {
+  public void onFeedEnded(Peer parent, ReplicationFrame.FeedEnded ended) {
     fetcher.onFeedEnded(parent, ended);
   }
 
-  public void onSynced(Peer custodian, PeerFrame.Synced synced) {
+  public void onSynced(Peer custodian, ReplicationFrame.Synced synced) {
     recordCopy(custodian, synced.stream(), synced.durable(), synced.kept());
   }
 
-  public void onLocate(Peer sender, PeerFrame.Locate locate) {
+  public void onLocate(Peer sender, ReplicationFrame.Locate locate) {
     if (locate.relay()) {
       PeerFrame relayed =
-          new PeerFrame.Locate(locate.stream(), locate.sequence(), locate.requester(), false);
+          new ReplicationFrame.Locate(
+              locate.stream(), locate.sequence(), locate.requester(), false);
       links.getLiveSitePeers().forEach(peer -> peer.send(relayed));
     }
     StreamState stream = streams.find(locate.stream());
     if (stream == null || stream.getReceived() == 0) {
       return;
     }
-    PeerFrame.Holding holding = describe(stream, locate.sequence());
+    ReplicationFrame.Holding holding = describe(stream, locate.sequence());
     if (locate.requester() == sender.getId()) {
       sender.send(holding);
       if (!sender.isLocal() && holding.received() < locate.sequence()) {
@@ -192,7 +194,7 @@ public final class Replicator {
     }
   }
 
-  public void onHolding(Peer holder, PeerFrame.Holding holding) {
+  public void onHolding(Peer holder, ReplicationFrame.Holding holding) {
     StreamState stream = streams.get(holding.stream());
     if (holding.sequencer() != Ids.NONE) {
       stream.setOrigin(holding.sequencer(), holding.site());
@@ -253,7 +255,8 @@ public final class Replicator {
     for (StreamState stream : custodyStreams) {
       Peer sequencer = links.require(stream.getSequencer());
       if (sequencer != null && !fetcher.isParent(stream, sequencer)) {
-        sequencer.send(new PeerFrame.Synced(stream.getId(), stream.getDurable(), stream.getKept()));
+        sequencer.send(
+            new ReplicationFrame.Synced(stream.getId(), stream.getDurable(), stream.getKept()));
       }
     }
     syncedStreams.clear();
@@ -347,11 +350,11 @@ public final class Replicator {
     copyListener.onCopy(peer.getId(), stream, kept);
   }
 
-  private PeerFrame.Holding describe(StreamState stream, long sequence) {
+  private ReplicationFrame.Holding describe(StreamState stream, long sequence) {
     boolean available =
         sequence > stream.getReceived()
             || (sequence > 0 && context.getLog().findBatch(stream.getId(), sequence) != null);
-    return new PeerFrame.Holding(
+    return new ReplicationFrame.Holding(
         stream.getId(),
         stream.getSequencer(),
         stream.getSite(),

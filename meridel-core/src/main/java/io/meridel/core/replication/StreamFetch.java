@@ -12,6 +12,7 @@ import io.meridel.wire.Batch;
 import io.meridel.wire.Ids;
 import io.meridel.wire.peer.Lane;
 import io.meridel.wire.peer.PeerFrame;
+import io.meridel.wire.peer.ReplicationFrame;
 import java.util.Objects;
 import java.util.function.BooleanSupplier;
 import org.jspecify.annotations.Nullable;
@@ -141,7 +142,7 @@ final class StreamFetch {
     return idleDuration;
   }
 
-  void onTransfer(Peer sender, PeerFrame.Transfer transfer, long nextSequence) {
+  void onTransfer(Peer sender, ReplicationFrame.Transfer transfer, long nextSequence) {
     sender.recordBatch(transfer.backlog() ? Lane.BACKLOG : Lane.LIVE);
     if (request.isCurrent(sender, transfer.requestId())) {
       request.onTransfer(transfer);
@@ -154,7 +155,7 @@ final class StreamFetch {
     }
   }
 
-  void onFeedEnded(Peer sender, PeerFrame.FeedEnded ended) {
+  void onFeedEnded(Peer sender, ReplicationFrame.FeedEnded ended) {
     if (!request.isCurrent(sender, ended.requestId())) {
       return;
     }
@@ -171,7 +172,7 @@ final class StreamFetch {
   }
 
   /** {@code idleLink} is whether no other backlog needs the link to the holder's site. */
-  void onHolding(Peer holder, PeerFrame.Holding holding, boolean idleLink) {
+  void onHolding(Peer holder, ReplicationFrame.Holding holding, boolean idleLink) {
     if (!holding.available() || request.hasParent(holder) || resumeCondition != null) {
       return;
     }
@@ -347,7 +348,8 @@ final class StreamFetch {
   }
 
   /** Returns whether to leave a parent that is still sending for {@code holder}. */
-  private boolean selectBetterParent(Peer holder, PeerFrame.Holding holding, boolean idleLink) {
+  private boolean selectBetterParent(
+      Peer holder, ReplicationFrame.Holding holding, boolean idleLink) {
     boolean isReply = holding.sequence() > 0;
     boolean replacesSlowParent =
         request.isParentSlow()
@@ -360,7 +362,7 @@ final class StreamFetch {
         || backlogRoute.selectParent(holder, holding.received(), idleLink);
   }
 
-  private boolean canRejoinTree(Peer preferred, PeerFrame.Holding holding) {
+  private boolean canRejoinTree(Peer preferred, ReplicationFrame.Holding holding) {
     return !(lagDetector.isBypassing() && request.hasLocalParent())
         && (holding.rooted() || !preferred.isLocal())
         && holding.sequence() == probedSequence
@@ -488,7 +490,7 @@ final class StreamFetch {
   }
 
   private PeerFrame createLocate(boolean relay) {
-    return new PeerFrame.Locate(
+    return new ReplicationFrame.Locate(
         stream.getId(), stream.getReceived() + 1, context.getSelfId(), relay);
   }
 

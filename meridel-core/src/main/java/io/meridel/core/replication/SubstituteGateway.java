@@ -6,7 +6,7 @@ import io.meridel.core.link.Links;
 import io.meridel.core.link.Peer;
 import io.meridel.core.runtime.Context;
 import io.meridel.core.stream.StreamState;
-import io.meridel.wire.peer.PeerFrame;
+import io.meridel.wire.peer.ReplicationFrame;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -46,7 +46,7 @@ final class SubstituteGateway {
       offeredLink = link;
       offeredAt = context.getNow();
       gateway.send(
-          new PeerFrame.RelayOffer(
+          new ReplicationFrame.RelayOffer(
               stream.getId(), stream.getSequencer(), stream.getSite(), stream.getKnown()));
     }
   }

@@ -9,7 +9,7 @@ import io.meridel.core.runtime.Context;
 import io.meridel.core.stream.StreamState;
 import io.meridel.wire.BatchHeader;
 import io.meridel.wire.Frontier;
-import io.meridel.wire.peer.PeerFrame;
+import io.meridel.wire.peer.ReplicationFrame;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.HashMap;
@@ -64,7 +64,7 @@ public final class CustodyConfirmation {
     stalled.stream().limit(MAX_STREAMS_PER_ROUND).forEach(this::queryCustodians);
   }
 
-  public void onHolding(Peer holder, PeerFrame.Holding holding) {
+  public void onHolding(Peer holder, ReplicationFrame.Holding holding) {
     Map<Long, Long> answers = answersByStream.get(holding.stream());
     if (answers == null || !holding.available()) {
       return;
@@ -100,7 +100,8 @@ public final class CustodyConfirmation {
     for (long server : header.custodians()) {
       Peer custodian = server == self ? null : parts.links.require(server);
       if (custodian != null) {
-        custodian.send(new PeerFrame.Locate(stream.getId(), header.firstSequence(), self, false));
+        custodian.send(
+            new ReplicationFrame.Locate(stream.getId(), header.firstSequence(), self, false));
       }
     }
   }

@@ -13,7 +13,7 @@ import io.meridel.core.stream.StreamRange;
 import io.meridel.wire.BatchHeader;
 import io.meridel.wire.ControlRecord;
 import io.meridel.wire.Ids;
-import io.meridel.wire.peer.PeerFrame;
+import io.meridel.wire.peer.CustodyFrame;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Comparator;
@@ -140,7 +140,7 @@ public final class CustodyTransfer {
         obstacle);
   }
 
-  public void onGrant(Peer custodian, PeerFrame.CustodyGrant grant) {
+  public void onGrant(Peer custodian, CustodyFrame.CustodyGrant grant) {
     StreamRange range =
         new StreamRange(grant.stream(), grant.firstSequence(), grant.lastSequence());
     for (Transfer transfer : transfers) {
@@ -275,7 +275,7 @@ public final class CustodyTransfer {
         target.require();
         transfer.askedAtByServer.putIfAbsent(target.getId(), context.getNow());
         target.send(
-            new PeerFrame.CustodyRequest(
+            new CustodyFrame.CustodyRequest(
                 range.stream(), range.firstSequence(), range.lastSequence(), false));
       }
     }

@@ -9,7 +9,7 @@ import io.meridel.core.retention.Custody;
 import io.meridel.core.runtime.Context;
 import io.meridel.core.stream.StreamRange;
 import io.meridel.wire.BatchHeader;
-import io.meridel.wire.peer.PeerFrame;
+import io.meridel.wire.peer.CustodyFrame;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.HashMap;
@@ -155,7 +155,7 @@ final class AcknowledgementTracker {
       Peer peer = links.find(server);
       if (peer != null) {
         peer.send(
-            new PeerFrame.CustodyRequest(
+            new CustodyFrame.CustodyRequest(
                 stream, range.firstSequence(), range.lastSequence(), true));
       } else if (server == context.getSelfId()) {
         custody.accept(range, true, () -> onGrant(server, range.lastSequence()));
@@ -192,7 +192,7 @@ final class AcknowledgementTracker {
       }
       if (peer != null) {
         peer.send(
-            new PeerFrame.CustodyWithdrawal(
+            new CustodyFrame.CustodyWithdrawal(
                 stream, firstSequence, batch.lastSequence(), acknowledged));
       } else if (server == context.getSelfId()) {
         custody.withdraw(

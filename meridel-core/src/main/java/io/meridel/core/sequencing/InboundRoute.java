@@ -4,7 +4,7 @@ import io.meridel.core.link.Peer;
 import io.meridel.core.stream.StreamState;
 import io.meridel.core.stream.StreamTable;
 import io.meridel.wire.Frontier;
-import io.meridel.wire.peer.PeerFrame;
+import io.meridel.wire.peer.SequencingFrame;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.List;
@@ -20,7 +20,7 @@ final class InboundRoute {
   private final long senderEpoch;
   private final long epoch;
   private final StreamWriter writer;
-  private final ArrayDeque<PeerFrame.Forward> waiting = new ArrayDeque<>();
+  private final ArrayDeque<SequencingFrame.Forward> waiting = new ArrayDeque<>();
   private final List<Submission.Receipt> receipts = new ArrayList<>();
   private Frontier dependencies = Frontier.EMPTY;
   private long nextIndex;
@@ -36,7 +36,7 @@ final class InboundRoute {
   }
 
   /** Queues a run. Returns false if it does not continue this route. */
-  boolean offer(PeerFrame.Forward forward) {
+  boolean offer(SequencingFrame.Forward forward) {
     if (closed || forward.epoch() != epoch || forward.index() != nextIndex) {
       return false;
     }
@@ -49,7 +49,7 @@ final class InboundRoute {
   void runCycle() {
     sendReceipts();
     while (!waiting.isEmpty() && hasReceived(waiting.element().dependencies())) {
-      PeerFrame.Forward forward = waiting.remove();
+      SequencingFrame.Forward forward = waiting.remove();
       if (!forward.dependencies().isEmpty()) {
         dependencies = forward.dependencies();
       }
@@ -65,7 +65,7 @@ final class InboundRoute {
   /** Returns false once the route is closed. */
   boolean tick() {
     if (!closed && (writer.isClosed() || sender.getEpoch() != senderEpoch)) {
-      sender.send(new PeerFrame.ForwardRejected(epoch));
+      sender.send(new SequencingFrame.ForwardRejected(epoch));
       close();
     }
     return !closed;
@@ -99,7 +99,7 @@ final class InboundRoute {
     if (!receipts.isEmpty()) {
       Submission.Receipt first = receipts.getFirst();
       sender.send(
-          new PeerFrame.ForwardStored(
+          new SequencingFrame.ForwardStored(
               epoch,
               nextStoredIndex,
               first.stream(),

@@ -13,7 +13,7 @@ import io.meridel.wire.ProducerId;
 import io.meridel.wire.ProducerRun;
 import io.meridel.wire.RefusalReason;
 import io.meridel.wire.SharedBuffer;
-import io.meridel.wire.peer.PeerFrame;
+import io.meridel.wire.peer.SequencingFrame;
 import java.nio.ByteBuffer;
 import java.util.ArrayDeque;
 import java.util.LinkedHashSet;
@@ -102,11 +102,11 @@ public final class Publishing {
     return selector.isStandby();
   }
 
-  public void onStored(PeerFrame.ForwardStored stored) {
+  public void onStored(SequencingFrame.ForwardStored stored) {
     routers.forEach(router -> router.onStored(stored));
   }
 
-  public void onRejected(PeerFrame.ForwardRejected rejected) {
+  public void onRejected(SequencingFrame.ForwardRejected rejected) {
     routers.forEach(router -> router.onRejected(rejected));
   }
 

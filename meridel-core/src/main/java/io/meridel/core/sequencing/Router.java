@@ -8,7 +8,7 @@ import io.meridel.core.runtime.Context;
 import io.meridel.wire.Frontier;
 import io.meridel.wire.Ids;
 import io.meridel.wire.peer.Lane;
-import io.meridel.wire.peer.PeerFrame;
+import io.meridel.wire.peer.SequencingFrame;
 import java.util.ArrayDeque;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
@@ -88,7 +88,7 @@ final class Router {
       sentDependencies = dependencies;
       remote.send(
           Lane.LIVE,
-          new PeerFrame.Forward(
+          new SequencingFrame.Forward(
               routerIndex,
               epoch,
               nextIndex++,
@@ -113,7 +113,7 @@ final class Router {
     }
   }
 
-  void onStored(PeerFrame.ForwardStored stored) {
+  void onStored(SequencingFrame.ForwardStored stored) {
     if (stored.epoch() != epoch) {
       return;
     }
@@ -129,7 +129,7 @@ final class Router {
     }
   }
 
-  void onRejected(PeerFrame.ForwardRejected rejected) {
+  void onRejected(SequencingFrame.ForwardRejected rejected) {
     if (rejected.epoch() == epoch) {
       fail(false);
     }

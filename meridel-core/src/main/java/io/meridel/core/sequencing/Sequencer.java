@@ -14,7 +14,8 @@ import io.meridel.core.stream.StreamState;
 import io.meridel.core.stream.StreamTable;
 import io.meridel.core.stream.Stripes;
 import io.meridel.wire.Frontier;
-import io.meridel.wire.peer.PeerFrame;
+import io.meridel.wire.peer.CustodyFrame;
+import io.meridel.wire.peer.SequencingFrame;
 import java.util.ArrayList;
 import java.util.LinkedHashMap;
 import java.util.List;
@@ -82,7 +83,7 @@ public final class Sequencer {
     }
   }
 
-  public void onForward(Peer sender, PeerFrame.Forward forward) {
+  public void onForward(Peer sender, SequencingFrame.Forward forward) {
     RouteKey key = new RouteKey(sender, Math.floorMod(forward.routerIndex(), Stripes.MAX_COUNT));
     InboundRoute route = routes.get(key);
     if (forward.index() == 0) {
@@ -93,11 +94,11 @@ public final class Sequencer {
       routes.put(key, route);
     }
     if (route == null || !route.offer(forward)) {
-      sender.send(new PeerFrame.ForwardRejected(forward.epoch()));
+      sender.send(new SequencingFrame.ForwardRejected(forward.epoch()));
     }
   }
 
-  public void onCustodyRequest(Peer sequencer, PeerFrame.CustodyRequest request) {
+  public void onCustodyRequest(Peer sequencer, CustodyFrame.CustodyRequest request) {
     services.replicator().onAvailable(Frontier.of(request.stream(), request.lastSequence()));
     services
         .custody()
@@ -106,11 +107,11 @@ public final class Sequencer {
             request.withdrawable(),
             () ->
                 sequencer.send(
-                    new PeerFrame.CustodyGrant(
+                    new CustodyFrame.CustodyGrant(
                         request.stream(), request.firstSequence(), request.lastSequence())));
   }
 
-  public void onCustodyGrant(Peer custodian, PeerFrame.CustodyGrant grant) {
+  public void onCustodyGrant(Peer custodian, CustodyFrame.CustodyGrant grant) {
     services.replicator().recordSecondCopy(custodian, grant.stream(), grant.lastSequence());
     withTracker(
         grant.stream(), tracker -> tracker.onGrant(custodian.getId(), grant.lastSequence()));

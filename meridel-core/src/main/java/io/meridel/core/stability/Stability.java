@@ -20,6 +20,7 @@ import io.meridel.core.stream.StreamTable;
 import io.meridel.wire.Frontier;
 import io.meridel.wire.Ids;
 import io.meridel.wire.peer.Announcement;
+import io.meridel.wire.peer.MembershipFrame;
 import io.meridel.wire.peer.PeerFrame;
 import java.util.ArrayList;
 import java.util.LinkedHashMap;
@@ -49,7 +50,7 @@ public final class Stability implements Backbone.Listener {
   /** A server holds stability back once it has lacked a message of this server for this long. */
   private static final long BLOCKER_LAG = 3 * SECOND;
 
-  private record Report(PeerFrame.Flood flood, Announcement.Minimum minimum) {}
+  private record Report(MembershipFrame.Flood flood, Announcement.Minimum minimum) {}
 
   private final Context context;
   private final Roster roster;
@@ -107,7 +108,7 @@ public final class Stability implements Backbone.Listener {
   }
 
   @Override
-  public void onAnnouncement(PeerFrame.Flood flood) {
+  public void onAnnouncement(MembershipFrame.Flood flood) {
     if (flood.announcement() instanceof Announcement.Minimum minimum) {
       clock = Math.max(clock, minimum.clock());
       Report report = new Report(flood, minimum);
@@ -129,7 +130,7 @@ public final class Stability implements Backbone.Listener {
     }
   }
 
-  public void onStable(Peer sender, PeerFrame.Stable frame) {
+  public void onStable(Peer sender, MembershipFrame.Stable frame) {
     advance(frame.stable());
     if (election.isLedBy(sender) && frame.rosterDigest() == roster.getDigest()) {
       blockers = roster.decodeBitmap(frame.blockerBitmap());
@@ -143,7 +144,7 @@ public final class Stability implements Backbone.Listener {
     }
     roundDuration = 0;
     roundAt = context.getNow();
-    PeerFrame.Summary own = summaries.createOwn(null);
+    MembershipFrame.Summary own = summaries.createOwn(null);
     announceMinimum(own);
     if (roster.getMembers().stream().allMatch(this::isCounted)) {
       listReports().stream()
@@ -157,7 +158,7 @@ public final class Stability implements Backbone.Listener {
     if (++roundCount % (1 + links.getLiveSitePeers().size() / SERVERS_PER_ROUND) == 0
         || budget.isTurningOverFast()) {
       PeerFrame frame =
-          new PeerFrame.Stable(stable, roster.getDigest(), roster.encodeBitmap(blockers));
+          new MembershipFrame.Stable(stable, roster.getDigest(), roster.encodeBitmap(blockers));
       // A full leader may lack the opening frontiers that it needs to compare this cell's report.
       links.getLivePeers().stream()
           .filter(peer -> peer.isLocal() || peer.getState().freePermille() == 0)
@@ -173,7 +174,7 @@ public final class Stability implements Backbone.Listener {
         MAX_ROUND_INTERVAL);
   }
 
-  private void announceMinimum(PeerFrame.Summary own) {
+  private void announceMinimum(MembershipFrame.Summary own) {
     List<Long> servers = new ArrayList<>(List.of(context.getSelfId()));
     Frontier minimum = streams.expand(own.delivered());
     for (Peer follower : election.getFollowers()) {
@@ -230,7 +231,7 @@ public final class Stability implements Backbone.Listener {
     return List.copyOf(distinct.values());
   }
 
-  private void updateBlockers(PeerFrame.Summary own) {
+  private void updateBlockers(MembershipFrame.Summary own) {
     if (streams.covers(StreamState::getStable, blockerProbe)) {
       blockers = List.of();
       blockerProbe = own.delivered();

@@ -13,6 +13,7 @@ import io.meridel.wire.Ids;
 import io.meridel.wire.ServerInfo;
 import io.meridel.wire.peer.Lane;
 import io.meridel.wire.peer.PeerFrame;
+import io.meridel.wire.peer.ReplicationFrame;
 import io.netty.buffer.ByteBuf;
 import io.netty.buffer.ByteBufAllocator;
 import io.netty.buffer.ByteBufUtil;
@@ -237,7 +238,7 @@ class PeerTransportTest {
         PeerHello.CODEC, new PeerHello(1, Ids.hashName("rail"), info, 1, "b", 0, lane, 0), output);
     encoder.encode(
         PeerFrame.CODEC,
-        new PeerFrame.Transfer(1, false, TransportFixture.createBatch(1, 20)),
+        new ReplicationFrame.Transfer(1, false, TransportFixture.createBatch(1, 20)),
         output);
     return ByteBufUtil.getBytes(stream);
   }

@@ -19,7 +19,7 @@ import io.meridel.wire.ProducerRun;
 import io.meridel.wire.ServerInfo;
 import io.meridel.wire.SharedBuffer;
 import io.meridel.wire.peer.Lane;
-import io.meridel.wire.peer.PeerFrame;
+import io.meridel.wire.peer.ReplicationFrame;
 import io.netty.channel.Channel;
 import java.io.IOException;
 import java.lang.reflect.Proxy;
@@ -45,7 +45,7 @@ final class TransportFixture implements AutoCloseable {
   final NodeLoop loop = new NodeLoop("node", error -> events.add("failure " + error));
   final ServerInfo info;
   final PeerTransport transport;
-  volatile BiConsumer<ServerInfo, PeerFrame.Transfer> frameHandler =
+  volatile BiConsumer<ServerInfo, ReplicationFrame.Transfer> frameHandler =
       (peer, frame) -> events.add(peer.name() + ":" + frame.requestId());
 
   TransportFixture(String clusterId, String name, @Nullable Tls tls, Map<String, Address> proxies)
@@ -104,7 +104,8 @@ final class TransportFixture implements AutoCloseable {
   }
 
   void send(ServerInfo peer, Lane lane, long requestId, Batch batch) {
-    loop.execute(() -> transport.send(peer, lane, new PeerFrame.Transfer(requestId, false, batch)));
+    loop.execute(
+        () -> transport.send(peer, lane, new ReplicationFrame.Transfer(requestId, false, batch)));
   }
 
   void send(ServerInfo peer, long requestId) {
@@ -142,7 +143,7 @@ final class TransportFixture implements AutoCloseable {
                 }
                 case "onFrame" ->
                     frameHandler.accept(
-                        (ServerInfo) arguments[0], (PeerFrame.Transfer) arguments[2]);
+                        (ServerInfo) arguments[0], (ReplicationFrame.Transfer) arguments[2]);
                 case "onConnectionLost" -> events.add("lost " + ((ServerInfo) arguments[0]).name());
                 default -> {}
               }

@@ -4,6 +4,7 @@ import static io.meridel.testing.simulation.EventQueue.MILLISECOND;
 import static io.meridel.testing.simulation.EventQueue.SECOND;
 
 import io.meridel.core.Publisher;
+import io.meridel.wire.peer.MembershipFrame;
 import io.meridel.wire.peer.PeerFrame;
 import java.util.ArrayList;
 import java.util.Collections;
@@ -94,9 +95,9 @@ final class RandomFaults {
 
   private void onFrameArrival(SimulatedServer receiver, PeerFrame frame) {
     boolean inFlush =
-        frame instanceof PeerFrame.FlushRequest
-            || frame instanceof PeerFrame.FlushReply
-            || frame instanceof PeerFrame.FlushDecision;
+        frame instanceof MembershipFrame.FlushRequest
+            || frame instanceof MembershipFrame.FlushReply
+            || frame instanceof MembershipFrame.FlushDecision;
     if (running && inFlush && environment.drawChance(flushFaultProbability)) {
       environment.counters().increment("faults in mid-flush");
       injectSoon(

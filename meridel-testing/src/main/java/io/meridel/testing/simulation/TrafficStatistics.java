@@ -3,6 +3,7 @@ package io.meridel.testing.simulation;
 import io.meridel.wire.Frontier;
 import io.meridel.wire.SharedBuffer;
 import io.meridel.wire.peer.Lane;
+import io.meridel.wire.peer.MembershipFrame;
 import io.meridel.wire.peer.PeerFrame;
 import java.lang.reflect.RecordComponent;
 import java.util.Arrays;
@@ -55,7 +56,9 @@ public final class TrafficStatistics {
     int length = bytes.length;
     digest = 31 * (31 * digest + nowMicros) + Arrays.hashCode(bytes);
     Class<?> frameType =
-        frame instanceof PeerFrame.Flood flood ? flood.announcement().getClass() : frame.getClass();
+        frame instanceof MembershipFrame.Flood flood
+            ? flood.announcement().getClass()
+            : frame.getClass();
     Totals totals = totalsByType.computeIfAbsent(frameType, type -> new Totals());
     totals.frameCount++;
     totals.byteCount += length;

@@ -10,7 +10,9 @@ import io.meridel.core.log.Disk;
 import io.meridel.core.log.DiskException;
 import io.meridel.core.log.LogInspector;
 import io.meridel.wire.BatchHeader;
+import io.meridel.wire.peer.LinkFrame;
 import io.meridel.wire.peer.PeerFrame;
+import io.meridel.wire.peer.RepairFrame;
 import java.nio.ByteBuffer;
 import java.nio.charset.StandardCharsets;
 import java.util.ArrayList;
@@ -109,7 +111,7 @@ class BadDiskScenarioTest {
     // consistent.
     scenario.network.setArrivalObserver(
         (receiver, frame) -> {
-          if (frame instanceof PeerFrame.BaselinePage
+          if (frame instanceof RepairFrame.BaselinePage
               && scenario.simulation.getRandom().nextInt(3) == 0) {
             scenario.simulation.schedule(
                 scenario.simulation.getRandom().nextLong(30_000),
@@ -130,20 +132,20 @@ class BadDiskScenarioTest {
     Scenario scenario = createScenario(1, 3);
     SimulatedServer server = scenario.getServer("site1-3");
     publishBudgets(scenario, List.of(scenario.getServer("site1-1")), 2, 2 * SECOND);
-    scenario.network.dropFrames((_, frame) -> frame instanceof PeerFrame.BaselineOffer);
+    scenario.network.dropFrames((_, frame) -> frame instanceof RepairFrame.BaselineOffer);
     server.wipeDisk();
     server.start();
     scenario.runFor(SECOND);
     // The news of the delivered messages expires.
     scenario.network.dropFrames(
-        (receiver, frame) -> receiver.equals(server) && !(frame instanceof PeerFrame.Ping));
+        (receiver, frame) -> receiver.equals(server) && !(frame instanceof LinkFrame.Ping));
     scenario.runFor(4 * SECOND);
 
     List<PeerFrame> frames = new ArrayList<>();
     scenario.network.setArrivalObserver((_, frame) -> frames.add(frame));
     scenario.runFor(2 * SECOND);
 
-    assertThat(frames).hasAtLeastOneElementOfType(PeerFrame.BaselineQuery.class);
+    assertThat(frames).hasAtLeastOneElementOfType(RepairFrame.BaselineQuery.class);
     scenario.network.dropFrames((_, _) -> false);
     scenario.finish();
   }

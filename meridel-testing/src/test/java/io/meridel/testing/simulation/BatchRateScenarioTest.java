@@ -3,7 +3,7 @@ package io.meridel.testing.simulation;
 import static io.meridel.testing.simulation.EventQueue.SECOND;
 import static org.assertj.core.api.Assertions.assertThat;
 
-import io.meridel.wire.peer.PeerFrame;
+import io.meridel.wire.peer.ReplicationFrame;
 import java.util.List;
 import java.util.concurrent.atomic.AtomicLong;
 import org.junit.jupiter.api.Test;
@@ -18,7 +18,7 @@ class BatchRateScenarioTest {
     AtomicLong batchCount = new AtomicLong();
     scenario.network.dropFrames(
         (receiver, frame) -> {
-          if (receiver.equals(servers.getFirst()) && frame instanceof PeerFrame.Transfer) {
+          if (receiver.equals(servers.getFirst()) && frame instanceof ReplicationFrame.Transfer) {
             batchCount.incrementAndGet();
           }
           return false;

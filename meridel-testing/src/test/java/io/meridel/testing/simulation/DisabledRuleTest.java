@@ -7,6 +7,7 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import io.meridel.checker.Promise;
 import io.meridel.core.Rule;
 import io.meridel.wire.peer.PeerFrame;
+import io.meridel.wire.peer.ReplicationFrame;
 import java.util.EnumSet;
 import java.util.List;
 import java.util.Set;
@@ -234,14 +235,14 @@ class DisabledRuleTest {
   }
 
   private static boolean isTransferFrom(String site, PeerFrame frame) {
-    return frame instanceof PeerFrame.Transfer transfer
+    return frame instanceof ReplicationFrame.Transfer transfer
         && transfer.batch().header().site().equals(site);
   }
 
   private static boolean reportsCopy(PeerFrame frame) {
-    return frame instanceof PeerFrame.Offer
-        || (frame instanceof PeerFrame.Credit credit && credit.durable() > 0)
-        || (frame instanceof PeerFrame.Holding holding && holding.durable() > 0);
+    return frame instanceof ReplicationFrame.Offer
+        || (frame instanceof ReplicationFrame.Credit credit && credit.durable() > 0)
+        || (frame instanceof ReplicationFrame.Holding holding && holding.durable() > 0);
   }
 
   private static void assertNeeded(

@@ -4,7 +4,7 @@ import static io.meridel.testing.simulation.EventQueue.MILLISECOND;
 import static io.meridel.testing.simulation.EventQueue.SECOND;
 import static org.assertj.core.api.Assertions.assertThat;
 
-import io.meridel.wire.peer.PeerFrame;
+import io.meridel.wire.peer.ReplicationFrame;
 import java.util.List;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
@@ -147,7 +147,7 @@ class DurabilityScenarioTest {
         threeSites.network.dropFrames(
             (receiver, frame) ->
                 cluster.getSite(3).contains(receiver)
-                    && frame instanceof PeerFrame.Transfer transfer
+                    && frame instanceof ReplicationFrame.Transfer transfer
                     && transfer.batch().header().site().equals("site1"));
     SentMessage hold = threeSites.publishAndWait(cluster.addClient(cluster.getSite(1)));
     threeSites.waitForDelivery(hold, cluster.getSite(2), SECOND);

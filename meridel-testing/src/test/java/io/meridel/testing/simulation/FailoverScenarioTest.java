@@ -5,7 +5,10 @@ import static io.meridel.testing.simulation.EventQueue.SECOND;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.meridel.wire.peer.Lane;
+import io.meridel.wire.peer.LinkFrame;
 import io.meridel.wire.peer.PeerFrame;
+import io.meridel.wire.peer.ReplicationFrame;
+import io.meridel.wire.peer.SequencingFrame;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
@@ -181,7 +184,7 @@ class FailoverScenarioTest {
     List<PeerFrame> requests = new ArrayList<>();
     scenario.network.setArrivalObserver(
         (server, frame) -> {
-          if (frame instanceof PeerFrame.Fetch) {
+          if (frame instanceof ReplicationFrame.Fetch) {
             requests.add(frame);
           }
         });
@@ -201,7 +204,7 @@ class FailoverScenarioTest {
     List<SimulatedServer> forwardTargets = new ArrayList<>();
     scenario.network.setArrivalObserver(
         (server, frame) -> {
-          if (frame instanceof PeerFrame.Forward) {
+          if (frame instanceof SequencingFrame.Forward) {
             forwardTargets.add(server);
           }
         });
@@ -219,7 +222,8 @@ class FailoverScenarioTest {
     scenario.runFor(2 * SECOND);
     Runnable resumeTransfers =
         scenario.network.dropFrames(
-            (server, frame) -> server.equals(busyServer) && frame instanceof PeerFrame.Transfer);
+            (server, frame) ->
+                server.equals(busyServer) && frame instanceof ReplicationFrame.Transfer);
     simulation.schedule(1200 * MILLISECOND, busyServer.stallDisk());
     scenario.runFor(2 * SECOND);
     Scenario.Interval interval = scenario.runFor(3 * SECOND / 2);
@@ -265,7 +269,7 @@ class FailoverScenarioTest {
     List<PeerFrame> requests = new ArrayList<>();
     large.network.setArrivalObserver(
         (server, frame) -> {
-          if (frame instanceof PeerFrame.Fetch) {
+          if (frame instanceof ReplicationFrame.Fetch) {
             requests.add(frame);
           }
         });
@@ -328,7 +332,7 @@ class FailoverScenarioTest {
     scenario.network.setArrivalObserver(
         (receiver, frame) -> {
           if (receiver.equals(server)
-              && frame instanceof PeerFrame.Ping ping
+              && frame instanceof LinkFrame.Ping ping
               && ping.hearing()
               && siteIds.contains(ping.state().leader())) {
             pingMicros.set(simulation.getNowMicros());

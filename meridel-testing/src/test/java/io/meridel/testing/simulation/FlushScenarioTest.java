@@ -5,6 +5,7 @@ import static io.meridel.testing.simulation.EventQueue.SECOND;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.meridel.wire.peer.FlushResult;
+import io.meridel.wire.peer.MembershipFrame;
 import io.meridel.wire.peer.PeerFrame;
 import java.util.List;
 import java.util.Objects;
@@ -35,7 +36,7 @@ class FlushScenarioTest {
     deliverMessage();
     requestFlush(FIRST_ROUND);
 
-    sendToMember(new PeerFrame.FlushDecision(staleDecision));
+    sendToMember(new MembershipFrame.FlushDecision(staleDecision));
 
     assertThat(viewer.getViews()).noneMatch(view -> view.viewId() == FIRST_ROUND);
     scenario.finish();
@@ -49,7 +50,7 @@ class FlushScenarioTest {
     deliverMessage();
     assertThat(viewer.getDeliveries()).hasSize(1);
 
-    sendToMember(new PeerFrame.FlushDecision(decision));
+    sendToMember(new MembershipFrame.FlushDecision(decision));
 
     assertThat(viewer.getViews().getLast().viewId()).isEqualTo(FIRST_ROUND);
     assertThat(viewer.getViews().getLast().cursor()).isEqualTo(decision.cut());
@@ -67,7 +68,7 @@ class FlushScenarioTest {
     scenario.simulation.waitUntil(
         "the viewer has both messages", SECOND, () -> viewer.getDeliveries().size() == 2);
 
-    sendToMember(new PeerFrame.FlushDecision(decision));
+    sendToMember(new MembershipFrame.FlushDecision(decision));
 
     assertThat(viewer.getViews()).noneMatch(view -> view.viewId() == FIRST_ROUND);
     scenario.finish();
@@ -89,7 +90,7 @@ class FlushScenarioTest {
   }
 
   private void requestFlush(long viewId) {
-    sendToMember(new PeerFrame.FlushRequest(viewId, SECOND));
+    sendToMember(new MembershipFrame.FlushRequest(viewId, SECOND));
   }
 
   private void sendToMember(PeerFrame frame) {

@@ -8,6 +8,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import io.meridel.core.NodeStatus;
 import io.meridel.core.Rule;
 import io.meridel.wire.peer.PeerFrame;
+import io.meridel.wire.peer.ReplicationFrame;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.HashMap;
@@ -54,7 +55,7 @@ class FullLogMergeScenarioTest {
     Set<Long> transferredStreams = new HashSet<>();
     scenario.network.setArrivalObserver(
         (receiver, frame) -> {
-          if (frame instanceof PeerFrame.Transfer transfer
+          if (frame instanceof ReplicationFrame.Transfer transfer
               && transfer.batch().header().sideStream()
               && !transfer.batch().header().site().equals(receiver.getInfo().site())) {
             transferredStreams.add(transfer.batch().header().stream());
@@ -192,7 +193,7 @@ class FullLogMergeScenarioTest {
     Runnable endLoss =
         scenario.network.dropFrames(
             (receiver, frame) -> {
-              if (frame instanceof PeerFrame.Transfer transfer) {
+              if (frame instanceof ReplicationFrame.Transfer transfer) {
                 receivers.add(receiver);
                 return receiver.equals(receivers.getFirst())
                     && transfer.batch().header().firstSequence() > 10;
@@ -201,7 +202,7 @@ class FullLogMergeScenarioTest {
             });
     scenario.network.setArrivalObserver(
         (receiver, frame) -> {
-          if (frame instanceof PeerFrame.Offer offer
+          if (frame instanceof ReplicationFrame.Offer offer
               && !receivers.isEmpty()
               && !receiver.equals(receivers.getFirst())) {
             scenario.simulation.schedule(
@@ -223,8 +224,8 @@ class FullLogMergeScenarioTest {
     scenario.finish();
   }
 
-  private static PeerFrame markSlow(PeerFrame.Offer offer) {
-    return new PeerFrame.Offer(
+  private static PeerFrame markSlow(ReplicationFrame.Offer offer) {
+    return new ReplicationFrame.Offer(
         offer.stream(),
         offer.requestId(),
         offer.received(),

@@ -5,7 +5,7 @@ import static io.meridel.testing.simulation.EventQueue.SECOND;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.meridel.wire.Frontier;
-import io.meridel.wire.peer.PeerFrame;
+import io.meridel.wire.peer.ReplicationFrame;
 import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
@@ -79,7 +79,7 @@ class HeldMessageScenarioTest {
     Runnable stopDropping =
         scenario.network.dropFrames(
             (receiver, frame) ->
-                isolated.contains(receiver) && frame instanceof PeerFrame.Transfer);
+                isolated.contains(receiver) && frame instanceof ReplicationFrame.Transfer);
     SimulatedClient holder = simulation.addClient(isolated.getFirst());
     scenario.publishAndWait(holder);
     Runnable heal = scenario.isolate(isolated);
@@ -111,7 +111,8 @@ class HeldMessageScenarioTest {
     SimulatedServer lagging = followers.getFirst();
     Runnable resume =
         scenario.network.dropFrames(
-            (server, frame) -> server.equals(lagging) && frame instanceof PeerFrame.Transfer);
+            (server, frame) ->
+                server.equals(lagging) && frame instanceof ReplicationFrame.Transfer);
     client.moveTo(followers.getLast());
     scenario.publishAndWait(client);
 
@@ -182,7 +183,7 @@ class HeldMessageScenarioTest {
     Set<Long> searchedStreams = new HashSet<>();
     scenario.network.setArrivalObserver(
         (receiver, frame) -> {
-          if (frame instanceof PeerFrame.Locate locate) {
+          if (frame instanceof ReplicationFrame.Locate locate) {
             searchedStreams.add(locate.stream());
           }
         });

@@ -18,7 +18,7 @@ import io.meridel.wire.ProducerId;
 import io.meridel.wire.RefusalReason;
 import io.meridel.wire.ServerInfo;
 import io.meridel.wire.SharedBuffer;
-import io.meridel.wire.peer.PeerFrame;
+import io.meridel.wire.peer.ReplicationFrame;
 import java.nio.ByteBuffer;
 import java.util.ArrayList;
 import java.util.List;
@@ -62,7 +62,7 @@ class OperationsScenarioTest {
     scenario.network.dropFrames(
         (receiver, frame) ->
             receiver.getSiteIndex() == 0
-                && frame instanceof PeerFrame.Transfer transfer
+                && frame instanceof ReplicationFrame.Transfer transfer
                 && transfer.batch().header().site().equals("site2"));
     heal.run();
     SentMessage message = scenario.publishAndWait(simulation.addClient(first));
@@ -386,7 +386,7 @@ class OperationsScenarioTest {
     scenario.network.dropFrames(
         (receiver, frame) ->
             receiver.getSiteIndex() == 1
-                && frame instanceof PeerFrame.Transfer transfer
+                && frame instanceof ReplicationFrame.Transfer transfer
                 && !transfer.batch().header().controlRecords().isEmpty());
     assertThat(
             SimulatedCommand.addServer(

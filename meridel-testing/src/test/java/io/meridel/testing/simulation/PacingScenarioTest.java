@@ -4,7 +4,7 @@ import static io.meridel.testing.simulation.EventQueue.MILLISECOND;
 import static io.meridel.testing.simulation.EventQueue.SECOND;
 import static org.assertj.core.api.Assertions.assertThat;
 
-import io.meridel.wire.peer.PeerFrame;
+import io.meridel.wire.peer.ReplicationFrame;
 import java.util.List;
 import org.junit.jupiter.api.Test;
 
@@ -53,7 +53,7 @@ class PacingScenarioTest {
     scenario.runFor(SECOND);
     scenario.network.dropFrames(
         (receiver, frame) ->
-            frame instanceof PeerFrame.Transfer && simulation.getSite(2).contains(receiver));
+            frame instanceof ReplicationFrame.Transfer && simulation.getSite(2).contains(receiver));
 
     heal.run();
 
@@ -70,7 +70,7 @@ class PacingScenarioTest {
     int[] backlogFrameCount = {0};
     scenario.network.setArrivalObserver(
         (_, frame) -> {
-          if (frame instanceof PeerFrame.Transfer transfer && transfer.backlog()) {
+          if (frame instanceof ReplicationFrame.Transfer transfer && transfer.backlog()) {
             backlogFrameCount[0]++;
           }
         });
@@ -78,7 +78,7 @@ class PacingScenarioTest {
     Runnable restore =
         scenario.network.dropFrames(
             (receiver, frame) ->
-                frame instanceof PeerFrame.Transfer && receivers.contains(receiver));
+                frame instanceof ReplicationFrame.Transfer && receivers.contains(receiver));
     scenario.runFor(1200 * MILLISECOND);
     restore.run();
 

@@ -7,6 +7,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import io.meridel.checker.LatencyHistory;
 import io.meridel.testing.FlappingSchedule;
 import io.meridel.wire.peer.PeerFrame;
+import io.meridel.wire.peer.ReplicationFrame;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.HashSet;
@@ -45,7 +46,8 @@ class ReroutingScenarioTest {
     Runnable resume =
         scenario.network.dropFrames(
             (server, frame) -> {
-              if (server.getSiteIndex() != 1 || !(frame instanceof PeerFrame.Transfer transfer)) {
+              if (server.getSiteIndex() != 1
+                  || !(frame instanceof ReplicationFrame.Transfer transfer)) {
                 return false;
               }
               if (silentRequests.isEmpty() && transfer.batch().header().site().equals("site1")) {
@@ -155,7 +157,7 @@ class ReroutingScenarioTest {
     List<PeerFrame> requests = new ArrayList<>();
     scenario.network.setArrivalObserver(
         (receiver, frame) -> {
-          if (receiver.getSiteIndex() == 0 && frame instanceof PeerFrame.Fetch) {
+          if (receiver.getSiteIndex() == 0 && frame instanceof ReplicationFrame.Fetch) {
             requests.add(frame);
           }
         });
@@ -203,7 +205,7 @@ class ReroutingScenarioTest {
     scenario.network.setArrivalObserver(
         (receiver, frame) -> {
           if (receiver.getSiteIndex() == 0
-              && frame instanceof PeerFrame.Fetch fetch
+              && frame instanceof ReplicationFrame.Fetch fetch
               && fetch.firstSequence() > 100) {
             parents.add(receiver);
           }

@@ -9,7 +9,8 @@ import io.meridel.core.Rule;
 import io.meridel.core.Subscription;
 import io.meridel.wire.ControlRecord;
 import io.meridel.wire.Frontier;
-import io.meridel.wire.peer.PeerFrame;
+import io.meridel.wire.peer.ReplicationFrame;
+import io.meridel.wire.peer.SubscriptionFrame;
 import java.util.ArrayList;
 import java.util.HashSet;
 import java.util.List;
@@ -257,7 +258,7 @@ class RetentionScenarioTest {
     List<ControlRecord> records = new ArrayList<>();
     scenario.network.setArrivalObserver(
         (_, frame) -> {
-          if (frame instanceof PeerFrame.Transfer transfer) {
+          if (frame instanceof ReplicationFrame.Transfer transfer) {
             records.addAll(transfer.batch().header().controlRecords());
           }
         });
@@ -270,7 +271,7 @@ class RetentionScenarioTest {
     Scenario.injectFrame(
         scenario.getServer("site1-2"),
         server,
-        new PeerFrame.CursorAnswer("billing", copyId, cursor, false));
+        new SubscriptionFrame.CursorAnswer("billing", copyId, cursor, false));
 
     scenario.runFor(SECOND / 10);
     assertThat(getCursor(server)).isEqualTo(cursor);
@@ -404,7 +405,7 @@ class RetentionScenarioTest {
     Set<Long> closedStreams = new HashSet<>();
     scenario.network.setArrivalObserver(
         (_, frame) -> {
-          if (frame instanceof PeerFrame.Transfer transfer
+          if (frame instanceof ReplicationFrame.Transfer transfer
               && closedStreams.size() < 70
               && closedStreams.add(transfer.batch().header().stream())) {
             scenario.simulation.schedule(

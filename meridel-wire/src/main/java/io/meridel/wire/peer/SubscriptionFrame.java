@@ -1,0 +1,16 @@
+package io.meridel.wire.peer;
+
+import io.meridel.wire.Frontier;
+import io.meridel.wire.Tag;
+
+/** A frame about the copies of a durable subscription. */
+public sealed interface SubscriptionFrame extends PeerFrame {
+  /** Asks for the progress of a durable subscription whose copy {@code id} pins a full log. */
+  @Tag(58)
+  record CursorQuery(String name, String owner, long id) implements SubscriptionFrame {}
+
+  /** The copy {@code id} is {@code deleted}, or some copy has the acknowledged {@code cursor}. */
+  @Tag(59)
+  record CursorAnswer(String name, long id, Frontier cursor, boolean deleted)
+      implements SubscriptionFrame {}
+}
