@@ -34,6 +34,7 @@ public final class Frontier {
 
   /** Copies the positive entries of {@code entries}. */
   public static Frontier copyOf(Map<Long, Long> entries) {
+    WorkCounter.addVisits(entries.size());
     long[] streams = new long[entries.size()];
     int count = 0;
     for (Map.Entry<Long, Long> entry : entries.entrySet()) {
@@ -57,6 +58,7 @@ public final class Frontier {
 
   /** Returns the stream of the entry at {@code index}. Entries ascend by stream id. */
   public long getStreamAt(int index) {
+    WorkCounter.addVisits(1);
     return streams[index];
   }
 
@@ -66,6 +68,7 @@ public final class Frontier {
 
   /** Returns the sequence number of {@code stream}, or 0. */
   public long get(long stream) {
+    WorkCounter.addVisits(1);
     int index = Arrays.binarySearch(streams, stream);
     return index < 0 ? 0 : sequences[index];
   }
@@ -86,6 +89,7 @@ public final class Frontier {
 
   /** Returns whether no entry of {@code other} is above this frontier. */
   public boolean covers(Frontier other) {
+    WorkCounter.addVisits(other.size());
     int index = 0;
     for (int otherIndex = 0; otherIndex < other.size(); otherIndex++) {
       while (index < size() && streams[index] < other.streams[otherIndex]) {
@@ -107,6 +111,7 @@ public final class Frontier {
     }
     long[] joinedStreams = new long[size() + other.size()];
     long[] joinedSequences = new long[joinedStreams.length];
+    WorkCounter.addVisits(joinedStreams.length);
     int count = 0;
     int left = 0;
     int right = 0;
@@ -136,6 +141,7 @@ public final class Frontier {
 
   /** Replaces each sequence number by {@code mapper(stream, sequence)}; 0 removes the entry. */
   public Frontier map(LongBinaryOperator mapper) {
+    WorkCounter.addVisits(size());
     long[] mappedStreams = new long[size()];
     long[] mappedSequences = new long[size()];
     int count = 0;
@@ -150,6 +156,7 @@ public final class Frontier {
   }
 
   public boolean allMatch(EntryPredicate predicate) {
+    WorkCounter.addVisits(size());
     for (int index = 0; index < size(); index++) {
       if (!predicate.test(streams[index], sequences[index])) {
         return false;
@@ -159,12 +166,14 @@ public final class Frontier {
   }
 
   public void forEach(EntryConsumer consumer) {
+    WorkCounter.addVisits(size());
     for (int index = 0; index < size(); index++) {
       consumer.accept(streams[index], sequences[index]);
     }
   }
 
   void write(WireWriter writer) {
+    WorkCounter.addVisits(size());
     writer.writeVarint(size());
     for (int index = 0; index < size(); index++) {
       writer.writeFixedLong(streams[index]);
@@ -175,6 +184,7 @@ public final class Frontier {
   static Frontier read(WireReader reader) {
     long[] streams = new long[reader.readCount(Long.BYTES + 1)];
     long[] sequences = new long[streams.length];
+    WorkCounter.addVisits(streams.length);
     for (int index = 0; index < streams.length; index++) {
       streams[index] = reader.readFixedLong();
       sequences[index] = reader.readVarint();

@@ -25,6 +25,7 @@ final class Connection {
   private long receiverEpoch;
   private long queuedBytes;
   private int transmittedOffset;
+  private long earliestDepartureMicros;
   private long lastArrivalMicros;
 
   /** The frames in flight whose arrival time has passed. */
@@ -68,7 +69,9 @@ final class Connection {
     return transport.equals(receiver) && !receiverClosed;
   }
 
-  void send(byte[] frame) {
+  /** Queues {@code frame}, which the sender's current cycle produces at {@code readyMicros}. */
+  void send(byte[] frame, long readyMicros) {
+    earliestDepartureMicros = readyMicros;
     if (queuedBytes > MAX_QUEUED_BYTES) {
       environment.counters().increment("frames dropped from a full queue");
       return;
@@ -83,7 +86,7 @@ final class Connection {
     if (!stalled && !queuedFrames.isEmpty()) {
       byte[] frame = queuedFrames.element();
       int length = Math.min(maxBytes, frame.length - transmittedOffset);
-      long departureMicros = link.reserve(length);
+      long departureMicros = Math.max(earliestDepartureMicros, link.reserve(length));
       transmittedOffset += length;
       if (transmittedOffset == frame.length) {
         transmittedOffset = 0;

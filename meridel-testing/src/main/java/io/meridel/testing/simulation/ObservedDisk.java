@@ -22,10 +22,13 @@ import java.util.function.Supplier;
 final class ObservedDisk implements Disk {
   private Disk disk;
   private final BatchCatalog catalog;
+  private final SimulatedCpu cpu;
   private final Map<ProducerId, BitSet> syncedSequences = new HashMap<>();
   private long syncedMessageCount;
+  private boolean onDiskThread;
 
-  ObservedDisk(Disk disk, BatchCatalog catalog) {
+  ObservedDisk(Disk disk, BatchCatalog catalog, SimulatedCpu cpu) {
+    this.cpu = cpu;
     this.disk = disk;
     this.catalog = catalog;
   }
@@ -65,6 +68,9 @@ final class ObservedDisk implements Disk {
 
   @Override
   public SharedBuffer read(String name, long offset, int length) {
+    if (!onDiskThread) {
+      cpu.chargeSynchronousRead();
+    }
     return disk.read(name, offset, length);
   }
 
@@ -100,7 +106,17 @@ final class ObservedDisk implements Disk {
 
   @Override
   public <T> void submit(Queue queue, Supplier<T> task, Consumer<T> callback) {
-    disk.submit(queue, task, callback);
+    disk.submit(
+        queue,
+        () -> {
+          onDiskThread = true;
+          try {
+            return task.get();
+          } finally {
+            onDiskThread = false;
+          }
+        },
+        callback);
   }
 
   @Override

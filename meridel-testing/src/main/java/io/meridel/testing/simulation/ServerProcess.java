@@ -30,6 +30,7 @@ final class ServerProcess implements NodeListener {
   private static final long MAX_WAKE_MICROS = 50;
   private static final long MAX_ENCODE_MICROS = 300;
   private static final int MAX_CYCLES_WITHOUT_WAIT = 2000;
+  private static final int MAX_TASKS_PER_CYCLE = 1024;
 
   private final Cluster cluster;
   private final Environment environment;
@@ -44,6 +45,7 @@ final class ServerProcess implements NodeListener {
   private @Nullable Node node;
   private long timerMicros = Long.MAX_VALUE;
   private long deadlineMicros;
+  private long busyUntilMicros;
   private int pauseCount;
   private int cyclesWithoutWait;
   private boolean wakeScheduled;
@@ -212,7 +214,9 @@ final class ServerProcess implements NodeListener {
     if (!wakeScheduled && pauseCount == 0) {
       wakeScheduled = true;
       environment.schedule(
-          environment.drawBetween(1, MAX_WAKE_MICROS),
+          Math.max(
+              environment.drawBetween(1, MAX_WAKE_MICROS),
+              busyUntilMicros - environment.getNowMicros()),
           () -> {
             wakeScheduled = false;
             runCycle();
@@ -224,19 +228,31 @@ final class ServerProcess implements NodeListener {
     if (!alive || pauseCount > 0) {
       return;
     }
+    if (environment.getNowMicros() < busyUntilMicros) {
+      scheduleWake();
+      return;
+    }
+    SimulatedCpu cpu = server.getCpu();
+    cpu.startCycle();
     Node running = getNode();
     running.setTime(getMonotonicMicros(), server.getWallMillis());
     cyclesWithoutWait = tasks.isEmpty() ? cyclesWithoutWait + 1 : 0;
-    for (int remaining = tasks.size(); remaining > 0; remaining--) {
+    for (int remaining = Math.min(tasks.size(), MAX_TASKS_PER_CYCLE);
+        remaining > 0 && alive;
+        remaining--) {
+      cpu.chargeTask();
       tasks.remove().run();
     }
     long waitMicros = Math.clamp(running.runCycle() - getMonotonicMicros(), 0, EventQueue.SECOND);
-    if (cluster.settings().changesRoster) {
-      cluster.oracle().getRosterOracle().observe(server.getName(), log);
-    }
     if (delivered) {
       delivered = false;
       List.copyOf(deliveryHooks).forEach(Runnable::run);
+    }
+    busyUntilMicros =
+        environment.getNowMicros()
+            + Math.max(cpu.finishCycle(), cluster.settings().cpuModel.minCycleIntervalMicros());
+    if (cluster.settings().changesRoster) {
+      cluster.oracle().getRosterOracle().observe(server.getName(), log);
     }
     if (stableAdvanced) {
       stableAdvanced = false;
@@ -248,7 +264,7 @@ final class ServerProcess implements NodeListener {
     Environment.require(
         cyclesWithoutWait < MAX_CYCLES_WITHOUT_WAIT,
         () -> server.getName() + " spins: runCycle keeps returning a deadline in the past");
-    if (delivered) {
+    if (delivered || !tasks.isEmpty()) {
       scheduleWake();
     }
     deadlineMicros = environment.getNowMicros() + Math.max(1, waitMicros);

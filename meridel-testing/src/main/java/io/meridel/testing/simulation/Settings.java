@@ -35,6 +35,8 @@ public final class Settings {
   /** The parallel connections of each lane other than control. */
   public int dataConnectionCount = 2;
 
+  public CpuModel cpuModel = CpuModel.UNLIMITED;
+
   public long maxDiskLatencyMicros = MILLISECOND;
   public long budgetBytes = 1L << 30;
 

@@ -34,6 +34,7 @@ public final class SimulatedServer {
   private final ServerInfo info;
   private final int index;
   private final int siteIndex;
+  private final SimulatedCpu cpu;
   private SimulatedDisk disk;
   private final ObservedDisk observedDisk;
   private @Nullable ServerProcess process;
@@ -54,7 +55,8 @@ public final class SimulatedServer {
     this.index = index;
     this.siteIndex = siteIndex;
     this.disk = new SimulatedDisk(environment.random().split(), this::scheduleDiskEvent);
-    this.observedDisk = new ObservedDisk(disk, cluster.catalog());
+    this.cpu = new SimulatedCpu(cluster.settings().cpuModel);
+    this.observedDisk = new ObservedDisk(disk, cluster.catalog(), cpu);
     restoreDiskLatency();
   }
 
@@ -183,6 +185,15 @@ public final class SimulatedServer {
   public Runnable slowDisk(long maxLatencyMicros) {
     disk.setLatency(maxLatencyMicros / 4, maxLatencyMicros);
     return traceFault("disk latency of " + maxLatencyMicros + " us", this::restoreDiskLatency);
+  }
+
+  /** Multiplies the costs of {@link Settings#cpuModel} by {@code factor}. */
+  public Runnable slowCpu(int factor) {
+    return traceFault("CPU slowdown by a factor of " + factor, cpu.slowDown(factor));
+  }
+
+  public SimulatedCpu getCpu() {
+    return cpu;
   }
 
   /** Delays each packet from or to this server by up to {@code maxMicros}. */

@@ -51,6 +51,8 @@ final class Transport implements Network {
             getServer().getName(),
             () -> "-> " + peer.name() + " " + lane + " " + describe(frame));
     byte[] bytes = encode(frame);
+    SimulatedCpu cpu = getServer().getCpu();
+    cpu.chargeFrame(bytes.length);
     network.getStatistics().record(getServer(), lane, frame, bytes, environment.getNowMicros());
     if (environment.drawChance(network.getFrameLossProbability())
         || network.isDropped(target, frame)) {
@@ -67,7 +69,7 @@ final class Transport implements Network {
       outboundConnections.put(route, connection);
       addConnection(target, connection);
     }
-    connection.send(bytes);
+    connection.send(bytes, environment.getNowMicros() + cpu.getElapsedMicros());
   }
 
   @Override
@@ -121,6 +123,7 @@ final class Transport implements Network {
   void receive(Transport sender, byte[] bytes) {
     process.execute(
         () -> {
+          getServer().getCpu().chargeFrame(bytes.length);
           SharedBuffer buffer = process.getBuffers().allocate(bytes, "a peer frame");
           PeerFrame frame = PeerFrame.CODEC.decode(buffer);
           ServerInfo peer = sender.getServer().getInfo();
