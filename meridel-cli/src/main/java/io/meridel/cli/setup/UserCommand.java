@@ -65,9 +65,7 @@ public final class UserCommand {
             security.getUsersFile());
   }
 
-  @Command(
-      name = "remove",
-      description = "Remove a user. Its open connections stay until they close.")
+  @Command(name = "remove", description = "Remove a user. Servers close its open connections.")
   void removeUser(
       @Mixin ClusterFileOption clusterFile,
       @Parameters(paramLabel = "NAME", description = "The user.") String name)

@@ -9,7 +9,10 @@ import com.fasterxml.jackson.databind.ObjectMapper;
 import io.meridel.cli.dev.PortReservations;
 import io.meridel.client.ClientOptions;
 import io.meridel.client.MeridelClient;
+import io.meridel.client.MeridelException;
+import io.meridel.client.Message;
 import io.meridel.client.PublishOutcome;
+import io.meridel.client.SubscriptionListener;
 import io.meridel.client.SubscriptionOptions;
 import io.meridel.server.MeridelServer;
 import io.meridel.server.config.ClusterConfig;
@@ -27,12 +30,15 @@ import java.net.http.HttpResponse;
 import java.nio.charset.StandardCharsets;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Base64;
 import java.util.List;
 import java.util.concurrent.BlockingQueue;
+import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.concurrent.LinkedBlockingQueue;
+import java.util.concurrent.TimeUnit;
 import java.util.regex.Pattern;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.AfterAll;
@@ -73,6 +79,19 @@ class SecuredClusterTest {
             .matcher(Files.readString(clusterFile))
             .replaceAll(_ -> ports.reserveFreePort().toString()));
     runCommand("user", "add", "--config", clusterFile, "crew", "--publish", "crew/#")
+        .requireSuccess();
+    runCommand(
+            "user",
+            "add",
+            "--config",
+            clusterFile,
+            "removed",
+            "--publish",
+            "yard/#",
+            "--subscribe",
+            "yard/#")
+        .requireSuccess();
+    runCommand("user", "add", "--config", clusterFile, "narrowed", "--subscribe", "yard/+")
         .requireSuccess();
     addresses = ClusterConfig.read(clusterFile).getServers();
     for (String id : List.of("north-1", "north-2")) {
@@ -165,6 +184,57 @@ class SecuredClusterTest {
         runCommand("status", "--server", addresses.getFirst().client(), "--connect-timeout=60s");
     assertThat(plaintext.exitCode()).isOne();
     assertThat(plaintext.errors()).contains("requires TLS and credentials");
+  }
+
+  @Test
+  void appliesRemovalsAndPermissionChangesToOpenConnections() throws Exception {
+    Path clusterFile = directory.resolve("rail/cluster.json");
+    String removedLogin = "removed:" + readCredentials("rail", "removed").password();
+    try (MeridelClient removed = connect(0, "removed");
+        MeridelClient narrowed = connect(0, "narrowed");
+        MeridelClient unchanged = connect(0, "app")) {
+      BlockingQueue<String> removedEvents = subscribeToYard(removed);
+      BlockingQueue<String> narrowedEvents = subscribeToYard(narrowed);
+      BlockingQueue<String> unchangedEvents = subscribeToYard(unchanged);
+      removed.publish("yard/before", new byte[1]).get();
+      assertThat(List.of(removedEvents.take(), narrowedEvents.take(), unchangedEvents.take()))
+          .containsOnly("yard/before");
+
+      runCommand("user", "remove", "--config", clusterFile, "removed").requireSuccess();
+      Files.writeString(
+          getUsersFile(), Files.readString(getUsersFile()).replace("yard/+", "depot/+"));
+      assertThat(narrowedEvents.poll(30, TimeUnit.SECONDS)).isEqualTo("not_authorized");
+
+      CompletableFuture<PublishOutcome> forbidden = removed.publish("yard/forbidden", new byte[1]);
+      assertThat(fetch("/status", removedLogin).statusCode()).isEqualTo(401);
+      unchanged.publish("yard/after", new byte[1]).get();
+      assertThat(unchangedEvents.take()).isEqualTo("yard/after");
+      assertThat(removedEvents.poll(200, TimeUnit.MILLISECONDS)).isNotEqualTo("yard/after");
+      assertThat(forbidden.getNow(null) instanceof PublishOutcome.Stored).isFalse();
+    }
+  }
+
+  @Test
+  void servesNobodyWhileTheUsersFileIsUnreadable() throws Exception {
+    String monitorLogin = "monitor:" + readCredentials("rail", "monitor").password();
+    try (MeridelClient client = connect(0, "app")) {
+      CompletableFuture<PublishOutcome> outcome;
+      Path moved = Files.move(getUsersFile(), directory.resolve("moved.json"));
+      try {
+        long deadlineNanos = System.nanoTime() + TimeUnit.SECONDS.toNanos(30);
+        while (fetch("/ready", "").statusCode() != 503) {
+          assertThat(System.nanoTime() - deadlineNanos).isNegative();
+          Thread.sleep(100);
+        }
+        assertThat(fetch("/health", "").statusCode()).isEqualTo(200);
+        assertThat(fetch("/status", monitorLogin).statusCode()).isEqualTo(503);
+        outcome = client.publish("signal/1", new byte[1]);
+        assertThat(outcome).failsWithin(Duration.ofMillis(300));
+      } finally {
+        Files.move(moved, getUsersFile());
+      }
+      assertThat(outcome.get()).isInstanceOf(PublishOutcome.Stored.class);
+    }
   }
 
   @Test
@@ -274,6 +344,29 @@ class SecuredClusterTest {
             .build()) {
       return client.send(request.build(), HttpResponse.BodyHandlers.ofString());
     }
+  }
+
+  /** Returns the queue of the subscription's subjects and its error code. */
+  private static BlockingQueue<String> subscribeToYard(MeridelClient client) {
+    BlockingQueue<String> events = new LinkedBlockingQueue<>();
+    client.subscribe(
+        new SubscriptionOptions().addFilter("yard/+"),
+        new SubscriptionListener() {
+          @Override
+          public void onMessage(Message message) {
+            events.add(message.getSubject());
+          }
+
+          @Override
+          public void onError(MeridelException error) {
+            events.add(error.getCode().getCode());
+          }
+        });
+    return events;
+  }
+
+  private static Path getUsersFile() {
+    return new SecurityDirectory(directory.resolve("rail/security")).getUsersFile();
   }
 
   private static MeridelClient connect(int serverIndex, String user) {

@@ -2,6 +2,7 @@ package io.meridel.server.mqtt;
 
 import io.meridel.core.Subscription;
 import io.meridel.server.security.Permissions;
+import io.meridel.server.session.Login;
 import io.meridel.server.session.SessionConfig;
 import io.meridel.server.session.SessionServices;
 import io.meridel.wire.Frontier;
@@ -30,8 +31,7 @@ import org.jspecify.annotations.Nullable;
  * @param producer the named producer of the connection's messages, or null
  */
 record ConnectRequest(
-    String user,
-    Permissions permissions,
+    Login login,
     String clientId,
     boolean clientIdAssigned,
     boolean cleanStart,
@@ -47,6 +47,14 @@ record ConnectRequest(
 
   /** The message to publish if the connection ends without a normal DISCONNECT. */
   record Will(Publication message, long delaySeconds) {}
+
+  String user() {
+    return login.getUser();
+  }
+
+  Permissions permissions() {
+    return login.getPermissions();
+  }
 
   static ConnectRequest parse(MqttConnectMessage packet, SessionServices services) {
     MqttConnectVariableHeader header = packet.variableHeader();
@@ -65,19 +73,12 @@ record ConnectRequest(
     }
     String user = Objects.requireNonNullElse(packet.payload().userName(), "");
     byte[] password = Objects.requireNonNullElse(packet.payload().passwordInBytes(), new byte[0]);
-    Permissions permissions =
-        services
-            .getAuthenticator()
-            .authenticate(user, new String(password, StandardCharsets.UTF_8));
-    if (permissions == null) {
-      throw new MqttException(
-          MqttConnectReturnCode.CONNECTION_REFUSED_BAD_USERNAME_OR_PASSWORD,
-          "wrong or missing user or password");
-    }
+    Login login =
+        Login.authenticate(
+            services.getAuthenticator(), user, new String(password, StandardCharsets.UTF_8));
     SessionConfig config = services.getConfig();
     return new ConnectRequest(
-        user,
-        permissions,
+        login,
         clientId.isEmpty() ? UUID.randomUUID().toString() : clientId,
         clientId.isEmpty(),
         header.isCleanSession(),
@@ -91,7 +92,7 @@ record ConnectRequest(
         properties.parseAfter(config.clusterId()),
         properties.parseFrom(config.clusterId()),
         properties.parseProducer(),
-        header.isWillFlag() ? parseWill(packet, config, permissions) : null);
+        header.isWillFlag() ? parseWill(packet, config, login.getPermissions()) : null);
   }
 
   private static void checkHeader(

@@ -171,6 +171,7 @@ final class MqttConnection extends ChannelInboundHandlerAdapter {
   private void handleConnect(MqttConnectMessage packet) {
     ConnectRequest request = ConnectRequest.parse(packet, server.services);
     client.admitClient(request.user());
+    client.watchLogin(request.login(), cause -> fail(MqttException.fromFailure(cause)));
     connectReceived = true;
     decoder.setMaxBytesInMessage(server.maxPacketBytes);
     client.setPaused(ClientChannel.PauseReason.HANDSHAKE, true);

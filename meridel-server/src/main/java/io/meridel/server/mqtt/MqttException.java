@@ -2,6 +2,7 @@ package io.meridel.server.mqtt;
 
 import io.meridel.server.session.SessionException;
 import io.meridel.wire.RefusalReason;
+import io.meridel.wire.client.ErrorCode;
 import io.netty.handler.codec.mqtt.MqttConnectReturnCode;
 import io.netty.handler.codec.mqtt.MqttReasonCodes.Disconnect;
 
@@ -41,6 +42,10 @@ final class MqttException extends RuntimeException {
   }
 
   static MqttException fromFailure(SessionException failure) {
+    if (failure.getCode() == ErrorCode.AUTHENTICATION_FAILED) {
+      return new MqttException(
+          MqttConnectReturnCode.CONNECTION_REFUSED_BAD_USERNAME_OR_PASSWORD, failure.getMessage());
+    }
     Disconnect code =
         switch (failure.getCode()) {
           case LIMIT_EXCEEDED -> Disconnect.QUOTA_EXCEEDED;

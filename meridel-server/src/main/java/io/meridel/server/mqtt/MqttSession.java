@@ -3,6 +3,7 @@ package io.meridel.server.mqtt;
 import io.meridel.core.Subscription;
 import io.meridel.server.security.Permissions;
 import io.meridel.server.session.ClientChannel;
+import io.meridel.server.session.Login;
 import io.meridel.server.session.SessionException;
 import io.meridel.wire.Frontier;
 import io.meridel.wire.client.ErrorCode;
@@ -22,6 +23,7 @@ import io.netty.handler.codec.mqtt.MqttReasonCodes.Disconnect;
 import io.netty.handler.codec.mqtt.MqttSubscribeMessage;
 import io.netty.handler.codec.mqtt.MqttUnsubscribeMessage;
 import io.netty.util.concurrent.Future;
+import java.nio.charset.StandardCharsets;
 import java.util.Objects;
 import java.util.concurrent.TimeUnit;
 import org.jspecify.annotations.Nullable;
@@ -66,7 +68,7 @@ final class MqttSession implements InboundFlow.Listener {
     }
   }
 
-  private record PendingWill(ConnectRequest.Will will, Permissions permissions) {}
+  private record PendingWill(ConnectRequest.Will will, Login login) {}
 
   MqttSession(MqttServer server, MqttServer.SessionKey key, EventLoop executor) {
     this.server = server;
@@ -101,7 +103,7 @@ final class MqttSession implements InboundFlow.Listener {
           new SessionReader(server, executor, inbound::isOwnProducer, this::handleReaderFailure);
     }
     attachment = new Attachment(writer, request);
-    will = request.will() == null ? null : new PendingWill(request.will(), request.permissions());
+    will = request.will() == null ? null : new PendingWill(request.will(), request.login());
     expirySeconds = Math.min(request.expirySeconds(), MAX_EXPIRY_SECONDS);
     writer.writeConnectAck(sessionPresent, createConnectProperties(request));
     inbound.attach(!sessionPresent);
@@ -333,9 +335,11 @@ final class MqttSession implements InboundFlow.Listener {
   private void publishWill() {
     PendingWill pending = will;
     will = null;
-    if (pending != null) {
+    if (pending != null
+        && pending.login.canPublishNow(
+            new String(pending.will.message().subject(), StandardCharsets.UTF_8))) {
       inbound.attach(false);
-      inbound.add(pending.will.message(), pending.permissions, null);
+      inbound.add(pending.will.message(), pending.login.getPermissions(), null);
       inbound.flush();
     }
   }

@@ -54,6 +54,12 @@ public record UsersFile(List<User> users) implements Authenticator {
       subscribe.forEach(SubjectFilter::parse);
     }
 
+    public boolean hasPassword(String password) {
+      return MessageDigest.isEqual(
+          hashPassword(password).getBytes(StandardCharsets.US_ASCII),
+          passwordSha256.getBytes(StandardCharsets.US_ASCII));
+    }
+
     @JsonIgnore
     public Permissions getPermissions() {
       return new Permissions(Boolean.TRUE.equals(admin), publish, subscribe);
@@ -96,13 +102,8 @@ public record UsersFile(List<User> users) implements Authenticator {
 
   @Override
   public @Nullable Permissions authenticate(String name, String password) {
-    byte[] presented = hashPassword(password).getBytes(StandardCharsets.US_ASCII);
     User user = findUser(name);
-    return user != null
-            && MessageDigest.isEqual(
-                presented, user.passwordSha256().getBytes(StandardCharsets.US_ASCII))
-        ? user.getPermissions()
-        : null;
+    return user != null && user.hasPassword(password) ? user.getPermissions() : null;
   }
 
   private Stream<User> streamOthers(String name) {

@@ -16,6 +16,7 @@ import io.netty.util.concurrent.Future;
 import java.util.EnumSet;
 import java.util.Set;
 import java.util.concurrent.TimeUnit;
+import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -77,6 +78,18 @@ public final class ClientChannel {
             });
     idleCheck =
         channel.eventLoop().schedule(this::abort, HANDSHAKE_TIMEOUT_MILLIS, TimeUnit.MILLISECONDS);
+  }
+
+  /**
+   * Passes {@code handler} the cause, on the event loop, if {@code login} is revoked while the
+   * connection is open. The handler must close the connection.
+   */
+  public void watchLogin(Login login, Consumer<SessionException> handler) {
+    Runnable check = () -> scheduleLoginCheck(login, handler);
+    Runnable removeListener = services.getAuthenticator().addListener(check);
+    channel.closeFuture().addListener(_ -> removeListener.run());
+    // The users may have changed before the listener was added.
+    check.run();
   }
 
   /** Admits an authenticated client, or throws if the server has too many connections. */
@@ -189,6 +202,22 @@ public final class ClientChannel {
   public void abort() {
     closing = true;
     var _ = channel.close();
+  }
+
+  private void scheduleLoginCheck(Login login, Consumer<SessionException> handler) {
+    Tasks.post(
+        channel.eventLoop(),
+        () -> {
+          if (!channel.eventLoop().inEventLoop()) {
+            // The channel has moved to the event loop of its session.
+            scheduleLoginCheck(login, handler);
+            return;
+          }
+          SessionException cause = closing ? null : login.findRevocation();
+          if (cause != null) {
+            handler.accept(cause);
+          }
+        });
   }
 
   private void checkIdle(long timeoutNanos, Runnable action) {

@@ -30,11 +30,11 @@ public final class NativeConnection extends SimpleChannelInboundHandler<ByteBuf>
   private final ClientChannel client;
   private final NativeOutput output;
   private final FrameDecoder decoder = new FrameDecoder(ClientProtocol.MAX_HELLO_BYTES);
-  private @Nullable Login login;
+  private @Nullable Session session;
   private @Nullable PublishSession publishSession;
   private long sessionNumber;
 
-  private record Login(ProducerId producer, Permissions permissions, NativeRequests requests) {}
+  private record Session(ProducerId producer, Permissions permissions, NativeRequests requests) {}
 
   private NativeConnection(Channel channel, SessionServices services) {
     this.services = services;
@@ -55,26 +55,26 @@ public final class NativeConnection extends SimpleChannelInboundHandler<ByteBuf>
     }
     client.recordPacket();
     ClientFrame frame = ClientFrame.CODEC.decode(NettyBuffer.wrap(bytes));
-    if (login == null) {
+    if (session == null) {
       if (!(frame instanceof ClientFrame.Hello hello)) {
         throw new MalformedDataException(
             "the first frame is " + frame.getClass().getSimpleName() + ", expected Hello");
       }
       handleHello(hello);
     } else if (frame instanceof ClientFrame.Publish publish) {
-      handlePublish(login, publish);
+      handlePublish(session, publish);
     } else if (frame instanceof ClientFrame.Ping) {
       client.recordRequest();
       client.runAfterNodeRoundTrip(() -> output.send(new ServerFrame.Pong()));
     } else {
-      login.requests.handleFrame(frame);
+      session.requests.handleFrame(frame);
     }
   }
 
   @Override
   public void channelWritabilityChanged(ChannelHandlerContext context) {
-    if (login != null && client.isWritable()) {
-      login.requests.resumeSubscriptions();
+    if (session != null && client.isWritable()) {
+      session.requests.resumeSubscriptions();
     }
   }
 
@@ -112,12 +112,8 @@ public final class NativeConnection extends SimpleChannelInboundHandler<ByteBuf>
               + " is not supported; expected "
               + ClientProtocol.VERSION);
     }
-    Permissions permissions =
-        services.getAuthenticator().authenticate(hello.user(), hello.password());
-    if (permissions == null) {
-      throw new SessionException(
-          ErrorCode.AUTHENTICATION_FAILED, "wrong or missing user or password");
-    }
+    Login login = Login.authenticate(services.getAuthenticator(), hello.user(), hello.password());
+    Permissions permissions = login.getPermissions();
     if (hello.clusterId() != Ids.NONE && hello.clusterId() != config.clusterId()) {
       throw new SessionException(
           ErrorCode.WRONG_CLUSTER,
@@ -132,8 +128,9 @@ public final class NativeConnection extends SimpleChannelInboundHandler<ByteBuf>
           ErrorCode.INVALID_REQUEST, "producer id " + producer + " is reserved for servers");
     }
     client.admitClient(hello.user());
-    login =
-        new Login(
+    client.watchLogin(login, cause -> fail(cause.getCode(), cause.getMessage()));
+    session =
+        new Session(
             producer,
             permissions,
             new NativeRequests(services, client, output, permissions, hello.user()));
@@ -154,7 +151,7 @@ public final class NativeConnection extends SimpleChannelInboundHandler<ByteBuf>
             SessionConfig.PUBLISH_WINDOW_BYTES));
   }
 
-  private void handlePublish(Login login, ClientFrame.Publish publish) {
+  private void handlePublish(Session session, ClientFrame.Publish publish) {
     if (publish.session() < sessionNumber) {
       throw new MalformedDataException(
           "publish session " + publish.session() + " is below the previous " + sessionNumber);
@@ -165,10 +162,10 @@ public final class NativeConnection extends SimpleChannelInboundHandler<ByteBuf>
       sessionNumber = publish.session();
       publishSession =
           new PublishSession(
-              services, client.getChannel().eventLoop(), login.producer, new OutcomeWriter());
+              services, client.getChannel().eventLoop(), session.producer, new OutcomeWriter());
     }
     publishSession.publish(
-        login.permissions,
+        session.permissions,
         publish.firstSequence(),
         publish.count(),
         publish.token(),
@@ -191,8 +188,8 @@ public final class NativeConnection extends SimpleChannelInboundHandler<ByteBuf>
 
   private void releaseResources() {
     closePublishSession();
-    if (login != null) {
-      login.requests.close();
+    if (session != null) {
+      session.requests.close();
     }
   }
 
