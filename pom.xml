@@ -21,6 +21,9 @@
     <module>meridel-client</module>
     <module>meridel-checker</module>
     <module>meridel-server</module>
+    <module>meridel-command</module>
+    <module>meridel-devcluster</module>
+    <module>meridel-loadgen</module>
     <module>meridel-cli</module>
     <module>meridel-examples</module>
     <module>meridel-audit</module>
@@ -61,6 +64,21 @@
       <dependency>
         <groupId>io.meridel</groupId>
         <artifactId>meridel-server</artifactId>
+        <version>${project.version}</version>
+      </dependency>
+      <dependency>
+        <groupId>io.meridel</groupId>
+        <artifactId>meridel-command</artifactId>
+        <version>${project.version}</version>
+      </dependency>
+      <dependency>
+        <groupId>io.meridel</groupId>
+        <artifactId>meridel-devcluster</artifactId>
+        <version>${project.version}</version>
+      </dependency>
+      <dependency>
+        <groupId>io.meridel</groupId>
+        <artifactId>meridel-loadgen</artifactId>
         <version>${project.version}</version>
       </dependency>
       <dependency>

@@ -7,32 +7,12 @@
     <version>0.2.0</version>
   </parent>
   <artifactId>meridel-cli</artifactId>
-  <description>The meridel command, the local cluster and the load generator</description>
+  <description>The meridel command</description>
 
   <dependencies>
     <dependency>
       <groupId>io.meridel</groupId>
-      <artifactId>meridel-server</artifactId>
-    </dependency>
-    <dependency>
-      <groupId>io.meridel</groupId>
-      <artifactId>meridel-client</artifactId>
-    </dependency>
-    <dependency>
-      <groupId>io.meridel</groupId>
-      <artifactId>meridel-checker</artifactId>
-    </dependency>
-    <dependency>
-      <groupId>info.picocli</groupId>
-      <artifactId>picocli</artifactId>
-    </dependency>
-    <dependency>
-      <groupId>org.hdrhistogram</groupId>
-      <artifactId>HdrHistogram</artifactId>
-    </dependency>
-    <dependency>
-      <groupId>org.slf4j</groupId>
-      <artifactId>slf4j-simple</artifactId>
+      <artifactId>meridel-loadgen</artifactId>
     </dependency>
   </dependencies>
 

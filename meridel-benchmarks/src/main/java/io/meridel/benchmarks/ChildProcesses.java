@@ -1,8 +1,8 @@
 package io.meridel.benchmarks;
 
-import io.meridel.cli.CommandException;
-import io.meridel.cli.bench.load.ServerCounters;
-import io.meridel.cli.dev.JavaCommands;
+import io.meridel.command.CommandException;
+import io.meridel.devcluster.JavaCommands;
+import io.meridel.loadgen.load.ServerCounters;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;

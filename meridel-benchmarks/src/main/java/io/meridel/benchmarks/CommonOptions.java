@@ -1,6 +1,6 @@
 package io.meridel.benchmarks;
 
-import io.meridel.cli.dev.StateFiles;
+import io.meridel.command.StateFiles;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;

@@ -2,12 +2,12 @@ package io.meridel.benchmarks;
 
 import io.meridel.benchmarks.clients.ClientsCommand;
 import io.meridel.benchmarks.merge.MergeCommand;
-import io.meridel.cli.CommandException;
-import io.meridel.cli.Main;
-import io.meridel.cli.bench.WorkloadOptions;
-import io.meridel.cli.bench.load.LoadPlan;
-import io.meridel.cli.bench.workload.PayloadWriter;
-import io.meridel.cli.bench.workload.Workload;
+import io.meridel.command.CommandException;
+import io.meridel.command.CommandLines;
+import io.meridel.loadgen.WorkloadOptions;
+import io.meridel.loadgen.load.LoadPlan;
+import io.meridel.loadgen.workload.PayloadWriter;
+import io.meridel.loadgen.workload.Workload;
 import io.meridel.server.config.ByteSize;
 import java.io.PrintWriter;
 import java.nio.file.Files;
@@ -124,7 +124,7 @@ public final class CompareCommand implements Callable<Integer> {
   public static void main(String[] arguments) {
     System.setProperty("org.slf4j.simpleLogger.log.org.apache.kafka", "error");
     System.exit(
-        Main.createCommandLine(new CompareCommand())
+        CommandLines.createCommandLine(new CompareCommand())
             .registerConverter(SystemKind.class, SystemKind::parseLabel)
             .execute(arguments));
   }

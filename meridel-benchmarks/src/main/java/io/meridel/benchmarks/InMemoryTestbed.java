@@ -1,11 +1,11 @@
 package io.meridel.benchmarks;
 
-import io.meridel.cli.bench.load.AgentRecord;
-import io.meridel.cli.bench.load.Driver;
-import io.meridel.cli.bench.load.LoadPlan;
-import io.meridel.cli.bench.load.LoadRun;
-import io.meridel.cli.bench.load.ServerCounters;
-import io.meridel.cli.bench.workload.Workload;
+import io.meridel.loadgen.load.AgentRecord;
+import io.meridel.loadgen.load.Driver;
+import io.meridel.loadgen.load.LoadPlan;
+import io.meridel.loadgen.load.LoadRun;
+import io.meridel.loadgen.load.ServerCounters;
+import io.meridel.loadgen.workload.Workload;
 import java.nio.ByteBuffer;
 import java.util.Arrays;
 import java.util.List;

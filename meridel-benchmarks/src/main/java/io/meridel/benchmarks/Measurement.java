@@ -1,10 +1,10 @@
 package io.meridel.benchmarks;
 
-import io.meridel.cli.CommandException;
-import io.meridel.cli.bench.load.LoadPlan;
-import io.meridel.cli.bench.report.Analysis;
-import io.meridel.cli.bench.report.RateSearch;
-import io.meridel.cli.bench.report.Report;
+import io.meridel.command.CommandException;
+import io.meridel.loadgen.load.LoadPlan;
+import io.meridel.loadgen.report.Analysis;
+import io.meridel.loadgen.report.RateSearch;
+import io.meridel.loadgen.report.Report;
 import java.io.PrintWriter;
 import java.util.Set;
 

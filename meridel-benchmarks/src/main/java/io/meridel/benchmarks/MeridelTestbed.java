@@ -1,11 +1,11 @@
 package io.meridel.benchmarks;
 
-import io.meridel.cli.bench.MeridelDriver;
-import io.meridel.cli.bench.load.AgentRecord;
-import io.meridel.cli.bench.load.LoadPlan;
-import io.meridel.cli.bench.load.LoadRun;
-import io.meridel.cli.dev.ClusterSpec;
-import io.meridel.cli.dev.proxy.LinkSettings;
+import io.meridel.devcluster.ClusterSpec;
+import io.meridel.devcluster.proxy.LinkSettings;
+import io.meridel.loadgen.MeridelDriver;
+import io.meridel.loadgen.load.AgentRecord;
+import io.meridel.loadgen.load.LoadPlan;
+import io.meridel.loadgen.load.LoadRun;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;

@@ -1,11 +1,11 @@
 package io.meridel.benchmarks;
 
-import io.meridel.cli.CredentialsOption;
-import io.meridel.cli.bench.MeridelDriver;
-import io.meridel.cli.bench.load.LoadPlan;
-import io.meridel.cli.dev.ClusterSpec;
-import io.meridel.cli.dev.LocalCluster;
 import io.meridel.client.ClientOptions;
+import io.meridel.command.CredentialsOption;
+import io.meridel.devcluster.ClusterSpec;
+import io.meridel.devcluster.LocalCluster;
+import io.meridel.loadgen.MeridelDriver;
+import io.meridel.loadgen.load.LoadPlan;
 import io.meridel.server.security.Credentials;
 import java.io.IOException;
 import java.nio.file.Path;

@@ -1,7 +1,7 @@
 package io.meridel.benchmarks;
 
-import io.meridel.cli.bench.report.RateSearch;
-import io.meridel.cli.bench.report.Report;
+import io.meridel.loadgen.report.RateSearch;
+import io.meridel.loadgen.report.Report;
 import java.util.List;
 import java.util.Locale;
 import java.util.function.Function;

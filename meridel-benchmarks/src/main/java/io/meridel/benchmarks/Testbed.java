@@ -1,7 +1,7 @@
 package io.meridel.benchmarks;
 
-import io.meridel.cli.bench.load.AgentRecord;
-import io.meridel.cli.bench.load.LoadPlan;
+import io.meridel.loadgen.load.AgentRecord;
+import io.meridel.loadgen.load.LoadPlan;
 import java.util.List;
 
 /** A running system under test: its servers, as processes on loopback, and the way to load them. */

@@ -4,10 +4,7 @@ import io.meridel.cli.admin.DrainCommand;
 import io.meridel.cli.admin.LogCommand;
 import io.meridel.cli.admin.RosterCommand;
 import io.meridel.cli.admin.SubscriptionsCommand;
-import io.meridel.cli.bench.BenchCommand;
-import io.meridel.cli.bench.hosts.HostsCommand;
 import io.meridel.cli.demo.DemoCommand;
-import io.meridel.cli.dev.DevCommand;
 import io.meridel.cli.messaging.PublishCommand;
 import io.meridel.cli.messaging.SubscribeCommand;
 import io.meridel.cli.setup.CertificateCommand;
@@ -15,11 +12,12 @@ import io.meridel.cli.setup.ConfigCommand;
 import io.meridel.cli.setup.InitCommand;
 import io.meridel.cli.setup.UserCommand;
 import io.meridel.cli.status.StatusCommand;
-import io.meridel.server.config.ByteSize;
-import java.time.Duration;
+import io.meridel.command.CommandLines;
+import io.meridel.devcluster.DevCommand;
+import io.meridel.loadgen.BenchCommand;
+import io.meridel.loadgen.hosts.HostsCommand;
 import java.util.List;
 import java.util.Objects;
-import java.util.function.Function;
 import picocli.CommandLine;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.IVersionProvider;
@@ -79,34 +77,7 @@ public final class Main {
   private static CommandLine createMainParser(List<Class<?>> subcommands) {
     CommandLine root = new CommandLine(new Main());
     subcommands.forEach(root::addSubcommand);
-    return configureParser(root);
-  }
-
-  /** Returns a parser for another root command, with the same converters and error handlers. */
-  public static CommandLine createCommandLine(Object rootCommand) {
-    return configureParser(new CommandLine(rootCommand));
-  }
-
-  /** The settings reach only those subcommands that {@code root} already has. */
-  private static CommandLine configureParser(CommandLine root) {
-    ErrorReporter errorReporter = new ErrorReporter();
-    return root
-        // A subject or payload that starts with '@' is text, not the name of an argument file.
-        .setExpandAtFiles(false)
-        .registerConverter(Duration.class, Units::parseDuration)
-        .registerConverter(ByteSize.class, text -> convertText(text, ByteSize::parse))
-        .setCaseInsensitiveEnumValuesAllowed(true)
-        .setParameterExceptionHandler(errorReporter)
-        .setExecutionExceptionHandler(errorReporter);
-  }
-
-  /** Without this, picocli would put the class name of the exception into the error message. */
-  private static <T> T convertText(String text, Function<String, T> parser) {
-    try {
-      return parser.apply(text);
-    } catch (IllegalArgumentException e) {
-      throw new CommandLine.TypeConversionException(e.getMessage());
-    }
+    return CommandLines.configureParser(root);
   }
 
   static final class VersionProvider implements IVersionProvider {

@@ -2,6 +2,7 @@ package io.meridel.cli;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.meridel.command.Units;
 import java.io.PrintWriter;
 import java.io.StringWriter;
 import java.nio.file.Path;

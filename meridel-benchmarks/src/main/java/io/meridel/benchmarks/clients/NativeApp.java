@@ -1,11 +1,11 @@
 package io.meridel.benchmarks.clients;
 
-import io.meridel.cli.CommandException;
 import io.meridel.client.ClientOptions;
 import io.meridel.client.MeridelClient;
 import io.meridel.client.OutgoingMessage;
 import io.meridel.client.PublishOutcome;
 import io.meridel.client.SubscriptionOptions;
+import io.meridel.command.CommandException;
 import java.nio.ByteBuffer;
 import java.time.Duration;
 import java.util.concurrent.CompletableFuture;

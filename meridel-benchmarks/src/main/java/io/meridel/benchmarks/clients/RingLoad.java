@@ -1,6 +1,6 @@
 package io.meridel.benchmarks.clients;
 
-import io.meridel.cli.dev.Polling;
+import io.meridel.command.Polling;
 import java.nio.ByteBuffer;
 import java.time.Duration;
 import java.util.ArrayList;

@@ -1,12 +1,12 @@
 package io.meridel.benchmarks.jgroups;
 
 import io.meridel.benchmarks.ChildProcesses;
-import io.meridel.cli.bench.load.AgentRecord;
-import io.meridel.cli.bench.load.Driver;
-import io.meridel.cli.bench.load.LoadPlan;
-import io.meridel.cli.bench.load.LoadRun;
-import io.meridel.cli.bench.load.ServerCounters;
-import io.meridel.cli.dev.StateFiles;
+import io.meridel.command.StateFiles;
+import io.meridel.loadgen.load.AgentRecord;
+import io.meridel.loadgen.load.Driver;
+import io.meridel.loadgen.load.LoadPlan;
+import io.meridel.loadgen.load.LoadRun;
+import io.meridel.loadgen.load.ServerCounters;
 import java.io.BufferedReader;
 import java.io.InputStreamReader;
 import java.nio.ByteBuffer;

@@ -1,8 +1,8 @@
 package io.meridel.benchmarks.kafka;
 
 import io.meridel.benchmarks.ChildProcesses;
-import io.meridel.cli.bench.load.Driver;
-import io.meridel.cli.bench.load.ServerCounters;
+import io.meridel.loadgen.load.Driver;
+import io.meridel.loadgen.load.ServerCounters;
 import io.meridel.server.config.Address;
 import java.nio.ByteBuffer;
 import java.time.Duration;

@@ -1,8 +1,5 @@
 package io.meridel.benchmarks.merge;
 
-import io.meridel.cli.CommandException;
-import io.meridel.cli.bench.load.LoadPlan;
-import io.meridel.cli.dev.Polling;
 import io.meridel.client.ClientOptions;
 import io.meridel.client.MeridelClient;
 import io.meridel.client.Message;
@@ -10,6 +7,9 @@ import io.meridel.client.OutgoingMessage;
 import io.meridel.client.PublishOutcome;
 import io.meridel.client.SubscriptionListener;
 import io.meridel.client.SubscriptionOptions;
+import io.meridel.command.CommandException;
+import io.meridel.command.Polling;
+import io.meridel.loadgen.load.LoadPlan;
 import io.meridel.wire.ProducerId;
 import java.nio.ByteBuffer;
 import java.time.Duration;

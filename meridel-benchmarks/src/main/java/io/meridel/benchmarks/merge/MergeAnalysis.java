@@ -1,9 +1,9 @@
 package io.meridel.benchmarks.merge;
 
-import io.meridel.cli.bench.load.AgentRecord;
-import io.meridel.cli.bench.load.LoadPlan;
-import io.meridel.cli.bench.report.Analysis;
-import io.meridel.cli.dev.proxy.NetworkFaults;
+import io.meridel.devcluster.proxy.NetworkFaults;
+import io.meridel.loadgen.load.AgentRecord;
+import io.meridel.loadgen.load.LoadPlan;
+import io.meridel.loadgen.report.Analysis;
 import java.util.List;
 import java.util.Map;
 import java.util.function.Predicate;

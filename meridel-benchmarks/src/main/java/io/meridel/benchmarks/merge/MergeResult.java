@@ -1,7 +1,7 @@
 package io.meridel.benchmarks.merge;
 
-import io.meridel.cli.bench.report.Report;
-import io.meridel.cli.bench.report.Timeline;
+import io.meridel.loadgen.report.Report;
+import io.meridel.loadgen.report.Timeline;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Locale;

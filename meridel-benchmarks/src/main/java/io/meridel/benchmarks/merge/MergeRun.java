@@ -1,15 +1,15 @@
 package io.meridel.benchmarks.merge;
 
 import io.meridel.benchmarks.RunningCluster;
-import io.meridel.cli.CommandException;
-import io.meridel.cli.bench.MeridelDriver;
-import io.meridel.cli.bench.load.AgentRecord;
-import io.meridel.cli.bench.load.Driver;
-import io.meridel.cli.bench.load.LoadPlan;
-import io.meridel.cli.bench.load.LoadRun;
-import io.meridel.cli.dev.LocalCluster;
-import io.meridel.cli.dev.Polling;
-import io.meridel.cli.dev.proxy.NetworkFaults;
+import io.meridel.command.CommandException;
+import io.meridel.command.Polling;
+import io.meridel.devcluster.LocalCluster;
+import io.meridel.devcluster.proxy.NetworkFaults;
+import io.meridel.loadgen.MeridelDriver;
+import io.meridel.loadgen.load.AgentRecord;
+import io.meridel.loadgen.load.Driver;
+import io.meridel.loadgen.load.LoadPlan;
+import io.meridel.loadgen.load.LoadRun;
 import java.io.PrintWriter;
 import java.nio.file.Path;
 import java.time.Duration;

@@ -1,6 +1,6 @@
 package io.meridel.benchmarks.merge;
 
-import io.meridel.cli.bench.load.LoadPlan;
+import io.meridel.loadgen.load.LoadPlan;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;

@@ -1,6 +1,6 @@
 package io.meridel.benchmarks.merge;
 
-import io.meridel.cli.bench.report.Timeline;
+import io.meridel.loadgen.report.Timeline;
 import java.util.List;
 import java.util.Locale;
 import java.util.function.ToDoubleFunction;

@@ -1,6 +1,6 @@
 package io.meridel.cli.admin;
 
-import io.meridel.cli.ConnectionOptions;
+import io.meridel.command.ConnectionOptions;
 import java.util.Map;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;

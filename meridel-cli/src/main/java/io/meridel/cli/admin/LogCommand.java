@@ -1,7 +1,7 @@
 package io.meridel.cli.admin;
 
-import io.meridel.cli.CommandException;
-import io.meridel.cli.ConnectionOptions;
+import io.meridel.command.CommandException;
+import io.meridel.command.ConnectionOptions;
 import io.meridel.core.log.LogInspector;
 import io.meridel.server.config.ByteSize;
 import io.meridel.server.config.ClusterConfig;

@@ -1,7 +1,7 @@
 package io.meridel.cli.admin;
 
-import io.meridel.cli.CommandException;
-import io.meridel.cli.ConnectionOptions;
+import io.meridel.command.CommandException;
+import io.meridel.command.ConnectionOptions;
 import io.meridel.server.config.LocalConfig;
 import io.meridel.wire.ServerInfo;
 import java.nio.file.Path;

@@ -1,7 +1,7 @@
 package io.meridel.cli.admin;
 
 import com.fasterxml.jackson.databind.JsonNode;
-import io.meridel.cli.ConnectionOptions;
+import io.meridel.command.ConnectionOptions;
 import java.io.PrintWriter;
 import java.util.Map;
 import picocli.CommandLine.Command;

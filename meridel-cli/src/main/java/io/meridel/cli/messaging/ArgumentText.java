@@ -1,6 +1,6 @@
 package io.meridel.cli.messaging;
 
-import io.meridel.cli.CommandException;
+import io.meridel.command.CommandException;
 import io.meridel.wire.MalformedDataException;
 import io.meridel.wire.client.Token;
 

@@ -1,11 +1,11 @@
 package io.meridel.cli.messaging;
 
-import io.meridel.cli.CommandException;
-import io.meridel.cli.ConnectionOptions;
 import io.meridel.client.ClientOptions;
 import io.meridel.client.MeridelClient;
 import io.meridel.client.OutgoingMessage;
 import io.meridel.client.PublishOutcome;
+import io.meridel.command.CommandException;
+import io.meridel.command.ConnectionOptions;
 import io.meridel.wire.client.Token;
 import java.io.FileDescriptor;
 import java.io.FileOutputStream;

@@ -1,6 +1,6 @@
 package io.meridel.cli.setup;
 
-import io.meridel.cli.CommandException;
+import io.meridel.command.CommandException;
 import io.meridel.server.config.ClusterConfig;
 import io.meridel.server.config.LocalConfig;
 import io.meridel.server.config.ServerConfig;

@@ -1,6 +1,6 @@
 package io.meridel.cli.setup;
 
-import io.meridel.cli.CommandException;
+import io.meridel.command.CommandException;
 import io.meridel.server.config.Address;
 import io.meridel.server.config.ByteSize;
 import io.meridel.server.config.ClusterConfig;
@@ -10,6 +10,7 @@ import io.meridel.server.config.ServerConfig;
 import io.meridel.server.config.Settings;
 import io.meridel.server.config.SiteConfig;
 import io.meridel.server.security.SecurityDirectory;
+import io.meridel.server.security.SecuritySetup;
 import io.meridel.wire.Ids;
 import java.io.IOException;
 import java.io.PrintWriter;

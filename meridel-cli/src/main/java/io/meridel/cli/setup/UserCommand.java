@@ -1,6 +1,6 @@
 package io.meridel.cli.setup;
 
-import io.meridel.cli.CommandException;
+import io.meridel.command.CommandException;
 import io.meridel.server.security.Permissions;
 import io.meridel.server.security.SecurityDirectory;
 import io.meridel.server.security.UsersFile;

@@ -6,7 +6,6 @@ import static org.junit.jupiter.api.Assumptions.assumeTrue;
 
 import com.fasterxml.jackson.databind.JsonNode;
 import com.fasterxml.jackson.databind.ObjectMapper;
-import io.meridel.cli.dev.PortReservations;
 import io.meridel.client.ClientOptions;
 import io.meridel.client.MeridelClient;
 import io.meridel.client.MeridelException;
@@ -14,6 +13,7 @@ import io.meridel.client.Message;
 import io.meridel.client.PublishOutcome;
 import io.meridel.client.SubscriptionListener;
 import io.meridel.client.SubscriptionOptions;
+import io.meridel.devcluster.PortReservations;
 import io.meridel.server.MeridelServer;
 import io.meridel.server.config.ClusterConfig;
 import io.meridel.server.config.JsonFiles;

@@ -4,13 +4,13 @@ import static io.meridel.testing.process.ProcessCluster.TIMEOUT;
 import static io.meridel.testing.process.ProcessCluster.waitUntil;
 import static org.assertj.core.api.Assertions.assertThat;
 
-import io.meridel.cli.dev.PortReservations;
 import io.meridel.client.ClientOptions;
 import io.meridel.client.ClientSubscription;
 import io.meridel.client.MeridelClient;
 import io.meridel.client.Message;
 import io.meridel.client.PublishOutcome;
 import io.meridel.client.SubscriptionOptions;
+import io.meridel.devcluster.PortReservations;
 import io.meridel.server.MeridelServer;
 import io.meridel.server.config.ClusterConfig;
 import io.meridel.server.config.SecurityConfig;

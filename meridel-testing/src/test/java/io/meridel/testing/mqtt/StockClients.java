@@ -4,7 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import com.hivemq.client.mqtt.MqttClient;
 import com.hivemq.client.mqtt.MqttClientBuilder;
-import io.meridel.cli.dev.LocalCluster;
+import io.meridel.devcluster.LocalCluster;
 import io.meridel.server.config.Address;
 import io.meridel.testing.process.Commands;
 import io.meridel.testing.process.ProcessCluster;

@@ -3,7 +3,7 @@ package io.meridel.testing.process;
 import static io.meridel.testing.process.RetentionTest.BUDGET_BYTES;
 import static org.assertj.core.api.Assertions.assertThat;
 
-import io.meridel.cli.dev.LocalCluster;
+import io.meridel.devcluster.LocalCluster;
 import java.io.IOException;
 import java.util.List;
 import java.util.LongSummaryStatistics;

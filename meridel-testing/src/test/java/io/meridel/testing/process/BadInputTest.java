@@ -3,9 +3,9 @@ package io.meridel.testing.process;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.contentOf;
 
-import io.meridel.cli.dev.LocalCluster;
-import io.meridel.cli.workload.Workload;
 import io.meridel.client.MeridelClient;
+import io.meridel.devcluster.LocalCluster;
+import io.meridel.loadgen.dispatch.Workload;
 import io.meridel.server.config.Address;
 import io.meridel.server.config.ClusterConfig;
 import io.meridel.wire.Frontier;

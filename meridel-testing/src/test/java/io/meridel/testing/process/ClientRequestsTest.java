@@ -4,12 +4,12 @@ import static io.meridel.testing.process.ProcessCluster.TIMEOUT;
 import static io.meridel.testing.process.ProcessCluster.waitUntil;
 import static org.assertj.core.api.Assertions.assertThat;
 
-import io.meridel.cli.dev.LocalCluster;
-import io.meridel.cli.dev.proxy.NetworkFaults;
 import io.meridel.client.GroupMembership;
 import io.meridel.client.MeridelClient;
 import io.meridel.client.OutgoingMessage;
 import io.meridel.client.PublishOutcome;
+import io.meridel.devcluster.LocalCluster;
+import io.meridel.devcluster.proxy.NetworkFaults;
 import io.meridel.wire.CausalOrder;
 import io.meridel.wire.client.GroupMember;
 import io.meridel.wire.client.Token;

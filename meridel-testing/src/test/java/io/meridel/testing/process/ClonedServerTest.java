@@ -4,10 +4,10 @@ import static io.meridel.testing.process.ProcessCluster.TIMEOUT;
 import static io.meridel.testing.process.ProcessCluster.waitUntil;
 import static org.assertj.core.api.Assertions.assertThat;
 
-import io.meridel.cli.dev.LocalCluster;
-import io.meridel.cli.dev.PortReservations;
 import io.meridel.client.ClientOptions;
 import io.meridel.client.MeridelClient;
+import io.meridel.devcluster.LocalCluster;
+import io.meridel.devcluster.PortReservations;
 import io.meridel.server.config.ClusterConfig;
 import io.meridel.server.config.ServerConfig;
 import io.meridel.server.config.SiteConfig;

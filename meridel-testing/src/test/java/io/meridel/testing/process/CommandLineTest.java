@@ -6,7 +6,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import com.fasterxml.jackson.databind.JsonNode;
 import com.fasterxml.jackson.databind.ObjectMapper;
-import io.meridel.cli.dev.LocalCluster;
+import io.meridel.devcluster.LocalCluster;
 import java.io.BufferedWriter;
 import java.io.IOException;
 import java.io.UncheckedIOException;

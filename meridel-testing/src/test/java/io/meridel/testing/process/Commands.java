@@ -3,7 +3,7 @@ package io.meridel.testing.process;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.meridel.cli.Main;
-import io.meridel.cli.dev.JavaCommands;
+import io.meridel.devcluster.JavaCommands;
 import java.io.File;
 import java.io.IOException;
 import java.nio.file.Files;

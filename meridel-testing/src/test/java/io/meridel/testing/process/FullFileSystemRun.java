@@ -5,7 +5,7 @@ import static io.meridel.testing.process.RetentionTest.BUDGET_BYTES;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatIOException;
 
-import io.meridel.cli.dev.LocalCluster;
+import io.meridel.devcluster.LocalCluster;
 import java.io.IOException;
 import java.io.InputStream;
 import java.nio.file.Files;

@@ -5,13 +5,13 @@ import static io.meridel.testing.process.ProcessCluster.waitUntil;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.fasterxml.jackson.databind.JsonNode;
-import io.meridel.cli.dev.LocalCluster;
 import io.meridel.client.ClientSubscription;
 import io.meridel.client.MeridelClient;
 import io.meridel.client.MeridelException;
 import io.meridel.client.Message;
 import io.meridel.client.SubscriptionListener;
 import io.meridel.client.SubscriptionOptions;
+import io.meridel.devcluster.LocalCluster;
 import io.meridel.wire.client.ErrorCode;
 import java.io.IOException;
 import java.nio.charset.StandardCharsets;

@@ -5,11 +5,11 @@ import static io.meridel.testing.process.ProcessCluster.keepFaultFor;
 import static io.meridel.testing.process.ProcessCluster.waitUntil;
 import static org.assertj.core.api.Assertions.assertThat;
 
-import io.meridel.cli.dev.LocalCluster;
-import io.meridel.cli.dev.proxy.NetworkFaults;
-import io.meridel.cli.workload.DispatchApp;
-import io.meridel.cli.workload.LatencyWindow;
-import io.meridel.cli.workload.Workload;
+import io.meridel.devcluster.LocalCluster;
+import io.meridel.devcluster.proxy.NetworkFaults;
+import io.meridel.loadgen.dispatch.DispatchApp;
+import io.meridel.loadgen.dispatch.LatencyWindow;
+import io.meridel.loadgen.dispatch.Workload;
 import java.io.IOException;
 import java.time.Duration;
 import org.junit.jupiter.api.Test;

@@ -2,8 +2,8 @@ package io.meridel.testing.process;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import io.meridel.cli.dev.ClusterSpec;
-import io.meridel.cli.dev.LocalCluster;
+import io.meridel.devcluster.ClusterSpec;
+import io.meridel.devcluster.LocalCluster;
 import io.meridel.server.config.Address;
 import io.meridel.wire.ProducerId;
 import io.meridel.wire.client.ClientFrame;

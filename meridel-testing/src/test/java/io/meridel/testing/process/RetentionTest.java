@@ -4,12 +4,12 @@ import static io.meridel.testing.process.ProcessCluster.TIMEOUT;
 import static io.meridel.testing.process.ProcessCluster.waitUntil;
 import static org.assertj.core.api.Assertions.assertThat;
 
-import io.meridel.cli.dev.ClusterSpec;
-import io.meridel.cli.dev.LocalCluster;
-import io.meridel.cli.dev.proxy.LinkSettings;
 import io.meridel.client.MeridelClient;
 import io.meridel.client.PublishOutcome;
 import io.meridel.client.SubscriptionOptions;
+import io.meridel.devcluster.ClusterSpec;
+import io.meridel.devcluster.LocalCluster;
+import io.meridel.devcluster.proxy.LinkSettings;
 import io.meridel.wire.message.MessageId;
 import java.io.IOException;
 import java.io.RandomAccessFile;

@@ -4,12 +4,12 @@ import static io.meridel.testing.process.ProcessCluster.TIMEOUT;
 import static io.meridel.testing.process.ProcessCluster.keepFaultFor;
 import static org.assertj.core.api.Assertions.assertThat;
 
-import io.meridel.cli.Units;
-import io.meridel.cli.dev.ClusterSpec;
-import io.meridel.cli.dev.LocalCluster;
-import io.meridel.cli.dev.proxy.LinkSettings;
-import io.meridel.cli.workload.LatencyWindow;
-import io.meridel.cli.workload.Workload;
+import io.meridel.command.Units;
+import io.meridel.devcluster.ClusterSpec;
+import io.meridel.devcluster.LocalCluster;
+import io.meridel.devcluster.proxy.LinkSettings;
+import io.meridel.loadgen.dispatch.LatencyWindow;
+import io.meridel.loadgen.dispatch.Workload;
 import java.io.IOException;
 import java.time.Duration;
 import java.util.LinkedHashMap;

@@ -3,10 +3,10 @@ package io.meridel.testing.process;
 import static io.meridel.testing.process.ProcessCluster.TIMEOUT;
 import static org.assertj.core.api.Assertions.assertThat;
 
-import io.meridel.cli.dev.LocalCluster;
-import io.meridel.cli.workload.LatencyWindow;
-import io.meridel.cli.workload.Workload;
-import io.meridel.cli.workload.WorkloadOptions;
+import io.meridel.devcluster.LocalCluster;
+import io.meridel.loadgen.dispatch.LatencyWindow;
+import io.meridel.loadgen.dispatch.Workload;
+import io.meridel.loadgen.dispatch.WorkloadOptions;
 import java.io.IOException;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.extension.RegisterExtension;

@@ -1,11 +1,11 @@
 package io.meridel.testing.process;
 
 import io.meridel.cli.Main;
-import io.meridel.cli.dev.ClusterSpec;
-import io.meridel.cli.dev.LocalCluster;
-import io.meridel.cli.dev.TemporaryCluster;
-import io.meridel.cli.workload.Workload;
-import io.meridel.cli.workload.WorkloadOptions;
+import io.meridel.devcluster.ClusterSpec;
+import io.meridel.devcluster.LocalCluster;
+import io.meridel.devcluster.TemporaryCluster;
+import io.meridel.loadgen.dispatch.Workload;
+import io.meridel.loadgen.dispatch.WorkloadOptions;
 import java.io.File;
 import java.io.IOException;
 import java.nio.file.Files;

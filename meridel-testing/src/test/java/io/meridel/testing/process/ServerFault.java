@@ -1,6 +1,6 @@
 package io.meridel.testing.process;
 
-import io.meridel.cli.dev.LocalCluster;
+import io.meridel.devcluster.LocalCluster;
 import java.time.Duration;
 import java.util.concurrent.CompletableFuture;
 

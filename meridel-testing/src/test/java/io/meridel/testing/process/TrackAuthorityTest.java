@@ -4,11 +4,11 @@ import static io.meridel.testing.process.ProcessCluster.TIMEOUT;
 import static io.meridel.testing.process.ProcessCluster.waitUntil;
 import static org.assertj.core.api.Assertions.assertThat;
 
-import io.meridel.cli.dev.JavaCommands;
-import io.meridel.cli.dev.LocalCluster;
-import io.meridel.cli.dev.proxy.NetworkFaults;
 import io.meridel.client.MeridelClient;
 import io.meridel.client.PublishOutcome;
+import io.meridel.devcluster.JavaCommands;
+import io.meridel.devcluster.LocalCluster;
+import io.meridel.devcluster.proxy.NetworkFaults;
 import io.meridel.examples.AuthorityState;
 import io.meridel.examples.TrackAuthority;
 import java.io.IOException;

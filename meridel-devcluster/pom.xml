@@ -1,0 +1,18 @@
+<?xml version="1.0" encoding="UTF-8"?>
+<project xmlns="http://maven.apache.org/POM/4.0.0">
+  <modelVersion>4.0.0</modelVersion>
+  <parent>
+    <groupId>io.meridel</groupId>
+    <artifactId>meridel-parent</artifactId>
+    <version>0.2.0</version>
+  </parent>
+  <artifactId>meridel-devcluster</artifactId>
+  <description>The local cluster and its fault proxy</description>
+
+  <dependencies>
+    <dependency>
+      <groupId>io.meridel</groupId>
+      <artifactId>meridel-command</artifactId>
+    </dependency>
+  </dependencies>
+</project>

@@ -1,0 +1,259 @@
+package io.meridel.loadgen;
+
+import com.fasterxml.jackson.databind.JsonNode;
+import com.fasterxml.jackson.databind.ObjectMapper;
+import io.meridel.client.ClientOptions;
+import io.meridel.client.MeridelClient;
+import io.meridel.client.MeridelException;
+import io.meridel.client.Message;
+import io.meridel.client.OutgoingMessage;
+import io.meridel.client.PublishOutcome;
+import io.meridel.client.SubscriptionOptions;
+import io.meridel.loadgen.load.Driver;
+import io.meridel.loadgen.load.LoadPlan;
+import io.meridel.loadgen.load.ServerCounters;
+import io.meridel.wire.client.Token;
+import java.io.IOException;
+import java.io.UncheckedIOException;
+import java.nio.ByteBuffer;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.ExecutionException;
+import java.util.concurrent.TimeUnit;
+import java.util.concurrent.TimeoutException;
+import java.util.concurrent.atomic.AtomicLong;
+import java.util.function.Consumer;
+import java.util.function.Function;
+import java.util.function.Supplier;
+import java.util.stream.IntStream;
+import org.jspecify.annotations.Nullable;
+
+/** Drives a Meridel cluster through the Java client. */
+public final class MeridelDriver implements Driver, AutoCloseable {
+  private static final ObjectMapper JSON = new ObjectMapper();
+  private static final Duration STATUS_TIMEOUT = Duration.ofSeconds(2);
+
+  private final List<LoadPlan.Server> servers;
+  private final Function<List<String>, ClientOptions> optionsFactory;
+  private final Mode mode;
+  private final Supplier<SubscriptionOptions> subscriptionFactory;
+  private final Map<Integer, MeridelClient> statusClients = new ConcurrentHashMap<>();
+
+  /** {@code optionsFactory} creates the options for a list of addresses. */
+  public MeridelDriver(
+      List<LoadPlan.Server> servers,
+      Function<List<String>, ClientOptions> optionsFactory,
+      Mode mode) {
+    this(servers, optionsFactory, mode, () -> new SubscriptionOptions().startAtLatest());
+  }
+
+  /**
+   * {@code subscriptionFactory} creates the options of a server's subscriber, once that is
+   * connected. A checkpoint's cursor overrides their start.
+   */
+  public MeridelDriver(
+      List<LoadPlan.Server> servers,
+      Function<List<String>, ClientOptions> optionsFactory,
+      Mode mode,
+      Supplier<SubscriptionOptions> subscriptionFactory) {
+    this.subscriptionFactory = subscriptionFactory;
+    this.servers = servers;
+    this.optionsFactory = optionsFactory;
+    this.mode = mode;
+  }
+
+  /** Asks each of {@code addresses} for its name and site. */
+  public static List<LoadPlan.Server> describeServers(
+      List<String> addresses, Function<List<String>, ClientOptions> optionsFactory)
+      throws InterruptedException, ExecutionException, IOException {
+    List<LoadPlan.Server> servers = new ArrayList<>();
+    for (String address : addresses) {
+      try (MeridelClient client = MeridelClient.connect(optionsFactory.apply(List.of(address)))) {
+        JsonNode status = JSON.readTree(client.getStatus().get());
+        servers.add(
+            new LoadPlan.Server(status.path("id").asText(), status.path("site").asText(), address));
+      }
+    }
+    return servers;
+  }
+
+  @Override
+  public Publisher openPublisher(int serverIndex, int clientIndex, OutcomeListener listener) {
+    LoadPlan.Server local = servers.get(serverIndex);
+    // Rotating the list spreads the clients of a failed server's site over its other servers.
+    List<String> addresses =
+        IntStream.range(0, mode == Mode.FAULT_TOLERANT ? servers.size() : 1)
+            .mapToObj(offset -> servers.get((serverIndex + offset) % servers.size()))
+            .filter(server -> server.site().equals(local.site()))
+            .map(LoadPlan.Server::address)
+            .toList();
+    // The run's own drain timeout ends the wait for buffer space and outcomes.
+    ClientOptions options = optionsFactory.apply(addresses).setPublishTimeout(Duration.ofDays(7));
+    if (mode == Mode.MANY_CONNECTIONS) {
+      // At the default failover timeout, the pings of 10,000 idle clients take several cores.
+      options
+          .setThreadFactory(Thread.ofVirtual().factory())
+          .setFailoverTimeout(Duration.ofSeconds(4));
+    }
+    return new ClientPublisher(MeridelClient.connect(options), listener);
+  }
+
+  @Override
+  public Resource subscribe(
+      int serverIndex, @Nullable String cursor, Supplier<Receiver> receivers) {
+    MeridelClient client = MeridelClient.connect(createOptions(serverIndex));
+    try {
+      SubscriptionOptions options = subscriptionFactory.get();
+      if (cursor != null) {
+        options.startAfter(Token.parse(cursor));
+      }
+      openSubscription(client, options, receivers.get());
+    } catch (MeridelException e) {
+      client.close();
+      throw e;
+    }
+    return client::close;
+  }
+
+  @Override
+  public @Nullable ServerCounters readCounters(int serverIndex) {
+    try {
+      MeridelClient client =
+          statusClients.computeIfAbsent(
+              serverIndex,
+              index ->
+                  MeridelClient.connect(createOptions(index).setConnectTimeout(STATUS_TIMEOUT)));
+      JsonNode status =
+          JSON.readTree(client.getStatus().get(STATUS_TIMEOUT.toMillis(), TimeUnit.MILLISECONDS));
+      return new ServerCounters(
+          status.at("/process/cpuMicros").asLong(),
+          status.at("/traffic/sentBytes").asLong(),
+          status.at("/traffic/receivedBytes").asLong(),
+          status.at("/traffic/wideAreaReceivedBytes").asLong(),
+          status.at("/process/heapUsedBytes").asLong());
+    } catch (MeridelException | ExecutionException | TimeoutException serverIsDown) {
+      return null;
+    } catch (InterruptedException e) {
+      Thread.currentThread().interrupt();
+      return null;
+    } catch (IOException e) {
+      throw new UncheckedIOException(e);
+    }
+  }
+
+  @Override
+  public void close() {
+    statusClients.values().forEach(MeridelClient::close);
+  }
+
+  private ClientOptions createOptions(int serverIndex) {
+    return optionsFactory.apply(List.of(servers.get(serverIndex).address()));
+  }
+
+  private static void openSubscription(
+      MeridelClient client, SubscriptionOptions options, Receiver receiver) {
+    client.subscribe(
+        options.setBorrowMessages(true),
+        message -> receiver.onMessage(message.getPayloadView(), new MessageDelivery(message)));
+  }
+
+  /** How clients are connected. */
+  public enum Mode {
+    /** Each client stays with one server. */
+    THROUGHPUT,
+    /** As {@link #THROUGHPUT}, on virtual threads. */
+    MANY_CONNECTIONS,
+    /** Publishers fail over inside their site. */
+    FAULT_TOLERANT;
+
+    public static Mode selectFor(LoadPlan plan) {
+      return plan.isFiltered() ? MANY_CONNECTIONS : THROUGHPUT;
+    }
+  }
+
+  private record MessageDelivery(Message message) implements Delivery {
+    @Override
+    public String getSubject() {
+      return message.getSubject();
+    }
+
+    @Override
+    public Object getToken() {
+      return message.getToken();
+    }
+
+    @Override
+    public String getCursor() {
+      return message.getCursor().toString();
+    }
+  }
+
+  /** Outcomes arrive in order, so one callback serves all messages by counting them. */
+  private static final class ClientPublisher implements Publisher, Consumer<PublishOutcome> {
+    private final MeridelClient client;
+    private final OutcomeListener listener;
+    private final AtomicLong completedCounter = new AtomicLong();
+    private volatile boolean hasRefusal;
+    private long lastCounter;
+
+    ClientPublisher(MeridelClient client, OutcomeListener listener) {
+      this.client = client;
+      this.listener = listener;
+    }
+
+    @Override
+    public void publish(
+        String subject, byte[] payload, int length, long counter, @Nullable Object token)
+        throws InterruptedException {
+      lastCounter = counter;
+      if (token != null) {
+        // Unlike a message's own "after", this stays in the context if the message is refused.
+        client.includeToken((Token) token);
+      }
+      client.publish(OutgoingMessage.of(subject, ByteBuffer.wrap(payload, 0, length)), this);
+      if (Thread.interrupted()) {
+        throw new InterruptedException();
+      }
+    }
+
+    @Override
+    public void accept(PublishOutcome outcome) {
+      switch (outcome) {
+        case PublishOutcome.Stored stored ->
+            listener.onStored(
+                completedCounter.incrementAndGet(), stored.getStoredOn(), stored.isHeld());
+        case PublishOutcome.Refused _ -> hasRefusal = true;
+        case PublishOutcome.Unknown unknown -> {
+          var _ = unknown.finalOutcome().thenAccept(this);
+        }
+      }
+    }
+
+    @Override
+    public long getRefusedCounter() throws InterruptedException {
+      // The client can refuse a message while earlier ones still have no outcome.
+      return hasRefusal && client.awaitOutcomes(Duration.ZERO) ? completedCounter.get() + 1 : 0;
+    }
+
+    @Override
+    public void resume() {
+      completedCounter.set(lastCounter);
+      hasRefusal = false;
+      client.resumePublishing();
+    }
+
+    @Override
+    public void subscribe(String subject, Receiver receiver) {
+      openSubscription(
+          client, new SubscriptionOptions().addFilter(subject).startAtLatest(), receiver);
+    }
+
+    @Override
+    public void close() {
+      client.close(Duration.ZERO);
+    }
+  }
+}

@@ -1,0 +1,174 @@
+package io.meridel.loadgen.load;
+
+import io.meridel.checker.Stamp;
+import io.meridel.loadgen.workload.PayloadWriter;
+import io.meridel.loadgen.workload.Schedule;
+import io.meridel.loadgen.workload.ZipfSubjects;
+import java.util.List;
+import java.util.Objects;
+import java.util.SplittableRandom;
+import org.HdrHistogram.Histogram;
+import org.jspecify.annotations.Nullable;
+
+/** One thread of open-loop load. It follows one schedule and uses its clients in rotation. */
+final class PublisherLoop {
+  /** A message that cannot be sent this long after the end of the run is counted as missing. */
+  private static final long SEND_GRACE_MICROS = 1_000_000;
+
+  /**
+   * Above this rate a thread would spend more time going to sleep and waking than publishing, and
+   * take cores from the servers. It then oversleeps, which counts as latency.
+   */
+  private static final double MAX_PRECISE_RATE = 15_000;
+
+  private static final long COARSE_SLEEP_MICROS = 500;
+
+  /** A longer warm-up begins with a ramp, so that cold JVMs leave no queue behind. */
+  private static final int FULL_RATE_WARMUP_SECONDS = 10;
+
+  private final long minSleepMicros;
+  private final LoadContext context;
+  private final List<LoadClient> clients;
+  private final DeliveryRecorder recorder;
+  private final SplittableRandom random;
+  private final Schedule schedule;
+  private final PayloadWriter writer;
+  private final Stamp stamp = new Stamp();
+  private final SecondCounts scheduledCounts = new SecondCounts();
+  private final Histogram slip = Histograms.createHistogram();
+  private DeliveryRecorder.@Nullable RemoteHold releasedHold;
+  private int nextClientIndex;
+  private long backlogCount;
+  private long messageCount;
+  private long payloadBytes;
+
+  PublisherLoop(
+      LoadContext context,
+      List<LoadClient> clients,
+      double ratePerSecond,
+      DeliveryRecorder recorder) {
+    this.context = context;
+    this.clients = clients;
+    this.recorder = recorder;
+    minSleepMicros = ratePerSecond > MAX_PRECISE_RATE ? COARSE_SLEEP_MICROS : 0;
+    LoadPlan plan = context.plan;
+    random =
+        new SplittableRandom(
+            plan.seed() ^ new SplittableRandom(clients.getFirst().getClientIndex()).nextLong());
+    schedule =
+        new Schedule(
+            ratePerSecond,
+            random.nextDouble(),
+            plan.workload().bursts(),
+            plan.seed(),
+            Math.max(0, plan.warmupSeconds() - FULL_RATE_WARMUP_SECONDS));
+    writer = new PayloadWriter(plan.workload(), plan.seed(), context.bodies, random.split());
+  }
+
+  /** Publishes {@code count} unscheduled messages as fast as the system accepts them. */
+  void publishBacklog(long count) throws InterruptedException {
+    for (long index = 0; index < count; index++) {
+      publishMessage(DeliveryRecorder.UNSCHEDULED, 0);
+    }
+    flushClients();
+    waitForOutcomes();
+  }
+
+  /** Publishes from {@code firstSecond} to the end of the run, and waits for the outcomes. */
+  void runSchedule(int firstSecond) throws InterruptedException {
+    long index = schedule.countBefore(firstSecond);
+    try {
+      while (index < schedule.countBefore(context.endSecond)) {
+        long scheduledMicros = schedule.computeMicros(index);
+        long nowMicros = context.clock.getMicros();
+        if (nowMicros < scheduledMicros) {
+          flushClients();
+          context.clock.sleepUntil(Math.max(scheduledMicros, nowMicros + minSleepMicros));
+          nowMicros = context.clock.getMicros();
+        } else if (nowMicros > context.endSecond * 1_000_000L + SEND_GRACE_MICROS) {
+          break;
+        }
+        publishMessage(scheduledMicros + 1, nowMicros - scheduledMicros);
+        index++;
+      }
+    } finally {
+      countUnsent(index);
+    }
+    flushClients();
+    waitForOutcomes();
+  }
+
+  synchronized long countAccepted() {
+    return messageCount - countRefused();
+  }
+
+  synchronized AgentRecord.Sent toRecord() {
+    return new AgentRecord.Sent(
+        clients.stream().map(LoadClient::toRecord).toList(),
+        scheduledCounts.toList(),
+        backlogCount,
+        messageCount,
+        payloadBytes,
+        countRefused(),
+        Histograms.encodeHistogram(slip));
+  }
+
+  @SuppressWarnings("ReferenceEquality")
+  private void publishMessage(long sendMicros, long slipMicros) throws InterruptedException {
+    LoadClient client = clients.get(nextClientIndex);
+    nextClientIndex = nextClientIndex + 1 == clients.size() ? 0 : nextClientIndex + 1;
+    DeliveryRecorder.RemoteHold hold = null;
+    String subject;
+    if (context.plan.isFiltered()) {
+      subject = client.getFilteredSubject();
+    } else if (!ZipfSubjects.drawIsRelease(random)) {
+      subject = context.subjects.drawHoldOrCrewChange(random);
+    } else if (recorder.getLatestRemoteHold() == releasedHold) {
+      subject = context.subjects.drawRelease(random);
+    } else {
+      hold = Objects.requireNonNull(recorder.getLatestRemoteHold());
+      releasedHold = hold;
+      subject = hold.releaseSubject();
+    }
+    countMessage(
+        sendMicros, slipMicros, client.publishMessage(subject, sendMicros, hold, stamp, writer));
+  }
+
+  private synchronized void countMessage(long sendMicros, long slipMicros, int length) {
+    messageCount++;
+    payloadBytes += length;
+    if (sendMicros == DeliveryRecorder.UNSCHEDULED) {
+      backlogCount++;
+      return;
+    }
+    int second = (int) ((sendMicros - 1) / 1_000_000);
+    scheduledCounts.addCount(second, 1);
+    if (second >= context.plan.warmupSeconds()) {
+      slip.recordValue(slipMicros);
+    }
+  }
+
+  private synchronized void countUnsent(long firstIndex) {
+    for (int second = 0; second < context.endSecond; second++) {
+      long start = Math.max(firstIndex, schedule.countBefore(second));
+      scheduledCounts.addCount(second, Math.max(0, schedule.countBefore(second + 1L) - start));
+    }
+  }
+
+  private long countRefused() {
+    return clients.stream().mapToLong(LoadClient::getRefusedCount).sum();
+  }
+
+  /** Only a driver without a sender thread needs this, and it has one client for each loop. */
+  private void flushClients() throws InterruptedException {
+    clients.getFirst().getPublisher().flush();
+  }
+
+  private void waitForOutcomes() throws InterruptedException {
+    for (LoadClient client : clients) {
+      for (client.handleRefusal(); !client.hasAllOutcomes(); client.handleRefusal()) {
+        Thread.sleep(LoadRun.POLL_PERIOD);
+      }
+    }
+  }
+}

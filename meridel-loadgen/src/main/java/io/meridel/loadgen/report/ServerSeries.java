@@ -1,0 +1,74 @@
+package io.meridel.loadgen.report;
+
+import io.meridel.loadgen.load.AgentRecord;
+import io.meridel.loadgen.load.Histograms;
+import io.meridel.loadgen.load.SecondCounts;
+import java.util.List;
+import java.util.stream.IntStream;
+import org.HdrHistogram.Histogram;
+
+/** One server's received messages, set against the messages that were scheduled for it. */
+final class ServerSeries {
+  final String id;
+  final AgentRecord record;
+  private final SecondCounts expectedCounts;
+  private final SecondCounts heldCounts = new SecondCounts();
+
+  /** Live and held messages by scheduled second. */
+  private final SecondCounts receivedCounts = new SecondCounts();
+
+  /** {@code expectedCounts} may be shared with other servers, which can raise it. */
+  ServerSeries(String id, AgentRecord record, SecondCounts expectedCounts) {
+    this.id = id;
+    this.record = record;
+    this.expectedCounts = expectedCounts;
+    heldCounts.addAll(record.received().heldCounts());
+    receivedCounts.addAll(record.received().heldCounts());
+    for (int second = 0; second < record.received().liveHistograms().size(); second++) {
+      receivedCounts.addCount(second, mergeLatencies(second, second + 1).getTotalCount());
+    }
+    // A publisher that lost power has sent more than its last checkpoint says.
+    int secondCount = receivedCounts.toList().size();
+    for (int second = 0; second < secondCount; second++) {
+      expectedCounts.addCount(
+          second, Math.max(0, receivedCounts.getCount(second) - expectedCounts.getCount(second)));
+    }
+  }
+
+  /** Computes a percentile of the live messages that were scheduled in the given seconds. */
+  double computePercentileMs(int startSecond, int endSecond, int percent) {
+    long liveCount =
+        countExpected(startSecond, endSecond) - sumCounts(heldCounts, startSecond, endSecond);
+    return Histograms.computePercentileMs(
+        mergeLatencies(startSecond, endSecond), liveCount, percent);
+  }
+
+  long countExpected(int startSecond, int endSecond) {
+    return sumCounts(expectedCounts, startSecond, endSecond);
+  }
+
+  long countReceived(int startSecond, int endSecond) {
+    return sumCounts(receivedCounts, startSecond, endSecond);
+  }
+
+  long countArrivals(int startSecond, int endSecond) {
+    return record.received().arrivalCounts().stream()
+        .skip(startSecond)
+        .limit(endSecond - startSecond)
+        .mapToLong(Long::longValue)
+        .sum();
+  }
+
+  private Histogram mergeLatencies(int startSecond, int endSecond) {
+    Histogram merged = Histograms.createHistogram();
+    List<String> histograms = record.received().liveHistograms();
+    for (int second = startSecond; second < Math.min(endSecond, histograms.size()); second++) {
+      merged.add(Histograms.decodeHistogram(histograms.get(second)));
+    }
+    return merged;
+  }
+
+  private static long sumCounts(SecondCounts counts, int startSecond, int endSecond) {
+    return IntStream.range(startSecond, endSecond).mapToLong(counts::getCount).sum();
+  }
+}
