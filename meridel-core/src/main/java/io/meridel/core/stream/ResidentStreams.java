@@ -1,11 +1,13 @@
 package io.meridel.core.stream;
 
+import io.meridel.wire.WorkCounter;
 import java.lang.ref.WeakReference;
 import java.util.Arrays;
 import java.util.Collection;
 import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.Map;
+import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -14,16 +16,19 @@ import org.jspecify.annotations.Nullable;
  */
 final class ResidentStreams {
   private final StreamArchive archive;
+  private final Consumer<StreamState> changeListener;
   private final Map<Long, StreamState> resident = new LinkedHashMap<>();
 
   /** A part of the node may still refer to an evicted state, and a stream must have only one. */
   private final Map<Long, WeakReference<StreamState>> evicted = new HashMap<>();
 
-  ResidentStreams(StreamArchive archive) {
+  ResidentStreams(StreamArchive archive, Consumer<StreamState> changeListener) {
+    this.changeListener = changeListener;
     this.archive = archive;
   }
 
   Collection<StreamState> getAll() {
+    WorkCounter.addVisits(resident.size());
     return resident.values();
   }
 
@@ -42,11 +47,13 @@ final class ResidentStreams {
 
   /** Returns a state for reading only, which leaves an archived stream in the archive. */
   @Nullable StreamState peek(long id) {
+    WorkCounter.addVisits(1);
     StreamState stream = resident.get(id);
     return stream != null ? stream : readArchived(id);
   }
 
   StreamState add(StreamState stream) {
+    stream.changeListener = changeListener;
     stream.used = true;
     resident.put(stream.getId(), stream);
     return stream;

@@ -4,6 +4,7 @@ import io.meridel.wire.BatchHeader;
 import io.meridel.wire.Codec;
 import io.meridel.wire.Frontier;
 import java.util.Objects;
+import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -39,6 +40,15 @@ public final class StreamState {
    * Whether the state was used since the last search for idle streams. False once it is evicted.
    */
   boolean used;
+
+  /** One bit for each {@link StreamChanges} that has this stream queued. */
+  long queuedFeedMask;
+
+  boolean listedAsUnstable;
+  boolean listedAsUndelivered;
+
+  /** Runs after each change of a position. */
+  Consumer<StreamState> changeListener = _ -> {};
 
   StreamState(long id) {
     this.id = id;
@@ -171,46 +181,71 @@ public final class StreamState {
   }
 
   public void advanceAcknowledged(long sequence) {
-    acknowledged = Math.max(acknowledged, sequence);
+    if (sequence > acknowledged) {
+      acknowledged = sequence;
+      changeListener.accept(this);
+    }
   }
 
   public void advanceSecured(long sequence) {
-    secured = Math.max(secured, sequence);
+    if (sequence > secured) {
+      secured = sequence;
+      changeListener.accept(this);
+    }
   }
 
   public void advanceDeclined(long sequence) {
-    declined = Math.max(declined, sequence);
+    if (sequence > declined) {
+      declined = sequence;
+      changeListener.accept(this);
+    }
   }
 
   /** Claims no undelivered batch above {@code sequence}, because the next one is damaged. */
   public void setClaimLimit(long sequence) {
-    claimLimit = sequence;
+    if (sequence != claimLimit) {
+      claimLimit = sequence;
+      changeListener.accept(this);
+    }
   }
 
   public void advanceDurable(long sequence) {
-    durable = Math.max(durable, sequence);
+    if (sequence > durable) {
+      durable = sequence;
+      changeListener.accept(this);
+    }
   }
 
   public void advanceDelivered(long sequence) {
-    delivered = Math.max(delivered, sequence);
+    if (sequence > delivered) {
+      delivered = sequence;
+      changeListener.accept(this);
+    }
   }
 
   /**
    * Notes that another server, of this site if {@code local}, has synced up to {@code sequence}.
    */
   public void advanceCopied(long sequence, boolean local) {
-    copied = Math.max(copied, sequence);
-    if (local) {
-      copiedInSite = Math.max(copiedInSite, sequence);
+    if (sequence > (local ? copiedInSite : copied)) {
+      copied = Math.max(copied, sequence);
+      copiedInSite = local ? sequence : copiedInSite;
+      changeListener.accept(this);
     }
   }
 
   public void advanceBaseline(long sequence) {
-    baseline = Math.max(baseline, sequence);
+    if (sequence > baseline) {
+      baseline = sequence;
+      changeListener.accept(this);
+    }
   }
 
   public void advanceTrimmed(long sequence) {
-    trimmed = Math.max(trimmed, sequence);
+    if (sequence > trimmed) {
+      trimmed = sequence;
+      changeListener.accept(this);
+    }
   }
 
   /**
@@ -227,31 +262,45 @@ public final class StreamState {
   }
 
   void advanceKnown(long sequence) {
-    known = Math.max(known, sequence);
+    if (sequence > known) {
+      known = sequence;
+      changeListener.accept(this);
+    }
   }
 
   void resetKnown() {
     known = received;
+    changeListener.accept(this);
   }
 
   void advanceReceived(long sequence) {
-    received = Math.max(received, sequence);
-    advanceKnown(sequence);
+    if (sequence > received) {
+      received = sequence;
+      known = Math.max(known, sequence);
+      changeListener.accept(this);
+    }
   }
 
   void rewindReceived(long sequence) {
     received = sequence;
     known = sequence;
     durable = Math.min(durable, sequence);
+    changeListener.accept(this);
   }
 
   void advanceLogged(long sequence) {
-    logged = Math.max(logged, sequence);
     advanceReceived(sequence);
+    if (sequence > logged) {
+      logged = sequence;
+      changeListener.accept(this);
+    }
   }
 
   void advanceStable(long sequence) {
-    stable = Math.max(stable, sequence);
+    if (sequence > stable) {
+      stable = sequence;
+      changeListener.accept(this);
+    }
   }
 
   void markFirstDelivery(Frontier openingFrontier, long openingGeneration, long journalIndex) {
@@ -303,6 +352,8 @@ public final class StreamState {
     baseline = snapshot.baseline();
     trimmed = snapshot.trimmed();
     acknowledged = snapshot.acknowledged();
+    secured = 0;
+    declined = 0;
     copied = 0;
     copiedInSite = 0;
   }

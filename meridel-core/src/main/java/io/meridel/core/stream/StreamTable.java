@@ -2,8 +2,12 @@ package io.meridel.core.stream;
 
 import io.meridel.wire.CausalOrder;
 import io.meridel.wire.Frontier;
+import io.meridel.wire.WorkCounter;
+import java.util.ArrayDeque;
+import java.util.ArrayList;
 import java.util.Collections;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
@@ -24,9 +28,11 @@ import org.jspecify.annotations.Nullable;
 public final class StreamTable {
   private final ResidentStreams streams;
   private final Set<StreamState> unstable = new LinkedHashSet<>();
+  private final Set<StreamState> undelivered = new LinkedHashSet<>();
+  private final List<StreamChanges> feeds = new ArrayList<>();
 
   public StreamTable(StreamArchive archive) {
-    streams = new ResidentStreams(archive);
+    streams = new ResidentStreams(archive, this::recordChange);
   }
 
   public StreamState get(long stream) {
@@ -47,39 +53,48 @@ public final class StreamTable {
 
   /** Returns the streams that have known messages above their stable prefix. */
   public Set<StreamState> getUnstable() {
+    WorkCounter.addVisits(unstable.size());
     return Collections.unmodifiableSet(unstable);
+  }
+
+  /** Returns the streams that have known messages above their delivered prefix. */
+  public Set<StreamState> getUndelivered() {
+    WorkCounter.addVisits(undelivered.size());
+    return Collections.unmodifiableSet(undelivered);
+  }
+
+  /** Opens a feed of changed streams. It starts with the unstable ones, and must be drained. */
+  public StreamChanges openChangeFeed() {
+    StreamChanges feed = new StreamChanges(feeds.size());
+    feeds.add(feed);
+    unstable.forEach(feed::add);
+    return feed;
   }
 
   public void advanceKnown(StreamState stream, long sequence) {
     stream.advanceKnown(sequence);
-    updateUnstable(stream);
   }
 
   /** Forgets the messages of {@code stream} that were heard of and never received. */
   public void resetKnown(StreamState stream) {
     stream.resetKnown();
-    updateUnstable(stream);
   }
 
   public void advanceReceived(StreamState stream, long sequence) {
     stream.advanceReceived(sequence);
-    updateUnstable(stream);
   }
 
   /** Forgets the undelivered messages above {@code sequence}, whose only copy was damaged. */
   public void rewindReceived(StreamState stream, long sequence) {
     stream.rewindReceived(sequence);
-    updateUnstable(stream);
   }
 
   public void advanceLogged(StreamState stream, long sequence) {
     stream.advanceLogged(sequence);
-    updateUnstable(stream);
   }
 
   public void advanceStable(StreamState stream, long sequence) {
     stream.advanceStable(sequence);
-    updateUnstable(stream);
   }
 
   /** Notes that the journal record at {@code journalIndex} delivers the stream's first batch. */
@@ -104,30 +119,55 @@ public final class StreamTable {
 
   /** Returns the literal frontier of {@code position} over the unstable streams. */
   public Frontier collect(ToLongFunction<StreamState> position) {
-    Map<Long, Long> entries = new HashMap<>();
-    unstable.forEach(stream -> entries.put(stream.getId(), position.applyAsLong(stream)));
-    return Frontier.copyOf(entries);
+    return collectFrom(getUnstable(), position);
+  }
+
+  /** Returns the literal frontier of {@code position} over the undelivered streams. */
+  public Frontier collectUndelivered(ToLongFunction<StreamState> position) {
+    return collectFrom(getUndelivered(), position);
   }
 
   /** Removes the implied entries of a causally closed frontier. */
   public Frontier compact(Frontier closed) {
-    Frontier compacted = closed;
-    for (int index = 0; index < closed.size(); index++) {
-      Frontier opening = getOpening(closed.getStreamAt(index));
-      if (!opening.isEmpty()) {
-        compacted = compacted.subtract(opening);
-      }
+    return compact(closed, Frontier.EMPTY);
+  }
+
+  /**
+   * Compacts a frontier that grew out of the compact frontier {@code previous}. No stream of that
+   * implies another, so only pairs with a new stream are compared.
+   */
+  public Frontier compact(Frontier closed, Frontier previous) {
+    Frontier added = closed.map((id, sequence) -> previous.get(id) == 0 ? sequence : 0);
+    if (added.isEmpty()) {
+      return closed;
     }
-    return compacted;
+    Set<Long> implied = new HashSet<>();
+    closed.forEach(
+        (id, _) -> {
+          Frontier opening = getOpening(id);
+          Frontier candidates = previous.get(id) == 0 ? closed : added;
+          (opening.size() < candidates.size() ? opening : candidates)
+              .forEach(
+                  (other, _) -> {
+                    long sequence = candidates.get(other);
+                    if (sequence > 0 && sequence <= opening.get(other)) {
+                      implied.add(other);
+                    }
+                  });
+        });
+    return implied.isEmpty()
+        ? closed
+        : closed.map((id, sequence) -> implied.contains(id) ? 0 : sequence);
   }
 
   /** Also removes the entries that only a chain of opening frontiers implies. */
   public Frontier compactFully(Frontier closed) {
-    Frontier openings = Frontier.EMPTY;
-    for (int index = 0; index < closed.size(); index++) {
-      openings = openings.join(getOpening(closed.getStreamAt(index)));
-    }
-    return closed.subtract(expandDownTo(openings, closed));
+    Map<Long, Long> openings = new HashMap<>();
+    closed.forEach(
+        (id, _) ->
+            getOpening(id)
+                .forEach((other, sequence) -> openings.merge(other, sequence, Math::max)));
+    return closed.subtract(expandDownTo(Frontier.copyOf(openings), closed));
   }
 
   /** Extends a compact frontier by one batch whose dependencies it covers. */
@@ -150,22 +190,28 @@ public final class StreamTable {
 
   /**
    * Restores the implied entries of a causally closed frontier, as far as opening frontiers are
-   * known. It does not follow the opening frontier of a stream that {@code pruned} accepts, which
-   * keeps the cost independent of the cluster's age.
+   * known. It does not follow the opening frontier of a stream that {@code pruned} accepts, and
+   * takes time linear in the entries of those that it follows.
    */
   public Frontier expand(Frontier closed, Predicate<StreamState> pruned) {
-    Frontier expanded = closed;
-    for (Frontier added = closed; !added.isEmpty(); ) {
-      Frontier previous = expanded;
-      for (int index = 0; index < added.size(); index++) {
-        StreamState stream = streams.peek(added.getStreamAt(index));
-        if (stream != null && stream.getOpening() != null && !pruned.test(stream)) {
-          expanded = expanded.join(stream.getOpening());
-        }
+    Map<Long, Long> implied = new HashMap<>();
+    ArrayDeque<Long> unvisited = new ArrayDeque<>();
+    closed.forEach((id, _) -> unvisited.add(id));
+    while (!unvisited.isEmpty()) {
+      StreamState stream = streams.peek(unvisited.remove());
+      if (stream != null && stream.getOpening() != null && !pruned.test(stream)) {
+        stream
+            .getOpening()
+            .forEach(
+                (id, sequence) -> {
+                  if (!implied.containsKey(id) && closed.get(id) == 0) {
+                    unvisited.add(id);
+                  }
+                  implied.merge(id, sequence, Math::max);
+                });
       }
-      added = expanded.map((id, sequence) -> previous.get(id) == 0 ? sequence : 0);
     }
-    return expanded;
+    return closed.join(Frontier.copyOf(implied));
   }
 
   /** Returns whether a causally closed frontier covers {@code other} with its implied entries. */
@@ -204,14 +250,12 @@ public final class StreamTable {
    * Takes over the delivered prefix of a peer's baseline, by the record at {@code journalIndex}.
    */
   public void adopt(StreamState.Snapshot snapshot, long journalIndex) {
-    StreamState stream = get(snapshot.id());
-    stream.adopt(snapshot, journalIndex);
-    updateUnstable(stream);
+    get(snapshot.id()).adopt(snapshot, journalIndex);
   }
 
   public void restore(List<StreamState.Snapshot> snapshots) {
     for (StreamState.Snapshot snapshot : snapshots) {
-      updateUnstable(streams.add(new StreamState(snapshot)));
+      recordChange(streams.add(new StreamState(snapshot)));
     }
   }
 
@@ -237,6 +281,18 @@ public final class StreamTable {
     return expand(closed, stream -> stream.getGeneration() > 0 && stream.getGeneration() <= lowest);
   }
 
+  private static Frontier collectFrom(
+      Set<StreamState> source, ToLongFunction<StreamState> position) {
+    Map<Long, Long> entries = new HashMap<>();
+    for (StreamState stream : source) {
+      long sequence = position.applyAsLong(stream);
+      if (sequence > 0) {
+        entries.put(stream.getId(), sequence);
+      }
+    }
+    return Frontier.copyOf(entries);
+  }
+
   private long getGeneration(long id) {
     StreamState stream = streams.peek(id);
     return stream == null ? 0 : stream.getGeneration();
@@ -249,14 +305,23 @@ public final class StreamTable {
         : Objects.requireNonNullElse(stream.getOpening(), Frontier.EMPTY);
   }
 
-  private void updateUnstable(StreamState stream) {
+  private void recordChange(StreamState stream) {
     if (!stream.used) {
       streams.add(stream);
     }
-    if (stream.getKnown() > stream.getStable()) {
-      unstable.add(stream);
-    } else {
-      unstable.remove(stream);
+    if (stream.listedAsUnstable != (stream.getKnown() > stream.getStable())) {
+      stream.listedAsUnstable = toggleMembership(unstable, stream);
     }
+    if (stream.listedAsUndelivered != (stream.getKnown() > stream.getDelivered())) {
+      stream.listedAsUndelivered = toggleMembership(undelivered, stream);
+    }
+    for (StreamChanges feed : feeds) {
+      feed.add(stream);
+    }
+  }
+
+  /** Returns whether {@code set} now contains {@code stream}. */
+  private static boolean toggleMembership(Set<StreamState> set, StreamState stream) {
+    return !set.remove(stream) && set.add(stream);
   }
 }

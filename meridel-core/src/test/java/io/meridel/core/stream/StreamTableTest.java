@@ -71,6 +71,37 @@ class StreamTableTest {
     }
   }
 
+  @Property(tries = 200, seed = "3")
+  void incrementalCompactionEqualsFullCompaction(@ForAll long seed) {
+    StreamTable streams = createTable();
+    Frontier previous = Frontier.EMPTY;
+    for (Frontier prefix : generateHistory(streams, seed)) {
+      previous = streams.compact(prefix, previous);
+      assertThat(previous).isEqualTo(streams.compact(prefix));
+    }
+  }
+
+  @Test
+  void eachFeedReportsAChangedStreamOnce() {
+    StreamTable streams = createTable();
+    StreamState stream = streams.get(1);
+    streams.advanceKnown(stream, 5);
+    StreamChanges first = streams.openChangeFeed();
+    StreamChanges second = streams.openChangeFeed();
+    assertThat(drainFeed(first)).containsExactly(stream);
+    assertThat(streams.getUndelivered()).containsExactly(stream);
+
+    streams.advanceKnown(stream, 5);
+    assertThat(drainFeed(first)).isEmpty();
+
+    streams.advanceLogged(stream, 5);
+    stream.advanceDelivered(5);
+    assertThat(drainFeed(first)).containsExactly(stream);
+    assertThat(drainFeed(second)).containsExactly(stream);
+    assertThat(streams.getUndelivered()).isEmpty();
+    assertThat(streams.getUnstable()).containsExactly(stream);
+  }
+
   @Test
   void frontierStaysSmallThroughManyRestarts() {
     StreamTable streams = createTable();
@@ -150,5 +181,11 @@ class StreamTableTest {
       prefixes.add(delivered);
     }
     return prefixes;
+  }
+
+  private static List<StreamState> drainFeed(StreamChanges feed) {
+    List<StreamState> changed = new ArrayList<>();
+    feed.drain(changed::add);
+    return changed;
   }
 }
