@@ -140,8 +140,15 @@ public final class Administration {
     }
   }
 
+  /** Returns the events from which {@link #replay} restores the state outside the snapshot. */
+  public List<JournalRecord.Event> listLocalEvents() {
+    return durableSubscriptions.listLocalCopies().stream()
+        .<JournalRecord.Event>map(JournalRecord.DurableStored::new)
+        .toList();
+  }
+
   public Snapshot createSnapshot() {
-    return new Snapshot(durableSubscriptions.listLocalCopies(), drain.getLeavingServers(), budget);
+    return new Snapshot(List.of(), drain.getLeavingServers(), budget);
   }
 
   public void restore(Snapshot snapshot) {

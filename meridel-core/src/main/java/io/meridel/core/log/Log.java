@@ -96,6 +96,8 @@ public interface Log extends StreamArchive {
   /** Returns the random id that the data directory got when it was created. */
   long getDiskId();
 
+  SpillFiles getSpillFiles();
+
   /** Returns all segments, oldest first, in time linear in their number. */
   List<SegmentInfo> listSegments();
 

@@ -40,6 +40,7 @@ public final class SegmentedLog implements Log {
   private final Checkpointer checkpointer;
   private final SegmentRewriter rewriter;
   private final Scrubber scrubber;
+  private final SpillFiles spillFiles;
   private Runnable durableListener = () -> {};
   private long budgetBytes;
   private long foreignBytes;
@@ -84,6 +85,7 @@ public final class SegmentedLog implements Log {
     checkpointer = new Checkpointer(parts, List.of(marks, archivedStreams), committer);
     rewriter = new SegmentRewriter(parts);
     scrubber = new Scrubber(parts, rewriter);
+    spillFiles = new SpillFiles(disk, blocks, tasks);
   }
 
   @Override
@@ -259,6 +261,11 @@ public final class SegmentedLog implements Log {
   }
 
   @Override
+  public SpillFiles getSpillFiles() {
+    return spillFiles;
+  }
+
+  @Override
   public List<SegmentInfo> listSegments() {
     Manifest manifest = parts.manifests().get();
     long replaySegment = manifest.replayStart().segment();
@@ -359,6 +366,7 @@ public final class SegmentedLog implements Log {
   private long computeUnreservedBytes() {
     return budgetBytes
         - foreignBytes
+        - spillFiles.getTotalBytes()
         - parts.manifests().getCheckpointedBytes()
         - tail.computeReservedBytes()
         - MarkRun.computeFileBytes(marks.getDirtyCount())
@@ -377,6 +385,7 @@ public final class SegmentedLog implements Log {
     Map<String, Long> files = disk.listFiles();
     files.keySet().removeAll(manifest.listFiles().keySet());
     files.remove(FileNames.MANIFEST);
+    files.keySet().removeIf(SpillFiles::isSpillFile);
     long firstReplayed = Math.max(1, manifest.replayStart().segment());
     files.forEach(
         (name, size) -> {

@@ -9,13 +9,20 @@ import io.meridel.core.stream.MessageCounts;
 import io.meridel.core.stream.StreamState;
 import io.meridel.wire.Codec;
 import io.meridel.wire.ControlRecord;
+import io.meridel.wire.SharedBuffer;
+import io.meridel.wire.WireReader;
+import io.meridel.wire.WireWriter;
+import java.nio.ByteBuffer;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.List;
 
 /**
  * The state in a checkpoint. With the producer marks, it is all that outlives trimming.
  *
  * @param controlRecords the records that restore the replicated state
+ * @param localEvents the events that restore further state of this server. They have tags, so a new
+ *     kind needs no new format. A server that adopts the checkpoint ignores them.
  */
 public record NodeSnapshot(
     boolean established,
@@ -28,8 +35,30 @@ public record NodeSnapshot(
     List<Groups.JoinPosition> joinPositions,
     Custody.Snapshot custody,
     RetentionParts.Snapshot retention,
-    Administration.Snapshot administration) {
-  public static final Codec<NodeSnapshot> CODEC = Codec.derive(NodeSnapshot.class);
+    Administration.Snapshot administration,
+    List<JournalRecord.Event> localEvents) {
+  private static final Codec<NodeSnapshot> DERIVED_CODEC = Codec.derive(NodeSnapshot.class);
+
+  /** A checkpoint of 0.1.0 ends before {@code localEvents}, and a zero byte is an empty list. */
+  public static final Codec<NodeSnapshot> CODEC =
+      new Codec<>() {
+        @Override
+        public void write(WireWriter writer, NodeSnapshot value) {
+          DERIVED_CODEC.write(writer, value);
+        }
+
+        @Override
+        public NodeSnapshot read(WireReader reader) {
+          return DERIVED_CODEC.read(reader);
+        }
+
+        @Override
+        public NodeSnapshot decode(byte[] bytes) {
+          return read(
+              new WireReader(
+                  SharedBuffer.wrap(ByteBuffer.wrap(Arrays.copyOf(bytes, bytes.length + 1)))));
+        }
+      };
 
   /** Captures the state as of the log's appended position. */
   public static NodeSnapshot capture(NodeParts parts) {
@@ -48,7 +77,8 @@ public record NodeSnapshot(
         parts.groups.listPositions(),
         parts.custody.createSnapshot(),
         parts.retention.createSnapshot(),
-        parts.administration.createSnapshot());
+        parts.administration.createSnapshot(),
+        parts.administration.listLocalEvents());
   }
 
   void restore(NodeParts parts) {
@@ -64,5 +94,6 @@ public record NodeSnapshot(
     parts.custody.restore(custody);
     parts.retention.restore(retention);
     parts.administration.restore(administration);
+    localEvents.forEach(parts.administration::replay);
   }
 }

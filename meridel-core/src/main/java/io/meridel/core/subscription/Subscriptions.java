@@ -142,6 +142,19 @@ public final class Subscriptions {
   }
 
   /**
+   * Returns the lowest journal index, from {@code minIndex} on, that a subscription needs, or the
+   * maximum. A damaged batch is given up only after a catch-up, which its readers must not block.
+   */
+  public long findLowestIndexFrom(long minIndex) {
+    return open.keySet().stream()
+        .filter(subscription -> !subscription.isAwaitingRepair())
+        .mapToLong(JournalSubscription::getNeededIndex)
+        .filter(index -> index >= minIndex)
+        .min()
+        .orElse(Long.MAX_VALUE);
+  }
+
+  /**
    * Ignores the subscribers that exceed {@code tolerance}. One that waits for its cursor stalls as
    * soon as it keeps the rest of that out of the log.
    */

@@ -1,0 +1,128 @@
+package io.meridel.core.log;
+
+import io.meridel.wire.Ids;
+import java.nio.ByteBuffer;
+import java.util.HexFormat;
+import java.util.List;
+import java.util.Map;
+import java.util.TreeMap;
+import java.util.function.Consumer;
+import java.util.function.Function;
+import java.util.function.Supplier;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Immutable files beside the segments, for messages that must outlive the history floor. They count
+ * against the budget. A file is a sequence of blocks, each a 32-bit length and a checksummed
+ * payload. The caller records which files are in use.
+ */
+public final class SpillFiles {
+  private static final String SUFFIX = ".spill";
+  private static final int MAX_BLOCK_BYTES = 256 << 20;
+
+  /** Appends blocks to a new file. */
+  public interface BlockWriter {
+    /** Returns the offset of the block. */
+    long appendBlock(byte[] payload);
+  }
+
+  private record Written<T>(long sizeBytes, T result) {}
+
+  private final Disk disk;
+  private final BlockFiles blocks;
+  private final BackgroundTasks tasks;
+  private final Map<Long, Long> sizesById = new TreeMap<>();
+  private long totalBytes;
+
+  SpillFiles(Disk disk, BlockFiles blocks, BackgroundTasks tasks) {
+    this.disk = disk;
+    this.blocks = blocks;
+    this.tasks = tasks;
+    disk.listFiles()
+        .forEach(
+            (name, size) -> {
+              if (isSpillFile(name)) {
+                addFile(HexFormat.fromHexDigitsToLong(name, 0, 16), size);
+              }
+            });
+  }
+
+  static boolean isSpillFile(String name) {
+    return name.endsWith(SUFFIX) && name.matches("[0-9a-f]{16}\\" + SUFFIX);
+  }
+
+  public long getTotalBytes() {
+    return totalBytes;
+  }
+
+  public List<Long> listIds() {
+    return List.copyOf(sizesById.keySet());
+  }
+
+  /**
+   * Creates a durable file. {@code content} runs on a disk thread, and again if the file system was
+   * full. {@code callback} gets its result on the node's thread.
+   */
+  public <T> void writeFile(long id, Function<BlockWriter, T> content, Consumer<T> callback) {
+    tasks.submit(
+        Disk.Queue.BULK,
+        () -> writeBlocks(formatName(id), content),
+        written -> {
+          addFile(id, written.sizeBytes());
+          callback.accept(written.result());
+        });
+  }
+
+  /** Blocks, on any thread. Returns null if the file is deleted or the block is damaged. */
+  public byte @Nullable [] readBlock(long id, long offset) {
+    String name = formatName(id);
+    try {
+      ByteBuffer prefix = BlockFiles.readBytes(disk, name, offset, Integer.BYTES);
+      int length = prefix.remaining() == Integer.BYTES ? prefix.getInt() : -1;
+      return length < 0 || length > MAX_BLOCK_BYTES
+          ? null
+          : blocks.requireBytes(name, offset + Integer.BYTES, length);
+    } catch (DiskException _) {
+      return null;
+    }
+  }
+
+  /** Runs {@code task} on a disk thread, and then {@code callback} on the node's thread. */
+  public <T> void submitTask(Supplier<T> task, Consumer<T> callback) {
+    disk.submit(Disk.Queue.READ, task, callback);
+  }
+
+  public void deleteFile(long id) {
+    Long size = sizesById.remove(id);
+    if (size != null) {
+      disk.execute(Disk.Queue.DELETE, () -> disk.delete(formatName(id)), () -> totalBytes -= size);
+    }
+  }
+
+  private <T> Written<T> writeBlocks(String name, Function<BlockWriter, T> content) {
+    TreeMap<Integer, ByteBuffer> blocksByEnd = new TreeMap<>();
+    T result =
+        content.apply(
+            payload -> {
+              int offset = blocksByEnd.isEmpty() ? 0 : blocksByEnd.lastKey();
+              ByteBuffer block =
+                  blocks.encodeBlock(name, offset + Integer.BYTES, ByteBuffer.wrap(payload));
+              blocksByEnd.put(offset + Integer.BYTES + block.remaining(), block);
+              return offset;
+            });
+    ByteBuffer bytes = ByteBuffer.allocate(blocksByEnd.lastKey());
+    blocksByEnd.values().forEach(block -> bytes.putInt(block.remaining()).put(block));
+    BlockFiles.writeFile(disk, name, bytes.flip());
+    disk.syncDirectory();
+    return new Written<>(bytes.capacity(), result);
+  }
+
+  private void addFile(long id, long sizeBytes) {
+    sizesById.put(id, sizeBytes);
+    totalBytes += sizeBytes;
+  }
+
+  private static String formatName(long id) {
+    return Ids.format(id) + SUFFIX;
+  }
+}
