@@ -21,6 +21,12 @@ public interface Node {
   /** Sets the monotonic time that all timeouts use, and the wall time that only labels batches. */
   void setTime(long monotonicMicros, long wallMillis);
 
+  /**
+   * Reports, after {@link #setTime}, the age of the oldest waiting event and the time that the
+   * disk's thread takes for a commit.
+   */
+  void recordDelays(long queueDelayMicros, long syncMicros);
+
   /** Runs due timers, sends coalesced frames and commits the log. Returns the next deadline. */
   long runCycle();
 

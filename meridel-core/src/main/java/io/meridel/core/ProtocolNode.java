@@ -60,6 +60,15 @@ public final class ProtocolNode implements Node {
   }
 
   @Override
+  public void recordDelays(long queueDelayMicros, long syncMicros) {
+    // An event that arrives while the process is stopped seems new, but the tick is then late.
+    long timerDelayMicros = nextTickAt == 0 ? 0 : context.getAge(nextTickAt);
+    context
+        .getLoad()
+        .recordDelays(Math.max(queueDelayMicros, timerDelayMicros), syncMicros, context.getNow());
+  }
+
+  @Override
   public long runCycle() {
     context.resetDeadline(Long.MAX_VALUE);
     parts.syncQueue.runDue();

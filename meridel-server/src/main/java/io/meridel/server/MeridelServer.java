@@ -110,9 +110,14 @@ public final class MeridelServer implements AutoCloseable {
     ServerConfig addresses = config.server();
     Authenticator authenticator = openAuthenticator();
     FileDisk disk =
-        new FileDisk(config.getDataDirectory(), config.settings().directIo(), loop, failureHandler);
+        new FileDisk(
+            config.getDataDirectory(),
+            config.settings().directIo(),
+            loop::executeControl,
+            failureHandler);
     resourceClosers.push(disk::close);
-    PooledBatchEncoder encoder = new PooledBatchEncoder(config.settings(), loop, io.getAllocator());
+    PooledBatchEncoder encoder =
+        new PooledBatchEncoder(config.settings(), loop::executeControl, io.getAllocator());
     resourceClosers.push(encoder::close);
 
     PeerTransport transport = new PeerTransport(config, loop, peerIo, tls);
@@ -144,6 +149,7 @@ public final class MeridelServer implements AutoCloseable {
     SegmentedLog log = new SegmentedLog(createLogConfig(), disk, random);
     resourceClosers.push(log::close);
     loop.setAppendedBytesCounter(log::getAppendedPosition);
+    loop.setCommitTimer(disk::measureCommitMicros);
     loop.start(
         (listener, nowMicros) ->
             new ProtocolNode(

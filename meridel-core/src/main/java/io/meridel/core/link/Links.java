@@ -323,7 +323,8 @@ public final class Links {
     }
   }
 
-  private static boolean isFit(Peer peer) {
+  /** Returns whether {@code peer} and its link are fit to carry streams between sites. */
+  public static boolean isFit(Peer peer) {
     return peer.isSteady() && isHealthy(peer);
   }
 

@@ -21,6 +21,7 @@ public final class Context {
   private final Log log;
   private final RandomGenerator random;
   private final NodeListener listener;
+  private final LoadSignals load = new LoadSignals();
   private final long originMicros;
   private long now;
   private long wallMillis;
@@ -101,6 +102,10 @@ public final class Context {
 
   public Log getLog() {
     return log;
+  }
+
+  public LoadSignals getLoad() {
+    return load;
   }
 
   public RandomGenerator getRandom() {

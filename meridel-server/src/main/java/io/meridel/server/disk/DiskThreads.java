@@ -21,6 +21,7 @@ final class DiskThreads implements AutoCloseable {
   private final Map<Disk.Queue, ThreadPoolExecutor> pools = new EnumMap<>(Disk.Queue.class);
   private final Executor nodeThread;
   private final Consumer<Throwable> failureHandler;
+  private final CommitTimer commitTimer = new CommitTimer();
   private volatile boolean stopped;
 
   DiskThreads(Executor nodeThread, Consumer<Throwable> failureHandler) {
@@ -44,7 +45,11 @@ final class DiskThreads implements AutoCloseable {
   }
 
   <T> void submit(Disk.Queue queue, Supplier<T> task, Consumer<T> callback) {
-    Objects.requireNonNull(pools.get(queue)).execute(() -> runTask(task, callback));
+    Objects.requireNonNull(pools.get(queue)).execute(() -> runTask(queue, task, callback));
+  }
+
+  long measureCommitMicros() {
+    return commitTimer.measureMicros(System.nanoTime() / 1000);
   }
 
   void schedule(long delayMillis, Runnable callback) {
@@ -59,12 +64,14 @@ final class DiskThreads implements AutoCloseable {
     pools.values().forEach(ThreadPoolExecutor::close);
   }
 
-  private <T> void runTask(Supplier<T> task, Consumer<T> callback) {
+  private <T> void runTask(Disk.Queue queue, Supplier<T> task, Consumer<T> callback) {
     if (stopped) {
       return;
     }
     try {
+      commitTimer.startTask(queue, System.nanoTime() / 1000);
       T result = task.get();
+      commitTimer.finishTask(queue, System.nanoTime() / 1000);
       post(() -> callback.accept(result));
     } catch (RuntimeException | Error e) {
       // After a failed sync the kernel may report success for lost pages, so nothing more may run.

@@ -60,6 +60,11 @@ public final class FileDisk implements Disk, AutoCloseable {
     listFiles().values().forEach(usedBytes::addAndGet);
   }
 
+  /** Returns how long commits take now; see {@link CommitTimer}. */
+  public long measureCommitMicros() {
+    return threads.measureCommitMicros();
+  }
+
   @Override
   public String getLocation() {
     return directory.toString();

@@ -9,7 +9,6 @@ import io.netty.channel.epoll.EpollIoHandler;
 import io.netty.util.concurrent.FastThreadLocalThread;
 import java.time.Duration;
 import java.util.List;
-import java.util.Queue;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.concurrent.Executor;
@@ -19,24 +18,23 @@ import java.util.function.BiConsumer;
 import java.util.function.Consumer;
 import java.util.function.Function;
 import java.util.function.LongSupplier;
-import org.jctools.queues.atomic.MpscUnboundedAtomicArrayQueue;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
 /**
- * The node's thread. Each cycle sets the time, runs queued tasks, runs the node's own cycle and
- * then the cycle hooks. Until the next task or deadline, the thread serves the sockets of {@link
- * #getSocketLoop}.
+ * The node's thread. Each cycle sets the time, runs the tasks that {@link TaskScheduler} selects,
+ * runs the node's own cycle and then the cycle hooks. Until the next task or deadline, the thread
+ * serves the sockets of {@link #getSocketLoop}.
  *
  * <p>The queue has no bound of its own, because a completion must never be rejected. Each producer
  * bounds what it has queued by pausing its reads.
  */
 public final class NodeLoop implements Executor, AutoCloseable {
   private static final Logger LOG = LoggerFactory.getLogger("node");
-  private static final int MAX_TASKS_PER_CYCLE = 1024;
+
   private static final long MAX_PARK_NANOS = 1_000_000_000;
 
-  private final Queue<Runnable> tasks = new MpscUnboundedAtomicArrayQueue<>(1024);
+  private final TaskScheduler tasks = new TaskScheduler(this::getMonotonicMicros);
   private final List<NodeListener> listeners = new CopyOnWriteArrayList<>();
   private final List<Runnable> cycleHooks = new CopyOnWriteArrayList<>();
 
@@ -49,6 +47,7 @@ public final class NodeLoop implements Executor, AutoCloseable {
   private final CompletableFuture<NodeFactory> factory = new CompletableFuture<>();
   private final CompletableFuture<Node> started = new CompletableFuture<>();
   private LongSupplier appendedBytes = () -> 0;
+  private LongSupplier commitMicros = () -> 0;
   private boolean backlogged;
   private volatile boolean closed;
   private volatile long lastCycleMicros;
@@ -103,6 +102,14 @@ public final class NodeLoop implements Executor, AutoCloseable {
     appendedBytes = counter;
   }
 
+  /**
+   * Sets the source of the disk's commit time, in real microseconds. It must precede {@link
+   * #start}.
+   */
+  public void setCommitTimer(LongSupplier timer) {
+    commitMicros = timer;
+  }
+
   /** Starts the thread and waits until the node exists. Tasks queued earlier run after that. */
   public void start(NodeFactory nodeFactory) {
     factory.complete(nodeFactory);
@@ -126,7 +133,13 @@ public final class NodeLoop implements Executor, AutoCloseable {
   /** Queues {@code task}, also when called on the loop's thread. A cycle follows it. */
   @Override
   public void execute(Runnable task) {
-    tasks.add(task);
+    tasks.addDataTask(task);
+    socketLoop.wakeup();
+  }
+
+  /** Queues a short {@code task} that runs in the next cycle, before those of {@link #execute}. */
+  public void executeControl(Runnable task) {
+    tasks.addControlTask(task);
     socketLoop.wakeup();
   }
 
@@ -167,7 +180,7 @@ public final class NodeLoop implements Executor, AutoCloseable {
   }
 
   public int getQueuedTaskCount() {
-    return tasks.size();
+    return tasks.countTasks();
   }
 
   public long getCycleCount() {
@@ -215,17 +228,13 @@ public final class NodeLoop implements Executor, AutoCloseable {
   private long runCycle(Node node) {
     lastCycleMicros = getUptimeMicros();
     cycleCount++;
-    // Counted before the clock is read, so that no task runs with a time before its arrival. A
-    // ping that did would give a round trip that is too short, and later ones would seem queued.
-    int taskCount = Math.min(tasks.size(), MAX_TASKS_PER_CYCLE);
+    long queueDelayMicros = tasks.startCycle();
     node.setTime(getMonotonicMicros(), System.currentTimeMillis());
-    Runnable task;
-    for (int count = 0; count < taskCount && (task = tasks.poll()) != null; count++) {
-      task.run();
-    }
-    backlogged = taskCount == MAX_TASKS_PER_CYCLE;
+    node.recordDelays(queueDelayMicros, 1000 * commitMicros.getAsLong() / nanosPerMicro);
+    tasks.runTasks();
     long deadlineMicros = node.runCycle();
     cycleHooks.forEach(Runnable::run);
+    backlogged = tasks.finishCycle();
     return deadlineMicros;
   }
 

@@ -7,6 +7,7 @@ import io.meridel.server.security.Tls;
 import io.meridel.wire.MalformedDataException;
 import io.meridel.wire.SharedBuffer;
 import io.meridel.wire.message.MessageLimits;
+import io.meridel.wire.peer.Lane;
 import io.meridel.wire.peer.PeerFrame;
 import io.netty.buffer.ByteBuf;
 import io.netty.channel.Channel;
@@ -268,7 +269,7 @@ final class PeerConnection extends ChannelInboundHandlerAdapter {
     if (unhandledBytes.addAndGet(byteCount) > MAX_UNHANDLED_BYTES) {
       updateAutoRead();
     }
-    context.loop().execute(() -> handleFrames(frames, byteCount));
+    executeInOrder(() -> handleFrames(frames, byteCount));
   }
 
   private void handleFrames(List<Received> frames, long byteCount) {
@@ -310,13 +311,20 @@ final class PeerConnection extends ChannelInboundHandlerAdapter {
   }
 
   private void runOnNodeThread(Runnable event) {
-    context
-        .loop()
-        .execute(
-            () -> {
-              if (!abandoned) {
-                event.run();
-              }
-            });
+    executeInOrder(
+        () -> {
+          if (!abandoned) {
+            event.run();
+          }
+        });
+  }
+
+  /** All events of a connection use one queue, which keeps their order. */
+  private void executeInOrder(Runnable task) {
+    if (remoteHello != null && remoteHello.lane() == Lane.CONTROL) {
+      context.loop().executeControl(task);
+    } else {
+      context.loop().execute(task);
+    }
   }
 }

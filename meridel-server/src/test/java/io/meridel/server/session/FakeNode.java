@@ -103,7 +103,7 @@ public final class FakeNode {
             new Class<?>[] {Node.class},
             (_, method, arguments) ->
                 switch (method.getName()) {
-                  case "setTime" -> null;
+                  case "setTime", "recordDelays" -> null;
                   case "runCycle" -> Long.MAX_VALUE;
                   case "openPublisher" ->
                       new FakePublisher(

@@ -1,5 +1,6 @@
 package io.meridel.testing.simulation;
 
+import io.meridel.wire.peer.Lane;
 import java.util.ArrayDeque;
 import org.jspecify.annotations.Nullable;
 
@@ -17,6 +18,7 @@ final class Connection {
   private final SimulatedNetwork network;
   private final Transport sender;
   private final SimulatedServer target;
+  private final Lane lane;
   private final Link link;
   private final ArrayDeque<byte[]> queuedFrames = new ArrayDeque<>();
   private final ArrayDeque<byte[]> framesInFlight = new ArrayDeque<>();
@@ -41,7 +43,9 @@ final class Connection {
       SimulatedNetwork network,
       Transport sender,
       SimulatedServer target,
+      Lane lane,
       boolean sharesSocket) {
+    this.lane = lane;
     this.environment = environment;
     this.network = network;
     this.sender = sender;
@@ -58,6 +62,10 @@ final class Connection {
 
   SimulatedServer getTarget() {
     return target;
+  }
+
+  Lane getLane() {
+    return lane;
   }
 
   boolean isSenderClosed() {
@@ -210,7 +218,7 @@ final class Connection {
     for (; dueFrameCount > 0; dueFrameCount--) {
       byte[] frame = framesInFlight.remove();
       if (receiver != null && !receiverClosed) {
-        receiver.receive(sender, frame);
+        receiver.receive(sender, lane, frame);
       }
     }
     if (receiverClosed) {

@@ -1,6 +1,7 @@
 package io.meridel.testing.simulation;
 
 import io.meridel.core.log.Disk;
+import io.meridel.server.disk.CommitTimer;
 import io.meridel.wire.BatchHeader;
 import io.meridel.wire.ProducerId;
 import io.meridel.wire.ProducerRun;
@@ -8,6 +9,7 @@ import io.meridel.wire.SharedBuffer;
 import java.nio.ByteBuffer;
 import java.util.ArrayList;
 import java.util.BitSet;
+import java.util.EnumMap;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -23,11 +25,16 @@ final class ObservedDisk implements Disk {
   private Disk disk;
   private final BatchCatalog catalog;
   private final SimulatedCpu cpu;
+  private final EventQueue events;
+  private final Map<Queue, Integer> taskCounts = new EnumMap<>(Queue.class);
+  private CommitTimer commitTimer = new CommitTimer();
+  private long eventMicros;
   private final Map<ProducerId, BitSet> syncedSequences = new HashMap<>();
   private long syncedMessageCount;
   private boolean onDiskThread;
 
-  ObservedDisk(Disk disk, BatchCatalog catalog, SimulatedCpu cpu) {
+  ObservedDisk(Disk disk, BatchCatalog catalog, SimulatedCpu cpu, EventQueue events) {
+    this.events = events;
     this.cpu = cpu;
     this.disk = disk;
     this.catalog = catalog;
@@ -36,6 +43,24 @@ final class ObservedDisk implements Disk {
   /** Continues with another disk. What the earlier one had synced still counts as once synced. */
   void replaceDisk(Disk replacement) {
     disk = replacement;
+  }
+
+  /** Forgets the tasks of the previous process. */
+  void startProcess() {
+    taskCounts.clear();
+    commitTimer = new CommitTimer();
+  }
+
+  /**
+   * Runs an event of the disk that was due at {@code dueMicros} and has waited for the node since.
+   */
+  void runEvent(Runnable event, long dueMicros) {
+    eventMicros = dueMicros;
+    event.run();
+  }
+
+  long measureCommitMicros() {
+    return commitTimer.measureMicros(events.getNowMicros());
   }
 
   boolean hasSynced(ProducerId producer, long sequence) {
@@ -106,6 +131,8 @@ final class ObservedDisk implements Disk {
 
   @Override
   public <T> void submit(Queue queue, Supplier<T> task, Consumer<T> callback) {
+    taskCounts.merge(queue, 1, Integer::sum);
+    commitTimer.startTask(queue, events.getNowMicros());
     disk.submit(
         queue,
         () -> {
@@ -116,7 +143,13 @@ final class ObservedDisk implements Disk {
             onDiskThread = false;
           }
         },
-        callback);
+        result -> {
+          commitTimer.finishTask(queue, eventMicros);
+          if (taskCounts.merge(queue, -1, Integer::sum) > 0) {
+            commitTimer.startTask(queue, events.getNowMicros());
+          }
+          callback.accept(result);
+        });
   }
 
   @Override

@@ -8,13 +8,13 @@ import io.meridel.core.journal.JournalRecord;
 import io.meridel.core.log.Log;
 import io.meridel.core.log.LogConfig;
 import io.meridel.core.log.SegmentedLog;
+import io.meridel.server.loop.TaskScheduler;
 import io.meridel.wire.Batch;
 import io.meridel.wire.BatchHeader;
 import io.meridel.wire.Ids;
 import io.meridel.wire.SharedBuffer;
 import io.meridel.wire.message.BatchAssembler;
 import java.nio.ByteBuffer;
-import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Objects;
@@ -30,7 +30,6 @@ final class ServerProcess implements NodeListener {
   private static final long MAX_WAKE_MICROS = 50;
   private static final long MAX_ENCODE_MICROS = 300;
   private static final int MAX_CYCLES_WITHOUT_WAIT = 2000;
-  private static final int MAX_TASKS_PER_CYCLE = 1024;
 
   private final Cluster cluster;
   private final Environment environment;
@@ -39,7 +38,7 @@ final class ServerProcess implements NodeListener {
   private final BufferTracker buffers = new BufferTracker();
   private final Log log;
   private final BatchAssembler assembler;
-  private final ArrayDeque<Runnable> tasks = new ArrayDeque<>();
+  private final TaskScheduler tasks;
   private final List<Runnable> deliveryHooks = new ArrayList<>();
   private final long startMicros;
   private @Nullable Node node;
@@ -57,6 +56,8 @@ final class ServerProcess implements NodeListener {
     this.cluster = cluster;
     this.environment = cluster.environment();
     this.server = server;
+    this.tasks =
+        new TaskScheduler(() -> environment.getNowMicros() + server.getCpu().getElapsedMicros());
     this.transport = new Transport(cluster, this);
     Settings settings = cluster.settings();
     LogConfig logConfig =
@@ -103,7 +104,7 @@ final class ServerProcess implements NodeListener {
   /** Ends the process. With {@code closeSockets} its host tells the peers. */
   void stop(boolean closeSockets) {
     alive = false;
-    tasks.clear();
+
     assembler.close();
     transport.getConnections().forEach(connection -> connection.close(transport, closeSockets));
   }
@@ -120,7 +121,15 @@ final class ServerProcess implements NodeListener {
   /** Runs {@code task} on the node's thread, unless the process ends first. */
   void execute(Runnable task) {
     if (alive) {
-      tasks.add(task);
+      tasks.addDataTask(() -> runTask(task));
+      scheduleWake();
+    }
+  }
+
+  /** Does the same before the waiting tasks of {@link #execute}. */
+  void executeControl(Runnable task) {
+    if (alive) {
+      tasks.addControlTask(() -> runTask(task));
       scheduleWake();
     }
   }
@@ -207,7 +216,15 @@ final class ServerProcess implements NodeListener {
         () ->
             buffers.lend(
                 bytes, "the encoder", buffer -> callback.accept(new Batch(header, buffer)));
-    environment.schedule(environment.drawBetween(0, MAX_ENCODE_MICROS), () -> execute(complete));
+    environment.schedule(
+        environment.drawBetween(0, MAX_ENCODE_MICROS), () -> executeControl(complete));
+  }
+
+  private void runTask(Runnable task) {
+    if (alive) {
+      server.getCpu().chargeTask();
+      task.run();
+    }
   }
 
   private void scheduleWake() {
@@ -235,19 +252,17 @@ final class ServerProcess implements NodeListener {
     SimulatedCpu cpu = server.getCpu();
     cpu.startCycle();
     Node running = getNode();
+    long queueDelayMicros = tasks.startCycle();
     running.setTime(getMonotonicMicros(), server.getWallMillis());
+    running.recordDelays(queueDelayMicros, server.getObservedDisk().measureCommitMicros());
     cyclesWithoutWait = tasks.isEmpty() ? cyclesWithoutWait + 1 : 0;
-    for (int remaining = Math.min(tasks.size(), MAX_TASKS_PER_CYCLE);
-        remaining > 0 && alive;
-        remaining--) {
-      cpu.chargeTask();
-      tasks.remove().run();
-    }
+    tasks.runTasks();
     long waitMicros = Math.clamp(running.runCycle() - getMonotonicMicros(), 0, EventQueue.SECOND);
     if (delivered) {
       delivered = false;
       List.copyOf(deliveryHooks).forEach(Runnable::run);
     }
+    tasks.finishCycle();
     busyUntilMicros =
         environment.getNowMicros()
             + Math.max(cpu.finishCycle(), cluster.settings().cpuModel.minCycleIntervalMicros());

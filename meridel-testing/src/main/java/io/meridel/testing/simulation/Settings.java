@@ -13,6 +13,7 @@ import java.util.List;
 import java.util.Set;
 import java.util.random.RandomGenerator;
 import java.util.stream.Collectors;
+import java.util.stream.IntStream;
 
 /** The cluster of a run. A scenario assigns the fields that matter to it before the run starts. */
 public final class Settings {
@@ -51,6 +52,9 @@ public final class Settings {
   /** Whether the oracle reads all journals, to know which servers a stability report covers. */
   public boolean changesRoster;
 
+  /** The history checker keeps a counter for each possible client. */
+  public int maxClientCount = 64;
+
   public boolean bootstrap;
   public boolean streamPerServer;
   public int relayFanout = 2;
@@ -64,6 +68,19 @@ public final class Settings {
 
   public static Settings createUniform(int siteCount, int serversPerSite) {
     return new Settings(Collections.nCopies(siteCount, serversPerSite));
+  }
+
+  /** Spreads {@code serverCount} servers over sites that are 20 to 80 ms apart. */
+  public static Settings createWideArea(int siteCount, int serverCount) {
+    Settings settings =
+        new Settings(
+            IntStream.range(0, siteCount)
+                .mapToObj(site -> (serverCount + site) / siteCount)
+                .toList());
+    settings.minRoundTripMicros = 20 * MILLISECOND;
+    settings.maxRoundTripMicros = 80 * MILLISECOND;
+    settings.maxSegmentBytes = 64 << 10;
+    return settings;
   }
 
   /** Sets a budget of 64 segments, the proportion of a real log, which the traffic may exceed. */

@@ -52,7 +52,8 @@ public final class SimulatedClient {
     this.servers = new ArrayList<>(servers);
     this.server = servers.getFirst();
     this.producer = ProducerId.generate(environment.random());
-    this.history = new SenderHistory(index, Simulation.MAX_CLIENTS, Environment.FAIL);
+    this.history =
+        new SenderHistory(index, simulation.getSettings().maxClientCount, Environment.FAIL);
     this.state = new ProducerState<>(1, 1, servers.size(), context, new OutcomeListener());
   }
 

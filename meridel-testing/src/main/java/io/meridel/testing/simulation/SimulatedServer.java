@@ -56,7 +56,7 @@ public final class SimulatedServer {
     this.siteIndex = siteIndex;
     this.disk = new SimulatedDisk(environment.random().split(), this::scheduleDiskEvent);
     this.cpu = new SimulatedCpu(cluster.settings().cpuModel);
-    this.observedDisk = new ObservedDisk(disk, cluster.catalog(), cpu);
+    this.observedDisk = new ObservedDisk(disk, cluster.catalog(), cpu, environment.events());
     restoreDiskLatency();
   }
 
@@ -65,6 +65,7 @@ public final class SimulatedServer {
     if (process == null && !destroyed) {
       trace("starts");
       hasPower = true;
+      observedDisk.startProcess();
       ServerProcess started = new ServerProcess(cluster, this);
       process = started;
       try {
@@ -353,7 +354,9 @@ public final class SimulatedServer {
   private void scheduleDiskEvent(long delayMicros, Runnable event) {
     ServerProcess owner = process;
     if (owner != null) {
-      environment.schedule(delayMicros, () -> owner.execute(event));
+      long dueMicros = environment.getNowMicros() + delayMicros;
+      environment.schedule(
+          delayMicros, () -> owner.executeControl(() -> observedDisk.runEvent(event, dueMicros)));
     }
   }
 

@@ -72,8 +72,10 @@ public final class SimulatedSubscriber {
     this.withViews = withViews;
     this.history =
         start instanceof Subscription.Start.Earliest
-            ? SubscriberHistory.createComplete(name, Simulation.MAX_CLIENTS, Environment.FAIL)
-            : SubscriberHistory.createSparse(name, Simulation.MAX_CLIENTS, Environment.FAIL);
+            ? SubscriberHistory.createComplete(
+                name, simulation.getSettings().maxClientCount, Environment.FAIL)
+            : SubscriberHistory.createSparse(
+                name, simulation.getSettings().maxClientCount, Environment.FAIL);
   }
 
   /** Resumes at {@code target} after the last message. The listener may call this in mid-batch. */
@@ -137,7 +139,8 @@ public final class SimulatedSubscriber {
     environment.counters().increment("subscribers trimmed");
     trimCount++;
     history =
-        SubscriberHistory.createSparse(history.getName(), Simulation.MAX_CLIENTS, Environment.FAIL);
+        SubscriberHistory.createSparse(
+            history.getName(), simulation.getSettings().maxClientCount, Environment.FAIL);
     // An app that keeps moving between servers with different floors would otherwise never finish.
     start =
         trimCount < MAX_REPLAYS

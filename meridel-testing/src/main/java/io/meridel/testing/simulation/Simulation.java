@@ -27,7 +27,7 @@ import java.util.stream.Stream;
  * from the call that advances time.
  */
 public final class Simulation {
-  static final int MAX_CLIENTS = 64;
+
   private static final long RECONNECT_INTERVAL_MICROS = 50 * MILLISECOND;
   private static final long POLL_INTERVAL_MICROS = 20 * MILLISECOND;
 
@@ -122,8 +122,8 @@ public final class Simulation {
 
   /** Adds a publisher that starts at the first of {@code candidates} and fails over among them. */
   public SimulatedClient addClient(List<SimulatedServer> candidates) {
-    if (clients.size() == MAX_CLIENTS) {
-      throw new IllegalStateException("a simulation has at most " + MAX_CLIENTS + " clients");
+    if (clients.size() == getSettings().maxClientCount) {
+      throw new IllegalStateException("settings.maxClientCount " + clients.size() + " is reached");
     }
     clients.add(new SimulatedClient(this, clients.size(), candidates));
     return clients.getLast();

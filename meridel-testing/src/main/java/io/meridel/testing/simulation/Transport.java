@@ -65,7 +65,7 @@ final class Transport implements Network {
     if (connection == null || connection.isSenderClosed()) {
       connection =
           new Connection(
-              environment, network, this, target, hasInboundConnection(target, lane, index));
+              environment, network, this, target, lane, hasInboundConnection(target, lane, index));
       outboundConnections.put(route, connection);
       addConnection(target, connection);
     }
@@ -107,7 +107,8 @@ final class Transport implements Network {
   void removeConnection(SimulatedServer peer, Connection connection, boolean report) {
     Objects.requireNonNull(connectionsByPeer.get(peer)).remove(connection);
     if (report) {
-      process.execute(
+      executeInOrder(
+          connection.getLane(),
           () -> {
             environment
                 .trace()
@@ -120,8 +121,9 @@ final class Transport implements Network {
     }
   }
 
-  void receive(Transport sender, byte[] bytes) {
-    process.execute(
+  void receive(Transport sender, Lane lane, byte[] bytes) {
+    executeInOrder(
+        lane,
         () -> {
           getServer().getCpu().chargeFrame(bytes.length);
           SharedBuffer buffer = process.getBuffers().allocate(bytes, "a peer frame");
@@ -137,6 +139,14 @@ final class Transport implements Network {
           buffer.release();
           network.observeArrival(getServer(), frame);
         });
+  }
+
+  private void executeInOrder(Lane lane, Runnable task) {
+    if (lane == Lane.CONTROL) {
+      process.executeControl(task);
+    } else {
+      process.execute(task);
+    }
   }
 
   /** The real transport sends both directions of a route over one socket. */

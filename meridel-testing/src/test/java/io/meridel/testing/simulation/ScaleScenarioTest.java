@@ -25,14 +25,7 @@ class ScaleScenarioTest {
   @ParameterizedTest
   @ValueSource(ints = {320, 1000})
   void controlTrafficAndConvergenceStayBounded(int serverCount) {
-    Settings settings =
-        new Settings(
-            IntStream.range(0, SITE_COUNT)
-                .mapToObj(site -> (serverCount + site) / SITE_COUNT)
-                .toList());
-    settings.minRoundTripMicros = 20 * MILLISECOND;
-    settings.maxRoundTripMicros = 80 * MILLISECOND;
-    settings.maxSegmentBytes = 64 << 10;
+    Settings settings = Settings.createWideArea(SITE_COUNT, serverCount);
     Scenario scenario = new Scenario(settings);
     Simulation simulation = scenario.simulation;
     List<SimulatedServer> servers = simulation.getServers();

@@ -1,0 +1,99 @@
+package io.meridel.core.runtime;
+
+/** The latest measurements of the load on this server and on its view. */
+public final class LoadSignals {
+  private final WindowedMaximum recentQueueDelayMicros = new WindowedMaximum();
+  private final WindowedMaximum recentSyncMicros = new WindowedMaximum();
+  private long queueDelayMicros;
+  private long syncMicros;
+  private long medianLagMicros;
+  private long propagationDelayMicros;
+  private int ownProducerRate;
+  private int viewProducerRate;
+
+  /** The highest sample of the last one to two seconds. */
+  private static final class WindowedMaximum {
+    private long windowStart;
+    private long current;
+    private long previous;
+
+    void addSample(long sample, long now) {
+      if (now - windowStart > Context.SECOND) {
+        windowStart = now;
+        previous = current;
+        current = 0;
+      }
+      current = Math.max(current, sample);
+    }
+
+    long getMaximum() {
+      return Math.max(current, previous);
+    }
+  }
+
+  /** Takes this server's measurements at the start of a cycle. */
+  public void recordDelays(long queueDelayMicros, long syncMicros, long now) {
+    this.queueDelayMicros = queueDelayMicros;
+    this.syncMicros = syncMicros;
+    recentQueueDelayMicros.addSample(queueDelayMicros, now);
+    recentSyncMicros.addSample(syncMicros, now);
+  }
+
+  /** Takes the values that the leaders have aggregated over the view. */
+  public void recordViewLoad(long medianLagMicros, int producerRate, long propagationDelayMicros) {
+    this.medianLagMicros = medianLagMicros;
+    this.viewProducerRate = producerRate;
+    this.propagationDelayMicros = propagationDelayMicros;
+  }
+
+  /** Returns the age of the oldest task or due timer at the start of this cycle. */
+  public long getQueueDelayMicros() {
+    return queueDelayMicros;
+  }
+
+  /** Returns the highest queue delay of the last one to two seconds. */
+  public long getRecentQueueDelayMicros() {
+    return recentQueueDelayMicros.getMaximum();
+  }
+
+  /**
+   * Returns the time that the disk's thread took for a commit just now, or has spent on the current
+   * one if that is longer.
+   */
+  public long getSyncMicros() {
+    return syncMicros;
+  }
+
+  /** Returns the highest sync time of the last one to two seconds. */
+  public long getRecentSyncMicros() {
+    return recentSyncMicros.getMaximum();
+  }
+
+  /**
+   * Returns the lower median, over the view's sites, of each site's median delivery lag. That lag
+   * covers the shared streams of the view's own sequencers, so it excludes backlog and held
+   * messages.
+   */
+  public long getMedianLagMicros() {
+    return medianLagMicros;
+  }
+
+  /** Returns the longest time that a member's report takes to reach all other members. */
+  public long getPropagationDelayMicros() {
+    return propagationDelayMicros;
+  }
+
+  public int getOwnProducerRate() {
+    return ownProducerRate;
+  }
+
+  /** Sets the kibibytes a second of this server's busiest producer. */
+  public void setOwnProducerRate(int kibibytesPerSecond) {
+    ownProducerRate = kibibytesPerSecond;
+  }
+
+  /** Returns the kibibytes a second of the view's busiest producer. */
+  public int getMaxProducerRate() {
+    return Math.max(ownProducerRate, viewProducerRate);
+  }
+}
