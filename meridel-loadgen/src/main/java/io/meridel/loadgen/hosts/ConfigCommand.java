@@ -6,10 +6,13 @@ import io.meridel.server.config.ClusterConfig;
 import io.meridel.server.config.SecurityConfig;
 import io.meridel.server.config.ServerConfig;
 import io.meridel.server.config.SiteConfig;
+import io.meridel.server.security.SecurityDirectory;
+import io.meridel.server.security.SecuritySetup;
 import java.io.IOException;
 import java.nio.charset.StandardCharsets;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.security.GeneralSecurityException;
 import java.util.ArrayList;
 import java.util.LinkedHashMap;
 import java.util.List;
@@ -25,6 +28,7 @@ import picocli.CommandLine.Option;
         "Write the cluster file for a list of hosts. The same arguments give the same file on every host.")
 final class ConfigCommand implements Callable<Integer> {
   private static final int PORTS_PER_SERVER = 3;
+  private static final String SECURITY_DIRECTORY = "security";
 
   @Option(
       names = "--hosts",
@@ -79,8 +83,14 @@ final class ConfigCommand implements Callable<Integer> {
       description = "Listen outside loopback without TLS and authentication.")
   boolean allowsInsecure;
 
+  @Option(
+      names = "--tls",
+      description =
+          "Also write certificates and users to security/ beside the cluster file. Run this once, and copy the result to the hosts.")
+  boolean usesTls;
+
   @Override
-  public Integer call() throws IOException {
+  public Integer call() throws IOException, GeneralSecurityException {
     String hostList = new String(Files.readAllBytes(hostsFile), StandardCharsets.UTF_8);
     if (hostList.contains("\0")) {
       throw new CommandException(hostsFile + " contains NUL bytes; save it as UTF-8");
@@ -89,10 +99,18 @@ final class ConfigCommand implements Callable<Integer> {
     HostList.parseHosts(hostList, siteCount)
         .forEach((site, hosts) -> sites.add(createSite(site, hosts)));
     SecurityConfig security =
-        allowsInsecure ? new SecurityConfig(null, true) : SecurityConfig.LOOPBACK_ONLY;
-    new ClusterConfig(
-            ClusterConfig.VERSION, clusterId, security, new LinkedHashMap<>(settings), sites)
-        .write(outputFile);
+        new SecurityConfig(usesTls ? SECURITY_DIRECTORY : null, allowsInsecure ? true : null);
+    ClusterConfig cluster =
+        new ClusterConfig(
+            ClusterConfig.VERSION, clusterId, security, new LinkedHashMap<>(settings), sites);
+    if (usesTls) {
+      Path directory = outputFile.resolveSibling(SECURITY_DIRECTORY);
+      if (Files.exists(directory)) {
+        throw new CommandException(directory + " already exists; use another --output directory");
+      }
+      SecuritySetup.writeFiles(cluster, new SecurityDirectory(directory));
+    }
+    cluster.write(outputFile);
     return 0;
   }
 

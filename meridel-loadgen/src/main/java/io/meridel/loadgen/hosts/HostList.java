@@ -7,6 +7,7 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import java.util.regex.Pattern;
 
 /**
  * Reads a list of hosts: one {@code ADDRESS} or {@code ADDRESS SITE} a line, with {@code #}
@@ -14,6 +15,8 @@ import java.util.Set;
  */
 final class HostList {
   private static final String BYTE_ORDER_MARK = "\uFEFF";
+  private static final Pattern COLUMN_NAME =
+      Pattern.compile("(?i)(ip|(ip.?)?address(es)?|(host|server|node)(s|.?name)?|name|fqdn)");
 
   private HostList() {}
 
@@ -40,6 +43,16 @@ final class HostList {
                 + " of the host list is '"
                 + line
                 + "'; expected ADDRESS or ADDRESS SITE, without a port");
+      }
+      if (entries.isEmpty()
+          && (COLUMN_NAME.matcher(fields[0]).matches()
+              || fields[fields.length - 1].equalsIgnoreCase("site"))) {
+        throw new CommandException(
+            "line "
+                + (index + 1)
+                + " of the host list is the header '"
+                + line
+                + "'; remove it, or start it with #");
       }
       if (!hosts.add(fields[0])) {
         throw new CommandException(

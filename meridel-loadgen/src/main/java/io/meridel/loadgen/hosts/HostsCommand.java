@@ -11,6 +11,7 @@ import picocli.CommandLine.Command;
     description = "Run a cluster and checked load on a list of hosts, one command on each.",
     subcommands = {
       ConfigCommand.class,
+      LimitCommand.class,
       StartCommand.class,
       RecordCommand.class,
       ProbeCommand.class,

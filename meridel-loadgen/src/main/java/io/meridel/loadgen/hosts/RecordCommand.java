@@ -9,6 +9,7 @@ import io.meridel.loadgen.MeridelDriver;
 import io.meridel.loadgen.WorkloadOptions;
 import io.meridel.loadgen.load.AgentRecord;
 import io.meridel.loadgen.load.LoadPlan;
+import io.meridel.loadgen.workload.RateStep;
 import io.meridel.server.config.ClusterConfig;
 import java.io.IOException;
 import java.nio.file.Files;
@@ -37,6 +38,8 @@ import picocli.CommandLine.Spec;
     })
 final class RecordCommand implements Callable<Integer> {
   private static final Pattern SPLIT_SYNTAX = Pattern.compile("([^-:]+)-([^-:]+):(.+)");
+
+  private static final Pattern STEP_SYNTAX = Pattern.compile("([^-:]+)-([^-:]+):([0-9]{1,10})");
 
   /** Covers the subscription's round trip and the differences between the hosts' clocks. */
   private static final int MIN_SECONDS_TO_SKIP_HISTORY = 2;
@@ -110,6 +113,13 @@ final class RecordCommand implements Callable<Integer> {
       description =
           "A planned partition, such as 30s-90s:site1,site2, timed from --start. Messages across it count as held. Repeatable.")
   List<String> splits = new ArrayList<>();
+
+  @Option(
+      names = "--step",
+      paramLabel = "FROM-TO:RATE",
+      description =
+          "Another rate for a period after the warm-up, such as 60s-90s:300000, timed from --start. Repeatable, in order.")
+  List<String> rateSteps = new ArrayList<>();
 
   @Option(
       names = "--views",
@@ -201,16 +211,28 @@ final class RecordCommand implements Callable<Integer> {
                                     server.id(), site.name(), server.client().toString())))
             .toList();
     return new LoadPlan(
-        workloadOptions.getSeedOr(startEpochSecond),
-        workloadOptions.createWorkload(),
-        rate,
-        WorkloadOptions.convertToSeconds("--warmup", warmup),
-        WorkloadOptions.convertToSeconds("--duration", duration),
-        WorkloadOptions.convertToSeconds("--drain-timeout", drainTimeout),
-        servers,
-        publishersPerServer,
-        false,
-        maxStartCount,
-        splits.stream().map(text -> parseSplit(text, servers)).toList());
+            workloadOptions.getSeedOr(startEpochSecond),
+            workloadOptions.createWorkload(),
+            rate,
+            WorkloadOptions.convertToSeconds("--warmup", warmup),
+            WorkloadOptions.convertToSeconds("--duration", duration),
+            WorkloadOptions.convertToSeconds("--drain-timeout", drainTimeout),
+            servers,
+            publishersPerServer,
+            false,
+            maxStartCount,
+            splits.stream().map(text -> parseSplit(text, servers)).toList())
+        .withRateSteps(rateSteps.stream().map(this::parseRateStep).toList());
+  }
+
+  private RateStep parseRateStep(String text) {
+    Matcher matcher = STEP_SYNTAX.matcher(text);
+    if (!matcher.matches()) {
+      throw new CommandException("--step '" + text + "' must look like 60s-90s:300000");
+    }
+    return new RateStep(
+        WorkloadOptions.convertToSeconds("--step", Units.parseDuration(matcher.group(1))),
+        WorkloadOptions.convertToSeconds("--step", Units.parseDuration(matcher.group(2))),
+        Double.parseDouble(matcher.group(3)) / rate);
   }
 }

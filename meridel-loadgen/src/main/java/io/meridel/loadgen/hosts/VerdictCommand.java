@@ -14,6 +14,7 @@ import java.io.PrintWriter;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
+import java.util.Comparator;
 import java.util.List;
 import java.util.Locale;
 import java.util.Map;
@@ -73,7 +74,10 @@ final class VerdictCommand implements Callable<Integer> {
 
   @Override
   public Integer call() throws IOException {
-    List<Path> files = findRecordFiles();
+    List<Path> files = findFiles(HostRecord.FILE_SUFFIX);
+    if (files.isEmpty()) {
+      throw new CommandException("found no *" + HostRecord.FILE_SUFFIX + " in " + paths);
+    }
     HostRecord first = HostRecord.read(files.getFirst());
     LoadPlan plan = first.plan();
     excludedNames.addAll(lostNames);
@@ -91,6 +95,7 @@ final class VerdictCommand implements Callable<Integer> {
       output.println(StateFiles.MAPPER.writeValueAsString(json));
     } else {
       printServers(output, report);
+      printHostLimits(output, report.meanPayloadBytes() / compressionRatio, plan.ratePerSecond());
       output.println(report.formatText());
       output.printf(
           Locale.ROOT,
@@ -106,18 +111,12 @@ final class VerdictCommand implements Callable<Integer> {
     return hasPassed ? 0 : 1;
   }
 
-  private List<Path> findRecordFiles() throws IOException {
+  private List<Path> findFiles(String suffix) throws IOException {
     List<Path> files = new ArrayList<>();
     for (Path path : paths) {
       try (Stream<Path> entries = Files.walk(path)) {
-        entries
-            .filter(entry -> entry.toString().endsWith(HostRecord.FILE_SUFFIX))
-            .sorted()
-            .forEach(files::add);
+        entries.filter(entry -> entry.toString().endsWith(suffix)).sorted().forEach(files::add);
       }
-    }
-    if (files.isEmpty()) {
-      throw new CommandException("found no *" + HostRecord.FILE_SUFFIX + " in " + paths);
     }
     return files;
   }
@@ -156,6 +155,28 @@ final class VerdictCommand implements Callable<Integer> {
               + missingIds.stream().limit(MAX_LISTED_SERVERS).toList());
     }
     return List.copyOf(agents.values());
+  }
+
+  private void printHostLimits(PrintWriter output, double storedBytesPerMessage, double rate)
+      throws IOException {
+    List<HostLimit> limits =
+        findFiles(HostLimit.FILE_SUFFIX).stream()
+            .map(file -> StateFiles.read(file, HostLimit.class))
+            .sorted(Comparator.comparingLong(HostLimit::computeBytesPerSecond))
+            .toList();
+    if (limits.isEmpty()) {
+      return;
+    }
+    output.printf(
+        Locale.ROOT,
+        "host limits in msg/s: slowest %,.0f, tenth percentile %,.0f, median %,.0f; below the offered rate: %s%n",
+        limits.getFirst().computeBytesPerSecond() / storedBytesPerMessage,
+        limits.get(limits.size() / 10).computeBytesPerSecond() / storedBytesPerMessage,
+        limits.get(limits.size() / 2).computeBytesPerSecond() / storedBytesPerMessage,
+        limits.stream()
+            .filter(limit -> limit.computeBytesPerSecond() < rate * storedBytesPerMessage)
+            .map(HostLimit::host)
+            .toList());
   }
 
   private static void printServers(PrintWriter output, Report report) {

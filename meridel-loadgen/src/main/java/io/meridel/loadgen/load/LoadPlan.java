@@ -1,5 +1,6 @@
 package io.meridel.loadgen.load;
 
+import io.meridel.loadgen.workload.RateStep;
 import io.meridel.loadgen.workload.Workload;
 import java.util.Collection;
 import java.util.List;
@@ -17,6 +18,7 @@ import java.util.stream.IntStream;
  *     server.
  * @param maxStartCount how often the process that loads a server may be started
  * @param splits the planned partitions, across which messages count as held
+ * @param rateSteps the periods with another rate, in order
  */
 public record LoadPlan(
     long seed,
@@ -29,7 +31,8 @@ public record LoadPlan(
     int publishersPerServer,
     boolean isFiltered,
     int maxStartCount,
-    List<Split> splits) {
+    List<Split> splits,
+    List<RateStep> rateSteps) {
   public static final int MAX_SECONDS = 86_400;
 
   public LoadPlan {
@@ -40,6 +43,56 @@ public record LoadPlan(
     requireRange("server count", servers.size(), 1, 10_000);
     requireRange("publisher count", (double) publishersPerServer * servers.size(), 1, 100_000);
     requireRange("start count", maxStartCount, 1, 100);
+    int previousEnd = warmupSeconds;
+    for (RateStep step : rateSteps) {
+      requireRange("start of a rate step", step.startSecond(), previousEnd, step.endSecond());
+      requireRange("rate of a step", ratePerSecond * step.factor(), 1, 1_000_000_000);
+      previousEnd = step.endSecond();
+    }
+  }
+
+  /** Creates a plan with a constant rate. */
+  public LoadPlan(
+      long seed,
+      Workload workload,
+      double ratePerSecond,
+      int warmupSeconds,
+      int durationSeconds,
+      int drainSeconds,
+      List<Server> servers,
+      int publishersPerServer,
+      boolean isFiltered,
+      int maxStartCount,
+      List<Split> splits) {
+    this(
+        seed,
+        workload,
+        ratePerSecond,
+        warmupSeconds,
+        durationSeconds,
+        drainSeconds,
+        servers,
+        publishersPerServer,
+        isFiltered,
+        maxStartCount,
+        splits,
+        List.of());
+  }
+
+  public LoadPlan withRateSteps(List<RateStep> steps) {
+    return new LoadPlan(
+        seed,
+        workload,
+        ratePerSecond,
+        warmupSeconds,
+        durationSeconds,
+        drainSeconds,
+        servers,
+        publishersPerServer,
+        isFiltered,
+        maxStartCount,
+        splits,
+        steps);
   }
 
   /** Returns this plan with another seed, rate and timing. */
@@ -70,7 +123,8 @@ public record LoadPlan(
         publishersPerServer,
         isFiltered,
         maxStartCount,
-        splits);
+        splits,
+        rateSteps);
   }
 
   /** Throws unless each of {@code names} is the id or the site of one of {@code servers}. */

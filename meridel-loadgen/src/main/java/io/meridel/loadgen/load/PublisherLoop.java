@@ -61,7 +61,8 @@ final class PublisherLoop {
             random.nextDouble(),
             plan.workload().bursts(),
             plan.seed(),
-            Math.max(0, plan.warmupSeconds() - FULL_RATE_WARMUP_SECONDS));
+            Math.max(0, plan.warmupSeconds() - FULL_RATE_WARMUP_SECONDS),
+            plan.rateSteps());
     writer = new PayloadWriter(plan.workload(), plan.seed(), context.bodies, random.split());
   }
 

@@ -108,6 +108,7 @@ public final class Analysis {
         Histograms.computePercentileMs(slip, 0, 99),
         slip.getMaxValue() / 1000.0,
         intervals,
+        plan.splits().stream().map(this::computeMerge).toList(),
         allServers.stream()
             .map(
                 server ->
@@ -147,16 +148,33 @@ public final class Analysis {
   }
 
   private Report.Interval computeInterval(int second, Map<String, Double> worstP99ByServer) {
-    Report.Interval worst = new Report.Interval(second, -1, "");
+    int toSecond = Math.min(endSecond, second + INTERVAL_SECONDS);
+    List<Map.Entry<String, Double>> measured = new ArrayList<>();
     for (ServerSeries server : allServers) {
-      double p99Ms =
-          server.computePercentileMs(second, Math.min(endSecond, second + INTERVAL_SECONDS), 99);
+      double p99Ms = server.computePercentileMs(second, toSecond, 99);
       worstP99ByServer.merge(server.id, p99Ms, Math::max);
-      if (p99Ms > worst.p99Ms() && measuredServers.contains(server)) {
-        worst = new Report.Interval(second, p99Ms, server.id);
+      if (measuredServers.contains(server)) {
+        measured.add(Map.entry(server.id, p99Ms));
       }
     }
-    return worst;
+    measured.sort(Map.Entry.comparingByValue(Comparator.reverseOrder()));
+    return new Report.Interval(
+        second,
+        measured.getFirst().getValue(),
+        measured.getFirst().getKey(),
+        measured.get(measured.size() / 2).getValue(),
+        measured.stream().filter(entry -> entry.getValue() >= Report.LATENCY_LIMIT_MS).count(),
+        combineCounts(server -> server.countExpected(second, toSecond), Math::max)
+            / (toSecond - second),
+        combineCounts(server -> server.countArrivals(second, toSecond), Math::min)
+            / (toSecond - second));
+  }
+
+  private Report.Merge computeMerge(LoadPlan.Split split) {
+    return new Report.Merge(
+        split.endSecond(),
+        findMaximum(server -> server.countHeld(split.startSecond(), split.endSecond())),
+        findMaximum(server -> server.findMergeEnd(split.endSecond())) - split.endSecond());
   }
 
   private double computeWorstPercentileMs(int fromSecond, int toSecond, int percent) {

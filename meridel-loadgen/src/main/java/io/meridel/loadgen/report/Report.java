@@ -43,6 +43,7 @@ public record Report(
     double scheduleSlipP99Ms,
     double scheduleSlipMaxMs,
     List<Interval> intervals,
+    List<Merge> merges,
     List<ServerResult> servers) {
   public static final double LATENCY_LIMIT_MS = 1000;
 
@@ -94,17 +95,44 @@ public record Report(
       text.append(
           String.format(
               Locale.ROOT,
-              "%n  from %5d s: p99 %8.2f ms at %s",
+              "%n  from %5d s: p99 %8.2f ms at %s, %.2f ms at the median server, over 1 s at %d; offered %,d msg/s, throughput %,d",
               interval.startSecond(),
               interval.p99Ms(),
-              interval.worstServer()));
+              interval.worstServer(),
+              interval.medianServerP99Ms(),
+              interval.lateServerCount(),
+              interval.offeredPerSecond(),
+              interval.arrivedPerSecond()));
+    }
+    for (Merge merge : merges) {
+      text.append(
+          String.format(
+              Locale.ROOT,
+              "%n  heal at %d s: backlog %,d, messages held for %d s more",
+              merge.healSecond(),
+              merge.backlogCount(),
+              merge.heldSeconds()));
     }
     violations.forEach(violation -> text.append("\nviolation: ").append(violation));
     return text.toString();
   }
 
   /** The worst live p99 of the messages scheduled in the 10 s from {@code startSecond}. */
-  public record Interval(int startSecond, double p99Ms, String worstServer) {}
+  public record Interval(
+      int startSecond,
+      double p99Ms,
+      String worstServer,
+      double medianServerP99Ms,
+      long lateServerCount,
+      long offeredPerSecond,
+      long arrivedPerSecond) {}
+
+  /**
+   * The heal of one planned split, at the worst server.
+   *
+   * @param heldSeconds the time until new messages no longer waited for backlog, or the load ended
+   */
+  public record Merge(int healSecond, long backlogCount, long heldSeconds) {}
 
   /** One server's worst interval, and its resource use in the measured time. */
   public record ServerResult(

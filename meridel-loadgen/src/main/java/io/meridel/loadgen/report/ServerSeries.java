@@ -37,14 +37,26 @@ final class ServerSeries {
 
   /** Computes a percentile of the live messages that were scheduled in the given seconds. */
   double computePercentileMs(int startSecond, int endSecond, int percent) {
-    long liveCount =
-        countExpected(startSecond, endSecond) - sumCounts(heldCounts, startSecond, endSecond);
+    long liveCount = countExpected(startSecond, endSecond) - countHeld(startSecond, endSecond);
     return Histograms.computePercentileMs(
         mergeLatencies(startSecond, endSecond), liveCount, percent);
   }
 
   long countExpected(int startSecond, int endSecond) {
     return sumCounts(expectedCounts, startSecond, endSecond);
+  }
+
+  long countHeld(int startSecond, int endSecond) {
+    return sumCounts(heldCounts, startSecond, endSecond);
+  }
+
+  /** Returns the first second from {@code healSecond} on of whose messages at most 1% were held. */
+  int findMergeEnd(int healSecond) {
+    int second = healSecond;
+    while (heldCounts.getCount(second) * 100 > receivedCounts.getCount(second)) {
+      second++;
+    }
+    return second;
   }
 
   long countReceived(int startSecond, int endSecond) {

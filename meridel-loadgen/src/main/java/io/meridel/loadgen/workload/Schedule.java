@@ -1,5 +1,6 @@
 package io.meridel.loadgen.workload;
 
+import java.util.List;
 import java.util.SplittableRandom;
 
 /**
@@ -21,6 +22,8 @@ public final class Schedule {
   private final boolean hasBursts;
   private final long seed;
   private final int rampSeconds;
+  private final List<RateStep> steps;
+  private long currentSecond;
   private long cachedSecond = -1;
   private double shareBeforeBurst;
 
@@ -29,7 +32,13 @@ public final class Schedule {
    * from 0 in steps during the first {@code rampSeconds}.
    */
   public Schedule(
-      double ratePerSecond, double phase, boolean hasBursts, long seed, int rampSeconds) {
+      double ratePerSecond,
+      double phase,
+      boolean hasBursts,
+      long seed,
+      int rampSeconds,
+      List<RateStep> steps) {
+    this.steps = steps;
     this.rampSeconds = rampSeconds;
     this.ratePerSecond = ratePerSecond;
     this.phase = phase;
@@ -45,28 +54,30 @@ public final class Schedule {
   /** Computes the send time of the message at {@code index}, from the start of the run. */
   public long computeMicros(long index) {
     double evenSeconds = (index + phase) / ratePerSecond;
-    long second =
-        (long)
-            (evenSeconds < rampSeconds / 2.0
-                ? Math.sqrt(2 * evenSeconds * rampSeconds)
-                : evenSeconds + rampSeconds / 2.0);
-    // Rounding must not move a message out of the second that countBefore assigns to it.
-    if (index >= countBefore(second + 1)) {
-      second++;
-    } else if (index < countBefore(second)) {
-      second--;
+    // Consecutive calls have consecutive indexes, so the search starts at the last result.
+    while (index >= countBefore(currentSecond + 1)) {
+      currentSecond++;
     }
+    while (index < countBefore(currentSecond)) {
+      currentSecond--;
+    }
+    long second = currentSecond;
     double start = computeFullRateSeconds(second);
     double share = (evenSeconds - start) / (computeFullRateSeconds(second + 1) - start);
     double fraction = hasBursts ? applyBurst(second, share) : share;
     return second * 1_000_000 + Math.clamp((long) (fraction * 1e6), 0, 999_999);
   }
 
-  /** Returns how long the messages before {@code second} would take without the ramp. */
+  /**
+   * Returns how long the messages before {@code second} would take without the ramp and the steps.
+   */
   private double computeFullRateSeconds(long second) {
-    return second < rampSeconds
-        ? second * second / (2.0 * rampSeconds)
-        : second - rampSeconds / 2.0;
+    double seconds =
+        second < rampSeconds ? second * second / (2.0 * rampSeconds) : second - rampSeconds / 2.0;
+    for (int index = 0; index < steps.size(); index++) {
+      seconds += steps.get(index).computeExtraSeconds(second);
+    }
+    return seconds;
   }
 
   /** Maps a share of the second's messages to the fraction of the second in which they are sent. */

@@ -41,6 +41,9 @@ class HostsTest {
             Map.of("site1", List.of("a", "b"), "site2", List.of("c"), "north", List.of("::1")));
     assertThatThrownBy(() -> HostList.parseHosts("a\nb:22", 1)).hasMessageContaining("line 2");
     assertThatThrownBy(() -> HostList.parseHosts("a\na", 1)).hasMessageContaining("repeats a");
+    assertThatThrownBy(() -> HostList.parseHosts("ADDRESS SITE\na north", 1))
+        .hasMessageContaining("line 1 of the host list is the header");
+    assertThatThrownBy(() -> HostList.parseHosts("hostname\na", 1)).hasMessageContaining("header");
   }
 
   @Test

@@ -83,6 +83,7 @@ class MeasurementTest {
         0,
         0,
         List.of(),
+        List.of(),
         List.of());
   }
 }

@@ -29,6 +29,15 @@ class WorkloadTest {
   private static final long SEED = 7;
 
   @Test
+  void rateStepChangesOnlyItsOwnSeconds() {
+    Schedule schedule = new Schedule(100, 0, false, SEED, 0, List.of(new RateStep(2, 4, 10)));
+    assertThat(List.of(schedule.countBefore(2), schedule.countBefore(4), schedule.countBefore(5)))
+        .containsExactly(200L, 2_200L, 2_300L);
+    assertThat(schedule.computeMicros(2_250)).isEqualTo(4_500_000);
+    assertThat(schedule.computeMicros(700)).isEqualTo(2_500_000);
+  }
+
+  @Test
   void sizesSpanTheRangeWithAMeanOfTwoKibibytes() {
     SplittableRandom random = new SplittableRandom(SEED);
     IntSummaryStatistics sizes =
@@ -92,7 +101,7 @@ class WorkloadTest {
       @ForAll @DoubleRange(max = 0.99) double phase,
       @ForAll boolean hasBursts,
       @ForAll boolean hasRamp) {
-    Schedule schedule = new Schedule(rate, phase, hasBursts, SEED, hasRamp ? 2 : 0);
+    Schedule schedule = new Schedule(rate, phase, hasBursts, SEED, hasRamp ? 2 : 0, List.of());
     long previousMicros = 0;
     for (long second = 0; second < 4; second++) {
       for (long index = schedule.countBefore(second);
@@ -109,7 +118,7 @@ class WorkloadTest {
 
   @Test
   void burstTriplesTheRateForATenthOfASecond() {
-    Schedule schedule = new Schedule(1000, 0, true, SEED, 0);
+    Schedule schedule = new Schedule(1000, 0, true, SEED, 0, List.of());
     long shortestMicros =
         LongStream.range(0, 700)
             .map(index -> schedule.computeMicros(index + 299) - schedule.computeMicros(index))
