@@ -47,6 +47,7 @@ public final class ProgressExchange {
   private final Stragglers stragglers;
   private final Map<Channel, SentFrame> sentFrames = new HashMap<>();
   private List<String> reachableSites = List.of();
+  private Frontier lastAvailable = Frontier.EMPTY;
   private long reportedAt;
 
   public ProgressExchange(
@@ -74,6 +75,11 @@ public final class ProgressExchange {
         || reachableSites.contains(site);
   }
 
+  /** Returns what reachable servers now report having, as far as it is undelivered here. */
+  public Frontier getAvailable() {
+    return lastAvailable;
+  }
+
   /** Returns how long a member's progress takes to reach all other members, at most. */
   public long computeNewsDelay() {
     return 3 * (summaries.getReportInterval() + Links.TICK_INTERVAL) + links.getMaxRoundTrip();
@@ -89,6 +95,7 @@ public final class ProgressExchange {
     onSummary(sender, briefing.summary());
     replicator.onAvailable(briefing.available());
     if (election.isLedBy(sender)) {
+      lastAvailable = summaries.getExpandedDelivered(sender).join(briefing.available());
       deliveryRule.setViewGrant(
           summaries.getExpandedDelivered(sender).join(briefing.grant()), computeNewsDelay());
     }
@@ -201,6 +208,7 @@ public final class ProgressExchange {
         }
       }
     }
+    lastAvailable = available;
     replicator.onAvailable(available);
     deliveryRule.setViewGrant(grant, computeNewsDelay());
     reachableSites =
