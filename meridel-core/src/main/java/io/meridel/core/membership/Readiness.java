@@ -8,15 +8,19 @@ import io.meridel.core.link.Links;
 import io.meridel.core.link.Peer;
 import io.meridel.core.roster.Roster;
 import io.meridel.core.runtime.Context;
+import java.util.ArrayList;
+import java.util.Collections;
 import java.util.List;
 
 /**
- * Decides when a started server may take sends: once it has caught up with the reachable servers of
- * its site. A server with an empty log must also catch up with other sites, and founds a cluster
- * only when all servers are present or the operator says so.
+ * Decides when a started server has caught up with the servers that it reaches. A ready server of
+ * its own site stands for the other sites, unless the log was empty. A server that reaches none is
+ * ready for reads until it meets one. An empty log founds a cluster only when all servers are
+ * present or the operator says so.
  */
 public final class Readiness {
   private static final long DISCOVERY_TIMEOUT = 3 * SECOND / 2;
+  private static final int MAX_PROBED_SERVERS = 32;
 
   private final Context context;
   private final Roster roster;
@@ -30,7 +34,9 @@ public final class Readiness {
 
   private boolean established;
   private boolean startedEmpty = true;
-  private boolean ready;
+  private boolean caughtUp;
+  private boolean isolated;
+  private boolean probed;
   private boolean adopting;
 
   public Readiness(
@@ -49,7 +55,7 @@ public final class Readiness {
   }
 
   public boolean isReady() {
-    return ready && !adopting;
+    return (caughtUp || isolated) && !adopting;
   }
 
   /** Withdraws readiness while a peer's baseline is being adopted. */
@@ -69,7 +75,7 @@ public final class Readiness {
   }
 
   public void tick() {
-    if (ready) {
+    if (caughtUp) {
       return;
     }
     if (!established
@@ -80,16 +86,45 @@ public final class Readiness {
       journal.append(new JournalRecord.Established());
     }
     discoveryDuration += Links.TICK_INTERVAL;
-    List<Peer> sources = startedEmpty ? links.getLivePeers() : links.getLiveSitePeers();
+    boolean hasReadySitePeer =
+        links.getLiveSitePeers().stream().anyMatch(peer -> peer.getState().ready());
+    boolean foundAllSites = links.getSiteLinks().size() + 1 >= roster.getSites().size();
     boolean foundAll =
-        links.getLiveSitePeers().size() + 1
-                >= roster.getSiteMembers(context.getSelf().site()).size()
-            && links.getSiteLinks().size() + 1 >= roster.getSites().size();
-    if (established
-        && (foundAll || discoveryDuration > DISCOVERY_TIMEOUT)
-        && sources.stream().allMatch(summaries::isLevelWith)) {
-      ready = true;
+        foundAllSites
+            && links.getLiveSitePeers().size() + 1
+                >= roster.getSiteMembers(context.getSelf().site()).size();
+    if (!established || (!foundAll && discoveryDuration <= DISCOVERY_TIMEOUT)) {
+      return;
+    }
+    if (!probed && !foundAllSites && !hasReadySitePeer && !startedEmpty) {
+      probeUnlinkedSites();
+      return;
+    }
+    List<Peer> sources =
+        hasReadySitePeer && !startedEmpty ? links.getLiveSitePeers() : links.getLivePeers();
+    boolean wasIsolated = isolated;
+    // A link that fails briefly during the catch-up does not make the server ready.
+    isolated = sources.isEmpty() && links.getIsolationDuration() >= DISCOVERY_TIMEOUT;
+    if (isolated && !wasIsolated) {
+      context.logWarning("no other server is reachable; serving reads, which may be out of date");
+    }
+    if (!sources.isEmpty() && sources.stream().allMatch(summaries::isLevelWith)) {
+      caughtUp = true;
       context.logInfo("caught up with " + sources.size() + " servers and ready");
     }
+  }
+
+  /** The usual links try two servers of a site at a time, and both may be down. */
+  private void probeUnlinkedSites() {
+    probed = true;
+    discoveryDuration = 0;
+    List<Long> candidates = new ArrayList<>();
+    for (String site : roster.getSites()) {
+      if (links.findSiteLink(site) == null && !site.equals(context.getSelf().site())) {
+        candidates.addAll(roster.getSiteMembers(site));
+      }
+    }
+    Collections.shuffle(candidates, context.getRandom());
+    candidates.stream().limit(MAX_PROBED_SERVERS).forEach(links::require);
   }
 }

@@ -6,6 +6,8 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import java.util.List;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** A restarted server, and a subscriber that reads history, catch up beside live traffic. */
 class CatchUpScenarioTest {
@@ -36,6 +38,74 @@ class CatchUpScenarioTest {
     // The spare capacity carries the backlog in 4.4 s, and the interval includes 1 s after it.
     assertThat(interval.endMicros() - startMicros).isLessThan(7 * SECOND);
     scenario.checkLatency(clients, scenario.getSubscribers(healthy), interval, 250);
+  }
+
+  @ParameterizedTest
+  @ValueSource(ints = {1, 2})
+  void serversWithoutReadySitePeerCatchUpWithOtherSites(int restartedCount) {
+    Scenario scenario = new Scenario(2, 2);
+    long messageCount = publishWithoutFirstSite(scenario);
+    List<SimulatedServer> restarted = scenario.simulation.getSite(1).subList(0, restartedCount);
+
+    restarted.forEach(SimulatedServer::start);
+
+    checkCountWhenReady(scenario, restarted.getFirst(), messageCount);
+  }
+
+  @ParameterizedTest
+  @ValueSource(ints = {0, 1, 2, 3})
+  void restartedServerFindsTheOnlyRunningServer(int survivorIndex) {
+    Scenario scenario = new Scenario(2, 4);
+    long messageCount = publishWithoutFirstSite(scenario);
+    scenario
+        .simulation
+        .getServersExcept(List.of(scenario.simulation.getSite(2).get(survivorIndex)))
+        .forEach(SimulatedServer::kill);
+
+    scenario.getServer("site1-1").start();
+
+    checkCountWhenReady(scenario, scenario.getServer("site1-1"), messageCount);
+  }
+
+  @Test
+  void isolatedServerServesReadsAndCatchesUpBeforeItsFirstSend() {
+    Scenario scenario = new Scenario(2, 2);
+    SimulatedServer server = scenario.getServer("site1-1");
+    SentMessage first = scenario.publishAndWait(scenario.simulation.addClient(server));
+    scenario.waitForDelivery(first, List.of(server), SECOND);
+    long messageCount = publishWithoutFirstSite(scenario) + 1;
+    Runnable heal = scenario.isolate(List.of(server));
+    server.start();
+    scenario.simulation.waitUntil("it is ready", 4 * SECOND, () -> server.getStatus().ready());
+    SimulatedSubscriber reader = scenario.simulation.addSubscriber(server, false);
+    scenario.runFor(SECOND);
+    assertThat(scenario.hasReceived(reader, first)).isTrue();
+
+    heal.run();
+
+    scenario.simulation.waitUntil(
+        "it accepts sends", 30 * SECOND, () -> server.getStatus().acceptingSends());
+    checkCountWhenReady(scenario, server, messageCount);
+  }
+
+  /** Leaves a backlog that takes the link 4 s, and returns its message count. */
+  private static long publishWithoutFirstSite(Scenario scenario) {
+    SimulatedServer origin = scenario.getServer("site2-1");
+    scenario.simulation.getSite(1).forEach(SimulatedServer::kill);
+    SimulatedClient client = scenario.startTraffic(origin, 100, 1, 10_000);
+    scenario.runFor(2 * SECOND);
+    scenario.stopTraffic();
+    scenario.runFor(SECOND);
+    scenario.network.setCapacity(origin, scenario.getServer("site1-1"), 500_000);
+    return client.getMessages().size();
+  }
+
+  private static void checkCountWhenReady(
+      Scenario scenario, SimulatedServer server, long expectedCount) {
+    scenario.simulation.waitUntil("it is ready", 30 * SECOND, () -> server.getStatus().ready());
+    assertThat(server.getStatus().deliveredCount()).isEqualTo(expectedCount);
+    scenario.simulation.getServers().forEach(SimulatedServer::start);
+    scenario.finish();
   }
 
   @Test
