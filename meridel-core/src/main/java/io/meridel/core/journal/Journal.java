@@ -6,6 +6,10 @@ import io.meridel.core.runtime.SyncQueue;
 import io.meridel.core.stream.StreamTable;
 import io.meridel.wire.Frontier;
 import io.meridel.wire.Ids;
+import java.util.List;
+import java.util.Map;
+import java.util.NavigableMap;
+import java.util.TreeMap;
 import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 
@@ -19,6 +23,7 @@ public final class Journal {
   private final SyncQueue syncQueue;
   private final StreamTable streams;
   private final @Nullable CachedRecord[] cache = new CachedRecord[CACHE_SIZE];
+  private final NavigableMap<Long, JournalRecord.RolledBack> rollbacksByLastIndex = new TreeMap<>();
   private JournalPosition head = JournalPosition.INITIAL;
   private JournalPosition durableHead = JournalPosition.INITIAL;
   private long durableEnd;
@@ -111,6 +116,11 @@ public final class Journal {
     if (cached != null && cached.index() == index) {
       return cached.record();
     }
+    Map.Entry<Long, JournalRecord.RolledBack> rollback = rollbacksByLastIndex.ceilingEntry(index);
+    if (rollback != null && rollback.getValue().firstIndex() <= index) {
+      return new JournalRecord(
+          rollback.getValue().position(), new JournalRecord.Delivered(List.of()));
+    }
     byte[] bytes = context.getLog().readJournal(index);
     return bytes == null ? null : JournalRecord.CODEC.decode(bytes);
   }
@@ -157,6 +167,26 @@ public final class Journal {
   public void restore(JournalPosition position, long start) {
     head = position;
     historyStart = start;
+  }
+
+  /** Makes the record at {@code index}, which recovery has reached, read as an empty one. */
+  public void rollBack(long index) {
+    JournalRecord.RolledBack previous = rollbacksByLastIndex.remove(index - 1);
+    restoreLocalEvent(
+        new JournalRecord.RolledBack(
+            previous == null ? index : previous.firstIndex(), index, head));
+  }
+
+  /** Returns the rollbacks that subscriptions can still reach, for a checkpoint. */
+  public List<JournalRecord.Event> listLocalEvents() {
+    return List.copyOf(rollbacksByLastIndex.tailMap(getStart()).values());
+  }
+
+  /** Applies an event of {@link #listLocalEvents}. Other events have no effect. */
+  public void restoreLocalEvent(JournalRecord.Event event) {
+    if (event instanceof JournalRecord.RolledBack rollback) {
+      rollbacksByLastIndex.put(rollback.lastIndex(), rollback);
+    }
   }
 
   public void completeRecovery() {

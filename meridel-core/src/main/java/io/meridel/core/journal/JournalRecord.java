@@ -91,6 +91,14 @@ public record JournalRecord(JournalPosition before, Event event) {
       List<ControlRecord.LostProducerRange> producerGaps)
       implements Event {}
 
+  /**
+   * The records {@code firstIndex..lastIndex} read as empty ones at {@code position}. Only
+   * checkpoints have this event.
+   */
+  @Tag(60)
+  public record RolledBack(long firstIndex, long lastIndex, JournalPosition position)
+      implements Event {}
+
   /** This server's copy of a durable subscription is created or advanced. */
   @Tag(20)
   public record DurableStored(ControlRecord.DurableCopy copy) implements Event {}

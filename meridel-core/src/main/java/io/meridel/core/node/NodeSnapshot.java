@@ -66,6 +66,8 @@ public record NodeSnapshot(
     controlRecords.addAll(parts.groups.listMemberships());
     controlRecords.addAll(parts.losses.listRecords());
     controlRecords.addAll(parts.administration.listRecords());
+    List<JournalRecord.Event> localEvents = new ArrayList<>(parts.journal.listLocalEvents());
+    localEvents.addAll(parts.administration.listLocalEvents());
     return new NodeSnapshot(
         parts.readiness.isEstablished(),
         parts.journal.getHead(),
@@ -78,7 +80,7 @@ public record NodeSnapshot(
         parts.custody.createSnapshot(),
         parts.retention.createSnapshot(),
         parts.administration.createSnapshot(),
-        parts.administration.listLocalEvents());
+        localEvents);
   }
 
   void restore(NodeParts parts) {
@@ -86,6 +88,7 @@ public record NodeSnapshot(
       parts.readiness.restoreEstablished();
     }
     parts.journal.restore(position, historyStart);
+    localEvents.forEach(parts.journal::restoreLocalEvent);
     parts.view.set(view);
     parts.streams.restore(streams);
     parts.counts.restore(counts);

@@ -8,13 +8,15 @@ import io.meridel.core.stream.RangeSet;
 import io.meridel.core.stream.StreamRange;
 import io.meridel.core.stream.StreamState;
 import io.meridel.wire.BatchHeader;
+import io.meridel.wire.Frontier;
+import java.util.List;
 import org.jspecify.annotations.Nullable;
 
 /** Rebuilds a node's state from its log. */
 public final class Recovery implements Log.Replay {
   private final NodeParts parts;
   private final RangeSet missingBatches = new RangeSet();
-  private boolean journalDamaged;
+  private long lastRolledBackIndex = -1;
 
   private Recovery(NodeParts parts) {
     this.parts = parts;
@@ -29,14 +31,11 @@ public final class Recovery implements Log.Replay {
     parts.counts.setDeliveredCount(parts.counts.getLoggedCount());
     parts.journal.completeRecovery();
     parts.deliverer.completeRecovery();
-    if (recovery.journalDamaged) {
-      parts.journal.advanceStart(log.getJournalEnd());
-    }
     parts.retention.completeRecovery();
     for (StreamRange range : recovery.missingBatches.listRanges()) {
       parts.retention.repair.onDamage(range, "their batch is missing or unreadable");
     }
-    if (recovery.journalDamaged) {
+    if (recovery.lastRolledBackIndex >= 0) {
       parts.retention.baselines.writeCheckpoint();
     }
     parts.installer.start();
@@ -62,20 +61,59 @@ public final class Recovery implements Log.Replay {
     }
   }
 
-  /** Deliveries after a damaged record are ignored and made again, as after restoring a backup. */
+  /**
+   * After a damaged record, a record extends the delivery order only if it starts at the replayed
+   * position. The others are rolled back, and their batches are delivered again after the start.
+   */
   @Override
-  public void onJournal(long index, byte @Nullable [] record) {
-    if (record == null) {
-      journalDamaged = true;
+  public void onJournal(long index, byte @Nullable [] bytes) {
+    if (bytes == null) {
       parts.context.logWarning(
-          "journal record " + index + " is damaged; earlier cursors must resume at another server");
-      return;
-    }
-    JournalRecord.Event event = JournalRecord.CODEC.decode(record).event();
-    switch (event) {
-      case JournalRecord.Delivered _, JournalRecord.BaselineAdopted _ when journalDamaged -> {
+          "journal record " + index + " is damaged; the deliveries that depend on it are repeated");
+    } else {
+      JournalRecord record = JournalRecord.CODEC.decode(bytes);
+      if (lastRolledBackIndex < 0 || continuesOrder(record)) {
+        apply(record.event(), index);
+        parts.journal.advanceHead(index, record.event());
         return;
       }
+      applyOutsideOrder(record, index);
+    }
+    lastRolledBackIndex = index;
+    parts.journal.rollBack(index);
+  }
+
+  private boolean continuesOrder(JournalRecord record) {
+    return record.before().equals(parts.journal.getHead())
+        && !(record.event() instanceof JournalRecord.BaselineAdopted adopted
+            && adopted.firstStagedIndex() <= lastRolledBackIndex);
+  }
+
+  /** Applies what remains true of a record that is rolled back. */
+  private void applyOutsideOrder(JournalRecord record, long index) {
+    parts.streams.expandUndelivered(record.before().delivered()).forEach(this::markCopied);
+    switch (record.event()) {
+      case JournalRecord.Delivered delivery ->
+          delivery.batches().forEach(batch -> markCopied(batch.stream(), batch.lastSequence()));
+      case JournalRecord.Installed install -> {
+        // The next view needs a higher id, and records the members of the last readable view.
+        List<Long> members = parts.view.getMembers();
+        parts.view.set(
+            new JournalRecord.Installed(
+                install.viewId(), members, members, members, Frontier.EMPTY));
+      }
+      case JournalRecord.BaselineAdopted _ -> {}
+      default -> apply(record.event(), index);
+    }
+  }
+
+  /** A delivery proves a second copy, so repeating it needs no peer. */
+  private void markCopied(long stream, long sequence) {
+    parts.streams.get(stream).advanceCopied(sequence, true);
+  }
+
+  private void apply(JournalRecord.Event event, long index) {
+    switch (event) {
       case JournalRecord.Delivered delivery ->
           delivery.batches().forEach(batch -> replayDelivery(batch, index));
       case JournalRecord.Installed install -> parts.view.set(install);
@@ -93,10 +131,10 @@ public final class Recovery implements Log.Replay {
           parts.administration.replay(event);
       case JournalRecord.Flushed _,
           JournalRecord.Abandoned _,
+          JournalRecord.RolledBack _,
           JournalRecord.MarksStaged _,
           JournalRecord.StreamsStaged _ -> {}
     }
-    parts.journal.advanceHead(index, event);
   }
 
   /**

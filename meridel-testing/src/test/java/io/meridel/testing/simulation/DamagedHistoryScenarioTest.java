@@ -5,13 +5,15 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import io.meridel.core.Subscription;
 import io.meridel.core.log.Disk;
+import io.meridel.core.log.Log;
 import java.nio.ByteBuffer;
 import java.nio.charset.StandardCharsets;
 import java.util.List;
 import java.util.Objects;
+import java.util.stream.LongStream;
 import org.junit.jupiter.api.Test;
 
-/** When a server gives up a damaged, stable batch. */
+/** What damaged batches and journal records cost of a server's history. */
 class DamagedHistoryScenarioTest {
   private static final long BUDGET_BYTES = 2 << 20;
 
@@ -85,6 +87,63 @@ class DamagedHistoryScenarioTest {
     assertThat(damaged.getStatus().log().historyStartsAfter()).isEmpty();
   }
 
+  /** Each of the records is damaged in turn: deliveries, flushes and views among them. */
+  @Test
+  void damagedJournalRecordLeavesWholeHistoryReadableWithoutPeers() {
+    Settings settings = Settings.createUniform(1, 3);
+    settings.checkpointRecordCount = 100_000;
+    Scenario scenario = new Scenario(settings);
+    SimulatedServer damaged = scenario.getServer("site1-3");
+    SimulatedClient client = scenario.startTraffic(scenario.getServer("site1-1"), 4, 1, 0);
+    scenario.runFor(SECOND);
+    scenario.getServer("site1-2").kill();
+    scenario.runFor(SECOND);
+    scenario.getServer("site1-2").start();
+    scenario.runFor(2 * SECOND);
+    scenario.stopTraffic();
+    scenario.runFor(SECOND);
+    Runnable heal = scenario.isolate(List.of(damaged));
+    Log log = Objects.requireNonNull(damaged.getProcess()).getLog();
+    List<String> records =
+        LongStream.range(0, log.getJournalEnd())
+            .mapToObj(index -> new String(log.readJournal(index), StandardCharsets.ISO_8859_1))
+            .toList();
+    damaged.kill();
+
+    Runnable restore = () -> {};
+    for (String record : records) {
+      // No later record proves the second copy of the last delivery, so that one needs a peer.
+      int expectedCount = client.getMessages().size() - (record.equals(records.getLast()) ? 1 : 0);
+      restore.run();
+      restore = damaged.createBackup();
+      corruptText(damaged, 0, record);
+      // The second start replays the damage again, and the third reads it from a checkpoint.
+      damaged.start();
+      for (int count = 0; count < 2; count++) {
+        damaged.kill();
+        damaged.start();
+        scenario.runFor(SECOND / 2);
+        assertThat(countReadableMessages(damaged))
+            .as("messages after damage to record %d", records.indexOf(record))
+            .isEqualTo(expectedCount);
+      }
+    }
+    heal.run();
+    scenario.finish();
+    assertThat(countReadableMessages(damaged)).isEqualTo(client.getMessages().size());
+  }
+
+  private static int countReadableMessages(SimulatedServer server) {
+    Subscription replay =
+        server.getNode().openSubscription(new Subscription.Start.Earliest(), true);
+    int count = 0;
+    for (Subscription.Event event = replay.poll(); event != null; event = replay.poll()) {
+      count += event instanceof Subscription.Messages messages ? messages.count() : 0;
+    }
+    replay.close();
+    return count;
+  }
+
   private static void readAllBatches(SimulatedServer server) {
     Subscription replay =
         server.getNode().openSubscription(new Subscription.Start.Earliest(), false);
@@ -94,6 +153,11 @@ class DamagedHistoryScenarioTest {
   }
 
   private static void corruptFirstPayload(SimulatedServer server, int segmentIndex) {
+    corruptText(server, segmentIndex, "xxxxxxxx");
+  }
+
+  /** Flips a bit at the first occurrence of {@code text}, which has one character for each byte. */
+  private static void corruptText(SimulatedServer server, int segmentIndex, String text) {
     Disk disk = server.getObservedDisk();
     String segment =
         disk.listFiles().keySet().stream()
@@ -103,10 +167,10 @@ class DamagedHistoryScenarioTest {
     ByteBuffer content =
         disk.read(segment, 0, Math.toIntExact(disk.listFiles().getOrDefault(segment, 0L)))
             .getView();
-    int payloadOffset = StandardCharsets.ISO_8859_1.decode(content).toString().indexOf("xxxxxxxx");
+    int payloadOffset = StandardCharsets.ISO_8859_1.decode(content).toString().indexOf(text);
     server.markDataLost();
     try (Disk.Output output = disk.open(segment)) {
-      output.write(payloadOffset, ByteBuffer.allocate(1));
+      output.write(payloadOffset, ByteBuffer.wrap(new byte[] {(byte) (text.charAt(0) ^ 1)}));
       output.sync();
     }
   }
