@@ -5,6 +5,7 @@ import io.meridel.cli.admin.LogCommand;
 import io.meridel.cli.admin.RosterCommand;
 import io.meridel.cli.admin.SubscriptionsCommand;
 import io.meridel.cli.demo.DemoCommand;
+import io.meridel.cli.messaging.LastSequenceCommand;
 import io.meridel.cli.messaging.PublishCommand;
 import io.meridel.cli.messaging.SubscribeCommand;
 import io.meridel.cli.setup.CertificateCommand;
@@ -36,6 +37,7 @@ public final class Main {
       List.of(
           PublishCommand.class,
           SubscribeCommand.class,
+          LastSequenceCommand.class,
           DemoCommand.class,
           DevCommand.class,
           StatusCommand.class,

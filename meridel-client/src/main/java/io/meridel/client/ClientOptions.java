@@ -90,8 +90,9 @@ public final class ClientOptions {
 
   /**
    * Names the producer and numbers its messages consecutively from {@code firstSequence}, so that
-   * what the app resends after a crash is delivered once. Any message may be such a resend, so a
-   * server's refusal leaves it unknown.
+   * what the app resends after a crash is delivered once. A resend has the same number, subject,
+   * headers and payload. Any message may be such a resend, so a server's refusal leaves it unknown,
+   * unless the number is the reason.
    */
   public ClientOptions setProducer(String name, long firstSequence) {
     return setProducer(name, firstSequence, Long.MAX_VALUE);

@@ -163,6 +163,7 @@ final class Connection {
         for (ProducerState.Transmission<PendingRun> transmission : transmissions) {
           List<ByteBuffer> sections = transmission.run().messages().getSections();
           encodeRun(
+              pipeline.isNamed(),
               transmission,
               compressor == null ? sections : compressor.compressBlock(sections),
               buffers);
@@ -220,17 +221,25 @@ final class Connection {
   }
 
   private void encodeRun(
+      boolean named,
       ProducerState.Transmission<PendingRun> transmission,
       List<ByteBuffer> sections,
       List<ByteBuffer> buffers) {
     ProducerState.Run<PendingRun> run = transmission.run();
     ClientFrame fields =
-        new ClientFrame.Publish(
-            transmission.session(),
-            run.firstSequence(),
-            run.count(),
-            transmission.token(),
-            NO_BLOCK);
+        named
+            ? new ClientFrame.PublishNamed(
+                transmission.session(),
+                run.firstSequence(),
+                transmission.history(),
+                transmission.token(),
+                NO_BLOCK)
+            : new ClientFrame.Publish(
+                transmission.session(),
+                run.firstSequence(),
+                run.count(),
+                transmission.token(),
+                NO_BLOCK);
     buffers.add(encodeFrame(fields, sections.stream().mapToInt(ByteBuffer::remaining).sum()));
     buffers.addAll(sections);
   }

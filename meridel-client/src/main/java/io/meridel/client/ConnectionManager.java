@@ -234,7 +234,9 @@ final class ConnectionManager {
         BufferPool.recycle(buffer);
       }
       if (frame instanceof ServerFrame.Stored stored) {
-        pipeline.onStored(stored);
+        pipeline.onStored(null, stored);
+      } else if (frame instanceof ServerFrame.NamedStored named) {
+        pipeline.onStored(named.digestId(), named.stored());
       } else if (frame instanceof ServerFrame.Refused refused) {
         pipeline.onRefused(refused);
       } else if (frame instanceof ServerFrame.Reply reply) {

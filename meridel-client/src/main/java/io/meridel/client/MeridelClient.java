@@ -31,6 +31,8 @@ public final class MeridelClient implements AutoCloseable {
   private static final Duration DEFAULT_CLOSE_TIMEOUT = Duration.ofSeconds(5);
   private static final int MIN_COMPACTED_ENTRY_COUNT = 16;
 
+  private static final int MAX_COMPACTION_THRESHOLD = 1024;
+  private static final long MIN_COMPACTION_INTERVAL_MILLIS = 1000;
   private static final long MAX_CHECK_INTERVAL_MILLIS = 250;
 
   private final ClientOptions options;
@@ -43,6 +45,7 @@ public final class MeridelClient implements AutoCloseable {
   private final LongConsumer tickListener = this::advanceTime;
   private final long checkIntervalMillis;
   private long unprocessedMillis;
+  private long millisSinceCompaction;
   private volatile int compactionThreshold = 2 * MIN_COMPACTED_ENTRY_COUNT;
 
   private MeridelClient(ClientOptions options) {
@@ -180,6 +183,21 @@ public final class MeridelClient implements AutoCloseable {
         exchanges, threads, id -> new ClientFrame.AwaitStable(id, frontier));
   }
 
+  /**
+   * Returns the highest sequence number that this user has stored as {@code producerName}, or 0. It
+   * covers what the server's component has acknowledged, except messages that are held.
+   */
+  public CompletableFuture<Long> getLastSequence(String producerName) {
+    ProducerId name = ProducerId.hashName(producerName);
+    return Request.send(
+            exchanges,
+            threads,
+            id -> new ClientFrame.GetLastSequence(id, name),
+            ServerFrame.LastSequence.class,
+            ServerFrame.LastSequence::sequence)
+        .orTimeout(options.publishTimeout.toMillis(), TimeUnit.MILLISECONDS);
+  }
+
   /** Returns the present server's status as JSON, or fails after the connect timeout. */
   public CompletableFuture<String> getStatus() {
     return Request.send(
@@ -255,9 +273,14 @@ public final class MeridelClient implements AutoCloseable {
       return;
     }
     connections.advanceTime(unprocessedMillis);
+    millisSinceCompaction += unprocessedMillis;
     unprocessedMillis = 0;
     Frontier frontier = context.getFrontier();
-    if (frontier.size() >= compactionThreshold) {
+    // A large context is compacted periodically, since any new stream may imply most of it.
+    if (frontier.size() >= compactionThreshold
+        && (compactionThreshold < MAX_COMPACTION_THRESHOLD
+            || millisSinceCompaction >= MIN_COMPACTION_INTERVAL_MILLIS)) {
+      millisSinceCompaction = 0;
       compactContext(frontier);
     }
   }
@@ -278,7 +301,9 @@ public final class MeridelClient implements AutoCloseable {
                 context.replace(frontier, compacted);
               }
               compactionThreshold =
-                  2 * Math.max(MIN_COMPACTED_ENTRY_COUNT, context.getFrontier().size());
+                  Math.min(
+                      MAX_COMPACTION_THRESHOLD,
+                      2 * Math.max(MIN_COMPACTED_ENTRY_COUNT, context.getFrontier().size()));
             });
   }
 }

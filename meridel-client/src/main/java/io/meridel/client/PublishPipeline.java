@@ -5,7 +5,10 @@ import io.meridel.client.protocol.ProducerState;
 import io.meridel.client.protocol.ProducerState.Refusal;
 import io.meridel.client.protocol.ProducerState.Run;
 import io.meridel.wire.Frontier;
+import io.meridel.wire.NamedIds;
 import io.meridel.wire.ProducerId;
+import io.meridel.wire.RefusalReason;
+import io.meridel.wire.client.ClientProtocol;
 import io.meridel.wire.client.ErrorCode;
 import io.meridel.wire.client.ServerFrame;
 import io.meridel.wire.client.Token;
@@ -43,6 +46,11 @@ final class PublishPipeline {
   private static final long MAX_RETRY_NANOS = TimeUnit.SECONDS.toNanos(2);
   private static final Refusal CLOSED = new Refusal("client_closed", "the client was closed");
 
+  private static final String TOKEN_LIMIT_DETAIL =
+      "the token would enlarge the context beyond the limit of "
+          + ClientProtocol.MAX_TOKEN_ENTRIES
+          + " entries";
+
   private final ClientOptions options;
   private final ProducerId producer;
   private final CausalContext context;
@@ -58,6 +66,10 @@ final class PublishPipeline {
 
   private @Nullable Connection connection;
   private long clusterId;
+
+  /** The producer in the ids of the run whose outcome is being applied. */
+  private ProducerId storedProducer;
+
   private @Nullable PendingRun openRun;
   private int nextRunCapacity;
   private long unsentBytes;
@@ -83,6 +95,7 @@ final class PublishPipeline {
       SerialExecutor callbackExecutor) {
     this.options = options;
     this.producer = producer;
+    this.storedProducer = producer;
     this.context = context;
     this.callbackExecutor = callbackExecutor;
     this.state =
@@ -127,6 +140,9 @@ final class PublishPipeline {
    * Adds a token to the context, without making messages that are already published wait for it.
    */
   void includeToken(Frontier token) {
+    if (context.getFrontier().join(token).size() > ClientProtocol.MAX_TOKEN_ENTRIES) {
+      throw new IllegalArgumentException(TOKEN_LIMIT_DETAIL);
+    }
     runLocked(() -> includeTokenLocked(token));
   }
 
@@ -140,6 +156,10 @@ final class PublishPipeline {
             }
           }
         });
+  }
+
+  boolean isNamed() {
+    return options.producerName != null;
   }
 
   long getNextSequence() {
@@ -204,9 +224,11 @@ final class PublishPipeline {
         });
   }
 
-  void onStored(ServerFrame.Stored stored) {
+  /** {@code digestId} is null unless the producer is named. */
+  void onStored(@Nullable ProducerId digestId, ServerFrame.Stored stored) {
     runLocked(
         () -> {
+          storedProducer = digestId == null ? producer : digestId;
           state.onStored(stored);
           if (hasUnsentRuns()) {
             signalWriterUnlessLingering();
@@ -288,6 +310,10 @@ final class PublishPipeline {
       if (refusal != null) {
         return refusal;
       }
+      if (!after.isEmpty()
+          && context.getFrontier().join(after).size() > ClientProtocol.MAX_TOKEN_ENTRIES) {
+        return refuseNext(new Refusal(RefusalReason.TOO_LARGE.getCode(), TOKEN_LIMIT_DETAIL));
+      }
       includeTokenLocked(after);
       int contentBytes = headers.length + payload.remaining();
       if (openRun != null && !openRun.hasRoom(subject.length, contentBytes)) {
@@ -295,7 +321,7 @@ final class PublishPipeline {
       }
       PendingRun run = openRun;
       if (run == null) {
-        run = new PendingRun(Math.max(contentBytes, nextRunCapacity));
+        run = new PendingRun(isNamed() ? contentBytes : Math.max(contentBytes, nextRunCapacity));
         openRun = run;
         bufferedBytes += run.getChargedBytes();
         signalWriterUnlessLingering();
@@ -303,6 +329,9 @@ final class PublishPipeline {
       bufferedBytes -= run.getChargedBytes();
       run.add(subject, headers, payload, callback);
       bufferedBytes += run.getChargedBytes();
+      if (isNamed()) {
+        sealOpenRun();
+      }
       return null;
     } finally {
       lock.unlock();
@@ -376,7 +405,8 @@ final class PublishPipeline {
   private void pollSealedRuns(
       int windowBytes, List<ProducerState.Transmission<PendingRun>> output) {
     ProducerState.Transmission<PendingRun> transmission;
-    while ((transmission = state.pollTransmission(windowBytes)) != null) {
+    while ((!isNamed() || state.getInFlightRunCount() < NamedIds.MIN_RETAINED_DIGESTS)
+        && (transmission = state.pollTransmission(windowBytes)) != null) {
       output.add(transmission);
     }
     if (state.canTransmit(0, windowBytes)) {
@@ -402,6 +432,13 @@ final class PublishPipeline {
   private void reportTimeouts(long expiredStartNanos) {
     if (openRun != null && openRun.getStartNanos() - expiredStartNanos <= 0) {
       sealOpenRun();
+    }
+    Run<PendingRun> head = state.findRefusableHead();
+    if (head != null
+        && head.messages().getStartNanos() - expiredStartNanos <= 0
+        && unknownReason.equals(RefusalReason.CATCHING_UP.getCode())) {
+      sealOpenRun();
+      state.refuseUnsent(Refusal.createFromServer(RefusalReason.CATCHING_UP));
     }
     String reason = connection == null ? "disconnected" : unknownReason;
     for (Iterator<PendingRun> runs = waitingRuns.iterator(); runs.hasNext(); ) {
@@ -488,9 +525,9 @@ final class PublishPipeline {
       retryDelayNanos = MIN_RETRY_NANOS;
       run.messages().recycleBuffer();
       long storedClusterId = clusterId;
+      ProducerId id = storedProducer;
       completeRun(
-          run.messages(),
-          index -> new PublishOutcome.Stored(storedClusterId, producer, stored, index));
+          run.messages(), index -> new PublishOutcome.Stored(storedClusterId, id, stored, index));
     }
 
     @Override

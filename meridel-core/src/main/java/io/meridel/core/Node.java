@@ -42,6 +42,9 @@ public interface Node {
   /** Opens a session in which {@code producer} publishes consecutive runs. */
   Publisher openPublisher(ProducerId producer, Publisher.Listener listener);
 
+  /** Returns the highest delivered number of the producer {@code name}, or null while not ready. */
+  @Nullable Long findLastSequence(ProducerId name);
+
   /** Opens a reader of all delivered messages and, if {@code withViews}, of view changes. */
   Subscription openSubscription(Subscription.Start start, boolean withViews);
 

@@ -107,6 +107,7 @@ public final class ProtocolNode implements Node {
     parts.replicator.tick(parts.view.getDigest() == parts.roster.getDigest());
     parts.sequencer.tick();
     parts.publishing.tick();
+    parts.deliveryState.getDigestExpiry().tick(parts.admission::hasWholeHistory);
     if (parts.budget.canPublishState()) {
       parts.groups.tick(parts.publishing);
     }
@@ -227,6 +228,11 @@ public final class ProtocolNode implements Node {
   @Override
   public Publisher openPublisher(ProducerId producer, Publisher.Listener listener) {
     return parts.publishing.open(producer, listener);
+  }
+
+  @Override
+  public @Nullable Long findLastSequence(ProducerId name) {
+    return parts.readiness.isReady() ? parts.publishing.getLastSequence(name) : null;
   }
 
   @Override

@@ -1,7 +1,10 @@
 package io.meridel.core;
 
 import io.meridel.wire.Frontier;
+import io.meridel.wire.NamedIds;
+import io.meridel.wire.ProducerId;
 import io.meridel.wire.RefusalReason;
+import io.meridel.wire.SendHistory;
 import io.meridel.wire.SharedBuffer;
 import java.util.List;
 
@@ -18,6 +21,10 @@ public interface Publisher {
    * @param block a validated, uncompressed message block, which is opaque to the node
    */
   void publish(long firstSequence, int count, Frontier token, SharedBuffer block);
+
+  /** Publishes one message of a named producer. {@link NamedIds} defines {@code digestId}. */
+  void publishNamed(
+      long sequence, ProducerId digestId, SendHistory history, Frontier token, SharedBuffer block);
 
   /** Ends the session. Runs without an outcome may still be delivered. */
   void close();
@@ -38,10 +45,12 @@ public interface Publisher {
    * One run is on two disks. Its message at index {@code i} has the token {@code
    * dependencies.advance(stream, streamSequence + i)}.
    *
+   * @param producer the producer in the ids of the messages
    * @param storedOn the names of the two servers
    * @param held whether the run waits for predecessors that are unreachable
    */
   record Stored(
+      ProducerId producer,
       long firstSequence,
       int count,
       long stream,

@@ -43,6 +43,10 @@ public sealed interface ControlRecord {
   record LostProducerRange(ProducerId producer, long firstSequence, long lastSequence)
       implements ControlRecord {}
 
+  /** The numbers of {@code name} up to {@code lastSequence} are delivered, and have no digests. */
+  @Tag(40)
+  record UndigestedPrefix(ProducerId name, long lastSequence) implements ControlRecord {}
+
   /**
    * One server's copy of a durable subscription.
    *

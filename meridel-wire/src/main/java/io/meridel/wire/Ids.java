@@ -33,9 +33,12 @@ public final class Ids {
   }
 
   static ByteBuffer computeDigest(String name) {
+    return ByteBuffer.wrap(createDigest().digest(name.getBytes(StandardCharsets.UTF_8)));
+  }
+
+  static MessageDigest createDigest() {
     try {
-      return ByteBuffer.wrap(
-          MessageDigest.getInstance("SHA-256").digest(name.getBytes(StandardCharsets.UTF_8)));
+      return MessageDigest.getInstance("SHA-256");
     } catch (NoSuchAlgorithmException e) {
       throw new IllegalStateException("the Java platform requires SHA-256", e);
     }

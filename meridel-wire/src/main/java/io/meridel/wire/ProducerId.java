@@ -34,6 +34,16 @@ public record ProducerId(long high, long low) implements Comparable<ProducerId> 
     return user.isEmpty() ? this : hashName(this + user);
   }
 
+  /** Returns the id whose mark is the highest delivered number of this id's producer. */
+  public ProducerId getNumberingKey() {
+    return NamedIds.isNamed(this) ? NamedIds.getNumberingKey(this) : this;
+  }
+
+  /** Returns whether the mark of this id counts application messages. */
+  public boolean countsMessages() {
+    return !isControl() && !NamedIds.isDigestId(this) && !NamedIds.isExpiryKey(this);
+  }
+
   public boolean isControl() {
     return high == CONTROL_HIGH;
   }

@@ -14,7 +14,13 @@ public enum RefusalReason {
   DRAINING,
   RETIRED,
   NOT_AUTHORIZED,
-  INVALID_MESSAGE;
+  INVALID_MESSAGE,
+
+  /** The named producer has stored a different message with this number. */
+  SEQUENCE_CONFLICT,
+
+  /** The named producer has used this number, too long ago to compare the content. */
+  SEQUENCE_EXPIRED;
 
   /** Returns the code that users see, such as {@code budget_full}. */
   public String getCode() {

@@ -3,6 +3,7 @@ package io.meridel.client.protocol;
 import io.meridel.wire.Frontier;
 import io.meridel.wire.MalformedDataException;
 import io.meridel.wire.RefusalReason;
+import io.meridel.wire.SendHistory;
 import io.meridel.wire.client.ServerFrame;
 import java.util.ArrayDeque;
 import java.util.Deque;
@@ -34,7 +35,15 @@ public final class ProducerState<T> {
           RefusalReason.DISK_FULL,
           RefusalReason.NO_SECOND_SERVER);
 
+  /** Reasons that a server gives only if no earlier process has stored the message unseen. */
+  private static final Set<RefusalReason> NUMBERING_REASONS =
+      EnumSet.of(
+          RefusalReason.SEQUENCE_GAP,
+          RefusalReason.SEQUENCE_CONFLICT,
+          RefusalReason.SEQUENCE_EXPIRED);
+
   private final CausalContext context;
+  private final long firstNewSequence;
   private final int serverCount;
   private final Listener<T> listener;
   private final Deque<Transmission<T>> inFlight = new ArrayDeque<>();
@@ -45,7 +54,7 @@ public final class ProducerState<T> {
   private @Nullable Refusal refusal;
   private int refusingServerCount;
 
-  /** The highest sequence that an earlier session, or an earlier process, may have appended. */
+  /** The highest sequence that an earlier session of this process may have appended. */
   private long possiblyAppendedSequence;
 
   private long session;
@@ -65,7 +74,7 @@ public final class ProducerState<T> {
       CausalContext context,
       Listener<T> listener) {
     this.nextSequence = firstSequence;
-    this.possiblyAppendedSequence = firstNewSequence - 1;
+    this.firstNewSequence = firstNewSequence;
     this.serverCount = serverCount;
     this.context = context;
     this.listener = listener;
@@ -107,7 +116,11 @@ public final class ProducerState<T> {
       return null;
     }
     Transmission<T> transmission =
-        new Transmission<>(session, unsent.removeFirst(), run.token().join(lastAcknowledgedToken));
+        new Transmission<>(
+            session,
+            unsent.removeFirst(),
+            run.token().join(lastAcknowledgedToken),
+            getHistory(run));
     inFlight.addLast(transmission);
     inFlightBytes += run.blockBytes();
     return transmission;
@@ -161,10 +174,11 @@ public final class ProducerState<T> {
       refusingServerCount++;
       return Retry.AT_NEXT_SERVER;
     }
-    // A resend to a server that has just restarted is routine, and must not fail its successors.
-    if (reason != RefusalReason.CATCHING_UP || !isPossiblyAppended(unsent.getFirst())) {
+    // A server that is catching up accepts soon, so the caller's timeout bounds that wait.
+    if (reason != RefusalReason.CATCHING_UP) {
       refuseUnsent(
-          new Refusal(reason.getCode(), "the server refused the message or an earlier one"));
+          Refusal.createFromServer(reason),
+          NUMBERING_REASONS.contains(reason) ? SendHistory.UNKNOWN : SendHistory.NEVER_SENT);
     }
     return unsent.isEmpty() ? Retry.NONE : Retry.AFTER_DELAY;
   }
@@ -178,8 +192,12 @@ public final class ProducerState<T> {
 
   /** Refuses, in order, every run that is not in flight and cannot have been appended. */
   public void refuseUnsent(Refusal cause) {
+    refuseUnsent(cause, SendHistory.NEVER_SENT);
+  }
+
+  private void refuseUnsent(Refusal cause, SendHistory maxHistory) {
     Deque<Run<T>> refusedRuns = new ArrayDeque<>();
-    while (!unsent.isEmpty() && !isPossiblyAppended(unsent.getLast())) {
+    while (!unsent.isEmpty() && getHistory(unsent.getLast()).compareTo(maxHistory) <= 0) {
       refusedRuns.addFirst(unsent.removeLast());
     }
     if (!refusedRuns.isEmpty()) {
@@ -212,8 +230,17 @@ public final class ProducerState<T> {
     return inFlight.size();
   }
 
-  private boolean isPossiblyAppended(Run<T> run) {
-    return run.firstSequence() <= possiblyAppendedSequence;
+  /** Returns the next run to transmit if {@link #refuseUnsent} would refuse it, and else null. */
+  public @Nullable Run<T> findRefusableHead() {
+    Run<T> head = unsent.peekFirst();
+    return head != null && getHistory(head) == SendHistory.NEVER_SENT ? head : null;
+  }
+
+  private SendHistory getHistory(Run<T> run) {
+    if (run.firstSequence() <= possiblyAppendedSequence) {
+      return SendHistory.SENT;
+    }
+    return run.firstSequence() < firstNewSequence ? SendHistory.UNKNOWN : SendHistory.NEVER_SENT;
   }
 
   private boolean hasWindow(int blockBytes, int windowBytes) {
@@ -237,10 +264,22 @@ public final class ProducerState<T> {
   }
 
   /** The fields of one {@code ClientFrame.Publish}. */
-  public record Transmission<T>(long session, Run<T> run, Frontier token) {}
+  public record Transmission<T>(long session, Run<T> run, Frontier token, SendHistory history) {}
 
   /** A reason code such as {@code budget_full}, and a description. */
-  public record Refusal(String reason, String detail) {}
+  public record Refusal(String reason, String detail) {
+    public static Refusal createFromServer(RefusalReason reason) {
+      return new Refusal(
+          reason.getCode(),
+          switch (reason) {
+            case SEQUENCE_CONFLICT ->
+                "the producer has stored different content under the sequence number of this message or an earlier one; continue after its last sequence number";
+            case SEQUENCE_EXPIRED ->
+                "the producer used the sequence number of this message or an earlier one too long ago to compare the content; continue after its last sequence number";
+            default -> "the server refused the message or an earlier one";
+          });
+    }
+  }
 
   /** When to start the next session after a server's refusal. */
   public enum Retry {

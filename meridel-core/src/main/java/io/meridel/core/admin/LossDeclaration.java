@@ -278,14 +278,14 @@ public final class LossDeclaration extends Operation {
             header.runs().stream()
                 .filter(
                     run ->
-                        run.producer().equals(query.producer())
+                        run.producer().getNumberingKey().equals(query.producer())
                             && run.getLastSequence() >= query.firstSequence())
                 .mapToLong(run -> Math.max(run.firstSequence(), query.firstSequence()))
                 .reduce(lowest, Math::min);
         // A side stream has one producer, in ascending order.
         boolean decided =
             header.sideStream()
-                && (!header.runs().getFirst().producer().equals(query.producer())
+                && (!header.runs().getFirst().producer().getNumberingKey().equals(query.producer())
                     || header.runs().getLast().getLastSequence() >= query.firstSequence());
         next = decided ? Long.MAX_VALUE : header.computeLastSequence() + 1;
       }

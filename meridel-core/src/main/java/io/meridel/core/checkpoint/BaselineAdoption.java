@@ -225,7 +225,7 @@ public final class BaselineAdoption {
     if (context.isEnabled(Rule.BASELINE_CARRIES_MARKS)) {
       context.getLog().setProducerMark(mark.producer(), mark.sequence());
     }
-    if (mark.sequence() > previous && !mark.producer().isControl()) {
+    if (mark.sequence() > previous && mark.producer().countsMessages()) {
       parts.counts.addAdopted(mark.producer(), previous, mark.sequence());
     }
   }

@@ -64,7 +64,7 @@ public final class DeclaredLosses {
         && producerRanges.stream()
             .anyMatch(
                 range ->
-                    range.producer().equals(run.producer())
+                    range.producer().equals(run.producer().getNumberingKey())
                         && range.firstSequence() <= run.getLastSequence()
                         && run.firstSequence() <= range.lastSequence());
   }
@@ -78,12 +78,12 @@ public final class DeclaredLosses {
       return false;
     }
     ProducerRun run = header.runs().getFirst();
-    long next = log.getProducerMark(run.producer()) + 1;
+    long next = log.getProducerMark(run.producer().getNumberingKey()) + 1;
     return next < run.firstSequence()
         && producerRanges.stream()
             .noneMatch(
                 range ->
-                    range.producer().equals(run.producer())
+                    range.producer().equals(run.producer().getNumberingKey())
                         && range.firstSequence() <= next
                         && run.firstSequence() - 1 <= range.lastSequence());
   }

@@ -103,7 +103,7 @@ public final class DeliveryRule {
     }
     if (losses.hasProducerGap(header, context.getLog())) {
       ProducerRun firstRun = header.runs().getFirst();
-      return new ProducerGap(firstRun.producer(), firstRun.firstSequence() - 1);
+      return new ProducerGap(firstRun.producer().getNumberingKey(), firstRun.firstSequence() - 1);
     }
     if (!hasSecondCopy(queue.getStream(), entry)) {
       return new NoSecondCopy();

@@ -11,6 +11,7 @@ import io.meridel.wire.BatchHeader;
 import io.meridel.wire.ControlRecord;
 import io.meridel.wire.Frontier;
 import io.meridel.wire.Ids;
+import io.meridel.wire.NamedIds;
 import io.meridel.wire.ProducerRun;
 import java.util.ArrayList;
 import java.util.Collections;
@@ -22,6 +23,8 @@ public final class DeliveryState {
   private final StreamTable streams;
   private final MessageCounts counts;
   private final ControlHandler controlHandler;
+  private final ProducerMarks marks;
+  private final DigestExpiry digestExpiry;
 
   /** Receives each delivered control record with its position. */
   public interface ControlHandler {
@@ -34,6 +37,12 @@ public final class DeliveryState {
     this.streams = streams;
     this.counts = counts;
     this.controlHandler = controlHandler;
+    this.marks = new ProducerMarks(context.getLog(), counts);
+    this.digestExpiry = new DigestExpiry(context.getLog(), streams);
+  }
+
+  public DigestExpiry getDigestExpiry() {
+    return digestExpiry;
   }
 
   /** Decides which messages of the next batch are duplicates, and applies its delivery. */
@@ -42,14 +51,17 @@ public final class DeliveryState {
     List<Integer> duplicateCounts = new ArrayList<>();
     for (int index = 0; index < header.runs().size(); index++) {
       ProducerRun run = header.runs().get(index);
-      long mark = log.getProducerMark(run.producer());
+      long mark = marks.getMark(run);
       if (mark >= run.firstSequence() && context.isEnabled(Rule.DEDUPLICATE)) {
         if (duplicateCounts.isEmpty()) {
           duplicateCounts.addAll(Collections.nCopies(header.runs().size(), 0));
         }
         duplicateCounts.set(index, (int) Math.min(run.count(), mark - run.firstSequence() + 1));
       }
-      raiseMark(run, mark);
+      marks.raiseMark(run, mark);
+      if (NamedIds.isNamed(run.producer()) && mark < run.firstSequence()) {
+        digestExpiry.onDelivered(run, header.stream(), lastSequence);
+      }
     }
     Frontier opening = header.firstSequence() == 1 ? header.dependencies() : Frontier.EMPTY;
     DeliveredBatch batch =
@@ -77,20 +89,12 @@ public final class DeliveryState {
 
   /** Applies a delivery from the journal record at {@code journalIndex} again. */
   public void replay(DeliveredBatch batch, long journalIndex) {
-    Log log = context.getLog();
     for (ProducerRun run : batch.runs()) {
       if (context.isEnabled(Rule.PERSIST_PRODUCER_MARKS)) {
-        raiseMark(run, log.getProducerMark(run.producer()));
+        marks.raiseMark(run, marks.getMark(run));
       }
     }
     apply(batch, journalIndex);
-  }
-
-  private void raiseMark(ProducerRun run, long mark) {
-    if (run.getLastSequence() > mark) {
-      counts.addGap(run.producer(), mark + 1, run.firstSequence() - 1);
-      context.getLog().setProducerMark(run.producer(), run.getLastSequence());
-    }
   }
 
   private void apply(DeliveredBatch batch, long journalIndex) {
@@ -107,8 +111,11 @@ public final class DeliveryState {
           if (control && !batch.isLoss()) {
             int offset = (int) (sequence - batch.firstSequence());
             for (int index = duplicateCount; index < run.count(); index++) {
-              controlHandler.apply(
-                  batch.controlRecords().get(offset + index), batch.stream(), sequence + index);
+              ControlRecord record = batch.controlRecords().get(offset + index);
+              if (record instanceof ControlRecord.UndigestedPrefix prefix) {
+                marks.applyPrefix(prefix);
+              }
+              controlHandler.apply(record, batch.stream(), sequence + index);
             }
           }
         });

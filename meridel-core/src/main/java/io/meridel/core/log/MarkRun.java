@@ -17,7 +17,8 @@ import org.jspecify.annotations.Nullable;
  */
 final class MarkRun implements SortedRun<ProducerId, Long> {
   static final RunTable.Format<ProducerId, Long> FORMAT =
-      new RunTable.Format<>(Manifest.Table.MARKS, 0L, MarkRun::load, MarkRun::write);
+      new RunTable.Format<>(
+          Manifest.Table.MARKS, 0L, MarkRun::load, MarkRun::write, UnexpiredMarks::new);
 
   private static final int MARK_BYTES = 3 * Long.BYTES;
   private static final int MARKS_PER_BLOCK = 170;

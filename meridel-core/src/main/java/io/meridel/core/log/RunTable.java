@@ -10,6 +10,7 @@ import java.util.Map;
 import java.util.Objects;
 import java.util.Set;
 import java.util.function.BiFunction;
+import java.util.function.UnaryOperator;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -24,12 +25,18 @@ final class RunTable<K extends Comparable<K>, V> {
   private static final int MIN_MERGED_RUNS = 3;
   private static final int MAX_SIZE_RATIO = 2;
 
-  /** The files of one kind of table. {@code absentValue} is the value of a key without an entry. */
+  /**
+   * The files of one kind of table.
+   *
+   * @param absentValue the value of a key without an entry
+   * @param mergeFilter leaves the obsolete ones out of ascending entries
+   */
   record Format<K, V>(
       Manifest.Table table,
       V absentValue,
       BiFunction<BlockFiles, Manifest.Run, SortedRun<K, V>> loader,
-      RunWriter<K, V> writer) {}
+      RunWriter<K, V> writer,
+      UnaryOperator<Iterator<Map.Entry<K, V>>> mergeFilter) {}
 
   /** Writes and syncs ascending {@code entries}, of which there are {@code maxCount} at most. */
   interface RunWriter<K, V> {
@@ -49,9 +56,15 @@ final class RunTable<K extends Comparable<K>, V> {
   private Map<K, V> dirty = new HashMap<>();
   private boolean merging;
 
+  /** About how many entries are obsolete by changes that no capture has, and by the newest runs. */
+  private long dirtyObsoleteCount;
+
+  private long obsoleteCount;
+
   /** The entries that one checkpoint adds. They stay readable until {@link #finish}. */
   final class Capture {
     private final Map<K, V> entries;
+    private final long addedObsoleteCount = dirtyObsoleteCount;
     private @Nullable SortedRun<K, V> run;
 
     private Capture(Map<K, V> entries) {
@@ -81,6 +94,7 @@ final class RunTable<K extends Comparable<K>, V> {
     /** Notes that this capture, which is the oldest, is part of the newest checkpoint. */
     void finish() {
       captured.remove().forEach(cache::put);
+      obsoleteCount += addedObsoleteCount;
       startMerge();
     }
   }
@@ -106,6 +120,15 @@ final class RunTable<K extends Comparable<K>, V> {
     dirty.put(key, value);
   }
 
+  /** Notes that a changed entry makes {@code count} others obsolete. */
+  void addObsolete(long count) {
+    dirtyObsoleteCount += count;
+  }
+
+  long getDirtyObsoleteCount() {
+    return dirtyObsoleteCount;
+  }
+
   int getDirtyCount() {
     return dirty.size();
   }
@@ -114,7 +137,9 @@ final class RunTable<K extends Comparable<K>, V> {
   Capture capture() {
     captured.add(dirty);
     dirty = HashMap.newHashMap(dirty.size());
-    return new Capture(captured.getLast());
+    Capture capture = new Capture(captured.getLast());
+    dirtyObsoleteCount = 0;
+    return capture;
   }
 
   void removeRuns(Set<String> deletedFiles) {
@@ -151,19 +176,28 @@ final class RunTable<K extends Comparable<K>, V> {
     return format.absentValue();
   }
 
-  /** Merges the newest runs that are of similar size, which keeps their number logarithmic. */
+  /**
+   * Merges the newest runs that are of similar size, which keeps their number logarithmic, or all
+   * runs if half of their entries are obsolete.
+   */
   private void startMerge() {
     List<Manifest.Run> runs = selectOwn(manifests.get().getNewestRuns());
+    boolean mergesAll =
+        !runs.isEmpty()
+            && 2 * obsoleteCount > runs.stream().mapToLong(Manifest.Run::entryCount).sum();
     int first = runs.size();
     long total = 0;
     while (first > 0
-        && (total == 0 || runs.get(first - 1).entryCount() <= MAX_SIZE_RATIO * total)) {
+        && (mergesAll
+            || total == 0
+            || runs.get(first - 1).entryCount() <= MAX_SIZE_RATIO * total)) {
       total += runs.get(--first).entryCount();
     }
-    if (merging || runs.size() - first < MIN_MERGED_RUNS) {
+    if (merging || (!mergesAll && runs.size() - first < MIN_MERGED_RUNS)) {
       return;
     }
     merging = true;
+    obsoleteCount = first == 0 ? 0 : obsoleteCount;
     List<Manifest.Run> inputs = runs.subList(first, runs.size());
     List<SortedRun<K, V>> inputRuns = getRuns(inputs);
     long id = manifests.allocateFileId();
@@ -172,7 +206,9 @@ final class RunTable<K extends Comparable<K>, V> {
         .tasks()
         .submit(
             Disk.Queue.BULK,
-            () -> writeSorted(id, new MergedRuns<>(inputRuns, null), maxCount),
+            () ->
+                writeSorted(
+                    id, format.mergeFilter().apply(new MergedRuns<>(inputRuns, null)), maxCount),
             merged -> {
               openRuns.put(merged.describe(), merged);
               manifests.update(

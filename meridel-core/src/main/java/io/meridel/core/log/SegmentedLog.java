@@ -3,6 +3,7 @@ package io.meridel.core.log;
 import io.meridel.wire.Batch;
 import io.meridel.wire.BatchHeader;
 import io.meridel.wire.Ids;
+import io.meridel.wire.NamedIds;
 import io.meridel.wire.ProducerId;
 import java.util.ArrayList;
 import java.util.Iterator;
@@ -184,8 +185,12 @@ public final class SegmentedLog implements Log {
 
   @Override
   public void setProducerMark(ProducerId producer, long sequence) {
-    if (sequence > marks.getValue(producer)) {
+    long previous = marks.getValue(producer);
+    if (sequence > previous) {
       marks.setValue(producer, sequence);
+      if (NamedIds.isExpiryKey(producer)) {
+        marks.addObsolete(sequence - previous);
+      }
     }
   }
 
@@ -208,6 +213,7 @@ public final class SegmentedLog implements Log {
                     tail.getRecordCount(), marks.getDirtyCount() + archivedStreams.getDirtyCount())
                 >= config.checkpointRecordCount()
             || tail.getRecordBytes() >= maxBytes
+            || MarkRun.computeFileBytes(marks.getDirtyObsoleteCount()) >= maxBytes
             || tail.getIndexBytes() >= MAX_UNINDEXED_BYTES
             // Only a checkpoint lets retention free the sealed segments.
             || (tail.getSegments().size() > 1 && getAppendableBytes() < budgetBytes / 4));

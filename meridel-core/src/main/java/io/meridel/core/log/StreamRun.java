@@ -15,7 +15,12 @@ import org.jspecify.annotations.Nullable;
  */
 final class StreamRun implements SortedRun<Long, byte[]> {
   static final RunTable.Format<Long, byte[]> FORMAT =
-      new RunTable.Format<>(Manifest.Table.STREAMS, new byte[0], StreamRun::load, StreamRun::write);
+      new RunTable.Format<>(
+          Manifest.Table.STREAMS,
+          new byte[0],
+          StreamRun::load,
+          StreamRun::write,
+          entries -> entries);
 
   private static final int ENTRY_BYTES = 2 * Long.BYTES + Integer.BYTES;
   private static final int ENTRIES_PER_BLOCK = 204;

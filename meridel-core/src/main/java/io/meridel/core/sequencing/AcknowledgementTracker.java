@@ -41,7 +41,7 @@ final class AcknowledgementTracker {
   private final ArrayDeque<SealedBatch> batches = new ArrayDeque<>();
   private final Map<Long, Long> durableByServer = new HashMap<>();
 
-  /** Each request starts at the oldest unacknowledged batch, so the end of a grant describes it. */
+  /** The end of each grant that covers the oldest unacknowledged batch. */
   private final Map<Long, Long> grantedByServer = new TreeMap<>();
 
   private final Set<Long> askedServers = new LinkedHashSet<>();
@@ -109,8 +109,13 @@ final class AcknowledgementTracker {
     acknowledgeReady();
   }
 
-  void onGrant(long server, long lastSequence) {
+  /** Ignores a grant that leaves out an earlier unacknowledged batch, as a transfer's may. */
+  void onGrant(long server, long firstSequence, long lastSequence) {
     forgetIfRestarted(server);
+    if (firstSequence
+        > Math.max(acknowledgedSequence, grantedByServer.getOrDefault(server, 0L)) + 1) {
+      return;
+    }
     grantedByServer.merge(server, lastSequence, Math::max);
     acknowledgeReady();
   }
@@ -158,7 +163,8 @@ final class AcknowledgementTracker {
             new CustodyFrame.CustodyRequest(
                 stream, range.firstSequence(), range.lastSequence(), true));
       } else if (server == context.getSelfId()) {
-        custody.accept(range, true, () -> onGrant(server, range.lastSequence()));
+        custody.accept(
+            range, true, () -> onGrant(server, range.firstSequence(), range.lastSequence()));
       }
     }
   }

@@ -144,13 +144,14 @@ public final class Admission {
   /** Returns whether the message before {@code run} in its producer's order is delivered here. */
   boolean hasPredecessor(ProducerRun run) {
     return run.firstSequence() == 1
-        || context.getLog().getProducerMark(run.producer()) >= run.firstSequence() - 1;
+        || context.getLog().getProducerMark(run.producer().getNumberingKey())
+            >= run.firstSequence() - 1;
   }
 
   /**
    * Returns whether all servers are in the view and nothing is held, so nothing is still to come.
    */
-  boolean hasWholeHistory() {
+  public boolean hasWholeHistory() {
     return view.getDigest() == roster.getDigest()
         && streams.getUnstable().stream()
             .noneMatch(stream -> stream.isSideStream() && stream.getLogged() < stream.getKnown());

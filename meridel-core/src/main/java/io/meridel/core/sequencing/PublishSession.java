@@ -11,6 +11,7 @@ import io.meridel.wire.Ids;
 import io.meridel.wire.ProducerId;
 import io.meridel.wire.ProducerRun;
 import io.meridel.wire.RefusalReason;
+import io.meridel.wire.SendHistory;
 import io.meridel.wire.SharedBuffer;
 import java.util.ArrayDeque;
 import java.util.List;
@@ -86,24 +87,49 @@ final class PublishSession implements Publisher {
 
   @Override
   public void publish(long firstSequence, int count, Frontier token, SharedBuffer block) {
+    if (!refusing && !closed) {
+      accept(new ProducerRun(producer, firstSequence, count), token, block);
+    }
+  }
+
+  @Override
+  public void publishNamed(
+      long sequence, ProducerId digestId, SendHistory history, Frontier token, SharedBuffer block) {
     if (refusing || closed) {
       return;
     }
+    NamedProducers names = publishing.getNamedProducers();
+    if (nextSequence == 0) {
+      names.announceUndigestedPrefix(producer);
+    }
+    RefusalReason refusal = names.findRefusal(producer, sequence, digestId, history);
+    if (refusal != null) {
+      refuse(sequence, refusal);
+    } else {
+      accept(
+          new ProducerRun(names.selectId(producer, sequence, digestId), sequence, 1), token, block);
+    }
+  }
+
+  private void accept(ProducerRun run, Frontier token, SharedBuffer block) {
     RefusalReason refusal =
-        (nextSequence != 0 && firstSequence != nextSequence)
-                || admission.isDeclaredLost(new ProducerRun(producer, firstSequence, count))
+        (nextSequence != 0 && run.firstSequence() != nextSequence) || admission.isDeclaredLost(run)
             ? RefusalReason.SEQUENCE_GAP
             : admission.findRefusal();
     if (refusal != null) {
-      refusing = true;
-      listener.onRefused(firstSequence, refusal);
-      return;
+      refuse(run.firstSequence(), refusal);
+    } else {
+      enqueue(
+          run,
+          context.isEnabled(Rule.DEPEND_ON_CLIENT_TOKEN) ? token : Frontier.EMPTY,
+          List.of(),
+          block);
     }
-    enqueue(
-        new ProducerRun(producer, firstSequence, count),
-        context.isEnabled(Rule.DEPEND_ON_CLIENT_TOKEN) ? token : Frontier.EMPTY,
-        List.of(),
-        block);
+  }
+
+  private void refuse(long firstSequence, RefusalReason reason) {
+    refusing = true;
+    listener.onRefused(firstSequence, reason);
   }
 
   /** Queues a run that is never refused. */
@@ -201,7 +227,9 @@ final class PublishSession implements Publisher {
 
   /** Later runs follow the session's first one, so only its predecessor can be missing. */
   private boolean hasProducerGap() {
-    return firstRun != null && !admission.hasPredecessor(firstRun);
+    return firstRun != null
+        && !admission.hasPredecessor(firstRun)
+        && context.getLog().getProducerMark(producer) < firstRun.firstSequence() - 1;
   }
 
   private boolean tryOpenSideStream(Entry entry) {
@@ -240,9 +268,8 @@ final class PublishSession implements Publisher {
 
   private void refuseQueued(RefusalReason reason) {
     long firstSequence = queued.element().run().firstSequence();
-    refusing = true;
     discardQueued();
-    listener.onRefused(firstSequence, reason);
+    refuse(firstSequence, reason);
   }
 
   /** Moves the first queued run to the submitted ones. */
@@ -282,6 +309,7 @@ final class PublishSession implements Publisher {
     }
     listener.onStored(
         new Stored(
+            run.producer(),
             run.firstSequence(),
             run.count(),
             receipt.stream(),

@@ -40,6 +40,7 @@ public final class Publishing {
   private final List<Router> routers;
   private final Set<PublishSession> busySessions = new LinkedHashSet<>();
   private final LinkedHashSet<PublishSession> dueSessions = new LinkedHashSet<>();
+  private final NamedProducers namedProducers;
   private final ProducerId controlProducer;
   private final PublishSession controlSession;
   private final ArrayDeque<Consumer<Frontier>> controlCallbacks = new ArrayDeque<>();
@@ -68,6 +69,11 @@ public final class Publishing {
                         selector,
                         () -> resubmitRuns(index)))
             .toList();
+    this.namedProducers =
+        new NamedProducers(
+            context.getLog(),
+            admission::hasWholeHistory,
+            record -> publishControl(record, _ -> {}));
     this.controlProducer = ProducerId.generateControl(context.getRandom());
     this.controlSession =
         new PublishSession(
@@ -96,6 +102,11 @@ public final class Publishing {
   /** Returns the kibibytes a second that this server's clients publish. */
   public int getPublishRate() {
     return publishRate;
+  }
+
+  /** Returns the highest number of the producer {@code name} that is delivered here, or 0. */
+  public long getLastSequence(ProducerId name) {
+    return namedProducers.getLastSequence(name);
   }
 
   public boolean isStandby() {
@@ -150,6 +161,10 @@ public final class Publishing {
       outstandingBytes += other.getOutstandingBytes();
     }
     return !router.isDraining() && outstandingBytes < MAX_OUTSTANDING_BYTES;
+  }
+
+  NamedProducers getNamedProducers() {
+    return namedProducers;
   }
 
   Sequencer getSequencer() {

@@ -114,7 +114,8 @@ public final class Sequencer {
   public void onCustodyGrant(Peer custodian, CustodyFrame.CustodyGrant grant) {
     services.replicator().recordSecondCopy(custodian, grant.stream(), grant.lastSequence());
     withTracker(
-        grant.stream(), tracker -> tracker.onGrant(custodian.getId(), grant.lastSequence()));
+        grant.stream(),
+        tracker -> tracker.onGrant(custodian.getId(), grant.firstSequence(), grant.lastSequence()));
   }
 
   public void runCycle() {

@@ -3,12 +3,15 @@ package io.meridel.core.subscription;
 import io.meridel.core.journal.DeliveredBatch;
 import io.meridel.core.stream.StreamTable;
 import io.meridel.wire.Frontier;
+import io.meridel.wire.NamedIds;
 import io.meridel.wire.ProducerId;
 import io.meridel.wire.ProducerRun;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.NavigableMap;
+import java.util.TreeMap;
 
 /**
  * The messages that a subscriber has seen: those with any copy at or below its cursor.
@@ -23,7 +26,7 @@ final class ShownSet {
 
   private final StreamTable streams;
   private final Map<ProducerId, Long> shownMarks = new HashMap<>();
-  private final Map<ProducerId, Long> deferredSequences = new HashMap<>();
+  private final NavigableMap<ProducerId, Long> deferredSequences = new TreeMap<>();
   private Frontier cursor;
   private Frontier covered;
 
@@ -78,10 +81,22 @@ final class ShownSet {
   /** Returns whether {@code batch} follows a deferred, unshown message of its first producer. */
   boolean followsDeferred(DeliveredBatch batch) {
     ProducerRun run = batch.runs().getFirst();
-    Long deferred = deferredSequences.get(run.producer());
-    return deferred != null
-        && run.firstSequence()
-            > Math.max(deferred, shownMarks.getOrDefault(run.producer(), 0L) + 1);
+    ProducerId numberingKey = run.producer().getNumberingKey();
+    // A named producer has an id for each message, and those sort directly after its key.
+    for (var deferred = deferredSequences.ceilingEntry(numberingKey);
+        deferred != null && deferred.getKey().getNumberingKey().equals(numberingKey);
+        deferred = deferredSequences.higherEntry(deferred.getKey())) {
+      if (precedesUnshown(deferred.getKey(), deferred.getValue(), run)) {
+        return true;
+      }
+    }
+    return false;
+  }
+
+  private boolean precedesUnshown(ProducerId id, long deferredSequence, ProducerRun run) {
+    long shownMark = shownMarks.getOrDefault(id, 0L);
+    return run.firstSequence() > deferredSequence
+        && (NamedIds.isNamed(id) ? shownMark == 0 : run.firstSequence() > shownMark + 1);
   }
 
   /** Adds {@code batch} to the set, and returns its application messages that were not in it. */

@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.meridel.wire.Batch;
 import io.meridel.wire.Ids;
+import io.meridel.wire.NamedIds;
 import io.meridel.wire.ProducerId;
 import io.meridel.wire.SharedBuffer;
 import java.nio.ByteBuffer;
@@ -206,6 +207,33 @@ final class SegmentedLogTest {
       assertThat(fixture.log.getProducerMark(createProducer(index)))
           .isEqualTo(index <= producerCount ? index : 0);
     }
+  }
+
+  @Test
+  void expiryFreesTheDigestsOfOneNameWithNoFurtherWrites() {
+    fixture.config = new LogConfig(7, LogFixture.SERVER_NAME, 1 << 22, 1 << 16, 8192, 500);
+    fixture.start();
+    ProducerId name = ProducerId.hashName("yard");
+    ProducerId otherId = NamedIds.computeDigestId(ProducerId.hashName("desk"), 1);
+    fixture.log.setProducerMark(otherId, 1);
+    for (int sequence = 1; sequence <= 20_000; sequence++) {
+      fixture.log.setProducerMark(NamedIds.computeDigestId(name, sequence), sequence);
+    }
+    fixture.writeCheckpoint(new byte[0]);
+    fixture.drainEvents();
+    long usedBytes = fixture.log.getUsedBytes();
+
+    fixture.log.setProducerMark(NamedIds.getExpiryKey(name), 19_000);
+    assertThat(fixture.log.isCheckpointDue()).isTrue();
+    fixture.writeCheckpoint(new byte[0]);
+    fixture.drainEvents();
+
+    assertThat(fixture.log.getUsedBytes()).isLessThan(usedBytes - 400_000);
+    fixture.restart();
+    assertThat(fixture.log.getProducerMark(NamedIds.computeDigestId(name, 19_000))).isZero();
+    assertThat(fixture.log.getProducerMark(NamedIds.computeDigestId(name, 19_001)))
+        .isEqualTo(19_001);
+    assertThat(fixture.log.getProducerMark(otherId)).isEqualTo(1);
   }
 
   @Test

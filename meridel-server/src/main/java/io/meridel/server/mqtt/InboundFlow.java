@@ -9,6 +9,7 @@ import io.meridel.server.session.SessionServices;
 import io.meridel.wire.Frontier;
 import io.meridel.wire.ProducerId;
 import io.meridel.wire.RefusalReason;
+import io.meridel.wire.SendHistory;
 import io.meridel.wire.SharedBuffer;
 import io.meridel.wire.client.Token;
 import io.meridel.wire.message.MessageBlockBuilder;
@@ -187,7 +188,7 @@ final class InboundFlow implements PublishSession.Listener {
   /** Returns whether this session's unnamed producers or its last named one include {@code id}. */
   boolean isOwnProducer(ProducerId id) {
     return id.high() == ownProducer.high()
-        || (lastNamed != null && id.equals(lastNamed.producer()));
+        || (lastNamed != null && id.high() == lastNamed.producer().high());
   }
 
   boolean needsBackpressure() {
@@ -292,7 +293,8 @@ final class InboundFlow implements PublishSession.Listener {
   }
 
   private boolean canExtend(Run run, MessageId id, Publication message) {
-    return run.getNextId().equals(id)
+    return message.producer() == null
+        && run.getNextId().equals(id)
         && run.after.covers(after)
         && run.builder.size() + message.computeBlockBytes() <= MessageLimits.MAX_RUN_BYTES;
   }
@@ -310,12 +312,14 @@ final class InboundFlow implements PublishSession.Listener {
       }
       publishedRuns.add(waitingRuns.removeFirst());
       nextInPublishSession = run.getNextId();
-      publishSession.publish(
-          run.permissions,
-          run.first.sequence(),
-          run.count,
-          acknowledgedToken.join(run.after),
-          run.takeBlock());
+      Frontier token = acknowledgedToken.join(run.after);
+      if (run.first.producer().high() == ownProducer.high()) {
+        publishSession.publish(
+            run.permissions, run.first.sequence(), run.count, token, run.takeBlock());
+      } else {
+        publishSession.publishNamed(
+            run.permissions, run.first.sequence(), SendHistory.UNKNOWN, token, run.takeBlock());
+      }
     }
   }
 
@@ -337,7 +341,10 @@ final class InboundFlow implements PublishSession.Listener {
               services.getConfig().clusterId(),
               stored.dependencies().advance(stored.stream(), streamSequence));
       properties = new MqttProperties();
-      properties.add(new UserProperty(HeaderMapping.ID, ack.receipt.id.toString()));
+      properties.add(
+          new UserProperty(
+              HeaderMapping.ID,
+              new MessageId(stored.producer(), ack.receipt.id.sequence()).toString()));
       properties.add(new UserProperty(HeaderMapping.TOKEN, token.toString()));
       properties.add(new UserProperty("held", Boolean.toString(stored.held())));
     }

@@ -33,6 +33,7 @@ public final class NativeConnection extends SimpleChannelInboundHandler<ByteBuf>
   private @Nullable Session session;
   private @Nullable PublishSession publishSession;
   private long sessionNumber;
+  private boolean named;
 
   private record Session(ProducerId producer, Permissions permissions, NativeRequests requests) {}
 
@@ -62,7 +63,24 @@ public final class NativeConnection extends SimpleChannelInboundHandler<ByteBuf>
       }
       handleHello(hello);
     } else if (frame instanceof ClientFrame.Publish publish) {
-      handlePublish(session, publish);
+      selectSession(session, publish.session())
+          .publish(
+              session.permissions,
+              publish.firstSequence(),
+              publish.count(),
+              publish.token(),
+              publish.block());
+      updateBackpressure();
+    } else if (frame instanceof ClientFrame.PublishNamed publish) {
+      named = true;
+      selectSession(session, publish.session())
+          .publishNamed(
+              session.permissions,
+              publish.sequence(),
+              publish.history(),
+              publish.token(),
+              publish.block());
+      updateBackpressure();
     } else if (frame instanceof ClientFrame.Ping) {
       client.recordRequest();
       client.runAfterNodeRoundTrip(() -> output.send(new ServerFrame.Pong()));
@@ -104,12 +122,14 @@ public final class NativeConnection extends SimpleChannelInboundHandler<ByteBuf>
 
   private void handleHello(ClientFrame.Hello hello) {
     SessionConfig config = services.getConfig();
-    if (hello.version() != ClientProtocol.VERSION) {
+    if (hello.version() < ClientProtocol.MIN_VERSION || hello.version() > ClientProtocol.VERSION) {
       throw new SessionException(
           ErrorCode.UNSUPPORTED_VERSION,
           "protocol version "
               + hello.version()
               + " is not supported; expected "
+              + ClientProtocol.MIN_VERSION
+              + ".."
               + ClientProtocol.VERSION);
     }
     Login login = Login.authenticate(services.getAuthenticator(), hello.user(), hello.password());
@@ -143,7 +163,7 @@ public final class NativeConnection extends SimpleChannelInboundHandler<ByteBuf>
                 "no frame for " + ClientProtocol.IDLE_TIMEOUT_MILLIS + " ms"));
     output.send(
         new ServerFrame.Welcome(
-            ClientProtocol.VERSION,
+            hello.version(),
             config.clusterId(),
             config.server().name(),
             config.server().site(),
@@ -151,26 +171,20 @@ public final class NativeConnection extends SimpleChannelInboundHandler<ByteBuf>
             SessionConfig.PUBLISH_WINDOW_BYTES));
   }
 
-  private void handlePublish(Session session, ClientFrame.Publish publish) {
-    if (publish.session() < sessionNumber) {
+  private PublishSession selectSession(Session session, long number) {
+    if (number < sessionNumber) {
       throw new MalformedDataException(
-          "publish session " + publish.session() + " is below the previous " + sessionNumber);
+          "publish session " + number + " is below the previous " + sessionNumber);
     }
-    if (publishSession == null || publish.session() > sessionNumber) {
+    if (publishSession == null || number > sessionNumber) {
       closePublishSession();
       client.recordRequest();
-      sessionNumber = publish.session();
+      sessionNumber = number;
       publishSession =
           new PublishSession(
               services, client.getChannel().eventLoop(), session.producer, new OutcomeWriter());
     }
-    publishSession.publish(
-        session.permissions,
-        publish.firstSequence(),
-        publish.count(),
-        publish.token(),
-        publish.block());
-    updateBackpressure();
+    return publishSession;
   }
 
   private void updateBackpressure() {
@@ -203,7 +217,7 @@ public final class NativeConnection extends SimpleChannelInboundHandler<ByteBuf>
   private final class OutcomeWriter implements PublishSession.Listener {
     @Override
     public void onStored(Publisher.Stored stored) {
-      output.send(
+      ServerFrame.Stored frame =
           new ServerFrame.Stored(
               sessionNumber,
               stored.firstSequence(),
@@ -212,7 +226,8 @@ public final class NativeConnection extends SimpleChannelInboundHandler<ByteBuf>
               stored.streamSequence(),
               stored.dependencies(),
               stored.storedOn(),
-              stored.held()));
+              stored.held());
+      output.send(named ? new ServerFrame.NamedStored(stored.producer(), frame) : frame);
       updateBackpressure();
     }
 

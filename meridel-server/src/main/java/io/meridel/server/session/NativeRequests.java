@@ -7,6 +7,7 @@ import io.meridel.server.loop.NodeLoop;
 import io.meridel.server.security.Permissions;
 import io.meridel.wire.Frontier;
 import io.meridel.wire.MalformedDataException;
+import io.meridel.wire.ProducerId;
 import io.meridel.wire.client.ClientFrame;
 import io.meridel.wire.client.ClientProtocol;
 import io.meridel.wire.client.ErrorCode;
@@ -35,6 +36,7 @@ final class NativeRequests {
   private final ClientChannel client;
   private final NativeOutput output;
   private final Permissions permissions;
+  private final String user;
   private final Executor executor;
   private final DurableRequests durables;
   private final GroupRequests groups;
@@ -57,6 +59,7 @@ final class NativeRequests {
     this.groups = new GroupRequests(loop, user, permissions);
     this.client = client;
     this.output = output;
+    this.user = user;
     this.batchWriter =
         new StripeWriter(
             output::send, client.getChannel().alloc(), services.stripeBytes, this::offerStripes);
@@ -99,8 +102,13 @@ final class NativeRequests {
       case ClientFrame.Compact(long id, Frontier token) ->
           runQuery(
               id,
-              () -> loop.call(node -> node.compactToken(checkToken(token))),
+              () -> loop.call(node -> node.compactToken(token)),
               compact -> new ServerFrame.Compacted(id, compact));
+      case ClientFrame.GetLastSequence(long id, ProducerId name) ->
+          runQuery(
+              id,
+              () -> services.queries.findLastSequence(name.bindToUser(user)),
+              sequence -> new ServerFrame.LastSequence(id, sequence));
       case ClientFrame.GetStatus(long id) ->
           runQuery(id, services.statusSource, json -> new ServerFrame.Json(id, json));
       case ClientFrame.Admin(long id, String request) ->
@@ -115,7 +123,10 @@ final class NativeRequests {
               _ -> new ServerFrame.Done(id));
       case ClientFrame.DeleteDurable(long id, String name) ->
           runQuery(id, () -> durables.delete(name), _ -> new ServerFrame.Done(id));
-      case ClientFrame.Hello _, ClientFrame.Ping _, ClientFrame.Publish _ ->
+      case ClientFrame.Hello _,
+          ClientFrame.Ping _,
+          ClientFrame.Publish _,
+          ClientFrame.PublishNamed _ ->
           throw new MalformedDataException(
               "unexpected " + frame.getClass().getSimpleName() + " frame after the handshake");
     }

@@ -5,6 +5,7 @@ import io.meridel.core.NodeListener;
 import io.meridel.server.loop.NodeLoop;
 import io.meridel.wire.CausalOrder;
 import io.meridel.wire.Frontier;
+import io.meridel.wire.ProducerId;
 import io.meridel.wire.client.ErrorCode;
 import java.util.LinkedHashSet;
 import java.util.Set;
@@ -45,6 +46,19 @@ final class PendingQueries implements NodeListener {
 
   CompletableFuture<CausalOrder> compareTokens(Frontier first, Frontier second) {
     return submit(comparisons, node -> node.compareTokens(first, second));
+  }
+
+  /** Answers once this server has delivered what its component has acknowledged by now. */
+  CompletableFuture<Long> findLastSequence(ProducerId name) {
+    CompletableFuture<Boolean> caughtUp = new CompletableFuture<>();
+    return submit(comparisons, node -> node.findLastSequence(name))
+        .thenComposeAsync(
+            _ -> {
+              loop.getNode().awaitComponent(() -> caughtUp.complete(true));
+              return caughtUp;
+            },
+            loop)
+        .thenCompose(_ -> submit(comparisons, node -> node.findLastSequence(name)));
   }
 
   @Override

@@ -6,14 +6,17 @@ import io.meridel.server.security.Permissions;
 import io.meridel.wire.Frontier;
 import io.meridel.wire.ProducerId;
 import io.meridel.wire.RefusalReason;
+import io.meridel.wire.SendHistory;
 import io.meridel.wire.SharedBuffer;
 import io.meridel.wire.client.ErrorCode;
 import io.meridel.wire.message.InvalidMessageException;
 import io.meridel.wire.message.MessageBlock;
+import io.meridel.wire.message.MessageId;
 import io.meridel.wire.message.MessageReader;
 import java.util.ArrayDeque;
 import java.util.Objects;
 import java.util.concurrent.Executor;
+import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -27,6 +30,7 @@ public final class PublishSession {
   private final SessionServices services;
   private final NodeLoop loop;
   private final Executor executor;
+  private final ProducerId producer;
   private final Listener listener;
   private final ArrayDeque<Run> runs = new ArrayDeque<>();
   private long nextSequence;
@@ -52,6 +56,7 @@ public final class PublishSession {
     this.services = services;
     this.loop = services.getLoop();
     this.executor = executor;
+    this.producer = producer;
     this.listener = listener;
     loop.execute(() -> publisher = loop.getNode().openPublisher(producer, new OutcomeForwarder()));
   }
@@ -63,8 +68,38 @@ public final class PublishSession {
    */
   public void publish(
       Permissions permissions, long firstSequence, int count, Frontier token, SharedBuffer block) {
+    if (acceptRun(permissions, firstSequence, count, token, block)) {
+      passToNode(block, target -> target.publish(firstSequence, count, token, block));
+    }
+  }
+
+  /** Publishes one message of a named producer, under the rules of {@link #publish}. */
+  public void publishNamed(
+      Permissions permissions,
+      long sequence,
+      SendHistory history,
+      Frontier token,
+      SharedBuffer block) {
+    if (acceptRun(permissions, sequence, 1, token, block)) {
+      ProducerId digestId = MessageId.computeNamed(producer, sequence, block).producer();
+      passToNode(block, target -> target.publishNamed(sequence, digestId, history, token, block));
+    }
+  }
+
+  private void passToNode(SharedBuffer block, Consumer<Publisher> action) {
+    block.retain();
+    loop.execute(
+        () -> {
+          action.accept(Objects.requireNonNull(publisher));
+          block.release();
+        });
+  }
+
+  /** Validates a run and charges its bytes. Returns false if it is refused or ignored. */
+  private boolean acceptRun(
+      Permissions permissions, long firstSequence, int count, Frontier token, SharedBuffer block) {
     if (refused || closed) {
-      return;
+      return false;
     }
     if (nextSequence != 0 && firstSequence != nextSequence) {
       throw new SessionException(
@@ -78,7 +113,7 @@ public final class PublishSession {
       Tasks.post(
           executor,
           () -> handleRefusal(firstSequence, e.getReason(), String.valueOf(e.getMessage())));
-      return;
+      return false;
     }
     nextSequence = firstSequence + count;
     Run run =
@@ -89,12 +124,7 @@ public final class PublishSession {
     runs.add(run);
     blockBytes += run.blockBytes;
     services.publishBytes.charge(run.chargedBytes);
-    block.retain();
-    loop.execute(
-        () -> {
-          Objects.requireNonNull(publisher).publish(firstSequence, count, token, block);
-          block.release();
-        });
+    return true;
   }
 
   /**

@@ -4,6 +4,7 @@ import com.sun.management.UnixOperatingSystemMXBean;
 import io.meridel.server.config.LocalConfig;
 import io.meridel.server.config.Settings;
 import io.meridel.wire.ServerInfo;
+import io.meridel.wire.client.ClientProtocol;
 import io.meridel.wire.message.MessageLimits;
 import java.lang.management.ManagementFactory;
 import org.slf4j.LoggerFactory;
@@ -25,7 +26,7 @@ public record SessionConfig(
   /** The published bytes of one connection that may lack an outcome. */
   public static final int PUBLISH_WINDOW_BYTES = 16 << 20;
 
-  public static final int MAX_TOKEN_ENTRIES = 4096;
+  public static final int MAX_TOKEN_ENTRIES = ClientProtocol.MAX_TOKEN_ENTRIES;
   public static final int MAX_FILTERS_PER_SUBSCRIPTION = 1024;
   public static final int MAX_FILTER_LEVELS = 64;
   static final int MAX_SUBSCRIPTIONS_PER_CONNECTION = 1024;

@@ -13,6 +13,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import io.meridel.server.session.FakeNode;
 import io.meridel.server.session.SessionFixture;
 import io.meridel.wire.Frontier;
+import io.meridel.wire.Ids;
 import io.meridel.wire.ProducerId;
 import io.meridel.wire.RefusalReason;
 import io.meridel.wire.client.Token;
@@ -201,8 +202,9 @@ class MqttPublishTest {
     client.send(createPublish("crew/1", 1, 1, false, "sequence", "1"));
     ProducerId unbound = ProducerId.hashName("desk");
     assertThat(client.receiveReply(PUBACK, 1).get("id"))
-        .isEqualTo(unbound.bindToUser(SessionFixture.RESTRICTED_USER) + ":1")
-        .isNotEqualTo(unbound + ":1");
+        .startsWith(Ids.format(unbound.bindToUser(SessionFixture.RESTRICTED_USER).high()))
+        .doesNotStartWith(Ids.format(unbound.high()))
+        .endsWith(":1");
   }
 
   @Test
@@ -215,8 +217,9 @@ class MqttPublishTest {
             "a", 1, 3, false, "producer", "desk", "sequence", "8", "after", formatToken(REMOTE)),
         createPublish("a", 1, 4, false, "producer", "desk", "sequence", "10"));
     client.receiveReply(PUBACK, 1);
-    assertThat(client.receiveReply(PUBACK, 2))
-        .containsEntry("id", ProducerId.hashName("desk") + ":7");
+    assertThat(client.receiveReply(PUBACK, 2).get("id"))
+        .startsWith(Ids.format(ProducerId.hashName("desk").high()))
+        .endsWith(":7");
     client.receiveReply(PUBACK, 3);
     client.expectDisconnect(Disconnect.IMPLEMENTATION_SPECIFIC_ERROR, "sequence_gap");
     Frontier first = Frontier.of(FakeNode.STREAM, 1);

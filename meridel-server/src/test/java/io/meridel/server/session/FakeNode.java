@@ -14,6 +14,7 @@ import io.meridel.wire.Frontier;
 import io.meridel.wire.ProducerId;
 import io.meridel.wire.ProducerRun;
 import io.meridel.wire.RefusalReason;
+import io.meridel.wire.SendHistory;
 import io.meridel.wire.SharedBuffer;
 import io.meridel.wire.client.ErrorCode;
 import io.meridel.wire.client.LostRange;
@@ -172,6 +173,21 @@ public final class FakeNode {
 
     @Override
     public void publish(long firstSequence, int count, Frontier token, SharedBuffer block) {
+      publishAs(producer, firstSequence, count, token, block);
+    }
+
+    @Override
+    public void publishNamed(
+        long sequence,
+        ProducerId digestId,
+        SendHistory history,
+        Frontier token,
+        SharedBuffer block) {
+      publishAs(digestId, sequence, 1, token, block);
+    }
+
+    private void publishAs(
+        ProducerId id, long firstSequence, int count, Frontier token, SharedBuffer block) {
       if (refused) {
         return;
       }
@@ -183,10 +199,11 @@ public final class FakeNode {
       block.retain();
       pausedWrites.add(
           () -> {
-            long first = append(new ProducerRun(producer, firstSequence, count), token, block);
+            long first = append(new ProducerRun(id, firstSequence, count), token, block);
             block.release();
             outcomes.onStored(
-                new Stored(firstSequence, count, STREAM, first, token, List.of("a", "b"), false));
+                new Stored(
+                    id, firstSequence, count, STREAM, first, token, List.of("a", "b"), false));
           });
       setWritesPaused(writesPaused);
     }

@@ -162,7 +162,9 @@ final class ObservedDisk implements Disk {
       return;
     }
     for (ProducerRun run : header.runs()) {
-      BitSet sequences = syncedSequences.computeIfAbsent(run.producer(), producer -> new BitSet());
+      BitSet sequences =
+          syncedSequences.computeIfAbsent(
+              run.producer().getNumberingKey(), producer -> new BitSet());
       for (int sequence = (int) run.firstSequence();
           sequence <= run.getLastSequence();
           sequence++) {

@@ -48,13 +48,13 @@ final class Oracle {
   }
 
   /** P1, at the moment at which a node emits the acknowledgement. */
-  void checkAcknowledgement(ProducerId producer, Publisher.Stored stored) {
+  void checkAcknowledgement(Publisher.Stored stored) {
     for (long sequence = stored.firstSequence();
         sequence < stored.firstSequence() + stored.count();
         sequence++) {
       List<String> syncedOn = new ArrayList<>(2);
       for (String name : stored.storedOn()) {
-        if (hasSynced(name, producer, sequence)) {
+        if (hasSynced(name, stored.producer().getNumberingKey(), sequence)) {
           syncedOn.add(name);
         }
       }

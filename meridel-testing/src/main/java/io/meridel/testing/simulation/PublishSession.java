@@ -6,6 +6,7 @@ import io.meridel.wire.ProducerId;
 import io.meridel.wire.RefusalReason;
 import io.meridel.wire.client.ServerFrame;
 import io.meridel.wire.message.MessageBlockBuilder;
+import io.meridel.wire.message.MessageId;
 import java.nio.ByteBuffer;
 import java.util.List;
 import java.util.function.BiConsumer;
@@ -40,7 +41,7 @@ final class PublishSession implements Publisher.Listener {
     this.refusedHandler = refusedHandler;
   }
 
-  void transmit(ProducerState.Transmission<List<SentMessage>> transmission) {
+  void transmit(ProducerState.Transmission<List<SentMessage>> transmission, boolean named) {
     sessionId = transmission.session();
     ProducerState.Run<List<SentMessage>> run = transmission.run();
     MessageBlockBuilder builder = new MessageBlockBuilder();
@@ -59,10 +60,21 @@ final class PublishSession implements Publisher.Listener {
                 .lend(
                     bytes.array(),
                     "a client",
-                    block ->
+                    block -> {
+                      if (named) {
                         getPublisher()
-                            .publish(
-                                run.firstSequence(), run.count(), transmission.token(), block)));
+                            .publishNamed(
+                                run.firstSequence(),
+                                MessageId.computeNamed(producer, run.firstSequence(), block)
+                                    .producer(),
+                                transmission.history(),
+                                transmission.token(),
+                                block);
+                      } else {
+                        getPublisher()
+                            .publish(run.firstSequence(), run.count(), transmission.token(), block);
+                      }
+                    }));
   }
 
   /** Ends the client's side at once. What it has already sent still reaches the server. */
@@ -82,7 +94,7 @@ final class PublishSession implements Publisher.Listener {
 
   @Override
   public void onStored(Publisher.Stored stored) {
-    oracle.checkAcknowledgement(producer, stored);
+    oracle.checkAcknowledgement(stored);
     sendToClient(() -> storedHandler.accept(sessionId, stored));
   }
 

@@ -72,6 +72,7 @@ final class RandomWorkload {
     }
     // Without a token a resend promises only its producer's order, so this app reads nothing.
     if (random.nextInt(4) == 0) {
+      client.useDigests();
       repeat(
           SECOND,
           () -> {

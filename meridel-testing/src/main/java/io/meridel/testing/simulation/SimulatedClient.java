@@ -8,6 +8,7 @@ import io.meridel.client.protocol.CausalContext;
 import io.meridel.client.protocol.ProducerState;
 import io.meridel.core.Publisher;
 import io.meridel.wire.Frontier;
+import io.meridel.wire.NamedIds;
 import io.meridel.wire.ProducerId;
 import io.meridel.wire.client.ServerFrame;
 import java.util.ArrayList;
@@ -41,6 +42,7 @@ public final class SimulatedClient {
   private SimulatedServer server;
   private @Nullable PublishSession session;
   private Predicate<Publisher.Stored> acknowledgementFilter = stored -> true;
+  private boolean named;
   private long answeredSequence;
   private long progressMicros;
   private long retryMicros;
@@ -55,6 +57,13 @@ public final class SimulatedClient {
     this.history =
         new SenderHistory(index, simulation.getSettings().maxClientCount, Environment.FAIL);
     this.state = new ProducerState<>(1, 1, servers.size(), context, new OutcomeListener());
+  }
+
+  /**
+   * Makes this a named producer, whose messages have digests. It must precede the first message.
+   */
+  public void useDigests() {
+    named = true;
   }
 
   /** Publishes one small message. */
@@ -219,7 +228,7 @@ public final class SimulatedClient {
             environment.getNowMicros(),
             payload,
             List.copyOf(newCauseTokens),
-            producer,
+            named ? NamedIds.getNumberingKey(producer) : producer,
             outbox.size() + 1L);
     newCauseTokens.clear();
     if (!hasPendingMessages()) {
@@ -231,6 +240,10 @@ public final class SimulatedClient {
   }
 
   private void enqueue(List<SentMessage> run) {
+    if (named && run.size() > 1) {
+      run.forEach(message -> enqueue(List.of(message)));
+      return;
+    }
     state.enqueue(run.size(), run.stream().mapToInt(message -> message.payload.length).sum(), run);
   }
 
@@ -250,7 +263,7 @@ public final class SimulatedClient {
     }
     ProducerState.Transmission<List<SentMessage>> transmission;
     while ((transmission = state.pollTransmission(WINDOW_BYTES)) != null) {
-      current.transmit(transmission);
+      current.transmit(transmission, named);
     }
   }
 

@@ -309,7 +309,8 @@ public final class SimulatedSubscriber {
           simulation.getClients().get(stamp.getClient()).getMessage(stamp.getCounter());
       require(
           payload.equals(ByteBuffer.wrap(message.payload))
-              && id.equals(new MessageId(message.producer, message.producerSequence)),
+              && id.producer().getNumberingKey().equals(message.producer)
+              && id.sequence() == message.producerSequence,
           () -> message + " arrived with the id " + id + " or with a changed payload");
       return message;
     }

@@ -46,7 +46,12 @@ class DataDirectoryFixtureTest {
 
   /** The first publish repeats the producer's first message, which the log must recognize. */
   private static void checkHistory(MeridelClient client) {
-    assertThat(client.publish("track/0", new byte[0]).join())
+    assertThat(
+            client
+                .publish(
+                    "track/0",
+                    DataDirectoryFixture.formatPayload(0).getBytes(StandardCharsets.UTF_8))
+                .join())
         .isInstanceOf(PublishOutcome.Stored.class);
     client.awaitStable(client.getToken()).join();
     assertThat(client.getStatus().join().replace(" ", ""))

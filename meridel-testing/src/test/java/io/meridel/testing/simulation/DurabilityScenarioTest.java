@@ -4,7 +4,9 @@ import static io.meridel.testing.simulation.EventQueue.MILLISECOND;
 import static io.meridel.testing.simulation.EventQueue.SECOND;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.meridel.wire.peer.CustodyFrame;
 import io.meridel.wire.peer.ReplicationFrame;
+import io.meridel.wire.peer.SequencingFrame;
 import java.util.List;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
@@ -29,6 +31,38 @@ class DurabilityScenarioTest {
     }
     scenario.finish();
     assertThat(clients).allMatch(client -> client.getHistory().getStoredCounter() > 500);
+  }
+
+  /** No batch leaves the sequencer, so the only evidence of a second copy is the grant. */
+  @Test
+  void custodyGrantCountsOnlyForItsRange() {
+    SimulatedClient client = simulation.addClient(servers.getFirst());
+    SentMessage stored = scenario.publishAndWait(client);
+    Runnable endLoss =
+        scenario.network.dropFrames(
+            (_, frame) -> frame.getAttachment() != null && !(frame instanceof SequencingFrame));
+    SentMessage message = client.publish();
+    scenario.runFor(50 * MILLISECOND);
+    long laterSequence = stored.streamSequence + 2;
+    for (SimulatedServer server : simulation.getSite(1)) {
+      SimulatedServer custodian =
+          simulation.getSite(1).stream()
+              .filter(other -> !other.equals(server))
+              .findFirst()
+              .orElseThrow();
+      Scenario.injectFrame(
+          custodian,
+          server,
+          new CustodyFrame.CustodyGrant(stored.stream, laterSequence, laterSequence));
+      Scenario.injectFrame(
+          servers.getLast(),
+          server,
+          new CustodyFrame.CustodyGrant(stored.stream, laterSequence, laterSequence));
+    }
+    scenario.runFor(30 * MILLISECOND);
+    assertThat(message.isStored()).isFalse();
+    endLoss.run();
+    scenario.finish();
   }
 
   /** The other site has not received the message yet, so few disks beyond the two named have it. */

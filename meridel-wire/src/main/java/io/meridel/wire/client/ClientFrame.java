@@ -2,7 +2,9 @@ package io.meridel.wire.client;
 
 import io.meridel.wire.Codec;
 import io.meridel.wire.Frontier;
+import io.meridel.wire.NamedIds;
 import io.meridel.wire.ProducerId;
+import io.meridel.wire.SendHistory;
 import io.meridel.wire.SharedBuffer;
 import io.meridel.wire.Tag;
 import java.util.List;
@@ -58,21 +60,29 @@ public sealed interface ClientFrame {
   record Publish(long session, long firstSequence, int count, Frontier token, SharedBuffer block)
       implements ClientFrame {
     public Publish {
-      if (session < 1
-          || firstSequence < 1
-          || count < 1
-          || firstSequence > Frontier.MAX_SEQUENCE - count) {
-        throw new IllegalArgumentException(
-            "session "
-                + session
-                + ", firstSequence "
-                + firstSequence
-                + " and count "
-                + count
-                + " must be in 1..2^61");
-      }
+      checkRun(session, firstSequence, count);
     }
   }
+
+  /**
+   * One message of a named producer, which is a duplicate only if its content is the same too. The
+   * rules of {@link Publish} apply, and {@link ServerFrame.NamedStored} answers it. At most {@link
+   * NamedIds#MIN_RETAINED_DIGESTS} lack an outcome.
+   */
+  @Tag(40)
+  record PublishNamed(
+      long session, long sequence, SendHistory history, Frontier token, SharedBuffer block)
+      implements ClientFrame {
+    public PublishNamed {
+      checkRun(session, sequence, 1);
+    }
+  }
+
+  /**
+   * Asks for the {@link ServerFrame.LastSequence} of {@code name}, before its binding to the user.
+   */
+  @Tag(41)
+  record GetLastSequence(long id, ProducerId name) implements ClientFrame {}
 
   /**
    * Opens a subscription. The server answers at once with {@link ServerFrame.Subscribed}, and then
@@ -157,6 +167,17 @@ public sealed interface ClientFrame {
    */
   @Tag(30)
   record JoinStripe(String key) implements ClientFrame {}
+
+  private static void checkRun(long session, long firstSequence, int count) {
+    if (session < 1
+        || firstSequence < 1
+        || count < 1
+        || firstSequence > Frontier.MAX_SEQUENCE - count) {
+      throw new IllegalArgumentException(
+          "session %d, firstSequence %d and count %d must be in 1..2^61"
+              .formatted(session, firstSequence, count));
+    }
+  }
 
   /** Where a subscription starts. The ordinal is the wire value. */
   enum StartPosition {

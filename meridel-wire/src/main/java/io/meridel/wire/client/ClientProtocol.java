@@ -9,7 +9,16 @@ import io.meridel.wire.message.MessageLimits;
  * {@link ClientFrame} or {@link ServerFrame} in its codec's encoding, followed by its attachment.
  */
 public final class ClientProtocol {
-  public static final int VERSION = 1;
+  public static final int VERSION = 2;
+
+  /** The oldest version that a server accepts. */
+  public static final int MIN_VERSION = 1;
+
+  /**
+   * The bound on the entries of a token or cursor: 1,024 held streams from each of 16 components.
+   */
+  public static final int MAX_TOKEN_ENTRIES = 16_384;
+
   public static final int LENGTH_PREFIX_BYTES = Integer.BYTES;
 
   /** The bound on the first frame, which comes before authentication. */

@@ -88,6 +88,14 @@ public sealed interface ServerFrame {
   @Tag(5)
   record Refused(long session, long firstSequence, RefusalReason reason) implements ServerFrame {}
 
+  /** The outcome of a named message, whose id has the producer {@code digestId}. */
+  @Tag(40)
+  record NamedStored(ProducerId digestId, Stored stored) implements ServerFrame {}
+
+  /** The highest number of a named producer that the server's component has delivered, or 0. */
+  @Tag(41)
+  record LastSequence(long id, long sequence) implements ServerFrame, Reply {}
+
   /** Accepts a subscription, which starts after {@code cursor}. */
   @Tag(6)
   record Subscribed(long id, Frontier cursor) implements ServerFrame, Reply {}

@@ -16,7 +16,7 @@ import java.util.zip.CRC32C;
  * the CRC32C of both. It is safe in URLs, JSON and command-line arguments.
  */
 public record Token(long clusterId, Frontier frontier) {
-  public static final int MAX_TEXT_LENGTH = 0xFFFF;
+  public static final int MAX_TEXT_LENGTH = 400_000;
 
   private static final String PREFIX = "m1";
   private static final Codec<Token> CODEC = Codec.derive(Token.class);

@@ -1,0 +1,50 @@
+# A named message is identified by its content too
+
+## Problem
+
+One high-water mark for each producer takes any message with a used number for a resend. In 0.1.0,
+`publish --producer yard --first-sequence 1` with "hold 1", and again with "hold 2" and "release 2", reported all three
+stored and delivered "hold 1" and "release 2". With one name on both sides of a split, each side kept its own hold.
+
+Across a split nobody can refuse the later message, since neither side knows of the other. A resend on the far side must
+still be delivered once. So delivery must compare content. A server that has delivered N messages and may meet a rival for any
+of them needs information about each: no constant state is exact.
+
+## Options
+
+All were judged by reasoning, and only the last was built.
+
+| Option | Why not |
+|---|---|
+| One owner for each name | The first use of any name would need every server. |
+| A random id for each start of the app | An outbox that is resent across a split is delivered twice. |
+| A hash chain, with its tip beside the mark | It shows that two histories differ, but not where, so their common prefix is delivered twice. A restarted app does not know the chain. |
+| The last W digests of each name | A crashed sequencer or a healed link brings copies of any age. Outside the window the result depends on the order of delivery. |
+| Digests in the batch header, and a table of chunks | 4 to 8 bytes for each message instead of 24, and long runs stay. It changes the header, which clients parse, the journal and the baselines, and cursors need a second notion of a copy. |
+| **The digest in the producer id, and one run for each message** | Chosen. |
+
+With the digest in the id, marks, cursors, cuts, recovery and baselines work unchanged, and so do all stored formats.
+The delivered set is the set of ids, in any order. An unnamed producer's run costs three comparisons more.
+
+## Cost
+
+A named message is a run and a new mark.
+
+Digests are on disk, and a file of them has at most 4 MiB of filter and one key in 170 in memory. They stay while their
+messages are unstable, and count against the log budget.
+
+## Refusal and expiry
+
+A server refuses a conflict that it can see, because storing it has a flaw: if the second app's release has the same
+bytes and number as the first one's, it is a resend by definition. It stores the conflicting message only while an earlier
+transmission may exist unseen, since "refused" promises that no copy is ever delivered.
+
+A first guess was to drop a digest once its message is stable. That is wrong in an uneven merge: the small side's
+messages are stable while their rivals are still in the large side's backlog. Expiry therefore also needs all servers in one view
+and nothing held. It keeps 4,096 numbers more, and no server accepts an unknown digest that is older than that.
+
+## Data of 0.1.0
+
+Its numbers have no digests, and are compared by number as before, unless the app declares the message new. The first
+session of such a name publishes a control record that lets the numbers with digests continue from there. A client
+of 0.1.0 does not say that its producer is named, so it keeps the old comparison.

@@ -1,0 +1,71 @@
+package io.meridel.wire;
+
+import java.nio.ByteBuffer;
+import java.security.MessageDigest;
+
+/**
+ * The ids of a named producer. All share the high half of the name's hash, and have a tag in the
+ * top 24 bits of the low half.
+ *
+ * <p>Each message is a run of its own, whose id ends with 40 bits of a digest of its name, number
+ * and content. So the ordinary mark of that id makes a resend a duplicate and a different message
+ * no duplicate, in any order of delivery. Three more marks describe the name, and sort before its
+ * digests.
+ */
+public final class NamedIds {
+  /** A server keeps at least the digests of this many numbers below a name's highest. */
+  public static final int MIN_RETAINED_DIGESTS = 4096;
+
+  private static final int DIGEST_BITS = 40;
+  private static final long TAG = 0x6E616DL << DIGEST_BITS;
+  private static final long NUMBERING = TAG;
+  private static final long EXPIRY = TAG + 1;
+  private static final long CONFLICTS = TAG + 2;
+  private static final long FIRST_DIGEST = TAG + 3;
+
+  private NamedIds() {}
+
+  /** Computes the id of the message whose content is {@code fields}, and consumes those. */
+  public static ProducerId computeDigestId(ProducerId name, long sequence, ByteBuffer... fields) {
+    MessageDigest digest = Ids.createDigest();
+    ByteBuffer prefix = ByteBuffer.allocate(3 * Long.BYTES + fields.length * Integer.BYTES);
+    prefix.putLong(name.high()).putLong(name.low()).putLong(sequence);
+    for (ByteBuffer field : fields) {
+      prefix.putInt(field.remaining());
+    }
+    digest.update(prefix.flip());
+    for (ByteBuffer field : fields) {
+      digest.update(field);
+    }
+    long bits = ByteBuffer.wrap(digest.digest()).getLong() >>> (Long.SIZE - DIGEST_BITS);
+    return new ProducerId(name.high(), Math.max(FIRST_DIGEST, TAG + bits));
+  }
+
+  /** Returns whether {@code id} is a digest id or one of the three keys of a name. */
+  public static boolean isNamed(ProducerId id) {
+    return (id.low() ^ TAG) >>> DIGEST_BITS == 0;
+  }
+
+  public static boolean isDigestId(ProducerId id) {
+    return isNamed(id) && id.low() >= FIRST_DIGEST;
+  }
+
+  /** Returns the key of the highest delivered number. {@code id} is a name or any of its ids. */
+  public static ProducerId getNumberingKey(ProducerId id) {
+    return new ProducerId(id.high(), NUMBERING);
+  }
+
+  /** Returns the key of the number up to which digests may be dropped. */
+  public static ProducerId getExpiryKey(ProducerId id) {
+    return new ProducerId(id.high(), EXPIRY);
+  }
+
+  /** Returns the key of the count of delivered messages whose number was already in use. */
+  public static ProducerId getConflictCountKey(ProducerId id) {
+    return new ProducerId(id.high(), CONFLICTS);
+  }
+
+  public static boolean isExpiryKey(ProducerId id) {
+    return id.low() == EXPIRY;
+  }
+}
