@@ -16,6 +16,11 @@ public record BatchLocation(
     long offset,
     int length,
     boolean custodian) {
+  /** Returns the bytes that the batch occupies in its segment. */
+  public int getRecordBytes() {
+    return RecordHeader.computeRecordBytes(length);
+  }
+
   public StreamRange getRange() {
     return new StreamRange(stream, firstSequence, lastSequence);
   }

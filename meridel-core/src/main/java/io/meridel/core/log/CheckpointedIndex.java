@@ -4,12 +4,13 @@ import io.meridel.core.log.IndexFiles.BlockReference;
 import io.meridel.core.stream.StreamRange;
 import java.util.ArrayList;
 import java.util.HashMap;
-import java.util.HashSet;
+import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.NavigableMap;
 import java.util.Set;
 import java.util.TreeMap;
+import java.util.function.Consumer;
 import java.util.function.LongConsumer;
 import org.jspecify.annotations.Nullable;
 
@@ -49,15 +50,11 @@ final class CheckpointedIndex {
   }
 
   void update(List<SegmentSummary> removed, List<SegmentSummary> added) {
-    Set<Long> removedIds = new HashSet<>();
-    Set<Long> affectedStreams = new HashSet<>();
     for (SegmentSummary summary : removed) {
       summaries.remove(summary.id());
-      removedIds.add(summary.id());
-      listRanges(summary).forEach(range -> affectedStreams.add(range.stream()));
-    }
-    for (long stream : affectedStreams) {
-      segmentsByRange.removeIf(stream, summary -> removedIds.contains(summary.id()));
+      listRanges(summary)
+          .forEach(
+              range -> segmentsByRange.remove(range.stream(), range.firstSequence(), summary.id()));
     }
     for (SegmentSummary summary : added) {
       summaries.put(summary.id(), summary);
@@ -79,6 +76,26 @@ final class CheckpointedIndex {
   @Nullable BatchLocation findBatch(
       long stream, long sequence, RangeIndex.Resolver<BatchLocation, BatchLocation> filter) {
     return find(stream, sequence, block -> block.batches().find(stream, sequence, filter));
+  }
+
+  void forEachBatch(StreamRange range, Consumer<BatchLocation> visitor) {
+    segmentsByRange.forEachIntersecting(
+        range,
+        summary -> {
+          Block directory = getDirectory(summary);
+          // Each damaged block stands for the whole rebuilt index, so locations can repeat.
+          Set<BatchLocation> locations = new LinkedHashSet<>();
+          directory.batches().forEachIntersecting(range, locations::add);
+          directory
+              .children()
+              .forEachIntersecting(
+                  range,
+                  child ->
+                      getBlock(summary, child)
+                          .batches()
+                          .forEachIntersecting(range, locations::add));
+          locations.forEach(visitor);
+        });
   }
 
   byte @Nullable [] readJournal(long index) {

@@ -19,6 +19,7 @@ final class Checkpointer {
   private final GroupCommitter committer;
   private final Deque<Request> requests = new ArrayDeque<>();
   private boolean writing;
+  private SegmentObserver observer = SegmentObserver.NONE;
 
   private record Request(
       long position,
@@ -36,6 +37,10 @@ final class Checkpointer {
     this.parts = parts;
     this.tables = tables;
     this.committer = committer;
+  }
+
+  void setObserver(SegmentObserver observer) {
+    this.observer = observer;
   }
 
   boolean isIdle() {
@@ -146,6 +151,11 @@ final class Checkpointer {
                     .withReplayStart(request.capture().getEnd()),
             () -> {
               parts.tail().remove(request.capture());
+              result
+                  .summaries()
+                  .subList(0, result.summaries().size() - 1)
+                  .forEach(
+                      summary -> observer.onSegmentCheckpointed(SegmentInfo.describe(summary)));
               request.tableChanges().forEach(changes -> changes.finish());
               requests.remove();
               writing = false;

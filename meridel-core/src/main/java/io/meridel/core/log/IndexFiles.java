@@ -84,6 +84,25 @@ record IndexFiles(BlockFiles blocks, long serverId) {
     return new Loaded(content, intact);
   }
 
+  /** Reads only the blocks of batch locations, unless one is damaged. */
+  List<BatchLocation> loadBatches(SegmentSummary summary) {
+    Directory directory = readDirectory(summary);
+    if (directory == null) {
+      return load(summary).content().batches();
+    }
+    List<BatchLocation> batches = new ArrayList<>();
+    for (BlockReference block : directory.blocks()) {
+      if (block.range().stream() != JOURNAL_STREAM) {
+        SegmentContent content = readBlock(summary, block);
+        if (content == null) {
+          return load(summary).content().batches();
+        }
+        batches.addAll(content.batches());
+      }
+    }
+    return batches;
+  }
+
   /** Writes and syncs a new index file. */
   Index create(Disk disk, long segment, long indexId, SegmentContent content) {
     Index empty = new Index(indexId, 0, 0, 0, List.of());

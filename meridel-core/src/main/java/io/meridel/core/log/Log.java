@@ -1,6 +1,7 @@
 package io.meridel.core.log;
 
 import io.meridel.core.stream.StreamArchive;
+import io.meridel.core.stream.StreamRange;
 import io.meridel.wire.Batch;
 import io.meridel.wire.BatchHeader;
 import io.meridel.wire.ProducerId;
@@ -90,6 +91,18 @@ public interface Log extends StreamArchive {
   /** Returns the bytes that can still be appended within the budget and the file system. */
   long getAppendableBytes();
 
+  /** Returns the bytes that can still be appended within the budget alone, or a negative number. */
+  long getBudgetedAppendableBytes();
+
+  /** Returns the size of all files other than segments and their indexes. */
+  long getMetadataBytes();
+
+  /** Returns the usual size of a segment under the current budget. */
+  long getNominalSegmentBytes();
+
+  /** Deletes the segment files that wait for reuse. Returns whether any deletion is pending. */
+  boolean deleteFreeFiles();
+
   /** Changes the budget until the next start. Lowering it frees nothing by itself. */
   void setBudgetBytes(long budgetBytes);
 
@@ -103,6 +116,14 @@ public interface Log extends StreamArchive {
 
   /** Reads the index of {@code segment} synchronously. Returns its batches in append order. */
   List<BatchLocation> listBatches(long segment);
+
+  /** Reads the batches of a checkpointed segment in the background, in no particular order. */
+  void readBatchLocations(long segment, Consumer<List<BatchLocation>> callback);
+
+  /** Visits each stored batch that intersects {@code range}, damaged and superseded ones too. */
+  void forEachBatch(StreamRange range, Consumer<BatchLocation> visitor);
+
+  void setSegmentObserver(SegmentObserver observer);
 
   /**
    * Atomically rewrites a checkpointed segment with no journal records and only the batches that

@@ -6,8 +6,8 @@ package io.meridel.core.log;
  * @param clusterId the cluster that owns the data directory
  * @param serverName the server that owns the data directory
  * @param budgetBytes the initial limit on the size of all files
- * @param maxSegmentBytes the upper limit on the segment size, which is otherwise 1/64 of the budget
- *     and at least 1 MiB
+ * @param maxSegmentBytes the upper limit on the segment size, which is otherwise 1/128 of the
+ *     budget and at least 1 MiB
  * @param cacheBytes the size of the cache of recently appended batches. Batches read from disk and
  *     index blocks each have a cache of a quarter of this size, at most 32 MiB.
  * @param checkpointRecordCount the number of records, or of changed producer marks, at which a
@@ -22,6 +22,7 @@ public record LogConfig(
     int checkpointRecordCount) {
   private static final int MIB = 1 << 20;
   private static final int BLOCK_BYTES = 4096;
+  private static final int SEGMENTS_PER_BUDGET = 128;
   private static final int SEGMENT_BYTES_LIMIT = 256 * MIB;
 
   public LogConfig {
@@ -52,6 +53,15 @@ public record LogConfig(
 
   /** Returns the size of new segments under {@code budget}, in whole file system blocks. */
   int computeSegmentBytes(long budget) {
-    return (int) Math.min(maxSegmentBytes, Math.max(MIB, budget / 64)) & -BLOCK_BYTES;
+    return (int) Math.min(maxSegmentBytes, Math.max(MIB, budget / SEGMENTS_PER_BUDGET))
+        & -BLOCK_BYTES;
+  }
+
+  /**
+   * Returns that size, or the usual fraction of {@code budget} if {@code maxSegmentBytes} is less.
+   */
+  long computeNominalSegmentBytes(long budget) {
+    return Math.max(
+        computeSegmentBytes(budget), Math.min(budget / SEGMENTS_PER_BUDGET, SEGMENT_BYTES_LIMIT));
   }
 }

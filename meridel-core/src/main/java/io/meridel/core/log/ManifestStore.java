@@ -16,7 +16,7 @@ final class ManifestStore {
   private List<Edit> queuedEdits = new ArrayList<>();
   private Manifest manifest;
   private long lastFileId;
-  private long checkpointedBytes;
+  private Totals totals;
   private boolean writing;
 
   /**
@@ -29,7 +29,15 @@ final class ManifestStore {
 
   private record Edit(UnaryOperator<Manifest> change, Runnable callback) {}
 
-  private record Written(Change change, long checkpointedBytes) {}
+  /**
+   * Sums over one manifest, which are computed off the node's thread.
+   *
+   * @param checkpointedBytes the size of its files, without the segment in which replay starts
+   * @param metadataBytes the part of that outside segments and their indexes
+   */
+  record Totals(long checkpointedBytes, long metadataBytes, boolean hasCompactedSegment) {}
+
+  private record Written(Manifest manifest, Change change, Totals totals) {}
 
   /** Reads the manifest, or creates it in a directory that has none of the log's files. */
   ManifestStore(
@@ -52,7 +60,7 @@ final class ManifestStore {
       manifestBytes = manifest.write(disk);
     }
     lastFileId = manifest.findHighestFileId();
-    checkpointedBytes = sumCheckpointedBytes(manifest, manifest.listFiles(), manifestBytes);
+    totals = computeTotals(manifest, manifest.listFiles(), manifestBytes);
   }
 
   Manifest get() {
@@ -63,9 +71,8 @@ final class ManifestStore {
     return ++lastFileId;
   }
 
-  /** Returns the size of the manifest's files, without the segment in which replay starts. */
-  long getCheckpointedBytes() {
-    return checkpointedBytes;
+  Totals getTotals() {
+    return totals;
   }
 
   /** Records synchronously that the first segment exists, so that its absence is damage. */
@@ -74,7 +81,10 @@ final class ManifestStore {
     manifest.write(disk);
   }
 
-  /** Applies {@code change} to the newest manifest. {@code callback} runs once that is durable. */
+  /**
+   * Applies {@code change} to the newest manifest, on another thread. {@code callback} runs once
+   * that is durable.
+   */
   void update(UnaryOperator<Manifest> change, Runnable callback) {
     queuedEdits.add(new Edit(change, callback));
     writeQueuedEdits();
@@ -88,17 +98,13 @@ final class ManifestStore {
     List<Edit> edits = queuedEdits;
     queuedEdits = new ArrayList<>();
     Manifest before = manifest;
-    Manifest edited = before;
-    for (Edit edit : edits) {
-      edited = edit.change().apply(edited);
-    }
-    Manifest after = edited;
+
     tasks.submit(
         Disk.Queue.MANIFEST,
-        () -> write(before, after),
+        () -> write(before, edits),
         written -> {
-          manifest = after;
-          checkpointedBytes = written.checkpointedBytes();
+          manifest = written.manifest();
+          totals = written.totals();
           listener.accept(written.change());
           edits.forEach(edit -> edit.callback().run());
           writing = false;
@@ -106,7 +112,11 @@ final class ManifestStore {
         });
   }
 
-  private Written write(Manifest before, Manifest after) {
+  private Written write(Manifest before, List<Edit> edits) {
+    Manifest after = before;
+    for (Edit edit : edits) {
+      after = edit.change().apply(after);
+    }
     int manifestBytes = after.write(disk);
     Map<String, Long> files = after.listFiles();
     Map<String, Long> garbage = before.listFiles();
@@ -116,7 +126,7 @@ final class ManifestStore {
             subtract(before.segments(), after.segments()),
             subtract(after.segments(), before.segments()),
             garbage);
-    return new Written(change, sumCheckpointedBytes(after, files, manifestBytes));
+    return new Written(after, change, computeTotals(after, files, manifestBytes));
   }
 
   private static List<SegmentSummary> subtract(
@@ -127,12 +137,18 @@ final class ManifestStore {
   }
 
   /** Counts the manifest twice, because its replacement exists beside it. */
-  private static long sumCheckpointedBytes(
+  private static Totals computeTotals(
       Manifest manifest, Map<String, Long> files, long manifestBytes) {
     String replaySegment = FileNames.formatSegment(manifest.replayStart().segment(), 0);
-    return files.values().stream().mapToLong(Long::longValue).sum()
-        - files.getOrDefault(replaySegment, 0L)
-        + 2 * manifestBytes;
+    long totalBytes = files.values().stream().mapToLong(Long::longValue).sum() + 2 * manifestBytes;
+    long segmentBytes =
+        manifest.segments().stream()
+            .mapToLong(segment -> segment.fileBytes() + segment.index().fileBytes())
+            .sum();
+    return new Totals(
+        totalBytes - files.getOrDefault(replaySegment, 0L),
+        totalBytes - segmentBytes,
+        manifest.segments().stream().anyMatch(segment -> segment.compactionId() != 0));
   }
 
   private void requireOwner(Manifest.Owner expected) {

@@ -1,9 +1,12 @@
 package io.meridel.core.log;
 
+import io.meridel.core.stream.StreamRange;
 import java.util.ArrayList;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
+import java.util.function.Consumer;
 import java.util.function.Predicate;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
@@ -75,7 +78,41 @@ final class RangeIndex<T> {
     return null;
   }
 
-  void removeIf(long stream, Predicate<T> condition) {
+  /** Visits the values of the ranges that intersect {@code range}, in no particular order. */
+  void forEachIntersecting(StreamRange range, Consumer<T> visitor) {
+    List<Entry<T>> entries = entriesByStream.getOrDefault(range.stream(), List.of());
+    for (int index = countUpTo(entries, range.lastSequence()) - 1;
+        index >= 0 && entries.get(index).highestLast >= range.firstSequence();
+        index--) {
+      if (entries.get(index).last >= range.firstSequence()) {
+        visitor.accept(entries.get(index).value);
+      }
+    }
+  }
+
+  /** Removes the entry with {@code priority} that starts at {@code first}, without a scan. */
+  void remove(long stream, long first, long priority) {
+    List<Entry<T>> entries = Objects.requireNonNull(entriesByStream.get(stream));
+    int index = countUpTo(entries, first) - 1;
+    while (entries.get(index).priority != priority) {
+      index--;
+    }
+    entries.remove(index);
+    for (; index < entries.size(); index++) {
+      Entry<T> entry = entries.get(index);
+      long highestLast =
+          index == 0 ? entry.last : Math.max(entry.last, entries.get(index - 1).highestLast);
+      if (highestLast == entry.highestLast) {
+        break;
+      }
+      entry.highestLast = highestLast;
+    }
+    if (entries.isEmpty()) {
+      entriesByStream.remove(stream);
+    }
+  }
+
+  private void removeIf(long stream, Predicate<T> condition) {
     List<Entry<T>> entries = entriesByStream.get(stream);
     if (entries == null) {
       return;

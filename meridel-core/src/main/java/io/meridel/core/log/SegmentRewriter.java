@@ -19,21 +19,25 @@ final class SegmentRewriter {
   private final LogParts parts;
   private final Map<Long, Deque<Job>> jobsBySegment = new HashMap<>();
   private int copyCount;
+  private SegmentObserver observer = SegmentObserver.NONE;
 
   /** {@code keep} is null for a job that only rewrites a damaged index. */
   private record Job(long segment, @Nullable Predicate<BatchLocation> keep, Runnable callback) {}
 
-  private record Copied(SegmentSummary summary, List<BatchLocation> damaged) {}
+  private record Copied(
+      SegmentSummary summary, List<BatchLocation> batches, List<BatchLocation> damaged) {}
 
   SegmentRewriter(LogParts parts) {
     this.parts = parts;
   }
 
+  void setObserver(SegmentObserver observer) {
+    this.observer = observer;
+  }
+
   /** Returns whether a compaction writes a new segment file, or the log still has such a file. */
   boolean isCopying() {
-    return copyCount > 0
-        || parts.manifests().get().segments().stream()
-            .anyMatch(segment -> segment.compactionId() != 0);
+    return copyCount > 0 || parts.manifests().getTotals().hasCompactedSegment();
   }
 
   void compact(long segment, Predicate<BatchLocation> keep, Runnable callback) {
@@ -98,7 +102,7 @@ final class SegmentRewriter {
               copied -> {
                 copied.damaged().forEach(parts.catalog()::markDamaged);
                 parts.catalog().reportFindings();
-                commitCompaction(job, summary, copied.summary());
+                commitCompaction(job, summary, copied);
               });
     }
   }
@@ -119,27 +123,36 @@ final class SegmentRewriter {
                     .manifests()
                     .update(
                         manifest -> manifest.withSegment(summary.id(), summary.withIndex(index)),
-                        () -> finish(job)));
+                        () -> {
+                          observer.onSegmentRewritten(
+                              SegmentInfo.describe(summary.withIndex(index)),
+                              loaded.content().batches());
+                          finish(job);
+                        }));
   }
 
-  private void commitCompaction(Job job, SegmentSummary old, @Nullable SegmentSummary compacted) {
+  private void commitCompaction(Job job, SegmentSummary old, @Nullable Copied copied) {
+    SegmentSummary compacted = copied == null ? null : copied.summary();
+    Runnable onDeleted =
+        () -> {
+          copyCount -= copied == null ? 0 : 1;
+          finish(job);
+        };
     parts
         .manifests()
         .update(
             manifest ->
                 manifest.withSegment(old.id(), compacted).advanceJournalStart(old.journalEnd()),
-            // The queue runs in order, so the callback finds the old files deleted and their space
-            // free.
-            () ->
-                parts
-                    .disk()
-                    .execute(
-                        Disk.Queue.DELETE,
-                        () -> {},
-                        () -> {
-                          copyCount -= compacted == null ? 0 : 1;
-                          finish(job);
-                        }));
+            () -> {
+              if (copied == null) {
+                observer.onSegmentFreed(old.id());
+              } else {
+                observer.onSegmentRewritten(
+                    SegmentInfo.describe(copied.summary()), copied.batches());
+              }
+              // The queue runs in order, so the callback finds the old files deleted.
+              parts.disk().execute(Disk.Queue.DELETE, () -> {}, onDeleted);
+            });
   }
 
   private void finish(Job job) {
@@ -190,6 +203,7 @@ final class SegmentRewriter {
     return new Copied(
         new SegmentSummary(
             old.id(), fileId, fileBytes, offset, old.journalEnd(), old.journalEnd(), index),
+        content.batches(),
         damaged);
   }
 

@@ -1,5 +1,6 @@
 package io.meridel.core.log;
 
+import io.meridel.core.stream.StreamRange;
 import io.meridel.wire.Batch;
 import io.meridel.wire.BatchHeader;
 import io.meridel.wire.Ids;
@@ -43,6 +44,7 @@ public final class SegmentedLog implements Log {
   private final Scrubber scrubber;
   private final SpillFiles spillFiles;
   private Runnable durableListener = () -> {};
+  private SegmentObserver observer = SegmentObserver.NONE;
   private long budgetBytes;
   private long foreignBytes;
   private boolean tailDamaged;
@@ -121,6 +123,7 @@ public final class SegmentedLog implements Log {
     long position = committer.append(segment, new GroupCommitter.BatchPayload(batch), recordBytes);
     reader.addRecent(location, batch, position);
     reader.evictRecent(committer.getWrittenPosition());
+    observer.onBatchAppended(location);
     return position;
   }
 
@@ -243,12 +246,35 @@ public final class SegmentedLog implements Log {
   @Override
   public long getAppendableBytes() {
     OpenSegment active = tail.getActive();
-    long appendable = computeUnreservedBytes() + active.getRemainingBytes();
+    long appendable = getBudgetedAppendableBytes();
     if (allocator.isDiskFull()) {
       long allocated = active.getRemainingBytes() + allocator.sumSpareBytes(true);
       appendable = Math.min(appendable, active.isReady() ? allocated : 0);
     }
     return Math.max(0, appendable);
+  }
+
+  @Override
+  public long getBudgetedAppendableBytes() {
+    return computeUnreservedBytes() + tail.getActive().getRemainingBytes();
+  }
+
+  @Override
+  public long getMetadataBytes() {
+    return foreignBytes
+        + spillFiles.getTotalBytes()
+        + parts.manifests().getTotals().metadataBytes();
+  }
+
+  @Override
+  public long getNominalSegmentBytes() {
+    return config.computeNominalSegmentBytes(budgetBytes);
+  }
+
+  @Override
+  public boolean deleteFreeFiles() {
+    allocator.deleteFreeFiles(0);
+    return allocator.getDeletingBytes() > 0;
   }
 
   @Override
@@ -290,6 +316,30 @@ public final class SegmentedLog implements Log {
     SegmentSummary summary = parts.index().getSummary(segment);
     List<BatchLocation> indexed = summary == null ? List.of() : parts.index().listBatches(summary);
     return Stream.concat(indexed.stream(), tail.listBatches(segment).stream()).distinct().toList();
+  }
+
+  @Override
+  public void readBatchLocations(long segment, Consumer<List<BatchLocation>> callback) {
+    SegmentSummary summary = parts.getCheckpointedSummary(segment);
+    disk.submit(
+        Disk.Queue.READ,
+        () -> summary == null ? List.of() : parts.indexFiles().loadBatches(summary),
+        callback);
+  }
+
+  @Override
+  public void forEachBatch(StreamRange range, Consumer<BatchLocation> visitor) {
+    if (range.firstSequence() <= range.lastSequence()) {
+      parts.index().forEachBatch(range, visitor);
+      tail.forEachBatch(range, visitor);
+    }
+  }
+
+  @Override
+  public void setSegmentObserver(SegmentObserver newObserver) {
+    observer = newObserver;
+    checkpointer.setObserver(newObserver);
+    rewriter.setObserver(newObserver);
   }
 
   @Override
@@ -373,7 +423,7 @@ public final class SegmentedLog implements Log {
     return budgetBytes
         - foreignBytes
         - spillFiles.getTotalBytes()
-        - parts.manifests().getCheckpointedBytes()
+        - parts.manifests().getTotals().checkpointedBytes()
         - tail.computeReservedBytes()
         - MarkRun.computeFileBytes(marks.getDirtyCount())
         - allocator.sumSpareBytes(false)

@@ -7,6 +7,7 @@ import java.util.Collection;
 import java.util.Comparator;
 import java.util.Deque;
 import java.util.List;
+import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
 /** The in-memory index of everything that was appended after the newest durable checkpoint. */
@@ -116,6 +117,10 @@ final class Tail {
   @Nullable BatchLocation findBatch(
       long stream, long sequence, RangeIndex.Resolver<BatchLocation, BatchLocation> filter) {
     return batches.find(stream, sequence, filter);
+  }
+
+  void forEachBatch(StreamRange range, Consumer<BatchLocation> visitor) {
+    batches.forEachIntersecting(range, visitor);
   }
 
   List<BatchLocation> listBatches(long segment) {

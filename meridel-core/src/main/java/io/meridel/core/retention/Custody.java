@@ -63,6 +63,12 @@ public final class Custody {
     this.journal = journal;
   }
 
+  /** Reports each change that can affect {@link #isCustodian} or {@link #isDeclined}. */
+  public void setObserver(RangeSet.Observer observer) {
+    ranges.setObserver(observer);
+    declinedRanges.setObserver(observer);
+  }
+
   /**
    * Logs a custody record once the log has {@code range}. Runs {@code onGranted} when both are
    * durable.

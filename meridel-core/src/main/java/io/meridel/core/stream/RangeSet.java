@@ -10,11 +10,28 @@ import java.util.TreeMap;
 public final class RangeSet {
   private final Map<Long, NavigableMap<Long, Long>> rangesByStream = new TreeMap<>();
 
+  private Observer observer = new Observer() {};
+
+  /** Is called around each change to the set, with a range that contains the changed messages. */
+  public interface Observer {
+    default void beforeChange(StreamRange range) {}
+
+    default void afterChange(StreamRange range) {}
+  }
+
+  public void setObserver(Observer observer) {
+    this.observer = observer;
+  }
+
   public boolean isEmpty() {
     return rangesByStream.isEmpty();
   }
 
   public void add(StreamRange range) {
+    if (contains(range)) {
+      return;
+    }
+    observer.beforeChange(range);
     NavigableMap<Long, Long> ranges =
         rangesByStream.computeIfAbsent(range.stream(), stream -> new TreeMap<>());
     long first = range.firstSequence();
@@ -27,13 +44,15 @@ public final class RangeSet {
       ranges.remove(other.getKey());
     }
     ranges.put(first, last);
+    observer.afterChange(range);
   }
 
   public void remove(StreamRange range) {
     NavigableMap<Long, Long> ranges = rangesByStream.get(range.stream());
-    if (ranges == null || range.lastSequence() < range.firstSequence()) {
+    if (ranges == null || range.lastSequence() < range.firstSequence() || !intersects(range)) {
       return;
     }
+    observer.beforeChange(range);
     for (Map.Entry<Long, Long> other = ranges.floorEntry(range.lastSequence());
         other != null && other.getValue() >= range.firstSequence();
         other = ranges.floorEntry(range.lastSequence())) {
@@ -50,6 +69,7 @@ public final class RangeSet {
     if (ranges.isEmpty()) {
       rangesByStream.remove(range.stream());
     }
+    observer.afterChange(range);
   }
 
   /** Returns whether the set has any message of {@code stream} in {@code first..last}. */
