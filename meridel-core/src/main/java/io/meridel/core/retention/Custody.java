@@ -29,6 +29,14 @@ public final class Custody {
     long collect(StreamRange range);
   }
 
+  /** Learns of granted and withdrawn requests. */
+  public interface Listener {
+    /** The batches of {@code range} and their custody record are durable. */
+    default void onGranted(StreamRange range) {}
+
+    default void onEnded(StreamRange range) {}
+  }
+
   /** The state in a checkpoint. Where the lists overlap, {@code accepted} has precedence. */
   public record Snapshot(List<StreamRange> accepted, List<StreamRange> declined) {}
 
@@ -53,6 +61,7 @@ public final class Custody {
 
   private final ArrayDeque<Request> waiting = new ArrayDeque<>();
   private final Map<Long, Long> awaitedByStream = new HashMap<>();
+  private Listener listener = new Listener() {};
 
   public Custody(
       Context context, StreamTable streams, Journal journal, SyncQueue syncQueue, Budget budget) {
@@ -67,6 +76,10 @@ public final class Custody {
   public void setObserver(RangeSet.Observer observer) {
     ranges.setObserver(observer);
     declinedRanges.setObserver(observer);
+  }
+
+  public void setListener(Listener listener) {
+    this.listener = listener;
   }
 
   /**
@@ -126,6 +139,7 @@ public final class Custody {
     }
     ranges.remove(withdrawn);
     loggedRanges.remove(withdrawn);
+    listener.onEnded(withdrawn);
     if (acknowledged) {
       streams.get(withdrawn.stream()).advanceAcknowledged(withdrawn.lastSequence());
       decline(withdrawn);
@@ -163,7 +177,12 @@ public final class Custody {
     return declinedRanges.contains(location.getRange()) && !hasRecord(location);
   }
 
-  boolean isCustodian(BatchLocation location) {
+  /** Returns the parts of {@code range} that a custody record covers. */
+  public List<StreamRange> listRecorded(StreamRange range) {
+    return ranges.listOverlaps(range);
+  }
+
+  public boolean isCustodian(BatchLocation location) {
     return hasRecord(location) || (location.custodian() && !isDeclined(location));
   }
 
@@ -207,6 +226,10 @@ public final class Custody {
       loggedRanges.add(request.range());
       journal.append(new JournalRecord.CustodyAccepted(request.range()));
     }
-    syncQueue.runWhenDurable(request.onGranted());
+    syncQueue.runWhenDurable(
+        () -> {
+          loggedRanges.listOverlaps(request.range()).forEach(listener::onGranted);
+          request.onGranted().run();
+        });
   }
 }

@@ -1,10 +1,11 @@
 package io.meridel.core.stream;
 
-import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.NavigableMap;
 import java.util.TreeMap;
+import java.util.function.LongUnaryOperator;
+import java.util.stream.Stream;
 
 /** A set of messages, stored as disjoint ranges that do not touch. */
 public final class RangeSet {
@@ -93,10 +94,47 @@ public final class RangeSet {
 
   /** Returns the ranges, ascending by stream and sequence number. */
   public List<StreamRange> listRanges() {
-    List<StreamRange> list = new ArrayList<>();
-    rangesByStream.forEach(
-        (stream, ranges) ->
-            ranges.forEach((first, last) -> list.add(new StreamRange(stream, first, last))));
-    return list;
+    return streamRanges().toList();
+  }
+
+  /** Returns the ranges lazily, in the order of {@link #listRanges}. */
+  public Stream<StreamRange> streamRanges() {
+    return rangesByStream.entrySet().stream()
+        .flatMap(
+            stream ->
+                stream.getValue().entrySet().stream()
+                    .map(
+                        range ->
+                            new StreamRange(stream.getKey(), range.getKey(), range.getValue())));
+  }
+
+  /** Returns the lowest range of a set that is not empty. */
+  public StreamRange getFirst() {
+    return streamRanges().findFirst().orElseThrow();
+  }
+
+  /** Returns the parts of {@code range} that are in the set, ascending. */
+  public List<StreamRange> listOverlaps(StreamRange range) {
+    NavigableMap<Long, Long> ranges = rangesByStream.get(range.stream());
+    if (ranges == null || range.lastSequence() < range.firstSequence()) {
+      return List.of();
+    }
+    return ranges.headMap(range.lastSequence(), true).descendingMap().entrySet().stream()
+        .takeWhile(other -> other.getValue() >= range.firstSequence())
+        .map(
+            other ->
+                new StreamRange(
+                    range.stream(),
+                    Math.max(other.getKey(), range.firstSequence()),
+                    Math.min(other.getValue(), range.lastSequence())))
+        .toList()
+        .reversed();
+  }
+
+  /** Removes each stream's messages up to the result of {@code prefixByStream}. */
+  public void removePrefixes(LongUnaryOperator prefixByStream) {
+    for (long stream : List.copyOf(rangesByStream.keySet())) {
+      remove(new StreamRange(stream, 1, prefixByStream.applyAsLong(stream)));
+    }
   }
 }
