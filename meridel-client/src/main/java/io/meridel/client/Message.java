@@ -56,7 +56,12 @@ public final class Message {
     return origin.site();
   }
 
-  /** Returns the id of the view in which the message is delivered. */
+  /**
+ * Returns the sequencer's wall-clock time when it accepted the message into its stream, for measurements only. A subscription with filters gets 0.
+ */
+public long getAcceptedAtMillis() { return origin.acceptedAtMillis(); }
+
+/** Returns the id of the view in which the message is delivered. */
   public String getViewId() {
     return Ids.format(origin.viewId());
   }
@@ -112,5 +117,5 @@ public final class Message {
       Frontier dependencies,
       Frontier cursorBefore,
       long viewId,
-      boolean recovered) {}
+      boolean recovered, long acceptedAtMillis) {}
 }

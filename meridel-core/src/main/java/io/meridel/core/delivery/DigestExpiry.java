@@ -20,8 +20,8 @@ public final class DigestExpiry {
   /** Each multiple of this number starts an expiry of its name. */
   private static final int SAMPLE_INTERVAL = 1024;
 
-  /** Digests that could expire take about a hundredth of the log budget, at 24 bytes each. */
-  private static final int BUDGET_BYTES_PER_DIGEST = 2048;
+  /** Digests that could expire take about 3% of the log budget, at 24 bytes each. */
+  private static final int BUDGET_BYTES_PER_DIGEST = 768;
 
   private static final long MAX_SPARE_DIGESTS = 1 << 22;
 

@@ -31,7 +31,7 @@ final class DeliveryRecorder {
   private final SubscriberHistory history;
   private final HeldClassifier heldClassifier;
   private final List<SecondLatency> liveLatencies = new ArrayList<>();
-  private final SecondCounts heldCounts = new SecondCounts();
+  private final List<SecondLatency> acceptedLatencies = new ArrayList<>(); private final SecondCounts heldCounts = new SecondCounts();
   private final SecondCounts arrivalCounts = new SecondCounts();
   private final Histogram heldLatency;
   private long lastArrivalMicros;
@@ -53,7 +53,7 @@ final class DeliveryRecorder {
             : SubscriberHistory.restore(earlier.history().deliveredSets().getFirst(), violations);
     heldClassifier = new HeldClassifier(plan, serverIndex);
     earlier.liveHistograms().forEach(text -> liveLatencies.add(new SecondLatency(text)));
-    heldCounts.addAll(earlier.heldCounts());
+    earlier.acceptedHistograms().forEach(text -> acceptedLatencies.add(new SecondLatency(text))); heldCounts.addAll(earlier.heldCounts());
     arrivalCounts.addAll(earlier.arrivalCounts());
     heldLatency = Histograms.decodeHistogram(earlier.heldHistogram());
     lastArrivalMicros = earlier.lastArrivalMicros();
@@ -110,7 +110,7 @@ final class DeliveryRecorder {
         cursor,
         history.toRecord(),
         liveLatencies.stream().map(SecondLatency::encodeLatencies).toList(),
-        heldCounts.toList(),
+        acceptedLatencies.stream().map(SecondLatency::encodeLatencies).toList(), heldCounts.toList(),
         Histograms.encodeHistogram(heldLatency),
         arrivalCounts.toList(),
         lastArrivalMicros,
@@ -131,7 +131,7 @@ final class DeliveryRecorder {
     if (stamp.getSendMicros() == UNSCHEDULED) {
       lastBacklogMicros = lastArrivalMicros;
     } else {
-      recordLatency(stamp.getClient(), stamp.getSendMicros() - 1, nowMicros);
+      recordLatency(stamp.getClient(), stamp.getSendMicros() - 1, nowMicros, delivery.getAcceptedAtMillis());
     }
     if (nowMicros >= nextHoldSampleMicros && !plan.isFiltered()) {
       sampleRemoteHold(stamp, nowMicros, delivery);
@@ -142,7 +142,7 @@ final class DeliveryRecorder {
     }
   }
 
-  private void recordLatency(int clientIndex, long scheduledMicros, long nowMicros) {
+  private void recordLatency(int clientIndex, long scheduledMicros, long nowMicros, long acceptedAtMillis) {
     // The difference is negative only if the clocks of two hosts disagree.
     long latencyMicros = Math.max(0, nowMicros - scheduledMicros);
     int second = (int) (scheduledMicros / 1_000_000);
@@ -155,10 +155,14 @@ final class DeliveryRecorder {
       }
       return;
     }
-    while (liveLatencies.size() <= second) {
-      liveLatencies.add(new SecondLatency(""));
-    }
-    liveLatencies.get(second).recordLatency(latencyMicros);
+    addLatency(liveLatencies, second, latencyMicros);
+// Without a time of acceptance, the scheduled time stands for it.
+addLatency(acceptedLatencies, (int) (lastArrivalMicros / 1_000_000), Math.clamp(nowMicros - clock.convertWallMillis(acceptedAtMillis), 0, latencyMicros));
+}
+
+private static void addLatency(List<SecondLatency> latencies, int second, long micros) {
+while (latencies.size() <= second) { latencies.add(new SecondLatency("")); }
+latencies.get(second).recordLatency(micros);
   }
 
   /** Prefers holds of other sites; a run on one site reacts to those of other servers. */

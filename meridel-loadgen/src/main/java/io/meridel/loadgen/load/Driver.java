@@ -78,7 +78,10 @@ public interface Driver {
       return "";
     }
 
-    default @Nullable Object getToken() {
+    /** Returns the wall-clock time at which the system accepted the message, or 0. */
+default long getAcceptedAtMillis() { return 0; }
+
+default @Nullable Object getToken() {
       return null;
     }
 

@@ -12,12 +12,17 @@ public final class RunClock {
   /** Until the start is set, the time is about a year before it. */
   private volatile long startNanos = System.nanoTime() + Duration.ofDays(365).toNanos();
 
-  void setStart(Instant start) {
+  private volatile long startMillis;
+
+void setStart(Instant start) { startMillis = start.toEpochMilli();
     Instant now = Instant.now();
     startNanos = System.nanoTime() + Duration.between(now, start).toNanos();
   }
 
-  public long getMicros() {
+  /** Converts a wall-clock time to microseconds since the start. */
+long convertWallMillis(long wallMillis) { return (wallMillis - startMillis) * 1000; }
+
+public long getMicros() {
     return (System.nanoTime() - startNanos) / 1000;
   }
 

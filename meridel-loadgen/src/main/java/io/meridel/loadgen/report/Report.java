@@ -95,14 +95,14 @@ public record Report(
       text.append(
           String.format(
               Locale.ROOT,
-              "%n  from %5d s: p99 %8.2f ms at %s, %.2f ms at the median server, over 1 s at %d; offered %,d msg/s, throughput %,d",
+              "%n  from %5d s: p99 %8.2f ms at %s, %.2f ms at the median server, over 1 s at %d; offered %,d msg/s, throughput %,d; p99 from acceptance %.0f ms",
               interval.startSecond(),
               interval.p99Ms(),
               interval.worstServer(),
               interval.medianServerP99Ms(),
               interval.lateServerCount(),
               interval.offeredPerSecond(),
-              interval.arrivedPerSecond()));
+              interval.arrivedPerSecond(), interval.acceptedP99Ms()));
     }
     for (Merge merge : merges) {
       text.append(
@@ -117,7 +117,10 @@ public record Report(
     return text.toString();
   }
 
-  /** The worst live p99 of the messages scheduled in the 10 s from {@code startSecond}. */
+  /** The worst live p99 of the messages scheduled in the 10 s from {@code startSecond}.
+*
+* @param acceptedP99Ms the worst p99 from acceptance of the live messages that arrived in that time
+*/
   public record Interval(
       int startSecond,
       double p99Ms,
@@ -125,7 +128,7 @@ public record Report(
       double medianServerP99Ms,
       long lateServerCount,
       long offeredPerSecond,
-      long arrivedPerSecond) {}
+      long arrivedPerSecond, double acceptedP99Ms) {}
 
   /**
    * The heal of one planned split, at the worst server.

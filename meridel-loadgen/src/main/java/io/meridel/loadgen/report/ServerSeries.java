@@ -42,7 +42,10 @@ final class ServerSeries {
         mergeLatencies(startSecond, endSecond), liveCount, percent);
   }
 
-  long countExpected(int startSecond, int endSecond) {
+  /** Computes the p99 from acceptance of the live messages that arrived in the given seconds. */
+double computeAcceptedP99Ms(int startSecond, int endSecond) { return Histograms.computePercentileMs(mergeHistograms(record.received().acceptedHistograms(), startSecond, endSecond), 0, 99); }
+
+long countExpected(int startSecond, int endSecond) {
     return sumCounts(expectedCounts, startSecond, endSecond);
   }
 
@@ -72,8 +75,9 @@ final class ServerSeries {
   }
 
   private Histogram mergeLatencies(int startSecond, int endSecond) {
-    Histogram merged = Histograms.createHistogram();
-    List<String> histograms = record.received().liveHistograms();
+    return mergeHistograms(record.received().liveHistograms(), startSecond, endSecond); }
+
+private static Histogram mergeHistograms(List<String> histograms, int startSecond, int endSecond) { Histogram merged = Histograms.createHistogram();
     for (int second = startSecond; second < Math.min(endSecond, histograms.size()); second++) {
       merged.add(Histograms.decodeHistogram(histograms.get(second)));
     }

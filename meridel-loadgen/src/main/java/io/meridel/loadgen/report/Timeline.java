@@ -11,18 +11,18 @@ public record Timeline(List<Point> points) {
   public void writeCsv(Path file) throws IOException {
     StringBuilder text =
         new StringBuilder(
-            "second,scheduledCount,deliveredCount,liveP99Ms,backlogCount,liveMaxMs\n");
+            "second,scheduledCount,deliveredCount,liveP99Ms,backlogCount,liveMaxMs,acceptedP99Ms\n");
     for (Point point : points) {
       text.append(
           String.format(
               Locale.ROOT,
-              "%d,%d,%d,%.3f,%d,%.3f\n",
+              "%d,%d,%d,%.3f,%d,%.3f,%.3f\n",
               point.second,
               point.scheduledCount,
               point.deliveredCount,
               point.liveP99Ms,
               point.backlogCount,
-              point.liveMaxMs));
+              point.liveMaxMs, point.acceptedP99Ms));
     }
     Files.writeString(file, text);
   }
@@ -32,6 +32,7 @@ public record Timeline(List<Point> points) {
    *
    * @param liveP99Ms of the messages that were scheduled in this second and not held
    * @param backlogCount the messages that were due by the end of this second and had not arrived
+* @param acceptedP99Ms from acceptance, of the live messages that arrived in this second
    */
   public record Point(
       int second,
@@ -39,5 +40,5 @@ public record Timeline(List<Point> points) {
       long deliveredCount,
       double liveP99Ms,
       long backlogCount,
-      double liveMaxMs) {}
+      double liveMaxMs, double acceptedP99Ms) {}
 }

@@ -30,7 +30,7 @@ class OverloadTest {
         new AgentRecord.Sent(List.of(), List.of(200L, 200L, 200L, 200L), 0, 300, 30_000, 0, ""),
         new AgentRecord.Received(
             null,
-            AgentRecord.Received.EMPTY.history(),
+            AgentRecord.Received.EMPTY.history(), List.of(),
             List.of(),
             List.of(),
             "",
