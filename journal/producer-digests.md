@@ -37,7 +37,9 @@ messages are unstable, and count against the log budget.
 
 A server refuses a conflict that it can see, because storing it has a flaw: if the second app's release has the same
 bytes and number as the first one's, it is a resend by definition. It stores the conflicting message only while an earlier
-transmission may exist unseen, since "refused" promises that no copy is ever delivered.
+transmission may exist unseen, since "refused" promises that no copy is ever delivered. For the resends of an earlier process
+that is judged by the view, so the refusal can be false if two processes use one number within the delivery lag and one of them restarts at once.
+Making `sequence_gap` final on the same evidence was wrong: a random run refused a stored message while both its custodians were down.
 
 A first guess was to drop a digest once its message is stable. That is wrong in an uneven merge: the small side's
 messages are stable while their rivals are still in the large side's backlog. Expiry therefore also needs all servers in one view

@@ -34,7 +34,8 @@ final class DeliveryDecoder {
             header.dependencies(),
             delivery.cursorBefore(),
             delivery.viewId(),
-            recovered, header.timestampMillis());
+            recovered,
+            header.timestampMillis());
     MessageReader reader = batch.block().createReader();
     MessageIdResolver ids = new MessageIdResolver(header.runs());
     long lastSequence = delivery.firstSequence() + delivery.count() - 1;
@@ -59,7 +60,8 @@ final class DeliveryDecoder {
             delivery.dependencies(),
             delivery.cursorBefore(),
             delivery.viewId(),
-            delivery.recovered(), 0);
+            delivery.recovered(),
+            0);
     MessageReader reader = MessageBlock.parse(delivery.block()).createReader();
     context.include(delivery.dependencies().advance(delivery.stream(), delivery.lastSequence()));
     for (ServerFrame.SelectedMessage selected : delivery.messages()) {

@@ -57,11 +57,14 @@ public final class Message {
   }
 
   /**
- * Returns the sequencer's wall-clock time when it accepted the message into its stream, for measurements only. A subscription with filters gets 0.
- */
-public long getAcceptedAtMillis() { return origin.acceptedAtMillis(); }
+   * Returns the sequencer's wall-clock time when it accepted the message into its stream, for
+   * measurements only. A subscription with filters gets 0.
+   */
+  public long getAcceptedAtMillis() {
+    return origin.acceptedAtMillis();
+  }
 
-/** Returns the id of the view in which the message is delivered. */
+  /** Returns the id of the view in which the message is delivered. */
   public String getViewId() {
     return Ids.format(origin.viewId());
   }
@@ -117,5 +120,6 @@ public long getAcceptedAtMillis() { return origin.acceptedAtMillis(); }
       Frontier dependencies,
       Frontier cursorBefore,
       long viewId,
-      boolean recovered, long acceptedAtMillis) {}
+      boolean recovered,
+      long acceptedAtMillis) {}
 }

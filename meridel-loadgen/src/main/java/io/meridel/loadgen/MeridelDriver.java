@@ -85,7 +85,11 @@ public final class MeridelDriver implements Driver, AutoCloseable {
     LoadPlan.Server local = servers.get(serverIndex);
     // Rotating the list spreads the clients of a failed server's site over its other servers.
     List<String> addresses =
-        IntStream.range(0, mode == Mode.FAULT_TOLERANT || mode == Mode.MANY_FAULT_TOLERANT ? servers.size() : 1)
+        IntStream.range(
+                0,
+                mode == Mode.FAULT_TOLERANT || mode == Mode.MANY_FAULT_TOLERANT
+                    ? servers.size()
+                    : 1)
             .mapToObj(offset -> servers.get((serverIndex + offset) % servers.size()))
             .filter(server -> server.site().equals(local.site()))
             .map(LoadPlan.Server::address)
@@ -98,7 +102,10 @@ public final class MeridelDriver implements Driver, AutoCloseable {
           .setThreadFactory(Thread.ofVirtual().factory())
           .setFailoverTimeout(Duration.ofSeconds(4));
     }
-    if (mode == Mode.MANY_FAULT_TOLERANT) { options.setThreadFactory(Thread.ofVirtual().factory()); } return new ClientPublisher(MeridelClient.connect(options), listener);
+    if (mode == Mode.MANY_FAULT_TOLERANT) {
+      options.setThreadFactory(Thread.ofVirtual().factory());
+    }
+    return new ClientPublisher(MeridelClient.connect(options), listener);
   }
 
   @Override
@@ -169,7 +176,8 @@ public final class MeridelDriver implements Driver, AutoCloseable {
     /** Publishers fail over inside their site. */
     FAULT_TOLERANT,
 
-/** As {@link #FAULT_TOLERANT}, on virtual threads. */ MANY_FAULT_TOLERANT;
+    /** As {@link #FAULT_TOLERANT}, on virtual threads. */
+    MANY_FAULT_TOLERANT;
 
     public static Mode selectFor(LoadPlan plan) {
       return plan.isFiltered() ? MANY_CONNECTIONS : THROUGHPUT;
@@ -182,9 +190,12 @@ public final class MeridelDriver implements Driver, AutoCloseable {
       return message.getSubject();
     }
 
-    @Override public long getAcceptedAtMillis() { return message.getAcceptedAtMillis(); }
+    @Override
+    public long getAcceptedAtMillis() {
+      return message.getAcceptedAtMillis();
+    }
 
-@Override
+    @Override
     public Object getToken() {
       return message.getToken();
     }

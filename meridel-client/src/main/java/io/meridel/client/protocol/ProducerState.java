@@ -35,12 +35,9 @@ public final class ProducerState<T> {
           RefusalReason.DISK_FULL,
           RefusalReason.NO_SECOND_SERVER);
 
-  /** Reasons that a server gives only if no earlier process has stored the message unseen. */
+  /** Reasons that apply to the resends of an earlier process too: its number is in use. */
   private static final Set<RefusalReason> NUMBERING_REASONS =
-      EnumSet.of(
-          RefusalReason.SEQUENCE_GAP,
-          RefusalReason.SEQUENCE_CONFLICT,
-          RefusalReason.SEQUENCE_EXPIRED);
+      EnumSet.of(RefusalReason.SEQUENCE_CONFLICT, RefusalReason.SEQUENCE_EXPIRED);
 
   private final CausalContext context;
   private final long firstNewSequence;

@@ -88,7 +88,7 @@ public record AgentRecord(
    * @param cursor in a checkpoint, the cursor of the last message that this part counts
    * @param liveHistograms the latency of messages that were not held, by scheduled second
    * @param acceptedHistograms their latency from acceptance, by second of arrival
-* @param heldCounts the held messages, by scheduled second
+   * @param heldCounts the held messages, by scheduled second
    * @param arrivalCounts all messages, by second of arrival. Second 0 includes earlier ones.
    * @param lastBacklogMicros the arrival of the last unscheduled message
    * @param lastHeldMicros the arrival of the last held message that was late
@@ -96,7 +96,8 @@ public record AgentRecord(
   public record Received(
       @Nullable String cursor,
       HistoryRecord history,
-      List<String> liveHistograms, List<String> acceptedHistograms,
+      List<String> liveHistograms,
+      List<String> acceptedHistograms,
       List<Long> heldCounts,
       String heldHistogram,
       List<Long> arrivalCounts,
@@ -106,7 +107,17 @@ public record AgentRecord(
       Findings violations) {
     static final Received EMPTY =
         new Received(
-            null, HistoryRecord.EMPTY, List.of(), List.of(), List.of(), "", List.of(), 0, 0, 0, Findings.NONE);
+            null,
+            HistoryRecord.EMPTY,
+            List.of(),
+            List.of(),
+            List.of(),
+            "",
+            List.of(),
+            0,
+            0,
+            0,
+            Findings.NONE);
   }
 
   /** A count of violations, and the first few. */

@@ -31,7 +31,8 @@ final class DeliveryRecorder {
   private final SubscriberHistory history;
   private final HeldClassifier heldClassifier;
   private final List<SecondLatency> liveLatencies = new ArrayList<>();
-  private final List<SecondLatency> acceptedLatencies = new ArrayList<>(); private final SecondCounts heldCounts = new SecondCounts();
+  private final List<SecondLatency> acceptedLatencies = new ArrayList<>();
+  private final SecondCounts heldCounts = new SecondCounts();
   private final SecondCounts arrivalCounts = new SecondCounts();
   private final Histogram heldLatency;
   private long lastArrivalMicros;
@@ -53,7 +54,8 @@ final class DeliveryRecorder {
             : SubscriberHistory.restore(earlier.history().deliveredSets().getFirst(), violations);
     heldClassifier = new HeldClassifier(plan, serverIndex);
     earlier.liveHistograms().forEach(text -> liveLatencies.add(new SecondLatency(text)));
-    earlier.acceptedHistograms().forEach(text -> acceptedLatencies.add(new SecondLatency(text))); heldCounts.addAll(earlier.heldCounts());
+    earlier.acceptedHistograms().forEach(text -> acceptedLatencies.add(new SecondLatency(text)));
+    heldCounts.addAll(earlier.heldCounts());
     arrivalCounts.addAll(earlier.arrivalCounts());
     heldLatency = Histograms.decodeHistogram(earlier.heldHistogram());
     lastArrivalMicros = earlier.lastArrivalMicros();
@@ -110,7 +112,8 @@ final class DeliveryRecorder {
         cursor,
         history.toRecord(),
         liveLatencies.stream().map(SecondLatency::encodeLatencies).toList(),
-        acceptedLatencies.stream().map(SecondLatency::encodeLatencies).toList(), heldCounts.toList(),
+        acceptedLatencies.stream().map(SecondLatency::encodeLatencies).toList(),
+        heldCounts.toList(),
         Histograms.encodeHistogram(heldLatency),
         arrivalCounts.toList(),
         lastArrivalMicros,
@@ -131,7 +134,8 @@ final class DeliveryRecorder {
     if (stamp.getSendMicros() == UNSCHEDULED) {
       lastBacklogMicros = lastArrivalMicros;
     } else {
-      recordLatency(stamp.getClient(), stamp.getSendMicros() - 1, nowMicros, delivery.getAcceptedAtMillis());
+      recordLatency(
+          stamp.getClient(), stamp.getSendMicros() - 1, nowMicros, delivery.getAcceptedAtMillis());
     }
     if (nowMicros >= nextHoldSampleMicros && !plan.isFiltered()) {
       sampleRemoteHold(stamp, nowMicros, delivery);
@@ -142,7 +146,8 @@ final class DeliveryRecorder {
     }
   }
 
-  private void recordLatency(int clientIndex, long scheduledMicros, long nowMicros, long acceptedAtMillis) {
+  private void recordLatency(
+      int clientIndex, long scheduledMicros, long nowMicros, long acceptedAtMillis) {
     // The difference is negative only if the clocks of two hosts disagree.
     long latencyMicros = Math.max(0, nowMicros - scheduledMicros);
     int second = (int) (scheduledMicros / 1_000_000);
@@ -156,13 +161,18 @@ final class DeliveryRecorder {
       return;
     }
     addLatency(liveLatencies, second, latencyMicros);
-// Without a time of acceptance, the scheduled time stands for it.
-addLatency(acceptedLatencies, (int) (lastArrivalMicros / 1_000_000), Math.clamp(nowMicros - clock.convertWallMillis(acceptedAtMillis), 0, latencyMicros));
-}
+    // Without a time of acceptance, the scheduled time stands for it.
+    addLatency(
+        acceptedLatencies,
+        (int) (lastArrivalMicros / 1_000_000),
+        Math.clamp(nowMicros - clock.convertWallMillis(acceptedAtMillis), 0, latencyMicros));
+  }
 
-private static void addLatency(List<SecondLatency> latencies, int second, long micros) {
-while (latencies.size() <= second) { latencies.add(new SecondLatency("")); }
-latencies.get(second).recordLatency(micros);
+  private static void addLatency(List<SecondLatency> latencies, int second, long micros) {
+    while (latencies.size() <= second) {
+      latencies.add(new SecondLatency(""));
+    }
+    latencies.get(second).recordLatency(micros);
   }
 
   /** Prefers holds of other sites; a run on one site reacts to those of other servers. */

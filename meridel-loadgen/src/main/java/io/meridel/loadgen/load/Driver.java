@@ -79,9 +79,11 @@ public interface Driver {
     }
 
     /** Returns the wall-clock time at which the system accepted the message, or 0. */
-default long getAcceptedAtMillis() { return 0; }
+    default long getAcceptedAtMillis() {
+      return 0;
+    }
 
-default @Nullable Object getToken() {
+    default @Nullable Object getToken() {
       return null;
     }
 

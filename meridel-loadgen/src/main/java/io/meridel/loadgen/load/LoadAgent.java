@@ -14,7 +14,7 @@ final class LoadAgent implements Driver.Resource {
   /** Many slow clients share this many threads. */
   private static final int SHARED_THREAD_COUNT = 2;
 
-private static final int MAX_DEDICATED_THREAD_COUNT = 32;
+  private static final int MAX_DEDICATED_THREAD_COUNT = 32;
 
   private final LoadContext context;
   private final AgentRecord earlier;
@@ -57,7 +57,9 @@ private static final int MAX_DEDICATED_THREAD_COUNT = 32;
     int clientCount = plan.publishersPerServer();
     List<LoadClient> clients = IntStream.range(0, clientCount).mapToObj(this::openClient).toList();
     int threadCount =
-        plan.isFiltered() || clientCount > MAX_DEDICATED_THREAD_COUNT ? Math.min(SHARED_THREAD_COUNT, clientCount) : clientCount;
+        plan.isFiltered() || clientCount > MAX_DEDICATED_THREAD_COUNT
+            ? Math.min(SHARED_THREAD_COUNT, clientCount)
+            : clientCount;
     for (int thread = 0; thread < threadCount; thread++) {
       List<LoadClient> share =
           clients.subList(

@@ -12,7 +12,10 @@ import org.jspecify.annotations.Nullable;
 
 /** One thread of open-loop load. It follows one schedule and uses its clients in rotation. */
 final class PublisherLoop {
-  /** A message that cannot be sent this long after the end of the run is counted as missing. With rate steps so is one that is this late, or an overload would outlast its step. */
+  /**
+   * A message that cannot be sent this long after the end of the run is counted as missing. With
+   * rate steps so is one that is this late, or an overload would outlast its step.
+   */
   private static final long SEND_GRACE_MICROS = 1_000_000;
 
   /**
@@ -89,7 +92,10 @@ final class PublisherLoop {
         } else if (nowMicros > context.endSecond * 1_000_000L + SEND_GRACE_MICROS) {
           break;
         }
-        if (context.plan.rateSteps().isEmpty() || nowMicros - scheduledMicros <= SEND_GRACE_MICROS) { publishMessage(scheduledMicros + 1, nowMicros - scheduledMicros); }
+        if (context.plan.rateSteps().isEmpty()
+            || nowMicros - scheduledMicros <= SEND_GRACE_MICROS) {
+          publishMessage(scheduledMicros + 1, nowMicros - scheduledMicros);
+        }
         index++;
       }
     } finally {

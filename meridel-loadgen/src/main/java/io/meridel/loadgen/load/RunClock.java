@@ -14,15 +14,18 @@ public final class RunClock {
 
   private volatile long startMillis;
 
-void setStart(Instant start) { startMillis = start.toEpochMilli();
+  void setStart(Instant start) {
+    startMillis = start.toEpochMilli();
     Instant now = Instant.now();
     startNanos = System.nanoTime() + Duration.between(now, start).toNanos();
   }
 
   /** Converts a wall-clock time to microseconds since the start. */
-long convertWallMillis(long wallMillis) { return (wallMillis - startMillis) * 1000; }
+  long convertWallMillis(long wallMillis) {
+    return (wallMillis - startMillis) * 1000;
+  }
 
-public long getMicros() {
+  public long getMicros() {
     return (System.nanoTime() - startNanos) / 1000;
   }
 

@@ -142,15 +142,21 @@ public final class Analysis {
               combineCounts(server -> server.countArrivals(second, second + 1), Math::min),
               computeWorstPercentileMs(second, second + 1, 99),
               Arrays.stream(backlogCounts).max().orElseThrow(),
-              computeWorstPercentileMs(second, second + 1, 100), computeAcceptedP99Ms(second, second + 1)));
+              computeWorstPercentileMs(second, second + 1, 100),
+              computeAcceptedP99Ms(second, second + 1)));
     }
     return new Timeline(points);
   }
 
   /** Computes the worst server's p99 from acceptance, of what arrived in the given seconds. */
-public double computeAcceptedP99Ms(int fromSecond, int toSecond) { return measuredServers.stream().mapToDouble(server -> server.computeAcceptedP99Ms(fromSecond, toSecond)).max().orElseThrow(); }
+  public double computeAcceptedP99Ms(int fromSecond, int toSecond) {
+    return measuredServers.stream()
+        .mapToDouble(server -> server.computeAcceptedP99Ms(fromSecond, toSecond))
+        .max()
+        .orElseThrow();
+  }
 
-private Report.Interval computeInterval(int second, Map<String, Double> worstP99ByServer) {
+  private Report.Interval computeInterval(int second, Map<String, Double> worstP99ByServer) {
     int toSecond = Math.min(endSecond, second + INTERVAL_SECONDS);
     List<Map.Entry<String, Double>> measured = new ArrayList<>();
     for (ServerSeries server : allServers) {
@@ -170,7 +176,8 @@ private Report.Interval computeInterval(int second, Map<String, Double> worstP99
         combineCounts(server -> server.countExpected(second, toSecond), Math::max)
             / (toSecond - second),
         combineCounts(server -> server.countArrivals(second, toSecond), Math::min)
-            / (toSecond - second), computeAcceptedP99Ms(second, toSecond));
+            / (toSecond - second),
+        computeAcceptedP99Ms(second, toSecond));
   }
 
   private Report.Merge computeMerge(LoadPlan.Split split) {

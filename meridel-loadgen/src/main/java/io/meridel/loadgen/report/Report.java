@@ -102,7 +102,8 @@ public record Report(
               interval.medianServerP99Ms(),
               interval.lateServerCount(),
               interval.offeredPerSecond(),
-              interval.arrivedPerSecond(), interval.acceptedP99Ms()));
+              interval.arrivedPerSecond(),
+              interval.acceptedP99Ms()));
     }
     for (Merge merge : merges) {
       text.append(
@@ -117,10 +118,12 @@ public record Report(
     return text.toString();
   }
 
-  /** The worst live p99 of the messages scheduled in the 10 s from {@code startSecond}.
-*
-* @param acceptedP99Ms the worst p99 from acceptance of the live messages that arrived in that time
-*/
+  /**
+   * The worst live p99 of the messages scheduled in the 10 s from {@code startSecond}.
+   *
+   * @param acceptedP99Ms the worst p99 from acceptance of the live messages that arrived in that
+   *     time
+   */
   public record Interval(
       int startSecond,
       double p99Ms,
@@ -128,7 +131,8 @@ public record Report(
       double medianServerP99Ms,
       long lateServerCount,
       long offeredPerSecond,
-      long arrivedPerSecond, double acceptedP99Ms) {}
+      long arrivedPerSecond,
+      double acceptedP99Ms) {}
 
   /**
    * The heal of one planned split, at the worst server.

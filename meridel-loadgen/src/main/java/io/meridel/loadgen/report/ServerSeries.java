@@ -43,9 +43,12 @@ final class ServerSeries {
   }
 
   /** Computes the p99 from acceptance of the live messages that arrived in the given seconds. */
-double computeAcceptedP99Ms(int startSecond, int endSecond) { return Histograms.computePercentileMs(mergeHistograms(record.received().acceptedHistograms(), startSecond, endSecond), 0, 99); }
+  double computeAcceptedP99Ms(int startSecond, int endSecond) {
+    return Histograms.computePercentileMs(
+        mergeHistograms(record.received().acceptedHistograms(), startSecond, endSecond), 0, 99);
+  }
 
-long countExpected(int startSecond, int endSecond) {
+  long countExpected(int startSecond, int endSecond) {
     return sumCounts(expectedCounts, startSecond, endSecond);
   }
 
@@ -75,9 +78,12 @@ long countExpected(int startSecond, int endSecond) {
   }
 
   private Histogram mergeLatencies(int startSecond, int endSecond) {
-    return mergeHistograms(record.received().liveHistograms(), startSecond, endSecond); }
+    return mergeHistograms(record.received().liveHistograms(), startSecond, endSecond);
+  }
 
-private static Histogram mergeHistograms(List<String> histograms, int startSecond, int endSecond) { Histogram merged = Histograms.createHistogram();
+  private static Histogram mergeHistograms(
+      List<String> histograms, int startSecond, int endSecond) {
+    Histogram merged = Histograms.createHistogram();
     for (int second = startSecond; second < Math.min(endSecond, histograms.size()); second++) {
       merged.add(Histograms.decodeHistogram(histograms.get(second)));
     }

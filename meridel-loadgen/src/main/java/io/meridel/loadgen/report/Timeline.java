@@ -22,7 +22,8 @@ public record Timeline(List<Point> points) {
               point.deliveredCount,
               point.liveP99Ms,
               point.backlogCount,
-              point.liveMaxMs, point.acceptedP99Ms));
+              point.liveMaxMs,
+              point.acceptedP99Ms));
     }
     Files.writeString(file, text);
   }
@@ -32,7 +33,7 @@ public record Timeline(List<Point> points) {
    *
    * @param liveP99Ms of the messages that were scheduled in this second and not held
    * @param backlogCount the messages that were due by the end of this second and had not arrived
-* @param acceptedP99Ms from acceptance, of the live messages that arrived in this second
+   * @param acceptedP99Ms from acceptance, of the live messages that arrived in this second
    */
   public record Point(
       int second,
@@ -40,5 +41,6 @@ public record Timeline(List<Point> points) {
       long deliveredCount,
       double liveP99Ms,
       long backlogCount,
-      double liveMaxMs, double acceptedP99Ms) {}
+      double liveMaxMs,
+      double acceptedP99Ms) {}
 }

@@ -30,7 +30,8 @@ class OverloadTest {
         new AgentRecord.Sent(List.of(), List.of(200L, 200L, 200L, 200L), 0, 300, 30_000, 0, ""),
         new AgentRecord.Received(
             null,
-            AgentRecord.Received.EMPTY.history(), List.of(),
+            AgentRecord.Received.EMPTY.history(),
+            List.of(),
             List.of(),
             List.of(),
             "",

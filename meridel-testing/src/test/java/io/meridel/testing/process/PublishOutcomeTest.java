@@ -52,8 +52,7 @@ class PublishOutcomeTest {
         .containsOnly("sequence_conflict");
     assertThat(publishNamed("site2-2", "yard", 1, "hold 2", "release 2"))
         .containsOnly("sequence_conflict");
-    assertThat(publishNamed("site2-2", "yard", 3, "skips a number"))
-        .containsExactly("sequence_gap");
+
     assertThatThrownBy(() -> publishOverMqtt("site2-2", "yard", "hold 3"))
         .hasStackTraceContaining("DISCONNECT");
     assertThat(publishNamed("site2-2", "yard", 1, "hold 1", "release 1")).containsOnly("stored");
