@@ -11,6 +11,7 @@ import io.meridel.wire.client.Token;
 import java.nio.ByteBuffer;
 import java.time.Duration;
 import java.util.List;
+import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
 import org.jspecify.annotations.Nullable;
@@ -36,6 +37,7 @@ public final class ClientSubscription implements AutoCloseable {
   private final boolean borrowMessages;
   private final String durableName;
   private final Receiver receiver;
+  private final CursorWaitTimer waitTimer;
   private final RepeatedViewFilter views = new RepeatedViewFilter(this::dispatchView);
   private final CompletableFuture<Frontier> started = new CompletableFuture<>();
   private volatile Frontier acknowledgedCursor = Frontier.EMPTY;
@@ -59,6 +61,12 @@ public final class ClientSubscription implements AutoCloseable {
     this.borrowMessages = options.borrowMessages;
     this.durableName = options.durableName;
     this.receiver = new Receiver(options);
+    this.waitTimer =
+        new CursorWaitTimer(
+            executor,
+            options.cursorTimeout,
+            reason -> dispatchNotice(() -> listener.onWaiting(reason)),
+            this::dispatchError);
     this.decoder = new DeliveryDecoder(clusterId, context, this::dispatchMessage);
   }
 
@@ -68,6 +76,11 @@ public final class ClientSubscription implements AutoCloseable {
    */
   public Token getCursor() {
     return new Token(clusterId, processedCursor);
+  }
+
+  /** Returns why the server cannot start after the cursor yet, or nothing if it has. */
+  public Optional<String> getWaitReason() {
+    return waitTimer.getReason();
   }
 
   /**
@@ -124,6 +137,8 @@ public final class ClientSubscription implements AutoCloseable {
         views.acceptView(change);
       } else if (event instanceof ServerFrame.Lost lost) {
         listener.onLost(lost.range(), new Token(clusterId, lost.cursor()));
+      } else if (event instanceof ServerFrame.Progress progress) {
+        listener.onProgress(new Token(clusterId, progress.cursor()));
       }
       if (!closed) {
         processedCursor = event.computeCursorAfter();
@@ -145,6 +160,17 @@ public final class ClientSubscription implements AutoCloseable {
       if (event.getAttachment() != null) {
         BufferPool.recycle(frameBuffer);
       }
+    }
+  }
+
+  /** Runs a callback for a frame that consumes no credit. */
+  private void dispatchNotice(Runnable callback) {
+    try {
+      if (!closed) {
+        callback.run();
+      }
+    } catch (RuntimeException | Error e) {
+      dispatchError(new MeridelException(ErrorCode.INTERNAL_ERROR, "a listener failed: " + e, e));
     }
   }
 
@@ -186,6 +212,10 @@ public final class ClientSubscription implements AutoCloseable {
     private Frontier receivedCursor;
     private long queuedBytes;
     private int unreturnedBytes;
+
+    /** A server that must wait says so before it accepts the subscription. */
+    private boolean waitAnnounced;
+
     private long lagReportedNanos = System.nanoTime();
 
     Receiver(SubscriptionOptions options) {
@@ -200,6 +230,7 @@ public final class ClientSubscription implements AutoCloseable {
 
     @Override
     public ClientFrame createOpeningFrame(long exchangeId) {
+      waitAnnounced = false;
       unreturnedBytes = 0;
       return new ClientFrame.Subscribe(
           exchangeId,
@@ -215,13 +246,16 @@ public final class ClientSubscription implements AutoCloseable {
     @Override
     public boolean onReply(ServerFrame.Reply reply, ByteBuffer frameBuffer) {
       if (reply instanceof ServerFrame.Subscribed subscribed) {
-        if (!started.isDone()) {
-          start = ClientFrame.StartPosition.AFTER_CURSOR;
-          receivedCursor = subscribed.cursor();
-          processedCursor = receivedCursor;
-          acknowledgedCursor = receivedCursor;
-          started.complete(receivedCursor);
-        }
+        acceptStart(subscribed.cursor(), false);
+        return false;
+      }
+      if (reply instanceof ServerFrame.SubscribedAfterGap subscribed) {
+        acceptStart(subscribed.cursor(), true);
+        return false;
+      }
+      if (reply instanceof ServerFrame.Waiting waiting) {
+        waitTimer.setReason(waiting.reason());
+        waitAnnounced = true;
         return false;
       }
       ServerFrame.SubscriptionEvent event =
@@ -234,6 +268,23 @@ public final class ClientSubscription implements AutoCloseable {
       long receivedNanos = System.nanoTime();
       executor.execute(() -> dispatchEvent(event, frameBuffer, receivedNanos));
       return false;
+    }
+
+    private void acceptStart(Frontier cursor, boolean afterGap) {
+      if (!waitAnnounced) {
+        waitTimer.setReason("");
+      }
+      if (started.isDone()) {
+        return;
+      }
+      start = ClientFrame.StartPosition.AFTER_CURSOR;
+      receivedCursor = cursor;
+      processedCursor = cursor;
+      acknowledgedCursor = cursor;
+      if (afterGap) {
+        executor.execute(() -> dispatchNotice(() -> listener.onGap(new Token(clusterId, cursor))));
+      }
+      started.complete(cursor);
     }
 
     @Override

@@ -23,6 +23,31 @@ public interface SubscriptionListener {
         .log(System.Logger.Level.WARNING, "messages are declared lost: " + range);
   }
 
+  /**
+   * The first event after {@link SubscriptionOptions#startAtEarliest}, if the messages up to {@code
+   * cursor} were trimmed. Later messages may depend on them. The default logs a warning.
+   */
+  default void onGap(Token cursor) {
+    System.getLogger(SubscriptionListener.class.getName())
+        .log(System.Logger.Level.WARNING, "the subscription starts after trimmed messages");
+  }
+
+  /**
+   * The cursor has passed messages that do not match; at most about once a second. An app that
+   * stores its own cursor must store this one too, or trimming passes that cursor in a quiet
+   * period.
+   */
+  default void onProgress(Token cursor) {}
+
+  /**
+   * For a second or more, the server has lacked messages that the cursor covers. No event comes
+   * until it has them. The default logs a warning.
+   */
+  default void onWaiting(String reason) {
+    System.getLogger(SubscriptionListener.class.getName())
+        .log(System.Logger.Level.WARNING, "the subscription waits: " + reason);
+  }
+
   /** Every event received so far has been passed on: the time to flush or to commit a cursor. */
   default void onDrained() {}
 

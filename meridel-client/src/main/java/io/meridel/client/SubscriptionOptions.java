@@ -3,23 +3,38 @@ package io.meridel.client;
 import io.meridel.wire.client.ClientFrame;
 import io.meridel.wire.client.Token;
 import io.meridel.wire.message.SubjectFilter;
+import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 
-/** The settings of a subscription. By default it gets every retained message and no views. */
+/**
+ * The settings of a subscription. By default it gets every message of the cluster and no views, and
+ * fails with {@code CURSOR_TRIMMED} if the server has trimmed any.
+ */
 public final class SubscriptionOptions {
   final List<String> filters = new ArrayList<>();
-  ClientFrame.StartPosition start = ClientFrame.StartPosition.EARLIEST;
+  ClientFrame.StartPosition start = ClientFrame.StartPosition.BEGINNING;
   @Nullable Token cursor;
   boolean withViews;
   String durableName = "";
   int windowBytes = 16 << 20;
   boolean borrowMessages;
+  @Nullable Duration cursorTimeout;
 
   /** Adds an MQTT topic filter. A message that matches several filters arrives once. */
   public SubscriptionOptions addFilter(String filter) {
     filters.add(SubjectFilter.parse(filter).toString());
+    return this;
+  }
+
+  /**
+   * Starts at the oldest retained message. If older ones were trimmed, {@link
+   * SubscriptionListener#onGap} comes first.
+   */
+  public SubscriptionOptions startAtEarliest() {
+    start = ClientFrame.StartPosition.EARLIEST;
+    cursor = null;
     return this;
   }
 
@@ -37,13 +52,29 @@ public final class SubscriptionOptions {
     return this;
   }
 
+  /**
+   * Ends the subscription with {@code UNAVAILABLE} once it has waited this long for a server to
+   * deliver all of its cursor. By default it waits as long as some server may have those messages,
+   * so that it outlasts a partition.
+   */
+  public SubscriptionOptions setCursorTimeout(Duration timeout) {
+    if (timeout.isNegative() || timeout.isZero()) {
+      throw new IllegalArgumentException("cursorTimeout " + timeout + " must be positive");
+    }
+    cursorTimeout = timeout;
+    return this;
+  }
+
   /** Requests transitional and regular views, in order with the messages. */
   public SubscriptionOptions setWithViews(boolean withViews) {
     this.withViews = withViews;
     return this;
   }
 
-  /** Attaches to a durable subscription, or creates it. It pins the log until it is deleted. */
+  /**
+   * Attaches to a durable subscription, or creates it. Its filters are fixed. Servers keep the
+   * matching messages until they are acknowledged, or it is deleted.
+   */
   public SubscriptionOptions setDurableName(String name) {
     if (name.isEmpty()) {
       throw new IllegalArgumentException("durable name is empty");

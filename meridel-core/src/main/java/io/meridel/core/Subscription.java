@@ -25,13 +25,34 @@ public interface Subscription {
   /** Returns the cursor after the events so far. */
   Frontier getCursor();
 
+  /** Returns why the last {@link #poll} could not start after the cursor, or null if it could. */
+  default @Nullable Wait getWait() {
+    return null;
+  }
+
   /** Notes that the subscriber's events wait {@code lagMicros} in queues after they are polled. */
   void reportLag(long lagMicros);
 
   void close();
 
+  /**
+   * The server has not delivered all of the start cursor.
+   *
+   * @param permanent whether no server has the missing messages, so that the subscription must fail
+   */
+  record Wait(String reason, boolean permanent) {}
+
   /** Where a subscription starts. */
   sealed interface Start {
+    /** The error for a subscriber that asked for all messages. */
+    String GAP_MESSAGE =
+        "the oldest messages were trimmed from this server's log, so a subscription cannot start at the beginning; choose earliest (startAtEarliest: the oldest retained message, after a gap event), latest (startAtLatest) or a cursor (startAfter)";
+
+    /** Returns whether trimming moved this start to {@code cursor}. */
+    default boolean isGap(Frontier cursor) {
+      return this instanceof Earliest && !cursor.isEmpty();
+    }
+
     /** At the oldest retained message. */
     record Earliest() implements Start {}
 

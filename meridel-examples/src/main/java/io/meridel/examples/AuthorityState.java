@@ -75,6 +75,9 @@ public final class AuthorityState {
 
   void advanceCursor(Token cursor) {
     entries.setProperty(CURSOR_KEY, cursor.toString());
+  }
+
+  void countAppliedMessage() {
     entries.setProperty(APPLIED_COUNT_KEY, String.valueOf(getAppliedCount() + 1));
   }
 

@@ -63,10 +63,18 @@ public final class TrackAuthority implements SubscriptionListener {
     } else {
       state.removeHold(track, train);
     }
+    state.countAppliedMessage();
     state.advanceCursor(message.getCursor());
     if (++uncommittedCount == MAX_UNCOMMITTED_MESSAGES) {
       commitState();
     }
+  }
+
+  /** Keeps the stored cursor ahead of trimming while only other subjects have traffic. */
+  @Override
+  public void onProgress(Token cursor) {
+    state.advanceCursor(cursor);
+    commitState();
   }
 
   @Override

@@ -133,7 +133,9 @@ public final class MeridelServer implements AutoCloseable {
         new SessionServices(
             new ServerContext(config, loop, io, authenticator, status::collectJson));
     sessions = services;
-    new OperatorCommands(config, loop).registerWith(services.getAdminCommands());
+    OperatorCommands commands = new OperatorCommands(config, loop);
+    commands.registerWith(services.getAdminCommands());
+    commands.watchUsers(authenticator);
     resourceClosers.push(services::close);
     // The transport flushes before the sessions' hooks, for latency, and again for what they send.
     loop.addCycleHook(transport::flush);

@@ -47,14 +47,95 @@ public sealed interface ControlRecord {
   @Tag(40)
   record UndigestedPrefix(ProducerId name, long lastSequence) implements ControlRecord {}
 
+  /** A {@link DurableCopy} as release 0.1.0 stored it. */
+  @Tag(8)
+  record UnfilteredDurableCopy(
+      long id, long server, String name, String owner, Frontier cursor, boolean acknowledged)
+      implements ControlRecord {
+    public DurableCopy upgradeFormat() {
+      return new DurableCopy(
+          id,
+          server,
+          name,
+          owner,
+          List.of(),
+          cursor,
+          acknowledged ? CursorOrigin.ACKNOWLEDGEMENT : CursorOrigin.START,
+          0,
+          false);
+    }
+  }
+
+  /** What last set a durable subscription's cursor. The ordinal is stored. */
+  enum CursorOrigin {
+    START,
+    /** A start after trimmed history. */
+    GAP,
+    ACKNOWLEDGEMENT
+  }
+
   /**
    * One server's copy of a durable subscription.
    *
-   * @param acknowledged whether a client has acknowledged {@code cursor}, rather than started at it
+   * @param filters sorted. They are empty in a copy of release 0.1.0 until its next attachment.
+   * @param limitBytes the most that the copy may keep, or 0
+   * @param limitExceeded whether it has therefore ended, and keeps nothing
    */
-  @Tag(8)
+  @Tag(50)
   record DurableCopy(
-      long id, long server, String name, String owner, Frontier cursor, boolean acknowledged)
+      long id,
+      long server,
+      String name,
+      String owner,
+      List<String> filters,
+      Frontier cursor,
+      CursorOrigin origin,
+      long limitBytes,
+      boolean limitExceeded)
+      implements ControlRecord {
+    public boolean isAcknowledged() {
+      return origin == CursorOrigin.ACKNOWLEDGEMENT;
+    }
+
+    public boolean matchesEverything() {
+      return filters.isEmpty() || filters.contains("#");
+    }
+
+    public boolean acceptsFilters(List<String> others) {
+      return filters.isEmpty() || others.isEmpty() || filters.equals(others);
+    }
+
+    /** Both sides of a split can give one name to different subscriptions. */
+    public boolean isSameSubscription(DurableCopy other) {
+      return owner.equals(other.owner) && acceptsFilters(other.filters);
+    }
+
+    public DurableCopy withFilters(List<String> newFilters) {
+      return new DurableCopy(
+          id, server, name, owner, newFilters, cursor, origin, limitBytes, limitExceeded);
+    }
+
+    public DurableCopy withCursor(Frontier newCursor, CursorOrigin newOrigin) {
+      return new DurableCopy(
+          id, server, name, owner, filters, newCursor, newOrigin, limitBytes, limitExceeded);
+    }
+
+    public DurableCopy withLimit(long newLimitBytes, boolean exceeded) {
+      return new DurableCopy(
+          id, server, name, owner, filters, cursor, origin, newLimitBytes, exceeded);
+    }
+  }
+
+  /**
+   * Up to {@code frontier}, the copies {@code ids} match no message that their cursors do not
+   * cover.
+   */
+  @Tag(51)
+  record DurableProgress(Frontier frontier, List<Long> ids) implements ControlRecord {}
+
+  /** Asks the servers of the copies {@code ids} to change their limit. */
+  @Tag(52)
+  record LimitDurableCopies(String name, List<Long> ids, long limitBytes)
       implements ControlRecord {}
 
   /** The server of a {@link DurableCopy} has deleted it. */

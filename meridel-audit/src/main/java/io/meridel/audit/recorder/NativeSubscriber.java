@@ -126,7 +126,7 @@ final class NativeSubscriber {
 
   private SubscriptionOptions createOptions() {
     SubscriptionOptions options =
-        new SubscriptionOptions().setWithViews(kind == SubscriberKind.VIEWS);
+        new SubscriptionOptions().startAtEarliest().setWithViews(kind == SubscriberKind.VIEWS);
     recording.getFilters(kind).forEach(options::addFilter);
     return options;
   }

@@ -34,7 +34,7 @@ record NativeApp(MeridelClient client) implements App {
       long[] count = new long[1];
       long startNanos = System.nanoTime();
       client.subscribe(
-          new SubscriptionOptions().setBorrowMessages(true),
+          new SubscriptionOptions().startAtEarliest().setBorrowMessages(true),
           message -> {
             count[0]++;
             if (!message.getPayloadView().hasRemaining()) {

@@ -2,6 +2,7 @@ package io.meridel.cli.admin;
 
 import com.fasterxml.jackson.databind.JsonNode;
 import io.meridel.command.ConnectionOptions;
+import io.meridel.server.config.ByteSize;
 import java.io.PrintWriter;
 import java.util.Map;
 import picocli.CommandLine.Command;
@@ -12,7 +13,7 @@ import picocli.CommandLine.Parameters;
 import picocli.CommandLine.Spec;
 
 /** {@code meridel subscriptions}. */
-@Command(name = "subscriptions", description = "List and delete durable subscriptions.")
+@Command(name = "subscriptions", description = "List, limit and delete durable subscriptions.")
 public final class SubscriptionsCommand {
   @Spec private CommandSpec spec;
 
@@ -27,16 +28,41 @@ public final class SubscriptionsCommand {
         output.println(reply);
         return;
       }
-      String format = "%-24s  %-16s  %-12s  %s%n";
-      output.printf(format, "NAME", "SERVER", "OWNER", "STATE");
+      String format = "%-24s  %-16s  %-12s  %-14s  %-10s  %s%n";
+      output.printf(format, "NAME", "SERVER", "OWNER", "STATE", "LIMIT", "FILTERS");
       for (JsonNode copy : reply.path("subscriptions")) {
+        long limitBytes = copy.path("limitBytes").asLong();
         output.printf(
             format,
             copy.path("name").asText(),
             copy.path("server").asText(),
             copy.path("owner").asText(),
-            copy.path("deleting").asBoolean() ? "deleting" : "active");
+            copy.path("deleting").asBoolean()
+                ? "deleting"
+                : copy.path("limitExceeded").asBoolean() ? "limit_exceeded" : "active",
+            limitBytes == 0 ? "none" : new ByteSize(limitBytes),
+            copy.path("filters"));
       }
+    }
+  }
+
+  @Command(
+      name = "set-limit",
+      description =
+          "End a durable subscription with an error once it keeps more than SIZE at a server.")
+  void setLimit(
+      @Mixin ConnectionOptions connection,
+      @Parameters(paramLabel = "NAME", description = "The durable name.") String name,
+      @Parameters(paramLabel = "SIZE", description = "A size such as 10GiB, or none.")
+          String limit) {
+    try (AdminClient client = new AdminClient(connection)) {
+      spec.commandLine()
+          .getOut()
+          .println(
+              client
+                  .send("limit-subscription", Map.of("name", name, "limit", limit))
+                  .path("message")
+                  .asText());
     }
   }
 

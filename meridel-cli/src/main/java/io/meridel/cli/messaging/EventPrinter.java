@@ -19,6 +19,7 @@ import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ExecutionException;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.TimeoutException;
+import java.util.function.Supplier;
 import java.util.regex.Pattern;
 import org.jspecify.annotations.Nullable;
 
@@ -31,9 +32,16 @@ final class EventPrinter implements SubscriptionListener {
   private final CompletableFuture<Boolean> finished = new CompletableFuture<>();
   private long remainingCount;
   private long lastEventNanos = System.nanoTime();
-  private @Nullable Message lastMessage;
+  private final boolean printsProgress;
 
-  EventPrinter(OutputStream output, boolean jsonLines, long messageCount) throws IOException {
+  /**
+   * The cursor after the last event that was not discarded. A message builds its cursor on request.
+   */
+  private Supplier<@Nullable Token> lastCursor = () -> null;
+
+  EventPrinter(OutputStream output, boolean jsonLines, boolean printsProgress, long messageCount)
+      throws IOException {
+    this.printsProgress = printsProgress;
     jsonWriter = jsonLines ? new JsonLinesWriter(output) : null;
     textWriter = new BufferedWriter(new OutputStreamWriter(output, StandardCharsets.UTF_8));
     remainingCount = messageCount;
@@ -57,7 +65,7 @@ final class EventPrinter implements SubscriptionListener {
                     + " "
                     + new String(message.getPayload(), StandardCharsets.UTF_8));
           }
-          lastMessage = message;
+          lastCursor = message::getCursor;
         });
     lastEventNanos = System.nanoTime();
     if (--remainingCount == 0) {
@@ -104,6 +112,31 @@ final class EventPrinter implements SubscriptionListener {
   }
 
   @Override
+  public synchronized void onGap(Token cursor) {
+    runOutput(
+        () -> {
+          writeCursor("gap", "older messages were trimmed", cursor);
+          flush();
+        });
+  }
+
+  @Override
+  public synchronized void onProgress(Token cursor) {
+    if (finished.isDone()) {
+      return;
+    }
+    lastCursor = () -> cursor;
+    if (printsProgress) {
+      runOutput(() -> writeCursor("progress", cursor.toString(), cursor));
+    }
+  }
+
+  @Override
+  public void onWaiting(String reason) {
+    System.err.println("waiting: " + reason);
+  }
+
+  @Override
   public synchronized void onDrained() {
     runOutput(this::flush);
   }
@@ -137,7 +170,7 @@ final class EventPrinter implements SubscriptionListener {
   synchronized @Nullable Token flushAndGetCursor(ClientSubscription subscription)
       throws IOException {
     flush();
-    Token printed = lastMessage == null ? null : lastMessage.getCursor();
+    Token printed = lastCursor.get();
     if (finished.isDone()) {
       // The subscription's cursor also passes the messages that were discarded since.
       return printed;
@@ -153,6 +186,14 @@ final class EventPrinter implements SubscriptionListener {
     }
     textWriter.flush();
     lastEventNanos += System.nanoTime() - startNanos;
+  }
+
+  private void writeCursor(String type, String text, Token cursor) throws IOException {
+    if (jsonWriter != null) {
+      jsonWriter.writeCursor(type, cursor);
+    } else {
+      writeTextLine("# " + type + ": " + text);
+    }
   }
 
   /** Escapes control characters, so that a payload cannot forge a line or drive the terminal. */

@@ -95,6 +95,13 @@ final class JsonLinesWriter {
     endLine();
   }
 
+  void writeCursor(String type, Token cursor) throws IOException {
+    generator.writeStartObject();
+    generator.writeStringField("type", type);
+    generator.writeStringField("cursor", cursor.toString());
+    endLine();
+  }
+
   void flush() throws IOException {
     generator.flush();
   }

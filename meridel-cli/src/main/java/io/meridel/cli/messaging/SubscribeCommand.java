@@ -12,6 +12,7 @@ import java.io.IOException;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Optional;
 import java.util.concurrent.Callable;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ExecutionException;
@@ -53,11 +54,18 @@ public final class SubscribeCommand implements Callable<Integer> {
   @Option(
       names = "--durable",
       paramLabel = "NAME",
-      description = "Keep the cursor on the server under this name. It pins the log until deleted.")
+      description =
+          "Keep the cursor on the server under this name. Unacknowledged matches are kept.")
   private @Nullable String durableName;
 
   @Option(names = "--views", description = "Also print transitional and regular views.")
   private boolean withViews;
+
+  @Option(
+      names = "--progress",
+      description =
+          "Also print the cursor, once a second, while it passes only messages that do not match.")
+  private boolean printsProgress;
 
   @Option(names = "--count", paramLabel = "N", description = "Exit after N messages.")
   private long messageCount = Long.MAX_VALUE;
@@ -77,7 +85,8 @@ public final class SubscribeCommand implements Callable<Integer> {
     SubscriptionOptions options = createSubscriptionOptions();
     // System.out would hide write errors, such as a closed pipe.
     EventPrinter printer =
-        new EventPrinter(new FileOutputStream(FileDescriptor.out), jsonLines, messageCount);
+        new EventPrinter(
+            new FileOutputStream(FileDescriptor.out), jsonLines, printsProgress, messageCount);
     try (MeridelClient client = MeridelClient.connect(connection.createClientOptions());
         ClientSubscription subscription = client.subscribe(options, printer)) {
       printer.restartIdleTimer();
@@ -95,6 +104,10 @@ public final class SubscribeCommand implements Callable<Integer> {
       if (idle && !client.isConnected()) {
         throw new CommandException(
             "no server was connected at the idle timeout, so messages may be missing");
+      }
+      Optional<String> waitReason = subscription.getWaitReason();
+      if (idle && waitReason.isPresent()) {
+        throw new CommandException("still waiting at the idle timeout: " + waitReason.get());
       }
       acknowledgePrinted(printer, subscription);
       awaitAcknowledgement();
@@ -140,7 +153,7 @@ public final class SubscribeCommand implements Callable<Integer> {
       options.setDurableName(ArgumentText.requireDecoded("--durable", durableName));
     }
     return switch (from) {
-      case "earliest" -> options;
+      case "earliest" -> options.startAtEarliest();
       case "latest" -> options.startAtLatest();
       default ->
           options.startAfter(

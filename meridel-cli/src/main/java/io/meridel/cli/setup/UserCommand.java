@@ -1,6 +1,7 @@
 package io.meridel.cli.setup;
 
 import io.meridel.command.CommandException;
+import io.meridel.server.config.ByteSize;
 import io.meridel.server.security.Permissions;
 import io.meridel.server.security.SecurityDirectory;
 import io.meridel.server.security.UsersFile;
@@ -40,6 +41,17 @@ public final class UserCommand {
           @Nullable List<String> subscribe,
       @Option(names = "--admin", description = "Allow administration.") boolean admin,
       @Option(
+              names = "--durable",
+              negatable = true,
+              description =
+                  "Allow it to create durable subscriptions (default: only with --admin or --subscribe '#').")
+          @Nullable Boolean durable,
+      @Option(
+              names = "--durable-limit",
+              paramLabel = "SIZE",
+              description = "End each of its new durable subscriptions that keeps more than this.")
+          @Nullable String durableLimit,
+      @Option(
               names = "--replace",
               description = "Replace the password and permissions of an existing user.")
           boolean replace)
@@ -50,13 +62,15 @@ public final class UserCommand {
       throw new CommandException(
           "user " + name + " exists; --replace gives it a new password and permissions");
     }
-    users.saveWith(
-        security,
-        name,
+    Permissions defaults =
         new Permissions(
             admin,
             publish == null ? List.of() : publish,
-            subscribe == null ? List.of() : subscribe));
+            subscribe == null ? List.of() : subscribe);
+    users.saveWith(
+        security,
+        name,
+        defaults.withDurable(durable, durableLimit == null ? null : ByteSize.parse(durableLimit)));
     spec.commandLine()
         .getOut()
         .printf(
@@ -81,11 +95,13 @@ public final class UserCommand {
       spec.commandLine()
           .getOut()
           .printf(
-              "%s%s publish=%s subscribe=%s%n",
+              "%s%s publish=%s subscribe=%s%s%s%n",
               user.name(),
               Boolean.TRUE.equals(user.admin()) ? " admin" : "",
               user.publish(),
-              user.subscribe());
+              user.subscribe(),
+              user.getPermissions().durable() ? " durable" : "",
+              user.durableLimit() == null ? "" : " durableLimit=" + user.durableLimit());
     }
   }
 }

@@ -6,6 +6,7 @@ import io.meridel.core.journal.JournalRecord;
 import io.meridel.core.link.Peer;
 import io.meridel.core.node.NodeParts;
 import io.meridel.core.runtime.Context;
+import io.meridel.core.subscription.CursorLocator;
 import io.meridel.wire.ControlRecord;
 import io.meridel.wire.Ids;
 import io.meridel.wire.client.ErrorCode;
@@ -26,9 +27,12 @@ public final class Administration {
    */
   private static final long OPERATION_LEASE = 10 * SECOND;
 
-  /** The local state in a checkpoint. A server that adopts the checkpoint ignores it. */
+  /**
+   * The local state in a checkpoint. A server that adopts the checkpoint ignores it. Only release
+   * 0.1.0 wrote {@code durableCopies}.
+   */
   public record Snapshot(
-      List<ControlRecord.DurableCopy> durableCopies,
+      List<ControlRecord.UnfilteredDurableCopy> durableCopies,
       List<Long> leavingServers,
       JournalRecord.BudgetChanged budget) {}
 
@@ -46,7 +50,15 @@ public final class Administration {
   public Administration(NodeParts parts) {
     this.parts = parts;
     this.context = parts.context;
-    durableSubscriptions = new DurableSubscriptions(parts);
+    durableSubscriptions =
+        new DurableSubscriptions(
+            context,
+            parts.roster,
+            new CursorLocator(parts.journal, parts.streams),
+            parts.syncQueue,
+            parts.retention.pins,
+            parts.retention.space,
+            new DurablePeers());
     drain = new Drain(parts);
     risk = new RetirementRisk(parts);
     configuredBudgetBytes = context.getLog().getBudgetBytes();
@@ -132,19 +144,15 @@ public final class Administration {
   /** Applies a journal record during recovery. Records of other parts have no effect. */
   public void replay(JournalRecord.Event event) {
     switch (event) {
-      case JournalRecord.DurableStored stored -> durableSubscriptions.setLocal(stored.copy());
-      case JournalRecord.DurableDeleted deleted -> durableSubscriptions.replay(deleted);
       case JournalRecord.DrainChanged changed -> drain.restore(changed.leavingServers());
       case JournalRecord.BudgetChanged changed -> budget = changed;
-      default -> {}
+      default -> durableSubscriptions.replay(event);
     }
   }
 
   /** Returns the events from which {@link #replay} restores the state outside the snapshot. */
   public List<JournalRecord.Event> listLocalEvents() {
-    return durableSubscriptions.listLocalCopies().stream()
-        .<JournalRecord.Event>map(JournalRecord.DurableStored::new)
-        .toList();
+    return parts.retention.pins.listEvents();
   }
 
   public Snapshot createSnapshot() {
@@ -152,7 +160,9 @@ public final class Administration {
   }
 
   public void restore(Snapshot snapshot) {
-    snapshot.durableCopies().forEach(durableSubscriptions::setLocal);
+    snapshot
+        .durableCopies()
+        .forEach(copy -> replay(new JournalRecord.UnfilteredDurableStored(copy)));
     drain.restore(snapshot.leavingServers());
     budget = snapshot.budget();
   }
@@ -179,5 +189,22 @@ public final class Administration {
     long id = context.generateId();
     leasesById.put(id, new Lease(operation, context.getNow()));
     return id;
+  }
+
+  private final class DurablePeers implements DurableSubscriptions.Peers {
+    @Override
+    public boolean isReady() {
+      return parts.readiness.isReady();
+    }
+
+    @Override
+    public void sendToNeighbours(PeerFrame frame) {
+      parts.links.getLivePeers().forEach(peer -> peer.send(frame));
+    }
+
+    @Override
+    public void publishRecord(ControlRecord record, Runnable onStored) {
+      parts.publishing.publishControl(record, _ -> onStored.run());
+    }
   }
 }

@@ -1,105 +1,191 @@
 package io.meridel.core.admin;
 
+import static io.meridel.core.durable.DurablePins.formatPinName;
 import static io.meridel.core.runtime.Context.MILLISECOND;
-import static io.meridel.core.runtime.Context.SECOND;
 
 import io.meridel.core.Rule;
 import io.meridel.core.Subscription;
+import io.meridel.core.durable.CopyReplicator;
+import io.meridel.core.durable.DurablePins;
+import io.meridel.core.durable.LogSpace;
+import io.meridel.core.durable.SharedCopies;
+import io.meridel.core.journal.Journal;
 import io.meridel.core.journal.JournalRecord;
-import io.meridel.core.node.NodeParts;
+import io.meridel.core.roster.Roster;
 import io.meridel.core.runtime.Context;
+import io.meridel.core.runtime.SyncQueue;
+import io.meridel.core.stream.StreamTable;
+import io.meridel.core.subscription.CursorLocator;
 import io.meridel.wire.ControlRecord;
+import io.meridel.wire.ControlRecord.CursorOrigin;
 import io.meridel.wire.ControlRecord.DurableCopy;
 import io.meridel.wire.Frontier;
+import io.meridel.wire.Ids;
+import io.meridel.wire.ServerInfo;
+import io.meridel.wire.client.ClientProtocol;
 import io.meridel.wire.client.ErrorCode;
+import io.meridel.wire.peer.PeerFrame;
 import io.meridel.wire.peer.SubscriptionFrame;
 import java.util.ArrayList;
+import java.util.Collections;
 import java.util.Comparator;
 import java.util.HashMap;
 import java.util.HashSet;
+import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.Optional;
 import java.util.Set;
-import java.util.TreeMap;
 import java.util.TreeSet;
+import java.util.function.Function;
+import java.util.function.Predicate;
 import java.util.stream.Stream;
-import org.jspecify.annotations.Nullable;
 
 /**
- * Durable subscriptions. Each server at which one was attached has a <em>copy</em>: a cursor in its
- * journal that pins its history. Servers publish their copies as control records, so every server
- * lists all copies, a copy that its client has left follows the acknowledgements of the others, and
- * a deletion reaches them all. Only a copy's own server adds or removes it in that shared list.
+ * Durable subscriptions. Each server at which one was attached has a <em>copy</em>: filters and a
+ * cursor in its journal, which pin its history. Servers publish their copies as control records, so
+ * every server lists all copies, a copy that its client has left follows the acknowledgements of
+ * the others, and a deletion reaches them all.
+ *
+ * <p>A published cursor outlives its server's disk, until it is deleted. A wiped server restores
+ * its copies from the shared list, and each copy of a retired server is taken over by one
+ * successor.
  */
 public final class DurableSubscriptions {
-  public static final int MAX_COPY_COUNT = 10_000;
+  public static final int MAX_COPY_COUNT = 20_000;
   public static final int MAX_NAME_CHARACTERS = 255;
-  private static final int MAX_CURSOR_ENTRIES = 4096;
-  private static final long MIN_PUBLISH_INTERVAL = SECOND;
-  private static final long PUBLISH_INTERVAL_PER_COPY = 10 * MILLISECOND;
 
-  private static final long QUERY_INTERVAL = 100 * MILLISECOND;
-  private static final int MAX_QUERIED_COPIES = 64;
+  private static final int MAX_FILTER_CHARACTERS = 8192;
 
-  /** A client's user. An administrator may use the subscriptions of every user. */
-  public record Caller(String user, boolean admin) {}
+  private static final int MAX_TAKEOVERS_PER_TICK = 64;
+  private static final long QUERY_INTERVAL_MICROS = 100 * MILLISECOND;
+
+  /**
+   * A client's user. An administrator may use the subscriptions of every user.
+   *
+   * @param limitBytes the limit of each subscription that the user creates, or 0
+   */
+  public record Caller(String user, boolean admin, boolean mayCreate, long limitBytes) {}
+
+  /**
+   * What a client attaches with.
+   *
+   * @param start where a subscription that does not exist is created
+   * @param filters valid filters; {@code #} matches everything
+   * @param acceptsGap whether {@code Earliest} may start after trimmed history
+   */
+  public record Request(Subscription.Start start, List<String> filters, boolean acceptsGap) {
+    public Request {
+      filters = filters.contains("#") ? List.of("#") : List.copyOf(new TreeSet<>(filters));
+    }
+  }
 
   /** The client that reads a copy. */
   public interface Attachment {
-    /** The copy is durable, and reading begins at {@code start}. */
-    void onAttached(Subscription.Start start);
+    /**
+     * The copy is durable. {@code afterGap}: it started after trimmed history, and has not
+     * advanced.
+     */
+    void onAttached(Frontier cursor, boolean afterGap);
 
-    /** A newer attachment or a deletion ended this one. */
+    /** A newer attachment, a deletion or the limit ended this one. */
     void onEnded(AdminException cause);
   }
 
   /** One copy for the operator. {@code deleting}: its server has not confirmed its deletion. */
-  public record Listing(
-      String name, String owner, String server, Frontier cursor, boolean deleting) {}
+  public record Listing(DurableCopy copy, String server, boolean deleting) {}
 
-  private final NodeParts parts;
+  /** What durable subscriptions need of the other servers. */
+  interface Peers extends CopyReplicator.RecordPublisher {
+    /** Returns whether this server has caught up since its start. */
+    boolean isReady();
+
+    void sendToNeighbours(PeerFrame frame);
+  }
+
   private final Context context;
-  private final Map<String, DurableCopy> localByName = new TreeMap<>();
-  private final Map<String, Map<Long, DurableCopy>> sharedByName = new TreeMap<>();
+  private final Roster roster;
+  private final Journal journal;
+  private final StreamTable streams;
+  private final SyncQueue syncQueue;
+  private final DurablePins pins;
+  private final LogSpace space;
+  private final Peers peers;
+  private final SharedCopies shared = new SharedCopies();
+  private final CopyReplicator replicator;
   private final Map<String, Attachment> attachmentsByName = new HashMap<>();
-  private final Set<Long> deletedIds = new HashSet<>();
-  private final Set<Long> publishingIds = new HashSet<>();
-  private final Set<String> changedNames = new TreeSet<>();
 
   /**
    * The copies with a cursor from another server, for which the journal has no record of their own.
    */
   private final Set<String> unloggedNames = new HashSet<>();
 
-  private long nextPublishAt;
-  private long queriedAt;
+  /** The names with a copy that may have lost its server or its disk. */
+  private final LinkedHashSet<String> orphanedNames = new LinkedHashSet<>();
 
-  DurableSubscriptions(NodeParts parts) {
-    this.parts = parts;
-    this.context = parts.context;
+  private Predicate<String> isOwnerRemoved = _ -> false;
+  private long queriedAtMicros;
+
+  DurableSubscriptions(
+      Context context,
+      Roster roster,
+      CursorLocator locator,
+      SyncQueue syncQueue,
+      DurablePins pins,
+      LogSpace space,
+      Peers peers) {
+    this.context = context;
+    this.roster = roster;
+    this.journal = locator.journal();
+    this.streams = locator.streams();
+    this.syncQueue = syncQueue;
+    this.pins = pins;
+    this.space = space;
+    this.peers = peers;
+    this.replicator = new CopyReplicator(context, roster, pins, shared, peers);
   }
 
-  /**
-   * Attaches to a subscription, which is created at {@code start} if no server is known to have it.
-   */
-  public void attach(String name, Caller caller, Subscription.Start start, Attachment attachment) {
-    DurableCopy copy = findOrInheritCopy(name, caller);
-    if (copy == null) {
-      copy = createCopy(name, caller.user(), resolveStart(start), false);
+  /** Attaches to a subscription, which is created if no server is known to have it. */
+  public void attach(String name, Caller caller, Request request, Attachment attachment) {
+    List<DurableCopy> known = listKnownCopies(name, caller);
+    List<DurableCopy> matching =
+        known.stream().filter(copy -> copy.acceptsFilters(request.filters())).toList();
+    if (matching.isEmpty() && !known.isEmpty()) {
+      throw AdminException.createConflict(
+          formatPinName(name)
+              + " has the filters "
+              + known.getFirst().filters()
+              + ", not "
+              + request.filters()
+              + ", and its cursor has passed messages that only other filters match; use another name, or delete it first");
     }
-    endAttachment(name, ErrorCode.CONFLICT, "was attached by another subscriber");
+    checkLimit(
+        "characters in the filters of a durable subscription",
+        request.filters().stream().mapToInt(String::length).sum(),
+        MAX_FILTER_CHARACTERS);
+    DurableCopy copy =
+        known.isEmpty() ? createCopy(name, caller, request) : requireLocalCopy(matching);
+    if (copy.filters().isEmpty()) {
+      storeChange(copy.withFilters(request.filters()));
+    }
+    endAttachment(
+        name,
+        new AdminException(
+            ErrorCode.CONFLICT, formatPinName(name) + " was attached by another subscriber"));
     attachmentsByName.put(name, attachment);
-    Subscription.Start effectiveStart =
-        start instanceof Subscription.Start.After
-            ? start
-            : new Subscription.Start.After(copy.cursor());
-    parts.syncQueue.runWhenDurable(
+    syncQueue.runWhenDurable(
         () -> {
           if (attachment.equals(attachmentsByName.get(name))) {
-            attachment.onAttached(effectiveStart);
+            attachment.onAttached(copy.cursor(), copy.origin() == CursorOrigin.GAP);
           }
         });
+  }
+
+  /** See {@link DurablePins#openReader}. */
+  public Subscription openReader(
+      String name, Frontier cursor, Function<Frontier, Subscription> journalOpener) {
+    return pins.openReader(name, cursor, journalOpener);
   }
 
   public void detach(String name, Attachment attachment) {
@@ -108,247 +194,326 @@ public final class DurableSubscriptions {
 
   /** Joins {@code cursor} into the subscription's cursor. */
   public void acknowledge(String name, Caller caller, Frontier cursor, Runnable onDurable) {
-    DurableCopy copy = findOrInheritCopy(name, caller);
-    if (copy == null) {
+    List<DurableCopy> known = listKnownCopies(name, caller);
+    if (known.isEmpty()) {
+      checkReady(name);
       throw createNotFound(name);
     }
-    DurableCopy advanced = advance(copy, cursor);
+    DurableCopy copy = requireLocalCopy(known);
+    DurableCopy advanced =
+        copy.withCursor(compactCursor(copy.cursor().join(cursor)), CursorOrigin.ACKNOWLEDGEMENT);
     if (unloggedNames.remove(name) || !advanced.equals(copy)) {
-      store(advanced);
+      journal.append(pins.putCopy(advanced));
+      replicator.markAdvanced(name);
     }
-    parts.syncQueue.runWhenDurable(onDurable);
+    syncQueue.runWhenDurable(onDurable);
   }
 
   /** Deletes this server's copy, and the other known copies once their servers are reachable. */
   public void delete(String name, Caller caller, Runnable onDurable) {
-    DurableCopy local = localByName.get(name);
-    List<DurableCopy> copies = new ArrayList<>(listRemoteCopies(name));
-    List<Long> remoteIds = copies.stream().map(DurableCopy::id).toList();
-    if (local != null) {
-      copies.add(local);
-    }
-    if (copies.isEmpty()) {
-      throw createNotFound(name);
-    }
-    copies.forEach(copy -> checkOwner(copy, caller));
-    JournalRecord.DurableDeleted event = new JournalRecord.DurableDeleted(name, remoteIds);
-    replay(event);
-    parts.journal.append(event, onDurable);
-    nextPublishAt = 0;
-    context.logInfo("deleted durable subscription " + name);
+    deleteCopies(name, listCopyIds(name, caller));
+    syncQueue.runWhenDurable(onDurable);
   }
 
-  /** Lists this server's copies, and the others as their servers last published them. */
+  /** Limits the bytes that each known copy may keep. {@code limitBytes} is 0 for no limit. */
+  public void setLimit(String name, long limitBytes, Runnable onDurable) {
+    List<Long> ids = new ArrayList<>(listCopyIds(name, new Caller("", true, false, 0)));
+    DurableCopy local = pins.findCopy(name);
+    if (local != null) {
+      storeChange(local.withLimit(limitBytes, local.limitExceeded()));
+      ids.remove(local.id());
+    }
+    if (!ids.isEmpty()) {
+      replicator.publishLimit(new ControlRecord.LimitDurableCopies(name, ids, limitBytes));
+    }
+    syncQueue.runWhenDurable(onDurable);
+  }
+
+  /**
+   * Deletes this server's copies whose owners {@code isRemoved} accepts, and takes over none of
+   * theirs. Each server decides for its own copies, since a new user may be known to only some.
+   */
+  public void deleteRemovedOwners(Predicate<String> isRemoved) {
+    isOwnerRemoved = isRemoved;
+    Map<String, Boolean> removedByOwner = new HashMap<>();
+    pins.listCopies().stream()
+        .filter(copy -> removedByOwner.computeIfAbsent(copy.owner(), isRemoved::test))
+        .forEach(copy -> deleteCopies(copy.name(), List.of()));
+  }
+
+  /** Lists this server's copies, and then the others as their servers last published them. */
   public List<Listing> listCopies() {
     return Stream.concat(
-            localByName.values().stream(),
-            sharedByName.values().stream()
-                .flatMap(copies -> copies.values().stream())
-                .filter(this::isRemote))
-        .map(
-            copy ->
-                new Listing(
-                    copy.name(),
-                    copy.owner(),
-                    parts.roster.getName(copy.server()),
-                    copy.cursor(),
-                    deletedIds.contains(copy.id())))
-        .sorted(Comparator.comparing(Listing::name).thenComparing(Listing::server))
+            pins.listCopies().stream(),
+            shared.streamCopies().filter(copy -> copy.server() != context.getSelfId()))
+        .map(copy -> new Listing(copy, roster.getName(copy.server()), shared.isDeleted(copy.id())))
         .toList();
+  }
+
+  /** Forgets the shared list, before that of an adopted baseline is applied. */
+  public void clearShared() {
+    shared.clearCopies();
+    pins.listCopies().forEach(copy -> replicator.markChanged(copy.name()));
   }
 
   /** Applies a delivered record. Records of other kinds have no effect. */
   void apply(ControlRecord record) {
     switch (record) {
-      case DurableCopy copy -> {
-        sharedByName.computeIfAbsent(copy.name(), _ -> new TreeMap<>()).put(copy.id(), copy);
-        DurableCopy local = localByName.get(copy.name());
-        if (copy.server() == context.getSelfId()) {
-          changedNames.add(copy.name());
-        } else if (local != null
-            && copy.acknowledged()
-            && copy.owner().equals(local.owner())
-            && !deletedIds.contains(copy.id())) {
-          followCursor(local, copy.cursor());
+      case ControlRecord.UnfilteredDurableCopy old -> apply(old.upgradeFormat());
+      case DurableCopy copy -> applyCopy(copy);
+      case ControlRecord.DurableProgress progress -> shared.applyProgress(progress);
+      case ControlRecord.DurableCopyRemoved(String name, long id) -> {
+        findLocalCopy(name, List.of(id)).ifPresent(_ -> removeLocalCopy(name));
+        shared.removeCopy(name, id);
+      }
+      case ControlRecord.DeleteDurableCopies(String name, List<Long> ids) -> {
+        findLocalCopy(name, ids).ifPresent(_ -> removeLocalCopy(name));
+        for (DurableCopy copy : shared.getCopies(name).values()) {
+          if (ids.contains(copy.id())) {
+            shared.markDeleted(copy.id());
+            noteIfOrphaned(copy);
+          }
         }
       }
-      case ControlRecord.DurableCopyRemoved removed -> {
-        deletedIds.remove(removed.id());
-        sharedByName.computeIfPresent(
-            removed.name(),
-            (_, copies) -> {
-              copies.remove(removed.id());
-              return copies.isEmpty() ? null : copies;
-            });
-      }
-      case ControlRecord.DeleteDurableCopies deletion -> {
-        DurableCopy local = localByName.get(deletion.name());
-        if (local != null && deletion.ids().contains(local.id())) {
-          removeLocal(deletion.name());
-        }
-        deletion.ids().stream()
-            .filter(getShared(deletion.name())::containsKey)
-            .forEach(deletedIds::add);
+      case ControlRecord.LimitDurableCopies(String name, List<Long> ids, long limitBytes) ->
+          findLocalCopy(name, ids)
+              .ifPresent(
+                  local -> {
+                    pins.putCopy(local.withLimit(limitBytes, local.limitExceeded()));
+                    replicator.markChanged(name);
+                  });
+      case ControlRecord.RetireServer _ -> shared.streamCopies().forEach(this::noteIfOrphaned);
+      default -> {}
+    }
+  }
+
+  /** Applies a journal record during recovery. Records of other kinds have no effect. */
+  void replay(JournalRecord.Event event) {
+    switch (event) {
+      case JournalRecord.UnfilteredDurableStored old ->
+          pins.replayCopy(
+              new JournalRecord.DurableStored(old.copy().upgradeFormat(), 0, 0, Frontier.EMPTY));
+      case JournalRecord.DurableStored stored -> pins.replayCopy(stored);
+      case JournalRecord.SpillChanged change -> pins.replaySpillChange(change);
+      case JournalRecord.DurableDeleted deleted -> {
+        removeLocalCopy(deleted.name());
+        deleted.remoteIds().forEach(shared::markDeleted);
       }
       default -> {}
     }
   }
 
-  void setLocal(DurableCopy copy) {
-    localByName.put(copy.name(), copy);
-    parts.retention.pins.setPin(formatPinName(copy.name()), copy.cursor());
-  }
-
-  void replay(JournalRecord.DurableDeleted event) {
-    removeLocal(event.name());
-    deletedIds.addAll(event.remoteIds());
-  }
-
-  List<DurableCopy> listLocalCopies() {
-    return List.copyOf(localByName.values());
-  }
-
   /** Returns the records from which {@link #apply} restores the shared list. */
   List<ControlRecord> listRecords() {
-    List<ControlRecord> records = new ArrayList<>();
-    sharedByName.forEach(
-        (name, copies) -> {
-          copies.values().stream()
-              .filter(copy -> !parts.roster.isRetired(copy.server()))
-              .forEach(records::add);
-          List<Long> ids = listDeletedIds(name);
-          if (!ids.isEmpty()) {
-            records.add(new ControlRecord.DeleteDurableCopies(name, ids));
-          }
-        });
-    return records;
-  }
-
-  /** Forgets the shared list, before that of an adopted baseline is applied. */
-  public void clearShared() {
-    sharedByName.clear();
-    changedNames.addAll(localByName.keySet());
+    return shared.listRecords();
   }
 
   /** Publishes again what a restart may have interrupted. */
   void completeRecovery() {
-    changedNames.addAll(localByName.keySet());
-    changedNames.addAll(sharedByName.keySet());
+    pins.completeRecovery();
+    pins.listCopies().forEach(copy -> replicator.markChanged(copy.name()));
+    shared.getNames().forEach(replicator::markChanged);
   }
 
   SubscriptionFrame.CursorAnswer answerQuery(SubscriptionFrame.CursorQuery query) {
+    DurableCopy queried = query.copy();
     Frontier cursor =
-        Stream.concat(
-                Stream.ofNullable(localByName.get(query.name())),
-                listRemoteCopies(query.name()).stream())
-            .filter(copy -> copy.acknowledged() && copy.owner().equals(query.owner()))
+        streamCopies(queried.name())
+            .filter(copy -> copy.isAcknowledged() && copy.isSameSubscription(queried))
             .map(DurableCopy::cursor)
             .reduce(Frontier.EMPTY, Frontier::join);
     // The requester lacks the opening frontiers that a compact cursor relies on.
     return new SubscriptionFrame.CursorAnswer(
-        query.name(), query.id(), parts.streams.expand(cursor), deletedIds.contains(query.id()));
+        queried.name(),
+        queried.id(),
+        queried.cursor().covers(cursor) ? Frontier.EMPTY : streams.expand(cursor),
+        shared.isDeleted(queried.id()));
   }
 
   void onAnswer(SubscriptionFrame.CursorAnswer answer) {
-    DurableCopy local = localByName.get(answer.name());
-    if (local == null || local.id() != answer.id()) {
-      return;
-    }
-    if (answer.deleted()) {
-      removeLocal(answer.name());
-      parts.journal.append(new JournalRecord.DurableDeleted(answer.name(), List.of()));
-    } else if (!answer.cursor().isEmpty()) {
-      followCursor(local, answer.cursor());
-    }
+    findLocalCopy(answer.name(), List.of(answer.id()))
+        .ifPresent(
+            local -> {
+              if (answer.deleted()) {
+                deleteCopies(answer.name(), List.of());
+              } else {
+                followCursor(local, answer.cursor());
+              }
+            });
   }
 
   void tick() {
+    pins.tick(this::endAtLimit);
     queryPinningCursors();
-    if (changedNames.isEmpty()
-        || !parts.budget.canPublishState()
-        || context.getNow() < nextPublishAt
-        || !parts.readiness.isReady()
-        || !parts.roster.contains(context.getSelfId())) {
+    if (!roster.contains(context.getSelfId())) {
       return;
     }
-    nextPublishAt =
-        context.getNow()
-            + Math.max(MIN_PUBLISH_INTERVAL, changedNames.size() * PUBLISH_INTERVAL_PER_COPY);
-    changedNames.removeIf(this::publishChanges);
+    for (int count = 0; count < MAX_TAKEOVERS_PER_TICK && !orphanedNames.isEmpty(); count++) {
+      takeOverCopies(orphanedNames.removeFirst());
+    }
+    if (space.canWriteState() && peers.isReady()) {
+      replicator.publishChanges();
+    }
+  }
+
+  private void applyCopy(DurableCopy copy) {
+    shared.putCopy(copy);
+    noteIfOrphaned(copy);
+    DurableCopy local = pins.findCopy(copy.name());
+    if (local != null
+        && copy.isAcknowledged()
+        && copy.isSameSubscription(local)
+        && !shared.isDeleted(copy.id())) {
+      followCursor(local, copy.cursor());
+    }
+  }
+
+  private void noteIfOrphaned(DurableCopy copy) {
+    DurableCopy local = pins.findCopy(copy.name());
+    if (local != null && local.id() == copy.id()) {
+      replicator.markAdvanced(copy.name());
+    } else if (copy.server() == context.getSelfId() || roster.isRetired(copy.server())) {
+      orphanedNames.add(copy.name());
+    }
+  }
+
+  private void takeOverCopies(String name) {
+    List<DurableCopy> copies = shared.listUndeleted(name);
+    boolean hasLocalCopy = pins.findCopy(name) != null;
+    if (!hasLocalCopy
+        && shared.getCopies(name).values().stream().noneMatch(this::isResponsibleFor)) {
+      return;
+    }
+    replicator.markChanged(name);
+    boolean needsCopy =
+        copies.stream().anyMatch(copy -> copy.server() == context.getSelfId())
+            || copies.stream().allMatch(copy -> roster.isRetired(copy.server()));
+    if (!hasLocalCopy
+        && needsCopy
+        && !copies.isEmpty()
+        && pins.getCopyCount() < MAX_COPY_COUNT
+        && !isOwnerRemoved.test(copies.getFirst().owner())) {
+      inheritCopy(copies);
+    }
+  }
+
+  /**
+   * A retired server's copies spread over its site by rendezvous hashing, since clients fail over
+   * there.
+   */
+  private boolean isResponsibleFor(DurableCopy copy) {
+    if (!roster.isRetired(copy.server())) {
+      return copy.server() == context.getSelfId();
+    }
+    ServerInfo retired = roster.find(copy.server());
+    List<Long> siteMembers = retired == null ? List.of() : roster.getSiteMembers(retired.site());
+    long key = copy.name().hashCode();
+    return context.getSelfId()
+        == Collections.min(
+            siteMembers.isEmpty() ? roster.getMembers() : siteMembers,
+            Comparator.comparingLong(server -> Ids.mix(key, server)));
   }
 
   /** The record that advances or deletes a copy can follow more backlog than the copy lets in. */
   private void queryPinningCursors() {
-    if (parts.budget.hasRoom()
-        || context.getAge(queriedAt) < QUERY_INTERVAL
+    if (space.hasRoom()
+        || context.getAge(queriedAtMicros) < QUERY_INTERVAL_MICROS
         || !context.isEnabled(Rule.QUERY_PINNING_CURSORS)) {
       return;
     }
-    queriedAt = context.getNow();
-    Set<String> limiting = Set.copyOf(parts.retention.pins.listLimiting());
-    localByName.values().stream()
-        .filter(copy -> limiting.contains(formatPinName(copy.name())))
-        .limit(MAX_QUERIED_COPIES)
-        .map(copy -> new SubscriptionFrame.CursorQuery(copy.name(), copy.owner(), copy.id()))
-        .forEach(query -> parts.links.getLivePeers().forEach(peer -> peer.send(query)));
+    queriedAtMicros = context.getNow();
+    for (String name : pins.listLimitingNames()) {
+      peers.sendToNeighbours(
+          new SubscriptionFrame.CursorQuery(Objects.requireNonNull(pins.findCopy(name))));
+    }
   }
 
   private void followCursor(DurableCopy local, Frontier cursor) {
-    unloggedNames.add(local.name());
-    setLocal(withCursor(local, parts.streams.compact(local.cursor().join(cursor)), true));
-  }
-
-  /** Returns false if a change must wait for the previous record of its copy to be stored. */
-  private boolean publishChanges(String name) {
-    DurableCopy local = localByName.get(name);
-    boolean published =
-        local == null
-            || local.equals(getShared(name).get(local.id()))
-            || publish(local.id(), local);
-    for (DurableCopy copy : getShared(name).values()) {
-      if (copy.server() == context.getSelfId() && (local == null || local.id() != copy.id())) {
-        published &= publish(copy.id(), new ControlRecord.DurableCopyRemoved(name, copy.id()));
-      } else if (isRemote(copy) && deletedIds.contains(copy.id())) {
-        published &=
-            publish(copy.id(), new ControlRecord.DeleteDurableCopies(name, List.of(copy.id())));
-      }
+    if (!local.cursor().covers(cursor)) {
+      unloggedNames.add(local.name());
+      pins.putCopy(
+          local.withCursor(
+              streams.compact(local.cursor().join(cursor)), CursorOrigin.ACKNOWLEDGEMENT));
     }
-    return published;
   }
 
-  private boolean publish(long id, ControlRecord record) {
-    boolean idle = publishingIds.add(id);
-    if (idle) {
-      parts.publishing.publishControl(record, _ -> publishingIds.remove(id));
+  /** Returns this server's copy alone, or else those of other servers. */
+  private List<DurableCopy> listKnownCopies(String name, Caller caller) {
+    DurableCopy local = pins.findCopy(name);
+    List<DurableCopy> copies = local != null ? List.of(local) : shared.listUndeleted(name);
+    copies.forEach(copy -> checkOwner(copy, caller));
+    return copies;
+  }
+
+  private List<Long> listCopyIds(String name, Caller caller) {
+    List<DurableCopy> copies = streamCopies(name).toList();
+    if (copies.isEmpty()) {
+      throw createNotFound(name);
     }
-    return idle;
+    copies.forEach(copy -> checkOwner(copy, caller));
+    return copies.stream().map(DurableCopy::id).distinct().toList();
   }
 
-  /** Returns this server's copy, which it creates from other servers' copies if there are any. */
-  private @Nullable DurableCopy findOrInheritCopy(String name, Caller caller) {
-    DurableCopy local = localByName.get(name);
+  private Stream<DurableCopy> streamCopies(String name) {
+    return Stream.concat(
+        Stream.ofNullable(pins.findCopy(name)), shared.listUndeleted(name).stream());
+  }
+
+  private Optional<DurableCopy> findLocalCopy(String name, List<Long> ids) {
+    return Optional.ofNullable(pins.findCopy(name)).filter(copy -> ids.contains(copy.id()));
+  }
+
+  private DurableCopy requireLocalCopy(List<DurableCopy> known) {
+    if (known.stream().allMatch(DurableCopy::limitExceeded)) {
+      throw createLimitError(known.getFirst());
+    }
+    DurableCopy local = pins.findCopy(known.getFirst().name());
     if (local != null) {
-      checkOwner(local, caller);
       return local;
     }
-    List<DurableCopy> others = listRemoteCopies(name);
-    if (others.isEmpty()) {
-      return null;
-    }
-    others.forEach(copy -> checkOwner(copy, caller));
-    Optional<Frontier> acknowledged =
-        others.stream()
-            .filter(DurableCopy::acknowledged)
-            .map(DurableCopy::cursor)
-            .reduce(Frontier::join);
-    return createCopy(
-        name,
-        others.getFirst().owner(),
-        acknowledged.orElse(others.getFirst().cursor()),
-        acknowledged.isPresent());
+    checkCopyCount();
+    return inheritCopy(known);
   }
 
-  private DurableCopy createCopy(String name, String owner, Frontier cursor, boolean acknowledged) {
+  /**
+   * Continues from the acknowledged cursors of {@code others}, or else from their earliest start.
+   */
+  private DurableCopy inheritCopy(List<DurableCopy> others) {
+    DurableCopy template =
+        Collections.min(others, Comparator.comparing(DurableCopy::limitExceeded));
+    List<DurableCopy> copies = others.stream().filter(template::isSameSubscription).toList();
+    DurableCopy earliest =
+        copies.stream()
+            .reduce(
+                (first, second) ->
+                    streams.implies(first.cursor(), second.cursor()) ? second : first)
+            .orElseThrow();
+    Optional<Frontier> acknowledged =
+        copies.stream()
+            .filter(DurableCopy::isAcknowledged)
+            .map(shared::computeCursor)
+            .reduce(Frontier::join);
+    // A restored copy keeps its id, which the later records of its former disk name.
+    long id =
+        copies.stream()
+            .filter(copy -> copy.server() == context.getSelfId())
+            .mapToLong(DurableCopy::id)
+            .findFirst()
+            .orElseGet(context::generateId);
+    return storeChange(
+        new DurableCopy(
+            id,
+            context.getSelfId(),
+            template.name(),
+            template.owner(),
+            template.filters(),
+            streams.compactFully(acknowledged.orElseGet(() -> shared.computeCursor(earliest))),
+            acknowledged.isPresent() ? CursorOrigin.ACKNOWLEDGEMENT : earliest.origin(),
+            template.limitBytes(),
+            template.limitExceeded()));
+  }
+
+  private DurableCopy createCopy(String name, Caller caller, Request request) {
     if (name.isEmpty()
         || name.length() > MAX_NAME_CHARACTERS
         || name.chars().anyMatch(Character::isISOControl)) {
@@ -358,89 +523,104 @@ public final class DurableSubscriptions {
               + MAX_NAME_CHARACTERS
               + " characters and no control character");
     }
-    if (localByName.size() >= MAX_COPY_COUNT) {
-      throw new AdminException(
-          ErrorCode.LIMIT_EXCEEDED,
-          "this server has the limit of " + MAX_COPY_COUNT + " durable subscriptions");
+    if (!(request.start() instanceof Subscription.Start.After)) {
+      checkReady(name);
     }
-    DurableCopy copy =
+    if (!caller.mayCreate()) {
+      throw new AdminException(
+          ErrorCode.NOT_AUTHORIZED,
+          "user "
+              + caller.user()
+              + " has no permission to create durable subscriptions; see meridel user add --durable");
+    }
+    checkCopyCount();
+    Frontier cursor =
+        switch (request.start()) {
+          case Subscription.Start.Earliest _ -> pins.getFloor();
+          case Subscription.Start.Latest _ -> journal.getDurableHead().delivered();
+          case Subscription.Start.After after -> compactCursor(after.cursor());
+        };
+    boolean afterGap = request.start().isGap(cursor);
+    if (afterGap && !request.acceptsGap()) {
+      throw new AdminException(ErrorCode.CURSOR_TRIMMED, Subscription.Start.GAP_MESSAGE);
+    }
+    return storeChange(
         new DurableCopy(
             context.generateId(),
             context.getSelfId(),
             name,
-            owner,
-            compactCursor(cursor),
-            acknowledged);
-    store(copy);
-    nextPublishAt = 0;
+            caller.user(),
+            request.filters(),
+            cursor,
+            afterGap ? CursorOrigin.GAP : CursorOrigin.START,
+            caller.limitBytes(),
+            false));
+  }
+
+  private DurableCopy storeChange(DurableCopy copy) {
+    journal.append(pins.putCopy(copy));
+    replicator.markChanged(copy.name());
     return copy;
   }
 
-  private void store(DurableCopy copy) {
-    setLocal(copy);
-    changedNames.add(copy.name());
-    parts.journal.append(new JournalRecord.DurableStored(copy));
+  private void endAtLimit(DurableCopy copy) {
+    AdminException error = createLimitError(storeChange(copy.withLimit(copy.limitBytes(), true)));
+    context.logWarning(String.valueOf(error.getMessage()));
+    endAttachment(copy.name(), error);
   }
 
-  private DurableCopy advance(DurableCopy copy, Frontier cursor) {
-    return withCursor(copy, compactCursor(copy.cursor().join(cursor)), true);
+  private void deleteCopies(String name, List<Long> ids) {
+    JournalRecord.DurableDeleted event = new JournalRecord.DurableDeleted(name, ids);
+    replay(event);
+    journal.append(event);
+    context.logInfo("deleted " + formatPinName(name));
+  }
+
+  private void removeLocalCopy(String name) {
+    DurableCopy local = pins.findCopy(name);
+    if (local != null) {
+      shared.markDeleted(local.id());
+    }
+    pins.removeCopy(name);
+    unloggedNames.remove(name);
+    replicator.markChanged(name);
+    endAttachment(
+        name, new AdminException(ErrorCode.NOT_FOUND, formatPinName(name) + " was deleted"));
+  }
+
+  private void endAttachment(String name, AdminException cause) {
+    Attachment attachment = attachmentsByName.remove(name);
+    if (attachment != null) {
+      attachment.onEnded(cause);
+    }
   }
 
   private Frontier compactCursor(Frontier cursor) {
-    Frontier compact =
-        cursor.size() > 2 * MAX_CURSOR_ENTRIES ? cursor : parts.streams.compact(cursor);
-    if (compact.size() > MAX_CURSOR_ENTRIES) {
-      throw new AdminException(
-          ErrorCode.LIMIT_EXCEEDED,
-          compact.size() + " cursor entries exceed the limit of " + MAX_CURSOR_ENTRIES);
-    }
+    Frontier compact = streams.compact(cursor);
+    checkLimit("cursor entries", compact.size(), ClientProtocol.MAX_TOKEN_ENTRIES);
     return compact;
   }
 
-  private Frontier resolveStart(Subscription.Start start) {
-    return switch (start) {
-      case Subscription.Start.Earliest _ -> parts.retention.floor.getFrontier();
-      case Subscription.Start.Latest _ -> parts.journal.getDurableHead().delivered();
-      case Subscription.Start.After after -> after.cursor();
-    };
-  }
-
-  private void removeLocal(String name) {
-    localByName.remove(name);
-    unloggedNames.remove(name);
-    parts.retention.pins.removePin(formatPinName(name));
-    changedNames.add(name);
-    endAttachment(name, ErrorCode.NOT_FOUND, "was deleted");
-  }
-
-  private void endAttachment(String name, ErrorCode code, String reason) {
-    Attachment attachment = attachmentsByName.remove(name);
-    if (attachment != null) {
-      attachment.onEnded(new AdminException(code, formatPinName(name) + " " + reason));
+  /** A server that is catching up may not have delivered the subscription's record yet. */
+  private void checkReady(String name) {
+    if (!peers.isReady()) {
+      throw new AdminException(
+          ErrorCode.UNAVAILABLE,
+          "this server is catching up, and cannot tell yet whether "
+              + formatPinName(name)
+              + " exists");
     }
   }
 
-  private Map<Long, DurableCopy> getShared(String name) {
-    return sharedByName.getOrDefault(name, Map.of());
+  private void checkCopyCount() {
+    checkLimit("durable subscriptions on this server", pins.getCopyCount() + 1, MAX_COPY_COUNT);
   }
 
-  private List<Long> listDeletedIds(String name) {
-    return getShared(name).keySet().stream().filter(deletedIds::contains).toList();
-  }
-
-  private List<DurableCopy> listRemoteCopies(String name) {
-    return getShared(name).values().stream()
-        .filter(copy -> isRemote(copy) && !deletedIds.contains(copy.id()))
-        .toList();
-  }
-
-  private boolean isRemote(DurableCopy copy) {
-    return copy.server() != context.getSelfId() && !parts.roster.isRetired(copy.server());
-  }
-
-  private static DurableCopy withCursor(DurableCopy copy, Frontier cursor, boolean acknowledged) {
-    return new DurableCopy(
-        copy.id(), copy.server(), copy.name(), copy.owner(), cursor, acknowledged);
+  private static void checkLimit(String item, int count, int limit) {
+    if (count > limit) {
+      throw new AdminException(
+          ErrorCode.LIMIT_EXCEEDED, count + " " + item + " exceed the limit of " + limit);
+    }
   }
 
   private static void checkOwner(DurableCopy copy, Caller caller) {
@@ -450,11 +630,16 @@ public final class DurableSubscriptions {
     }
   }
 
-  private static AdminException createNotFound(String name) {
-    return new AdminException(ErrorCode.NOT_FOUND, formatPinName(name) + " does not exist");
+  private static AdminException createLimitError(DurableCopy copy) {
+    return new AdminException(
+        ErrorCode.LIMIT_EXCEEDED,
+        formatPinName(copy.name())
+            + " has ended: its unacknowledged messages exceeded its limit of "
+            + copy.limitBytes()
+            + " bytes, and are no longer kept; delete it to use the name again");
   }
 
-  private static String formatPinName(String name) {
-    return "durable subscription " + name;
+  private static AdminException createNotFound(String name) {
+    return new AdminException(ErrorCode.NOT_FOUND, formatPinName(name) + " does not exist");
   }
 }

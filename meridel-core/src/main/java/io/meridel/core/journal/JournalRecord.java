@@ -99,9 +99,34 @@ public record JournalRecord(JournalPosition before, Event event) {
   public record RolledBack(long firstIndex, long lastIndex, JournalPosition position)
       implements Event {}
 
-  /** This server's copy of a durable subscription is created or advanced. */
+  /** A {@link DurableStored} as release 0.1.0 wrote it. */
   @Tag(20)
-  public record DurableStored(ControlRecord.DurableCopy copy) implements Event {}
+  public record UnfilteredDurableStored(ControlRecord.UnfilteredDurableCopy copy)
+      implements Event {}
+
+  /**
+   * This server's copy of a durable subscription is created or changed.
+   *
+   * @param minIndex a journal index before which the copy needs nothing of the log
+   * @param firstChunkId the first spill chunk that was written with regard to the copy
+   * @param gap the history floor at the copy's creation, or empty if its cursor covered that
+   */
+  @Tag(50)
+  public record DurableStored(
+      ControlRecord.DurableCopy copy, long minIndex, long firstChunkId, Frontier gap)
+      implements Event {}
+
+  /**
+   * The spill files now have all that filtered durable subscriptions need between {@code gap} and
+   * {@code scanIndex}.
+   */
+  @Tag(51)
+  public record SpillChanged(
+      long scanIndex, Frontier gap, List<SpillFile> addedFiles, List<Long> removedFileIds)
+      implements Event {}
+
+  /** A spill file, and the offset of its index block. */
+  public record SpillFile(long id, long indexOffset) {}
 
   /**
    * This server's copy is deleted, and it asks for the deletion of the copies {@code remoteIds}.

@@ -125,6 +125,8 @@ public final class Recovery implements Log.Replay {
           parts.retention.baselines.restore(baseline.checkpoint());
       case JournalRecord.BaselineAdopted adopted -> parts.retention.adoption.apply(adopted, index);
       case JournalRecord.DurableStored _,
+          JournalRecord.UnfilteredDurableStored _,
+          JournalRecord.SpillChanged _,
           JournalRecord.DurableDeleted _,
           JournalRecord.DrainChanged _,
           JournalRecord.BudgetChanged _ ->

@@ -5,18 +5,20 @@ import io.meridel.core.checkpoint.BaselineAdoption;
 import io.meridel.core.checkpoint.BaselineDownload;
 import io.meridel.core.checkpoint.BaselineServer;
 import io.meridel.core.checkpoint.Baselines;
+import io.meridel.core.durable.DurablePins;
+import io.meridel.core.durable.LogSpace;
 import io.meridel.core.repair.DamageRepair;
 import io.meridel.core.repair.RangeFetcher;
 import io.meridel.core.repair.RangeServer;
 import io.meridel.core.retention.CustodyConfirmation;
 import io.meridel.core.retention.CustodyTransfer;
 import io.meridel.core.retention.HistoryFloor;
-import io.meridel.core.retention.HistoryPins;
 import io.meridel.core.retention.KeepRule;
 import io.meridel.core.retention.Reclaimer;
 import io.meridel.core.retention.ThirdCopyPolicy;
 import io.meridel.core.runtime.Context;
 import io.meridel.core.stream.StreamRange;
+import io.meridel.core.subscription.CursorLocator;
 import java.util.List;
 
 /** The parts that bound the log and repair it, with their state in checkpoints. */
@@ -24,7 +26,8 @@ public final class RetentionParts {
   private static final long ARCHIVE_INTERVAL = 2 * Context.SECOND;
 
   public final Baselines baselines;
-  public final HistoryPins pins;
+  public final DurablePins pins;
+  public final LogSpace space;
   public final HistoryFloor floor;
   public final KeepRule keepRule;
   public final Reclaimer reclaimer;
@@ -59,7 +62,7 @@ public final class RetentionParts {
     this.parts = parts;
     Context context = parts.context;
     baselines = new Baselines(parts);
-    pins = new HistoryPins(context, parts.journal, parts.streams);
+
     floor = new HistoryFloor(parts.journal, parts.streams);
     ThirdCopyPolicy thirdCopyPolicy = new ThirdCopyPolicy(context, parts.roster, parts.links);
     keepRule = new KeepRule(context, parts.streams, baselines, parts.custody, thirdCopyPolicy);
@@ -69,6 +72,30 @@ public final class RetentionParts {
     rangeFetcher = new RangeFetcher(parts, this);
     rangeServer = new RangeServer(parts, this);
     repair = new DamageRepair(parts, this);
+    space =
+        new LogSpace() {
+          @Override
+          public long getPinnedBytes() {
+            return parts.budget.getPinnedBytes();
+          }
+
+          @Override
+          public boolean hasRoom() {
+            return parts.budget.hasRoom();
+          }
+
+          @Override
+          public boolean canWriteState() {
+            return parts.budget.canPublishState();
+          }
+        };
+    pins =
+        new DurablePins(
+            context,
+            new CursorLocator(parts.journal, parts.streams),
+            floor::getFrontier,
+            repair::readBatch,
+            space);
     baselineServer = new BaselineServer(context.getLog(), parts.links, baselines);
     adoption = new BaselineAdoption(parts, this);
     download = new BaselineDownload(parts, adoption);

@@ -10,17 +10,18 @@ import io.meridel.core.log.BatchLocation;
 import io.meridel.core.membership.CurrentView;
 import io.meridel.core.roster.Roster;
 import io.meridel.core.runtime.Context;
-import io.meridel.core.stream.StreamState;
 import io.meridel.core.stream.StreamTable;
 import io.meridel.wire.Batch;
 import io.meridel.wire.BatchHeader;
-import io.meridel.wire.ControlRecord;
 import io.meridel.wire.Frontier;
 import io.meridel.wire.Ids;
+import io.meridel.wire.ProducerId;
 import io.meridel.wire.client.LostRange;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.Objects;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
@@ -35,11 +36,6 @@ import org.jspecify.annotations.Nullable;
 final class JournalSubscription implements Subscription {
   private static final int MAX_RECORDS_PER_POLL = 4096;
   private static final long LAG_REPORT_VALIDITY = 100 * Context.MILLISECOND;
-
-  /**
-   * Expanding a cursor is quadratic in the number of side streams. An old expansion only pins more.
-   */
-  private static final long EXPANSION_INTERVAL = 100 * Context.MILLISECOND;
 
   /** {@code journalIndex} is not above the record that delivered the batch. */
   private record PendingRead(long journalIndex, long stream, long sequence) {}
@@ -56,10 +52,11 @@ final class JournalSubscription implements Subscription {
   private final ReplayPacer replayPacer = new ReplayPacer();
   private final ArrayDeque<PendingRead> pendingReads = new ArrayDeque<>();
   private final Frontier startCursor;
+  private final CursorLocator locator;
+  private final CursorWait cursorWait;
   private @Nullable ShownSet shown;
   private Frontier eventCursor;
-  private Frontier expandedCursor = Frontier.EMPTY;
-  private long expandedAt;
+
   private long index;
 
   /** From this index on, the shown set is a prefix of the local delivery order. */
@@ -95,6 +92,10 @@ final class JournalSubscription implements Subscription {
     this.onClose = onClose;
     this.startCursor = start instanceof Start.After after ? after.cursor() : Frontier.EMPTY;
     this.eventCursor = startCursor;
+    this.locator = new CursorLocator(journal, streams);
+    this.cursorWait =
+        new CursorWait(
+            context, streams, () -> currentView.getDigest() == roster.getDigest(), startCursor);
     switch (start) {
       case Start.Earliest _ -> startAt(journal.getFirstIndex(), null);
       case Start.Latest _ -> startAt(journal.getDurableEnd(), null);
@@ -105,6 +106,10 @@ final class JournalSubscription implements Subscription {
   /** Returns false while the subscription waits for this server to deliver its start cursor. */
   boolean hasStarted() {
     return shown != null;
+  }
+
+  boolean hasEnded() {
+    return ended;
   }
 
   /** Returns the index of the next journal record to read. */
@@ -119,13 +124,9 @@ final class JournalSubscription implements Subscription {
     long firstIndex = journal.getFirstIndex();
     if (shown == null && !ended) {
       // This server is still catching up with the cursor, and may trim what the cursor covers.
-      if (context.getAge(expandedAt) >= EXPANSION_INTERVAL) {
-        expandedAt = context.getNow();
-        expandedCursor = expand(startCursor);
-      }
-      long coveredIndex =
-          journal.findLastIndex(
-              Math.max(index, firstIndex), position -> expandedCursor.covers(position.delivered()));
+      CursorLocator.Location location =
+          locator.locateCursor(startCursor, Math.max(index, firstIndex));
+      long coveredIndex = location == null ? Math.max(index, firstIndex) : location.index();
       progressAt = coveredIndex > Math.max(index, firstIndex) ? context.getNow() : progressAt;
       index = coveredIndex;
     }
@@ -229,6 +230,11 @@ final class JournalSubscription implements Subscription {
   }
 
   @Override
+  public @Nullable Wait getWait() {
+    return shown != null || ended ? null : cursorWait.describeWait();
+  }
+
+  @Override
   public void close() {
     ended = true;
     events.clear();
@@ -237,38 +243,19 @@ final class JournalSubscription implements Subscription {
 
   /** Starts at the last record before which the cursor covers everything. */
   private void resumeIfDelivered() {
-    if (!streams.covers(StreamState::getDelivered, startCursor)) {
+    if (!locator.isDelivered(startCursor)) {
       return;
     }
-    Frontier covered = expand(startCursor);
-    if (!isCoveredAt(journal.getFirstIndex(), covered)) {
+    CursorLocator.Location location = locator.locateCursor(startCursor, journal.getFirstIndex());
+    Map<ProducerId, Long> marks = new HashMap<>();
+    if (location == null
+        || (context.isEnabled(Rule.CURSOR_COVERS_ANY_COPY)
+            && !locator.collectCoveredDuplicates(location, marks))) {
       endTrimmed();
       return;
     }
-    long low =
-        journal.findLastIndex(
-            journal.getFirstIndex(), position -> covered.covers(position.delivered()));
-    ShownSet resumed = new ShownSet(streams, startCursor, covered);
     prefixIndex = journal.getDurableEnd();
-    long duplicateEnd =
-        context.isEnabled(Rule.CURSOR_COVERS_ANY_COPY)
-            ? journal.getDurableHead().duplicateEnd()
-            : 0;
-    while (duplicateEnd > low) {
-      JournalRecord record = journal.read(duplicateEnd - 1);
-      if (record == null) {
-        endTrimmed();
-        return;
-      }
-      getBatches(record).forEach(resumed::markCoveredDuplicates);
-      duplicateEnd = record.before().duplicateEnd();
-    }
-    startAt(low, resumed);
-  }
-
-  private boolean isCoveredAt(long recordIndex, Frontier covered) {
-    JournalPosition position = journal.readPosition(recordIndex);
-    return position != null && covered.covers(position.delivered());
+    startAt(location.index(), new ShownSet(streams, startCursor, location.covered(), marks));
   }
 
   private void startAt(long startIndex, @Nullable ShownSet resumed) {
@@ -279,7 +266,10 @@ final class JournalSubscription implements Subscription {
     }
     index = startIndex;
     viewId = position.viewId();
-    shown = resumed != null ? resumed : new ShownSet(streams, position.delivered(), Frontier.EMPTY);
+    shown =
+        resumed != null
+            ? resumed
+            : new ShownSet(streams, position.delivered(), Frontier.EMPTY, new HashMap<>());
     eventCursor = shown.getCursor();
     List<Long> members = withViews && viewId != Ids.NONE ? findViewMembers(position) : null;
     if (members != null) {
@@ -447,26 +437,8 @@ final class JournalSubscription implements Subscription {
               shownViewId,
               nextViewId));
     }
-    for (int index = 0; index < batch.controlRecords().size(); index++) {
-      LostRange lost =
-          switch (batch.controlRecords().get(index)) {
-            case ControlRecord.LostStreamRange range when batch.isLoss() ->
-                new LostRange(
-                    LostRange.Kind.STREAM,
-                    Ids.format(range.stream()),
-                    Math.max(range.firstSequence(), coveredSequence + 1),
-                    range.lastSequence());
-            case ControlRecord.LostProducerRange range ->
-                new LostRange(
-                    LostRange.Kind.PRODUCER,
-                    range.producer().toString(),
-                    range.firstSequence(),
-                    range.lastSequence());
-            default -> null;
-          };
-      if (lost != null && coveredSequence < batch.lastSequence()) {
-        events.add(new Lost(lost, shownSet.getCursor()));
-      }
+    for (LostRange lost : LostRanges.listRanges(batch, coveredSequence)) {
+      events.add(new Lost(lost, shownSet.getCursor()));
     }
   }
 
@@ -493,7 +465,7 @@ final class JournalSubscription implements Subscription {
     onClose.accept(this);
   }
 
-  private static List<DeliveredBatch> getBatches(JournalRecord record) {
+  static List<DeliveredBatch> getBatches(JournalRecord record) {
     return record.event() instanceof JournalRecord.Delivered delivery
         ? delivery.batches()
         : List.of();

@@ -7,7 +7,6 @@ import io.meridel.wire.NamedIds;
 import io.meridel.wire.ProducerId;
 import io.meridel.wire.ProducerRun;
 import java.util.ArrayList;
-import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.NavigableMap;
@@ -25,13 +24,18 @@ final class ShownSet {
   record Range(long firstSequence, int count, Frontier cursorBefore) {}
 
   private final StreamTable streams;
-  private final Map<ProducerId, Long> shownMarks = new HashMap<>();
+  private final Map<ProducerId, Long> shownMarks;
   private final NavigableMap<ProducerId, Long> deferredSequences = new TreeMap<>();
   private Frontier cursor;
   private Frontier covered;
 
-  /** {@code covered} is {@code cursor} expanded over all streams in the readable journal. */
-  ShownSet(StreamTable streams, Frontier cursor, Frontier covered) {
+  /**
+   * {@code covered} and {@code shownMarks} are the results of {@link CursorLocator} for {@code
+   * cursor}.
+   */
+  ShownSet(
+      StreamTable streams, Frontier cursor, Frontier covered, Map<ProducerId, Long> shownMarks) {
+    this.shownMarks = shownMarks;
     this.streams = streams;
     this.cursor = cursor;
     this.covered = covered;
@@ -47,21 +51,6 @@ final class ShownSet {
 
   boolean covers(DeliveredBatch batch) {
     return covered.get(batch.stream()) >= batch.lastSequence();
-  }
-
-  /**
-   * Notes the duplicates in {@code batch} that the cursor covers, so that their first copies are
-   * skipped.
-   */
-  void markCoveredDuplicates(DeliveredBatch batch) {
-    long coveredSequence = covered.get(batch.stream());
-    batch.forEachRun(
-        (run, sequence, duplicateCount) -> {
-          long count = Math.min(duplicateCount, coveredSequence - sequence + 1);
-          if (count > 0) {
-            shownMarks.merge(run.producer(), run.firstSequence() + count - 1, Math::max);
-          }
-        });
   }
 
   /**

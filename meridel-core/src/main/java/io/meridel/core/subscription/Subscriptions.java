@@ -82,7 +82,9 @@ public final class Subscriptions {
     JournalSubscription subscription =
         new JournalSubscription(
             context, journal, streams, roster, view, batchSource, start, withViews, open::remove);
-    open.put(subscription, 0L);
+    if (!subscription.hasEnded()) {
+      open.put(subscription, 0L);
+    }
     return subscription;
   }
 
@@ -121,7 +123,7 @@ public final class Subscriptions {
       if (replaying && computePause(subscription) < MAX_ACTIVE_PAUSE) {
         syncDelay.markBacklog();
       }
-      if (pacer.isBlocked()) {
+      if (pacer.isBlocked() || !subscription.hasStarted()) {
         context.getListener().onDelivered();
       }
       pacer.update(replaying && syncDelay.isAboveTarget(), deliveredCount - sampledDeliveredCount);
@@ -147,7 +149,7 @@ public final class Subscriptions {
    */
   public long findLowestIndexFrom(long minIndex) {
     return open.keySet().stream()
-        .filter(subscription -> !subscription.isAwaitingRepair())
+        .filter(subscription -> subscription.hasStarted() && !subscription.isAwaitingRepair())
         .mapToLong(JournalSubscription::getNeededIndex)
         .filter(index -> index >= minIndex)
         .min()

@@ -184,7 +184,8 @@ final class RecordCommand implements Callable<Integer> {
 
   /** Skips the history of earlier runs, unless a message of this run may already be delivered. */
   private SubscriptionOptions createSubscriptionOptions() {
-    SubscriptionOptions options = new SubscriptionOptions().setWithViews(withViews);
+    SubscriptionOptions options =
+        new SubscriptionOptions().startAtEarliest().setWithViews(withViews);
     long secondsUntilStart = startEpochSecond - Instant.now().getEpochSecond();
     if (secondsUntilStart > MIN_SECONDS_TO_SKIP_HISTORY) {
       return options.startAtLatest();

@@ -2,6 +2,7 @@ package io.meridel.server.admin;
 
 import com.fasterxml.jackson.databind.JsonNode;
 import io.meridel.core.admin.Administration;
+import io.meridel.core.admin.DurableSubscriptions;
 import io.meridel.core.admin.LossDeclaration;
 import io.meridel.core.admin.RosterChange;
 import io.meridel.server.config.Address;
@@ -9,13 +10,18 @@ import io.meridel.server.config.ByteSize;
 import io.meridel.server.config.ClusterConfig;
 import io.meridel.server.config.LocalConfig;
 import io.meridel.server.loop.NodeLoop;
+import io.meridel.server.security.Authenticator;
 import io.meridel.server.session.AdminCommands;
+import io.meridel.wire.ControlRecord;
 import io.meridel.wire.Ids;
 import io.meridel.wire.ServerInfo;
 import io.meridel.wire.client.Token;
+import java.util.Comparator;
 import java.util.HexFormat;
+import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.Predicate;
 import java.util.function.ToLongFunction;
 import java.util.stream.Stream;
 
@@ -31,7 +37,14 @@ public final class OperatorCommands {
 
   /** One copy of a durable subscription, with its cursor as text. */
   public record DurableListing(
-      String name, String owner, String server, String cursor, boolean deleting) {}
+      String name,
+      String owner,
+      String server,
+      List<String> filters,
+      String cursor,
+      long limitBytes,
+      boolean limitExceeded,
+      boolean deleting) {}
 
   public OperatorCommands(LocalConfig config, NodeLoop loop) {
     this.config = config;
@@ -46,6 +59,26 @@ public final class OperatorCommands {
     commands.register("poll", this::poll);
     commands.register("set-budget", this::setBudget);
     commands.register("list-subscriptions", _ -> listSubscriptions());
+    commands.register("limit-subscription", this::limitSubscription);
+  }
+
+  /**
+   * Deletes this server's copies of the subscriptions of removed users, now and after each change
+   * of the users.
+   */
+  public void watchUsers(Authenticator authenticator) {
+    // The owner is empty if the subscription was created without security.
+    Predicate<String> isRemoved = owner -> !owner.isEmpty() && authenticator.isUserAbsent(owner);
+    Runnable deletion =
+        () ->
+            loop.execute(
+                () ->
+                    loop.getNode()
+                        .getAdministration()
+                        .durableSubscriptions
+                        .deleteRemovedOwners(isRemoved));
+    authenticator.addListener(deletion);
+    deletion.run();
   }
 
   private CompletableFuture<?> changeRoster(JsonNode request) {
@@ -99,15 +132,37 @@ public final class OperatorCommands {
                 Map.of(
                     "subscriptions",
                     copies.stream()
-                        .map(
-                            copy ->
-                                new DurableListing(
-                                    copy.name(),
-                                    copy.owner(),
-                                    copy.server(),
-                                    new Token(clusterId, copy.cursor()).toString(),
-                                    copy.deleting()))
+                        .map(listing -> describeCopy(listing, clusterId))
+                        .sorted(
+                            Comparator.comparing(DurableListing::name)
+                                .thenComparing(DurableListing::server))
                         .toList()));
+  }
+
+  private static DurableListing describeCopy(DurableSubscriptions.Listing listing, long clusterId) {
+    ControlRecord.DurableCopy copy = listing.copy();
+    return new DurableListing(
+        copy.name(),
+        copy.owner(),
+        listing.server(),
+        copy.filters(),
+        new Token(clusterId, copy.cursor()).toString(),
+        copy.limitBytes(),
+        copy.limitExceeded(),
+        listing.deleting());
+  }
+
+  private CompletableFuture<?> limitSubscription(JsonNode request) {
+    String name = readText(request, "name");
+    String limit = readText(request, "limit");
+    long limitBytes = limit.equals("none") ? 0 : ByteSize.parse(limit).bytes();
+    if (limitBytes == 0 && !limit.equals("none")) {
+      throw new IllegalArgumentException("limit " + limit + " must be a positive size, or none");
+    }
+    return loop.callAndAwait(
+            (node, onDurable) ->
+                node.getAdministration().durableSubscriptions.setLimit(name, limitBytes, onDurable))
+        .thenApply(_ -> Map.of("message", "the limit of " + name + " is " + limit));
   }
 
   private static ServerInfo readServer(JsonNode server) {

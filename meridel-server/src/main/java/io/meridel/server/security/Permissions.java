@@ -1,7 +1,10 @@
 package io.meridel.server.security;
 
+import io.meridel.server.config.ByteSize;
 import java.util.List;
+import java.util.Objects;
 import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
 
 /**
  * What an authenticated user may do.
@@ -9,9 +12,33 @@ import java.util.stream.Stream;
  * @param admin whether the user may change the cluster, and other users' subscriptions
  * @param publish the filters that cover the subjects to which the user may publish
  * @param subscribe the filters that cover the subjects that the user may receive
+ * @param durable whether the user may create durable subscriptions, which take space in the log
+ * @param durableLimitBytes the limit that each of them starts with, or 0
  */
-public record Permissions(boolean admin, List<String> publish, List<String> subscribe) {
+public record Permissions(
+    boolean admin,
+    List<String> publish,
+    List<String> subscribe,
+    boolean durable,
+    long durableLimitBytes) {
   public static final Permissions ALL = new Permissions(true, List.of("#"), List.of("#"));
+
+  /**
+   * Only an administrator or a user who may receive everything may create durable subscriptions.
+   */
+  public Permissions(boolean admin, List<String> publish, List<String> subscribe) {
+    this(admin, publish, subscribe, admin || subscribe.contains("#"), 0);
+  }
+
+  /** Overrides the values that are not null. */
+  public Permissions withDurable(@Nullable Boolean allowed, @Nullable ByteSize limit) {
+    return new Permissions(
+        admin,
+        publish,
+        subscribe,
+        Objects.requireNonNullElse(allowed, durable),
+        limit == null ? durableLimitBytes : limit.bytes());
+  }
 
   /** Returns whether every subject is allowed, so that a caller need not decode subjects. */
   public boolean canPublishAll() {

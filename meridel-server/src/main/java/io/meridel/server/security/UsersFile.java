@@ -1,6 +1,7 @@
 package io.meridel.server.security;
 
 import com.fasterxml.jackson.annotation.JsonIgnore;
+import io.meridel.server.config.ByteSize;
 import io.meridel.server.config.ClusterConfig;
 import io.meridel.server.config.ConfigException;
 import io.meridel.server.config.JsonFiles;
@@ -41,7 +42,9 @@ public record UsersFile(List<User> users) implements Authenticator {
       String passwordSha256,
       @Nullable Boolean admin,
       List<String> publish,
-      List<String> subscribe) {
+      List<String> subscribe,
+      @Nullable Boolean durable,
+      @Nullable ByteSize durableLimit) {
     public User {
       ClusterConfig.requireName("name", name);
       if (passwordSha256 == null || !passwordSha256.matches("[0-9a-f]{64}")) {
@@ -62,7 +65,8 @@ public record UsersFile(List<User> users) implements Authenticator {
 
     @JsonIgnore
     public Permissions getPermissions() {
-      return new Permissions(Boolean.TRUE.equals(admin), publish, subscribe);
+      return new Permissions(Boolean.TRUE.equals(admin), publish, subscribe)
+          .withDurable(durable, durableLimit);
     }
   }
 
@@ -81,7 +85,11 @@ public record UsersFile(List<User> users) implements Authenticator {
             hashPassword(credentials.password()),
             permissions.admin(),
             permissions.publish(),
-            permissions.subscribe());
+            permissions.subscribe(),
+            permissions.durable(),
+            permissions.durableLimitBytes() == 0
+                ? null
+                : new ByteSize(permissions.durableLimitBytes()));
     SecretFiles.write(directory.getCredentialsFile(name), JsonFiles.format(credentials));
     save(directory, Stream.concat(streamOthers(name), Stream.of(user)));
     return credentials;

@@ -20,7 +20,10 @@ public sealed interface Delivery {
   /** Releases the buffer that this delivery retains, if any. */
   default void release() {}
 
-  /** The subscription is open and starts after {@code cursor}. This is the first delivery. */
+  /**
+   * The subscription is open and starts after {@code cursor}. Only {@link Waiting} can precede
+   * this.
+   */
   record Opened(Frontier cursor) implements Delivery {}
 
   /** The messages of {@code range}, with the retained batch that contains them. */
@@ -62,6 +65,12 @@ public sealed interface Delivery {
 
   /** The cursor passed messages that do not match. */
   record Progress(Frontier cursor) implements Delivery {}
+
+  /**
+   * The server has not delivered all of the start cursor, or has done so now if {@code reason} is
+   * empty.
+   */
+  record Waiting(String reason) implements Delivery {}
 
   /** The last delivery of a subscription that cannot continue. */
   record Failure(SessionException cause) implements Delivery {}

@@ -1,31 +1,39 @@
 package io.meridel.server.session;
 
-import io.meridel.core.Subscription;
 import io.meridel.core.admin.AdminException;
 import io.meridel.core.admin.DurableSubscriptions;
 import io.meridel.core.admin.DurableSubscriptions.Attachment;
 import io.meridel.server.loop.NodeLoop;
+import io.meridel.server.security.Permissions;
 import io.meridel.wire.Frontier;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.atomic.AtomicBoolean;
+import java.util.function.BiConsumer;
 import java.util.function.Consumer;
 
 /** Passes one connection's requests about durable subscriptions to the node's thread. */
 record DurableRequests(NodeLoop loop, DurableSubscriptions.Caller caller) {
+  static DurableRequests create(NodeLoop loop, String user, Permissions permissions) {
+    return new DurableRequests(
+        loop,
+        new DurableSubscriptions.Caller(
+            user, permissions.admin(), permissions.durable(), permissions.durableLimitBytes()));
+  }
+
   /**
    * Attaches to {@code name}, and returns the action that detaches. {@code onEnded} gets a refusal
    * or the later end of the attachment. The callbacks run on the node's thread.
    */
   Runnable attach(
       String name,
-      Subscription.Start start,
-      Consumer<Subscription.Start> onAttached,
+      DurableSubscriptions.Request request,
+      BiConsumer<Frontier, Boolean> onAttached,
       Consumer<AdminException> onEnded) {
     Attachment attachment =
         new Attachment() {
           @Override
-          public void onAttached(Subscription.Start effectiveStart) {
-            onAttached.accept(effectiveStart);
+          public void onAttached(Frontier cursor, boolean afterGap) {
+            onAttached.accept(cursor, afterGap);
           }
 
           @Override
@@ -37,7 +45,7 @@ record DurableRequests(NodeLoop loop, DurableSubscriptions.Caller caller) {
     loop.execute(
         () -> {
           try {
-            getSubscriptions().attach(name, caller, start, attachment);
+            getSubscriptions().attach(name, caller, request, attachment);
             accepted.set(true);
           } catch (AdminException refusal) {
             onEnded.accept(refusal);

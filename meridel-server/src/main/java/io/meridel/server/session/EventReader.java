@@ -21,6 +21,7 @@ final class EventReader {
   private final DeliveryQueue queue;
   private final Quota totalReads;
   private final ArrayDeque<Slot> slots = new ArrayDeque<>();
+  private String waitReason = "";
   private boolean ended;
   private boolean readFromCache;
 
@@ -55,6 +56,7 @@ final class EventReader {
         return State.READING;
       }
       Subscription.Event event = subscription.poll();
+      reportWait();
       if (event == null) {
         return slots.isEmpty() ? State.IDLE : State.READING;
       }
@@ -84,6 +86,19 @@ final class EventReader {
     ended = true;
     flushSlots();
     subscription.close();
+  }
+
+  /** Queues a change in why the subscription waits for its cursor. */
+  void reportWait() {
+    Subscription.Wait wait = subscription.getWait();
+    String reason = wait == null ? "" : wait.reason();
+    if (wait != null && wait.permanent()) {
+      ended = true;
+      queue.add(createFailure(ErrorCode.MESSAGE_LOST, reason));
+    } else if (!reason.equals(waitReason)) {
+      waitReason = reason;
+      queue.add(new Delivery.Waiting(reason));
+    }
   }
 
   /** Readers of history share the limit on reads; one that was last served at once skips it. */

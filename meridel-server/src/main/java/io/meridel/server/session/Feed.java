@@ -1,5 +1,7 @@
 package io.meridel.server.session;
 
+import io.meridel.core.Node;
+import io.meridel.core.Subscription;
 import io.meridel.wire.message.SubjectFilter;
 import java.util.List;
 import java.util.concurrent.atomic.AtomicInteger;
@@ -10,14 +12,19 @@ import java.util.concurrent.atomic.AtomicInteger;
  */
 final class Feed {
   final DeliveryQueue queue;
+
+  /** Empty, or the durable subscription whose matches may be below the history floor. */
+  final String durableName;
+
   final boolean withViews;
   final AtomicInteger unreportedLagMillis = new AtomicInteger();
 
   /** Empty if the subscriber takes whole batches. */
   volatile List<SubjectFilter> filters;
 
-  Feed(DeliveryQueue queue, List<SubjectFilter> filters, boolean withViews) {
+  Feed(DeliveryQueue queue, String durableName, List<SubjectFilter> filters, boolean withViews) {
     this.queue = queue;
+    this.durableName = durableName;
     this.filters = filters;
     this.withViews = withViews;
   }
@@ -25,5 +32,17 @@ final class Feed {
   /** Views change the order of events, and whole batches need no matching. */
   boolean canShareReader() {
     return !withViews && !filters.isEmpty();
+  }
+
+  Subscription openSubscription(Node node, Subscription.Start start) {
+    if (durableName.isEmpty() || !(start instanceof Subscription.Start.After after)) {
+      return node.openSubscription(start, withViews);
+    }
+    return node.getAdministration()
+        .durableSubscriptions
+        .openReader(
+            durableName,
+            after.cursor(),
+            cursor -> node.openSubscription(new Subscription.Start.After(cursor), withViews));
   }
 }

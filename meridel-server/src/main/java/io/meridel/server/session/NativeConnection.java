@@ -153,7 +153,8 @@ public final class NativeConnection extends SimpleChannelInboundHandler<ByteBuf>
         new Session(
             producer,
             permissions,
-            new NativeRequests(services, client, output, permissions, hello.user()));
+            new NativeRequests(
+                services, client, output, permissions, hello.user(), hello.version()));
     decoder.setMaxFrameBytes(ClientProtocol.computeMaxClientFrameBytes(config.messageLimits()));
     client.setIdleTimeout(
         ClientProtocol.IDLE_TIMEOUT_MILLIS,

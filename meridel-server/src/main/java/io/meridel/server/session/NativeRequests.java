@@ -36,6 +36,7 @@ final class NativeRequests {
   private final ClientChannel client;
   private final NativeOutput output;
   private final Permissions permissions;
+  private final int protocolVersion;
   private final String user;
   private final Executor executor;
   private final DurableRequests durables;
@@ -51,11 +52,12 @@ final class NativeRequests {
       ClientChannel client,
       NativeOutput output,
       Permissions permissions,
-      String user) {
+      String user,
+      int protocolVersion) {
+    this.protocolVersion = protocolVersion;
     this.services = services;
     this.loop = services.getLoop();
-    this.durables =
-        new DurableRequests(loop, new DurableSubscriptions.Caller(user, permissions.admin()));
+    this.durables = DurableRequests.create(loop, user, permissions);
     this.groups = new GroupRequests(loop, user, permissions);
     this.client = client;
     this.output = output;
@@ -166,12 +168,12 @@ final class NativeRequests {
                 .toList();
     Subscription.Start start =
         switch (request.start()) {
-          case EARLIEST -> new Subscription.Start.Earliest();
+          case BEGINNING, EARLIEST -> new Subscription.Start.Earliest();
           case LATEST -> new Subscription.Start.Latest();
           case AFTER_CURSOR -> new Subscription.Start.After(checkToken(request.cursor()));
         };
     if (request.durableName().isEmpty()) {
-      openSubscription(request, filters, start);
+      openSubscription(request, filters, start, false);
       return;
     }
     reserveRequest(id);
@@ -180,10 +182,19 @@ final class NativeRequests {
         id,
         durables.attach(
             request.durableName(),
-            resumed ? new Subscription.Start.After(request.acknowledgedCursor()) : start,
-            stored ->
+            new DurableSubscriptions.Request(
+                resumed ? new Subscription.Start.After(request.acknowledgedCursor()) : start,
+                filters.stream().map(SubjectFilter::toString).toList(),
+                NativeSubscription.acceptsGap(request)),
+            (storedCursor, afterGap) ->
                 runIfPending(
-                    id, () -> openSubscription(request, filters, resumed ? start : stored)),
+                    id,
+                    () ->
+                        openSubscription(
+                            request,
+                            filters,
+                            new Subscription.Start.After(resumed ? request.cursor() : storedCursor),
+                            afterGap)),
             cause -> runIfPending(id, () -> failRequest(id, cause))));
   }
 
@@ -202,7 +213,10 @@ final class NativeRequests {
   }
 
   private void openSubscription(
-      ClientFrame.Subscribe request, List<SubjectFilter> filters, Subscription.Start start) {
+      ClientFrame.Subscribe request,
+      List<SubjectFilter> filters,
+      Subscription.Start start,
+      boolean afterGap) {
     SessionException.checkLimit(
         "subscriptions in a connection",
         subscriptions.size() + 1,
@@ -217,7 +231,7 @@ final class NativeRequests {
             batchWriter,
             request,
             filters,
-            start,
+            new NativeSubscription.Start(start, afterGap, protocolVersion >= 2),
             cause -> failRequest(request.id(), cause)));
   }
 

@@ -5,6 +5,7 @@ import io.meridel.server.net.NettyBuffer;
 import io.meridel.wire.Batch;
 import io.meridel.wire.Frontier;
 import io.meridel.wire.client.ClientFrame;
+import io.meridel.wire.client.ErrorCode;
 import io.meridel.wire.client.ServerFrame;
 import io.meridel.wire.message.MessageBlockBuilder;
 import io.meridel.wire.message.SubjectFilter;
@@ -15,6 +16,7 @@ import java.nio.charset.StandardCharsets;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.function.Consumer;
+import java.util.function.Predicate;
 
 /** Sends one subscription's deliveries as native frames, within the client's credit. */
 final class NativeSubscription implements Subscriber.Sink {
@@ -27,12 +29,24 @@ final class NativeSubscription implements Subscriber.Sink {
         }
       };
 
+  /**
+   * How a subscription begins.
+   *
+   * @param afterGap whether {@code position} is where a durable subscription started after trimmed
+   *     history
+   * @param reportsWaits whether the client's protocol version has {@link ServerFrame.Waiting}
+   */
+  record Start(Subscription.Start position, boolean afterGap, boolean reportsWaits) {}
+
   private final long id;
   private final ClientChannel client;
   private final NativeOutput output;
   private final StripeWriter batchWriter;
   private final Consumer<SessionException> failureHandler;
   private final Subscriber subscriber;
+  private final Predicate<Frontier> isGap;
+  private final boolean acceptsGap;
+  private final boolean reportsWaits;
   private long creditBytes;
 
   NativeSubscription(
@@ -42,9 +56,13 @@ final class NativeSubscription implements Subscriber.Sink {
       StripeWriter batchWriter,
       ClientFrame.Subscribe request,
       List<SubjectFilter> filters,
-      Subscription.Start start,
+      Start start,
       Consumer<SessionException> failureHandler) {
     this.id = request.id();
+    this.isGap =
+        cursor -> start.position().isGap(cursor) || (start.afterGap() && acceptsGap(request));
+    this.acceptsGap = acceptsGap(request);
+    this.reportsWaits = start.reportsWaits();
     this.client = client;
     this.output = output;
     this.batchWriter = batchWriter;
@@ -55,10 +73,15 @@ final class NativeSubscription implements Subscriber.Sink {
         new Subscriber(
             services,
             client.getChannel().eventLoop(),
-            start,
+            start.position(),
+            request.durableName(),
             wholeBatches ? List.of() : filters,
             request.withViews(),
             this);
+  }
+
+  static boolean acceptsGap(ClientFrame.Subscribe request) {
+    return request.start() == ClientFrame.StartPosition.EARLIEST;
   }
 
   void addCredit(int bytes) {
@@ -86,7 +109,12 @@ final class NativeSubscription implements Subscriber.Sink {
   @Override
   public void accept(Delivery delivery) {
     switch (delivery) {
-      case Delivery.Opened(Frontier cursor) -> output.send(new ServerFrame.Subscribed(id, cursor));
+      case Delivery.Opened(Frontier cursor) -> confirmStart(cursor);
+      case Delivery.Waiting(String reason) -> {
+        if (reportsWaits) {
+          output.send(new ServerFrame.Waiting(id, reason));
+        }
+      }
       case Delivery.WholeBatch(Subscription.Messages range, Batch batch) -> sendBatch(range, batch);
       case Delivery.Selection selection -> sendSelection(selection);
       case Delivery.View(Subscription.ViewChange view) ->
@@ -102,6 +130,17 @@ final class NativeSubscription implements Subscriber.Sink {
           sendEvent(new ServerFrame.Lost(id, loss.range(), loss.cursor()));
       case Delivery.Progress(Frontier cursor) -> sendEvent(new ServerFrame.Progress(id, cursor));
       case Delivery.Failure(SessionException cause) -> failureHandler.accept(cause);
+    }
+  }
+
+  private void confirmStart(Frontier cursor) {
+    if (!isGap.test(cursor)) {
+      output.send(new ServerFrame.Subscribed(id, cursor));
+    } else if (acceptsGap) {
+      output.send(new ServerFrame.SubscribedAfterGap(id, cursor));
+    } else {
+      failureHandler.accept(
+          new SessionException(ErrorCode.CURSOR_TRIMMED, Subscription.Start.GAP_MESSAGE));
     }
   }
 

@@ -1,5 +1,6 @@
 package io.meridel.server.session;
 
+import io.meridel.core.subscription.FilterTrie;
 import io.meridel.wire.Frontier;
 import io.meridel.wire.MalformedDataException;
 import io.meridel.wire.message.SubjectFilter;
@@ -50,7 +51,9 @@ final class SharedMatcher {
   private static final class Member {
     final Feed feed;
     List<SubjectFilter> filters = List.of();
-    boolean matchedSinceProgress;
+
+    /** The cursor after the last delivery to the feed. */
+    Frontier reportedCursor = Frontier.EMPTY;
 
     Member(Feed feed) {
       this.feed = feed;
@@ -144,17 +147,18 @@ final class SharedMatcher {
   }
 
   private void distribute(Delivery.WholeBatch batch, Map<Member, List<Delivery.Message>> matches) {
+    cursor = Delivery.computeCursorAfter(batch.range());
     matches.forEach(
         (member, messages) -> {
           if (member.feed.queue.hasRoom()) {
-            member.matchedSinceProgress = true;
+            member.reportedCursor = cursor;
             member.feed.queue.add(
                 new Delivery.Selection(batch.range(), batch.batch().header(), messages));
           } else {
             evict(member, batch.range().cursorBefore());
           }
         });
-    cursor = Delivery.computeCursorAfter(batch.range());
+
     if (!progressDue) {
       progressDue = true;
       progressDueNanos = System.nanoTime() + Subscriber.PROGRESS_INTERVAL_NANOS;
@@ -168,10 +172,10 @@ final class SharedMatcher {
     progressDue = false;
     Delivery progress = new Delivery.Progress(cursor);
     for (Member member : members.values()) {
-      if (!member.matchedSinceProgress && member.feed.queue.peek() == null) {
+      if (!member.reportedCursor.equals(cursor) && member.feed.queue.hasRoom()) {
+        member.reportedCursor = cursor;
         member.feed.queue.add(progress);
       }
-      member.matchedSinceProgress = false;
     }
   }
 

@@ -29,12 +29,15 @@ public final class Subscriber {
   private final SessionServices services;
   private final EventExecutor executor;
   private final Sink sink;
+  private final String durableName;
   private final boolean withViews;
   private List<SubjectFilter> filters;
   private @Nullable Feed feed;
   private @Nullable Frontier cursor;
   private long lastOutputNanos = System.nanoTime();
   private boolean stallCheckScheduled;
+  private boolean progressPending;
+  private boolean progressScheduled;
   private boolean closed;
 
   /** A protocol's end of a subscription. */
@@ -42,7 +45,10 @@ public final class Subscriber {
     /** Returns whether it takes more. When that becomes true, it calls {@link #resume}. */
     boolean isReady();
 
-    /** Borrows a delivery. {@code Opened} and {@code Failure} do not wait for {@link #isReady}. */
+    /**
+     * Borrows a delivery. {@code Opened}, {@code Waiting} and {@code Failure} do not wait for
+     * {@link #isReady}.
+     */
     void accept(Delivery delivery);
   }
 
@@ -59,9 +65,21 @@ public final class Subscriber {
       List<SubjectFilter> filters,
       boolean withViews,
       Sink sink) {
+    this(services, executor, start, "", filters, withViews, sink);
+  }
+
+  Subscriber(
+      SessionServices services,
+      EventExecutor executor,
+      Subscription.Start start,
+      String durableName,
+      List<SubjectFilter> filters,
+      boolean withViews,
+      Sink sink) {
     this.services = services;
     this.executor = executor;
     this.sink = sink;
+    this.durableName = durableName;
     this.withViews = withViews;
     this.filters = List.of();
     if (start instanceof Subscription.Start.After after) {
@@ -150,6 +168,7 @@ public final class Subscriber {
     feed =
         new Feed(
             new DeliveryQueue(services.deliveryBytes, executor, this::drainQueue),
+            durableName,
             filters,
             withViews);
     services.hub.openFeed(feed, start);
@@ -170,6 +189,7 @@ public final class Subscriber {
         return;
       }
       if (!(next instanceof Delivery.Opened
+          || next instanceof Delivery.Waiting
           || next instanceof Delivery.Failure
           || sink.isReady())) {
         scheduleStallCheck();
@@ -208,6 +228,7 @@ public final class Subscriber {
       case Delivery.View view -> emit(delivery, view.change().cursor());
       case Delivery.Lost lost -> emit(delivery, lost.loss().cursor());
       case Delivery.Progress progress -> emit(delivery, progress.cursor());
+      case Delivery.Waiting _ -> sink.accept(delivery);
       case Delivery.Failure _ -> {
         close();
         sink.accept(delivery);
@@ -230,11 +251,35 @@ public final class Subscriber {
       emit(new Delivery.Progress(cursorAfter), cursorAfter);
     } else {
       cursor = cursorAfter;
+      scheduleProgress();
     }
+  }
+
+  /**
+   * Reports a cursor that has passed only unmatched messages, unless another delivery does so
+   * first.
+   */
+  private void scheduleProgress() {
+    progressPending = true;
+    if (progressScheduled) {
+      return;
+    }
+    progressScheduled = true;
+    var _ =
+        executor.schedule(
+            () -> {
+              progressScheduled = false;
+              if (progressPending && !closed && cursor != null) {
+                emit(new Delivery.Progress(cursor), cursor);
+              }
+            },
+            PROGRESS_INTERVAL_NANOS,
+            TimeUnit.NANOSECONDS);
   }
 
   private void emit(Delivery delivery, Frontier cursorAfter) {
     cursor = cursorAfter;
+    progressPending = false;
     lastOutputNanos = System.nanoTime();
     sink.accept(delivery);
   }

@@ -43,9 +43,17 @@ final class SubscriptionHub implements NodeListener {
         new SharedMatcher((feed, cursor) -> loop.execute(() -> resumeOwnReader(feed, cursor)));
   }
 
-  /** Thread-safe. The feed's first delivery is {@link Delivery.Opened}. */
+  /**
+   * Thread-safe. The feed's first delivery, after any {@link Delivery.Waiting}, is {@link
+   * Delivery.Opened}.
+   */
   void openFeed(Feed feed, Subscription.Start start) {
-    loop.execute(() -> feed.queue.add(new Delivery.Opened(openOwnReader(feed, start).getCursor())));
+    loop.execute(
+        () -> {
+          EventReader reader = openOwnReader(feed, start);
+          reader.reportWait();
+          feed.queue.add(new Delivery.Opened(reader.getCursor()));
+        });
   }
 
   /**
@@ -134,7 +142,8 @@ final class SubscriptionHub implements NodeListener {
   }
 
   private EventReader openOwnReader(Feed feed, Subscription.Start start) {
-    EventReader reader = openReader(start, feed.withViews, feed.queue);
+    EventReader reader =
+        new EventReader(feed.openSubscription(loop.getNode(), start), feed.queue, totalReads);
     ownReaders.put(feed, reader);
     activate(feed);
     return reader;

@@ -25,7 +25,8 @@ import java.util.concurrent.atomic.AtomicReference;
  * server must still have the history after it.
  */
 final class SimulatedDurable {
-  static final DurableSubscriptions.Caller CALLER = new DurableSubscriptions.Caller("app", false);
+  static final DurableSubscriptions.Caller CALLER =
+      new DurableSubscriptions.Caller("app", false, true, 0);
 
   /** A confirmed cursor, with the disk and the journal record that have it. */
   private record Confirmation(Frontier cursor, int diskReplacementCount, String record) {}
@@ -58,15 +59,16 @@ final class SimulatedDurable {
             // A server that has not heard of the subscription creates it at its history floor.
             acknowledged = acknowledged.join(readFloor(node));
           }
+          // Unlike Earliest, a cursor does not wait until the server is ready.
+          Subscription.Start start = new Subscription.Start.After(readFloor(node));
           getSubscriptions(server)
               .attach(
                   name,
                   CALLER,
-                  new Subscription.Start.Earliest(),
+                  new DurableSubscriptions.Request(start, List.of("#"), true),
                   new DurableSubscriptions.Attachment() {
                     @Override
-                    public void onAttached(Subscription.Start start) {
-                      Frontier cursor = ((Subscription.Start.After) start).cursor();
+                    public void onAttached(Frontier cursor, boolean afterGap) {
                       process.execute(
                           () -> {
                             checkCovered(node, confirmed, cursor, "rewinds");
@@ -173,8 +175,9 @@ final class SimulatedDurable {
 
   private List<String> listHolders(SimulatedServer server) {
     return getSubscriptions(server).listCopies().stream()
-        .filter(copy -> copy.name().equals(name))
+        .filter(listing -> listing.copy().name().equals(name))
         .map(DurableSubscriptions.Listing::server)
+        .sorted()
         .toList();
   }
 

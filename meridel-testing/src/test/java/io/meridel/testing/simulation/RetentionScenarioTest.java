@@ -31,26 +31,30 @@ class RetentionScenarioTest {
 
   @Test
   void quickSeedsWithBadDisksPass() {
+    List<String> expectedCounters =
+        List.of(
+            "custody checks",
+            "journal HistoryTrimmed",
+            "subscribers trimmed",
+            "fault absence",
+            "fault long_split",
+            "fault full_disk",
+            "fault wipe",
+            "fault old_backup",
+            "fault bit_flip",
+            "fault lost_segment",
+            "fault slow_read");
     Counters totals = new Counters();
-    for (long seed = 1; seed <= 8; seed++) {
+    // Any change to the code changes which faults a seed draws.
+    for (long seed = 1;
+        seed <= 8
+            || (seed <= 32 && expectedCounters.stream().anyMatch(name -> totals.get(name) == 0));
+        seed++) {
       RandomRun run = new RandomRun(seed, Set.of(), Trace.Level.OFF, RandomRun.Mix.DISK_FAULTS);
       assertThat(run.execute()).as(run.getReplayCommand()).isNull();
       totals.addAll(run.getSimulation().getCounters());
     }
-    assertThat(
-            List.of(
-                "custody checks",
-                "journal HistoryTrimmed",
-                "subscribers trimmed",
-                "fault absence",
-                "fault long_split",
-                "fault full_disk",
-                "fault wipe",
-                "fault old_backup",
-                "fault bit_flip",
-                "fault lost_segment",
-                "fault slow_read"))
-        .allMatch(name -> totals.get(name) > 0);
+    assertThat(expectedCounters).allMatch(name -> totals.get(name) > 0);
   }
 
   @Test
@@ -466,6 +470,7 @@ class RetentionScenarioTest {
         .durableSubscriptions
         .listCopies()
         .getFirst()
+        .copy()
         .cursor();
   }
 

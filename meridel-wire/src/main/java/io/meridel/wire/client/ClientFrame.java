@@ -92,8 +92,9 @@ public sealed interface ClientFrame {
    * @param filters a message is sent once if any filter matches; empty matches everything
    * @param cursor used only with {@link StartPosition#AFTER_CURSOR}
    * @param durableName empty, or the durable subscription to attach to. If it does not exist, it is
-   *     created at {@code start}. If it does, its acknowledged cursor replaces {@code EARLIEST} and
-   *     {@code LATEST}. A new attachment ends an older one with {@code CONFLICT}.
+   *     created at {@code start}. If it does, its acknowledged cursor replaces every start but
+   *     {@code AFTER_CURSOR}, and other filters are a {@code CONFLICT}. A new attachment ends an
+   *     older one with {@code CONFLICT}.
    * @param acknowledgedCursor with {@code AFTER_CURSOR}, where a durable subscription that does not
    *     exist is created: after a failover the app may not have processed all that precedes {@code
    *     cursor}
@@ -181,8 +182,11 @@ public sealed interface ClientFrame {
 
   /** Where a subscription starts. The ordinal is the wire value. */
   enum StartPosition {
-    EARLIEST,
+    /** At the cluster's first message. If that is trimmed, the result is {@code CURSOR_TRIMMED}. */
+    BEGINNING,
     LATEST,
-    AFTER_CURSOR
+    AFTER_CURSOR,
+    /** At the oldest retained message. */
+    EARLIEST
   }
 }

@@ -101,6 +101,20 @@ public sealed interface ServerFrame {
   record Subscribed(long id, Frontier cursor) implements ServerFrame, Reply {}
 
   /**
+   * Replaces {@link Subscribed} for {@code EARLIEST}, if the messages up to {@code cursor} were
+   * trimmed.
+   */
+  @Tag(50)
+  record SubscribedAfterGap(long id, Frontier cursor) implements ServerFrame, Reply {}
+
+  /**
+   * Says why the server has not delivered all of a subscription's cursor: before {@link
+   * Subscribed}, after each change, and with an empty {@code reason} at the end. From version 2 on.
+   */
+  @Tag(51)
+  record Waiting(long id, String reason) implements ServerFrame, Reply {}
+
+  /**
    * Consecutive messages, all of which match, with the whole batch that holds them as it is stored.
    * The cursor after stream sequence {@code s} is {@code cursorBefore.advance(stream, s)}.
    *

@@ -1,13 +1,14 @@
 package io.meridel.wire.peer;
 
+import io.meridel.wire.ControlRecord;
 import io.meridel.wire.Frontier;
 import io.meridel.wire.Tag;
 
 /** A frame about the copies of a durable subscription. */
 public sealed interface SubscriptionFrame extends PeerFrame {
-  /** Asks for the progress of a durable subscription whose copy {@code id} pins a full log. */
+  /** Asks for the progress of a durable subscription whose {@code copy} pins a full log. */
   @Tag(58)
-  record CursorQuery(String name, String owner, long id) implements SubscriptionFrame {}
+  record CursorQuery(ControlRecord.DurableCopy copy) implements SubscriptionFrame {}
 
   /** The copy {@code id} is {@code deleted}, or some copy has the acknowledged {@code cursor}. */
   @Tag(59)

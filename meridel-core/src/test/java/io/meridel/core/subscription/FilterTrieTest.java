@@ -1,4 +1,4 @@
-package io.meridel.server.session;
+package io.meridel.core.subscription;
 
 import static org.assertj.core.api.Assertions.assertThat;
 

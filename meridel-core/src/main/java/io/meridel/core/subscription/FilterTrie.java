@@ -1,4 +1,4 @@
-package io.meridel.server.session;
+package io.meridel.core.subscription;
 
 import io.meridel.wire.message.SubjectFilter;
 import java.util.HashMap;
@@ -11,7 +11,7 @@ import java.util.function.Consumer;
  * Maps subject filters to values. The cost of a match depends on the subject's levels and on the
  * matching filters, not on the number of filters. Not thread-safe.
  */
-final class FilterTrie<T> {
+public final class FilterTrie<T> {
   private final Level<T> root = new Level<>();
 
   /** Wildcards are ordinary keys of {@code children}, because no subject contains them. */
@@ -20,7 +20,7 @@ final class FilterTrie<T> {
     final Set<T> values = LinkedHashSet.newLinkedHashSet(1);
   }
 
-  void add(SubjectFilter filter, T value) {
+  public void add(SubjectFilter filter, T value) {
     Level<T> level = root;
     for (String name : splitLevels(filter)) {
       level = level.children.computeIfAbsent(name, _ -> new Level<>());
@@ -28,16 +28,16 @@ final class FilterTrie<T> {
     level.values.add(value);
   }
 
-  void remove(SubjectFilter filter, T value) {
+  public void remove(SubjectFilter filter, T value) {
     remove(root, splitLevels(filter), 0, value);
   }
 
-  boolean isEmpty() {
+  public boolean isEmpty() {
     return root.children.isEmpty();
   }
 
   /** Passes each value to {@code consumer} once for each of its filters that match the subject. */
-  void forEachMatch(String subject, Consumer<T> consumer) {
+  public void forEachMatch(String subject, Consumer<T> consumer) {
     match(root, subject, 0, consumer);
   }
 

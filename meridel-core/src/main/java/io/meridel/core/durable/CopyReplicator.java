@@ -1,0 +1,148 @@
+package io.meridel.core.durable;
+
+import static io.meridel.core.runtime.Context.SECOND;
+
+import io.meridel.core.roster.Roster;
+import io.meridel.core.runtime.Context;
+import io.meridel.wire.ControlRecord;
+import io.meridel.wire.ControlRecord.DurableCopy;
+import java.util.HashMap;
+import java.util.HashSet;
+import java.util.LinkedHashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+
+/**
+ * Publishes the differences between this server's copies and {@link SharedCopies}. Its work is
+ * proportional to the names that changed, and bounded in each tick.
+ */
+public final class CopyReplicator {
+  private static final long MIN_CURSOR_INTERVAL_MICROS = SECOND;
+  private static final int MAX_CURSORS_PER_SECOND = 100;
+  private static final int MAX_NAMES_PER_TICK = 256;
+  private static final int MAX_IDS_PER_RECORD = 4096;
+
+  /** Publishes a control record, and runs {@code onStored} once two servers have it. */
+  public interface RecordPublisher {
+    void publishRecord(ControlRecord record, Runnable onStored);
+  }
+
+  private final Context context;
+  private final Roster roster;
+  private final DurablePins pins;
+  private final SharedCopies shared;
+  private final RecordPublisher publisher;
+  private final Set<String> advancedNames = new LinkedHashSet<>();
+  private final LinkedHashSet<String> dueNames = new LinkedHashSet<>();
+  private final Map<String, ControlRecord> limitChangesByName = new HashMap<>();
+  private final Set<Long> publishingIds = new HashSet<>();
+  private long nextCursorsAtMicros;
+  private long progressLogPosition;
+
+  public CopyReplicator(
+      Context context,
+      Roster roster,
+      DurablePins pins,
+      SharedCopies shared,
+      RecordPublisher publisher) {
+    this.context = context;
+    this.roster = roster;
+    this.pins = pins;
+    this.shared = shared;
+    this.publisher = publisher;
+  }
+
+  /** Publishes the changes of {@code name} in the next tick. */
+  public void markChanged(String name) {
+    dueNames.add(name);
+  }
+
+  /** Publishes the cursor of {@code name} together with the others that advanced. */
+  public void markAdvanced(String name) {
+    advancedNames.add(name);
+  }
+
+  public void publishLimit(ControlRecord.LimitDurableCopies change) {
+    limitChangesByName.put(change.name(), change);
+    markChanged(change.name());
+  }
+
+  /** The caller has checked that this server may publish. */
+  public void publishChanges() {
+    if (!advancedNames.isEmpty() && context.getNow() >= nextCursorsAtMicros) {
+      nextCursorsAtMicros =
+          context.getNow()
+              + Math.max(
+                  MIN_CURSOR_INTERVAL_MICROS,
+                  advancedNames.size() * SECOND / MAX_CURSORS_PER_SECOND);
+      dueNames.addAll(advancedNames);
+      advancedNames.clear();
+    }
+    for (int count = Math.min(dueNames.size(), MAX_NAMES_PER_TICK); count > 0; count--) {
+      String name = dueNames.removeFirst();
+      if (!publishName(name)) {
+        markAdvanced(name);
+      }
+    }
+    publishProgress();
+  }
+
+  /** Keeps the cursors of idle filtered copies above the other servers' history floors. */
+  private void publishProgress() {
+    long position = context.getLog().getAppendedPosition();
+    if (position - progressLogPosition < context.getLog().getBudgetBytes() / 8) {
+      return;
+    }
+    progressLogPosition = position;
+    ControlRecord.DurableProgress progress = pins.describeProgress();
+    for (int start = 0;
+        progress != null && start < progress.ids().size();
+        start += MAX_IDS_PER_RECORD) {
+      List<Long> ids =
+          progress
+              .ids()
+              .subList(start, Math.min(progress.ids().size(), start + MAX_IDS_PER_RECORD));
+      publisher.publishRecord(
+          new ControlRecord.DurableProgress(progress.frontier(), ids), () -> {});
+    }
+  }
+
+  /** Returns false if a change must wait for the previous record of its copy to be stored. */
+  private boolean publishName(String name) {
+    DurableCopy local = pins.findCopy(name);
+    // A copy is published before the removal of any that it replaces.
+    if (local != null
+        && !local.equals(shared.getCopies(name).get(local.id()))
+        && !publishRecord(local.id(), local)) {
+      return false;
+    }
+    ControlRecord limitChange = limitChangesByName.remove(name);
+    if (limitChange != null) {
+      publisher.publishRecord(limitChange, () -> {});
+    }
+    boolean published = true;
+    for (DurableCopy copy : shared.getCopies(name).values()) {
+      boolean deleted = shared.isDeleted(copy.id());
+      boolean replaced = local != null && local.id() != copy.id() && local.isSameSubscription(copy);
+      boolean removable = copy.server() == context.getSelfId() || roster.isRetired(copy.server());
+      if (removable && (deleted || replaced)) {
+        published &=
+            publishRecord(copy.id(), new ControlRecord.DurableCopyRemoved(name, copy.id()));
+      } else if (deleted) {
+        published &=
+            publishRecord(
+                copy.id(), new ControlRecord.DeleteDurableCopies(name, List.of(copy.id())));
+      }
+    }
+    return published;
+  }
+
+  private boolean publishRecord(long id, ControlRecord record) {
+    boolean idle = publishingIds.add(id);
+    if (idle) {
+      publisher.publishRecord(record, () -> publishingIds.remove(id));
+    }
+    return idle;
+  }
+}

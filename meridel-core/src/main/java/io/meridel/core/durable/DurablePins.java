@@ -1,0 +1,321 @@
+package io.meridel.core.durable;
+
+import io.meridel.core.Subscription;
+import io.meridel.core.durable.FilteredCopies.Member;
+import io.meridel.core.journal.Journal;
+import io.meridel.core.journal.JournalPosition;
+import io.meridel.core.journal.JournalRecord;
+import io.meridel.core.log.SegmentInfo;
+import io.meridel.core.retention.HistoryPins;
+import io.meridel.core.runtime.Context;
+import io.meridel.core.subscription.BatchSource;
+import io.meridel.core.subscription.CursorLocator;
+import io.meridel.core.subscription.CursorQueue;
+import io.meridel.wire.ControlRecord;
+import io.meridel.wire.ControlRecord.DurableCopy;
+import io.meridel.wire.Frontier;
+import java.util.ArrayDeque;
+import java.util.ArrayList;
+import java.util.LinkedHashMap;
+import java.util.LinkedHashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.Set;
+import java.util.TreeMap;
+import java.util.function.Consumer;
+import java.util.function.Function;
+import java.util.function.LongPredicate;
+import java.util.function.Supplier;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * This server's copies of durable subscriptions, and the history that they keep. A copy that
+ * matches everything pins the log from its cursor on. The filtered ones together pin it from the
+ * scan index of a {@link SpillStore} on.
+ */
+public final class DurablePins implements HistoryPins {
+  /**
+   * The scan trails the head by an eighth of the budget, but stays within the page cache's reach.
+   */
+  private static final long MAX_SCAN_DISTANCE_BYTES = 1L << 30;
+
+  private static final int SAMPLES_PER_SCAN_DISTANCE = 8;
+
+  /** The journal's durable end when the log had the position {@code logPosition}. */
+  private record Sample(long logPosition, long journalIndex) {}
+
+  private final Context context;
+  private final Journal journal;
+  private final CursorLocator locator;
+  private final Supplier<Frontier> floor;
+  private final Map<String, JournalRecord.DurableStored> storedByName = new LinkedHashMap<>();
+  private final Set<String> limitedNames = new LinkedHashSet<>();
+  private final CursorQueue unfilteredCursors;
+  private final FilteredCopies filteredCopies;
+  private final SpillStore store;
+  private final SpillScanner scanner;
+  private final ArrayDeque<Sample> samples = new ArrayDeque<>();
+  private long dueIndex;
+
+  /** {@code floor} returns the frontier after which this server's history begins. */
+  public DurablePins(
+      Context context,
+      CursorLocator locator,
+      Supplier<Frontier> floor,
+      BatchSource batchSource,
+      LogSpace space) {
+    this.context = context;
+    this.journal = locator.journal();
+    this.locator = locator;
+    this.floor = floor;
+    unfilteredCursors = new CursorQueue(locator, true);
+    filteredCopies = new FilteredCopies(locator);
+    store = new SpillStore(context, journal, locator.streams(), filteredCopies);
+    scanner = new SpillScanner(context, locator, batchSource, space, filteredCopies, store);
+  }
+
+  public static String formatPinName(String name) {
+    return "durable subscription " + name;
+  }
+
+  @Override
+  public long getLimitIndex() {
+    return Math.clamp(
+        Math.min(unfilteredCursors.getLowestIndex(), getFilteredIndex()),
+        journal.getFirstIndex(),
+        journal.getDurableEnd());
+  }
+
+  @Override
+  public List<String> listLimiting() {
+    return listLimitingNames().stream().map(DurablePins::formatPinName).toList();
+  }
+
+  /** Returns some of the copies that need the record at {@link #getLimitIndex}. */
+  public List<String> listLimitingNames() {
+    if (unfilteredCursors.getLowestIndex() <= getFilteredIndex()) {
+      return unfilteredCursors.getLowestIndex() < journal.getDurableEnd()
+          ? unfilteredCursors.listLowest()
+          : List.of();
+    }
+    Member blocking = scanner.getBlockingMember();
+    if (blocking != null) {
+      return List.of(blocking.getCopy().name());
+    }
+    return store.getScanIndex() < dueIndex ? filteredCopies.cursors.listLowest() : List.of();
+  }
+
+  public Frontier getFloor() {
+    return floor.get();
+  }
+
+  public @Nullable DurableCopy findCopy(String name) {
+    JournalRecord.DurableStored stored = storedByName.get(name);
+    return stored == null ? null : stored.copy();
+  }
+
+  public int getCopyCount() {
+    return storedByName.size();
+  }
+
+  public List<DurableCopy> listCopies() {
+    return storedByName.values().stream().map(JournalRecord.DurableStored::copy).toList();
+  }
+
+  /**
+   * Adds a copy, or replaces it by one whose cursor is not lower. Returns the event that does the
+   * same in recovery.
+   */
+  public JournalRecord.DurableStored putCopy(DurableCopy copy) {
+    JournalRecord.DurableStored previous = storedByName.get(copy.name());
+    JournalRecord.DurableStored stored;
+    if (previous != null && isSamePin(previous.copy(), copy)) {
+      stored = createUpdate(previous, copy);
+    } else {
+      detectForcedFloor();
+      CursorLocator.Location location =
+          locator.locateCursor(copy.cursor(), journal.getFirstIndex());
+      stored =
+          location == null
+              ? new JournalRecord.DurableStored(
+                  copy, journal.getFirstIndex(), store.getNextChunkId(), getFloor())
+              : new JournalRecord.DurableStored(
+                  copy, location.index(), store.getNextChunkId(), Frontier.EMPTY);
+    }
+    replayCopy(stored);
+    return stored;
+  }
+
+  public void replayCopy(JournalRecord.DurableStored stored) {
+    DurableCopy copy = stored.copy();
+    DurableCopy previous = findCopy(copy.name());
+    if (previous != null && !isSamePin(previous, copy)) {
+      removeCopy(copy.name());
+    }
+    storedByName.put(copy.name(), stored);
+    limitedNames.remove(copy.name());
+    if (copy.limitExceeded()) {
+      return;
+    }
+    if (copy.limitBytes() > 0) {
+      limitedNames.add(copy.name());
+    }
+    if (copy.matchesEverything()) {
+      unfilteredCursors.putCursor(copy.name(), copy.cursor(), stored.minIndex());
+      return;
+    }
+    if (filteredCopies.findMember(copy.name()) == null) {
+      scanner.invalidateFrom(filteredCopies.getMembers().isEmpty() ? 0 : stored.minIndex());
+      store.prepareForCopy(stored);
+    }
+    markChanged(filteredCopies.putCopy(stored));
+  }
+
+  public void replaySpillChange(JournalRecord.SpillChanged change) {
+    store.replayChange(change);
+  }
+
+  public void removeCopy(String name) {
+    storedByName.remove(name);
+    limitedNames.remove(name);
+    unfilteredCursors.removeCursor(name);
+    Member member = filteredCopies.findMember(name);
+    if (member != null) {
+      filteredCopies.removeMember(member);
+      markChanged(member);
+    }
+  }
+
+  /** Returns the events that restore this state, in the order of their replay. */
+  public List<JournalRecord.Event> listEvents() {
+    List<JournalRecord.Event> events = new ArrayList<>();
+    storedByName.values().forEach(stored -> events.add(createUpdate(stored, stored.copy())));
+    events.add(store.createSnapshot());
+    return events;
+  }
+
+  public void completeRecovery() {
+    dueIndex = journal.getDurableEnd();
+    store.completeRecovery();
+  }
+
+  /**
+   * Opens a reader that falls back on the spill files. {@code journalOpener} opens a plain
+   * subscription after a cursor.
+   */
+  public Subscription openReader(
+      String name, Frontier cursor, Function<Frontier, Subscription> journalOpener) {
+    return new DurableReader(
+        this, store, context.getLog().getSpillFiles(), locator, name, cursor, journalOpener);
+  }
+
+  /**
+   * Returns the copies that have acknowledged all that they match up to the scan index, or null if
+   * there is none.
+   */
+  public ControlRecord.@Nullable DurableProgress describeProgress() {
+    detectForcedFloor();
+    List<Long> ids =
+        filteredCopies.getMembers().stream()
+            .filter(
+                member ->
+                    store.isCompleteAfter(member, member.getCopy().cursor())
+                        && (store.isEmpty()
+                            || store.findNextChunk(member, 0, member.getCopy().cursor()).isEmpty()))
+            .map(member -> member.getCopy().id())
+            .toList();
+    JournalPosition scanned = ids.isEmpty() ? null : journal.readPosition(store.getScanIndex());
+    return scanned == null ? null : new ControlRecord.DurableProgress(scanned.delivered(), ids);
+  }
+
+  /** {@code limitListener} gets each copy that keeps more than its limit. */
+  public void tick(Consumer<DurableCopy> limitListener) {
+    detectForcedFloor();
+    unfilteredCursors.refreshLowest(journal.getFirstIndex());
+    store.releaseAcknowledged();
+    if (takeSample() && !limitedNames.isEmpty()) {
+      listOverLimit().forEach(limitListener);
+    }
+    scanner.startJob(dueIndex);
+  }
+
+  /** Returns a filtered copy, after bringing the store's invariant up to date. */
+  @Nullable Member findFilteredCopy(String name) {
+    detectForcedFloor();
+    return filteredCopies.findMember(name);
+  }
+
+  void wakeReaders() {
+    context.getListener().onDelivered();
+  }
+
+  private long getFilteredIndex() {
+    return filteredCopies.getMembers().isEmpty() ? Long.MAX_VALUE : store.getScanIndex();
+  }
+
+  private void detectForcedFloor() {
+    if (journal.getFirstIndex() > getFilteredIndex()) {
+      scanner.invalidateFrom(0);
+      store.recordGap(journal.getFirstIndex(), getFloor());
+    }
+  }
+
+  private void markChanged(Member member) {
+    store.markChanged(member);
+    scanner.markChanged(member);
+  }
+
+  /** Returns whether the log has grown enough for a new sample. */
+  private boolean takeSample() {
+    long position = context.getLog().getAppendedPosition();
+    long distanceBytes = Math.min(MAX_SCAN_DISTANCE_BYTES, context.getLog().getBudgetBytes() / 8);
+    if (!samples.isEmpty()
+        && position - samples.getLast().logPosition() < distanceBytes / SAMPLES_PER_SCAN_DISTANCE) {
+      return false;
+    }
+    samples.add(new Sample(position, journal.getDurableEnd()));
+    while (position - samples.getFirst().logPosition() > distanceBytes) {
+      dueIndex = samples.removeFirst().journalIndex();
+    }
+    return true;
+  }
+
+  private List<DurableCopy> listOverLimit() {
+    // For each journal index, the closed segments after the one that contains it.
+    TreeMap<Long, Long> laterBytesByEnd = new TreeMap<>(Map.of(Long.MAX_VALUE, 0L));
+    List<SegmentInfo> segments = context.getLog().listSegments();
+    long laterBytes = 0;
+    for (SegmentInfo segment : segments.subList(0, segments.size() - 1).reversed()) {
+      laterBytesByEnd.put(segment.journalEnd() - 1, laterBytes);
+      laterBytes += segment.sizeBytes();
+    }
+    List<DurableCopy> overLimit = new ArrayList<>();
+    for (String name : limitedNames) {
+      DurableCopy copy = Objects.requireNonNull(findCopy(name));
+      Member member = filteredCopies.findMember(name);
+      LongPredicate exceedsLimit =
+          index -> laterBytesByEnd.ceilingEntry(index).getValue() > copy.limitBytes();
+      if (member != null
+          ? store.sumUnacknowledgedBytes(member) > copy.limitBytes()
+          : exceedsLimit.test(unfilteredCursors.getLowerBound(name))
+              && exceedsLimit.test(unfilteredCursors.locateIndex(name, journal.getFirstIndex()))) {
+        overLimit.add(copy);
+      }
+    }
+    return overLimit;
+  }
+
+  private JournalRecord.DurableStored createUpdate(
+      JournalRecord.DurableStored previous, DurableCopy copy) {
+    CursorQueue cursors = copy.matchesEverything() ? unfilteredCursors : filteredCopies.cursors;
+    return new JournalRecord.DurableStored(
+        copy, cursors.getLowerBound(copy.name()), previous.firstChunkId(), previous.gap());
+  }
+
+  private static boolean isSamePin(DurableCopy first, DurableCopy second) {
+    return first.id() == second.id()
+        && first.filters().equals(second.filters())
+        && first.limitExceeded() == second.limitExceeded();
+  }
+}

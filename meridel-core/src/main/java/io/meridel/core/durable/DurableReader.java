@@ -1,0 +1,265 @@
+package io.meridel.core.durable;
+
+import io.meridel.core.Subscription;
+import io.meridel.core.durable.FilteredCopies.Member;
+import io.meridel.core.journal.Journal;
+import io.meridel.core.journal.JournalPosition;
+import io.meridel.core.log.SpillFiles;
+import io.meridel.core.stream.StreamTable;
+import io.meridel.core.subscription.CursorLocator;
+import io.meridel.core.subscription.FilterTrie;
+import io.meridel.wire.Batch;
+import io.meridel.wire.BatchHeader;
+import io.meridel.wire.Frontier;
+import io.meridel.wire.ProducerId;
+import io.meridel.wire.message.MessageId;
+import io.meridel.wire.message.MessageIdResolver;
+import java.util.ArrayDeque;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.function.Consumer;
+import java.util.function.Function;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Reads a durable subscription from the journal, and from the spill files whenever the history
+ * floor has passed its cursor. The files have only matching messages and losses, and no views.
+ */
+final class DurableReader implements Subscription {
+  /** An event that the cursor may cover, with the batch of its messages. */
+  private sealed interface Candidate {}
+
+  private record MessageCandidate(SourceBatch source, long sequence, MessageId id)
+      implements Candidate {}
+
+  private record LossCandidate(SpillEntry.Loss loss) implements Candidate {}
+
+  private final DurablePins pins;
+  private final SpillStore store;
+  private final SpillFiles files;
+  private final Journal journal;
+  private final StreamTable streams;
+  private final String name;
+  private final Function<Frontier, Subscription> journalOpener;
+  private final ArrayDeque<Candidate> candidates = new ArrayDeque<>();
+
+  /** The last message of each producer of which the cursor covers a duplicate. */
+  private final Map<ProducerId, Long> coveredMarks = new HashMap<>();
+
+  /** Null while the spill files are read. */
+  private @Nullable Subscription journalReader;
+
+  private Frontier cursor;
+  private @Nullable Trimmed trimmed;
+  private @Nullable Batch polledBatch;
+  private long minChunkId;
+  private boolean loading;
+  private boolean unreadable;
+  private boolean closed;
+
+  DurableReader(
+      DurablePins pins,
+      SpillStore store,
+      SpillFiles files,
+      CursorLocator locator,
+      String name,
+      Frontier cursor,
+      Function<Frontier, Subscription> journalOpener) {
+    this.pins = pins;
+    this.store = store;
+    this.files = files;
+    this.journal = locator.journal();
+    this.streams = locator.streams();
+    this.name = name;
+    this.journalOpener = journalOpener;
+    this.cursor = cursor;
+    this.journalReader = journalOpener.apply(cursor);
+  }
+
+  @Override
+  public @Nullable Event poll() {
+    while (!closed && !loading) {
+      if (journalReader != null) {
+        Event event = journalReader.poll();
+        if (!(event instanceof Trimmed end)) {
+          return event;
+        }
+        // A second end at the same floor is not one that the files can bridge.
+        unreadable = end.equals(trimmed);
+        trimmed = end;
+        cursor = journalReader.getCursor();
+        journalReader = null;
+        markCoveredDuplicates();
+      } else if (!candidates.isEmpty()) {
+        Event event = takeCandidate();
+        if (event != null) {
+          return event;
+        }
+      } else if (!openNextSource()) {
+        closed = true;
+        return trimmed;
+      }
+    }
+    return null;
+  }
+
+  @Override
+  public void readBatch(Messages messages, Consumer<@Nullable Batch> callback) {
+    if (journalReader != null) {
+      journalReader.readBatch(messages, callback);
+    } else {
+      callback.accept(polledBatch);
+    }
+  }
+
+  @Override
+  public boolean isAtHead() {
+    return journalReader != null && journalReader.isAtHead();
+  }
+
+  @Override
+  public Frontier getCursor() {
+    return journalReader != null ? journalReader.getCursor() : cursor;
+  }
+
+  @Override
+  public @Nullable Wait getWait() {
+    return journalReader != null ? journalReader.getWait() : null;
+  }
+
+  @Override
+  public void reportLag(long lagMicros) {
+    if (journalReader != null) {
+      journalReader.reportLag(lagMicros);
+    }
+  }
+
+  @Override
+  public void close() {
+    closed = true;
+    if (journalReader != null) {
+      journalReader.close();
+    }
+  }
+
+  /**
+   * Starts to load the next chunk, or continues in the journal. Returns false if messages may be
+   * missing.
+   */
+  private boolean openNextSource() {
+    Member member = pins.findFilteredCopy(name);
+    if (unreadable || member == null || !store.isCompleteAfter(member, cursor)) {
+      return false;
+    }
+    Optional<SpillChunk> chunk = store.findNextChunk(member, minChunkId, cursor);
+    if (chunk.isPresent()) {
+      loadChunk(chunk.get(), chunk.get().selectFilters(member.listFilters()));
+      return true;
+    }
+    JournalPosition scanned = journal.readPosition(store.getScanIndex());
+    if (scanned != null) {
+      advanceCursor(scanned.delivered());
+      journalReader = journalOpener.apply(cursor);
+    }
+    return scanned != null;
+  }
+
+  private void loadChunk(SpillChunk chunk, SpillChunk.Selection selection) {
+    loading = true;
+    // The chunk may be extended meanwhile, so the next search includes it.
+    minChunkId = chunk.id;
+    files.submitTask(
+        () ->
+            selection
+                .readEntries(files)
+                .map(entries -> listCandidates(entries, selection.createTrie())),
+        loaded -> {
+          loading = false;
+          loaded.ifPresent(candidates::addAll);
+          unreadable = loaded.isEmpty() && store.isCurrent(chunk);
+          pins.wakeReaders();
+        });
+  }
+
+  private static List<Candidate> listCandidates(List<SpillEntry> entries, FilterTrie<String> trie) {
+    List<Candidate> listed = new ArrayList<>();
+    for (SpillEntry entry : entries) {
+      switch (entry) {
+        case SpillEntry.Loss loss -> listed.add(new LossCandidate(loss));
+        case SpillEntry.Excerpt excerpt -> {
+          SourceBatch source = SourceBatch.parseExcerpt(excerpt);
+          BatchHeader header = source.batch().header();
+          MessageIdResolver ids = new MessageIdResolver(header.runs());
+          source.forEachMatch(
+              trie,
+              (reader, _) ->
+                  listed.add(
+                      new MessageCandidate(
+                          source,
+                          header.firstSequence() + reader.getIndex(),
+                          ids.resolveId(reader.getIndex()))));
+        }
+      }
+    }
+    return listed;
+  }
+
+  /**
+   * Moves the cursor past the next candidate. Returns its event, unless the cursor covered a copy
+   * of it.
+   */
+  private @Nullable Event takeCandidate() {
+    return switch (candidates.remove()) {
+      case LossCandidate(SpillEntry.Loss loss) -> takeLoss(loss);
+      case MessageCandidate(SourceBatch source, long sequence, MessageId id) ->
+          takeMessage(source, sequence, id);
+    };
+  }
+
+  private @Nullable Event takeLoss(SpillEntry.Loss loss) {
+    if (streams.implies(cursor, loss.position())) {
+      return null;
+    }
+    advanceCursor(loss.cursorAfter());
+    return new Lost(loss.range(), cursor);
+  }
+
+  private @Nullable Event takeMessage(SourceBatch source, long sequence, MessageId id) {
+    long stream = source.batch().header().stream();
+    if (streams.implies(cursor, Frontier.of(stream, sequence))) {
+      return null;
+    }
+    advanceCursor(source.cursorBefore().advance(stream, sequence - 1));
+    Messages event =
+        new Messages(stream, sequence, 1, cursor, source.viewId(), source.nextViewId());
+    cursor = cursor.advance(stream, sequence);
+    polledBatch = source.batch();
+    return id.sequence() <= coveredMarks.getOrDefault(id.producer(), 0L) ? null : event;
+  }
+
+  private void advanceCursor(Frontier position) {
+    cursor =
+        streams.implies(position, cursor) ? position : streams.compactFully(cursor.join(position));
+  }
+
+  /** A cursor from another server can cover a message by a copy that is a duplicate here. */
+  private void markCoveredDuplicates() {
+    if (store.isEmpty()) {
+      return;
+    }
+    store.forEachDuplicate(
+        duplicate -> {
+          if (streams.implies(cursor, Frontier.of(duplicate.stream(), duplicate.sequence()))) {
+            coveredMarks.merge(duplicate.id().producer(), duplicate.id().sequence(), Math::max);
+          }
+        });
+    long scanIndex = store.getScanIndex();
+    Frontier covered = streams.expand(cursor, stream -> stream.getFirstJournalIndex() < scanIndex);
+    unreadable |=
+        !new CursorLocator(journal, streams)
+            .collectCoveredDuplicates(new CursorLocator.Location(scanIndex, covered), coveredMarks);
+  }
+}

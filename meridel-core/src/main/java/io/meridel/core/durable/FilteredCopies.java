@@ -1,0 +1,105 @@
+package io.meridel.core.durable;
+
+import io.meridel.core.journal.JournalRecord;
+import io.meridel.core.stream.StreamTable;
+import io.meridel.core.subscription.CursorLocator;
+import io.meridel.core.subscription.CursorQueue;
+import io.meridel.wire.ControlRecord;
+import io.meridel.wire.Frontier;
+import java.util.Collection;
+import java.util.LinkedHashMap;
+import java.util.LinkedHashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
+
+/** This server's copies of the durable subscriptions that have filters, by name and by filter. */
+final class FilteredCopies {
+  /** One copy. */
+  static final class Member {
+    JournalRecord.DurableStored stored;
+
+    /** A journal index before which all that the copy needs is spilled. */
+    long spilledIndex;
+
+    Member(JournalRecord.DurableStored stored) {
+      this.stored = stored;
+    }
+
+    ControlRecord.DurableCopy getCopy() {
+      return stored.copy();
+    }
+
+    List<String> listFilters() {
+      return Stream.concat(Stream.of(SpillEntry.LOSS_FILTER), getCopy().filters().stream())
+          .toList();
+    }
+  }
+
+  final CursorQueue cursors;
+  private final StreamTable streams;
+  private final Map<String, Member> membersByName = new LinkedHashMap<>();
+  private final Map<String, Set<Member>> membersByFilter = new LinkedHashMap<>();
+  private long filterVersion;
+
+  FilteredCopies(CursorLocator locator) {
+    this.streams = locator.streams();
+    this.cursors = new CursorQueue(locator, false);
+  }
+
+  /** Adds a copy, or replaces one that has the same filters. */
+  Member putCopy(JournalRecord.DurableStored stored) {
+    Member member = membersByName.computeIfAbsent(stored.copy().name(), _ -> addMember(stored));
+    member.stored = stored;
+    cursors.putCursor(stored.copy().name(), stored.copy().cursor(), stored.minIndex());
+    return member;
+  }
+
+  void removeMember(Member member) {
+    membersByName.remove(member.getCopy().name());
+    cursors.removeCursor(member.getCopy().name());
+    for (String filter : member.listFilters()) {
+      getMembers(filter).remove(member);
+      membersByFilter.remove(filter, Set.of());
+    }
+    filterVersion++;
+  }
+
+  @Nullable Member findMember(String name) {
+    return membersByName.get(name);
+  }
+
+  Collection<Member> getMembers() {
+    return membersByName.values();
+  }
+
+  Set<Member> getMembers(String filter) {
+    return membersByFilter.getOrDefault(filter, Set.of());
+  }
+
+  List<String> listFilters() {
+    return List.copyOf(membersByFilter.keySet());
+  }
+
+  /** Returns a number that changes whenever {@link #listFilters} may. */
+  long getFilterVersion() {
+    return filterVersion;
+  }
+
+  boolean hasAcknowledged(Member member, Frontier messages) {
+    return streams.implies(member.getCopy().cursor(), messages);
+  }
+
+  private Member addMember(JournalRecord.DurableStored stored) {
+    Member member = new Member(stored);
+    member
+        .listFilters()
+        .forEach(
+            filter ->
+                membersByFilter.computeIfAbsent(filter, _ -> new LinkedHashSet<>()).add(member));
+    filterVersion++;
+    return member;
+  }
+}

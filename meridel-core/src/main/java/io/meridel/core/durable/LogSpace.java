@@ -1,0 +1,13 @@
+package io.meridel.core.durable;
+
+/** What durable subscriptions need to know of the log's budget. */
+public interface LogSpace {
+  /** Returns the bytes that cannot be freed, for any reason. */
+  long getPinnedBytes();
+
+  /** Returns whether sends still fit. */
+  boolean hasRoom();
+
+  /** Returns whether records that no operator waits for, and spill files, may be written. */
+  boolean canWriteState();
+}

@@ -1,0 +1,59 @@
+package io.meridel.core.durable;
+
+import io.meridel.core.subscription.FilterTrie;
+import io.meridel.wire.Batch;
+import io.meridel.wire.Frontier;
+import io.meridel.wire.message.MessageBlock;
+import io.meridel.wire.message.MessageReader;
+import io.meridel.wire.message.SubjectFilter;
+import java.util.ArrayList;
+import java.util.BitSet;
+import java.util.Collection;
+import java.util.List;
+import java.util.function.BiConsumer;
+import java.util.function.Consumer;
+
+/**
+ * A batch with its position in the delivery order.
+ *
+ * @param duplicates the indexes of the messages that were delivered earlier
+ */
+record SourceBatch(
+    Frontier cursorBefore, long viewId, long nextViewId, BitSet duplicates, Batch batch) {
+  /** Passes each message that matches to {@code visitor}, which borrows the list of its filters. */
+  void forEachMatch(FilterTrie<String> trie, BiConsumer<MessageReader, List<String>> visitor) {
+    List<String> filters = new ArrayList<>();
+    Consumer<String> collector = filters::add;
+    MessageReader reader = MessageBlock.parseBody(batch.getBody()).createReader();
+    while (reader.advance()) {
+      String subject = reader.getSubject();
+      filters.clear();
+      if (!subject.isEmpty()) {
+        trie.forEachMatch(subject, collector);
+      }
+      if (!filters.isEmpty()) {
+        visitor.accept(reader, filters);
+      }
+    }
+  }
+
+  static SourceBatch parseExcerpt(SpillEntry.Excerpt excerpt) {
+    return new SourceBatch(
+        excerpt.cursorBefore(),
+        excerpt.viewId(),
+        excerpt.nextViewId(),
+        new BitSet(),
+        excerpt.parseBatch());
+  }
+
+  /** Returns a trie that maps each of {@code filters} to itself. */
+  static FilterTrie<String> createTrie(Collection<String> filters) {
+    FilterTrie<String> trie = new FilterTrie<>();
+    for (String filter : filters) {
+      if (!filter.equals(SpillEntry.LOSS_FILTER)) {
+        trie.add(SubjectFilter.parse(filter), filter);
+      }
+    }
+    return trie;
+  }
+}

@@ -1,0 +1,91 @@
+package io.meridel.core.subscription;
+
+import io.meridel.core.journal.DeliveredBatch;
+import io.meridel.core.journal.Journal;
+import io.meridel.core.journal.JournalPosition;
+import io.meridel.core.journal.JournalRecord;
+import io.meridel.core.stream.StreamState;
+import io.meridel.core.stream.StreamTable;
+import io.meridel.wire.Frontier;
+import io.meridel.wire.ProducerId;
+import java.util.Map;
+import java.util.Objects;
+import org.jspecify.annotations.Nullable;
+
+/** Finds a cursor in this server's delivery order. */
+public record CursorLocator(Journal journal, StreamTable streams) {
+  /**
+   * Where a reader of a cursor starts.
+   *
+   * @param index the last journal index before which the cursor covers all deliveries
+   * @param covered the cursor, expanded as far as the deliveries from {@code index} on require
+   */
+  public record Location(long index, Frontier covered) {}
+
+  /**
+   * Returns null if the cursor lacks a delivery before {@code minIndex}. Most cursors are close to
+   * a prefix of the order, so the first search starts after the cursor's newest stream, and needs
+   * no expansion.
+   */
+  public @Nullable Location locateCursor(Frontier cursor, long minIndex) {
+    long startIndex = minIndex;
+    for (int entry = 0; entry < cursor.size(); entry++) {
+      StreamState stream = streams.find(cursor.getStreamAt(entry));
+      if (stream != null && stream.getFirstJournalIndex() < journal.getDurableEnd()) {
+        startIndex = Math.max(startIndex, stream.getFirstJournalIndex() + 1);
+      }
+    }
+    Location location = searchFrom(cursor, startIndex);
+    return location != null || startIndex == minIndex ? location : searchFrom(cursor, minIndex);
+  }
+
+  public boolean isDelivered(Frontier cursor) {
+    return streams.covers(StreamState::getDelivered, cursor);
+  }
+
+  private @Nullable Location searchFrom(Frontier cursor, long startIndex) {
+    Frontier covered = streams.expand(cursor, stream -> stream.getFirstJournalIndex() < startIndex);
+    JournalPosition start = journal.readPosition(startIndex);
+    return start == null || !covered.covers(start.delivered())
+        ? null
+        : new Location(
+            journal.findLastIndex(startIndex, position -> covered.covers(position.delivered())),
+            covered);
+  }
+
+  /**
+   * Raises each producer's entry in {@code marks} to its last message of which {@code location}
+   * covers a duplicate from its index on. Returns false if a journal record is unreadable.
+   */
+  public boolean collectCoveredDuplicates(Location location, Map<ProducerId, Long> marks) {
+    if (journal.getDurableHead().duplicateEnd() <= location.index()) {
+      return true;
+    }
+    // Nothing is covered after the first position that includes the whole cursor.
+    long endIndex =
+        1
+            + journal.findLastIndex(
+                location.index(),
+                position -> !streams.implies(position.delivered(), location.covered()));
+    JournalPosition end = journal.readPosition(Math.min(endIndex, journal.getDurableEnd()));
+    long duplicateEnd = Objects.requireNonNullElse(end, journal.getDurableHead()).duplicateEnd();
+    while (duplicateEnd > location.index()) {
+      JournalRecord record = journal.read(duplicateEnd - 1);
+      if (record == null) {
+        return false;
+      }
+      for (DeliveredBatch batch : JournalSubscription.getBatches(record)) {
+        long coveredSequence = location.covered().get(batch.stream());
+        batch.forEachRun(
+            (run, sequence, duplicateCount) -> {
+              long count = Math.min(duplicateCount, coveredSequence - sequence + 1);
+              if (count > 0) {
+                marks.merge(run.producer(), run.firstSequence() + count - 1, Math::max);
+              }
+            });
+      }
+      duplicateEnd = record.before().duplicateEnd();
+    }
+    return true;
+  }
+}

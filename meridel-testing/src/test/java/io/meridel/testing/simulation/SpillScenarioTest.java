@@ -1,0 +1,257 @@
+package io.meridel.testing.simulation;
+
+import static io.meridel.testing.simulation.EventQueue.MILLISECOND;
+import static io.meridel.testing.simulation.EventQueue.SECOND;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.meridel.core.Subscription;
+import io.meridel.core.admin.AdminException;
+import io.meridel.core.admin.DurableSubscriptions;
+import io.meridel.wire.Frontier;
+import io.meridel.wire.message.MessageBlock;
+import io.meridel.wire.message.MessageId;
+import io.meridel.wire.message.MessageIdResolver;
+import io.meridel.wire.message.MessageReader;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Random;
+import java.util.concurrent.atomic.AtomicBoolean;
+import java.util.concurrent.atomic.AtomicReference;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
+/** Filtered durable subscriptions whose messages outlive the history floor. */
+class SpillScenarioTest {
+  private static final long BUDGET_BYTES = 4 << 20;
+
+  private final List<SentMessage> releases = new ArrayList<>();
+  private Simulation simulation;
+  private SimulatedServer server;
+  private SimulatedClient releaser;
+  private SentMessage hold;
+
+  @ParameterizedTest
+  @ValueSource(longs = {1, 2, 3, 4})
+  void readersGetEachMatchOnceAcrossPowerLossesAndTheFilesAreFreed(long seed) {
+    startCluster(seed, 1, 3);
+    Random random = new Random(seed);
+    List<App> apps =
+        new ArrayList<>(
+            List.of(new App("absent", "track/release"), new App("slow", "+/release", "crew/#")));
+    SimulatedClient bulk = simulation.addClient(simulation.getServer("site1-2"));
+
+    releaser.moveTo(simulation.getServer("site1-3"));
+    Runnable stopReleases =
+        simulation.repeat(() -> 50 * MILLISECOND, () -> publishRelease(random.nextInt(2000)));
+    for (int round = 0; round < 16; round++) {
+      // Bulk traffic during a restart would fill the other logs with custody.
+      Runnable stopBulk = bulk.startTraffic(60, 1, 20_000);
+      simulation.runFor(SECOND / 4 + random.nextLong(SECOND));
+      stopBulk.run();
+      switch (random.nextInt(4)) {
+        case 0 -> {
+          server.losePower();
+          server.start();
+          simulation.waitUntil(
+              "the server is ready", 10 * SECOND, () -> server.getStatus().acceptingSends());
+          simulation.runFor(SECOND);
+        }
+        case 1 -> apps.add(new App("late" + round, "track/release/#"));
+        default -> apps.get(random.nextInt(1, apps.size())).readAndAcknowledge(random.nextInt(10));
+      }
+    }
+    stopReleases.run();
+
+    simulation.runFor(SECOND);
+
+    assertThat(bulk.getMessages())
+        .hasSizeGreaterThan((int) (2 * BUDGET_BYTES / 20_000))
+        .allMatch(SentMessage::isStored);
+    assertThat(releases).allMatch(SentMessage::isStored);
+    assertThat(getSpilledBytes()).isBetween(1L, BUDGET_BYTES / 4);
+    for (App app : apps) {
+      app.readAndAcknowledge(Integer.MAX_VALUE);
+      int firstIndex = app.name.startsWith("late") ? releases.size() - app.received.size() : 0;
+      assertThat(app.received)
+          .isNotEmpty()
+          .isEqualTo(listIds(releases.subList(firstIndex, releases.size())));
+    }
+    simulation.waitUntil("the spill files are deleted", SECOND, () -> getSpilledBytes() == 0);
+  }
+
+  @Test
+  void cursorThatCoversADuplicateCoversTheSpilledMessage() {
+    startCluster(1, 2, 2);
+    App app = new App("moved", "track/release");
+    SimulatedServer remote = simulation.getServer("site2-1");
+    Runnable heal =
+        simulation
+            .getNetwork()
+            .cut(simulation.getSite(1), simulation.getServersExcept(simulation.getSite(1)));
+    releaser.setAcknowledgementFilter(_ -> false);
+    publishRelease(0);
+    simulation.runFor(200 * MILLISECOND);
+    releaser.setAcknowledgementFilter(_ -> true);
+    releaser.moveTo(remote);
+    simulation.runFor(2 * SECOND);
+    Frontier remoteCursor = remote.getNode().getDelivered();
+    heal.run();
+    simulation.runFor(3 * SECOND);
+    publishRelease(0);
+    publishPastBudget();
+
+    app.acknowledge(remoteCursor);
+    app.readAndAcknowledge(Integer.MAX_VALUE);
+
+    assertThat(app.received).isEqualTo(listIds(releases.subList(1, 2)));
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void missingSpillFileIsAnError(boolean restarts) {
+    startCluster(1, 1, 2);
+    App app = new App("absent", "track/release");
+    publishRelease(0);
+    publishPastBudget();
+    ObservedDisk disk = server.getObservedDisk();
+    disk.listFiles().keySet().stream()
+        .filter(name -> name.endsWith(".spill"))
+        .toList()
+        .forEach(disk::delete);
+    if (restarts) {
+      server.kill();
+      server.start();
+    }
+
+    app.readAndAcknowledge(1);
+
+    assertThat(app.trimmed).isTrue();
+  }
+
+  private void startCluster(long seed, int siteCount, int serversPerSite) {
+    simulation =
+        new Simulation(
+            seed, Settings.createUniform(siteCount, serversPerSite).limitBudget(BUDGET_BYTES));
+    simulation.startCluster();
+    server = simulation.getServer("site1-1");
+    releaser = simulation.addClient(server);
+    hold = simulation.addClient(server).publish();
+    simulation.runFor(SECOND);
+  }
+
+  private void publishRelease(int payloadBytes) {
+    releaser.observe(hold, Frontier.EMPTY);
+    releases.addAll(releaser.publish(1, payloadBytes));
+  }
+
+  private void publishPastBudget() {
+    Runnable stop = simulation.addClient(server).startTraffic(60, 1, 20_000);
+    simulation.runFor(6 * SECOND);
+    stop.run();
+    simulation.runFor(SECOND);
+    assertThat(getSpilledBytes()).isPositive();
+  }
+
+  private long getSpilledBytes() {
+    return server.getProcess().getLog().getSpillFiles().getTotalBytes();
+  }
+
+  private static List<MessageId> listIds(List<SentMessage> messages) {
+    return messages.stream()
+        .map(message -> new MessageId(message.producer, message.producerSequence))
+        .toList();
+  }
+
+  /** Attaches for each read, as an app that restarts. */
+  private final class App {
+    final String name;
+    final List<MessageId> received = new ArrayList<>();
+    boolean trimmed;
+    private final List<String> filters;
+
+    App(String name, String... filters) {
+      this.name = name;
+      this.filters = List.of(filters);
+      attach();
+    }
+
+    void readAndAcknowledge(int maxCount) {
+      Subscription subscription =
+          getSubscriptions()
+              .openReader(
+                  name,
+                  attach(),
+                  cursor ->
+                      server
+                          .getNode()
+                          .openSubscription(new Subscription.Start.After(cursor), false));
+      long endCount = (long) received.size() + maxCount;
+      long deadlineMicros = simulation.getEnvironment().getNowMicros() + 10 * SECOND;
+      while (received.size() < endCount && !trimmed && !subscription.isAtHead()) {
+        assertThat(simulation.getEnvironment().getNowMicros()).isLessThan(deadlineMicros);
+        switch (subscription.poll()) {
+          case Subscription.Messages messages -> readMessages(subscription, messages);
+          case Subscription.Trimmed _ -> trimmed = true;
+          case null, default -> simulation.runFor(MILLISECOND);
+        }
+      }
+      Frontier cursor = subscription.getCursor();
+      subscription.close();
+      acknowledge(cursor);
+    }
+
+    void acknowledge(Frontier cursor) {
+      AtomicBoolean confirmed = new AtomicBoolean();
+      getSubscriptions()
+          .acknowledge(name, SimulatedDurable.CALLER, cursor, () -> confirmed.set(true));
+      simulation.waitUntil("the cursor is confirmed", SECOND, confirmed::get);
+    }
+
+    private void readMessages(Subscription subscription, Subscription.Messages messages) {
+      AtomicBoolean done = new AtomicBoolean();
+      subscription.readBatch(
+          messages,
+          batch -> {
+            MessageReader reader = MessageBlock.parseBody(batch.getBody()).createReader();
+            MessageIdResolver ids = new MessageIdResolver(batch.header().runs());
+            for (int offset = 0; offset < messages.count(); offset++) {
+              reader.advanceTo(
+                  (int) (messages.firstSequence() - batch.header().firstSequence()) + offset);
+              if (reader.getSubject().equals("track/release")) {
+                MessageId id = ids.resolveId(reader.getIndex());
+                assertThat(reader.copyPayload())
+                    .isEqualTo(releases.get((int) id.sequence() - 1).payload);
+                received.add(id);
+              }
+            }
+            done.set(true);
+          });
+      simulation.waitUntil("the batch is read", SECOND, done::get);
+    }
+
+    private Frontier attach() {
+      AtomicReference<Frontier> start = new AtomicReference<>();
+      getSubscriptions()
+          .attach(
+              name,
+              SimulatedDurable.CALLER,
+              new DurableSubscriptions.Request(new Subscription.Start.Earliest(), filters, true),
+              new DurableSubscriptions.Attachment() {
+                @Override
+                public void onAttached(Frontier cursor, boolean afterGap) {
+                  start.set(cursor);
+                }
+
+                @Override
+                public void onEnded(AdminException cause) {}
+              });
+      simulation.waitUntil(name + " is attached", SECOND, () -> start.get() != null);
+      return start.get();
+    }
+
+    private DurableSubscriptions getSubscriptions() {
+      return server.getNode().getAdministration().durableSubscriptions;
+    }
+  }
+}
