@@ -3,17 +3,22 @@ package io.meridel.core.delivery;
 import io.meridel.core.journal.DeliveredBatch;
 import io.meridel.core.journal.Journal;
 import io.meridel.core.journal.JournalRecord;
+import io.meridel.core.link.Links;
 import io.meridel.core.runtime.Context;
 import io.meridel.core.stream.MessageCounts;
+import io.meridel.core.stream.StreamChanges;
 import io.meridel.core.stream.StreamState;
 import io.meridel.core.stream.StreamTable;
 import io.meridel.wire.Batch;
 import io.meridel.wire.ControlRecord;
 import io.meridel.wire.Frontier;
+import io.meridel.wire.WorkCounter;
 import java.util.ArrayList;
+import java.util.HashSet;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import org.jspecify.annotations.Nullable;
 
 /** Writes delivery records for the batches that the delivery rule releases. */
@@ -22,6 +27,10 @@ public final class Deliverer {
   private static final int MAX_RUNS_PER_RECORD = 4096;
 
   private static final int MAX_BATCHES_PER_RECORD = 256;
+  private static final int MAX_EXAMINATIONS_PER_CYCLE = 1024;
+
+  /** The history floor cannot stop inside a record, so one covers a small part of the log. */
+  private static final int MIN_RECORDS_PER_BUDGET = 64;
 
   /** A stream whose next batch waits. A null {@code obstacle} means that it is due or damaged. */
   public record HeldStream(StreamState stream, DeliveryRule.@Nullable Obstacle obstacle) {}
@@ -34,6 +43,9 @@ public final class Deliverer {
   private final MessageCounts counts;
   private final GrantPolicy grantPolicy;
   private final Map<Long, HeldQueue> queues = new LinkedHashMap<>();
+  private final DeliveryScheduler scheduler = new DeliveryScheduler();
+  private final StreamChanges changes;
+  private long tickedAt;
   private boolean paused;
 
   public Deliverer(
@@ -51,6 +63,7 @@ public final class Deliverer {
     this.state = state;
     this.counts = counts;
     this.grantPolicy = grantPolicy;
+    this.changes = streams.openChangeFeed();
   }
 
   /** Queues the next batch of its stream. */
@@ -68,18 +81,21 @@ public final class Deliverer {
 
   /** Queues the batches that were held when the server stopped. */
   public void completeRecovery() {
-    streams.getUnstable().forEach(this::getQueue);
+    streams.getUndelivered().forEach(stream -> scheduler.wake(getQueue(stream)));
   }
 
   /** Stops delivery while the producer marks are behind the delivered frontier. */
   public void setPaused(boolean paused) {
+    if (this.paused && !paused) {
+      scheduler.wakeProducerGaps();
+    }
     this.paused = paused;
   }
 
   /** Drops the cached headers of a stream whose received prefix has shrunk. */
   public void resetQueue(StreamState stream) {
-    queues.remove(stream.getId());
-    getQueue(stream);
+    removeQueue(getQueue(stream));
+    scheduler.wake(getQueue(stream));
   }
 
   /** Exempts {@code frontier} and its causal past from pacing. */
@@ -93,84 +109,153 @@ public final class Deliverer {
     return queue == null ? 0 : queue.getByteCount();
   }
 
+  /** Returns the streams that have batches without a delivery record. */
   public List<HeldStream> listHeld() {
-    List<HeldStream> held = new ArrayList<>();
-    for (HeldQueue queue : queues.values()) {
-      if (queue.getStream().getReceived() > queue.getStream().getLogged()) {
-        HeldQueue.Entry entry = queue.peek();
-        held.add(
-            new HeldStream(
-                queue.getStream(), entry == null ? null : rule.findObstacle(queue, entry)));
-      }
-    }
-    return held;
+    WorkCounter.addVisits(queues.size());
+    return queues.values().stream()
+        .filter(queue -> queue.getStream().getReceived() > queue.getStream().getLogged())
+        .map(queue -> new HeldStream(queue.getStream(), queue.getObstacle()))
+        .toList();
   }
 
   /**
-   * Delivers one batch of each stream in turn, so that the streams of a backlog advance together.
+   * Follows the dependencies that block {@code stream} to a message that is not received, a
+   * producer gap or a cycle. Returns null if the stream's next batch needs nothing that this server
+   * lacks.
+   */
+  public DeliveryRule.@Nullable Obstacle findRootObstacle(long stream) {
+    Set<Long> visited = new HashSet<>();
+    DeliveryRule.Obstacle obstacle = findObstacle(stream);
+    while (obstacle instanceof DeliveryRule.MissingDependency missing) {
+      if (streams.get(missing.stream()).getReceived() < missing.sequence()
+          || !visited.add(missing.stream())) {
+        return missing;
+      }
+      obstacle = findObstacle(missing.stream());
+    }
+    return obstacle instanceof DeliveryRule.ProducerGap ? obstacle : null;
+  }
+
+  /**
+   * Delivers one batch of each due stream in turn, so that the streams of a backlog advance
+   * together.
    */
   public void runCycle() {
-    ControlRecord.LostStreamRange loss = rule.findDueLoss();
-    if ((queues.isEmpty() && loss == null) || paused) {
+    changes.drain(this::onStreamChanged);
+    if (context.getAge(tickedAt) >= Links.TICK_INTERVAL) {
+      tickedAt = context.getNow();
+      scheduler.tick();
+    }
+    if (paused) {
       return;
     }
     List<DeliveredBatch> batches = new ArrayList<>();
+    ControlRecord.LostStreamRange loss = rule.findDueLoss();
     if (loss != null) {
       batches.add(state.skip(loss));
-      context.wakeAt(context.getNow());
     }
-    int runCount = 0;
-    boolean progressed = true;
-    while (progressed
-        && runCount < MAX_RUNS_PER_RECORD
-        && batches.size() < MAX_BATCHES_PER_RECORD) {
-      progressed = false;
-      for (HeldQueue queue : List.copyOf(queues.values())) {
-        HeldQueue.Entry entry = queue.peek();
-        if (entry == null) {
-          if (queue.getStream().getLogged()
-              >= Math.max(queue.getStream().getReceived(), queue.getUrgentSequence())) {
-            queues.remove(queue.getStream().getId());
-          }
-          continue;
-        }
-        DeliveryRule.Obstacle obstacle = rule.findObstacle(queue, entry);
-        if (obstacle == null) {
-          batches.add(state.deliver(entry.header(), entry.lastSequence()));
-          runCount += entry.header().runs().size();
-          progressed = true;
-        } else if (obstacle instanceof DeliveryRule.MissingDependency missing
-            && rule.isUrgent(queue, entry)) {
-          progressed |= markUrgent(missing.stream(), missing.sequence());
-        }
-      }
-    }
-    if (progressed) {
+    deliverDue(batches);
+    if (loss != null || scheduler.hasDue()) {
       context.wakeAt(context.getNow());
     }
     if (!batches.isEmpty()) {
-      long loggedCount = counts.getLoggedCount();
-      journal.append(
-          new JournalRecord.Delivered(batches),
-          () -> {
-            batches.forEach(
-                batch -> {
-                  StreamState stream = streams.get(batch.stream());
-                  // A lost range has no batch whose sync would advance the durable prefix.
-                  stream.advanceDurable(batch.lastSequence());
-                  stream.advanceDelivered(batch.lastSequence());
-                });
-            counts.setDeliveredCount(loggedCount);
-          });
+      appendRecord(batches);
     }
   }
 
-  private boolean markUrgent(long stream, long sequence) {
-    StreamState target = streams.get(stream);
-    return target.getLogged() < sequence && getQueue(target).markUrgent(sequence);
+  private void onStreamChanged(StreamState stream) {
+    scheduler.wakeDependents(stream);
+    HeldQueue queue = queues.get(stream.getId());
+    if (queue != null) {
+      scheduler.wake(queue);
+    }
+  }
+
+  private void deliverDue(List<DeliveredBatch> batches) {
+    long remainingBytes = context.getLog().getBudgetBytes() / MIN_RECORDS_PER_BUDGET;
+    int runCount = 0;
+    for (int count = 0;
+        scheduler.hasDue()
+            && count < MAX_EXAMINATIONS_PER_CYCLE
+            && batches.size() < MAX_BATCHES_PER_RECORD
+            && runCount < MAX_RUNS_PER_RECORD
+            && remainingBytes > 0;
+        count++) {
+      HeldQueue queue = scheduler.removeDue();
+      HeldQueue.Entry entry = findDeliverable(queue);
+      if (entry != null) {
+        batches.add(state.deliver(entry.header(), entry.lastSequence()));
+        runCount += entry.header().runs().size();
+        remainingBytes -= entry.length();
+        scheduler.wake(queue);
+        scheduler.wakeDependents(queue.getStream());
+        scheduler.wakeSuccessors(entry.header());
+      }
+    }
+  }
+
+  /**
+   * Returns the queue's next batch if the rule releases it. Otherwise blocks or removes the queue.
+   */
+  private HeldQueue.@Nullable Entry findDeliverable(HeldQueue queue) {
+    StreamState stream = queue.getStream();
+    HeldQueue.Entry entry = queue.peek();
+    if (entry == null) {
+      if (stream.getLogged() < stream.getReceived()) {
+        scheduler.retry(queue);
+      } else if (stream.getLogged() >= queue.getUrgentSequence()) {
+        removeQueue(queue);
+      }
+      return null;
+    }
+    DeliveryRule.Obstacle obstacle = rule.findObstacle(queue, entry);
+    if (obstacle == null) {
+      return entry;
+    }
+    scheduler.block(queue, obstacle);
+    grantPolicy.setAwaitingGrant(stream, obstacle instanceof DeliveryRule.Paced);
+    if (obstacle instanceof DeliveryRule.MissingDependency missing && rule.isUrgent(queue, entry)) {
+      markUrgent(missing.stream(), missing.sequence());
+    }
+    return null;
+  }
+
+  private void appendRecord(List<DeliveredBatch> batches) {
+    long loggedCount = counts.getLoggedCount();
+    journal.append(
+        new JournalRecord.Delivered(batches),
+        () -> {
+          for (DeliveredBatch batch : batches) {
+            StreamState stream = streams.get(batch.stream());
+            // A lost range has no batch whose sync would advance the durable prefix.
+            stream.advanceDurable(batch.lastSequence());
+            stream.advanceDelivered(batch.lastSequence());
+          }
+          counts.setDeliveredCount(loggedCount);
+        });
+  }
+
+  private void markUrgent(long id, long sequence) {
+    StreamState stream = streams.get(id);
+    if (stream.getLogged() < sequence && getQueue(stream).markUrgent(sequence)) {
+      scheduler.wake(getQueue(stream));
+    }
+  }
+
+  private void removeQueue(HeldQueue queue) {
+    scheduler.cancel(queue);
+    queues.remove(queue.getStream().getId());
+    grantPolicy.recordDrained(queue.getStream());
   }
 
   private HeldQueue getQueue(StreamState stream) {
-    return queues.computeIfAbsent(stream.getId(), id -> new HeldQueue(stream, context.getLog()));
+    return queues.computeIfAbsent(
+        stream.getId(),
+        id -> new HeldQueue(stream, context.getLog(), () -> onStreamChanged(stream)));
+  }
+
+  private DeliveryRule.@Nullable Obstacle findObstacle(long stream) {
+    HeldQueue queue = queues.get(stream);
+    return queue == null ? null : queue.getObstacle();
   }
 }

@@ -50,7 +50,7 @@ public final class DeliveryRule {
   private final CurrentView view;
   private final Budget budget;
   private final DeclaredLosses losses;
-  private final GrantPolicy grantPolicy;
+
   private Frontier viewGrant = Frontier.EMPTY;
   private long grantDelay = Long.MAX_VALUE;
 
@@ -60,9 +60,7 @@ public final class DeliveryRule {
       Links links,
       CurrentView view,
       Budget budget,
-      DeclaredLosses losses,
-      GrantPolicy grantPolicy) {
-    this.grantPolicy = grantPolicy;
+      DeclaredLosses losses) {
     this.losses = losses;
     this.context = context;
     this.streams = streams;
@@ -77,13 +75,26 @@ public final class DeliveryRule {
    */
   public void setViewGrant(Frontier grant, long delay) {
     grantDelay = delay;
+    viewGrant.join(grant).forEach((stream, _) -> setViewGrant(stream, grant.get(stream)));
     viewGrant = grant;
+  }
+
+  /** Sets the prefix of {@code stream} that every member of the view has granted. */
+  public void setViewGrant(long stream, long sequence) {
+    streams.get(stream).setViewGranted(sequence);
+  }
+
+  /**
+   * Bounds how long a grant takes, so that pacing alone cannot turn live batches into backlog for
+   * ever.
+   */
+  public void setGrantDelay(long delayMicros) {
+    grantDelay = delayMicros;
   }
 
   /** Returns the prefix of {@code stream} that every member of the view has granted. */
   public long getViewGrant(StreamState stream) {
-    // A stable batch is at every member already, and grants do not list stable streams.
-    return Math.max(viewGrant.get(stream.getId()), stream.getStable());
+    return stream.getViewGranted();
   }
 
   public long getGrantDelay() {
@@ -92,14 +103,9 @@ public final class DeliveryRule {
 
   @Nullable Obstacle findObstacle(HeldQueue queue, HeldQueue.Entry entry) {
     BatchHeader header = entry.header();
-    Frontier dependencies =
-        context.isEnabled(Rule.DELIVER_AFTER_DEPENDENCIES) ? header.dependencies() : Frontier.EMPTY;
-    for (int index = 0; index < dependencies.size(); index++) {
-      if (streams.get(dependencies.getStreamAt(index)).getLogged()
-          < dependencies.getSequenceAt(index)) {
-        return new MissingDependency(
-            dependencies.getStreamAt(index), dependencies.getSequenceAt(index));
-      }
+    Obstacle missing = queue.findMissingDependency(header, streams);
+    if (missing != null && context.isEnabled(Rule.DELIVER_AFTER_DEPENDENCIES)) {
+      return missing;
     }
     if (losses.hasProducerGap(header, context.getLog())) {
       ProducerRun firstRun = header.runs().getFirst();
@@ -141,9 +147,7 @@ public final class DeliveryRule {
   /** A log without room cannot wait for other members, but still protects its own subscribers. */
   private long computeGrantedSequence(StreamState stream) {
     long granted = getViewGrant(stream);
-    return budget.hasRoom()
-        ? granted
-        : Math.max(granted, grantPolicy.getGrant().get(stream.getId()));
+    return budget.hasRoom() ? granted : Math.max(granted, stream.getGranted());
   }
 
   /** Prefers a copy in this site, so that a client that saw the batch can fail over locally. */

@@ -8,16 +8,20 @@ import io.meridel.core.stream.StreamState;
 import io.meridel.core.stream.StreamTable;
 import io.meridel.core.subscription.Subscriptions;
 import io.meridel.wire.Frontier;
+import io.meridel.wire.WorkCounter;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.HashMap;
+import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 
 /**
  * Computes this server's grant: how much backlog it has durably and its live subscribers can take.
  * The streams share the {@link GrantRate}, and each gets at least the rate at which the backlog is
- * delivered in time.
+ * delivered in time. A side stream takes part only once a batch of it waits for a grant, so held
+ * ones cost nothing.
  */
 public final class GrantPolicy {
   private static final long MERGE_DEADLINE = 8 * 60 * SECOND;
@@ -29,8 +33,8 @@ public final class GrantPolicy {
   private final Subscriptions subscriptions;
   private final CurrentView view;
   private final GrantRate rate = new GrantRate();
-  private final Map<Long, StreamGrant> streamGrants = new HashMap<>();
-  private Frontier grant = Frontier.EMPTY;
+  private final Map<StreamState, StreamGrant> streamGrants = new HashMap<>();
+  private final Set<StreamGrant> activeGrants = new LinkedHashSet<>();
   private long sampledAt;
   private long updatedAt;
   private long limitedAt;
@@ -46,12 +50,35 @@ public final class GrantPolicy {
 
   /** Returns the granted entries above the delivered frontier. */
   public Frontier getGrant() {
-    return grant;
+    return streams.collectUndelivered(
+        stream -> stream.getGranted() > stream.getDelivered() ? stream.getGranted() : 0);
   }
 
   /** Notes the batch that ends the received prefix of {@code stream}. */
   void recordBatch(StreamState stream, long firstSequence, int length) {
-    getStreamGrant(stream.getId()).getIndex().addBatch(firstSequence, stream.getReceived(), length);
+    StreamGrant streamGrant = getStreamGrant(stream);
+    streamGrant.getIndex().addBatch(firstSequence, stream.getReceived(), length);
+    if (!stream.isSideStream()) {
+      activeGrants.add(streamGrant);
+    }
+  }
+
+  /** Notes whether only a grant blocks the next batch of {@code stream}. */
+  void setAwaitingGrant(StreamState stream, boolean awaiting) {
+    if (awaiting || !stream.isSideStream()) {
+      activeGrants.add(getStreamGrant(stream));
+    } else {
+      activeGrants.remove(getStreamGrant(stream));
+    }
+  }
+
+  /**
+   * Notes that {@code stream} has no held batch. A shared stream keeps its rates until it is idle.
+   */
+  void recordDrained(StreamState stream) {
+    if (stream.isSideStream()) {
+      activeGrants.remove(streamGrants.remove(stream));
+    }
   }
 
   /**
@@ -66,34 +93,37 @@ public final class GrantPolicy {
     long lag = subscriptions.measureLiveLag(mergeStartedAt);
     double usedRate = sampleUsedRate(seconds, merging);
     double feedbackSeconds = (double) feedbackDelay / SECOND;
-    rate.recordSample(usedRate, streamGrants.size(), lag, feedbackDelay, seconds);
+    int sharedStreamCount =
+        (int) activeGrants.stream().filter(grant -> !grant.getStream().isSideStream()).count();
+    rate.recordSample(usedRate, sharedStreamCount, lag, feedbackDelay, seconds);
     if (merging) {
       rate.adaptRate(seconds, feedbackSeconds);
     } else {
       rate.trackLiveTraffic(lag, seconds);
     }
     sampleGrowth();
-    Frontier durable =
-        streams.collect(
-            stream -> stream.getDurable() > stream.getDelivered() ? stream.getDurable() : 0);
-    grant =
-        lag == Subscriptions.NO_LIVE_SUBSCRIPTION
-            ? durable
-            : advanceGrants(durable, seconds, feedbackSeconds);
-    if (!grant.equals(durable)) {
+    List<StreamGrant> paced = new ArrayList<>();
+    WorkCounter.addVisits(activeGrants.size());
+    for (StreamGrant streamGrant : activeGrants) {
+      StreamState stream = streamGrant.getStream();
+      if (lag != Subscriptions.NO_LIVE_SUBSCRIPTION
+          && stream.getDurable() > stream.getDelivered()
+          && isForeign(stream)) {
+        paced.add(streamGrant);
+      } else {
+        stream.setGranted(stream.getDurable());
+      }
+    }
+    advanceGrants(paced, seconds, feedbackSeconds);
+    if (paced.stream()
+        .map(StreamGrant::getStream)
+        .anyMatch(stream -> stream.getGranted() < stream.getDurable())) {
       limitedAt = context.getNow();
     }
   }
 
   /** Divides the rate equally, and gives what one stream cannot use to the others. */
-  private Frontier advanceGrants(Frontier durable, double seconds, double feedbackSeconds) {
-    List<StreamGrant> foreign = new ArrayList<>();
-    durable.forEach(
-        (stream, _) -> {
-          if (isForeign(stream)) {
-            foreign.add(getStreamGrant(stream));
-          }
-        });
+  private void advanceGrants(List<StreamGrant> foreign, double seconds, double feedbackSeconds) {
     double minimumRate = computeMinimumRate(foreign);
     foreign.forEach(
         streamGrant ->
@@ -104,17 +134,16 @@ public final class GrantPolicy {
       remainingWork -=
           foreign.get(index).advanceGrant(remainingWork / (foreign.size() - index), seconds);
     }
-    return durable.map(
-        (stream, sequence) ->
-            isForeign(stream) ? getStreamGrant(stream).computeGrantedSequence() : sequence);
+    foreign.forEach(
+        streamGrant -> streamGrant.getStream().setGranted(streamGrant.computeGrantedSequence()));
   }
 
   /** Returns the used rate of the foreign streams, or before a merge that of all streams. */
   private double sampleUsedRate(double seconds, boolean merging) {
     double totalRate = 0;
-    for (Map.Entry<Long, StreamGrant> entry : streamGrants.entrySet()) {
-      double usedRate = entry.getValue().sampleUsedRate(seconds, rate.computeWorkPerBatch());
-      totalRate += merging && !isForeign(entry.getKey()) ? 0 : usedRate;
+    for (StreamGrant streamGrant : activeGrants) {
+      double usedRate = streamGrant.sampleUsedRate(seconds, rate.computeWorkPerBatch());
+      totalRate += merging && !isForeign(streamGrant.getStream()) ? 0 : usedRate;
     }
     return totalRate;
   }
@@ -123,8 +152,12 @@ public final class GrantPolicy {
     double seconds = (double) context.getAge(sampledAt) / SECOND;
     if (seconds >= 1) {
       sampledAt = context.getNow();
-      streamGrants.values().forEach(streamGrant -> streamGrant.sampleGrowth(seconds));
-      streamGrants.values().removeIf(StreamGrant::isIdle);
+      for (StreamGrant streamGrant : List.copyOf(activeGrants)) {
+        streamGrant.sampleGrowth(seconds);
+        if (streamGrant.isIdle()) {
+          activeGrants.remove(streamGrants.remove(streamGrant.getStream()));
+        }
+      }
     }
   }
 
@@ -142,11 +175,11 @@ public final class GrantPolicy {
         .orElse(0);
   }
 
-  private boolean isForeign(long stream) {
-    return !view.contains(streams.get(stream).getSequencer());
+  private boolean isForeign(StreamState stream) {
+    return !view.contains(stream.getSequencer());
   }
 
-  private StreamGrant getStreamGrant(long stream) {
-    return streamGrants.computeIfAbsent(stream, id -> new StreamGrant(streams.get(id)));
+  private StreamGrant getStreamGrant(StreamState stream) {
+    return streamGrants.computeIfAbsent(stream, StreamGrant::new);
   }
 }

@@ -3,16 +3,21 @@ package io.meridel.core.delivery;
 import io.meridel.core.log.BatchLocation;
 import io.meridel.core.log.Log;
 import io.meridel.core.stream.StreamState;
+import io.meridel.core.stream.StreamTable;
 import io.meridel.wire.BatchHeader;
+import io.meridel.wire.Frontier;
 import java.util.ArrayDeque;
+import java.util.ArrayList;
+import java.util.List;
 import org.jspecify.annotations.Nullable;
 
 /**
  * The received batches of one stream that have no delivery record. Only a bounded number of headers
- * stay in memory; the others are read back from the log.
+ * stay in memory; the others are read back from the log in the background.
  */
 final class HeldQueue {
   private static final int MAX_CACHED_HEADERS = 512;
+  private static final int HEADERS_PER_READ = 128;
 
   /** A received batch. {@code backlog} is whether it came as backlog rather than live traffic. */
   record Entry(
@@ -20,19 +25,55 @@ final class HeldQueue {
 
   private final StreamState stream;
   private final Log log;
+  private final Runnable onHeadersRead;
   private final ArrayDeque<Entry> entries = new ArrayDeque<>();
   private long byteCount;
   private long urgentSequence;
   private long awaitedSequence;
   private long grantWaitStart;
+  private boolean reading;
+  private DeliveryRule.@Nullable Obstacle obstacle;
 
-  HeldQueue(StreamState stream, Log log) {
+  /** The number of leading dependencies of the batch at {@code checkedSequence} that are logged. */
+  private int loggedDependencyCount;
+
+  private long checkedSequence;
+
+  HeldQueue(StreamState stream, Log log, Runnable onHeadersRead) {
+    this.onHeadersRead = onHeadersRead;
     this.stream = stream;
     this.log = log;
   }
 
   StreamState getStream() {
     return stream;
+  }
+
+  /** Returns why the next batch waits, or null if the queue is due or has no readable batch. */
+  DeliveryRule.@Nullable Obstacle getObstacle() {
+    return obstacle;
+  }
+
+  void setObstacle(DeliveryRule.@Nullable Obstacle obstacle) {
+    this.obstacle = obstacle;
+  }
+
+  /** Returns a dependency of the next batch that is not logged. No logged one is examined twice. */
+  DeliveryRule.@Nullable MissingDependency findMissingDependency(
+      BatchHeader header, StreamTable streams) {
+    if (header.firstSequence() != checkedSequence) {
+      checkedSequence = header.firstSequence();
+      loggedDependencyCount = 0;
+    }
+    Frontier dependencies = header.dependencies();
+    for (; loggedDependencyCount < dependencies.size(); loggedDependencyCount++) {
+      long id = dependencies.getStreamAt(loggedDependencyCount);
+      long sequence = dependencies.getSequenceAt(loggedDependencyCount);
+      if (streams.get(id).getLogged() < sequence) {
+        return new DeliveryRule.MissingDependency(id, sequence);
+      }
+    }
+    return null;
   }
 
   long getByteCount() {
@@ -67,21 +108,51 @@ final class HeldQueue {
     }
   }
 
-  /** Returns the next batch to deliver, or null if there is none or it is damaged. */
+  /**
+   * Returns the next batch to deliver, or null if there is none, it is being read, or it is
+   * damaged.
+   */
   @Nullable Entry peek() {
     long next = stream.getLogged() + 1;
     while (!entries.isEmpty() && entries.element().lastSequence() < next) {
       byteCount = Math.max(0, byteCount - entries.remove().length());
     }
-    if (next <= stream.getReceived()
-        && (entries.isEmpty() || entries.element().header().firstSequence() != next)) {
-      BatchLocation location = log.findBatch(stream.getId(), next);
-      BatchHeader header = location == null ? null : log.readHeader(location);
-      if (location == null || header == null) {
-        return null;
-      }
-      entries.addFirst(new Entry(header, location.lastSequence(), location.length(), 0, true));
+    if (!reading && next < getUncachedEnd()) {
+      readHeaders(next);
     }
-    return entries.peek();
+    return next < getUncachedEnd() ? null : entries.peek();
+  }
+
+  /** Returns the sequence number after the leading batches whose headers are not in memory. */
+  private long getUncachedEnd() {
+    return entries.isEmpty()
+        ? stream.getReceived() + 1
+        : entries.element().header().firstSequence();
+  }
+
+  private void readHeaders(long firstSequence) {
+    List<BatchLocation> locations = new ArrayList<>();
+    for (BatchLocation location = log.findBatch(stream.getId(), firstSequence);
+        location != null
+            && location.lastSequence() < getUncachedEnd()
+            && locations.size() < HEADERS_PER_READ;
+        location = log.findBatch(stream.getId(), location.lastSequence() + 1)) {
+      locations.add(location);
+    }
+    if (locations.isEmpty()) {
+      return;
+    }
+    reading = true;
+    log.readHeaders(
+        locations,
+        headers -> {
+          reading = false;
+          for (int index = headers.size() - 1; index >= 0; index--) {
+            BatchLocation location = locations.get(index);
+            entries.addFirst(
+                new Entry(headers.get(index), location.lastSequence(), location.length(), 0, true));
+          }
+          onHeadersRead.run();
+        });
   }
 }

@@ -44,6 +44,10 @@ final class StreamGrant {
     this.sampledDelivered = stream.getDelivered();
   }
 
+  StreamState getStream() {
+    return stream;
+  }
+
   WorkIndex getIndex() {
     return index;
   }

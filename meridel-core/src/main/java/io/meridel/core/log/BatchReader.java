@@ -10,6 +10,7 @@ import java.util.Map;
 import java.util.Objects;
 import java.util.Optional;
 import java.util.function.Consumer;
+import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -113,6 +114,45 @@ final class BatchReader {
     return null;
   }
 
+  void readHeaders(List<BatchLocation> locations, Consumer<List<BatchHeader>> callback) {
+    List<Supplier<@Nullable BatchHeader>> reads =
+        locations.stream().map(this::prepareHeaderRead).toList();
+    BatchLocation first = locations.getFirst();
+    String firstFileName = catalog.getFileName(first.segment());
+    disk.submit(
+        Disk.Queue.READ,
+        () ->
+            reads.stream()
+                .map(Supplier::get)
+                .takeWhile(Objects::nonNull)
+                .map(Objects::requireNonNull)
+                .toList(),
+        headers -> {
+          if (headers.isEmpty()) {
+            reportUnreadable(first, firstFileName);
+          }
+          callback.accept(headers);
+        });
+  }
+
+  /**
+   * Returns a read that may run on a disk thread. A batch that is not in its file yet is cached.
+   */
+  private Supplier<@Nullable BatchHeader> prepareHeaderRead(BatchLocation location) {
+    Batch cached = getCached(location);
+    String fileName = catalog.getFileName(location.segment());
+    return () ->
+        cached != null ? cached.header() : StoredBatches.readHeader(disk, fileName, location);
+  }
+
+  /** Reports damage, unless the segment has been rewritten since {@code fileName} was looked up. */
+  private void reportUnreadable(BatchLocation location, String fileName) {
+    if (catalog.isCurrent(location.segment(), fileName)) {
+      catalog.markDamaged(location);
+      catalog.reportFindings();
+    }
+  }
+
   /** Returns where the batch is now: since it was looked up, it may have been moved or freed. */
   private @Nullable BatchLocation resolve(BatchLocation requested) {
     return catalog.findBatch(requested.stream(), requested.firstSequence());
@@ -170,10 +210,7 @@ final class BatchReader {
       callbacks.forEach(callback -> callback.accept(batch));
       return;
     }
-    if (catalog.isCurrent(location.segment(), fileName)) {
-      catalog.markDamaged(location);
-      catalog.reportFindings();
-    }
+    reportUnreadable(location, fileName);
     callbacks.forEach(callback -> readBatch(location, callback));
   }
 

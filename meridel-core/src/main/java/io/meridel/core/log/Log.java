@@ -59,6 +59,12 @@ public interface Log extends StreamArchive {
   @Nullable BatchHeader readHeader(BatchLocation location);
 
   /**
+   * Reads the headers at {@code locations}, which {@link #findBatch} has just returned. {@code
+   * callback} runs later, and gets those before the first that is freed, moved or damaged.
+   */
+  void readHeaders(List<BatchLocation> locations, Consumer<List<BatchHeader>> callback);
+
+  /**
    * Reads a verified batch. {@code callback} runs at once for a cached batch and otherwise later.
    * It borrows the batch, and gets null if the batch is freed or damaged.
    */

@@ -177,6 +177,11 @@ public final class SegmentedLog implements Log {
   }
 
   @Override
+  public void readHeaders(List<BatchLocation> locations, Consumer<List<BatchHeader>> callback) {
+    reader.readHeaders(locations, callback);
+  }
+
+  @Override
   public void readBatch(BatchLocation location, Consumer<@Nullable Batch> callback) {
     reader.readBatch(location, callback);
   }

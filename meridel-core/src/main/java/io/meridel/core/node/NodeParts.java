@@ -92,8 +92,7 @@ public final class NodeParts {
     subscriptions = new Subscriptions(context, journal, streams, roster, view, this::readBatch);
     deliveryState = new DeliveryState(context, streams, counts, this::deliverControlRecord);
     grantPolicy = new GrantPolicy(context, streams, subscriptions, view);
-    DeliveryRule deliveryRule =
-        new DeliveryRule(context, streams, links, view, budget, losses, grantPolicy);
+    DeliveryRule deliveryRule = new DeliveryRule(context, streams, links, view, budget, losses);
 
     deliverer =
         new Deliverer(context, streams, journal, deliveryRule, deliveryState, counts, grantPolicy);

@@ -34,6 +34,8 @@ public final class StreamState {
   private long declined;
   private long copied;
   private long copiedInSite;
+  private long granted;
+  private long viewGranted;
   private long claimLimit = Long.MAX_VALUE;
 
   /**
@@ -163,6 +165,30 @@ public final class StreamState {
   /** Returns the prefix that is known to be durable on another server of this site. */
   public long getCopiedInSite() {
     return copiedInSite;
+  }
+
+  /** Returns the prefix that this server grants. The delivered prefix is granted too. */
+  public long getGranted() {
+    return granted;
+  }
+
+  /** Returns the prefix that every member of the view has granted, or has as stable. */
+  public long getViewGranted() {
+    return Math.max(viewGranted, stable);
+  }
+
+  public void setGranted(long sequence) {
+    if (sequence != granted) {
+      granted = sequence;
+      changeListener.accept(this);
+    }
+  }
+
+  public void setViewGranted(long sequence) {
+    if (sequence != viewGranted) {
+      viewGranted = sequence;
+      changeListener.accept(this);
+    }
   }
 
   public void setOrigin(long sequencer, String site) {
@@ -356,6 +382,8 @@ public final class StreamState {
     declined = 0;
     copied = 0;
     copiedInSite = 0;
+    granted = 0;
+    viewGranted = 0;
   }
 
   /** The part of a stream's state that a checkpoint or the archive keeps. */

@@ -117,6 +117,15 @@ public final class StreamTable {
         });
   }
 
+  /** Returns the entries of {@code frontier} that are above the stream's {@code position}. */
+  public Frontier selectAbove(ToLongFunction<StreamState> position, Frontier frontier) {
+    return frontier.map(
+        (id, sequence) -> {
+          StreamState stream = streams.peek(id);
+          return stream != null && position.applyAsLong(stream) >= sequence ? 0 : sequence;
+        });
+  }
+
   /** Returns the literal frontier of {@code position} over the unstable streams. */
   public Frontier collect(ToLongFunction<StreamState> position) {
     return collectFrom(getUnstable(), position);

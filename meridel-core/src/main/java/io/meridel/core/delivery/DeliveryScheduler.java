@@ -1,0 +1,95 @@
+package io.meridel.core.delivery;
+
+import io.meridel.core.stream.SequenceWaiters;
+import io.meridel.core.stream.StreamState;
+import io.meridel.wire.BatchHeader;
+import io.meridel.wire.ProducerId;
+import io.meridel.wire.ProducerRun;
+
+/**
+ * Decides which queues the delivery rule examines. A blocked queue is registered under what blocks
+ * it, and costs nothing until that advances.
+ */
+final class DeliveryScheduler {
+  private static final int MAX_RETRIES_PER_TICK = 128;
+
+  private final FairQueueSet due = new FairQueueSet();
+  private final SequenceWaiters<Long, HeldQueue> dependencyWaiters = new SequenceWaiters<>();
+  private final SequenceWaiters<ProducerId, HeldQueue> producerWaiters = new SequenceWaiters<>();
+
+  /** The queues whose block reason can also end with time, or with a change of links or view. */
+  private final FairQueueSet retried = new FairQueueSet();
+
+  boolean hasDue() {
+    return due.size() > 0;
+  }
+
+  HeldQueue removeDue() {
+    return due.removeNext();
+  }
+
+  void wake(HeldQueue queue) {
+    if (queue.getObstacle() != null) {
+      cancel(queue);
+      queue.setObstacle(null);
+    }
+    due.add(queue);
+  }
+
+  void block(HeldQueue queue, DeliveryRule.Obstacle obstacle) {
+    queue.setObstacle(obstacle);
+    switch (obstacle) {
+      case DeliveryRule.MissingDependency missing ->
+          dependencyWaiters.register(queue, missing.stream(), missing.sequence());
+      case DeliveryRule.ProducerGap gap ->
+          producerWaiters.register(queue, gap.producer(), gap.sequence());
+      case DeliveryRule.NoSecondCopy _, DeliveryRule.Paced _ -> retried.add(queue);
+    }
+  }
+
+  /** Examines {@code queue} again at a later tick. */
+  void retry(HeldQueue queue) {
+    retried.add(queue);
+  }
+
+  void cancel(HeldQueue queue) {
+    due.remove(queue);
+    retried.remove(queue);
+    dependencyWaiters.cancel(queue);
+    producerWaiters.cancel(queue);
+  }
+
+  /** Wakes the queues that wait for the logged prefix of {@code stream}. */
+  void wakeDependents(StreamState stream) {
+    dependencyWaiters.removeReached(stream.getId(), stream.getLogged()).forEach(this::wake);
+  }
+
+  /**
+   * Wakes the queues that wait for a producer of {@code batch}. A control record can end any gap.
+   */
+  void wakeSuccessors(BatchHeader batch) {
+    if (producerWaiters.isEmpty()) {
+      return;
+    }
+    if (!batch.controlRecords().isEmpty()) {
+      wakeProducerGaps();
+    }
+    for (ProducerRun run : batch.runs()) {
+      producerWaiters
+          .removeReached(run.producer().getNumberingKey(), run.getLastSequence())
+          .forEach(this::wake);
+    }
+  }
+
+  void wakeProducerGaps() {
+    producerWaiters.removeAll().forEach(this::wake);
+  }
+
+  void tick() {
+    for (int remaining = Math.min(retried.size(), MAX_RETRIES_PER_TICK);
+        remaining > 0;
+        remaining--) {
+      wake(retried.removeNext());
+    }
+  }
+}
