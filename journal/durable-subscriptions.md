@@ -20,3 +20,45 @@ acknowledged cursors, so a forgotten one advances by itself, and any server list
 - What remains: up to a second of repeats at a server that had no copy, and a fresh start across a split.
 - That fresh start was first placed at the received cursor too. An app that failed over across a split and then crashed
   skipped what it had received and not acknowledged. The client now sends its acknowledged cursor with each resumed subscription.
+
+## Silent gaps in 0.1.0
+
+Reproduced with three servers and 64 MiB budgets:
+
+- A durable subscription to `public/#`, with no client, made a server refuse 3,021 of 6,000 sends on `bulk/1`.
+- After its server was retired, it got 98 of 3,616 stored messages, and the command exited with 0. Attaching with `#` then got nothing, and also exited with 0.
+
+The cause of the second was one rule: a copy died with its server, and an unknown name is created afresh. Now a published cursor
+lives until it is deleted, so the worst case is `cursor_trimmed`. A server that is catching up creates nothing, since it may not know
+the name yet.
+
+| A change of filters | Verdict |
+|---|---|
+| Allow narrowing | Narrowing and then widening skips messages, so only one direction could be allowed. Not worth a rule. |
+| Rewind to the floor | Repeats the old filter's messages, and still has a gap. |
+| Refuse | Chosen. |
+
+## Keeping only what matches
+
+| Option | Verdict |
+|---|---|
+| Advance the cursor to the first unacknowledged match | One match pins everything after it, so the reproduction needs only one more message. |
+| Keep the batches that contain a match | Batches mix subjects. With a match in each batch it keeps everything, and the budget needs another class of bytes. |
+| Copy matches into journal records | They are stored twice, and must be copied again at each turn of the log. |
+| A file for each subscription | 10,000 syncs for each segment. |
+| Shared spill files, indexed by filter | Chosen. The log keeps one contiguous history, and a pin is one journal index. |
+
+These were compared by reasoning, not measured. Three first ideas were dropped while the design was worked through:
+
+- Spilling as soon as the scan meets a match would rewrite all traffic whenever many subscribers are a minute away. It is now the last resort.
+- Reading a whole 4 MiB file for each subscriber would read 240 GB for 1,000 subscribers with 60 messages of 16 KB each (computed). Files
+  now consist of 64 KiB excerpts, and the index lists them by filter.
+- Acknowledging progress from the client would add a journal record and a control record each second for each idle subscriber. One record
+  for each eighth of the budget now advances all idle copies of a server.
+
+A cursor from another server can cover a message by its duplicate. The index therefore lists the duplicates that match.
+
+## A cursor that is ahead
+
+A default timeout would end every subscriber that fails over across a split, which may last for hours. So the wait fails by
+itself only when it is provably useless: all servers are in the view, and none knows the messages.

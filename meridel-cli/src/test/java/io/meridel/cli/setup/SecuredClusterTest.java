@@ -2,6 +2,7 @@ package io.meridel.cli.setup;
 
 import static io.meridel.cli.setup.CommandResult.runCommand;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static org.junit.jupiter.api.Assumptions.assumeTrue;
 
 import com.fasterxml.jackson.databind.JsonNode;
@@ -39,6 +40,7 @@ import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.concurrent.LinkedBlockingQueue;
 import java.util.concurrent.TimeUnit;
+import java.util.function.Supplier;
 import java.util.regex.Pattern;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.AfterAll;
@@ -92,6 +94,18 @@ class SecuredClusterTest {
             "yard/#")
         .requireSuccess();
     runCommand("user", "add", "--config", clusterFile, "narrowed", "--subscribe", "yard/+")
+        .requireSuccess();
+    runCommand("user", "add", "--config", clusterFile, "visitor", "--subscribe=public/#")
+        .requireSuccess();
+    runCommand(
+            "user",
+            "add",
+            "--config",
+            clusterFile,
+            "display",
+            "--subscribe=public/#",
+            "--durable",
+            "--durable-limit=8MiB")
         .requireSuccess();
     addresses = ClusterConfig.read(clusterFile).getServers();
     for (String id : List.of("north-1", "north-2")) {
@@ -211,6 +225,37 @@ class SecuredClusterTest {
       assertThat(unchangedEvents.take()).isEqualTo("yard/after");
       assertThat(removedEvents.poll(200, TimeUnit.MILLISECONDS)).isNotEqualTo("yard/after");
       assertThat(forbidden.getNow(null) instanceof PublishOutcome.Stored).isFalse();
+    }
+  }
+
+  @Test
+  void durableSubscriptionNeedsAPermissionAndIsDeletedWithItsUser() throws Exception {
+    Path clusterFile = directory.resolve("rail/cluster.json");
+    SubscriptionOptions options =
+        new SubscriptionOptions().addFilter("public/#").setDurableName("board");
+    try (MeridelClient visitor = connect(0, "visitor");
+        MeridelClient display = connect(0, "display")) {
+      assertThatThrownBy(() -> visitor.subscribe(options, _ -> {}))
+          .hasMessageContaining("no permission to create durable");
+      display.subscribe(options, _ -> {});
+    }
+    Supplier<String> listing =
+        () ->
+            runCommand(
+                    "subscriptions",
+                    "list",
+                    "--server",
+                    addresses.getFirst().client(),
+                    "--credentials",
+                    getCredentialsFile("rail", "admin"))
+                .requireSuccess();
+    assertThat(listing.get()).contains("board", "display", "8MiB", "public/#");
+
+    runCommand("user", "remove", "--config", clusterFile, "display").requireSuccess();
+    long deadlineNanos = System.nanoTime() + TimeUnit.SECONDS.toNanos(30);
+    while (listing.get().contains("board")) {
+      assertThat(System.nanoTime() - deadlineNanos).isNegative();
+      Thread.sleep(100);
     }
   }
 
