@@ -82,7 +82,8 @@ def run_with_failover(
 
 def assign_driver(arguments: argparse.Namespace) -> None:
     acknowledged_ids: list[int] = []
-    values = {"producer": arguments.desk, "sequence": str(arguments.sequence)}
+    # The empty token asks the server to refuse a wrong number, and not to take it for a header.
+    values = {"producer": arguments.desk, "sequence": str(arguments.sequence), "after": ""}
 
     def publish_assignment(client: Any, *_: Any) -> None:
         properties = create_properties(PacketTypes.PUBLISH, values)

@@ -5,7 +5,7 @@ drop messages. Each feature was either given a true meaning or rejected.
 
 | Question | Options | Choice |
 |---|---|---|
-| Persistent sessions | Reject; replicate through the log; keep on one server | One server, in memory. Rejecting breaks many default client setups. Replicated packet identifiers would have two owners during a split. Session Present tells the truth, and `from` is the portable form. |
+| Persistent sessions | Reject; replicate through the log; keep on one server | One server, in memory. Rejecting breaks many default client setups. Replicated packet identifiers would have two owners during a split. Session Present tells the truth, and `from` is the portable form. That was wrong, and `mqtt-sessions.md` replaces it. |
 | Queue of a disconnected session | Buffer messages; keep its subscription open; keep a cursor | A cursor. An open subscription would count as lagging and slow merges. |
 | Retained messages | Last by local order; last by timestamp; reject | Reject. The first differs between servers, and the second lets a clock decide. |
 | Wills | Reject; best effort | Best effort. A will is never acknowledged, so it promises nothing. |

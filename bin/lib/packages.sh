@@ -11,6 +11,7 @@ readonly TEST_PACKAGES=(
   "flake8:flake8 --version"
   "mypy:mypy --version"
   "chromium:command -v chromium"
+  "mosquitto:test -x /usr/sbin/mosquitto"
   "mosquitto-clients:command -v mosquitto_pub"
   "python3-paho-mqtt:/usr/bin/python3 -c 'import paho.mqtt.client'"
 )

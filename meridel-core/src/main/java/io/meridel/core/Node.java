@@ -1,6 +1,7 @@
 package io.meridel.core;
 
 import io.meridel.core.admin.Administration;
+import io.meridel.core.session.SessionStore;
 import io.meridel.wire.CausalOrder;
 import io.meridel.wire.Frontier;
 import io.meridel.wire.ProducerId;
@@ -75,10 +76,13 @@ public interface Node {
   Runnable joinGroup(String group, String name, Consumer<List<GroupMember>> listener);
 
   /**
-   * Runs {@code action} once this server has delivered what its component has acknowledged by now,
-   * or after 3 s if that takes longer.
+   * Passes true to {@code action} once this server has delivered what its component has
+   * acknowledged by now, or false if that takes over 3 s.
    */
-  void awaitComponent(Runnable action);
+  void awaitComponent(Consumer<Boolean> action);
+
+  /** Returns the client sessions that all servers share. */
+  SessionStore getSessions();
 
   NodeStatus getStatus();
 

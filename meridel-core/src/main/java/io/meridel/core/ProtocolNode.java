@@ -8,6 +8,7 @@ import io.meridel.core.node.NodeParts;
 import io.meridel.core.node.Recovery;
 import io.meridel.core.node.StatusReporter;
 import io.meridel.core.runtime.Context;
+import io.meridel.core.session.SessionStore;
 import io.meridel.core.stream.StreamRange;
 import io.meridel.core.stream.StreamState;
 import io.meridel.wire.CausalOrder;
@@ -82,6 +83,7 @@ public final class ProtocolNode implements Node {
     parts.deliverer.runCycle();
     parts.installer.runCycle();
     parts.replicator.runCycle();
+    parts.sessions.runCycle();
     parts.publishing.runCycle();
     parts.sequencer.runCycle();
     parts.retention.runCycle();
@@ -112,6 +114,7 @@ public final class ProtocolNode implements Node {
       parts.groups.tick(parts.publishing);
     }
     parts.barrier.tick();
+    parts.sessions.tick();
     parts.retention.tick();
     parts.administration.tick();
     statusReporter.tick();
@@ -272,8 +275,13 @@ public final class ProtocolNode implements Node {
   }
 
   @Override
-  public void awaitComponent(Runnable action) {
-    parts.barrier.add(action);
+  public void awaitComponent(Consumer<Boolean> action) {
+    parts.barrier.add(_ -> true, action);
+  }
+
+  @Override
+  public SessionStore getSessions() {
+    return parts.sessions;
   }
 
   @Override

@@ -60,6 +60,7 @@ public final class MeridelServer implements AutoCloseable {
   private final Deque<Runnable> resourceClosers = new ArrayDeque<>();
 
   private @Nullable SessionServices sessions;
+  private @Nullable MqttServer mqtt;
 
   private MeridelServer(LocalConfig config, Consumer<Throwable> failureHandler) {
     this.config = config;
@@ -97,6 +98,10 @@ public final class MeridelServer implements AutoCloseable {
   public void close() {
     listeners.forEach(listener -> listener.close().awaitUninterruptibly());
     listeners.clear();
+    if (mqtt != null) {
+      mqtt.shutDown();
+      mqtt = null;
+    }
     // The node's thread posts to the I/O threads, which reject tasks once they are closed.
     loop.close();
     io.close();
@@ -178,7 +183,8 @@ public final class MeridelServer implements AutoCloseable {
           }
           NativeConnection.initializeChannel(channel, services);
         });
-    listenForClients(addresses.mqtt(), socketLimiter, new MqttServer(services)::initializeChannel);
+    mqtt = new MqttServer(services);
+    listenForClients(addresses.mqtt(), socketLimiter, mqtt::initializeChannel);
     LOG.info(
         "{} of cluster {} listens on peer {}, client {}, MQTT {}, HTTP {}; TLS and authentication are {}",
         addresses.id(),

@@ -145,4 +145,8 @@ public sealed interface ControlRecord {
   /** Asks the servers of the copies {@code ids} to delete them. */
   @Tag(10)
   record DeleteDurableCopies(String name, List<Long> ids) implements ControlRecord {}
+
+  /** Changes to client sessions. They stay encoded, since few readers of a record need them. */
+  @Tag(30)
+  record SessionUpdates(List<byte[]> updates) implements ControlRecord {}
 }

@@ -42,8 +42,15 @@ public final class ClientsCommand implements Callable<Integer> {
       description = "A directory on the file system to measure. Default: ${DEFAULT-VALUE}.")
   Path parentDirectory = Path.of("/var/tmp");
 
-  @Option(names = "--system", split = ",", description = "native, mqtt or mosquitto. Default: all.")
-  List<String> systems = List.of("native", "mqtt", "mosquitto");
+  @Option(
+      names = "--system",
+      split = ",",
+      description =
+          "native, mqtt, sessions (MQTT with persistent sessions) or mosquitto. Default: all.")
+  List<String> systems = List.of("native", "mqtt", "sessions", "mosquitto");
+
+  @Option(names = "--qos", description = "The MQTT QoS, 1 or 2. Default: ${DEFAULT-VALUE}.")
+  int qos = 1;
 
   @Option(names = "--apps", description = "Connections in all. Default: ${DEFAULT-VALUE}.")
   int appCount = 12;
@@ -84,6 +91,9 @@ public final class ClientsCommand implements Callable<Integer> {
           "--apps and --rate must be positive, and --payload-bytes at least "
               + RingLoad.MIN_PAYLOAD_BYTES);
     }
+    if (qos != 1 && qos != 2) {
+      throw new CommandException("--qos " + qos + " must be 1 or 2");
+    }
     System.out.println(
         "system     apps    msg/s   p50 ms   p99 ms  server CPU us/msg  missing  misordered");
     boolean correct = true;
@@ -92,17 +102,20 @@ public final class ClientsCommand implements Callable<Integer> {
           Files.createTempDirectory(parentDirectory.toAbsolutePath(), "meridel-benchmark-");
       try (Cleanup _ = new Cleanup(() -> Cleanup.deleteDirectory(directory));
           IoThreads io = new IoThreads(Math.min(8, Runtime.getRuntime().availableProcessors()))) {
+        MqttApp.Options options = new MqttApp.Options(qos, system.equals("sessions"));
         App.Connector mqtt =
-            (address, subject, receiver) -> MqttApp.connect(io, address, subject, receiver);
+            (address, subject, receiver) ->
+                MqttApp.connect(io, options, address, subject, receiver);
         correct &=
             switch (system) {
               case "native" ->
                   measureMeridel(system, directory, NativeApp::connect, ServerListing::client);
-              case "mqtt" -> measureMeridel(system, directory, mqtt, ServerListing::mqtt);
+              case "mqtt", "sessions" ->
+                  measureMeridel(system, directory, mqtt, ServerListing::mqtt);
               case "mosquitto" -> measureMosquitto(system, directory, mqtt);
               default ->
                   throw new CommandException(
-                      "--system " + system + " must be native, mqtt or mosquitto");
+                      "--system " + system + " must be native, mqtt, sessions or mosquitto");
             };
       }
     }

@@ -13,6 +13,7 @@ import io.netty.handler.codec.mqtt.MqttEncoder;
 import io.netty.handler.codec.mqtt.MqttFixedHeader;
 import io.netty.handler.codec.mqtt.MqttMessage;
 import io.netty.handler.codec.mqtt.MqttMessageBuilders;
+import io.netty.handler.codec.mqtt.MqttMessageIdVariableHeader;
 import io.netty.handler.codec.mqtt.MqttMessageType;
 import io.netty.handler.codec.mqtt.MqttProperties;
 import io.netty.handler.codec.mqtt.MqttPublishMessage;
@@ -32,13 +33,14 @@ import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.function.Consumer;
 
-/** A minimal MQTT 5 client at QoS 1, so that the server and not a client library is the limit. */
+/** A minimal MQTT 5 client, so that the server and not a client library is the limit. */
 final class MqttApp extends SimpleChannelInboundHandler<MqttMessage> implements App {
   private static final int MAX_PACKET_BYTES = 2 << 20;
   private static final long CONNECT_TIMEOUT_SECONDS = 60;
 
   private static final Set<String> REPORTED_REASONS = ConcurrentHashMap.newKeySet();
 
+  private final Options options;
   private final String filter;
   private final Consumer<ByteBuffer> receiver;
   private final CompletableFuture<Channel> subscribed = new CompletableFuture<>();
@@ -49,14 +51,22 @@ final class MqttApp extends SimpleChannelInboundHandler<MqttMessage> implements 
 
   private record Outgoing(String topic, ByteBuf payload) {}
 
-  private MqttApp(String filter, Consumer<ByteBuffer> receiver) {
+  /** The QoS is 1 or 2, in both directions. */
+  record Options(int qos, boolean persistent) {}
+
+  private MqttApp(Options options, String filter, Consumer<ByteBuffer> receiver) {
+    this.options = options;
     this.filter = filter;
     this.receiver = receiver;
   }
 
   static App connect(
-      IoThreads io, String addressText, String subject, Consumer<ByteBuffer> receiver) {
-    MqttApp app = new MqttApp(subject, receiver);
+      IoThreads io,
+      Options options,
+      String addressText,
+      String subject,
+      Consumer<ByteBuffer> receiver) {
+    MqttApp app = new MqttApp(options, subject, receiver);
     Address address = Address.parse(addressText);
     io.createBootstrap(
             io.getGroup().next(),
@@ -92,12 +102,17 @@ final class MqttApp extends SimpleChannelInboundHandler<MqttMessage> implements 
 
   @Override
   public void channelActive(ChannelHandlerContext context) {
+    MqttProperties properties = new MqttProperties();
+    properties.add(
+        new MqttProperties.IntegerProperty(
+            MqttProperties.SESSION_EXPIRY_INTERVAL, options.persistent ? 3600 : 0));
     var _ =
         context.writeAndFlush(
             MqttMessageBuilders.connect()
                 .protocolVersion(MqttVersion.MQTT_5)
                 .clientId(filter)
-                .cleanSession(true)
+                .cleanSession(!options.persistent)
+                .properties(properties)
                 .build());
   }
 
@@ -120,23 +135,41 @@ final class MqttApp extends SimpleChannelInboundHandler<MqttMessage> implements 
             context.write(
                 MqttMessageBuilders.subscribe()
                     .messageId(1)
-                    .addSubscription(MqttQoS.AT_LEAST_ONCE, filter)
+                    .addSubscription(MqttQoS.valueOf(options.qos), filter)
                     .build());
       }
       case MqttSubAckMessage _ -> subscribed.complete(context.channel());
       case MqttPublishMessage message -> {
         receiver.accept(message.payload().nioBuffer());
-        var _ =
-            context.write(
-                MqttMessageBuilders.pubAck().packetId(message.variableHeader().packetId()).build(),
-                context.voidPromise());
+        writeReply(
+            context,
+            options.qos == 1 ? MqttMessageType.PUBACK : MqttMessageType.PUBREC,
+            message.variableHeader().packetId());
       }
       case MqttMessage _
           when packet.variableHeader()
               instanceof MqttReasonCodeAndPropertiesVariableHeader disconnect ->
           reportDisconnect(disconnect);
-      default -> sendQuota += packet.fixedHeader().messageType() == MqttMessageType.PUBACK ? 1 : 0;
+      default -> {
+        int packetId = ((MqttMessageIdVariableHeader) packet.variableHeader()).messageId();
+        switch (packet.fixedHeader().messageType()) {
+          case PUBREC -> writeReply(context, MqttMessageType.PUBREL, packetId);
+          case PUBREL -> writeReply(context, MqttMessageType.PUBCOMP, packetId);
+          default -> sendQuota++;
+        }
+      }
     }
+  }
+
+  private static void writeReply(
+      ChannelHandlerContext context, MqttMessageType type, int packetId) {
+    MqttQoS flags = MqttQoS.valueOf(type == MqttMessageType.PUBREL ? 1 : 0);
+    var _ =
+        context.write(
+            new MqttMessage(
+                new MqttFixedHeader(type, false, flags, false, 0),
+                MqttMessageIdVariableHeader.from(packetId)),
+            context.voidPromise());
   }
 
   @Override
@@ -161,7 +194,7 @@ final class MqttApp extends SimpleChannelInboundHandler<MqttMessage> implements 
           channel.write(
               new MqttPublishMessage(
                   new MqttFixedHeader(
-                      MqttMessageType.PUBLISH, false, MqttQoS.AT_LEAST_ONCE, false, 0),
+                      MqttMessageType.PUBLISH, false, MqttQoS.valueOf(options.qos), false, 0),
                   new MqttPublishVariableHeader(message.topic, lastPacketId),
                   message.payload),
               channel.voidPromise());

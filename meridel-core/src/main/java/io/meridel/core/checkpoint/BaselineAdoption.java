@@ -82,6 +82,7 @@ public final class BaselineAdoption {
       parts.counts.addGap(gap.producer(), Math.max(next, gap.firstSequence()), gap.lastSequence());
     }
     if (record.coversOwn()) {
+      parts.sessions.clear();
       parts.administration.durableSubscriptions.clearShared();
     }
     record.controlRecords().forEach(parts::applyControlRecord);

@@ -1,79 +1,157 @@
 package io.meridel.core.delivery;
 
-import static io.meridel.core.runtime.Context.SECOND;
-
-import io.meridel.core.membership.ProgressExchange;
-import io.meridel.core.membership.Summaries;
 import io.meridel.core.runtime.Context;
-import io.meridel.core.sequencing.Sequencer;
 import io.meridel.core.stream.StreamState;
 import io.meridel.core.stream.StreamTable;
 import io.meridel.wire.Frontier;
 import java.util.ArrayDeque;
+import java.util.HashMap;
+import java.util.Map;
+import java.util.function.Consumer;
+import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 
 /**
  * Waits until this server has delivered what its component had acknowledged at some moment, for
- * clients that carry no token. Progress reports bring news of such a batch within a bounded time.
+ * clients that carry no token. Progress reports announce such a batch within a bounded time. The
+ * barrier fails rather than pass while any of it can still arrive.
  */
 public final class ComponentBarrier {
-  private static final long MAX_WAIT = 3 * SECOND;
+  private static final long TIMEOUT_MICROS = 3 * Context.SECOND;
+
+  /** What this server knows about the servers that it can reach. */
+  public interface Component {
+    /** Returns false after a start or a pause, until the reports of others can be current. */
+    boolean isCurrent();
+
+    boolean hasOtherServers();
+
+    /** Returns how long a server's progress takes to reach all others, at most. */
+    long getPropagationDelayMicros();
+
+    boolean isReachable(String site);
+
+    /** Returns what reachable servers now report having. */
+    Frontier getAvailable();
+  }
 
   private static final class Waiter {
-    final long startedAt;
-    final Runnable action;
+    final long startedAtMicros;
+    final Predicate<String> sites;
+    final Consumer<Boolean> action;
     @Nullable Frontier target;
 
-    Waiter(long startedAt, Runnable action) {
-      this.startedAt = startedAt;
+    Waiter(long startedAtMicros, Predicate<String> sites, Consumer<Boolean> action) {
+      this.startedAtMicros = startedAtMicros;
+      this.sites = sites;
       this.action = action;
     }
   }
 
   private final Context context;
-
   private final StreamTable streams;
-  private final Summaries summaries;
-  private final ProgressExchange exchange;
+  private final Deliverer deliverer;
+  private final Component component;
   private final ArrayDeque<Waiter> waiters = new ArrayDeque<>();
+  private long currentSinceMicros;
+
+  /** The obstacles by stream, computed at most once a tick. */
+  private @Nullable Map<Long, DeliveryRule.Obstacle> obstacles;
 
   public ComponentBarrier(
-      Sequencer.Services services, Summaries summaries, ProgressExchange exchange) {
-    this.context = services.context();
-
-    this.streams = services.streams();
-    this.summaries = summaries;
-    this.exchange = exchange;
+      Context context, StreamTable streams, Deliverer deliverer, Component component) {
+    this.context = context;
+    this.streams = streams;
+    this.deliverer = deliverer;
+    this.component = component;
   }
 
-  public void add(Runnable action) {
-    waiters.add(new Waiter(context.getNow(), action));
+  /** Waits for the streams of {@code sites}, and tells {@code action} whether they have arrived. */
+  public void add(Predicate<String> sites, Consumer<Boolean> action) {
+    waiters.add(new Waiter(context.getNow(), sites, action));
   }
 
   public void tick() {
+    if (!component.isCurrent()) {
+      currentSinceMicros = context.getNow();
+    }
     if (waiters.isEmpty()) {
       return;
     }
-    long newsDelay = summaries.getQuietReportInterval() + exchange.computeNewsDelay();
-    Frontier known =
-        streams.collect(
-            stream ->
-                !stream.isSideStream()
-                        && (stream.getSite().isEmpty() || exchange.isReachable(stream.getSite()))
-                    ? stream.getKnown()
-                    : 0);
+    long delayMicros = component.getPropagationDelayMicros();
+    Frontier available = component.getAvailable();
+    Frontier known = streams.collect(stream -> computeTarget(stream, available));
+    obstacles = null;
     for (int remaining = waiters.size(); remaining > 0; remaining--) {
       Waiter waiter = waiters.remove();
-      long age = context.getAge(waiter.startedAt);
-      if (waiter.target == null && age >= newsDelay) {
-        waiter.target = known;
+      if (waiter.target == null
+          && context.getAge(Math.max(waiter.startedAtMicros, currentSinceMicros)) >= delayMicros) {
+        waiter.target = known.map((id, sequence) -> isOfSites(id, waiter.sites) ? sequence : 0);
       }
-      if (age > MAX_WAIT
-          || (waiter.target != null && streams.covers(StreamState::getDelivered, waiter.target))) {
-        waiter.action.run();
+      Frontier target = waiter.target;
+      if (target != null && streams.covers(StreamState::getDelivered, target)) {
+        waiter.action.accept(true);
+      } else if (context.getAge(waiter.startedAtMicros) > Math.max(TIMEOUT_MICROS, delayMicros)) {
+        waiter.action.accept(
+            target != null
+                && target.allMatch((id, sequence) -> isSettled(id, sequence, available)));
       } else {
         waiters.add(waiter);
       }
     }
+  }
+
+  private long computeTarget(StreamState stream, Frontier available) {
+    if (stream.isSideStream()) {
+      return 0;
+    }
+    return isOfSites(stream.getId(), component::isReachable)
+        ? stream.getKnown()
+        : available.get(stream.getId()) > stream.getReceived() ? available.get(stream.getId()) : 0;
+  }
+
+  private boolean isOfSites(long stream, Predicate<String> sites) {
+    String site = streams.get(stream).getSite();
+    return site.isEmpty() || sites.test(site);
+  }
+
+  /**
+   * Returns whether {@code id} is delivered up to {@code sequence}, or as far as the component can
+   * deliver it. A crash or a split can leave batches known that no reachable server has.
+   */
+  private boolean isSettled(long id, long sequence, Frontier available) {
+    StreamState stream = streams.get(id);
+    if (stream.getDelivered() >= sequence) {
+      return true;
+    }
+    Map<Long, DeliveryRule.Obstacle> obstaclesByStream = getObstacles();
+    for (int depth = 0; depth <= obstaclesByStream.size(); depth++) {
+      if (stream.getDelivered() < stream.getLogged()) {
+        return false;
+      }
+      switch (obstaclesByStream.get(stream.getId())) {
+        case DeliveryRule.MissingDependency missing -> stream = streams.get(missing.stream());
+        case DeliveryRule.NoSecondCopy _ -> {
+          return !component.hasOtherServers();
+        }
+        case null, default -> {
+          return stream.getLogged()
+              >= Math.max(stream.getReceived(), available.get(stream.getId()));
+        }
+      }
+    }
+    return false;
+  }
+
+  private Map<Long, DeliveryRule.Obstacle> getObstacles() {
+    if (obstacles == null) {
+      obstacles = new HashMap<>();
+      for (Deliverer.HeldStream held : deliverer.listHeld()) {
+        if (held.obstacle() != null) {
+          obstacles.put(held.stream().getId(), held.obstacle());
+        }
+      }
+    }
+    return obstacles;
   }
 }

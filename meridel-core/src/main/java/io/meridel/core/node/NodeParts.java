@@ -32,6 +32,7 @@ import io.meridel.core.runtime.SyncQueue;
 import io.meridel.core.sequencing.Admission;
 import io.meridel.core.sequencing.Publishing;
 import io.meridel.core.sequencing.Sequencer;
+import io.meridel.core.session.ClientSessions;
 import io.meridel.core.stability.Stability;
 import io.meridel.core.stream.MessageCounts;
 import io.meridel.core.stream.StreamTable;
@@ -75,6 +76,7 @@ public final class NodeParts {
   public final ViewCoordinator coordinator;
   public final Stability stability;
   public final ComponentBarrier barrier;
+  public final ClientSessions sessions;
   public final RetentionParts retention;
   public final DeclaredLosses losses = new DeclaredLosses();
   public final Administration administration;
@@ -114,7 +116,8 @@ public final class NodeParts {
     flusher = new CellFlusher(context, links, backbone, installer);
     coordinator = new ViewCoordinator(context, links, summaries, backbone);
     stability = new Stability(services, counts, summaries, backbone, election, exchange);
-    barrier = new ComponentBarrier(services, summaries, exchange);
+    barrier = new ComponentBarrier(context, streams, deliverer, new SessionWiring(this));
+    sessions = new ClientSessions(context, roster, new SessionWiring(this));
     retention = new RetentionParts(this);
     administration = new Administration(this);
   }
@@ -122,6 +125,7 @@ public final class NodeParts {
   public void applyControlRecord(ControlRecord record) {
     roster.apply(record);
     groups.apply(record);
+    sessions.apply(record);
     losses.apply(record);
     administration.apply(record);
   }

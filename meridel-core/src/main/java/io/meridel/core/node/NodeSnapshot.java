@@ -64,6 +64,7 @@ public record NodeSnapshot(
   public static NodeSnapshot capture(NodeParts parts) {
     List<ControlRecord> controlRecords = new ArrayList<>(parts.roster.listChanges());
     controlRecords.addAll(parts.groups.listMemberships());
+    controlRecords.addAll(parts.sessions.listRecords());
     controlRecords.addAll(parts.losses.listRecords());
     controlRecords.addAll(parts.administration.listRecords());
     List<JournalRecord.Event> localEvents = new ArrayList<>(parts.journal.listLocalEvents());

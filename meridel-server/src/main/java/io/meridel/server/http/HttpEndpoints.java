@@ -1,13 +1,17 @@
 package io.meridel.server.http;
 
+import io.meridel.core.Node;
+import io.meridel.core.NodeStatus;
 import io.meridel.server.loop.NodeLoop;
 import io.meridel.server.status.PrometheusMetrics;
 import io.meridel.server.status.StatusCollector;
+import io.meridel.wire.RefusalReason;
 import io.netty.handler.codec.http.HttpResponseStatus;
 import java.io.IOException;
 import java.io.InputStream;
 import java.nio.charset.StandardCharsets;
 import java.time.Duration;
+import java.util.List;
 import java.util.Objects;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
@@ -40,9 +44,7 @@ public final class HttpEndpoints {
     return switch (path) {
       case "/health" -> CompletableFuture.completedFuture(checkHealth());
       case "/ready" ->
-          limitWait(
-              loop.call(node -> node.getStatus().ready())
-                  .thenApply(HttpEndpoints::describeReadiness));
+          limitWait(loop.call(Node::getStatus).thenApply(HttpEndpoints::describeReadiness));
       case "/status" ->
           limitWait(
               collector
@@ -80,8 +82,13 @@ public final class HttpEndpoints {
             "the node's thread has not run a cycle for " + stall.toSeconds() + " s");
   }
 
-  private static Response describeReadiness(boolean ready) {
-    return ready
+  private static Response describeReadiness(NodeStatus status) {
+    for (RefusalReason leaving : List.of(RefusalReason.DRAINING, RefusalReason.RETIRED)) {
+      if (leaving.getCode().equals(status.refusalReason())) {
+        return Response.createText(HttpResponseStatus.SERVICE_UNAVAILABLE, leaving.getCode());
+      }
+    }
+    return status.ready()
         ? Response.createText(HttpResponseStatus.OK, "ready")
         : Response.createText(HttpResponseStatus.SERVICE_UNAVAILABLE, "catching_up");
   }

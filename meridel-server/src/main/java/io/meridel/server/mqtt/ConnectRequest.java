@@ -14,6 +14,7 @@ import io.netty.handler.codec.mqtt.MqttConnectVariableHeader;
 import io.netty.handler.codec.mqtt.MqttFixedHeader;
 import io.netty.handler.codec.mqtt.MqttMessageType;
 import io.netty.handler.codec.mqtt.MqttProperties;
+import io.netty.handler.codec.mqtt.MqttProperties.IntegerProperty;
 import io.netty.handler.codec.mqtt.MqttQoS;
 import io.netty.handler.codec.mqtt.MqttReasonCodes.Disconnect;
 import io.netty.handler.codec.mqtt.MqttVersion;
@@ -21,6 +22,7 @@ import java.nio.ByteBuffer;
 import java.nio.charset.StandardCharsets;
 import java.util.Objects;
 import java.util.UUID;
+import java.util.concurrent.TimeUnit;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -29,6 +31,8 @@ import org.jspecify.annotations.Nullable;
  * @param expirySeconds the requested life of the session after the connection
  * @param from the start of the session's subscriptions, or null
  * @param producer the named producer of the connection's messages, or null
+ * @param contractRequested whether the client has asked for Meridel's user properties
+ * @param bridge whether the client is another broker, which must not get its own messages back
  */
 record ConnectRequest(
     Login login,
@@ -41,7 +45,14 @@ record ConnectRequest(
     Frontier after,
     Subscription.@Nullable Start from,
     @Nullable ProducerId producer,
+    boolean contractRequested,
+    boolean bridge,
     @Nullable Will will) {
+  private static final long MAX_EXPIRY_SECONDS = TimeUnit.DAYS.toSeconds(7);
+
+  /** Each write of a persistent session lists the client's unreleased QoS 2 messages. */
+  private static final int PERSISTENT_RECEIVE_MAXIMUM = 1024;
+
   private static final int MAX_CLIENT_ID_CHARACTERS = 256;
   private static final long NEVER_EXPIRES = 0xFFFF_FFFFL;
 
@@ -56,7 +67,40 @@ record ConnectRequest(
     return login.getPermissions();
   }
 
-  static ConnectRequest parse(MqttConnectMessage packet, SessionServices services) {
+  static long limitExpiry(long seconds) {
+    return Math.min(seconds, MAX_EXPIRY_SECONDS);
+  }
+
+  /**
+   * Returns whether a Mosquitto bridge reports its state on {@code topic}, which nobody can read.
+   */
+  static boolean isBridgeStateTopic(@Nullable String topic) {
+    return topic != null && topic.startsWith("$SYS/broker/connection/") && topic.endsWith("/state");
+  }
+
+  MqttProperties createAckProperties(int maxPacketBytes) {
+    MqttProperties properties = new MqttProperties();
+    properties.add(new IntegerProperty(MqttProperties.RETAIN_AVAILABLE, 0));
+    properties.add(new IntegerProperty(MqttProperties.SHARED_SUBSCRIPTION_AVAILABLE, 0));
+    properties.add(new IntegerProperty(MqttProperties.MAXIMUM_PACKET_SIZE, maxPacketBytes));
+    properties.add(new IntegerProperty(MqttProperties.TOPIC_ALIAS_MAXIMUM, TopicAliases.MAX_ALIAS));
+    if (expirySeconds > 0) {
+      properties.add(
+          new IntegerProperty(MqttProperties.RECEIVE_MAXIMUM, PERSISTENT_RECEIVE_MAXIMUM));
+    }
+    if (expirySeconds > MAX_EXPIRY_SECONDS) {
+      properties.add(
+          new IntegerProperty(MqttProperties.SESSION_EXPIRY_INTERVAL, (int) MAX_EXPIRY_SECONDS));
+    }
+    if (clientIdAssigned) {
+      properties.add(
+          new MqttProperties.StringProperty(MqttProperties.ASSIGNED_CLIENT_IDENTIFIER, clientId));
+    }
+    return properties;
+  }
+
+  static ConnectRequest parse(
+      MqttConnectMessage packet, boolean bridgeFlag, SessionServices services) {
     MqttConnectVariableHeader header = packet.variableHeader();
     boolean version5 = header.version() == MqttVersion.MQTT_5.protocolLevel();
     PacketProperties properties = new PacketProperties(header.properties());
@@ -77,6 +121,8 @@ record ConnectRequest(
         Login.authenticate(
             services.getAuthenticator(), user, new String(password, StandardCharsets.UTF_8));
     SessionConfig config = services.getConfig();
+    boolean bridgeWill = isBridgeStateTopic(packet.payload().willTopic());
+    boolean contractRequested = properties.requestsContract(true);
     return new ConnectRequest(
         login,
         clientId.isEmpty() ? UUID.randomUUID().toString() : clientId,
@@ -89,10 +135,14 @@ record ConnectRequest(
         (int)
             properties.getPositiveInteger(
                 MqttProperties.RECEIVE_MAXIMUM, "Receive Maximum", Character.MAX_VALUE),
-        properties.parseAfter(config.clusterId()),
+        properties.parseAfter(config.clusterId(), contractRequested),
         properties.parseFrom(config.clusterId()),
         properties.parseProducer(),
-        header.isWillFlag() ? parseWill(packet, config, login.getPermissions()) : null);
+        contractRequested,
+        bridgeFlag || bridgeWill,
+        header.isWillFlag() && !bridgeWill
+            ? parseWill(packet, config, login.getPermissions())
+            : null);
   }
 
   private static void checkHeader(
@@ -114,7 +164,7 @@ record ConnectRequest(
           MqttConnectReturnCode.CONNECTION_REFUSED_BAD_AUTHENTICATION_METHOD,
           "enhanced authentication is unavailable; send a user name and a password");
     }
-    if (properties.parseSequence() != 0) {
+    if (properties.hasProducerAndSequence()) {
       throw MqttException.createRejection(
           "user property \"sequence\" belongs on each PUBLISH, not on CONNECT");
     }
@@ -139,6 +189,7 @@ record ConnectRequest(
             config,
             permissions,
             null,
+            false,
             flags,
             payload.willTopic(),
             payload.willProperties(),

@@ -11,7 +11,7 @@ import io.netty.handler.codec.mqtt.MqttProperties.UserProperty;
 import java.util.ArrayList;
 import java.util.Base64;
 import java.util.List;
-import java.util.Set;
+import java.util.function.Predicate;
 
 /** Converts between a message's headers and the QoS and properties of a PUBLISH packet. */
 final class HeaderMapping {
@@ -29,16 +29,14 @@ final class HeaderMapping {
   /** Keeps an application's header from being mistaken for what the server states. */
   private static final String RENAMED_PREFIX = "app-";
 
-  private static final Set<String> CONSUMED_KEYS =
-      Set.of(PacketProperties.AFTER, PacketProperties.PRODUCER, PacketProperties.SEQUENCE);
-
   private HeaderMapping() {}
 
   /** QoS 2 needs no header, because a message without one is delivered at the granted QoS. */
-  static List<Header> createHeaders(int qos, PacketProperties source) {
+  static List<Header> createHeaders(
+      int qos, PacketProperties source, Predicate<StringPair> isConsumed) {
     List<Header> headers = new ArrayList<>();
     for (StringPair pair : source.getUserProperties()) {
-      if (!CONSUMED_KEYS.contains(pair.key)) {
+      if (!isConsumed.test(pair)) {
         headers.add(new Header(pair.key, pair.value));
       }
     }

@@ -1,7 +1,11 @@
 package io.meridel.server.mqtt;
 
 import io.meridel.core.Publisher;
-import io.meridel.server.security.Permissions;
+import io.meridel.server.mqtt.InboundReceipts.Receipt;
+import io.meridel.server.mqtt.InboundRun.Kind;
+import io.meridel.server.mqtt.InboundRun.Packet;
+import io.meridel.server.mqtt.InboundRun.PendingAck;
+import io.meridel.server.session.Login;
 import io.meridel.server.session.PublishSession;
 import io.meridel.server.session.SessionConfig;
 import io.meridel.server.session.SessionException;
@@ -10,59 +14,57 @@ import io.meridel.wire.Frontier;
 import io.meridel.wire.ProducerId;
 import io.meridel.wire.RefusalReason;
 import io.meridel.wire.SendHistory;
-import io.meridel.wire.SharedBuffer;
 import io.meridel.wire.client.Token;
-import io.meridel.wire.message.MessageBlockBuilder;
 import io.meridel.wire.message.MessageId;
-import io.meridel.wire.message.MessageLimits;
 import io.netty.channel.EventLoop;
 import io.netty.handler.codec.mqtt.MqttMessageType;
 import io.netty.handler.codec.mqtt.MqttProperties;
 import io.netty.handler.codec.mqtt.MqttProperties.UserProperty;
 import io.netty.handler.codec.mqtt.MqttPubReplyMessageVariableHeader;
-import java.security.SecureRandom;
+import io.netty.handler.codec.mqtt.MqttReasonCodes.PubComp;
 import java.util.ArrayDeque;
-import java.util.ArrayList;
-import java.util.HashMap;
 import java.util.HashSet;
-import java.util.List;
-import java.util.Map;
+import java.util.LinkedHashMap;
 import java.util.Objects;
 import java.util.Set;
 import org.jspecify.annotations.Nullable;
 
 /**
- * The messages that one MQTT session publishes. Consecutive packets become runs, and a packet is
+ * The messages that one MQTT connection publishes. Consecutive packets become runs, and a packet is
  * acknowledged when its run is stored.
  *
- * <p>The flow outlives a connection until all its runs have outcomes. So a QoS 0 message survives
+ * <p>The flow outlives its connection until all its runs have outcomes. So a QoS 0 message survives
  * an immediate DISCONNECT, and what a client sends after reconnecting follows what it sent before.
  */
 final class InboundFlow implements PublishSession.Listener {
-  private static final SecureRandom RANDOM = new SecureRandom();
-  private static final int RECEIPT_BYTES = 512;
+  private static final int MAX_INFERRED_PRODUCERS = 256;
+  private static final int MAX_WAITING_RUNS = 16;
+  private static final int MAX_WAITING_BYTES = 16 << 10;
+
+  /** The session's end of the flow. */
+  interface Listener {
+    /** A run has advanced, which may end backpressure or leave the flow idle. */
+    void onPublishProgress();
+
+    /** A message and everything behind it was refused and has no acknowledgement. */
+    void onRefusal(MqttException cause);
+  }
 
   private final SessionServices services;
   private final EventLoop executor;
-  private final String user;
+  private final PacketWriter writer;
+  private final SessionRecorder recorder;
+  private final InboundReceipts receipts;
+  private final Login login;
   private final Listener listener;
 
-  /** Runs wait here while an earlier producer or sequence range has runs without an outcome. */
-  private final ArrayDeque<Run> waitingRuns = new ArrayDeque<>();
+  /** Runs wait here while they are blocked, or another producer has runs without an outcome. */
+  private final ArrayDeque<InboundRun> waitingRuns = new ArrayDeque<>(1);
 
-  private final ArrayDeque<Run> publishedRuns = new ArrayDeque<>();
-
-  /** The QoS 2 messages whose PUBREL has not arrived, by packet identifier. */
-  private final Map<Integer, Receipt> unreleased = new HashMap<>();
-
-  /**
-   * Only {@code low} changes, so {@code high} identifies all of the session's unnamed producers.
-   */
-  private ProducerId ownProducer = new ProducerId(RANDOM.nextLong(), 0);
-
-  private long nextOwnSequence = 1;
+  private final ArrayDeque<InboundRun> publishedRuns = new ArrayDeque<>(1);
+  private @Nullable MessageId nextUnnamed;
   private @Nullable MessageId lastNamed;
-  private @Nullable Run openRun;
+  private @Nullable InboundRun openRun;
   private @Nullable PublishSession publishSession;
   private @Nullable MessageId nextInPublishSession;
   private Frontier acknowledgedToken = Frontier.EMPTY;
@@ -70,75 +72,28 @@ final class InboundFlow implements PublishSession.Listener {
   /** The client's {@code after} tokens that {@code acknowledgedToken} does not yet imply. */
   private Frontier after = Frontier.EMPTY;
 
-  /** The session's end of the flow. */
-  interface Listener {
-    /** A run got its outcome, which may end backpressure or leave the flow idle. */
-    void onOutcome();
+  /** The last stored numbers of inferred producers, which this server may not have delivered. */
+  private final LinkedHashMap<ProducerId, Long> storedSequences = new LinkedHashMap<>();
 
-    /** A message and everything behind it was refused and has no acknowledgement. */
-    void onRefusal(MqttException cause);
-  }
+  private boolean held;
 
-  /** A QoS 1 or 2 packet that awaits its acknowledgement. */
-  record Packet(
-      PacketWriter writer, int packetId, int qos, boolean duplicate, boolean tokenRequested) {}
+  /** Set once an inferred producer has broken the numbering, which shows it to be the app's own. */
+  private boolean inferenceDisabled;
 
-  private record PendingAck(Packet packet, Receipt receipt) {}
-
-  /** One accepted message, which all its transmissions share. */
-  private static final class Receipt {
-    final MessageId id;
-    final PacketWriter firstWriter;
-    final int checksum;
-    Publisher.@Nullable Stored stored;
-
-    Receipt(MessageId id, PacketWriter firstWriter, int checksum) {
-      this.id = id;
-      this.firstWriter = firstWriter;
-      this.checksum = checksum;
-    }
-  }
-
-  private static final class Run {
-    final MessageId first;
-    final Frontier after;
-    final Permissions permissions;
-    final List<PendingAck> acks = new ArrayList<>();
-    MessageBlockBuilder builder = new MessageBlockBuilder();
-    int count;
-
-    Run(MessageId first, Frontier after, Permissions permissions) {
-      this.first = first;
-      this.after = after;
-      this.permissions = permissions;
-    }
-
-    /** Moves the messages out of the run, which then only awaits its outcome. */
-    SharedBuffer takeBlock() {
-      SharedBuffer block = builder.build();
-      builder = new MessageBlockBuilder();
-      return block;
-    }
-
-    MessageId getNextId() {
-      return new MessageId(first.producer(), first.sequence() + count);
-    }
-  }
-
-  InboundFlow(SessionServices services, EventLoop executor, String user, Listener listener) {
+  InboundFlow(
+      SessionServices services,
+      PacketWriter writer,
+      SessionRecorder recorder,
+      InboundReceipts receipts,
+      Login login,
+      Listener listener) {
     this.services = services;
-    this.executor = executor;
-    this.user = user;
+    this.executor = writer.getClient().getChannel().eventLoop();
+    this.writer = writer;
+    this.recorder = recorder;
+    this.receipts = receipts;
+    this.login = login;
     this.listener = listener;
-  }
-
-  /** Starts a connection, whose named producer may continue at any sequence number. */
-  void attach(boolean cleanStart) {
-    if (cleanStart) {
-      unreleased.clear();
-    }
-    lastNamed =
-        lastNamed == null ? null : new MessageId(lastNamed.producer(), Frontier.MAX_SEQUENCE);
   }
 
   /** Makes all later messages depend on {@code token}. */
@@ -148,51 +103,79 @@ final class InboundFlow implements PublishSession.Listener {
     after = joined;
   }
 
+  /**
+   * Returns what later messages must follow. Messages that are not held reach the next server with
+   * its catch-up, so only the last write names them.
+   */
+  Frontier captureDependencies(boolean lastWrite) {
+    return held || lastWrite ? acknowledgedToken.join(after) : after;
+  }
+
   /** Copies a message into the open run. {@code packet} is null if it needs no acknowledgement. */
-  void add(Publication message, Permissions permissions, @Nullable Packet packet) {
-    int checksum = packet != null && packet.qos == 2 ? message.computeChecksum() : 0;
-    if (packet != null && packet.qos == 2 && acknowledgeRetransmission(packet, checksum)) {
+  void add(Publication message, @Nullable Packet packet) {
+    boolean qos2 = packet != null && packet.qos() == 2;
+    boolean duplicate = packet != null && packet.duplicate();
+    long checksum = qos2 ? message.computeChecksum() : 0;
+    Receipt previous =
+        packet != null && qos2
+            ? receipts.findRetransmitted(packet.packetId(), duplicate, checksum)
+            : null;
+    if (packet != null && previous != null && !previous.restored) {
+      acknowledgeAgain(new PendingAck(packet, previous));
       return;
     }
     addDependency(message.after());
-    MessageId id = assignId(message);
-    if (openRun == null || !canExtend(openRun, id, message)) {
+    Kind kind = previous != null ? Kind.RECORDED : selectKind(message, qos2);
+    MessageId id = previous != null ? previous.id : assignId(kind, message, duplicate);
+    if (openRun == null || !openRun.canAdd(id, message, after)) {
       flush();
-      openRun = new Run(id, after, permissions);
+      openRun = new InboundRun(id, kind, after);
     }
-    openRun.builder.add(message.subject(), message.encodedHeaders(), message.payload());
-    openRun.count++;
+    openRun.add(message);
     if (packet != null) {
-      Receipt receipt = new Receipt(id, packet.writer, checksum);
+      Receipt receipt = new Receipt(id, checksum);
       openRun.acks.add(new PendingAck(packet, receipt));
-      if (packet.qos == 2) {
-        unreleased.put(packet.packetId, receipt);
+      if (qos2) {
+        receipts.put(packet.packetId(), receipt);
       }
     }
   }
 
   /** Ends the open run. A connection calls it after each read from its socket. */
   void flush() {
-    if (openRun != null) {
-      waitingRuns.add(openRun);
+    InboundRun run = openRun;
+    if (run != null) {
       openRun = null;
+      waitingRuns.add(run);
+      if (run.kind == Kind.RECORDED) {
+        blockUntilRecorded(run);
+      }
       publishWaitingRuns();
     }
   }
 
-  /** Handles PUBREL. Returns false if {@code packetId} is unknown. */
-  boolean release(int packetId) {
-    return unreleased.remove(packetId) != null;
+  /** Handles PUBREL. After PUBCOMP the client reuses the identifier, so that waits for a write. */
+  void release(int packetId) {
+    PubComp code =
+        receipts.release(packetId) ? PubComp.SUCCESS : PubComp.PACKET_IDENTIFIER_NOT_FOUND;
+    recorder.runWhenStored(
+        () ->
+            writer.writeReply(
+                MqttMessageType.PUBCOMP, packetId, code.byteValue(), MqttProperties.NO_PROPERTIES));
   }
 
   /** Returns whether this session's unnamed producers or its last named one include {@code id}. */
   boolean isOwnProducer(ProducerId id) {
-    return id.high() == ownProducer.high()
+    return receipts.isOwnProducer(id)
         || (lastNamed != null && id.high() == lastNamed.producer().high());
   }
 
   boolean needsBackpressure() {
-    return !waitingRuns.isEmpty() || (publishSession != null && publishSession.needsBackpressure());
+    return waitingRuns.size() > MAX_WAITING_RUNS
+        || (!waitingRuns.isEmpty()
+            && waitingRuns.stream().mapToInt(run -> run.getBlock().size()).sum()
+                > MAX_WAITING_BYTES)
+        || (publishSession != null && publishSession.needsBackpressure());
   }
 
   /** Returns whether every message has an outcome. */
@@ -200,8 +183,13 @@ final class InboundFlow implements PublishSession.Listener {
     return getLastRun() == null;
   }
 
-  long computeRetainedBytes() {
-    return (long) unreleased.size() * RECEIPT_BYTES;
+  /** Drops the runs that are not yet published, with no acknowledgement. */
+  void discardWaitingRuns() {
+    openRun = null;
+    waitingRuns.clear();
+    // A producer never skips a sequence number, so later messages need new ones.
+    nextUnnamed = null;
+    receipts.resetProducer();
   }
 
   /** Frees the node's resources while the flow is idle. The next message reacquires them. */
@@ -214,74 +202,90 @@ final class InboundFlow implements PublishSession.Listener {
 
   @Override
   public void onStored(Publisher.Stored stored) {
-    Run run = publishedRuns.remove();
+    InboundRun run = publishedRuns.remove();
     acknowledgedToken =
         stored.dependencies().advance(stored.stream(), stored.streamSequence() + run.count - 1);
     if (run.after.equals(after)) {
       after = Frontier.EMPTY;
     }
+    if (run.kind == Kind.INFERRED) {
+      storedSequences.merge(run.first.producer(), run.first.sequence(), Math::max);
+      if (storedSequences.size() > MAX_INFERRED_PRODUCERS) {
+        storedSequences.pollFirstEntry();
+      }
+    }
+    held = stored.held();
+    if (held) {
+      recorder.runWhenStored(() -> {});
+    }
     for (PendingAck ack : run.acks) {
-      if (ack.receipt.stored == null) {
-        ack.receipt.stored = stored;
+      if (ack.receipt().stored == null) {
+        ack.receipt().stored = stored;
       }
       writeAck(ack);
     }
     publishWaitingRuns();
-    listener.onOutcome();
+    listener.onPublishProgress();
   }
 
   @Override
   public void onRefused(long firstSequence, RefusalReason reason, String detail) {
-    if (openRun != null) {
-      waitingRuns.add(openRun);
-      openRun = null;
-    }
+    flush();
     while (!publishedRuns.isEmpty() && publishedRuns.getLast().first.sequence() >= firstSequence) {
-      waitingRuns.add(publishedRuns.removeLast());
+      waitingRuns.addFirst(publishedRuns.removeLast());
     }
-    Set<MessageId> surviving = new HashSet<>();
-    publishedRuns.forEach(run -> run.acks.forEach(ack -> surviving.add(ack.receipt.id)));
-    unreleased
-        .values()
-        .removeIf(receipt -> receipt.stored == null && !surviving.contains(receipt.id));
-    waitingRuns.clear();
-    // A producer never skips a sequence number, so later messages need a new one.
     nextInPublishSession = null;
-    ownProducer = new ProducerId(ownProducer.high(), ownProducer.low() + 1);
-    nextOwnSequence = 1;
+    boolean numbering =
+        reason == RefusalReason.SEQUENCE_GAP
+            || reason == RefusalReason.SEQUENCE_CONFLICT
+            || reason == RefusalReason.SEQUENCE_EXPIRED;
+    InboundRun refused = waitingRuns.peek();
+    if (refused != null && refused.kind == Kind.INFERRED && numbering) {
+      disableInference();
+      publishWaitingRuns();
+      return;
+    }
+    // A recorded id remains, since an earlier connection may have stored the message under it.
+    Set<MessageId> surviving = new HashSet<>();
+    publishedRuns.forEach(run -> run.acks.forEach(ack -> surviving.add(ack.receipt().id)));
+    receipts.removeIf(
+        receipt -> numbering && receipt.stored == null && !surviving.contains(receipt.id));
+    discardWaitingRuns();
     listener.onRefusal(MqttException.fromRefusal(reason, detail));
-    listener.onOutcome();
+    listener.onPublishProgress();
   }
 
-  /**
-   * A client that has used another server meanwhile may reuse an identifier that is still here. To
-   * take its new message for a retransmission would lose it, so the content must match too.
-   */
-  @SuppressWarnings("ReferenceEquality") // A writer stands for its connection.
-  private boolean acknowledgeRetransmission(Packet packet, int checksum) {
-    Receipt receipt = unreleased.get(packet.packetId);
-    if (receipt == null
-        || receipt.checksum != checksum
-        || !(packet.duplicate || packet.writer == receipt.firstWriter)) {
-      return false;
-    }
-    Run lastRun = getLastRun();
+  /** Acknowledgements keep the order of their packets. */
+  private void acknowledgeAgain(PendingAck ack) {
+    InboundRun lastRun = getLastRun();
     if (lastRun == null) {
-      writeAck(new PendingAck(packet, receipt));
+      writeAck(ack);
     } else {
       SessionException.checkLimit(
           "packets that await one run", lastRun.acks.size(), 2L * Character.MAX_VALUE);
-      lastRun.acks.add(new PendingAck(packet, receipt));
+      lastRun.acks.add(ack);
     }
-    return true;
   }
 
-  private MessageId assignId(Publication message) {
-    if (message.producer() == null) {
-      return new MessageId(ownProducer, nextOwnSequence++);
+  private Kind selectKind(Publication message, boolean qos2) {
+    if (message.producer() != null && !(message.producerInferred() && inferenceDisabled)) {
+      return message.producerInferred() ? Kind.INFERRED : Kind.NAMED;
     }
-    ProducerId producer = message.producer().bindToUser(user);
-    if (lastNamed != null
+    return qos2 && recorder.isPersistent() ? Kind.RECORDED : Kind.UNNAMED;
+  }
+
+  private MessageId assignId(Kind kind, Publication message, boolean duplicate) {
+    if (kind == Kind.RECORDED) {
+      return receipts.assignId(duplicate);
+    }
+    if (kind == Kind.UNNAMED) {
+      MessageId id = nextUnnamed != null ? nextUnnamed : receipts.generateFirstId();
+      nextUnnamed = InboundReceipts.advance(id, 1);
+      return id;
+    }
+    ProducerId producer = Objects.requireNonNull(message.producer()).bindToUser(login.getUser());
+    if (kind == Kind.NAMED
+        && lastNamed != null
         && lastNamed.producer().equals(producer)
         && message.sequence() > lastNamed.sequence() + 1) {
       throw MqttException.fromRefusal(
@@ -292,16 +296,65 @@ final class InboundFlow implements PublishSession.Listener {
     return lastNamed;
   }
 
-  private boolean canExtend(Run run, MessageId id, Publication message) {
-    return message.producer() == null
-        && run.getNextId().equals(id)
-        && run.after.covers(after)
-        && run.builder.size() + message.computeBlockBytes() <= MessageLimits.MAX_RUN_BYTES;
+  private void blockUntilRecorded(InboundRun run) {
+    if (recorder.isPersistent()) {
+      run.blocked = true;
+      recorder.runWhenStored(() -> unblock(run));
+    }
+  }
+
+  private void unblock(InboundRun run) {
+    run.blocked = false;
+    publishWaitingRuns();
+    listener.onPublishProgress();
+  }
+
+  /** A number that skips ahead would be held for ever if the producer is the app's own property. */
+  private void verifyInferred(InboundRun run) {
+    run.blocked = true;
+    MessageId id = run.first;
+    var _ =
+        services
+            .getLoop()
+            .call(node -> Objects.requireNonNullElse(node.findLastSequence(id.producer()), 0L))
+            .thenAcceptAsync(
+                lastSequence -> {
+                  run.blocked = false;
+                  if (id.sequence() > lastSequence + 1) {
+                    disableInference();
+                  }
+                  publishWaitingRuns();
+                  listener.onPublishProgress();
+                },
+                executor);
+  }
+
+  /** Gives the waiting messages of inferred producers the ids of a new unnamed one. */
+  private void disableInference() {
+    inferenceDisabled = true;
+    MessageId id = receipts.generateFirstId();
+    for (InboundRun run : waitingRuns) {
+      if (run.kind != Kind.INFERRED) {
+        continue;
+      }
+      PendingAck own = run.acks.isEmpty() ? null : run.acks.getFirst();
+      boolean acknowledged = own != null && own.receipt().id.equals(run.first);
+      boolean qos2 = own != null && acknowledged && own.packet().qos() == 2;
+      run.kind = qos2 ? Kind.RECORDED : Kind.UNNAMED;
+      run.first = qos2 ? receipts.generateFirstId() : id;
+      id = qos2 ? id : run.getNextId();
+      if (own != null && acknowledged) {
+        own.receipt().id = run.first;
+      }
+      if (qos2) {
+        blockUntilRecorded(run);
+      }
+    }
   }
 
   private void publishWaitingRuns() {
-    while (!waitingRuns.isEmpty()) {
-      Run run = waitingRuns.getFirst();
+    while (!waitingRuns.isEmpty() && !waitingRuns.getFirst().blocked) {
+      InboundRun run = waitingRuns.getFirst();
       if (publishSession == null || !run.first.equals(nextInPublishSession)) {
         // Only the token of the last stored message orders a new producer after the previous one.
         if (!publishedRuns.isEmpty()) {
@@ -309,48 +362,50 @@ final class InboundFlow implements PublishSession.Listener {
         }
         closePublishSession();
         publishSession = new PublishSession(services, executor, run.first.producer(), this);
+        nextInPublishSession = run.first;
+        if (run.kind == Kind.INFERRED
+            && run.first.sequence() > storedSequences.getOrDefault(run.first.producer(), 0L) + 1) {
+          verifyInferred(run);
+          return;
+        }
       }
       publishedRuns.add(waitingRuns.removeFirst());
       nextInPublishSession = run.getNextId();
+      long sequence = run.first.sequence();
       Frontier token = acknowledgedToken.join(run.after);
-      if (run.first.producer().high() == ownProducer.high()) {
-        publishSession.publish(
-            run.permissions, run.first.sequence(), run.count, token, run.takeBlock());
-      } else {
+      if (run.isNamed()) {
         publishSession.publishNamed(
-            run.permissions, run.first.sequence(), SendHistory.UNKNOWN, token, run.takeBlock());
+            login.getPermissions(), sequence, SendHistory.UNKNOWN, token, run.getBlock());
+      } else {
+        publishSession.publish(login.getPermissions(), sequence, run.count, token, run.getBlock());
       }
     }
   }
 
-  private @Nullable Run getLastRun() {
+  private @Nullable InboundRun getLastRun() {
     return openRun != null
         ? openRun
         : waitingRuns.isEmpty() ? publishedRuns.peekLast() : waitingRuns.getLast();
   }
 
   private void writeAck(PendingAck ack) {
-    PacketWriter writer = ack.packet.writer;
     MqttProperties properties = MqttProperties.NO_PROPERTIES;
-    if (ack.packet.tokenRequested) {
-      Publisher.Stored stored = Objects.requireNonNull(ack.receipt.stored);
-      long streamSequence =
-          stored.streamSequence() + ack.receipt.id.sequence() - stored.firstSequence();
+    if (ack.packet().tokenRequested()) {
+      Publisher.Stored stored = Objects.requireNonNull(ack.receipt().stored);
+      MessageId id = new MessageId(stored.producer(), ack.receipt().id.sequence());
+      long streamSequence = stored.streamSequence() + id.sequence() - stored.firstSequence();
       Token token =
           new Token(
               services.getConfig().clusterId(),
               stored.dependencies().advance(stored.stream(), streamSequence));
       properties = new MqttProperties();
-      properties.add(
-          new UserProperty(
-              HeaderMapping.ID,
-              new MessageId(stored.producer(), ack.receipt.id.sequence()).toString()));
+      properties.add(new UserProperty(HeaderMapping.ID, id.toString()));
       properties.add(new UserProperty(HeaderMapping.TOKEN, token.toString()));
       properties.add(new UserProperty("held", Boolean.toString(stored.held())));
     }
     writer.writeReply(
-        ack.packet.qos == 1 ? MqttMessageType.PUBACK : MqttMessageType.PUBREC,
-        ack.packet.packetId,
+        ack.packet().qos() == 1 ? MqttMessageType.PUBACK : MqttMessageType.PUBREC,
+        ack.packet().packetId(),
         MqttPubReplyMessageVariableHeader.REASON_CODE_OK,
         properties);
   }

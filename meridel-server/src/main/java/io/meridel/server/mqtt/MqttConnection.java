@@ -1,6 +1,5 @@
 package io.meridel.server.mqtt;
 
-import io.meridel.server.loop.NodeLoop;
 import io.meridel.server.session.ClientChannel;
 import io.meridel.server.session.FrameLengthParser;
 import io.meridel.server.session.SessionException;
@@ -18,12 +17,14 @@ import io.netty.handler.codec.mqtt.MqttConnectMessage;
 import io.netty.handler.codec.mqtt.MqttConnectReturnCode;
 import io.netty.handler.codec.mqtt.MqttConnectVariableHeader;
 import io.netty.handler.codec.mqtt.MqttDecoder;
+import io.netty.handler.codec.mqtt.MqttEncoder;
 import io.netty.handler.codec.mqtt.MqttMessage;
 import io.netty.handler.codec.mqtt.MqttReasonCodes.Disconnect;
 import io.netty.handler.codec.mqtt.MqttUnacceptableProtocolVersionException;
 import io.netty.util.ReferenceCountUtil;
 import java.io.IOException;
 import java.util.ArrayDeque;
+import java.util.Objects;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -31,7 +32,7 @@ import org.slf4j.LoggerFactory;
 /** One MQTT connection: runs the handshake and then passes packets to its session. */
 final class MqttConnection extends ChannelInboundHandlerAdapter {
   /** The bound on a packet before authentication. */
-  static final int MAX_CONNECT_BYTES = 128 << 10;
+  private static final int MAX_CONNECT_BYTES = 128 << 10;
 
   private static final Logger LOG = LoggerFactory.getLogger(MqttConnection.class);
 
@@ -40,14 +41,16 @@ final class MqttConnection extends ChannelInboundHandlerAdapter {
 
   private final MqttServer server;
   private final Channel channel;
-  private final MqttDecoder decoder;
+  private final MqttDecoder decoder = new MqttDecoder(MAX_CONNECT_BYTES);
+  private final PacketSplitter splitter = new PacketSplitter(this::requireDecodedPacket);
+  private final SendQueue sendQueue;
   private final ClientChannel client;
   private final PacketWriter writer;
 
   /** Packets that were read together with CONNECT. Reading pauses until they are handled. */
   private final ArrayDeque<MqttMessage> earlyPackets = new ArrayDeque<>();
 
-  private boolean connectReceived;
+  private boolean accepted;
   private boolean inputEnded;
   private boolean packetDecoded;
 
@@ -56,13 +59,25 @@ final class MqttConnection extends ChannelInboundHandlerAdapter {
 
   private @Nullable MqttSession session;
 
-  MqttConnection(MqttServer server, Channel channel, MqttDecoder decoder) {
+  private MqttConnection(MqttServer server, Channel channel) {
     this.server = server;
     this.channel = channel;
-    this.decoder = decoder;
     this.client = new ClientChannel(channel, server.services, FrameLengthParser.createMqtt());
-    this.writer = new PacketWriter(client);
+    this.sendQueue = new SendQueue(client, server.unsentMemory);
+    this.writer = new PacketWriter(client, sendQueue);
+  }
+
+  static void initializeChannel(MqttServer server, Channel channel) {
+    MqttConnection connection = new MqttConnection(server, channel);
     channel.config().setOption(ChannelOption.ALLOW_HALF_CLOSURE, true);
+    channel
+        .pipeline()
+        .addLast(
+            connection.splitter,
+            connection.decoder,
+            connection.sendQueue,
+            MqttEncoder.INSTANCE,
+            connection);
   }
 
   @Override
@@ -70,7 +85,7 @@ final class MqttConnection extends ChannelInboundHandlerAdapter {
     MqttMessage packet = (MqttMessage) message;
     packetDecoded = true;
     decoderFailed = packet.decoderResult().isFailure();
-    if (connectReceived && session == null && !client.isClosing()) {
+    if (session != null && !accepted && !client.isClosing()) {
       earlyPackets.add(packet);
     } else {
       consumePacket(packet);
@@ -87,9 +102,15 @@ final class MqttConnection extends ChannelInboundHandlerAdapter {
   @Override
   public void channelWritabilityChanged(ChannelHandlerContext context) {
     // A write can raise this event, so the session continues in a task of its own.
-    MqttSession current = session;
-    if (current != null && client.isWritable()) {
-      Tasks.post(channel.eventLoop(), () -> runGuarded(current::resumeDelivery));
+    if (sendQueue.isBlocked() && client.isWritable()) {
+      Tasks.post(
+          channel.eventLoop(),
+          () -> {
+            sendQueue.resume();
+            if (session != null) {
+              session.resumeDelivery();
+            }
+          });
     }
   }
 
@@ -98,7 +119,7 @@ final class MqttConnection extends ChannelInboundHandlerAdapter {
   public void userEventTriggered(ChannelHandlerContext context, Object event) {
     if (event instanceof ChannelInputShutdownEvent) {
       inputEnded = true;
-      if (session != null || earlyPackets.isEmpty()) {
+      if (accepted || earlyPackets.isEmpty()) {
         client.abort();
       }
     }
@@ -109,7 +130,7 @@ final class MqttConnection extends ChannelInboundHandlerAdapter {
     earlyPackets.forEach(ReferenceCountUtil::release);
     earlyPackets.clear();
     if (session != null) {
-      session.detach(writer);
+      session.detach();
     }
   }
 
@@ -141,8 +162,10 @@ final class MqttConnection extends ChannelInboundHandlerAdapter {
     try {
       if (!client.isClosing()) {
         client.recordPacket();
-        runGuarded(() -> handlePacket(packet));
+        handlePacket(packet);
       }
+    } catch (MqttException | SessionException | InvalidMessageException e) {
+      fail(MqttException.convert(e));
     } finally {
       ReferenceCountUtil.release(packet);
     }
@@ -155,7 +178,7 @@ final class MqttConnection extends ChannelInboundHandlerAdapter {
     if (packet.decoderResult().isFailure()) {
       throw convertDecoderFailure(packet.decoderResult().cause());
     } else if (session != null) {
-      session.handlePacket(writer, packet);
+      session.handlePacket(packet);
     } else if (packet instanceof MqttConnectMessage connect) {
       handleConnect(connect);
     } else {
@@ -164,42 +187,21 @@ final class MqttConnection extends ChannelInboundHandlerAdapter {
     }
   }
 
-  /**
-   * A stock client carries no token between connections. Waiting for what the component has
-   * acknowledged orders its next messages after those that it sent through another server.
-   */
   private void handleConnect(MqttConnectMessage packet) {
-    ConnectRequest request = ConnectRequest.parse(packet, server.services);
+    ConnectRequest request =
+        ConnectRequest.parse(packet, splitter.hasBridgeFlag(), server.services);
     client.admitClient(request.user());
     client.watchLogin(request.login(), cause -> fail(MqttException.fromFailure(cause)));
-    connectReceived = true;
+    splitter.setMaxPublishBytes(server.maxPacketBytes);
     decoder.setMaxBytesInMessage(server.maxPacketBytes);
     client.setPaused(ClientChannel.PauseReason.HANDSHAKE, true);
     client.setIdleTimeout(0, client::abort);
-    NodeLoop loop = server.services.getLoop();
-    loop.execute(
-        () ->
-            loop.getNode()
-                .awaitComponent(() -> Tasks.post(channel.eventLoop(), () -> attach(request))));
+    session = new MqttSession(server, request, writer, () -> completeHandshake(request));
+    session.open();
   }
 
-  private void attach(ConnectRequest request) {
-    if (client.isClosing()) {
-      return;
-    }
-    MqttSession target =
-        server.sessions.computeIfAbsent(
-            new MqttServer.SessionKey(request.user(), request.clientId()),
-            key -> new MqttSession(server, key, channel.eventLoop()));
-    if (!target.getExecutor().inEventLoop()) {
-      // The session may end during the move, so it is looked up again.
-      channel
-          .deregister()
-          .addListener(
-              _ -> target.getExecutor().register(channel).addListener(_ -> attach(request)));
-      return;
-    }
-    session = target;
+  private void completeHandshake(ConnectRequest request) {
+    accepted = true;
     client.setIdleTimeout(
         request.keepAliveSeconds() * IDLE_MILLIS_PER_KEEP_ALIVE_SECOND,
         () ->
@@ -207,32 +209,20 @@ final class MqttConnection extends ChannelInboundHandlerAdapter {
                 new MqttException(
                     Disconnect.KEEP_ALIVE_TIMEOUT,
                     "no packet within 1.5 times Keep Alive " + request.keepAliveSeconds() + " s")));
-    runGuarded(() -> target.attach(writer, request));
+
     while (!earlyPackets.isEmpty()) {
       consumePacket(earlyPackets.remove());
     }
-    target.flush();
+    Objects.requireNonNull(session).flush();
     client.setPaused(ClientChannel.PauseReason.HANDSHAKE, false);
     if (inputEnded) {
       client.abort();
     }
   }
 
-  private void runGuarded(Runnable action) {
-    try {
-      action.run();
-    } catch (MqttException e) {
-      fail(e);
-    } catch (SessionException e) {
-      fail(MqttException.fromFailure(e));
-    } catch (InvalidMessageException e) {
-      fail(MqttException.fromRefusal(e.getReason(), String.valueOf(e.getMessage())));
-    }
-  }
-
   private void fail(MqttException cause) {
     if (session != null) {
-      session.fail(writer, cause);
+      session.fail(cause);
     } else {
       server.closeConnection(writer, cause);
     }

@@ -3,6 +3,7 @@ package io.meridel.server.mqtt;
 import io.meridel.server.session.SessionException;
 import io.meridel.wire.RefusalReason;
 import io.meridel.wire.client.ErrorCode;
+import io.meridel.wire.message.InvalidMessageException;
 import io.netty.handler.codec.mqtt.MqttConnectReturnCode;
 import io.netty.handler.codec.mqtt.MqttReasonCodes.Disconnect;
 
@@ -56,6 +57,16 @@ final class MqttException extends RuntimeException {
     return new MqttException(code, failure.getCode().getCode() + ": " + failure.getMessage());
   }
 
+  /** Converts any of the exceptions with which a request is refused. */
+  static MqttException convert(RuntimeException cause) {
+    return switch (cause) {
+      case SessionException failure -> fromFailure(failure);
+      case InvalidMessageException invalid ->
+          fromRefusal(invalid.getReason(), String.valueOf(invalid.getMessage()));
+      default -> (MqttException) cause;
+    };
+  }
+
   static MqttException createProtocolError(String message) {
     return new MqttException(Disconnect.PROTOCOL_ERROR, message);
   }
@@ -63,6 +74,18 @@ final class MqttException extends RuntimeException {
   /** For a packet that is valid MQTT but that this server does not accept. */
   static MqttException createRejection(String message) {
     return new MqttException(Disconnect.IMPLEMENTATION_SPECIFIC_ERROR, message);
+  }
+
+  boolean isProtocolError() {
+    return reasonCode == Disconnect.PROTOCOL_ERROR.byteValue();
+  }
+
+  /** Returns the code for a CONNACK, which has none for a takeover or a shutdown. */
+  MqttConnectReturnCode getConnectCode() {
+    return reasonCode == Disconnect.SESSION_TAKEN_OVER.byteValue()
+            || reasonCode == Disconnect.SERVER_SHUTTING_DOWN.byteValue()
+        ? MqttConnectReturnCode.CONNECTION_REFUSED_SERVER_BUSY
+        : MqttConnectReturnCode.valueOf(reasonCode);
   }
 
   byte getReasonCode() {

@@ -1,110 +1,144 @@
 package io.meridel.server.mqtt;
 
-import io.meridel.server.session.Quota;
+import io.meridel.server.mqtt.ExchangeWindow.Exchange;
+import io.meridel.server.mqtt.StoredSession.Stage;
+import io.meridel.wire.message.MessageId;
 import io.netty.handler.codec.mqtt.MqttMessageType;
 import io.netty.handler.codec.mqtt.MqttProperties;
+import io.netty.handler.codec.mqtt.MqttPublishMessage;
 import io.netty.handler.codec.mqtt.MqttReasonCodes;
 import java.util.ArrayDeque;
-import java.util.LinkedHashMap;
+import java.util.HashMap;
+import java.util.Map;
 import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 
-/** Sends one MQTT session's messages in order, and runs their QoS 1 and QoS 2 exchanges. */
+/**
+ * Sends one connection's messages in order, and runs their QoS 1 and QoS 2 exchanges.
+ *
+ * <p>A client recognizes a repeated QoS 2 message by its packet identifier, and only until PUBREL.
+ * So the identifier is stored before the PUBLISH is sent, and the PUBREC before the PUBREL is.
+ */
 final class OutboundFlow {
-  private static final int MAX_IN_FLIGHT_COUNT = 4096;
-  private static final long MAX_IN_FLIGHT_BYTES = 8 << 20;
+  static final int MAX_WINDOW_COUNT = 256;
 
-  private final Quota totalInFlightBytes;
-  private final ArrayDeque<OutboundMessage> unsent = new ArrayDeque<>();
+  /** The limit on the QoS 2 messages that wait until their identifiers are stored. */
+  private static final int MAX_STAGED_BYTES = 512 << 10;
 
-  /** The unfinished exchanges of the current connection, by packet identifier, oldest first. */
-  private final LinkedHashMap<Integer, Exchange> inFlight = new LinkedHashMap<>();
+  private record Staged(MqttPublishMessage packet, OutboundMessage message) {}
 
-  /** The unfinished exchanges of earlier connections, which precede all of {@code unsent}. */
-  private final LinkedHashMap<Integer, Exchange> interrupted = new LinkedHashMap<>();
+  private final PacketWriter writer;
+  private final SessionRecorder recorder;
+  private final UnsentMemory memory;
+  private final ExchangeWindow window;
+  private final int receiveMaximum;
+  private final Runnable onUnblocked;
+  private final ArrayDeque<OutboundMessage> unsent = new ArrayDeque<>(1);
+  private final ArrayDeque<Staged> staged = new ArrayDeque<>(1);
 
-  private @Nullable PacketWriter writer;
-  private int maxInFlightCount;
-  private long inFlightBytes;
+  /** The exchanges of earlier connections, which precede all of {@code unsent}. */
+  private final ArrayDeque<Exchange> interrupted = new ArrayDeque<>(1);
+
+  /** The interrupted exchanges whose messages are still to be read, and those that have been. */
+  private final Map<MessageId, Exchange> unread = new HashMap<>();
+
+  private final Map<MessageId, OutboundMessage> reread = new HashMap<>();
+  private int activeCount;
+  private int stagedBytes;
+  private boolean paused;
+
+  /** The QoS 2 exchanges whose PUBREL this connection has not sent. */
   private int unreleasedCount;
-  private int lastPacketId;
 
-  private static final class Exchange {
-    final int packetId;
-    final OutboundMessage message;
+  /** {@code onUnblocked} runs when a stored write may let more messages go. */
+  OutboundFlow(
+      PacketWriter writer,
+      SessionRecorder recorder,
+      UnsentMemory memory,
+      ExchangeWindow window,
+      int receiveMaximum,
+      Runnable onUnblocked) {
+    this.writer = writer;
+    this.recorder = recorder;
+    this.memory = memory;
+    this.window = window;
+    this.receiveMaximum = receiveMaximum;
+    this.onUnblocked = onUnblocked;
+  }
 
-    /** Whether the client's PUBREC has arrived, so that PUBREL replaces the PUBLISH. */
-    boolean released;
-
-    Exchange(int packetId, OutboundMessage message) {
-      this.packetId = packetId;
-      this.message = message;
+  /** Queues the exchanges of a restored window. */
+  void queueInterrupted() {
+    for (Exchange exchange : window.getExchanges()) {
+      interrupted.add(exchange);
+      if (exchange.stage == Stage.PUBLISH) {
+        unread.put(exchange.id, exchange);
+        unreleasedCount += exchange.qos == 2 ? 1 : 0;
+      }
     }
-
-    int computeBytes() {
-      return message.message().computeBytes();
-    }
   }
 
-  OutboundFlow(Quota totalInFlightBytes) {
-    this.totalInFlightBytes = totalInFlightBytes;
+  void setPaused(boolean paused) {
+    this.paused = paused;
   }
 
-  void attach(PacketWriter connectionWriter, int receiveMaximum) {
-    writer = connectionWriter;
-    maxInFlightCount = Math.min(receiveMaximum, MAX_IN_FLIGHT_COUNT);
+  boolean hasUnread() {
+    return !unread.isEmpty();
   }
 
-  void detach() {
-    writer = null;
-    inFlight
-        .sequencedValues()
-        .reversed()
-        .forEach(exchange -> interrupted.putFirst(exchange.packetId, exchange));
-    inFlight.clear();
-    totalInFlightBytes.release(inFlightBytes);
-    inFlightBytes = 0;
+  @Nullable Exchange findUnread(MessageId id) {
+    return unread.get(id);
   }
 
-  boolean isAttached() {
-    return writer != null;
+  void addReread(OutboundMessage message) {
+    message.retain(memory);
+    unread.remove(message.getContent().id());
+    reread.put(message.getContent().id(), message);
   }
 
   void add(OutboundMessage message) {
     unsent.add(message);
   }
 
-  /** Drops the messages that have never been sent and that {@code predicate} accepts. */
+  @Nullable OutboundMessage peekUnsent() {
+    return unsent.peek();
+  }
+
+  void retainUnsent() {
+    unsent.forEach(message -> message.retain(memory));
+  }
+
+  /** Drops the messages that have no exchange and that {@code predicate} accepts. */
   void removeUnsent(Predicate<OutboundMessage> predicate) {
+    unsent.stream().filter(predicate).forEach(OutboundMessage::release);
     unsent.removeIf(predicate);
   }
 
-  /** Returns whether everything is sent and the connection has room for more. */
+  /** Returns whether it holds memory that only the end of the connection frees. */
+  boolean holdsMemory() {
+    return !writer.isWritable() || !reread.isEmpty();
+  }
+
+  /** Returns whether the connection waits for the next message from the log. */
   boolean isReady() {
-    return writer != null
-        && writer.getClient().isWritable()
-        && unsent.isEmpty()
-        && interrupted.isEmpty();
+    return canWrite()
+        && (interrupted.isEmpty() ? unsent.isEmpty() : unread.containsKey(interrupted.peek().id));
   }
 
   /** Sends until the socket, the client's Receive Maximum or an unreleased message stops it. */
   void sendMessages() {
-    while (writer != null && writer.getClient().isWritable()) {
-      boolean sent =
-          interrupted.isEmpty() ? !unsent.isEmpty() && trySend(writer) : tryResend(writer);
-      if (!sent) {
-        return;
-      }
+    boolean sent = true;
+    while (sent && canWrite()) {
+      sent = interrupted.isEmpty() ? !unsent.isEmpty() && trySend() : tryResend();
     }
   }
 
   /** Handles PUBACK, PUBREC and PUBCOMP. */
-  void handleReply(
-      PacketWriter connectionWriter, MqttMessageType type, int packetId, boolean success) {
-    Exchange exchange = inFlight.getOrDefault(packetId, interrupted.get(packetId));
-    if (exchange == null) {
-      if (type == MqttMessageType.PUBREC && success) {
-        connectionWriter.writeReply(
+  void handleReply(MqttMessageType type, int packetId, boolean success) {
+    Exchange exchange = window.find(packetId);
+    boolean received = type == MqttMessageType.PUBREC && success;
+    if (exchange == null || exchange.stage == Stage.NOTHING) {
+      if (received) {
+        writer.writeReply(
             MqttMessageType.PUBREL,
             packetId,
             MqttReasonCodes.PubRel.PACKET_IDENTIFIER_NOT_FOUND.byteValue(),
@@ -112,84 +146,109 @@ final class OutboundFlow {
       }
       return;
     }
-    int qos = exchange.message.qos();
-    if ((type == MqttMessageType.PUBACK) != (qos == 1)
-        || (type == MqttMessageType.PUBCOMP && !exchange.released)) {
+    boolean first = exchange.stage == Stage.PUBLISH;
+    if ((type == MqttMessageType.PUBACK) != (exchange.qos == 1)
+        || (type == MqttMessageType.PUBCOMP && first)) {
       throw MqttException.createProtocolError(
-          "unexpected " + type + " for QoS " + qos + " packet " + packetId);
+          "unexpected " + type + " for QoS " + exchange.qos + " packet " + packetId);
     }
-    if (type == MqttMessageType.PUBREC && !exchange.released) {
-      exchange.released = true;
-      unreleasedCount--;
-    }
-    if (type == MqttMessageType.PUBREC && success) {
-      connectionWriter.writeReply(MqttMessageType.PUBREL, packetId);
-    } else if (interrupted.remove(packetId) == null) {
-      inFlight.remove(packetId);
-      chargeBytes(-exchange.computeBytes());
+    unread.remove(exchange.id);
+    if (!received) {
+      unreleasedCount -= first && exchange.qos == 2 ? 1 : 0;
+      activeCount -= exchange.active ? 1 : 0;
+      window.finish(exchange, recorder.isPersistent());
+    } else if (first) {
+      exchange.stage = Stage.RELEASE;
+      activate(exchange);
+      recorder.runWhenStored(
+          () -> {
+            unreleasedCount--;
+            writer.writeReply(MqttMessageType.PUBREL, packetId);
+            notifyIfDeferred();
+          });
     }
   }
 
-  /** Returns the memory that a detached flow keeps. */
-  long computeRetainedBytes() {
-    return interrupted.values().stream().mapToLong(Exchange::computeBytes).sum()
-        + unsent.stream().mapToLong(message -> message.message().computeBytes()).sum();
+  void close() {
+    removeUnsent(_ -> true);
+    staged.forEach(next -> next.message.release());
+    staged.clear();
+    reread.values().forEach(OutboundMessage::release);
+    reread.clear();
   }
 
-  private boolean trySend(PacketWriter target) {
+  private boolean canWrite() {
+    return !paused && writer.isWritable() && !memory.quota.isExhausted();
+  }
+
+  private boolean trySend() {
     OutboundMessage message = unsent.getFirst();
+    int qos = message.getQos();
     // Many clients give a QoS 2 message to the app only at PUBREL, so a lower QoS would overtake
     // it.
-    if ((message.qos() < 2 && unreleasedCount > 0) || (message.qos() > 0 && !hasQuota())) {
+    if ((qos < 2 ? unreleasedCount > 0 : stagedBytes >= MAX_STAGED_BYTES)
+        || (qos > 0
+            && (activeCount >= receiveMaximum
+                || window.getExchanges().size() >= MAX_WINDOW_COUNT
+                || (recorder.isPersistent() && window.spansSubscriptionChange())))) {
       return false;
     }
-    int packetId = message.qos() == 0 ? 0 : allocatePacketId();
-    message.write(target, packetId, false);
+    MqttProperties properties = writer.createProperties(message);
     unsent.removeFirst();
-    if (message.qos() > 0) {
-      begin(new Exchange(packetId, message));
-      unreleasedCount += message.qos() == 2 ? 1 : 0;
+    unreleasedCount += qos == 2 ? 1 : 0;
+    int packetId = qos == 0 ? 0 : activate(window.begin(message));
+    MqttPublishMessage packet = PacketWriter.createPublish(message, packetId, false, properties);
+    if (qos == 2 && recorder.isPersistent()) {
+      message.retain(memory);
+      staged.add(new Staged(packet, message));
+      stagedBytes += message.getContent().computeBytes();
+      recorder.runWhenStored(this::sendStaged);
+    } else {
+      writer.writePublish(packet, message);
     }
     return true;
   }
 
-  private boolean tryResend(PacketWriter target) {
-    if (!hasQuota()) {
+  private void sendStaged() {
+    Staged next = staged.poll();
+    if (next != null) {
+      stagedBytes -= next.message.getContent().computeBytes();
+      writer.writePublish(next.packet, next.message);
+      notifyIfDeferred();
+    }
+  }
+
+  /** The client may answer an interrupted exchange before its retransmission. */
+  private boolean tryResend() {
+    Exchange exchange = interrupted.getFirst();
+    boolean answered = exchange.active || exchange.stage == Stage.NOTHING;
+    if (!answered && (activeCount >= receiveMaximum || unread.containsKey(exchange.id))) {
       return false;
     }
-    Exchange exchange = interrupted.firstEntry().getValue();
-    if (exchange.released) {
-      target.writeReply(MqttMessageType.PUBREL, exchange.packetId);
-    } else {
-      exchange.message.write(target, exchange.packetId, true);
+    OutboundMessage message = reread.get(exchange.id);
+    if (message != null && answered) {
+      message.release();
+    } else if (message != null) {
+      MqttProperties properties = writer.createProperties(message);
+      writer.writePublish(
+          PacketWriter.createPublish(message, activate(exchange), true, properties), message);
+    } else if (!answered) {
+      writer.writeReply(MqttMessageType.PUBREL, activate(exchange));
     }
-    interrupted.remove(exchange.packetId);
-    begin(exchange);
+    reread.remove(exchange.id);
+    interrupted.removeFirst();
     return true;
   }
 
-  /** One exchange is always allowed, so clients that exhaust the total cannot starve others. */
-  private boolean hasQuota() {
-    return inFlight.isEmpty()
-        || (inFlight.size() < maxInFlightCount
-            && inFlightBytes < MAX_IN_FLIGHT_BYTES
-            && !totalInFlightBytes.isExhausted());
+  private int activate(Exchange exchange) {
+    activeCount += exchange.active ? 0 : 1;
+    exchange.active = true;
+    return exchange.packetId;
   }
 
-  private void begin(Exchange exchange) {
-    inFlight.put(exchange.packetId, exchange);
-    chargeBytes(exchange.computeBytes());
-  }
-
-  private void chargeBytes(long bytes) {
-    inFlightBytes += bytes;
-    totalInFlightBytes.charge(bytes);
-  }
-
-  private int allocatePacketId() {
-    do {
-      lastPacketId = lastPacketId % Character.MAX_VALUE + 1;
-    } while (inFlight.containsKey(lastPacketId));
-    return lastPacketId;
+  private void notifyIfDeferred() {
+    if (recorder.isPersistent()) {
+      onUnblocked.run();
+    }
   }
 }

@@ -2,7 +2,7 @@ package io.meridel.server.mqtt;
 
 import io.meridel.core.Subscription;
 import io.meridel.server.session.Delivery;
-import io.meridel.wire.client.LostRange;
+import io.meridel.wire.Frontier;
 import io.meridel.wire.client.Token;
 import io.meridel.wire.message.Header;
 import io.netty.handler.codec.mqtt.MqttProperties;
@@ -10,57 +10,90 @@ import io.netty.handler.codec.mqtt.MqttProperties.IntegerProperty;
 import io.netty.handler.codec.mqtt.MqttProperties.UserProperty;
 import java.nio.ByteBuffer;
 import java.util.List;
+import org.jspecify.annotations.Nullable;
 
-/** A message for one MQTT subscriber, with all that a retransmission needs. */
-record OutboundMessage(
-    Delivery.Message message,
-    List<Header> headers,
-    int qos,
-    List<Integer> subscriptionIds,
-    Token token,
-    Token cursor,
-    List<LostRange> losses) {
+/**
+ * A message for one MQTT subscriber. Whoever keeps it beyond the current task calls {@link
+ * #retain}, and its last holder calls {@link #release}.
+ */
+final class OutboundMessage {
+  private final long clusterId;
+  private final Subscription.Messages range;
+  private final Frontier dependencies;
+  private final long streamSequence;
+  private final int qos;
+  private final List<Integer> subscriptionIds;
+  private final List<String> losses;
+  private Delivery.Message content;
+  private @Nullable UnsentMemory memory;
 
   /** The QoS is the lower of the published and the granted one. */
-  static OutboundMessage create(
+  OutboundMessage(
       long clusterId,
       Delivery.Selection selection,
-      Delivery.Message message,
+      Delivery.Message content,
       TopicSubscriptions.Match match,
-      List<LostRange> losses) {
-    List<Header> headers = Header.decodeAll(ByteBuffer.wrap(message.encodedHeaders()));
-    Subscription.Messages range = selection.range();
-    return new OutboundMessage(
-        message,
-        headers,
-        Math.min(match.qos(), HeaderMapping.getQos(headers)),
-        match.identifiers(),
-        new Token(clusterId, selection.header().getToken(message.streamSequence())),
-        new Token(
-            clusterId, range.cursorBefore().advance(range.stream(), message.streamSequence())),
-        losses);
+      List<String> losses) {
+    this.clusterId = clusterId;
+    this.range = selection.range();
+    this.dependencies = selection.header().dependencies();
+    this.streamSequence = content.streamSequence();
+    this.content = content;
+    this.qos = Math.min(match.qos(), HeaderMapping.getQos(decodeHeaders()));
+    this.subscriptionIds = match.identifiers();
+    this.losses = losses;
   }
 
-  void write(PacketWriter writer, int packetId, boolean duplicate) {
-    MqttProperties properties = MqttProperties.NO_PROPERTIES;
-    if (writer.isVersion5()) {
-      properties = HeaderMapping.createProperties(headers);
-      for (int identifier : subscriptionIds) {
-        properties.add(new IntegerProperty(MqttProperties.SUBSCRIPTION_IDENTIFIER, identifier));
-      }
-      properties.add(new UserProperty(HeaderMapping.ID, message.id().toString()));
-      properties.add(new UserProperty(HeaderMapping.TOKEN, token.toString()));
-      properties.add(new UserProperty(HeaderMapping.CURSOR, cursor.toString()));
-      for (LostRange range : losses) {
-        properties.add(new UserProperty(HeaderMapping.LOST, range.toString()));
-      }
+  Delivery.Message getContent() {
+    return content;
+  }
+
+  int getQos() {
+    return qos;
+  }
+
+  List<String> getLosses() {
+    return losses;
+  }
+
+  Frontier computeCursorBefore() {
+    return streamSequence == range.firstSequence()
+        ? range.cursorBefore()
+        : range.cursorBefore().advance(range.stream(), streamSequence - 1);
+  }
+
+  /** Shares and charges the content, unless it is retained already. */
+  void retain(UnsentMemory target) {
+    if (memory == null) {
+      memory = target;
+      content = target.retain(content);
     }
-    writer.writePublish(
-        HeaderMapping.sanitize(message.subject()),
-        qos,
-        packetId,
-        duplicate,
-        properties,
-        message.payload());
+  }
+
+  void release() {
+    if (memory != null) {
+      memory.release(content);
+      memory = null;
+    }
+  }
+
+  MqttProperties createProperties() {
+    MqttProperties properties = HeaderMapping.createProperties(decodeHeaders());
+    for (int identifier : subscriptionIds) {
+      properties.add(new IntegerProperty(MqttProperties.SUBSCRIPTION_IDENTIFIER, identifier));
+    }
+    properties.add(new UserProperty(HeaderMapping.ID, content.id().toString()));
+    properties.add(new UserProperty(HeaderMapping.TOKEN, formatAfter(dependencies)));
+    properties.add(new UserProperty(HeaderMapping.CURSOR, formatAfter(range.cursorBefore())));
+    losses.forEach(loss -> properties.add(new UserProperty(HeaderMapping.LOST, loss)));
+    return properties;
+  }
+
+  private String formatAfter(Frontier before) {
+    return new Token(clusterId, before.advance(range.stream(), streamSequence)).toString();
+  }
+
+  private List<Header> decodeHeaders() {
+    return Header.decodeAll(ByteBuffer.wrap(content.encodedHeaders()));
   }
 }

@@ -11,7 +11,7 @@ import io.netty.handler.codec.mqtt.MqttProperties.StringPair;
 import io.netty.handler.codec.mqtt.MqttProperties.UserProperty;
 import java.util.ArrayList;
 import java.util.List;
-import java.util.Set;
+import java.util.regex.Pattern;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -23,7 +23,10 @@ record PacketProperties(MqttProperties properties) {
   static final String PRODUCER = "producer";
   static final String SEQUENCE = "sequence";
 
-  private static final Set<String> CONTRACT_KEYS = Set.of(AFTER, FROM, PRODUCER, SEQUENCE);
+  /** The empty token, or the shape of a token whatever its checksum. */
+  private static final Pattern TOKEN_SHAPE = Pattern.compile("(m1[A-Za-z0-9_-]{16,})?");
+
+  private static final Pattern POSITIVE_NUMBER = Pattern.compile("(?!0+$)[0-9]{1,18}");
 
   boolean contains(int propertyId) {
     return properties.getProperty(propertyId) != null;
@@ -52,17 +55,35 @@ record PacketProperties(MqttProperties properties) {
     return pairs;
   }
 
-  /** Returns whether the client uses Meridel's user properties, and so has a use for tokens. */
-  boolean usesContract() {
-    return getUserProperties().stream().anyMatch(pair -> CONTRACT_KEYS.contains(pair.key));
+  /** Returns whether the packet uses Meridel's properties in a way that an app's own cannot. */
+  boolean requestsContract(boolean connect) {
+    return listValues(AFTER).stream().anyMatch(PacketProperties::isToken)
+        || (connect && !(listValues(PRODUCER).isEmpty() && listValues(FROM).isEmpty()));
   }
 
-  /** Returns the join of all {@code after} properties. An empty one is the empty token. */
-  Frontier parseAfter(long clusterId) {
+  /** Returns whether the packet has one valid {@code producer} and one valid {@code sequence}. */
+  boolean hasProducerAndSequence() {
+    List<String> names = listValues(PRODUCER);
+    List<String> numbers = listValues(SEQUENCE);
+    return names.size() == 1
+        && !names.getFirst().isEmpty()
+        && numbers.size() == 1
+        && POSITIVE_NUMBER.matcher(numbers.getFirst()).matches();
+  }
+
+  static boolean isToken(String value) {
+    return TOKEN_SHAPE.matcher(value).matches();
+  }
+
+  /**
+   * Returns the join of all {@code after} properties. An empty one is the empty token. Unless
+   * {@code strict}, a value that does not look like a token is the app's own.
+   */
+  Frontier parseAfter(long clusterId, boolean strict) {
     Frontier token = Frontier.EMPTY;
-    for (StringPair pair : getUserProperties()) {
-      if (pair.key.equals(AFTER) && !pair.value.isEmpty()) {
-        token = token.join(parseToken(AFTER, pair.value, clusterId));
+    for (String value : listValues(AFTER)) {
+      if (!value.isEmpty() && (strict || isToken(value))) {
+        token = token.join(parseToken(AFTER, value, clusterId));
       }
     }
     return token;
@@ -92,7 +113,7 @@ record PacketProperties(MqttProperties properties) {
     if (text == null) {
       return 0;
     }
-    if (!text.matches("[0-9]{1,18}") || Long.parseLong(text) < 1) {
+    if (!POSITIVE_NUMBER.matcher(text).matches()) {
       throw MqttException.createRejection(
           "user property \"sequence\" must be a positive integer of up to 18 digits, not \""
               + text
@@ -102,16 +123,20 @@ record PacketProperties(MqttProperties properties) {
   }
 
   private @Nullable String getSingleValue(String key) {
-    String value = null;
-    for (StringPair pair : getUserProperties()) {
-      if (pair.key.equals(key)) {
-        if (value != null) {
-          throw MqttException.createRejection("user property \"" + key + "\" is repeated");
-        }
-        value = pair.value;
-      }
+    List<String> values = listValues(key);
+    if (values.size() > 1) {
+      throw MqttException.createRejection("user property \"" + key + "\" is repeated");
     }
-    return value;
+    return values.isEmpty() ? null : values.getFirst();
+  }
+
+  List<String> listValues(String key) {
+    return contains(MqttProperties.USER_PROPERTY)
+        ? getUserProperties().stream()
+            .filter(pair -> pair.key.equals(key))
+            .map(pair -> pair.value)
+            .toList()
+        : List.of();
   }
 
   private static Frontier parseToken(String key, String text, long clusterId) {

@@ -36,14 +36,16 @@ final class PacketWriter {
   private static final int MAX_REASON_CHARACTERS = 512;
 
   private final ClientChannel client;
+  private final SendQueue queue;
   private boolean version5;
   private boolean problemInformationAllowed;
   private boolean tokensRequested;
   private long maxPacketBytes = Long.MAX_VALUE;
   private boolean accepted;
 
-  PacketWriter(ClientChannel client) {
+  PacketWriter(ClientChannel client, SendQueue queue) {
     this.client = client;
+    this.queue = queue;
   }
 
   void configure(MqttConnectVariableHeader header) {
@@ -52,7 +54,7 @@ final class PacketWriter {
     problemInformationAllowed =
         version5 && properties.getInteger(MqttProperties.REQUEST_PROBLEM_INFORMATION, 1) != 0;
     tokensRequested =
-        properties.usesContract()
+        properties.requestsContract(true)
             || properties.contains(MqttProperties.REQUEST_PROBLEM_INFORMATION);
     maxPacketBytes =
         properties.getPositiveInteger(
@@ -61,6 +63,20 @@ final class PacketWriter {
 
   ClientChannel getClient() {
     return client;
+  }
+
+  /** Returns whether the socket takes more. */
+  boolean isWritable() {
+    return !queue.isBlocked() && !client.isClosing();
+  }
+
+  /** Returns whether the socket has taken any message bytes since the previous call. */
+  boolean pollProgress() {
+    return queue.pollProgress();
+  }
+
+  void write(MqttMessage packet) {
+    queue.add(packet, null);
   }
 
   boolean isVersion5() {
@@ -72,8 +88,9 @@ final class PacketWriter {
    * They are sent only on request, because some parsers reject them (journal/mqtt-semantics.md).
    */
   boolean isTokenRequested(MqttProperties properties) {
+    PacketProperties publish = new PacketProperties(properties);
     return problemInformationAllowed
-        && (tokensRequested || new PacketProperties(properties).usesContract());
+        && (tokensRequested || publish.requestsContract(false) || publish.hasProducerAndSequence());
   }
 
   void writeConnectAck(boolean sessionPresent, MqttProperties properties) {
@@ -82,13 +99,11 @@ final class PacketWriter {
   }
 
   /** Throws if the packet is over the client's limit: MQTT would drop it, which skips a message. */
-  void writePublish(
-      String topic,
-      int qos,
-      int packetId,
-      boolean duplicate,
-      MqttProperties properties,
-      byte[] payload) {
+  MqttProperties createProperties(OutboundMessage message) {
+    MqttProperties properties =
+        version5 ? message.createProperties() : MqttProperties.NO_PROPERTIES;
+    String topic = message.getContent().subject();
+    byte[] payload = message.getContent().payload();
     if (maxPacketBytes != Long.MAX_VALUE
         && !fits(2 * Short.BYTES + ByteBufUtil.utf8Bytes(topic) + payload.length, properties)) {
       throw new MqttException(
@@ -98,16 +113,28 @@ final class PacketWriter {
               + " bytes, exceeds Maximum Packet Size "
               + maxPacketBytes);
     }
-    client.write(
-        new MqttPublishMessage(
-            new MqttFixedHeader(MqttMessageType.PUBLISH, duplicate, MqttQoS.valueOf(qos), false, 0),
-            new MqttPublishVariableHeader(topic, packetId, properties),
-            Unpooled.wrappedBuffer(payload)));
+    return properties;
+  }
+
+  /** Creates a packet without its payload, which {@link #writePublish} adds. */
+  static MqttPublishMessage createPublish(
+      OutboundMessage message, int packetId, boolean duplicate, MqttProperties properties) {
+    return new MqttPublishMessage(
+        new MqttFixedHeader(
+            MqttMessageType.PUBLISH, duplicate, MqttQoS.valueOf(message.getQos()), false, 0),
+        new MqttPublishVariableHeader(
+            HeaderMapping.sanitize(message.getContent().subject()), packetId, properties),
+        Unpooled.EMPTY_BUFFER);
+  }
+
+  /** Takes ownership of {@code message}. */
+  void writePublish(MqttPublishMessage packet, OutboundMessage message) {
+    queue.add(packet, message);
   }
 
   /** Writes a PUBACK, PUBREC, PUBREL or PUBCOMP. */
   void writeReply(MqttMessageType type, int packetId, byte reasonCode, MqttProperties properties) {
-    client.write(
+    write(
         new MqttMessage(
             createHeader(type),
             new MqttPubReplyMessageVariableHeader(
@@ -134,7 +161,7 @@ final class PacketWriter {
             .mapToInt(code -> Byte.toUnsignedInt(code.byteValue()))
             .map(value -> version5 ? value : Math.min(value, failure))
             .toArray();
-    client.write(
+    write(
         new MqttSubAckMessage(
             createHeader(MqttMessageType.SUBACK),
             new MqttMessageIdAndPropertiesVariableHeader(packetId, properties),
@@ -142,7 +169,7 @@ final class PacketWriter {
   }
 
   void writeUnsubscribeAck(int packetId, List<MqttReasonCodes.UnsubAck> codes) {
-    client.write(
+    write(
         new MqttUnsubAckMessage(
             createHeader(MqttMessageType.UNSUBACK),
             new MqttMessageIdAndPropertiesVariableHeader(packetId, MqttProperties.NO_PROPERTIES),
@@ -154,23 +181,27 @@ final class PacketWriter {
   void close(MqttException cause) {
     MqttProperties properties = omitIfTooLarge(Short.BYTES, createReason(cause.getMessage()));
     if (accepted && version5) {
-      client.write(
+      write(
           new MqttMessage(
               createHeader(MqttMessageType.DISCONNECT),
               new MqttReasonCodeAndPropertiesVariableHeader(cause.getReasonCode(), properties)));
     } else if (!accepted) {
-      MqttConnectReturnCode code = MqttConnectReturnCode.valueOf(cause.getReasonCode());
+      MqttConnectReturnCode code = cause.getConnectCode();
       MqttConnectReturnCode versionCode = version5 ? code : convertToVersion3(code);
       if (versionCode != null) {
         writeConnectAck(versionCode, false, properties);
       }
     }
-    client.closeAfterWrites();
+    close();
+  }
+
+  void close() {
+    queue.closeAfterWrites();
   }
 
   private void writeConnectAck(
       MqttConnectReturnCode code, boolean sessionPresent, MqttProperties properties) {
-    client.write(
+    write(
         new MqttConnAckMessage(
             createHeader(MqttMessageType.CONNACK),
             new MqttConnAckVariableHeader(code, sessionPresent, properties)));

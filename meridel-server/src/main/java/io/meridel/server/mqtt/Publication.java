@@ -10,9 +10,11 @@ import io.meridel.wire.message.MessageBlock;
 import io.meridel.wire.message.Subjects;
 import io.netty.handler.codec.mqtt.MqttFixedHeader;
 import io.netty.handler.codec.mqtt.MqttProperties;
+import io.netty.handler.codec.mqtt.MqttProperties.StringPair;
 import io.netty.handler.codec.mqtt.MqttQoS;
 import io.netty.handler.codec.mqtt.MqttReasonCodes.Disconnect;
 import java.nio.ByteBuffer;
+import java.util.function.Predicate;
 import java.util.zip.CRC32C;
 import org.jspecify.annotations.Nullable;
 
@@ -22,6 +24,8 @@ import org.jspecify.annotations.Nullable;
  * @param payload borrowed from the packet
  * @param producer the named producer, or null for the session's own
  * @param sequence the named producer's sequence number, or 0
+ * @param producerInferred whether {@code producer} and {@code sequence} may be the app's own,
+ *     because the client has not otherwise asked for them. They then remain headers too.
  */
 @SuppressWarnings("ArrayRecordComponent") // The arrays are never modified or compared.
 record Publication(
@@ -30,13 +34,15 @@ record Publication(
     ByteBuffer payload,
     Frontier after,
     @Nullable ProducerId producer,
-    long sequence) {
+    long sequence,
+    boolean producerInferred) {
 
   /** Throws {@link MqttException} or {@link InvalidMessageException} if it cannot be accepted. */
   static Publication parse(
       SessionConfig config,
       Permissions permissions,
       @Nullable ProducerId defaultProducer,
+      boolean contractRequested,
       MqttFixedHeader flags,
       String topic,
       MqttProperties packetProperties,
@@ -45,18 +51,37 @@ record Publication(
     rejectUnavailableFeatures(flags, properties);
     byte[] subject = Subjects.encode(topic);
     PublishSession.checkPermission(permissions, topic);
-    byte[] headers =
-        Header.encodeAll(HeaderMapping.createHeaders(flags.qosLevel().value(), properties));
-    config.messageLimits().checkLengths(subject.length, headers.length, payload.remaining());
-    ProducerId namedProducer = properties.parseProducer();
-    ProducerId producer = namedProducer != null ? namedProducer : defaultProducer;
-    long sequence = properties.parseSequence();
-    if ((producer == null) != (sequence == 0)) {
+    boolean requested = contractRequested || properties.requestsContract(false);
+    boolean named =
+        requested
+            && !properties.listValues(PacketProperties.SEQUENCE).isEmpty()
+            && (defaultProducer != null
+                || !properties.listValues(PacketProperties.PRODUCER).isEmpty());
+    boolean inferred = !requested && properties.hasProducerAndSequence();
+    if (!named && defaultProducer != null) {
       throw MqttException.createRejection(
-          "user property \"sequence\" on PUBLISH and \"producer\" on PUBLISH or CONNECT must be used together");
+          "user property \"producer\" on CONNECT and \"sequence\" on PUBLISH must be used together");
     }
+    Predicate<StringPair> isConsumed =
+        pair ->
+            switch (pair.key) {
+              case PacketProperties.AFTER -> PacketProperties.isToken(pair.value);
+              case PacketProperties.PRODUCER, PacketProperties.SEQUENCE -> named;
+              default -> false;
+            };
+    byte[] headers =
+        Header.encodeAll(
+            HeaderMapping.createHeaders(flags.qosLevel().value(), properties, isConsumed));
+    config.messageLimits().checkLengths(subject.length, headers.length, payload.remaining());
+    ProducerId producer = named || inferred ? properties.parseProducer() : null;
     return new Publication(
-        subject, headers, payload, properties.parseAfter(config.clusterId()), producer, sequence);
+        subject,
+        headers,
+        payload,
+        properties.parseAfter(config.clusterId(), contractRequested),
+        producer != null ? producer : defaultProducer,
+        named || inferred ? properties.parseSequence() : 0,
+        inferred);
   }
 
   int computeBlockBytes() {
@@ -64,12 +89,12 @@ record Publication(
         subject.length, encodedHeaders.length, payload.remaining());
   }
 
-  int computeChecksum() {
+  long computeChecksum() {
     CRC32C checksum = new CRC32C();
     checksum.update(subject);
     checksum.update(encodedHeaders);
     checksum.update(payload.duplicate());
-    return (int) checksum.getValue();
+    return checksum.getValue();
   }
 
   private static void rejectUnavailableFeatures(

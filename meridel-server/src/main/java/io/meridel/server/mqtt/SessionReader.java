@@ -1,7 +1,9 @@
 package io.meridel.server.mqtt;
 
 import io.meridel.core.Subscription;
-import io.meridel.server.security.Permissions;
+import io.meridel.core.Subscription.Start;
+import io.meridel.server.mqtt.ExchangeWindow.Exchange;
+import io.meridel.server.mqtt.StoredSession.Origin;
 import io.meridel.server.session.Delivery;
 import io.meridel.server.session.SessionException;
 import io.meridel.server.session.SessionServices;
@@ -9,154 +11,199 @@ import io.meridel.server.session.Subscriber;
 import io.meridel.wire.Frontier;
 import io.meridel.wire.ProducerId;
 import io.meridel.wire.client.ErrorCode;
-import io.meridel.wire.client.LostRange;
 import io.meridel.wire.message.SubjectFilter;
 import io.netty.channel.EventLoop;
 import io.netty.handler.codec.mqtt.MqttMessageType;
-import io.netty.handler.codec.mqtt.MqttProperties;
 import io.netty.handler.codec.mqtt.MqttPubReplyMessageVariableHeader;
-import io.netty.handler.codec.mqtt.MqttReasonCodes.SubAck;
-import io.netty.handler.codec.mqtt.MqttReasonCodes.UnsubAck;
-import io.netty.handler.codec.mqtt.MqttSubscribeMessage;
-import io.netty.handler.codec.mqtt.MqttSubscriptionOption;
-import io.netty.handler.codec.mqtt.MqttTopicSubscription;
-import io.netty.handler.codec.mqtt.MqttUnsubscribeMessage;
 import java.util.ArrayList;
-import java.util.Collections;
 import java.util.List;
-import java.util.function.Consumer;
-import java.util.function.Predicate;
+import java.util.Objects;
 import org.jspecify.annotations.Nullable;
 
 /**
- * The receiving side of an MQTT session. All its filters share one {@link Subscriber}, which gives
- * the session one causal order and one cursor. While the client is away only the cursor is kept.
+ * Reads the log for one connection. All filters of a session share one {@link Subscriber}, which
+ * gives it one causal order and one cursor.
+ *
+ * <p>Servers order concurrent messages differently. So a resumed session first reads only for the
+ * messages of its unfinished exchanges, and then continues after all that it had sent.
  */
 final class SessionReader implements Subscriber.Sink {
   private static final int MAX_REPORTED_LOSSES = 32;
+  private static final String TRIMMED_HISTORY = "trimmed history";
+
+  /** The session's end of the reader. */
+  interface Listener {
+    boolean isOwnProducer(ProducerId producer);
+
+    /** {@code cause} is a {@link SessionException} or an {@link MqttException}. */
+    void onReadFailure(RuntimeException cause);
+  }
 
   private final SessionServices services;
+  private final UnsentMemory memory;
   private final EventLoop executor;
+  private final boolean persistent;
+  private final ExchangeWindow window = new ExchangeWindow();
   private final OutboundFlow flow;
-  private final Predicate<ProducerId> isOwnProducer;
-  private final Consumer<RuntimeException> failureHandler;
-
-  /** SUBACKs wait until the subscriber has its position, so that no later message is missed. */
-  private final List<Runnable> pendingAcks = new ArrayList<>();
-
-  private TopicSubscriptions subscriptions = new TopicSubscriptions();
-  private Subscription.Start start = new Subscription.Start.Latest();
-  private @Nullable Subscriber subscriber;
+  private final Listener listener;
+  private final List<Runnable> positionWaiters = new ArrayList<>();
 
   /** Declared losses, which the next message reports. */
-  private final List<LostRange> unreportedLosses = new ArrayList<>();
+  private final List<String> unreportedLosses = new ArrayList<>();
+
+  private TopicSubscriptions subscriptions = new TopicSubscriptions();
+
+  /** Where reading continues while {@code subscriber} is null or {@code rereading}. */
+  private Start start = new Start.Latest();
+
+  private @Nullable Subscriber subscriber;
+  private boolean rereading;
+
+  /** Whether the subscriber was closed to save memory, and opens when the client takes more. */
+  private boolean suspended;
 
   SessionReader(
       MqttServer server,
-      EventLoop executor,
-      Predicate<ProducerId> isOwnProducer,
-      Consumer<RuntimeException> failureHandler) {
-    this.services = server.services;
-    this.executor = executor;
-    this.flow = new OutboundFlow(server.inFlightBytes);
-    this.isOwnProducer = isOwnProducer;
-    this.failureHandler = failureHandler;
-  }
-
-  void attach(PacketWriter writer, ConnectRequest request) {
-    flow.attach(writer, request.receiveMaximum());
-    // The user's permissions may have changed since the filters were accepted.
-    for (SubjectFilter filter : subscriptions.getFilters()) {
-      Subscriber.parseFilter(filter.toString(), services.getConfig(), request.permissions());
-    }
-    if (request.from() != null) {
-      seek(request.from());
-    }
-    applyFilters(subscriptions);
-    resume();
-  }
-
-  void detach() {
-    pendingAcks.clear();
-    flow.detach();
-    closeIfDetached();
-  }
-
-  /** Continues after the connection became writable or an exchange ended. */
-  void resume() {
-    flow.sendMessages();
-    if (subscriber != null && flow.isReady()) {
-      subscriber.resume();
-    }
-  }
-
-  void handleReply(
-      PacketWriter writer, MqttMessageType type, MqttPubReplyMessageVariableHeader reply) {
-    // Reason codes from 0x80, which are negative as bytes, report a failure.
-    flow.handleReply(writer, type, reply.messageId(), reply.reasonCode() >= 0);
-    resume();
-  }
-
-  void subscribe(
       PacketWriter writer,
-      Permissions permissions,
-      MqttSubscribeMessage packet,
-      Subscription.@Nullable Start from) {
-    List<MqttTopicSubscription> requests = packet.payload().topicSubscriptions();
-    if (requests.isEmpty()) {
-      throw MqttException.createProtocolError("SUBSCRIBE has no filter");
-    }
-    int identifier =
-        (int)
-            new PacketProperties(packet.idAndPropertiesVariableHeader().properties())
-                .getPositiveInteger(
-                    MqttProperties.SUBSCRIPTION_IDENTIFIER,
-                    "Subscription Identifier",
-                    TopicSubscriptions.NO_IDENTIFIER);
-    TopicSubscriptions changed = subscriptions.copy();
-    List<SubAck> codes = new ArrayList<>();
-    List<String> reasons = new ArrayList<>();
-    for (MqttTopicSubscription request : requests) {
-      codes.add(addFilter(changed, request, identifier, writer, permissions, reasons));
-    }
-    if (from != null) {
-      seek(from);
-    }
-    try {
-      applyFilters(changed);
-    } catch (SessionException e) {
-      Collections.fill(codes, SubAck.QUOTA_EXCEEDED);
-      reasons.addFirst(e.getMessage());
-      applyFilters(subscriptions);
-    }
-    int packetId = packet.variableHeader().messageId();
-    pendingAcks.add(
-        () ->
-            writer.writeSubscribeAck(packetId, codes, reasons.isEmpty() ? "" : reasons.getFirst()));
-    writeAcksIfPositioned();
+      SessionRecorder recorder,
+      int receiveMaximum,
+      Listener listener) {
+    this.services = server.services;
+    this.memory = server.unsentMemory;
+    this.executor = writer.getClient().getChannel().eventLoop();
+    this.persistent = recorder.isPersistent();
+    this.listener = listener;
+    this.flow = new OutboundFlow(writer, recorder, memory, window, receiveMaximum, this::resume);
   }
 
-  void unsubscribe(PacketWriter writer, MqttUnsubscribeMessage packet) {
-    if (packet.payload().topics().isEmpty()) {
-      throw MqttException.createProtocolError("UNSUBSCRIBE has no filter");
+  void restore(StoredSession stored, TopicSubscriptions storedSubscriptions) {
+    subscriptions = storedSubscriptions;
+    start =
+        switch (stored.position().origin()) {
+          case LATEST -> new Start.Latest();
+          case EARLIEST -> new Start.Earliest();
+          case CURSOR -> new Start.After(stored.position().cursor());
+        };
+    unreportedLosses.addAll(stored.position().losses());
+    window.restore(stored.window());
+    flow.queueInterrupted();
+  }
+
+  /** Starts reading. Throws a {@link SessionException} if a limit forbids that. */
+  void open() {
+    Exchange first = window.findUnacknowledged();
+    if (first == null) {
+      setSubscriptions(subscriptions);
+    } else {
+      openSubscriber(
+          new Start.After(first.cursor),
+          first.subscriptionChanged
+              ? List.of(SubjectFilter.parse("#"))
+              : subscriptions.getFilters());
+      rereading = true;
     }
-    List<UnsubAck> codes = new ArrayList<>();
-    for (String filter : packet.payload().topics()) {
-      codes.add(subscriptions.remove(filter) ? UnsubAck.SUCCESS : UnsubAck.NO_SUBSCRIPTION_EXISTED);
-    }
-    if (subscriptions.isEmpty() && subscriber != null) {
-      seek(new Subscription.Start.Latest());
-    }
-    applyFilters(subscriptions);
-    flow.removeUnsent(outbound -> match(outbound.message()) == null);
-    int packetId = packet.variableHeader().messageId();
-    pendingAcks.add(() -> writer.writeUnsubscribeAck(packetId, codes));
-    writeAcksIfPositioned();
     resume();
   }
 
-  long computeRetainedBytes() {
-    return subscriptions.computeRetainedBytes() + flow.computeRetainedBytes();
+  /** Stops reading. The position remains for {@link #capturePosition}. */
+  void close() {
+    suspend();
+    closeSubscriber();
+    flow.close();
+  }
+
+  StoredSession.Position capturePosition() {
+    OutboundMessage next = flow.peekUnsent();
+    List<String> losses = new ArrayList<>(next == null ? List.of() : next.getLosses());
+    losses.addAll(unreportedLosses);
+    return switch (findPosition()) {
+      case Start.Latest _ -> new StoredSession.Position(Origin.LATEST, Frontier.EMPTY, losses);
+      case Start.Earliest _ -> new StoredSession.Position(Origin.EARLIEST, Frontier.EMPTY, losses);
+      case Start.After after -> new StoredSession.Position(Origin.CURSOR, after.cursor(), losses);
+    };
+  }
+
+  StoredSession.Window captureWindow() {
+    return window.capture();
+  }
+
+  /** Returns a cursor that alone describes the session's progress, or null if none does. */
+  @Nullable Frontier findAcknowledgedCursor() {
+    StoredSession.Position position = capturePosition();
+    return position.origin() == Origin.CURSOR && position.losses().isEmpty()
+        ? window.findAcknowledgedCursor(position.cursor())
+        : null;
+  }
+
+  TopicSubscriptions getSubscriptions() {
+    return subscriptions;
+  }
+
+  /** Throws a {@link SessionException} and changes nothing if a limit forbids {@code changed}. */
+  void setSubscriptions(TopicSubscriptions changed) {
+    changed.checkLimits(persistent);
+    if (changed.isEmpty() && !subscriptions.isEmpty()) {
+      seek(new Start.Latest());
+    } else if (subscriber != null && !rereading) {
+      subscriber.setFilters(changed.getFilters());
+    } else if (subscriber == null && !changed.isEmpty()) {
+      openSubscriber(start, changed.getFilters());
+    }
+    if (!changed.hasAllFilters(subscriptions)) {
+      window.markSubscriptionChanged();
+    }
+    subscriptions = changed;
+    flow.removeUnsent(message -> match(message.getContent()) == null);
+  }
+
+  /** Moves the position. {@link #open} or {@link #setSubscriptions} must follow. */
+  void seek(Start position) {
+    suspend();
+    start = position;
+    window.markSubscriptionChanged();
+  }
+
+  /** Runs {@code action} once the subscriber has its position, after which it misses no message. */
+  void runWhenPositioned(Runnable action) {
+    positionWaiters.add(action);
+    notifyPositionWaiters();
+  }
+
+  /** Stops or continues sending. */
+  void setPaused(boolean paused) {
+    flow.setPaused(paused);
+    resume();
+  }
+
+  /** Continues after the connection became writable or an exchange advanced. */
+  void resume() {
+    try {
+      flow.sendMessages();
+      if (rereading && !flow.hasUnread()) {
+        closeSubscriber();
+      }
+      if (subscriber != null && flow.isReady()) {
+        subscriber.resume();
+      } else if (suspended && flow.isReady() && !subscriptions.isEmpty()) {
+        openSubscriber(start, subscriptions.getFilters());
+      }
+    } catch (MqttException | SessionException e) {
+      listener.onReadFailure(e);
+    }
+  }
+
+  void handleReply(MqttMessageType type, MqttPubReplyMessageVariableHeader reply) {
+    // Reason codes from 0x80, which are negative as bytes, report a failure.
+    flow.handleReply(type, reply.messageId(), reply.reasonCode() >= 0);
+    resume();
+  }
+
+  /** Gives up the waiting messages. Returns false if the connection still holds memory. */
+  boolean releaseMemory() {
+    if (flow.peekUnsent() != null) {
+      suspend();
+    }
+    return !flow.holdsMemory();
   }
 
   @Override
@@ -166,113 +213,98 @@ final class SessionReader implements Subscriber.Sink {
 
   @Override
   public void accept(Delivery delivery) {
-    try {
-      if (delivery instanceof Delivery.Opened) {
-        writeAcksIfPositioned();
-        closeIfDetached();
-      } else if (delivery instanceof Delivery.Selection selection) {
-        send(selection);
-      } else if (delivery instanceof Delivery.Lost(Subscription.Lost loss)) {
-        if (unreportedLosses.size() < MAX_REPORTED_LOSSES) {
-          unreportedLosses.add(loss.range());
-        }
-      } else if (delivery instanceof Delivery.Failure(SessionException cause)) {
-        failureHandler.accept(cause);
+    if (delivery instanceof Delivery.Opened opened) {
+      if (!rereading && start instanceof Start.Earliest && !opened.cursor().isEmpty()) {
+        addLoss(TRIMMED_HISTORY);
       }
-    } catch (MqttException e) {
-      failureHandler.accept(e);
+      notifyPositionWaiters();
+    } else if (delivery instanceof Delivery.Selection selection) {
+      selection.messages().forEach(message -> addMessage(selection, message));
+      resume();
+      if (memory.quota.isHalfUsed()) {
+        releaseMemory();
+      } else {
+        flow.retainUnsent();
+      }
+    } else if (delivery instanceof Delivery.Lost(Subscription.Lost loss)) {
+      if (rereading) {
+        listener.onReadFailure(
+            new SessionException(
+                ErrorCode.MESSAGE_LOST,
+                "an unfinished exchange may be in the lost " + loss.range()));
+      } else {
+        addLoss(loss.range().toString());
+      }
+    } else if (delivery instanceof Delivery.Failure(SessionException cause)) {
+      listener.onReadFailure(cause);
     }
   }
 
-  private void send(Delivery.Selection selection) {
-    for (Delivery.Message message : selection.messages()) {
-      TopicSubscriptions.Match match = match(message);
-      if (match != null) {
-        flow.add(
-            OutboundMessage.create(
-                services.getConfig().clusterId(),
-                selection,
-                message,
-                match,
-                List.copyOf(unreportedLosses)));
-        unreportedLosses.clear();
-      }
+  private void addMessage(Delivery.Selection selection, Delivery.Message message) {
+    long clusterId = services.getConfig().clusterId();
+    TopicSubscriptions.Match match = match(message);
+    Exchange exchange = rereading ? flow.findUnread(message.id()) : null;
+    if (exchange != null) {
+      TopicSubscriptions.Match original =
+          new TopicSubscriptions.Match(
+              exchange.qos, match == null ? List.of() : match.identifiers());
+      flow.addReread(new OutboundMessage(clusterId, selection, message, original, exchange.losses));
+    } else if (match != null && !rereading) {
+      flow.add(
+          new OutboundMessage(clusterId, selection, message, match, List.copyOf(unreportedLosses)));
+      unreportedLosses.clear();
     }
-    flow.sendMessages();
+  }
+
+  private void addLoss(String loss) {
+    if (unreportedLosses.size() < MAX_REPORTED_LOSSES) {
+      unreportedLosses.add(loss);
+    }
   }
 
   private TopicSubscriptions.@Nullable Match match(Delivery.Message message) {
-    return subscriptions.match(message.subject(), isOwnProducer.test(message.id().producer()));
+    return subscriptions.match(message.subject(), listener.isOwnProducer(message.id().producer()));
   }
 
-  private SubAck addFilter(
-      TopicSubscriptions target,
-      MqttTopicSubscription request,
-      int identifier,
-      PacketWriter writer,
-      Permissions permissions,
-      List<String> reasons) {
-    MqttSubscriptionOption option = request.option();
-    if (!writer.isVersion5() && !option.equals(MqttSubscriptionOption.onlyFromQos(option.qos()))) {
-      throw MqttException.createProtocolError("SUBSCRIBE has reserved option bits");
+  /** Returns the start of the messages that have no exchange. */
+  private Start findPosition() {
+    OutboundMessage next = flow.peekUnsent();
+    if (next != null) {
+      return new Start.After(next.computeCursorBefore());
     }
-    if (request.topicFilter().startsWith("$share/")) {
-      reasons.add("shared subscriptions are unavailable: they would split one causal order");
-      return SubAck.SHARED_SUBSCRIPTIONS_NOT_SUPPORTED;
-    }
-    try {
-      SubjectFilter filter =
-          Subscriber.parseFilter(request.topicFilter(), services.getConfig(), permissions);
-      target.put(
-          new TopicSubscriptions.Entry(
-              filter, option.qos().value(), option.isNoLocal(), identifier));
-      return SubAck.valueOf((byte) option.qos().value());
-    } catch (SessionException e) {
-      reasons.add(e.getMessage());
-      return e.getCode() == ErrorCode.NOT_AUTHORIZED
-          ? SubAck.NOT_AUTHORIZED
-          : SubAck.TOPIC_FILTER_INVALID;
-    }
+    return rereading || subscriber == null || subscriber.getCursor() == null
+        ? start
+        : new Start.After(Objects.requireNonNull(subscriber.getCursor()));
   }
 
-  /** Changes nothing if a limit forbids {@code changed}. */
-  private void applyFilters(TopicSubscriptions changed) {
-    if (subscriber != null) {
-      subscriber.setFilters(changed.getFilters());
-    } else if (!changed.isEmpty()) {
-      subscriber = new Subscriber(services, executor, start, changed.getFilters(), false, this);
-    }
-    subscriptions = changed;
-  }
-
-  private void seek(Subscription.Start position) {
-    closeSubscriber();
-    flow.removeUnsent(_ -> true);
-    start = position;
-  }
-
-  /** A client may disconnect right after SUBSCRIBE, so the subscriber first gets its position. */
-  private void closeIfDetached() {
-    if (!flow.isAttached() && subscriber != null && subscriber.getCursor() != null) {
+  private void suspend() {
+    if (!rereading) {
+      start = findPosition();
+      OutboundMessage next = flow.peekUnsent();
+      unreportedLosses.addAll(0, next == null ? List.of() : next.getLosses());
+      flow.removeUnsent(_ -> true);
       closeSubscriber();
     }
   }
 
+  private void openSubscriber(Start position, List<SubjectFilter> filters) {
+    subscriber = new Subscriber(services, executor, position, filters, false, this);
+    suspended = false;
+  }
+
   private void closeSubscriber() {
     if (subscriber != null) {
-      Frontier cursor = subscriber.getCursor();
-      if (cursor != null) {
-        start = new Subscription.Start.After(cursor);
-      }
       subscriber.close();
       subscriber = null;
     }
+    rereading = false;
+    suspended = true;
   }
 
-  private void writeAcksIfPositioned() {
-    if (subscriber == null || subscriber.getCursor() != null) {
-      pendingAcks.forEach(Runnable::run);
-      pendingAcks.clear();
+  private void notifyPositionWaiters() {
+    while (!positionWaiters.isEmpty()
+        && (subscriber == null || findPosition() instanceof Start.After || rereading)) {
+      positionWaiters.removeFirst().run();
     }
   }
 }

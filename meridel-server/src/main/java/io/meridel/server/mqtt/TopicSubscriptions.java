@@ -1,5 +1,8 @@
 package io.meridel.server.mqtt;
 
+import io.meridel.server.session.SessionConfig;
+import io.meridel.server.session.SessionException;
+import io.meridel.wire.Codec;
 import io.meridel.wire.message.SubjectFilter;
 import java.nio.ByteBuffer;
 import java.nio.charset.StandardCharsets;
@@ -13,7 +16,15 @@ import org.jspecify.annotations.Nullable;
 final class TopicSubscriptions {
   static final int NO_IDENTIFIER = 0;
 
-  private static final int ENTRY_BYTES = 256;
+  /** The limit on the encoded filters of a persistent session. */
+  private static final int MAX_STORED_BYTES = 64 << 10;
+
+  /** The disk format. */
+  private record Stored(List<StoredEntry> entries) {}
+
+  private record StoredEntry(String filter, int qos, boolean noLocal, int identifier) {}
+
+  private static final Codec<Stored> CODEC = Codec.derive(Stored.class);
 
   private final Map<String, Entry> entries = new LinkedHashMap<>();
 
@@ -62,7 +73,36 @@ final class TopicSubscriptions {
     return qos < 0 ? null : new Match(qos, identifiers);
   }
 
-  long computeRetainedBytes() {
-    return entries.keySet().stream().mapToLong(filter -> ENTRY_BYTES + 2L * filter.length()).sum();
+  boolean hasAllFilters(TopicSubscriptions other) {
+    return entries.keySet().containsAll(other.entries.keySet());
+  }
+
+  void checkLimits(boolean persistent) {
+    SessionException.checkLimit(
+        "filters in a subscription", entries.size(), SessionConfig.MAX_FILTERS_PER_SUBSCRIPTION);
+    if (persistent) {
+      SessionException.checkLimit(
+          "filter bytes of a persistent session", encode().length, MAX_STORED_BYTES);
+    }
+  }
+
+  byte[] encode() {
+    return CODEC.encode(
+        new Stored(
+            entries.values().stream()
+                .map(
+                    entry ->
+                        new StoredEntry(
+                            entry.filter.toString(), entry.qos, entry.noLocal, entry.identifier))
+                .toList()));
+  }
+
+  static TopicSubscriptions decode(byte[] bytes) {
+    TopicSubscriptions decoded = new TopicSubscriptions();
+    for (StoredEntry entry : CODEC.decode(bytes).entries) {
+      decoded.put(
+          new Entry(SubjectFilter.parse(entry.filter), entry.qos, entry.noLocal, entry.identifier));
+    }
+    return decoded;
   }
 }

@@ -54,11 +54,18 @@ final class PendingQueries implements NodeListener {
     return submit(comparisons, node -> node.findLastSequence(name))
         .thenComposeAsync(
             _ -> {
-              loop.getNode().awaitComponent(() -> caughtUp.complete(true));
+              loop.getNode().awaitComponent(caughtUp::complete);
               return caughtUp;
             },
             loop)
-        .thenCompose(_ -> submit(comparisons, node -> node.findLastSequence(name)));
+        .thenCompose(
+            passed -> {
+              if (!passed) {
+                throw new SessionException(
+                    ErrorCode.UNAVAILABLE, "this server is behind its component");
+              }
+              return submit(comparisons, node -> node.findLastSequence(name));
+            });
   }
 
   @Override

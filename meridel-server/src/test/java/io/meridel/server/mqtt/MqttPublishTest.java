@@ -53,14 +53,14 @@ class MqttPublishTest {
         createConnect("a", "after", "").build(),
         createPublish("a", 1, 1, false),
         createPublish("b", 0, 0, false),
-        createPublish("c", 2, 2, false));
+        createPublish("c", 1, 2, false));
     client.receive(MqttMessageType.CONNACK);
     client.expectNoPacket();
     server.changeNode(node -> node.setWritesPaused(false));
     assertThat(client.receiveReply(PUBACK, 1))
         .containsEntry("token", formatToken(Frontier.of(FakeNode.STREAM, 1)))
         .containsEntry("held", "false");
-    assertThat(client.receiveReply(PUBREC, 2).get("id")).endsWith(":3");
+    assertThat(client.receiveReply(PUBACK, 2).get("id")).endsWith(":3");
     assertThat(listRuns()).hasSize(1);
   }
 
@@ -72,7 +72,7 @@ class MqttPublishTest {
     client.connect(
         createConnect("a").protocolVersion(version5 ? MqttVersion.MQTT_5 : MqttVersion.MQTT_3_1_1));
     server.changeNode(node -> node.setWritesPaused(true));
-    client.send(createPublish("earlier", 1, 1, false));
+    client.send(createPublish("earlier", 2, 1, false));
     client.expectNoPacket();
     server.waitUntil(
         "the first run is accepted", () -> server.queryNode(FakeNode::countPausedWrites) == 1);
@@ -80,11 +80,15 @@ class MqttPublishTest {
     long earlierBytes = server.getUsage().publishBytes();
     client.send(createPublish("hold", 2, 2, false), MqttMessage.PINGREQ);
     client.receive(MqttMessageType.PINGRESP);
-    server.waitUntil("the hold is refused", () -> server.getUsage().publishBytes() == earlierBytes);
+    server.waitUntil(
+        "the hold is refused",
+        () ->
+            server.queryNode(node -> node.refusedCount) == 1
+                && server.getUsage().publishBytes() == earlierBytes);
     server.changeNode(node -> node.refusal = null);
     client.send(createPublish("release", 1, 3, false));
     server.changeNode(node -> node.setWritesPaused(false));
-    assertThat(client.receiveReply(PUBACK, 1)).isEmpty();
+    assertThat(client.receiveReply(PUBREC, 1)).isEmpty();
     if (version5) {
       client.expectDisconnect(Disconnect.QUOTA_EXCEEDED, "budget_full");
     } else {
@@ -104,15 +108,19 @@ class MqttPublishTest {
     RawMqttClient first = connect("a");
     first.send(createPublish("a", 2, 1, false));
     first.expectNoPacket();
-    RawMqttClient second = connect("a");
+    RawMqttClient second = new RawMqttClient(server);
+    second.send(createConnect("a", "after", "").build(), createPublish("a", 2, 1, true));
     first.expectDisconnect(Disconnect.SESSION_TAKEN_OVER, "identifier");
-    second.send(createPublish("a", 2, 1, true));
-    second.expectNoPacket();
     server.changeNode(node -> node.setWritesPaused(false));
+    second.receive(MqttMessageType.CONNACK);
     String id = second.receiveReply(PUBREC, 1).get("id");
     second.send(createPublish("a", 2, 1, true));
     assertThat(second.receiveReply(PUBREC, 1)).containsEntry("id", id);
-    assertThat(listRuns()).hasSize(1);
+    // Each connection stores one copy, and delivery removes the second because its id is the same.
+    assertThat(listRuns())
+        .extracting(stored -> stored.run().producer() + ":" + stored.run().getLastSequence())
+        .containsExactly(id, id);
+
     second.send(createPublish("other", 2, 1, true));
     assertThat(second.receiveReply(PUBREC, 1).get("id")).isNotEqualTo(id);
     second.send(createReply(PUBREL, 1));
@@ -246,7 +254,10 @@ class MqttPublishTest {
         createPublish("a", 1, 1, false, "after", new Token(1, REMOTE).toString()),
         rejected,
         "another cluster");
-    expectRejection(createPublish("a", 1, 1, false, "sequence", "1"), rejected, "together");
+    RawMqttClient named = new RawMqttClient(server);
+    named.connect(createConnect("named", "producer", "desk"));
+    named.send(createPublish("a", 1, 1, false));
+    named.expectDisconnect(rejected, "together");
     expectRejection(
         createPublish("a", 1, 1, false, "producer", "desk", "sequence", "-1"),
         rejected,
@@ -261,6 +272,33 @@ class MqttPublishTest {
           "too_large");
     }
     assertThat(listRuns()).isEmpty();
+  }
+
+  @Test
+  void ownPropertiesOfAnAppAreHeadersUnlessItAsksForTheirMeaning() throws IOException {
+    RawMqttClient subscriber = connect("subscriber");
+    subscriber.subscribe("#", 0);
+    RawMqttClient client = new RawMqttClient(server);
+    client.connect(createConnect("a", "sequence", "4", "after", "lunch"));
+    for (String text :
+        List.of(
+            "sequence 7",
+            "producer acme",
+            "after lunch",
+            "producer acme sequence x",
+            "producer acme sequence 1",
+            "producer acme sequence 900",
+            "producer acme sequence 900")) {
+      String[] properties = text.split(" ", -1);
+      client.send(createPublish("a", 1, 1, false, properties));
+      client.receiveReply(PUBACK, 1);
+      assertThat(
+              RawMqttClient.getUserProperties(
+                  subscriber.receivePublish("a").variableHeader().properties()))
+          .containsAllEntriesOf(
+              RawMqttClient.getUserProperties(RawMqttClient.createProperties(properties)));
+    }
+    assertThat(listRuns()).allMatch(stored -> stored.run().firstSequence() < 900);
   }
 
   @Test

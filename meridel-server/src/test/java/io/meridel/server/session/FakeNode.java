@@ -43,6 +43,7 @@ public final class FakeNode {
   /** If set, every run is refused. */
   public @Nullable RefusalReason refusal;
 
+  public int refusedCount;
   long trimmedSequence;
   long stableSequence;
   int subscriptionCount;
@@ -55,6 +56,7 @@ public final class FakeNode {
   private final List<Long> lostSequences = new ArrayList<>();
   private final List<Runnable> pendingReads = new ArrayList<>();
   private final List<Runnable> pausedWrites = new ArrayList<>();
+  private final FakeSessionEnvironment sessionEnvironment = new FakeSessionEnvironment();
   private final Random random = new Random(1);
   private boolean writesPaused;
   private long lastSequence;
@@ -105,7 +107,19 @@ public final class FakeNode {
             (_, method, arguments) ->
                 switch (method.getName()) {
                   case "setTime", "recordDelays" -> null;
-                  case "runCycle" -> Long.MAX_VALUE;
+                  case "runCycle" -> {
+                    sessionEnvironment.runCycle(loop.getMonotonicMicros());
+                    yield Long.MAX_VALUE;
+                  }
+                  case "findLastSequence" ->
+                      runs.stream()
+                          .map(StoredRun::run)
+                          .filter(
+                              run -> run.producer().high() == ((ProducerId) arguments[0]).high())
+                          .mapToLong(ProducerRun::getLastSequence)
+                          .max()
+                          .orElse(0);
+                  case "getSessions" -> sessionEnvironment.sessions;
                   case "openPublisher" ->
                       new FakePublisher(
                           (ProducerId) arguments[0], (Publisher.Listener) arguments[1]);
@@ -123,7 +137,7 @@ public final class FakeNode {
                     yield (Runnable) () -> {};
                   }
                   case "awaitComponent" -> {
-                    ((Runnable) arguments[0]).run();
+                    ((Consumer<Boolean>) arguments[0]).accept(true);
                     yield null;
                   }
                   case "getAdministration" ->
@@ -193,6 +207,7 @@ public final class FakeNode {
       }
       if (refusal != null) {
         refused = true;
+        refusedCount++;
         outcomes.onRefused(firstSequence, refusal);
         return;
       }

@@ -15,6 +15,7 @@ import io.meridel.wire.message.MessageBlockBuilder;
 import io.meridel.wire.message.MessageLimits;
 import io.netty.buffer.ByteBuf;
 import io.netty.channel.Channel;
+import io.netty.util.NetUtil;
 import java.io.IOException;
 import java.net.InetAddress;
 import java.net.InetSocketAddress;
@@ -58,6 +59,7 @@ public final class SessionFixture implements BeforeEachCallback, AfterEachCallba
   private FakeNode node;
   private SessionServices services;
   private Channel nativeListener;
+  private MqttServer mqtt;
   private Channel mqttListener;
 
   @Override
@@ -86,7 +88,8 @@ public final class SessionFixture implements BeforeEachCallback, AfterEachCallba
     nativeListener =
         io.listen(address, channel -> NativeConnection.initializeChannel(channel, services));
     nativeListener.pipeline().addFirst(new SocketLimiter(config.computeMaxSockets()));
-    mqttListener = io.listen(address, new MqttServer(services)::initializeChannel);
+    mqtt = new MqttServer(services);
+    mqttListener = io.listen(address, mqtt::initializeChannel);
   }
 
   @Override
@@ -100,6 +103,7 @@ public final class SessionFixture implements BeforeEachCallback, AfterEachCallba
       waitUntil(
           "all quotas are free",
           () -> getUsage().equals(new SessionServices.Usage(0, 0, 0, 0, 0, 0, 0, 0)));
+      waitUntil("no MQTT bytes are charged", () -> mqtt.getUnsentBytes() == 0);
       waitUntil(
           "all core subscriptions are closed",
           () -> queryNode(fake -> fake.subscriptionCount) == 0);
@@ -121,6 +125,11 @@ public final class SessionFixture implements BeforeEachCallback, AfterEachCallba
 
   public Socket connectMqtt() throws IOException {
     return connect(mqttListener);
+  }
+
+  public String getMqttUri() {
+    return "tcp://"
+        + NetUtil.toSocketAddressString((InetSocketAddress) mqttListener.localAddress());
   }
 
   public SessionServices getServices() {

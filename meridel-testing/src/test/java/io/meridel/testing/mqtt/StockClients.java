@@ -54,14 +54,14 @@ final class StockClients implements AutoCloseable {
   Program startMosquittoSub(String server, String version, int qos, String filter)
       throws IOException {
     Program program =
-        startMosquitto("mosquitto_sub", server, version, qos, filter, "-F", "> %q %p");
+        startMosquitto("mosquitto_sub", server, version, qos, filter, "-d", "-F", "> %q %p");
     program.waitForLines("Subscribed", 1);
     return program;
   }
 
   Program startMosquittoPub(String server, String version, int qos, String topic, String payload)
       throws IOException {
-    return startMosquitto("mosquitto_pub", server, version, qos, topic, "-m", payload);
+    return startMosquitto("mosquitto_pub", server, version, qos, topic, "-d", "-m", payload);
   }
 
   /** Returns the payloads that Paho reported as sent. */
@@ -80,15 +80,23 @@ final class StockClients implements AutoCloseable {
         .waitForSuccess();
   }
 
+  /** See paho_session.py for the arguments. */
+  Program startPahoSession(List<String> servers, Object... arguments) throws IOException {
+    return start(
+        Stream.concat(
+                Stream.of(PYTHON, "src/test/python/paho_session.py", formatAddresses(servers)),
+                Stream.of(arguments))
+            .toArray());
+  }
+
   Program startCrewApp(List<String> servers, Object... arguments) throws IOException {
-    String addresses =
-        servers.stream()
-            .map(server -> getAddress(server).toString())
-            .collect(Collectors.joining(","));
     return start(
         Stream.concat(
                 Stream.of(
-                    PYTHON, Commands.CHECKOUT.resolve("examples/crew.py"), "--servers", addresses),
+                    PYTHON,
+                    Commands.CHECKOUT.resolve("examples/crew.py"),
+                    "--servers",
+                    formatAddresses(servers)),
                 Stream.of(arguments))
             .toArray());
   }
@@ -103,40 +111,46 @@ final class StockClients implements AutoCloseable {
     processes.forEach(Process::destroyForcibly);
   }
 
-  private Address getAddress(String server) {
+  Address getAddress(String server) {
     return Address.parse(cluster.describeServer(server).mqtt());
   }
 
-  private Program startMosquitto(
-      String executable,
-      String server,
-      String version,
-      int qos,
-      String topic,
-      String option,
-      String value)
+  Program startMosquitto(
+      String executable, String server, String version, int qos, String topic, Object... options)
       throws IOException {
-    Address address = getAddress(server);
-    return start(
-        "stdbuf",
-        "-oL",
-        executable,
-        "-d",
-        "-h",
-        address.host(),
-        "-p",
-        address.port(),
-        "-V",
-        version,
-        "-q",
-        qos,
-        "-t",
-        topic,
-        option,
-        value);
+    return startMosquitto(executable, getAddress(server), version, qos, topic, options);
   }
 
-  private Program start(Object... command) throws IOException {
+  Program startMosquitto(
+      String executable, Address address, String version, int qos, String topic, Object... options)
+      throws IOException {
+    return start(
+        Stream.concat(
+                Stream.of(
+                    "stdbuf",
+                    "-oL",
+                    executable,
+                    "-h",
+                    address.host(),
+                    "-p",
+                    address.port(),
+                    "-V",
+                    version,
+                    "-q",
+                    qos,
+                    "-t",
+                    topic),
+                Stream.of(options))
+            .toArray());
+  }
+
+  private String formatAddresses(List<String> servers) {
+    return servers.stream()
+        .map(server -> getAddress(server).toString())
+        .collect(Collectors.joining(","));
+  }
+
+  Program start(Object... command) throws IOException {
     Process process =
         new ProcessBuilder(Stream.of(command).map(Object::toString).toList())
             .redirectErrorStream(true)

@@ -180,7 +180,7 @@ public final class ProcessCluster implements AfterEachCallback {
   }
 
   /** Sends SIGTERM and returns when the process has exited. */
-  static void terminateServer(LocalCluster cluster, String server) {
+  public static void terminateServer(LocalCluster cluster, String server) {
     ProcessHandle.of(cluster.describeServer(server).pid()).orElseThrow().destroy();
     waitUntil(server + " has stopped", () -> !cluster.isRunning(server));
   }

@@ -1,0 +1,85 @@
+# MQTT sessions across servers
+
+**Problem.** In 0.1.0 a persistent session lived in one server's memory. A stock client that reconnected elsewhere, or after
+a restart, got Session Present 0, subscribed again, and received a release without its hold. Through a crash a QoS 2
+subscriber got 72 of 100 messages. `mqtt-semantics.md` had called Session Present "the truth", but Paho Java and Paho Python
+do nothing with it.
+
+## Where the state lives
+
+| Option | Why not |
+|---|---|
+| A file on the owner, fetched by the next server | It fails at exactly the crash that it is for. |
+| A durable subscription for each session | It pins the log, so any reader could fill it. It has no place for packet identifiers, and its cursor spreads lazily. |
+| Hidden application messages | Each server would decompress all traffic to find them, outside the state that checkpoints cover. |
+| **Control records** | Chosen. They already have two disks, causal order, checkpoints and baselines. |
+
+The updates inside a record stay encoded, because each reader of the journal decodes its control records.
+
+## What must be written, from the clients' source
+
+| Client | Gives a QoS 2 message to the app | On a repeated PUBLISH |
+|---|---|---|
+| Paho Java 3.1.1, Paho Python 1.6 | at PUBREL | replaces its copy |
+| libmosquitto 2.0.11 | at PUBREL | queues a second copy, which the next use of that identifier releases |
+| HiveMQ | at PUBLISH | drops it, and disconnects unless DUP is set |
+| Paho Java MQTT 5 | at PUBLISH | delivers it again, which no server can prevent |
+
+- For the first kind it would be enough to store the release. HiveMQ needs the identifier stored before the PUBLISH, since
+  another message under the same identifier would be dropped. It cannot be computed: servers order concurrent messages differently.
+- For the same reason a resumed session reads twice: first only for its unfinished exchanges, then from its cursor. In one
+  pass, a new message can precede an unfinished one and need a slot of Receive Maximum that the unfinished one holds.
+- HiveMQ reuses the lowest free identifier at once. So PUBCOMP waits until the PUBREL is stored; otherwise two equal messages
+  in a row would be one after a crash.
+- An inbound message gets its id first, and any server publishes a resend under that id. No server needs to know whether the
+  first copy was stored. QoS 2 has a producer of its own, since a lost QoS 0 message would leave a gap in a shared one.
+- A paused server wakes with unread packets in its socket. No timeout fences that safely. Both servers instead give the n-th
+  unrecorded message the same id.
+
+## Cursors at QoS 0 and 1
+
+| Option | Bytes a second at each server, for 10,000 sessions and 60 streams (computed) |
+|---|---|
+| A record for each acknowledgement, at 150,000 msg/s | 120 MB |
+| A record for each session and second | 8 MB |
+| One watermark for each server, and a flag on each session that keeps up with it | under 0.3 MB, but overload turns all sessions into writers, and compact frontiers have no minimum |
+| **One compressed report for each server and second** | about 1 byte for an idle session, and a cursor's differences for a busy one |
+
+## Ownership
+
+The first sketch let the claimant write a state with a higher epoch. A claim that waited in a paused server would then roll a
+session back. So a claim carries no state, and the owner passes the state on. That also decides splits by data: only the
+owner's side gets an answer.
+
+A crashed owner cannot be told from one on the other side of a split. "At most one server of the roster is absent" is exact, and
+never true for long with 320 servers. `TakeoverRule` asks instead whether the owner left the view alone.
+
+Session Present 0 across a split was rejected. It destroys a session on a flapping link, and Paho would go on to publish the release.
+A refusal costs time and nothing else, and Clean Start or a short expiry give an app the other choice.
+
+## The barrier
+
+`ComponentBarrier` passed after 3 s. Refusing at that timeout alone would have locked clients out in two cases:
+
+- A stream's known prefix outlives the server that reported it. After a crash or a split inside a site it is never delivered.
+  The timeout now passes if no reachable server has the rest.
+- A merge lasts minutes. A new session must wait, since it may follow a message in the backlog. A resumed one need not.
+
+## Memory
+
+Netty's MQTT encoder copies each payload, and a connection took 256 KiB before it counted as unwritable: 750 MiB for 3,000
+stalled subscribers. Writing a shared direct buffer would not help under TLS, which copies too. Payloads now go to the socket in
+chunks of 8 KiB while it takes them. An exchange holds no payload, because MQTT resends only after a reconnect.
+
+## A message that can never be accepted
+
+| Option | Result with Paho |
+|---|---|
+| Close the connection | It reconnects and resends for ever. |
+| Negative PUBACK | Paho Python 1.6 calls `on_publish` and ignores the code. MQTT 3.1.1 has none. |
+| End the session | Paho resends whatever Session Present says. |
+| Leave it and its followers unacknowledged | Followers that were still queued look new and pass, so the hole only grows. |
+| **Close once, then leave only that message unacknowledged** | It stays pending, and later messages flow. |
+
+A default Mosquitto bridge failed for three reasons in turn: protocol level 0x84, a retained will on a `$SYS` topic, and a
+retained notification on the same topic at each connect.

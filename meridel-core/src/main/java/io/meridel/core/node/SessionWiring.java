@@ -1,0 +1,80 @@
+package io.meridel.core.node;
+
+import io.meridel.core.delivery.ComponentBarrier;
+import io.meridel.core.session.SessionEnvironment;
+import io.meridel.core.stream.StreamState;
+import io.meridel.wire.ControlRecord;
+import io.meridel.wire.Frontier;
+import io.meridel.wire.RefusalReason;
+import java.util.List;
+import java.util.function.Consumer;
+import java.util.function.Predicate;
+import org.jspecify.annotations.Nullable;
+
+/** Connects client sessions and their barrier to the other parts of the node. */
+record SessionWiring(NodeParts parts) implements SessionEnvironment, ComponentBarrier.Component {
+  @Override
+  public void publish(ControlRecord.SessionUpdates record, Consumer<Frontier> onStored) {
+    parts.publishing.publishControl(record, onStored);
+  }
+
+  @Override
+  public @Nullable RefusalReason findSendObstacle() {
+    return parts.admission.findSendObstacle();
+  }
+
+  @Override
+  public boolean hasSpaceForRecords() {
+    return parts.budget.canPublishState();
+  }
+
+  @Override
+  public long getBudgetBytes() {
+    return parts.context.getLog().getBudgetBytes();
+  }
+
+  @Override
+  public boolean hasDelivered(Frontier token) {
+    return parts.streams.covers(StreamState::getLogged, token);
+  }
+
+  @Override
+  public boolean isStable(Frontier token) {
+    return parts.streams.covers(StreamState::getStable, token);
+  }
+
+  @Override
+  public List<Long> getViewMembers() {
+    return parts.view.getMembers();
+  }
+
+  @Override
+  public void awaitSites(Predicate<String> sites, Consumer<Boolean> action) {
+    parts.barrier.add(sites, action);
+  }
+
+  @Override
+  public boolean isCurrent() {
+    return parts.readiness.isReady() && !parts.links.wasPausedLately();
+  }
+
+  @Override
+  public boolean hasOtherServers() {
+    return !parts.links.getLivePeers().isEmpty();
+  }
+
+  @Override
+  public long getPropagationDelayMicros() {
+    return parts.summaries.getQuietReportInterval() + parts.exchange.computeNewsDelay();
+  }
+
+  @Override
+  public boolean isReachable(String site) {
+    return parts.exchange.isReachable(site);
+  }
+
+  @Override
+  public Frontier getAvailable() {
+    return parts.exchange.getAvailable();
+  }
+}

@@ -1,0 +1,35 @@
+package io.meridel.core.session;
+
+import io.meridel.wire.ControlRecord;
+import io.meridel.wire.Frontier;
+import io.meridel.wire.RefusalReason;
+import java.util.List;
+import java.util.function.Consumer;
+import java.util.function.Predicate;
+import org.jspecify.annotations.Nullable;
+
+/** What client sessions need from the rest of the node. */
+public interface SessionEnvironment {
+  /** Publishes {@code record} after this server's earlier records and all that it has delivered. */
+  void publish(ControlRecord.SessionUpdates record, Consumer<Frontier> onStored);
+
+  /** Returns why an application message cannot be stored now, or null. */
+  @Nullable RefusalReason findSendObstacle();
+
+  /** Returns whether the log has space for records. That outlasts the space for messages. */
+  boolean hasSpaceForRecords();
+
+  long getBudgetBytes();
+
+  boolean hasDelivered(Frontier token);
+
+  boolean isStable(Frontier token);
+
+  List<Long> getViewMembers();
+
+  /**
+   * Passes true to {@code action} once this server has delivered what the reachable ones of {@code
+   * sites} have acknowledged by now, or false if it is too far behind.
+   */
+  void awaitSites(Predicate<String> sites, Consumer<Boolean> action);
+}

@@ -1,0 +1,58 @@
+package io.meridel.core.session;
+
+import io.meridel.wire.Frontier;
+import io.meridel.wire.RefusalReason;
+import java.util.function.LongConsumer;
+import org.jspecify.annotations.Nullable;
+
+/** One connection's exclusive use of a client identifier, and its right to write that session. */
+public interface SessionLease {
+  /**
+   * Stores the session on two servers, and then passes the write's version to {@code onStored}. The
+   * first write of a lease must have subscriptions.
+   *
+   * @return false, with no write, if {@code content} is larger than before and the user's sessions
+   *     are at their quota
+   */
+  boolean write(SessionStatus status, SessionContent content, LongConsumer onStored);
+
+  /** Lets the next connection have the session. The listener still hears of a revocation. */
+  void release();
+
+  /**
+   * Runs {@code action} once this server has caught up with its component, unless that revokes or
+   * closes the lease.
+   */
+  void confirm(Runnable action);
+
+  /** Releases the lease, or withdraws its claim. The listener hears no more. */
+  void close();
+
+  /** What a connection asks for. */
+  record Request(SessionKey key, boolean resume, boolean persistent, boolean keyGenerated) {}
+
+  /**
+   * A stored session.
+   *
+   * @param interrupted whether its last server stopped before the final write
+   * @param acknowledged a reported cursor that supersedes the one in {@code content}, or empty
+   */
+  record Restored(SessionContent content, boolean interrupted, Frontier acknowledged) {}
+
+  /** Gets one outcome of the claim, and after a grant at most one revocation. */
+  interface Listener {
+    /** {@code session} is null if the session is new. */
+    void onGranted(@Nullable Restored session);
+
+    void onRefused(RefusalReason reason, String detail);
+
+    /** The session may be in use at {@code owner}, on another side of a split. */
+    void onOwnerUnreachable(String owner);
+
+    /** The user's sessions are at their quota. */
+    void onQuotaExceeded();
+
+    /** A later connection has claimed the client identifier, and waits for {@link #release}. */
+    void onRevoked();
+  }
+}

@@ -1,0 +1,147 @@
+package io.meridel.core.session;
+
+import io.meridel.core.session.SessionUpdate.State;
+import io.meridel.wire.Frontier;
+import java.util.ArrayList;
+import java.util.Comparator;
+import java.util.HashMap;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.TreeMap;
+import java.util.TreeSet;
+import java.util.function.LongPredicate;
+import java.util.function.LongSupplier;
+import org.jspecify.annotations.Nullable;
+
+/** The replicated state: the greatest delivered state of each session, and the cursor reports. */
+final class SessionTable {
+  /** Every checkpoint holds the table, so it is limited to this fraction of the log budget. */
+  private static final int BUDGET_DIVISOR = 32;
+
+  private static final long MAX_BYTES = 64 << 20;
+
+  /** The memory of an entry beside its content. */
+  private static final int ENTRY_OVERHEAD_BYTES = 256;
+
+  private static final class Entry {
+    final State state;
+
+    /** Kept, so that a checkpoint encodes only the states that changed since the previous one. */
+    byte @Nullable [] encoded;
+
+    Entry(State state) {
+      this.state = state;
+    }
+
+    long computeBytes() {
+      return ENTRY_OVERHEAD_BYTES
+          + (long) state.key().user().length()
+          + state.key().clientId().length()
+          + state.content().computeBytes();
+    }
+  }
+
+  private final Map<SessionKey, Entry> entries = new LinkedHashMap<>();
+  private final TreeSet<State> statesByExpiry =
+      new TreeSet<>(
+          Comparator.comparingLong(State::computeExpiryMillis)
+              .thenComparing(state -> state.key().clientId())
+              .thenComparing(state -> state.key().user()));
+  private final Map<Long, SessionUpdate.Cursors> reportsByServer = new TreeMap<>();
+  private final Map<Long, Map<Long, Frontier>> decodedReports = new HashMap<>();
+  private final UserQuota quota;
+
+  SessionTable(LongSupplier budgetBytes) {
+    quota = new UserQuota(() -> Math.min(MAX_BYTES, budgetBytes.getAsLong() / BUDGET_DIVISOR));
+  }
+
+  @Nullable State find(SessionKey key) {
+    Entry entry = entries.get(key);
+    return entry == null ? null : entry.state;
+  }
+
+  void apply(State state) {
+    State previous = find(state.key());
+    if (previous != null && State.PRECEDENCE.compare(previous, state) >= 0) {
+      return;
+    }
+    if (state.status() == SessionStatus.ENDED || state.content().subscriptions().length > 0) {
+      put(state);
+    } else if (previous != null && previous.epoch() == state.epoch()) {
+      put(state.withContent(state.content().mergeWith(previous.content())));
+    }
+  }
+
+  void apply(SessionUpdate.Cursors cursors) {
+    reportsByServer.put(cursors.server(), cursors);
+    decodedReports.remove(cursors.server());
+  }
+
+  /** Returns an attached {@code state} as interrupted, with its owner's last reported cursor. */
+  State interrupt(State state, long wallMillis) {
+    SessionUpdate.Cursors cursors = reportsByServer.get(state.owner());
+    return state.markInterrupted(
+        wallMillis,
+        cursors == null
+            ? Frontier.EMPTY
+            : decodedReports
+                .computeIfAbsent(state.owner(), _ -> CursorReport.decode(cursors.report()))
+                .getOrDefault(state.version(), Frontier.EMPTY));
+  }
+
+  /** Lists the attached sessions of {@code owners}, in time linear in the size of the table. */
+  List<State> listAttached(LongPredicate owners) {
+    return entries.values().stream()
+        .map(entry -> entry.state)
+        .filter(state -> state.status() == SessionStatus.ATTACHED && owners.test(state.owner()))
+        .toList();
+  }
+
+  /** A new session needs more free space than a growing one, so that existing ones can work. */
+  boolean hasSpace(String user, boolean newSession) {
+    return quota.hasFreeBytes(user, newSession ? 2 : 1);
+  }
+
+  void removeExpired(long wallMillis) {
+    while (!statesByExpiry.isEmpty()
+        && statesByExpiry.first().computeExpiryMillis() <= wallMillis) {
+      remove(statesByExpiry.first().key());
+    }
+  }
+
+  void clear() {
+    List.copyOf(entries.keySet()).forEach(this::remove);
+  }
+
+  /** Returns the encoded updates that restore the table. */
+  List<byte[]> encodeAll() {
+    List<byte[]> updates = new ArrayList<>(entries.size());
+    for (Entry entry : entries.values()) {
+      if (entry.encoded == null) {
+        entry.encoded = SessionUpdate.CODEC.encode(entry.state);
+      }
+      updates.add(entry.encoded);
+    }
+    reportsByServer.values().forEach(cursors -> updates.add(SessionUpdate.CODEC.encode(cursors)));
+    return updates;
+  }
+
+  private void put(State state) {
+    remove(state.key());
+    Entry entry = new Entry(state);
+    entries.put(state.key(), entry);
+    quota.charge(state.key().user(), entry.computeBytes());
+    if (state.status() != SessionStatus.ATTACHED) {
+      statesByExpiry.add(state);
+    }
+  }
+
+  private void remove(SessionKey key) {
+    Entry entry = entries.remove(key);
+    if (entry != null) {
+      quota.charge(key.user(), -entry.computeBytes());
+      statesByExpiry.remove(entry.state);
+    }
+  }
+}

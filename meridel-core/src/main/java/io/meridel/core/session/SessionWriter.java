@@ -1,0 +1,115 @@
+package io.meridel.core.session;
+
+import io.meridel.wire.ControlRecord;
+import io.meridel.wire.Frontier;
+import java.util.ArrayDeque;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.function.Consumer;
+
+/**
+ * Publishes session updates by group commit: one record is in flight, and the next takes all that
+ * was queued meanwhile. The updates of one user keep their order.
+ *
+ * <p>A record pins the log until it is stable, and a client that may only read causes records too.
+ * So a user's updates wait while its unstable bytes are over its share of a quota.
+ */
+final class SessionWriter {
+  /** The account of the updates that no client causes. No user name contains NUL. */
+  static final String SERVER_ACCOUNT = "\0";
+
+  /** The quota is this fraction of the log budget. */
+  private static final int BUDGET_DIVISOR = 8;
+
+  private static final int MAX_RECORD_BYTES = 128 << 10;
+
+  /** Smaller charges are merged, which bounds their number while stability is stalled. */
+  private static final int MIN_CHARGE_BYTES = 256 << 10;
+
+  @SuppressWarnings("ArrayRecordComponent") // The array is never modified or compared.
+  private record Pending(byte[] update, Consumer<Frontier> onStored) {}
+
+  /** The bytes of consecutive records, and the token of the last. */
+  private static final class Charge {
+    final Map<String, Long> bytesByUser = new HashMap<>();
+    long byteCount;
+    Frontier token = Frontier.EMPTY;
+  }
+
+  private final SessionEnvironment environment;
+  private final UserQuota unstableBytes;
+  private final LinkedHashMap<String, ArrayDeque<Pending>> queuesByUser = new LinkedHashMap<>();
+  private final ArrayDeque<Charge> charges = new ArrayDeque<>();
+  private boolean inFlight;
+
+  SessionWriter(SessionEnvironment environment) {
+    this.environment = environment;
+    this.unstableBytes = new UserQuota(() -> environment.getBudgetBytes() / BUDGET_DIVISOR);
+  }
+
+  boolean canWrite(String user) {
+    return environment.hasSpaceForRecords() && unstableBytes.hasFreeBytes(user, 1);
+  }
+
+  void add(String user, SessionUpdate update, Consumer<Frontier> onStored) {
+    queuesByUser
+        .computeIfAbsent(user, _ -> new ArrayDeque<>())
+        .add(new Pending(SessionUpdate.CODEC.encode(update), onStored));
+  }
+
+  void flush() {
+    if (inFlight) {
+      return;
+    }
+    while (!charges.isEmpty() && environment.isStable(charges.getFirst().token)) {
+      charges.remove().bytesByUser.forEach((user, bytes) -> unstableBytes.charge(user, -bytes));
+    }
+    List<Pending> selected = queuesByUser.isEmpty() ? List.of() : selectUpdates();
+    if (selected.isEmpty()) {
+      return;
+    }
+    inFlight = true;
+    environment.publish(
+        new ControlRecord.SessionUpdates(selected.stream().map(Pending::update).toList()),
+        token -> {
+          inFlight = false;
+          charges.getLast().token = token;
+          selected.forEach(pending -> pending.onStored.accept(token));
+        });
+  }
+
+  /** Users take turns at the front. */
+  private List<Pending> selectUpdates() {
+    List<Pending> selected = new ArrayList<>();
+    long recordBytes = 0;
+    for (int count = queuesByUser.size(); count > 0 && recordBytes < MAX_RECORD_BYTES; count--) {
+      Map.Entry<String, ArrayDeque<Pending>> entry = queuesByUser.pollFirstEntry();
+      String user = entry.getKey();
+      ArrayDeque<Pending> queue = entry.getValue();
+      if (canWrite(user)) {
+        long previousBytes = recordBytes;
+        while (!queue.isEmpty() && recordBytes < MAX_RECORD_BYTES) {
+          selected.add(queue.remove());
+          recordBytes += selected.getLast().update.length;
+        }
+        charge(user, recordBytes - previousBytes);
+      }
+      if (!queue.isEmpty()) {
+        queuesByUser.put(user, queue);
+      }
+    }
+    return selected;
+  }
+
+  private void charge(String user, long byteCount) {
+    if (charges.isEmpty() || charges.getLast().byteCount >= MIN_CHARGE_BYTES) {
+      charges.add(new Charge());
+    }
+    charges.getLast().bytesByUser.merge(user, byteCount, Long::sum);
+    charges.getLast().byteCount += byteCount;
+    unstableBytes.charge(user, byteCount);
+  }
+}

@@ -1,0 +1,146 @@
+package io.meridel.server.mqtt;
+
+import io.meridel.core.Publisher;
+import io.meridel.wire.ProducerId;
+import io.meridel.wire.message.MessageId;
+import java.security.SecureRandom;
+import java.util.ArrayList;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.function.Predicate;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The QoS 2 messages from a client whose PUBREL has not arrived, by packet identifier.
+ *
+ * <p>A persistent session stores each one's message id before the message. Any server then
+ * publishes a retransmission under the same id, and delivery removes the duplicate. The ids have a
+ * producer of their own, whose numbers have no gaps because the client resends all that are
+ * unacknowledged.
+ */
+final class InboundReceipts {
+  private static final SecureRandom RANDOM = new SecureRandom();
+
+  /** One accepted message, which all its transmissions share. */
+  static final class Receipt {
+    final long checksum;
+    MessageId id;
+
+    /** Whether an earlier connection received the message, and this one has not published it. */
+    boolean restored;
+
+    Publisher.@Nullable Stored stored;
+
+    Receipt(MessageId id, long checksum) {
+      this.id = id;
+      this.checksum = checksum;
+    }
+  }
+
+  private final Map<Integer, Receipt> unreleased = new LinkedHashMap<>();
+
+  /** All unnamed producers of a session share {@code high}. */
+  private MessageId nextId = new MessageId(ProducerId.generate(RANDOM), 1);
+
+  private boolean inherited;
+
+  static MessageId advance(MessageId id, int count) {
+    return new MessageId(id.producer(), id.sequence() + count);
+  }
+
+  boolean isOwnProducer(ProducerId producer) {
+    return producer.high() == nextId.producer().high();
+  }
+
+  /** Returns the first id of a new unnamed producer of the session. */
+  MessageId generateFirstId() {
+    return new MessageId(
+        new ProducerId(nextId.producer().high(), ProducerId.generate(RANDOM).low()), 1);
+  }
+
+  /**
+   * Returns the id of a QoS 2 message that has no receipt. A server that was only paused can still
+   * publish such a message from its socket, under the next id. So retransmissions continue its
+   * numbers, and a new producer starts at the first message that it cannot have.
+   */
+  MessageId assignId(boolean retransmission) {
+    if (inherited && (!retransmission || lacksPredecessor())) {
+      resetProducer();
+    }
+    MessageId id = nextId;
+    nextId = advance(id, 1);
+    return id;
+  }
+
+  /** Starts a new producer, after which no id depends on a message that may not be stored. */
+  void resetProducer() {
+    nextId = generateFirstId();
+    inherited = false;
+  }
+
+  /**
+   * A client that has lost its state may reuse an identifier. To take its new message for a
+   * retransmission would lose it, so the DUP flag and the content must match too.
+   */
+  @Nullable Receipt findRetransmitted(int packetId, boolean duplicate, long checksum) {
+    Receipt receipt = unreleased.get(packetId);
+    return receipt != null && receipt.checksum == checksum && (duplicate || !receipt.restored)
+        ? receipt
+        : null;
+  }
+
+  void put(int packetId, Receipt receipt) {
+    unreleased.put(packetId, receipt);
+  }
+
+  /** Handles PUBREL. Returns false if {@code packetId} is unknown. */
+  boolean release(int packetId) {
+    return unreleased.remove(packetId) != null;
+  }
+
+  void removeIf(Predicate<Receipt> predicate) {
+    unreleased.values().removeIf(predicate);
+  }
+
+  /** A named producer's message has the same id at every server, so it needs no stored receipt. */
+  StoredSession.Receipts capture() {
+    List<StoredSession.ReceiptRun> runs = new ArrayList<>();
+    unreleased.forEach(
+        (packetId, receipt) -> {
+          if (!isOwnProducer(receipt.id.producer())) {
+            return;
+          }
+          StoredSession.ReceiptRun last = runs.isEmpty() ? null : runs.getLast();
+          if (last == null || !advance(last.firstId(), last.receipts().size()).equals(receipt.id)) {
+            runs.add(new StoredSession.ReceiptRun(receipt.id, new ArrayList<>()));
+          }
+          runs.getLast().receipts().add(new StoredSession.Receipt(packetId, receipt.checksum));
+        });
+    return new StoredSession.Receipts(nextId, inherited, runs);
+  }
+
+  void restore(StoredSession.Receipts stored, boolean interrupted) {
+    nextId = stored.nextId();
+    inherited = interrupted || stored.inherited();
+    if (!inherited) {
+      resetProducer();
+    }
+    for (StoredSession.ReceiptRun run : stored.runs()) {
+      MessageId id = run.firstId();
+      for (StoredSession.Receipt next : run.receipts()) {
+        Receipt receipt = new Receipt(id, next.checksum());
+        receipt.restored = true;
+        unreleased.put(next.packetId(), receipt);
+        id = advance(id, 1);
+      }
+    }
+  }
+
+  /** Returns whether the message before the next id is neither released nor sent again. */
+  private boolean lacksPredecessor() {
+    MessageId previous = advance(nextId, -1);
+    return unreleased.values().stream()
+        .anyMatch(receipt -> receipt.restored && receipt.id.equals(previous));
+  }
+}

@@ -1,0 +1,83 @@
+package io.meridel.server.mqtt;
+
+import io.meridel.wire.RefusalReason;
+import io.meridel.wire.message.InvalidMessageException;
+import io.netty.handler.codec.mqtt.MqttFixedHeader;
+import io.netty.handler.codec.mqtt.MqttPublishMessage;
+import io.netty.handler.codec.mqtt.MqttPublishVariableHeader;
+
+/**
+ * Handles one connection's PUBLISH packets.
+ *
+ * <p>A message that no server can ever accept ends the connection, which tells the app why. A stock
+ * client then sends it again at every reconnect, and reports any acknowledgement as success. So a
+ * retransmission gets no answer at all, and the connection goes on.
+ */
+final class PublishRequests {
+  private final MqttServer server;
+  private final ConnectRequest connect;
+  private final PacketWriter writer;
+  private final InboundFlow inbound;
+  private final TopicAliases topicAliases = new TopicAliases();
+
+  PublishRequests(
+      MqttServer server, ConnectRequest connect, PacketWriter writer, InboundFlow inbound) {
+    this.server = server;
+    this.connect = connect;
+    this.writer = writer;
+    this.inbound = inbound;
+  }
+
+  void publish(MqttPublishMessage packet) {
+    MqttFixedHeader flags = packet.fixedHeader();
+    MqttPublishVariableHeader header = packet.variableHeader();
+    String topic = topicAliases.resolveTopic(header);
+    if (connect.bridge() && ConnectRequest.isBridgeStateTopic(topic)) {
+      return;
+    }
+    int qos = flags.qosLevel().value();
+    try {
+      Publication message =
+          Publication.parse(
+              server.services.getConfig(),
+              connect.permissions(),
+              connect.producer(),
+              connect.contractRequested(),
+              flags,
+              topic,
+              header.properties(),
+              packet.payload().nioBuffer());
+      inbound.add(
+          message,
+          qos == 0
+              ? null
+              : new InboundRun.Packet(
+                  header.packetId(),
+                  qos,
+                  flags.isDup(),
+                  writer.isTokenRequested(header.properties())));
+    } catch (MqttException | InvalidMessageException e) {
+      refuse(flags, MqttException.convert(e));
+    }
+  }
+
+  /** Handles a packet of which {@link PacketSplitter} has kept only the fixed header. */
+  void refuseOversized(MqttFixedHeader flags) {
+    refuse(
+        flags,
+        MqttException.fromRefusal(
+            RefusalReason.TOO_LARGE,
+            "packet of "
+                + flags.remainingLength()
+                + " bytes exceeds the limit of "
+                + server.maxPacketBytes));
+  }
+
+  /** A bridge has no app to tell, and sends its retained messages as new at every reconnect. */
+  private void refuse(MqttFixedHeader flags, MqttException cause) {
+    if (cause.isProtocolError() || !(flags.isDup() || connect.bridge())) {
+      throw cause;
+    }
+    server.logWarning("leaving a message unacknowledged on", writer, cause);
+  }
+}

@@ -1,0 +1,203 @@
+package io.meridel.server.mqtt;
+
+import io.meridel.core.session.SessionContent;
+import io.meridel.core.session.SessionLease;
+import io.meridel.core.session.SessionStatus;
+import io.meridel.server.loop.NodeLoop;
+import io.meridel.server.session.Tasks;
+import io.meridel.wire.RefusalReason;
+import io.netty.handler.codec.mqtt.MqttConnectReturnCode;
+import io.netty.handler.codec.mqtt.MqttReasonCodes.Disconnect;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Objects;
+import java.util.concurrent.Executor;
+import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * A connection's {@link SessionLease}, on the connection's executor. It writes a persistent session
+ * ahead of each packet that the next server must know about. One write is in flight, and the next
+ * covers all changes that were made meanwhile.
+ */
+final class SessionRecorder {
+  /** The session's end of the recorder. */
+  interface Listener {
+    void onGranted(SessionLease.@Nullable Restored session);
+
+    /** The claim was refused, the lease was revoked, or a write was refused. */
+    void onLeaseLost(MqttException cause);
+
+    SessionContent captureContent();
+  }
+
+  private final NodeLoop loop;
+  private final Executor executor;
+  private final SessionLease.Request request;
+  private final Listener listener;
+  private List<Runnable> waitingActions = new ArrayList<>();
+  private SessionStatus status = SessionStatus.ATTACHED;
+  private @Nullable Runnable onFinished;
+  private long storedVersion;
+  private boolean writing;
+  private boolean writeRefused;
+  private volatile boolean revoked;
+
+  /** Confined to the node's thread, where the task that sets it runs first. */
+  private @Nullable SessionLease lease;
+
+  SessionRecorder(
+      NodeLoop loop, Executor executor, SessionLease.Request request, Listener listener) {
+    this.loop = loop;
+    this.executor = executor;
+    this.request = request;
+    this.listener = listener;
+  }
+
+  void claim() {
+    loop.execute(() -> lease = loop.getNode().getSessions().claim(request, new EventForwarder()));
+  }
+
+  boolean isPersistent() {
+    return request.persistent();
+  }
+
+  /** Returns whether the client has connected again, at any server. */
+  boolean isRevoked() {
+    return revoked;
+  }
+
+  boolean isWriteRefused() {
+    return writeRefused;
+  }
+
+  /** Returns the version of the last stored write, or 0. */
+  long getStoredVersion() {
+    return storedVersion;
+  }
+
+  /**
+   * Runs {@code action} once the session's present state is stored, and at once if the session is
+   * not persistent. Actions run in order, and never after a refused write.
+   */
+  void runWhenStored(Runnable action) {
+    if (!isPersistent()) {
+      action.run();
+    } else if (!writeRefused) {
+      waitingActions.add(action);
+      if (!writing) {
+        writing = true;
+        Tasks.post(executor, this::write);
+      }
+    }
+  }
+
+  /** Makes the last write, releases the lease and then runs {@code action}. */
+  void finish(SessionStatus finalStatus, Runnable action) {
+    status = finalStatus;
+    onFinished =
+        () -> {
+          callLease(SessionLease::release);
+          action.run();
+        };
+    if (writeRefused) {
+      onFinished.run();
+    } else {
+      runWhenStored(onFinished);
+    }
+  }
+
+  /** Runs {@code action} unless the client has by now connected anywhere in the component. */
+  void confirm(Runnable action) {
+    callLease(target -> target.confirm(() -> Tasks.post(executor, action)));
+  }
+
+  void close() {
+    callLease(SessionLease::close);
+  }
+
+  private void write() {
+    List<Runnable> actions = waitingActions;
+    waitingActions = new ArrayList<>();
+    SessionStatus writtenStatus = status;
+    SessionContent content = listener.captureContent();
+    callLease(
+        target -> {
+          if (!target.write(
+              writtenStatus,
+              content,
+              version -> Tasks.post(executor, () -> completeWrite(version, actions)))) {
+            Tasks.post(executor, this::handleRefusedWrite);
+          }
+        });
+  }
+
+  private void completeWrite(long version, List<Runnable> actions) {
+    storedVersion = version;
+    actions.forEach(Runnable::run);
+    writing = !waitingActions.isEmpty();
+    if (writing) {
+      write();
+    }
+  }
+
+  /** The stored state remains, and the next connection resumes it as after a crash. */
+  private void handleRefusedWrite() {
+    writeRefused = true;
+    waitingActions.clear();
+    if (onFinished != null) {
+      onFinished.run();
+    } else {
+      listener.onLeaseLost(createQuotaError());
+    }
+  }
+
+  private void callLease(Consumer<SessionLease> call) {
+    loop.execute(() -> call.accept(Objects.requireNonNull(lease)));
+  }
+
+  private static MqttException createQuotaError() {
+    return new MqttException(
+        Disconnect.QUOTA_EXCEEDED,
+        "limit_exceeded: the user's persistent sessions fill its share of the session table");
+  }
+
+  private final class EventForwarder implements SessionLease.Listener {
+    @Override
+    public void onGranted(SessionLease.@Nullable Restored session) {
+      Tasks.post(executor, () -> listener.onGranted(session));
+    }
+
+    @Override
+    public void onRefused(RefusalReason reason, String detail) {
+      forwardLoss(MqttException.fromRefusal(reason, detail));
+    }
+
+    @Override
+    public void onOwnerUnreachable(String owner) {
+      forwardLoss(
+          new MqttException(
+              MqttConnectReturnCode.CONNECTION_REFUSED_SERVER_UNAVAILABLE_5,
+              "session_unreachable: the session was last at "
+                  + owner
+                  + ", which is cut off from this server; retry, or discard it with Clean Start"));
+    }
+
+    @Override
+    public void onQuotaExceeded() {
+      forwardLoss(createQuotaError());
+    }
+
+    @Override
+    public void onRevoked() {
+      revoked = true;
+      forwardLoss(
+          new MqttException(
+              Disconnect.SESSION_TAKEN_OVER, "another connection has this client identifier"));
+    }
+
+    private void forwardLoss(MqttException cause) {
+      Tasks.post(executor, () -> listener.onLeaseLost(cause));
+    }
+  }
+}

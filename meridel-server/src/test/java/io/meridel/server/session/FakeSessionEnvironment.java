@@ -1,0 +1,80 @@
+package io.meridel.server.session;
+
+import io.meridel.core.NodeConfig;
+import io.meridel.core.NodeListener;
+import io.meridel.core.roster.Roster;
+import io.meridel.core.runtime.Context;
+import io.meridel.core.session.ClientSessions;
+import io.meridel.core.session.SessionEnvironment;
+import io.meridel.wire.ControlRecord;
+import io.meridel.wire.Frontier;
+import io.meridel.wire.RefusalReason;
+import io.meridel.wire.ServerInfo;
+import java.util.List;
+import java.util.Random;
+import java.util.function.Consumer;
+import java.util.function.Predicate;
+import org.jspecify.annotations.Nullable;
+
+/** Runs the real {@link ClientSessions} on one server that stores and delivers records at once. */
+final class FakeSessionEnvironment implements SessionEnvironment {
+  private static final List<ServerInfo> SERVERS = List.of(new ServerInfo("a", "site", ""));
+
+  final ClientSessions sessions;
+
+  @SuppressWarnings("NullAway") // Sessions do not use the log.
+  private final Context context =
+      new Context(
+          NodeConfig.createDefault("a", SERVERS), null, new Random(1), new NodeListener() {}, 0);
+
+  FakeSessionEnvironment() {
+    sessions = new ClientSessions(context, new Roster(SERVERS), this);
+  }
+
+  void runCycle(long monotonicMicros) {
+    context.setTime(monotonicMicros, System.currentTimeMillis());
+    sessions.runCycle();
+    sessions.tick();
+  }
+
+  @Override
+  public void publish(ControlRecord.SessionUpdates record, Consumer<Frontier> onStored) {
+    onStored.accept(Frontier.EMPTY);
+    sessions.apply(record);
+  }
+
+  @Override
+  public @Nullable RefusalReason findSendObstacle() {
+    return null;
+  }
+
+  @Override
+  public boolean hasSpaceForRecords() {
+    return true;
+  }
+
+  @Override
+  public long getBudgetBytes() {
+    return 1L << 30;
+  }
+
+  @Override
+  public boolean hasDelivered(Frontier token) {
+    return true;
+  }
+
+  @Override
+  public boolean isStable(Frontier token) {
+    return true;
+  }
+
+  @Override
+  public List<Long> getViewMembers() {
+    return List.of(context.getSelfId());
+  }
+
+  @Override
+  public void awaitSites(Predicate<String> sites, Consumer<Boolean> action) {
+    action.accept(true);
+  }
+}

@@ -1,0 +1,223 @@
+package io.meridel.testing.simulation;
+
+import static io.meridel.core.runtime.Context.SECOND;
+import static java.nio.charset.StandardCharsets.UTF_8;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.meridel.core.session.CursorReport;
+import io.meridel.core.session.SessionContent;
+import io.meridel.core.session.SessionKey;
+import io.meridel.core.session.SessionLease;
+import io.meridel.core.session.SessionStatus;
+import io.meridel.wire.Frontier;
+import io.meridel.wire.RefusalReason;
+import io.meridel.wire.peer.ReplicationFrame;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.concurrent.atomic.AtomicLong;
+import org.jspecify.annotations.Nullable;
+import org.junit.jupiter.api.Test;
+
+/** Claims, handovers and takeovers of client sessions, and the barrier before them. */
+class ClientSessionScenarioTest {
+  private static final SessionKey KEY = new SessionKey("crew", "board");
+
+  /** One claim. {@code outcome} is the restored content, "new", or the cause of a refusal. */
+  private static final class Connection implements SessionLease.Listener {
+    final Scenario scenario;
+    final SimulatedServer server;
+    @Nullable SessionLease lease;
+    String outcome = "";
+    Frontier acknowledged = Frontier.EMPTY;
+
+    Connection(Scenario scenario, String serverName, SessionKey key) {
+      this.scenario = scenario;
+      server = scenario.getServer(serverName);
+      SessionLease.Request request = new SessionLease.Request(key, true, true, false);
+      execute(() -> lease = server.getNode().getSessions().claim(request, this));
+      scenario.simulation.waitUntil("the claim ends", 6 * SECOND, () -> !outcome.isEmpty());
+    }
+
+    void execute(Runnable task) {
+      Objects.requireNonNull(server.getProcess()).execute(task);
+    }
+
+    /** Returns the write's version, or 0 if it is not stored within 300 ms. */
+    long write(String content) {
+      AtomicLong version = new AtomicLong();
+      execute(() -> getLease().write(SessionStatus.ATTACHED, createContent(content), version::set));
+      scenario.runFor(3 * SECOND / 10);
+      return version.get();
+    }
+
+    @Override
+    public void onGranted(SessionLease.@Nullable Restored session) {
+      outcome = session == null ? "new" : new String(session.content().exchanges(), UTF_8);
+      acknowledged = session == null ? Frontier.EMPTY : session.acknowledged();
+    }
+
+    @Override
+    public void onRefused(RefusalReason reason, String detail) {
+      outcome = reason.getCode();
+    }
+
+    @Override
+    public void onOwnerUnreachable(String owner) {
+      outcome = "unreachable " + owner;
+      execute(() -> getLease().close());
+    }
+
+    @Override
+    public void onQuotaExceeded() {
+      outcome = "quota";
+    }
+
+    @Override
+    public void onRevoked() {
+      execute(
+          () -> {
+            getLease()
+                .write(
+                    SessionStatus.DETACHED, createContent("last at " + server.getName()), _ -> {});
+            getLease().close();
+          });
+    }
+
+    private SessionLease getLease() {
+      return Objects.requireNonNull(lease);
+    }
+
+    private static SessionContent createContent(String content) {
+      return new SessionContent(3600, new byte[1], content.getBytes(UTF_8));
+    }
+  }
+
+  @Test
+  void serverThatLacksAnAcknowledgedMessageRefusesTheConnection() {
+    Scenario scenario = new Scenario(2, 3);
+    List<SimulatedServer> site2 = scenario.simulation.getSite(2);
+    Runnable restore =
+        scenario.network.dropFrames(
+            (receiver, frame) ->
+                site2.contains(receiver)
+                    && frame instanceof ReplicationFrame.Transfer transfer
+                    && transfer.batch().header().site().equals("site1"));
+    SentMessage hold =
+        scenario.publishAndWait(scenario.simulation.addClient(scenario.getServer("site1-1")));
+
+    assertThat(new Connection(scenario, "site2-1", KEY).outcome).isEqualTo("catching_up");
+    assertThat(new Connection(scenario, "site2-2", KEY).outcome).isEqualTo("catching_up");
+
+    restore.run();
+    scenario.waitForDelivery(hold, site2, 20 * SECOND);
+    assertThat(new Connection(scenario, "site2-3", new SessionKey("", "a")).outcome)
+        .isEqualTo("new");
+  }
+
+  @Test
+  void knownMessageThatNoReachableServerHasDoesNotBlockConnections() {
+    Scenario scenario = new Scenario(1, 4);
+    SimulatedClient client = scenario.simulation.addClient(scenario.getServer("site1-1"));
+    scenario.publishAndWait(client);
+    List<SimulatedServer> side =
+        scenario.simulation.getServers().stream()
+            .filter(server -> !server.getStatus().roles().contains("sequencer"))
+            .filter(server -> !server.getName().equals("site1-1"))
+            .limit(2)
+            .toList();
+    Runnable restore =
+        scenario.network.dropFrames(
+            (receiver, frame) ->
+                side.contains(receiver) && frame instanceof ReplicationFrame.Transfer);
+    scenario.publishAndWait(client);
+    scenario.runFor(SECOND / 2);
+    scenario.isolate(side);
+    scenario.runFor(2 * SECOND);
+    restore.run();
+    scenario.runFor(2 * SECOND);
+
+    assertThat(new Connection(scenario, side.getFirst().getName(), KEY).outcome).isEqualTo("new");
+  }
+
+  @Test
+  void sessionContinuesOnOneSideOfASplitOnly() {
+    Scenario scenario = new Scenario(2, 3);
+    new Connection(scenario, "site2-1", KEY).write("first");
+    Connection moved = new Connection(scenario, "site1-1", KEY);
+    assertThat(moved.outcome).isEqualTo("last at site2-1");
+    moved.write("before the split");
+
+    Runnable heal = scenario.isolate(scenario.simulation.getSite(2));
+    scenario.runFor(2 * SECOND);
+    byte[] report = CursorReport.encode(Map.of(moved.write("in the split"), Frontier.of(7, 9)));
+    moved.execute(() -> moved.server.getNode().getSessions().reportCursors(report));
+    assertThat(new Connection(scenario, "site2-1", KEY).outcome).isEqualTo("unreachable site1-1");
+
+    moved.server.kill();
+    Connection takenOver = new Connection(scenario, "site1-2", KEY);
+    assertThat(takenOver.outcome).isEqualTo("in the split");
+    assertThat(takenOver.acknowledged).isEqualTo(Frontier.of(7, 9));
+    takenOver.write("after the crash");
+
+    moved.server.start();
+    heal.run();
+    scenario.simulation.waitForOneView(scenario.simulation.getServers(), 20 * SECOND);
+    assertThat(new Connection(scenario, "site1-1", KEY).outcome).isEqualTo("last at site1-2");
+  }
+
+  @Test
+  void sessionOfAServerThatCrashedEarlierIsTakenOnlyWhereItsSiteIs() {
+    Scenario scenario = new Scenario(2, 3);
+    Connection first = new Connection(scenario, "site1-1", KEY);
+    first.write("first");
+    first.server.kill();
+    scenario.runFor(3 * SECOND);
+    scenario.isolate(scenario.simulation.getSite(2));
+    scenario.runFor(3 * SECOND);
+
+    assertThat(new Connection(scenario, "site2-1", KEY).outcome).isEqualTo("unreachable site1-1");
+    assertThat(new Connection(scenario, "site1-2", KEY).outcome).isEqualTo("first");
+  }
+
+  @Test
+  void sessionOutlivesTrimmingARestartAndAnEmptyDisk() {
+    Scenario scenario = createSmallLogs();
+    new Connection(scenario, "site1-1", KEY).write("old");
+    scenario.startTraffic(scenario.getServer("site1-2"), 200, 1, 4000);
+    scenario.runFor(12 * SECOND);
+    scenario.stopTraffic();
+    SimulatedServer wiped = scenario.getServer("site1-3");
+    assertThat(wiped.getStatus().log().historyStartsAfter()).isNotEmpty();
+    scenario.runFor(SECOND);
+
+    scenario.simulation.getServers().forEach(SimulatedServer::kill);
+    wiped.wipeDisk();
+    scenario.simulation.getServers().forEach(SimulatedServer::start);
+    scenario.simulation.waitForOneView(scenario.simulation.getServers(), 30 * SECOND);
+    scenario.getServer("site1-1").kill();
+
+    assertThat(new Connection(scenario, "site1-3", KEY).outcome).isEqualTo("old");
+  }
+
+  @Test
+  void writesOfOneUserFillNeitherTheLogNorTheQuotaOfOthers() {
+    Scenario scenario = createSmallLogs();
+    scenario.getServer("site1-3").kill();
+    scenario.runFor(2 * SECOND);
+    Connection reader = new Connection(scenario, "site1-1", KEY);
+    int storedCount = 0;
+    while (storedCount < 1000 && reader.write("x".repeat(16_000)) != 0) {
+      storedCount++;
+    }
+
+    assertThat(storedCount).isBetween(15, 20);
+    assertThat(new Connection(scenario, "site1-1", new SessionKey("desk", "a")).write("a"))
+        .isPositive();
+    scenario.publishAndWait(scenario.simulation.addClient(reader.server));
+  }
+
+  private static Scenario createSmallLogs() {
+    return new Scenario(Settings.createUniform(1, 3).limitBudget(4 << 20));
+  }
+}
