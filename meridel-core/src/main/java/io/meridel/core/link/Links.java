@@ -16,10 +16,8 @@ import java.util.Iterator;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
-import java.util.Objects;
 import java.util.TreeMap;
 import java.util.function.Predicate;
-import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -77,7 +75,7 @@ public final class Links {
 
   public void onPing(Peer peer, LinkFrame.Ping ping) {
     ServerState state = ping.state();
-    // Until its addition is delivered here, a server is in no cell and so in no view of this one.
+    // Until its addition is delivered here, a server is in no group and so in no view of this one.
     peer.onPing(ping, roster.find(peer.getId()) == null ? state.withoutCell() : state);
   }
 
@@ -215,17 +213,7 @@ public final class Links {
 
   /** Returns the servers of this site that may be parents in this server's relay trees. */
   public List<Long> listRelays() {
-    if (!ownState.solitary() || !servingSiteMembers.equals(List.of(context.getSelfId()))) {
-      return servingSiteMembers;
-    }
-    // Any server of a working cell is a better parent than a second wide-area copy.
-    List<Long> cellMembers =
-        liveSitePeers.stream()
-            .filter(peer -> !peer.getState().solitary())
-            .map(Peer::getId)
-            .collect(Collectors.toCollection(ArrayList::new));
-    retainIfAny(cellMembers, server -> Objects.requireNonNull(peers.get(server)).isResponsive());
-    return cellMembers.isEmpty() ? servingSiteMembers : cellMembers;
+    return servingSiteMembers;
   }
 
   /** Returns the state of this server or of a neighbour. */
@@ -328,7 +316,8 @@ public final class Links {
     return peer.isSteady() && isHealthy(peer);
   }
 
-  private static boolean isHealthy(Peer peer) {
+  /** Returns whether {@code peer} answers and can take roles, whatever its link's history. */
+  public static boolean isHealthy(Peer peer) {
     ServerState state = peer.getState();
     return peer.isResponsive()
         && state.ready()
@@ -341,12 +330,12 @@ public final class Links {
   private List<Long> selectServingSiteMembers() {
     List<Long> members = new ArrayList<>();
     members.add(context.getSelfId());
-    // If all of several links have just failed, this server was the cause, and must not take all
-    // roles.
-    boolean ownFailure =
-        liveSitePeers.size() > 1 && liveSitePeers.stream().noneMatch(Peer::isSteady);
+    // If most links have just failed, the cause is this server or an overload of the whole site.
+    boolean commonFailure =
+        liveSitePeers.size() > 1
+            && 2 * liveSitePeers.stream().filter(Peer::isSteady).count() < liveSitePeers.size();
     for (Peer peer : liveSitePeers) {
-      if (peer.isResponsive() && (peer.isSteady() || ownFailure)) {
+      if (peer.isResponsive() && (peer.isSteady() || commonFailure)) {
         members.add(peer.getId());
       }
     }
@@ -355,7 +344,11 @@ public final class Links {
     retainIfAny(members, server -> !isLeaving(server));
     retainIfAny(members, server -> getState(server).ready());
     retainIfAny(members, server -> getState(server).freePermille() > 0);
-    retainIfAny(members, server -> !getState(server).solitary());
+    // Servers that are catching up keep their roles if the rest would get over twice their load.
+    if (2 * members.stream().filter(server -> getState(server).solitary()).count()
+        <= members.size()) {
+      members.removeIf(server -> getState(server).solitary());
+    }
     retainIfAny(members, server -> !getState(server).degraded());
     return members;
   }

@@ -24,7 +24,7 @@ public record CpuModel(
   public static final CpuModel UNLIMITED = new CpuModel(0, 0, 0, 0, 0, 0, 0);
 
   public static final CpuModel CALIBRATED =
-      new CpuModel(50_000, 10_000, 10_000, 500, 10, 100_000, 1000);
+      new CpuModel(110_000, 8_000, 10_000, 100, 5, 75_000, 1000);
 
   /** Returns the model of a processor that takes {@code factor} times as long. */
   public CpuModel multiplyCosts(int factor) {
