@@ -4,10 +4,13 @@ import io.meridel.core.Rule;
 import io.meridel.core.runtime.Context;
 import io.meridel.core.runtime.SyncQueue;
 import io.meridel.core.stream.StreamTable;
+import io.meridel.wire.Codec;
 import io.meridel.wire.Frontier;
 import io.meridel.wire.Ids;
+import io.meridel.wire.SharedBuffer;
+import io.meridel.wire.WireReader;
+import java.nio.ByteBuffer;
 import java.util.List;
-import java.util.Map;
 import java.util.NavigableMap;
 import java.util.TreeMap;
 import java.util.function.Predicate;
@@ -16,6 +19,7 @@ import org.jspecify.annotations.Nullable;
 /** Appends journal records, and tracks the position after the appended and the durable ones. */
 public final class Journal {
   private static final int CACHE_SIZE = 64;
+  private static final Codec<JournalPosition> POSITION_CODEC = Codec.derive(JournalPosition.class);
 
   private record CachedRecord(long index, JournalRecord record) {}
 
@@ -112,17 +116,14 @@ public final class Journal {
 
   /** Returns a record, or null if it is freed or damaged. */
   public @Nullable JournalRecord read(long index) {
+    JournalRecord decoded = findDecoded(index);
+    byte[] bytes = decoded == null ? context.getLog().readJournal(index) : null;
+    return bytes == null ? decoded : JournalRecord.CODEC.decode(bytes);
+  }
+
+  private @Nullable JournalRecord findDecoded(long index) {
     CachedRecord cached = cache[(int) (index % CACHE_SIZE)];
-    if (cached != null && cached.index() == index) {
-      return cached.record();
-    }
-    Map.Entry<Long, JournalRecord.RolledBack> rollback = rollbacksByLastIndex.ceilingEntry(index);
-    if (rollback != null && rollback.getValue().firstIndex() <= index) {
-      return new JournalRecord(
-          rollback.getValue().position(), new JournalRecord.Delivered(List.of()));
-    }
-    byte[] bytes = context.getLog().readJournal(index);
-    return bytes == null ? null : JournalRecord.CODEC.decode(bytes);
+    return cached != null && cached.index() == index ? cached.record() : null;
   }
 
   /** Returns the position before {@code index}, at most the durable end, or null if unreadable. */
@@ -130,8 +131,15 @@ public final class Journal {
     if (index == durableEnd) {
       return durableHead;
     }
-    JournalRecord record = read(index);
-    return record == null ? null : record.before();
+    JournalRecord decoded = findDecoded(index);
+    if (decoded != null) {
+      return decoded.before();
+    }
+    // The position is the record's first field, and its event can be far larger.
+    byte[] bytes = context.getLog().readJournal(index);
+    return bytes == null
+        ? null
+        : POSITION_CODEC.read(new WireReader(SharedBuffer.wrap(ByteBuffer.wrap(bytes))));
   }
 
   /** Moves the head past the record at {@code index}, during recovery too. */

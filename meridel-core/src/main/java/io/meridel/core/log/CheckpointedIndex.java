@@ -8,10 +8,12 @@ import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.NavigableMap;
+import java.util.Optional;
 import java.util.Set;
 import java.util.TreeMap;
 import java.util.function.Consumer;
 import java.util.function.LongConsumer;
+import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -33,6 +35,11 @@ final class CheckpointedIndex {
   /** Serves lookups for damaged indexes until they are rewritten. */
   private final LruCache<BlockKey, Block> rebuiltCache =
       new LruCache<>(MAX_REBUILT_SEGMENTS, _ -> 1);
+
+  private final Map<BlockKey, List<Runnable>> prefetchCallbacks = new HashMap<>();
+
+  /** A block that is not cached. {@code reader} blocks, and returns nothing after damage. */
+  private record Miss(BlockKey key, boolean directory, Supplier<Optional<Block>> reader) {}
 
   private record BlockKey(long indexId, long offset) {}
 
@@ -106,6 +113,78 @@ final class CheckpointedIndex {
     return load(summary).batches();
   }
 
+  /**
+   * Returns whether a lookup would read from disk, and then runs {@code callback} once its blocks
+   * were loaded.
+   */
+  boolean prefetchBlock(Disk disk, long stream, long sequence, Runnable callback) {
+    Miss first = findMiss(stream, sequence);
+    if (first == null) {
+      return false;
+    }
+    loadMiss(
+        disk,
+        first,
+        () -> {
+          Miss second = first.directory() ? findMiss(stream, sequence) : null;
+          if (second == null) {
+            callback.run();
+          } else {
+            loadMiss(disk, second, callback);
+          }
+        });
+    return true;
+  }
+
+  private @Nullable Miss findMiss(long stream, long sequence) {
+    return segmentsByRange.find(
+        stream,
+        sequence,
+        summary -> {
+          Block directory = blockCache.get(getDirectoryKey(summary));
+          if (directory == null) {
+            return new Miss(
+                getDirectoryKey(summary),
+                true,
+                () ->
+                    Optional.ofNullable(files.readDirectory(summary))
+                        .map(read -> toBlock(read, summary)));
+          }
+          return directory
+              .children()
+              .find(
+                  stream,
+                  sequence,
+                  child -> {
+                    BlockKey key = new BlockKey(summary.index().id(), child.offset());
+                    return blockCache.get(key) != null
+                        ? null
+                        : new Miss(
+                            key,
+                            false,
+                            () ->
+                                Optional.ofNullable(files.readBlock(summary, child))
+                                    .map(read -> toBlock(read, child.length())));
+                  });
+        });
+  }
+
+  private void loadMiss(Disk disk, Miss miss, Runnable callback) {
+    List<Runnable> callbacks =
+        prefetchCallbacks.computeIfAbsent(miss.key(), _ -> new ArrayList<>());
+    callbacks.add(callback);
+    if (callbacks.size() == 1) {
+      disk.submit(
+          Disk.Queue.READ,
+          miss.reader(),
+          loaded -> {
+            loaded.ifPresent(block -> blockCache.put(miss.key(), block));
+            prefetchCallbacks.remove(miss.key());
+            callbacks.forEach(Runnable::run);
+          });
+    }
+  }
+
   private <R> @Nullable R find(long stream, long sequence, RangeIndex.Resolver<Block, R> resolver) {
     return segmentsByRange.find(
         stream,
@@ -129,10 +208,7 @@ final class CheckpointedIndex {
       if (directory == null) {
         return getRebuilt(summary);
       }
-      RangeIndex<BlockReference> children = new RangeIndex<>();
-      directory.blocks().forEach(child -> addRange(children, child.range(), child.offset(), child));
-      long weight = (long) BATCH_EXPANSION * summary.index().directoryBytes() + 512;
-      block = new Block(children, new RangeIndex<>(), Map.of(), weight);
+      block = toBlock(directory, summary);
       blockCache.put(key, block);
     }
     return block;
@@ -173,6 +249,13 @@ final class CheckpointedIndex {
   private static BlockKey getDirectoryKey(SegmentSummary summary) {
     SegmentSummary.Index index = summary.index();
     return new BlockKey(index.id(), index.fileBytes() - index.directoryBytes());
+  }
+
+  private static Block toBlock(IndexFiles.Directory directory, SegmentSummary summary) {
+    RangeIndex<BlockReference> children = new RangeIndex<>();
+    directory.blocks().forEach(child -> addRange(children, child.range(), child.offset(), child));
+    long weight = (long) BATCH_EXPANSION * summary.index().directoryBytes() + 512;
+    return new Block(children, new RangeIndex<>(), Map.of(), weight);
   }
 
   private static Block toBlock(SegmentContent content, int encodedBytes) {

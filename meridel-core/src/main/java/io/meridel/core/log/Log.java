@@ -52,6 +52,16 @@ public interface Log extends StreamArchive {
   /** Returns a journal record, or null if it is freed or damaged. Fast for ascending indexes. */
   byte @Nullable [] readJournal(long index);
 
+  /**
+   * Returns false if {@link #readJournal} would find {@code index} in memory. Otherwise it loads
+   * the record in the background, and runs {@code callback} later. A small cache may have dropped
+   * the record again by then.
+   */
+  boolean prefetchJournal(long index, Runnable callback);
+
+  /** Like {@link #prefetchJournal}, for {@link #findBatch}. */
+  boolean prefetchLocation(long stream, long sequence, Runnable callback);
+
   /** Returns the undamaged batch that contains {@code sequence}, or null. */
   @Nullable BatchLocation findBatch(long stream, long sequence);
 

@@ -167,6 +167,17 @@ public final class SegmentedLog implements Log {
   }
 
   @Override
+  public boolean prefetchJournal(long index, Runnable callback) {
+    return !tail.coversJournal(index)
+        && prefetchLocation(IndexFiles.JOURNAL_STREAM, index, callback);
+  }
+
+  @Override
+  public boolean prefetchLocation(long stream, long sequence, Runnable callback) {
+    return parts.index().prefetchBlock(disk, stream, sequence, callback);
+  }
+
+  @Override
   public @Nullable BatchLocation findBatch(long stream, long sequence) {
     return parts.catalog().findBatch(stream, sequence);
   }
