@@ -12,6 +12,7 @@ import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Locale;
 import java.util.Set;
+import java.util.function.Supplier;
 import java.util.random.RandomGenerator;
 
 /**
@@ -119,11 +120,16 @@ final class RandomFaults {
   }
 
   private void inject(Kind kind, SimulatedServer server) {
+    inject(kind, () -> begin(kind, server));
+  }
+
+  /** Begins {@code fault}, unless faults have stopped, and ends it after a random time. */
+  void inject(Enum<?> kind, Supplier<Runnable> fault) {
     if (!running) {
       return;
     }
     environment.counters().increment("fault " + kind.name().toLowerCase(Locale.ROOT));
-    Runnable end = begin(kind, server);
+    Runnable end = fault.get();
     pendingEnds.add(end);
     // Half of the durations are log-uniform, and half are long enough to change views.
     long durationMicros =

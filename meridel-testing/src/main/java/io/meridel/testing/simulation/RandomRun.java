@@ -23,7 +23,9 @@ public final class RandomRun {
     /** The disk faults, and {@link FillingSplits}. */
     FULL_LOGS,
     /** See {@link RandomOperations}. */
-    OPERATIONS
+    OPERATIONS,
+    /** Work takes CPU time, and there are {@link OverloadFaults}. */
+    OVERLOAD
   }
 
   private final long seed;
@@ -45,6 +47,9 @@ public final class RandomRun {
       settings.limitBudget(SMALL_BUDGET_BYTES);
       settings.compression = Compression.NONE;
       settings.bytesPerSecond = Math.max(settings.bytesPerSecond, 2 * SMALL_BUDGET_BYTES);
+    }
+    if (mix == Mix.OVERLOAD) {
+      settings.cpuModel = CpuModel.CALIBRATED.multiplyCosts(Settings.choose(random, 1, 2, 5));
     }
     settings.disabledRules = disabledRules;
     settings.traceLevel = traceLevel;
@@ -101,6 +106,10 @@ public final class RandomRun {
     RandomWorkload workload = new RandomWorkload(simulation, faults);
     workload.start();
     faults.start();
+    OverloadFaults overload = mix == Mix.OVERLOAD ? new OverloadFaults(simulation, faults) : null;
+    if (overload != null) {
+      overload.start();
+    }
     RandomOperations operations = settings.changesRoster ? new RandomOperations(simulation) : null;
     if (settings.trimsHistory) {
       DiskFaults diskFaults = new DiskFaults(simulation);
@@ -119,6 +128,9 @@ public final class RandomRun {
       simulation.runFor(environment.drawBetween(2 * SECOND, 6 * SECOND));
     }
     faults.stop();
+    if (overload != null) {
+      overload.checkRecovery();
+    }
     simulation.runFor(Settings.choose(environment.random(), 0L, SECOND));
     workload.stop();
     if (operations != null) {

@@ -88,6 +88,11 @@ public final class SimulateCommand implements Callable<Integer> {
   boolean operations;
 
   @Option(
+      names = "--overload",
+      description = "Charge CPU time, add slow CPUs, floods and crowds, and require recovery.")
+  boolean overload;
+
+  @Option(
       names = {"-h", "--help"},
       usageHelp = true,
       description = "Show this help.")
@@ -104,9 +109,10 @@ public final class SimulateCommand implements Callable<Integer> {
 
   @Override
   public Integer call() throws InterruptedException, ExecutionException {
-    if (Collections.frequency(List.of(diskFaults, fullLogs, operations), true) > 1) {
+    if (Collections.frequency(List.of(diskFaults, fullLogs, operations, overload), true) > 1) {
       throw new ParameterException(
-          spec.commandLine(), "Give at most one of --disk-faults, --full-logs and --operations.");
+          spec.commandLine(),
+          "Give at most one of --disk-faults, --full-logs, --operations and --overload.");
     }
     if (seed != null && seeds == null) {
       return runOneSeed(seed);
@@ -125,6 +131,9 @@ public final class SimulateCommand implements Callable<Integer> {
   }
 
   private RandomRun.Mix selectMix() {
+    if (overload) {
+      return RandomRun.Mix.OVERLOAD;
+    }
     if (fullLogs) {
       return RandomRun.Mix.FULL_LOGS;
     }
