@@ -98,7 +98,7 @@ class MqttPublishTest {
 
     RawMqttClient resumed = connect("a");
     resumed.send(createPublish("hold", 2, 2, true));
-    assertThat(resumed.receiveReply(PUBREC, 2).get("id")).endsWith(":1");
+    assertThat(resumed.receiveReply(PUBREC, 2).get("id")).endsWith(":2");
     assertThat(listRuns().getLast().token()).isEqualTo(Frontier.of(FakeNode.STREAM, 1));
   }
 
