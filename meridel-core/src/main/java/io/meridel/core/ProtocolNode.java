@@ -159,23 +159,16 @@ public final class ProtocolNode implements Node {
           AdminFrame.LossQuery _,
           AdminFrame.LossAnswer _ ->
           parts.administration.onFrame(peer, frame);
-      case ReplicationFrame.Transfer transfer -> parts.replicator.onTransfer(peer, transfer);
-      case ReplicationFrame.Fetch fetch -> parts.replicator.onFetch(peer, fetch);
-      case ReplicationFrame.Credit credit -> parts.replicator.onCredit(peer, credit);
-      case ReplicationFrame.Offer offer -> parts.replicator.onOffer(peer, offer);
-      case ReplicationFrame.Cancel cancel -> parts.replicator.onCancel(peer, cancel);
-      case ReplicationFrame.FeedEnded ended -> parts.replicator.onFeedEnded(peer, ended);
       case ReplicationFrame.Locate locate -> {
-        parts.replicator.onLocate(peer, locate);
+        parts.replicator.onFrame(peer, locate);
         parts.retention.rangeServer.onLocate(locate);
       }
-      case ReplicationFrame.RelayOffer offer -> parts.replicator.onRelayOffer(peer, offer);
       case ReplicationFrame.Holding holding -> {
-        parts.replicator.onHolding(peer, holding);
+        parts.replicator.onFrame(peer, holding);
         parts.retention.rangeFetcher.onHolding(peer, holding);
         parts.retention.custodyConfirmation.onHolding(peer, holding);
       }
-      case ReplicationFrame.Synced synced -> parts.replicator.onSynced(peer, synced);
+      case ReplicationFrame other -> parts.replicator.onFrame(peer, other);
       case CustodyFrame.CustodyRequest request -> parts.sequencer.onCustodyRequest(peer, request);
       case CustodyFrame.CustodyGrant grant -> {
         parts.sequencer.onCustodyGrant(peer, grant);

@@ -2,6 +2,7 @@ package io.meridel.core.replication;
 
 import static io.meridel.core.runtime.Context.SECOND;
 
+import io.meridel.core.Rule;
 import io.meridel.core.link.Peer;
 import io.meridel.core.runtime.Context;
 import io.meridel.core.stream.StreamState;
@@ -13,9 +14,6 @@ import org.jspecify.annotations.Nullable;
  * other streams across the cut. See journal/backlog-routes.md.
  */
 final class BacklogRoute {
-  /** A parent that is still fetching the backlog itself sends it with gaps. */
-  static final long STALL_TIMEOUT = SECOND;
-
   private static final long SAMPLE_INTERVAL = SECOND / 2;
 
   /** A link's rate from the time when other streams shared it says little once it is idle. */
@@ -27,6 +25,7 @@ final class BacklogRoute {
   private final Context context;
   private final StreamState stream;
   private final FetchRequest request;
+  private final Standbys standbys;
   private final LinkRates linkRates;
   private @Nullable Peer detourParent;
   private long sampledAt;
@@ -38,10 +37,16 @@ final class BacklogRoute {
 
   private double bytesPerSecond;
 
-  BacklogRoute(Context context, StreamState stream, FetchRequest request, LinkRates linkRates) {
+  BacklogRoute(
+      Context context,
+      StreamState stream,
+      FetchRequest request,
+      Standbys standbys,
+      LinkRates linkRates) {
     this.context = context;
     this.stream = stream;
     this.request = request;
+    this.standbys = standbys;
     this.linkRates = linkRates;
   }
 
@@ -50,8 +55,34 @@ final class BacklogRoute {
     return request.isBacklog() && request.hasParent(detourParent);
   }
 
-  /** Measures the rate from {@code parent}, and returns whether to ask the other sites now. */
-  boolean sampleRate(Peer parent) {
+  /** Changes to a standby in another site if its link promises a higher rate. */
+  void selectLink() {
+    Source current = request.getSource();
+    if (current == null
+        || current.peer().isLocal()
+        || !request.isBacklog()
+        || request.getWindowBytes() == 0
+        || !context.isEnabled(Rule.BACKLOG_AVOIDS_NARROW_LINK)
+        || !sampleRate(current.peer())) {
+      return;
+    }
+    Peer parent = current.peer();
+    Source better =
+        standbys.findBest(
+            source ->
+                source.isRemote()
+                    && !source.isForwarded()
+                    && !source.peer().getInfo().site().equals(parent.getInfo().site())
+                    && isFarAhead(standbys.getSequence(source))
+                    && isBetterLink(parent, source.peer()));
+    if (better != null) {
+      detourParent = isOrigin(better.peer()) ? null : better.peer();
+      request.start(better, standbys.getSequence(better));
+    }
+  }
+
+  /** Measures the rate from {@code parent}, and returns whether that completed a sample. */
+  private boolean sampleRate(Peer parent) {
     long elapsed = context.getAge(sampledAt);
     if (elapsed < SAMPLE_INTERVAL) {
       return false;
@@ -69,37 +100,14 @@ final class BacklogRoute {
         && isFarAhead(request.getOffered())) {
       linkRates.recordRate(parent, bytesPerSecond);
     }
-    // Thousands of side streams can wait at once.
-    return complete && (gainedCount > 0 || !stream.isSideStream());
-  }
-
-  /**
-   * Returns whether to change to {@code holder}, which has the prefix {@code received}. {@code
-   * idleLink} is whether no backlog that is as urgent needs the link to its site.
-   */
-  boolean selectParent(Peer holder, long received, boolean idleLink) {
-    Peer parent = request.getParent();
-    if (parent == null
-        || parent.isLocal()
-        || holder.isLocal()
-        || holder.getInfo().site().equals(parent.getInfo().site())
-        || gainedCount < 0
-        || context.getAge(sampledAt) > SAMPLE_INTERVAL
-        || !isFarAhead(received)
-        || !isBetterLink(parent, holder, idleLink)) {
-      return false;
-    }
-    detourParent = isOrigin(holder) ? null : holder;
-    gainedCount = -1;
-    // The new parent would otherwise repeat the batches that are in flight.
-    request.closeWindowFor(parent.getRoundTrip());
-    return true;
+    return complete && gainedCount > 0;
   }
 
   /**
    * Nobody knows the capacity of an unused link, so an idle one counts as fast until it is tried.
    */
-  private boolean isBetterLink(Peer parent, Peer holder, boolean idleLink) {
+  private boolean isBetterLink(Peer parent, Peer holder) {
+    boolean idleLink = linkRates.isIdle(holder, request.getReadAhead().hasShortLead());
     boolean startsDetour = idleLink && isOrigin(parent);
     double holderRate =
         linkRates

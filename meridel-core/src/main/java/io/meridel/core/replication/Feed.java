@@ -10,13 +10,16 @@ import io.meridel.core.stream.StreamState;
 import io.meridel.wire.Batch;
 import io.meridel.wire.peer.Lane;
 import io.meridel.wire.peer.ReplicationFrame;
+import io.meridel.wire.peer.ReplicationFrame.Route;
 import java.util.ArrayDeque;
+import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
 /** Serves one stream to one child, from memory or disk, within the child's credit. */
 final class Feed {
-  private static final long CREDIT_TIMEOUT = 4 * SECOND;
-  private static final long OFFER_INTERVAL = SECOND;
+  /** Ends a feed whose cancellation was lost. */
+  static final long CREDIT_TIMEOUT_MICROS =
+      StreamFetch.IDLE_TIMEOUT_MICROS + FetchRequest.KEEPALIVE_MICROS;
 
   /** A new feed starts small, since the frames of one that it replaces may still be queued. */
   private static final int INITIAL_WINDOW_BYTES = 2 << 20;
@@ -26,54 +29,39 @@ final class Feed {
 
   private record InFlight(BatchLocation location, long sentAt) {}
 
-  /** A read in progress. Reads may finish in any order, and batches must leave in stream order. */
-  private static final class Read {
-    final int length;
-    final Mode mode;
-    boolean finished;
-    @Nullable Batch batch;
-
-    Read(int length, Mode mode) {
-      this.mode = mode;
-      this.length = length;
-    }
-  }
-
-  /** The lanes are separate connections, so a feed changes lanes only at a credited position. */
-  private enum Mode {
-    LIVE,
-    BACKLOG,
-    /** Live batches follow the backlog on its lane, until that is credited. */
-    CAUGHT_UP,
-    CLOSED
-  }
-
   private final Context context;
   private final CurrentView view;
   private final Peer child;
+  private final long childEpoch;
   private final StreamState stream;
   private final long requestId;
+  private final long requester;
   private final BacklogWindow backlogWindow;
   private final ReadLatency readLatency;
+  private final Consumer<Feed> readListener;
   private final ArrayDeque<InFlight> inFlight = new ArrayDeque<>();
 
   /** The batches in flight that take a part of the link's backlog window. */
   private final ArrayDeque<InFlight> pacedInFlight = new ArrayDeque<>();
 
-  private final ArrayDeque<Read> reads = new ArrayDeque<>();
-  private Mode mode = Mode.LIVE;
+  /** Set from the first old batch until the feed has caught up. */
+  private boolean backlog;
+
+  private boolean closed;
   private long nextSequence;
-  private long lastBacklogSequence;
+  private long unreadableSequence = Long.MAX_VALUE;
   private long inFlightBytes;
   private long creditedBytes;
+  private int readCount;
   private long readBytes;
   private long unpacedBytes;
   private int windowBytes;
   private int leadMillis;
   private long creditedAt;
   private long offeredAt;
-  private boolean offeredRooted;
+  private long offeredAcknowledged;
 
+  /** {@code readListener} gets the feed when the end of a read may let it send more. */
   Feed(
       Context context,
       CurrentView view,
@@ -81,21 +69,29 @@ final class Feed {
       StreamState stream,
       ReplicationFrame.Fetch fetch,
       BacklogWindow backlogWindow,
-      ReadLatency readLatency) {
-    this.readLatency = readLatency;
+      ReadLatency readLatency,
+      Consumer<Feed> readListener) {
     this.context = context;
     this.view = view;
     this.child = child;
+    this.childEpoch = child.getEpoch();
     this.stream = stream;
     this.requestId = fetch.requestId();
+    this.requester = fetch.requester();
     this.backlogWindow = backlogWindow;
+    this.readLatency = readLatency;
+    this.readListener = readListener;
     this.nextSequence = fetch.firstSequence();
     this.windowBytes = fetch.windowBytes();
     this.creditedAt = context.getNow();
   }
 
-  long getStreamId() {
-    return stream.getId();
+  StreamState getStream() {
+    return stream;
+  }
+
+  Peer getChild() {
+    return child;
   }
 
   long getNextSequence() {
@@ -106,12 +102,12 @@ final class Feed {
     return leadMillis;
   }
 
-  boolean isServing(long id) {
-    return mode != Mode.CLOSED && id == requestId;
+  boolean isClosed() {
+    return closed;
   }
 
-  boolean isPaced() {
-    return mode == Mode.BACKLOG;
+  boolean isServing(Peer peer, long id) {
+    return !closed && id == requestId && peer.equals(child);
   }
 
   /**
@@ -120,13 +116,11 @@ final class Feed {
    * stream that is far ahead of the others needs no such minimum. Backlog that enters the site has
    * been paced once, and counts as growth inside it.
    */
-  void onAppended(boolean backlog) {
-    boolean exempt =
-        isPaced() && (!backlog || child.isLocal()) && leadMillis < ReadAhead.LONG_LEAD_MILLIS / 2;
-    BatchLocation location =
-        exempt ? context.getLog().findBatch(stream.getId(), stream.getReceived()) : null;
-    if (location != null) {
-      unpacedBytes = Math.min(unpacedBytes + location.length() * 9L / 8, INITIAL_WINDOW_BYTES);
+  void onAppended(int length, boolean appendedBacklog) {
+    if (backlog
+        && (!appendedBacklog || child.isLocal())
+        && leadMillis < ReadAhead.LONG_LEAD_MILLIS / 2) {
+      unpacedBytes = Math.min(unpacedBytes + length * 9L / 8, INITIAL_WINDOW_BYTES);
     }
   }
 
@@ -137,8 +131,7 @@ final class Feed {
     nextSequence = Math.max(nextSequence, credit.durable() + 1);
     while (!inFlight.isEmpty()
         && inFlight.element().location().lastSequence() <= credit.durable()) {
-      InFlight batch = inFlight.remove();
-      int length = batch.location().length();
+      int length = inFlight.remove().location().length();
       inFlightBytes -= length;
       creditedBytes += length;
     }
@@ -150,124 +143,113 @@ final class Feed {
       backlogWindow.onAcknowledged(
           batch.location().length(), context.getAge(batch.sentAt()), leadMillis);
     }
-    if (mode == Mode.CAUGHT_UP && credit.durable() >= lastBacklogSequence) {
-      switchToLiveLane();
+  }
+
+  void onResend(ReplicationFrame.Resend resend) {
+    for (InFlight batch : inFlight) {
+      long sequence = batch.location().firstSequence();
+      if (sequence >= resend.firstSequence() && sequence <= resend.lastSequence()) {
+        readAndSend(batch.location(), false);
+      }
     }
   }
 
-  void sendOffer(boolean rooted) {
-    if (mode != Mode.CLOSED) {
+  void sendOffer(Route route) {
+    if (!closed) {
       offeredAt = context.getNow();
-      offeredRooted = rooted;
+      offeredAcknowledged = stream.getAcknowledged();
       child.send(
           new ReplicationFrame.Offer(
               stream.getId(),
               requestId,
               stream.getReceived(),
               stream.getDurable(),
-              stream.getAcknowledged(),
-              rooted,
+              offeredAcknowledged,
+              route,
               readLatency.isSlow()));
     }
   }
 
   /**
-   * Sends what the credit allows. Batches up to {@code backlogSequence} are backlog. Returns
-   * whether the call must be repeated without a new batch or credit.
+   * Sends what the credit allows. Batches up to {@code backlogSequence} are backlog, which takes
+   * the link's window only with {@code hasTurn}. Returns whether the feed waits for that window.
    */
-  boolean sendBatches(long backlogSequence) {
-    while (mode != Mode.CLOSED
-        && nextSequence <= stream.getReceived()
-        && inFlightBytes < Math.min(windowBytes, INITIAL_WINDOW_BYTES + 3 * creditedBytes)) {
-      if (!isAwaitedByView() && (nextSequence <= backlogSequence || mode == Mode.BACKLOG)) {
-        if (mode == Mode.LIVE && !(inFlight.isEmpty() && reads.isEmpty())) {
-          return !reads.isEmpty();
-        }
-        mode = Mode.BACKLOG;
-      } else if (mode == Mode.BACKLOG) {
-        mode = Mode.CAUGHT_UP;
-        // The switch resends what is in flight, so it waits until the old batches have passed.
-        lastBacklogSequence = stream.getReceived();
-      }
-      if (reads.size() >= MAX_PARALLEL_READS
-          || readBytes >= MAX_READ_BYTES
-          || (isPaced() && unpacedBytes <= 0 && !backlogWindow.isOpen())) {
+  boolean sendBatches(long backlogSequence, boolean hasTurn) {
+    while (!closed
+        && nextSequence <= Math.min(stream.getReceived(), unreadableSequence - 1)
+        && inFlightBytes < Math.min(windowBytes, INITIAL_WINDOW_BYTES + 3 * creditedBytes)
+        && readCount < MAX_PARALLEL_READS
+        && readBytes < MAX_READ_BYTES) {
+      backlog = !isAwaitedByView() && (backlog || nextSequence <= backlogSequence);
+      if (backlog && unpacedBytes <= 0 && !(hasTurn && backlogWindow.isOpen())) {
         return true;
       }
       BatchLocation location = context.getLog().findBatch(stream.getId(), nextSequence);
       if (location == null) {
-        // The child must get the batches in flight before it looks for another parent.
-        if (inFlight.isEmpty()) {
-          end(true);
-        }
-        return false;
+        reportMissing(nextSequence);
+      } else {
+        startRead(location);
       }
-      startRead(location);
     }
-    if (mode == Mode.BACKLOG && nextSequence > stream.getReceived()) {
-      mode = Mode.CAUGHT_UP;
-      lastBacklogSequence = stream.getReceived();
-    }
+    backlog &= nextSequence <= stream.getReceived();
     return false;
   }
 
   /** Runs the timers. Returns false once the feed is closed. */
-  boolean tick(boolean rooted) {
-    if (context.getAge(creditedAt) > CREDIT_TIMEOUT || !child.isUsable()) {
-      end(false);
+  boolean runTimers(Route route) {
+    if (context.getAge(creditedAt) > CREDIT_TIMEOUT_MICROS
+        || !child.isUsable()
+        || child.getEpoch() != childEpoch) {
+      end();
     }
-    if (rooted != offeredRooted || context.getAge(offeredAt) > OFFER_INTERVAL) {
-      sendOffer(rooted);
-    }
-    if (mode == Mode.CLOSED) {
+    if (closed) {
       return false;
+    }
+    long offerInterval =
+        stream.getAcknowledged() > offeredAcknowledged ? SECOND / 2 : FetchRequest.KEEPALIVE_MICROS;
+    if (context.getAge(offeredAt) >= offerInterval) {
+      sendOffer(route);
     }
     child.requireFastPings();
     backlogWindow.retain();
     return true;
   }
 
-  void end(boolean missing) {
-    if (mode != Mode.CLOSED) {
-      child.send(new ReplicationFrame.FeedEnded(stream.getId(), requestId, missing));
+  /** Makes the child repeat its request. */
+  void end() {
+    if (!closed) {
+      child.send(new ReplicationFrame.FeedEnded(stream.getId(), requestId, 0));
       close();
     }
   }
 
   void close() {
-    mode = Mode.CLOSED;
+    closed = true;
     pacedInFlight.forEach(batch -> backlogWindow.onDiscarded(batch.location().length()));
     pacedInFlight.clear();
     inFlight.clear();
-    for (Read read : reads) {
-      if (read.batch != null) {
-        read.batch.bytes().release();
-      }
-    }
-    reads.clear();
   }
 
   /**
-   * Returns whether the child shares a view with the stream's sequencer. All live traffic of that
-   * view then waits for the stream, so its batches are never backlog, however late they are.
+   * Returns whether the requester shares a view with the stream's sequencer. All live traffic of
+   * that view then waits for the stream, so its batches are never backlog, however late they are.
    */
   private boolean isAwaitedByView() {
-    return view.contains(child.getId()) && view.contains(stream.getSequencer());
+    return view.contains(requester) && view.contains(stream.getSequencer());
   }
 
-  /** Resends the live batches in flight, since waiting for their credit would stall the stream. */
-  private void switchToLiveLane() {
-    mode = Mode.LIVE;
-    if (!inFlight.isEmpty()) {
-      nextSequence = inFlight.element().location().firstSequence();
+  /** The child cancels the request when it has the batches before {@code sequence}. */
+  private void reportMissing(long sequence) {
+    if (sequence < unreadableSequence) {
+      unreadableSequence = sequence;
+      child.send(new ReplicationFrame.FeedEnded(stream.getId(), requestId, sequence));
     }
-    inFlight.clear();
-    inFlightBytes = 0;
   }
 
   private void startRead(BatchLocation location) {
     nextSequence = location.lastSequence() + 1;
-    boolean paced = isPaced() && unpacedBytes <= 0;
+
+    boolean paced = backlog && unpacedBytes <= 0;
     inFlight.add(new InFlight(location, context.getNow()));
     inFlightBytes += location.length();
     unpacedBytes -= unpacedBytes > 0 ? location.length() : 0;
@@ -275,40 +257,38 @@ final class Feed {
       pacedInFlight.add(inFlight.getLast());
       backlogWindow.onSent(location.length());
     }
-    Read read = new Read(location.length(), mode);
-    reads.add(read);
-    readBytes += read.length;
+    readAndSend(location, backlog);
+  }
+
+  private void readAndSend(BatchLocation location, boolean sentAsBacklog) {
+    readCount++;
+    readBytes += location.length();
     long startedAt = context.getNow();
     context
         .getLog()
         .readBatch(
             location,
             batch -> {
-              readLatency.record(startedAt);
-              finishRead(read, batch);
+              readLatency.recordRead(startedAt);
+              finishRead(location, sentAsBacklog, batch);
             });
   }
 
-  private void finishRead(Read read, @Nullable Batch batch) {
-    if (mode == Mode.CLOSED) {
+  private void finishRead(BatchLocation location, boolean sentAsBacklog, @Nullable Batch batch) {
+    if (readCount >= MAX_PARALLEL_READS || readBytes >= MAX_READ_BYTES) {
+      readListener.accept(this);
+    }
+    readCount--;
+    readBytes -= location.length();
+    if (closed) {
       return;
     }
-    read.finished = true;
-    read.batch = batch;
-    if (batch != null) {
-      batch.bytes().retain();
-    }
-    while (!reads.isEmpty() && reads.element().finished) {
-      Read next = reads.remove();
-      readBytes -= next.length;
-      if (next.batch == null) {
-        end(true);
-        return;
-      }
+    if (batch == null) {
+      reportMissing(location.firstSequence());
+    } else {
       child.send(
-          next.mode == Mode.LIVE ? Lane.LIVE : Lane.BACKLOG,
-          new ReplicationFrame.Transfer(requestId, next.mode == Mode.BACKLOG, next.batch));
-      next.batch.bytes().release();
+          sentAsBacklog ? Lane.BACKLOG : Lane.LIVE,
+          new ReplicationFrame.Transfer(requestId, sentAsBacklog, batch));
     }
   }
 }

@@ -2,201 +2,198 @@ package io.meridel.core.replication;
 
 import static io.meridel.core.runtime.Context.MILLISECOND;
 
-import io.meridel.core.link.Links;
 import io.meridel.core.link.Peer;
-import io.meridel.core.log.BatchLocation;
 import io.meridel.core.membership.CurrentView;
 import io.meridel.core.runtime.Context;
 import io.meridel.core.runtime.SyncDelay;
 import io.meridel.core.stream.StreamState;
+import io.meridel.wire.Batch;
+import io.meridel.wire.WorkCounter;
 import io.meridel.wire.peer.ReplicationFrame;
-import java.util.ArrayList;
-import java.util.Comparator;
+import io.meridel.wire.peer.ReplicationFrame.Route;
+import java.util.ArrayDeque;
 import java.util.LinkedHashMap;
-import java.util.LinkedHashSet;
-import java.util.List;
 import java.util.Map;
-import java.util.Set;
+import java.util.function.Function;
+import org.jspecify.annotations.Nullable;
 
-/** The sending side of replication: one feed for each child of each stream. */
+/** The sending side of replication: one feed for each requester of each stream. */
 final class Feeder {
-  private static final long AGE_SAMPLE_INTERVAL = 500 * MILLISECOND;
+  /** A batch counts as backlog after one to two of these. */
+  private static final long TIMER_INTERVAL_MICROS = 500 * MILLISECOND;
 
   /** The feeds of one stream, and the prefix of it that counts as backlog for a new request. */
   private static final class StreamFeeds {
     final StreamState stream;
-    final Map<Peer, Feed> feeds = new LinkedHashMap<>();
+    final Map<Long, Feed> feedsByRequester = new LinkedHashMap<>();
     long backlogSequence;
     long sampledSequence;
 
     StreamFeeds(StreamState stream, long backlogSequence) {
       this.stream = stream;
       this.backlogSequence = backlogSequence;
-      this.sampledSequence = backlogSequence;
+      this.sampledSequence = stream.getReceived();
     }
   }
 
   private final Context context;
-  private final Fetcher fetcher;
+  private final Function<StreamState, Route> routes;
   private final CurrentView view;
-  private final ReadLatency readLatency;
   private final SyncDelay syncDelay;
+  private final ReadLatency readLatency;
   private final Map<Long, StreamFeeds> feedsByStream = new LinkedHashMap<>();
   private final Map<Peer, BacklogWindow> backlogWindows = new LinkedHashMap<>();
+  private final Map<Peer, FeedQueue> waitingFeeds = new LinkedHashMap<>();
+  private final ArrayDeque<Feed> resumedFeeds = new ArrayDeque<>();
+  private final TimerQueue<StreamFeeds> timers = new TimerQueue<>();
 
-  /**
-   * Feeds that wait for their link's backlog window. The shortest lead goes first, then the oldest.
-   */
-  private final Set<Feed> pacedFeeds = new LinkedHashSet<>();
-
-  private long sampledAt;
-
-  Feeder(Context context, Fetcher fetcher, Links links, CurrentView view, SyncDelay syncDelay) {
-    this.syncDelay = syncDelay;
-    this.view = view;
+  Feeder(
+      Context context,
+      Function<StreamState, Route> routes,
+      CurrentView view,
+      SyncDelay syncDelay,
+      ReadLatency readLatency) {
     this.context = context;
-    this.fetcher = fetcher;
-    this.readLatency = new ReadLatency(context, links);
-  }
-
-  boolean isSlow() {
-    return readLatency.isSlow();
-  }
-
-  /** Returns whether {@code stream} has twice the children in this site that its tree gives it. */
-  boolean hasExcessChildren(StreamState stream) {
-    StreamFeeds entry = feedsByStream.get(stream.getId());
-    return entry != null
-        && entry.feeds.keySet().stream().filter(Peer::isLocal).count()
-            >= 2L * context.getConfig().relayFanout();
+    this.routes = routes;
+    this.view = view;
+    this.syncDelay = syncDelay;
+    this.readLatency = readLatency;
   }
 
   boolean isFeeding() {
-    return feedsByStream.values().stream().anyMatch(entry -> !entry.feeds.isEmpty());
+    return feedsByStream.values().stream().anyMatch(entry -> !entry.feedsByRequester.isEmpty());
+  }
+
+  boolean isFeeding(StreamState stream, long requester) {
+    StreamFeeds entry = feedsByStream.get(stream.getId());
+    Feed feed = entry == null ? null : entry.feedsByRequester.get(requester);
+    return feed != null && !feed.isClosed();
   }
 
   void open(Peer child, StreamState stream, ReplicationFrame.Fetch fetch) {
-    StreamFeeds entry =
-        feedsByStream.computeIfAbsent(
-            stream.getId(), id -> new StreamFeeds(stream, stream.getReceived()));
+    StreamFeeds entry = getFeeds(stream, stream.getReceived());
     BacklogWindow window =
         backlogWindows.computeIfAbsent(child, peer -> new BacklogWindow(context, peer, syncDelay));
-    Feed feed = new Feed(context, view, child, stream, fetch, window, readLatency);
-    Feed previous = entry.feeds.put(child, feed);
-    if (previous != null) {
+    window.retain();
+    child.requireFastPings();
+    Feed feed =
+        new Feed(context, view, child, stream, fetch, window, readLatency, resumedFeeds::add);
+    Feed previous = entry.feedsByRequester.put(fetch.requester(), feed);
+    if (previous != null && previous.getChild().equals(child)) {
       previous.close();
+    } else if (previous != null) {
+      // Requests on different paths can arrive in either order.
+      previous.end();
     }
-    feed.sendOffer(fetcher.isRooted(stream));
-    scheduleFeed(entry, feed);
+    feed.sendOffer(routes.apply(stream));
+    advance(feed);
   }
 
-  void onAppended(StreamState stream, boolean backlog) {
-    StreamFeeds entry = feedsByStream.get(stream.getId());
-    if (entry == null) {
-      BatchLocation location = context.getLog().findBatch(stream.getId(), stream.getReceived());
-      entry = new StreamFeeds(stream, location == null ? 0 : location.firstSequence() - 1);
-      feedsByStream.put(stream.getId(), entry);
-    }
+  void onAppended(StreamState stream, Batch batch, boolean backlog) {
+    StreamFeeds entry = getFeeds(stream, batch.header().firstSequence() - 1);
     if (backlog) {
       entry.backlogSequence = stream.getReceived();
     }
-    for (Feed feed : entry.feeds.values()) {
-      feed.onAppended(backlog);
-      scheduleFeed(entry, feed);
+    for (Feed feed : entry.feedsByRequester.values()) {
+      feed.onAppended(batch.bytes().size(), backlog);
+      advance(feed);
     }
   }
 
   void onCredit(Peer child, ReplicationFrame.Credit credit) {
-    StreamFeeds entry = feedsByStream.get(credit.stream());
-    Feed feed = entry == null ? null : entry.feeds.get(child);
-    if (entry == null || feed == null || !feed.isServing(credit.requestId())) {
-      child.send(new ReplicationFrame.FeedEnded(credit.stream(), credit.requestId(), false));
-      return;
+    Feed feed = findFeed(child, credit);
+    if (feed == null) {
+      child.send(new ReplicationFrame.FeedEnded(credit.stream(), credit.requestId(), 0));
+    } else {
+      feed.onCredit(credit);
+      advance(feed);
     }
-    feed.onCredit(credit);
-    scheduleFeed(entry, feed);
+  }
+
+  void onResend(Peer child, ReplicationFrame.Resend resend) {
+    Feed feed = findFeed(child, resend);
+    if (feed != null) {
+      feed.onResend(resend);
+    }
   }
 
   void onCancel(Peer child, ReplicationFrame.Cancel cancel) {
-    StreamFeeds entry = feedsByStream.get(cancel.stream());
-    Feed feed = entry == null ? null : entry.feeds.get(child);
-    if (feed != null && feed.isServing(cancel.requestId())) {
+    Feed feed = findFeed(child, cancel);
+    if (feed != null) {
       feed.close();
     }
   }
 
+  /** Ends the feeds whose frames to {@code child} may be lost. */
   void closeAll(Peer child) {
-    for (StreamFeeds entry : feedsByStream.values()) {
-      Feed feed = entry.feeds.get(child);
-      if (feed != null) {
-        feed.end(false);
-      }
-    }
+    feedsByStream.values().stream()
+        .flatMap(entry -> entry.feedsByRequester.values().stream())
+        .filter(feed -> feed.getChild().equals(child))
+        .forEach(Feed::end);
   }
 
   void sendOffers(StreamState stream) {
     StreamFeeds entry = feedsByStream.get(stream.getId());
     if (entry != null) {
-      boolean rooted = fetcher.isRooted(stream);
-      entry.feeds.values().forEach(feed -> feed.sendOffer(rooted));
+      Route route = routes.apply(stream);
+      entry.feedsByRequester.values().forEach(feed -> feed.sendOffer(route));
     }
   }
 
   void runCycle() {
-    if (!pacedFeeds.isEmpty()) {
-      List<Feed> feeds = new ArrayList<>(pacedFeeds);
-      feeds.sort(Comparator.comparingInt(Feed::getLeadMillis));
-      for (Feed feed : feeds) {
-        StreamFeeds entry = feedsByStream.get(feed.getStreamId());
-        if (entry == null) {
-          pacedFeeds.remove(feed);
-        } else {
-          advance(entry, feed);
-        }
-      }
+    waitingFeeds.values().removeIf(queue -> queue.serve(feed -> sendBatches(feed, true)));
+    while (!resumedFeeds.isEmpty()) {
+      advance(resumedFeeds.remove());
+      context.wakeAt(context.getNow());
     }
   }
 
   void tick() {
-
-    for (StreamFeeds entry : feedsByStream.values()) {
-      boolean rooted = fetcher.isRooted(entry.stream);
-      entry.feeds.values().removeIf(feed -> !feed.tick(rooted));
-    }
-    if (context.getAge(sampledAt) >= AGE_SAMPLE_INTERVAL) {
-      sampledAt = context.getNow();
-      feedsByStream
-          .values()
-          .removeIf(
-              entry ->
-                  entry.feeds.isEmpty() && entry.backlogSequence == entry.stream.getReceived());
-      for (StreamFeeds entry : feedsByStream.values()) {
-        entry.backlogSequence = Math.max(entry.backlogSequence, entry.sampledSequence);
-        entry.sampledSequence = entry.stream.getReceived();
-      }
-      backlogWindows.values().removeIf(BacklogWindow::isExpired);
-    }
-  }
-
-  private void scheduleFeed(StreamFeeds entry, Feed feed) {
-    if (!pacedFeeds.contains(feed)) {
-      if (feed.isPaced()) {
-        pacedFeeds.add(feed);
+    for (StreamFeeds entry : timers.pollDue(context.getNow())) {
+      WorkCounter.addVisits(1);
+      Route route = routes.apply(entry.stream);
+      entry.feedsByRequester.values().removeIf(feed -> !feed.runTimers(route));
+      entry.backlogSequence = Math.max(entry.backlogSequence, entry.sampledSequence);
+      entry.sampledSequence = entry.stream.getReceived();
+      if (entry.feedsByRequester.isEmpty() && entry.backlogSequence >= entry.sampledSequence) {
+        feedsByStream.remove(entry.stream.getId());
       } else {
-        advance(entry, feed);
+        timers.schedule(entry, context.getNow() + TIMER_INTERVAL_MICROS);
       }
+    }
+    backlogWindows.values().removeIf(BacklogWindow::isExpired);
+  }
+
+  private StreamFeeds getFeeds(StreamState stream, long backlogSequence) {
+    StreamFeeds entry = feedsByStream.get(stream.getId());
+    if (entry == null) {
+      entry = new StreamFeeds(stream, backlogSequence);
+      feedsByStream.put(stream.getId(), entry);
+      timers.schedule(entry, context.getNow() + TIMER_INTERVAL_MICROS);
+    }
+    return entry;
+  }
+
+  private @Nullable Feed findFeed(Peer child, ReplicationFrame.RequestFrame frame) {
+    StreamFeeds entry = feedsByStream.get(frame.stream());
+    if (entry != null) {
+      for (Feed feed : entry.feedsByRequester.values()) {
+        if (feed.isServing(child, frame.requestId())) {
+          return feed;
+        }
+      }
+    }
+    return null;
+  }
+
+  private void advance(Feed feed) {
+    if (sendBatches(feed, false)) {
+      waitingFeeds.computeIfAbsent(feed.getChild(), _ -> new FeedQueue()).add(feed);
     }
   }
 
-  /** A feed that got a turn goes to the back, so that the streams of one link share its window. */
-  private void advance(StreamFeeds entry, Feed feed) {
-    long before = feed.getNextSequence();
-    boolean waitsForLink = feed.sendBatches(entry.backlogSequence);
-    if (!waitsForLink || feed.getNextSequence() > before) {
-      pacedFeeds.remove(feed);
-    }
-    if (waitsForLink) {
-      pacedFeeds.add(feed);
-    }
+  private boolean sendBatches(Feed feed, boolean hasTurn) {
+    StreamFeeds entry = feedsByStream.get(feed.getStream().getId());
+    return entry != null && feed.sendBatches(entry.backlogSequence, hasTurn);
   }
 }

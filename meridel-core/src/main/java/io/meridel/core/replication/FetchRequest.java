@@ -3,228 +3,388 @@ package io.meridel.core.replication;
 import static io.meridel.core.runtime.Context.SECOND;
 
 import io.meridel.core.Rule;
+import io.meridel.core.link.Links;
 import io.meridel.core.link.Peer;
 import io.meridel.core.runtime.Context;
 import io.meridel.core.stream.StreamState;
 import io.meridel.wire.Batch;
-import io.meridel.wire.peer.PeerFrame;
+import io.meridel.wire.peer.Lane;
 import io.meridel.wire.peer.ReplicationFrame;
+import io.meridel.wire.peer.ReplicationFrame.Route;
+import java.util.Objects;
 import org.jspecify.annotations.Nullable;
 
 /** The request for one stream at its current parent: the credit, and what the parent has said. */
 final class FetchRequest {
-  private static final long KEEPALIVE_INTERVAL = SECOND;
+  /** Repeats a credit or an offer that may have been lost. */
+  static final long KEEPALIVE_MICROS = 4 * SECOND;
+
+  /** A request whose batches do not arrive is repeated after this long, at first. */
+  private static final long RETRY_TIMEOUT_MICROS = 3 * SECOND / 2;
+
+  private static final int MAX_UNCREDITED_BYTES = 256 << 10;
 
   private final Context context;
   private final StreamState stream;
   private final ReadAhead readAhead = new ReadAhead();
-  private @Nullable Peer parent;
-  private long parentEpoch;
-  private long requestId;
-  private long startedAt;
-  private @Nullable Runnable cancelPrevious;
-  private long offered;
-  private boolean parentRooted;
-  private boolean parentSlow;
+  private final ReorderBuffer reorderBuffer = new ReorderBuffer();
+  private @Nullable Session session;
+
+  /** Keeps sending live batches until the first batch of {@link #session} arrives. */
+  private @Nullable Session previousSession;
+
   private boolean backlog;
-  private boolean hedged;
   private int windowBytes;
+  private int maxWindowBytes;
   private long windowClosedUntil;
-  private long creditedDurable;
-  private long creditedWaiting;
-  private long creditSentAt;
-  private int creditedLeadMillis;
+  private long windowClosedAt;
+  private long appendedAt;
+  private int retryCount;
+
+  /** The state of one request id. */
+  private static final class Session {
+    final Source source;
+    final long epoch;
+    final long requestId;
+    final long startedAt;
+    @Nullable Route parentRoute;
+    boolean parentSlow;
+    long offered;
+    long creditedDurable;
+    long creditedWaiting;
+    long creditedBytes;
+    long creditSentAt;
+    int creditedLeadMillis;
+
+    /** The end of the last batch that takes a part of the parent's backlog window. */
+    long pacedSequence;
+
+    /** The batch that was found missing at {@code gapSince} while later ones had arrived. */
+    long gapSequence;
+
+    long gapSince;
+
+    /** The first batch that the parent cannot serve. */
+    long missingSequence = Long.MAX_VALUE;
+
+    Session(Source source, long requestId, long now) {
+      this.source = source;
+      this.epoch = source.peer().getEpoch();
+      this.requestId = requestId;
+      this.startedAt = now;
+      this.creditSentAt = now;
+    }
+  }
 
   FetchRequest(Context context, StreamState stream, int windowBytes) {
     this.context = context;
     this.stream = stream;
-    this.windowBytes = windowBytes;
+    setWindow(windowBytes);
   }
 
-  @Nullable Peer getParent() {
-    return parent;
+  @Nullable Source getSource() {
+    return session == null ? null : session.source;
   }
 
   boolean hasParent(@Nullable Peer peer) {
-    return parent != null && parent.equals(peer);
+    return session != null && session.source.peer().equals(peer);
   }
 
   boolean hasLocalParent() {
-    return parent != null && parent.isLocal();
+    return session != null && !session.source.isRemote();
   }
 
   boolean hasRemoteParent() {
-    return parent != null && !parent.isLocal();
-  }
-
-  /** Returns whether this server brings the stream into its site. */
-  boolean isCrossingSites(RelayTree tree) {
-    return tree.gateway() || hasRemoteParent();
-  }
-
-  /** Returns whether the parent is only a guess, and no batch has arrived since the request. */
-  boolean isHedged() {
-    return hedged;
+    return session != null && session.source.isRemote();
   }
 
   long getParentRoundTrip() {
-    return parent == null ? 0 : parent.getRoundTrip();
+    return session == null ? 0 : session.source.peer().getRoundTrip();
+  }
+
+  /** Returns null until the parent has answered the request. */
+  @Nullable Route getParentRoute() {
+    return session == null ? null : session.parentRoute;
   }
 
   /** Returns the prefix that the parent is known to have. */
   long getOffered() {
-    return offered;
+    return session == null ? 0 : session.offered;
   }
 
   boolean isParentAhead() {
-    return offered > stream.getReceived();
+    return getOffered() > stream.getReceived();
   }
 
-  boolean isParentRooted() {
-    return parent != null && parentRooted;
-  }
-
+  /** Returns whether backlog waits for the parent's disk. */
   boolean isParentSlow() {
-    return parent != null && parentSlow;
+    return session != null && session.parentSlow && backlog && isParentAhead();
   }
 
+  /** Returns whether the last batch was backlog. */
   boolean isBacklog() {
     return backlog;
   }
 
-  boolean isWindowOpen() {
-    return windowBytes > 0;
-  }
-
-  /** Returns whether the parent was told to serve other streams first. */
-  boolean isYielding() {
-    return creditedLeadMillis > ReadAhead.LONG_LEAD_MILLIS;
+  /** Returns the credit that the parent has, beyond the durable prefix. */
+  int getWindowBytes() {
+    return windowBytes;
   }
 
   long getStartedAt() {
-    return startedAt;
+    return session == null ? 0 : session.startedAt;
+  }
+
+  /** Returns for how long the parent has had both the request and credit. */
+  long getOpenDuration() {
+    return windowBytes == 0 ? 0 : context.getAge(Math.max(getStartedAt(), windowClosedAt));
+  }
+
+  /** Returns the time since the stream's last append. */
+  long getIdleDuration() {
+    return context.getAge(appendedAt);
   }
 
   ReadAhead getReadAhead() {
     return readAhead;
   }
 
-  boolean isCurrent(Peer sender, long frameRequestId) {
-    return sender.equals(parent) && frameRequestId == requestId;
+  ReorderBuffer getReorderBuffer() {
+    return reorderBuffer;
   }
 
-  /** Notes a batch of the current request. */
-  void onTransfer(ReplicationFrame.Transfer transfer) {
-    backlog = transfer.backlog();
-    cancelPreviousParent();
+  void bufferEarlyBatch(ReserveGate.Arrival arrival) {
+    reorderBuffer.add(arrival, maxWindowBytes);
   }
 
-  /** Notes an appended batch, from any parent. */
-  void recordAppend(Batch batch) {
-    readAhead.recordAppend(batch.bytes().size(), batch.header().timestampMillis());
-    hedged = false;
+  boolean isCurrent(Peer sender, long requestId) {
+    return session != null && session.requestId == requestId && hasParent(sender);
   }
 
-  void onOffer(Peer sender, ReplicationFrame.Offer offer) {
-    if (isCurrent(sender, offer.requestId())) {
-      offered = offer.received();
-      parentRooted = offer.rooted();
-      parentSlow = offer.slow();
-    }
-  }
-
-  /**
-   * Switches to {@code peer}, which has the prefix {@code knownPrefix} at least. The previous
-   * parent keeps sending live batches until the new one's first batch arrives.
-   */
-  void start(Peer peer, long knownPrefix, boolean hedged) {
-    cancelPreviousParent();
-    Peer previous = parent;
-    if (previous != null && !previous.equals(peer)) {
-      PeerFrame cancel = new ReplicationFrame.Cancel(stream.getId(), requestId);
-      cancelPrevious = () -> previous.send(cancel);
-      if (backlog) {
-        cancelPreviousParent();
+  void onTransfer(Peer sender, ReplicationFrame.Transfer transfer) {
+    if (session != null && isCurrent(sender, transfer.requestId())) {
+      long lastSequence = transfer.batch().header().computeLastSequence();
+      session.offered = Math.max(session.offered, lastSequence);
+      if (transfer.backlog()) {
+        session.pacedSequence = Math.max(session.pacedSequence, lastSequence);
+      }
+      backlog = transfer.backlog();
+      cancelPreviousSession();
+    } else if (transfer.backlog()) {
+      // A previous parent gets no credit, so its backlog would occupy the link's window.
+      cancelPreviousSession();
+      if (context.getNow() < windowClosedUntil) {
+        awaitPreviousParent();
       }
     }
-    parent = peer;
-    parentEpoch = peer.getEpoch();
-    startedAt = context.getNow();
-    requestId = context.generateId() >>> Integer.SIZE;
-    offered = knownPrefix;
-    this.hedged = hedged;
-    parentRooted = false;
-    parentSlow = false;
-    creditedDurable = 0;
-    creditedWaiting = 0;
-    creditSentAt = context.getNow();
-    peer.requireFastPings();
-    peer.send(
-        new ReplicationFrame.Fetch(
-            stream.getId(), requestId, stream.getReceived() + 1, windowBytes));
   }
 
-  /** Gives the next request, and the credits of the next {@code duration}, no window. */
-  void closeWindowFor(long duration) {
-    windowBytes = 0;
-    windowClosedUntil = context.getNow() + duration;
+  void onOffer(ReplicationFrame.Offer offer) {
+    Session current = Objects.requireNonNull(session);
+    current.offered =
+        current.parentRoute == null
+            ? offer.received()
+            : Math.max(current.offered, offer.received());
+    current.parentRoute = offer.route();
+    current.parentSlow = offer.slow();
+  }
+
+  void recordMissing(long sequence) {
+    Objects.requireNonNull(session).missingSequence = sequence;
+  }
+
+  /** Returns whether all that the parent can serve has arrived. */
+  boolean isExhausted() {
+    return session != null && stream.getReceived() + 1 >= session.missingSequence;
+  }
+
+  /** Notes an appended batch, from any sender. */
+  void recordAppend(Batch batch) {
+    readAhead.recordAppend(batch.bytes().size(), batch.header().timestampMillis());
+    appendedAt = context.getNow();
+    retryCount = 0;
+  }
+
+  /** Switches to {@code source}, which has the prefix {@code knownPrefix} at least. */
+  void start(Source source, long knownPrefix) {
+    boolean backlogInFlight = false;
+    if (session != null && !session.source.equals(source)) {
+      backlogInFlight = backlog && isParentAhead() && session.source.peer().isResponsive();
+      cancelPreviousSession();
+      previousSession = session;
+    }
+    if (backlog) {
+      cancelPreviousSession();
+    }
+    session = new Session(source, 1 + (context.generateId() >>> Integer.SIZE), context.getNow());
+    if (backlogInFlight) {
+      awaitPreviousParent();
+    }
+    session.offered = knownPrefix;
+    session.creditedBytes = readAhead.getAppendedBytes();
+    source.peer().requireFastPings();
+    source
+        .peer()
+        .send(
+            new ReplicationFrame.Fetch(
+                stream.getId(),
+                session.requestId,
+                stream.getReceived() + 1,
+                windowBytes,
+                context.getSelfId(),
+                source.upstream()));
+  }
+
+  /** Repeats the request, since frames of the current one may be lost. */
+  void restart() {
+    if (session != null) {
+      start(session.source, 0);
+    }
   }
 
   /**
-   * Tells the parent of a new durable or waiting prefix, a much larger window or a much shorter
-   * lead.
+   * Repeats a request that should have brought a batch, with exponential backoff. It replaces the
+   * connections too if they have carried no batch of any stream.
    */
-  void sendCredit(int availableBytes, long waiting) {
+  void retryIfStalled() {
+    if (session == null || !(isParentAhead() || session.parentRoute == null)) {
+      return;
+    }
+    requestOvertakenBatches(session);
+    Peer parent = session.source.peer();
+    long batchReceivedAt =
+        Math.max(
+            parent.getBatchReceivedAt(Lane.BACKLOG),
+            backlog ? 0 : parent.getBatchReceivedAt(Lane.LIVE));
+    boolean silent = context.getAge(batchReceivedAt) > RETRY_TIMEOUT_MICROS;
+    // While other streams arrive, this one most likely waits for its turn.
+    boolean queued = !silent && reorderBuffer.isEmpty();
+    long timeout =
+        (backlog ? 2L : 1L) * (queued ? 3 : 1) * (RETRY_TIMEOUT_MICROS << Math.min(retryCount, 3));
+    if (Math.min(getOpenDuration(), getIdleDuration()) > timeout + computeLocalDelay()
+        && !(queued && session.creditedLeadMillis > ReadAhead.LONG_LEAD_MILLIS)) {
+      retryCount++;
+      if (silent && session.parentRoute != null) {
+        parent.reconnect();
+      }
+      restart();
+    }
+  }
+
+  /**
+   * Returns the part of a wait that this server may have caused itself: reports overtake the
+   * batches in its queue, and its syncs delay its credit.
+   */
+  long computeLocalDelay() {
+    return 2 * (context.getLoad().getRecentQueueDelayMicros() + context.getLoad().getSyncMicros());
+  }
+
+  /**
+   * Sends a credit if a part of the window is used, the window is much larger or the lead is much
+   * shorter. Each sync is reported only for backlog, and with {@code parentNeedsCopy}.
+   */
+  void sendCredit(int availableBytes, long waiting, boolean parentNeedsCopy) {
     int newWindowBytes = context.getNow() < windowClosedUntil ? 0 : availableBytes;
+    if (session == null) {
+      setWindow(newWindowBytes);
+      return;
+    }
     int leadMillis =
         backlog && hasRemoteParent() && context.isEnabled(Rule.STREAMS_ADVANCE_TOGETHER)
             ? readAhead.getLeadMillis()
             : 0;
-    boolean due =
-        stream.getDurable() > creditedDurable
-            || (backlog && waiting > creditedWaiting)
-            || newWindowBytes > 2L * windowBytes
-            || leadMillis < creditedLeadMillis * 0.8 - 50
-            || context.getAge(creditSentAt) > KEEPALIVE_INTERVAL;
-    if (parent == null) {
-      windowBytes = newWindowBytes;
-    } else if (due) {
-      windowBytes = newWindowBytes;
-      creditedDurable = stream.getDurable();
-      creditSentAt = context.getNow();
-      creditedWaiting = waiting;
-      creditedLeadMillis = leadMillis;
-      parent.send(
-          new ReplicationFrame.Credit(
-              stream.getId(),
-              requestId,
-              creditedDurable,
-              stream.getKept(),
-              waiting,
-              windowBytes,
-              leadMillis));
+    boolean keepaliveDue = context.getAge(session.creditSentAt) > KEEPALIVE_MICROS;
+    boolean syncDue =
+        parentNeedsCopy
+            || keepaliveDue
+            || session.pacedSequence > session.creditedDurable
+            || readAhead.getAppendedBytes() - session.creditedBytes
+                >= Math.min(MAX_UNCREDITED_BYTES, windowBytes / 4);
+    if ((syncDue && stream.getDurable() > session.creditedDurable)
+        || (keepaliveDue && stream.getKnown() > stream.getReceived())
+        || (backlog && waiting > session.creditedWaiting)
+        || newWindowBytes > 2L * windowBytes
+        || leadMillis < session.creditedLeadMillis * 0.8 - 50) {
+      setWindow(newWindowBytes);
+      session.creditedDurable = stream.getDurable();
+      session.creditSentAt = context.getNow();
+      session.creditedWaiting = waiting;
+      session.creditedLeadMillis = leadMillis;
+      if (stream.getDurable() == stream.getReceived()) {
+        session.creditedBytes = readAhead.getAppendedBytes();
+      }
+      session
+          .source
+          .peer()
+          .send(
+              new ReplicationFrame.Credit(
+                  stream.getId(),
+                  session.requestId,
+                  session.creditedDurable,
+                  stream.getKept(),
+                  waiting,
+                  windowBytes,
+                  leadMillis,
+                  false));
     }
   }
 
   /** Drops a parent whose link has failed since the request. */
   void cancelIfParentFailed() {
-    if (parent != null && (!parent.isUsable() || parent.getEpoch() != parentEpoch)) {
+    if (session != null
+        && (!session.source.peer().isUsable()
+            || session.source.peer().getEpoch() != session.epoch)) {
       cancel();
     }
   }
 
   void cancel() {
-    cancelPreviousParent();
-    if (parent != null) {
-      parent.send(new ReplicationFrame.Cancel(stream.getId(), requestId));
-      parent = null;
+    cancelPreviousSession();
+    previousSession = session;
+    session = null;
+    cancelPreviousSession();
+  }
+
+  /** Asks once for each live gap that has outlasted a retransmission by TCP. */
+  private void requestOvertakenBatches(Session current) {
+    long next = stream.getReceived() + 1;
+    if (reorderBuffer.isEmpty() || windowBytes == 0 || backlog || next <= current.pacedSequence) {
+      return;
+    }
+    if (current.gapSequence != next) {
+      current.gapSequence = next;
+      current.gapSince = context.getNow();
+    } else if (context.getAge(current.gapSince)
+        > 2 * getParentRoundTrip() + ParentSelector.LIVE_LEAD_MICROS + computeLocalDelay()) {
+      current.gapSince = Long.MAX_VALUE;
+      current
+          .source
+          .peer()
+          .send(
+              new ReplicationFrame.Resend(
+                  stream.getId(), current.requestId, next, reorderBuffer.getFirstSequence() - 1));
     }
   }
 
-  void cancelPreviousParent() {
-    if (cancelPrevious != null) {
-      cancelPrevious.run();
-      cancelPrevious = null;
+  /** Gives the new parent no credit while it would repeat the backlog that is still in flight. */
+  private void awaitPreviousParent() {
+    windowBytes = 0;
+    windowClosedUntil = context.getNow() + getParentRoundTrip() + Links.TICK_INTERVAL;
+  }
+
+  private void cancelPreviousSession() {
+    if (previousSession != null) {
+      previousSession
+          .source
+          .peer()
+          .send(new ReplicationFrame.Cancel(stream.getId(), previousSession.requestId));
+      previousSession = null;
     }
+  }
+
+  private void setWindow(int newWindowBytes) {
+    windowClosedAt = windowBytes == 0 ? context.getNow() : windowClosedAt;
+    windowBytes = newWindowBytes;
+    maxWindowBytes = Math.max(maxWindowBytes, windowBytes);
   }
 }

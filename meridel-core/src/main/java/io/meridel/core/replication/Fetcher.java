@@ -1,71 +1,92 @@
 package io.meridel.core.replication;
 
-import io.meridel.core.delivery.Deliverer;
+
 import io.meridel.core.link.Links;
 import io.meridel.core.link.Peer;
-import io.meridel.core.log.Log;
-import io.meridel.core.retention.Budget;
 import io.meridel.core.runtime.Context;
-import io.meridel.core.runtime.SyncDelay;
 import io.meridel.core.stream.StreamState;
 import io.meridel.core.stream.StreamTable;
 import io.meridel.wire.Batch;
 import io.meridel.wire.BatchHeader;
+import io.meridel.wire.WorkCounter;
 import io.meridel.wire.peer.ReplicationFrame;
-import java.util.HashMap;
+import io.meridel.wire.peer.ReplicationFrame.Route;
+import io.meridel.wire.peer.ReplicationFrame.StreamProgress;
+import java.util.Collection;
 import java.util.LinkedHashMap;
+import java.util.LinkedHashSet;
 import java.util.Map;
+import java.util.Objects;
+import java.util.SequencedSet;
+import java.util.Set;
+import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
 
-/** The receiving side of replication: the streams being fetched, and their flow control. */
-final class Fetcher {
-  private static final int MAX_WINDOW_BYTES = 32 << 20;
-  private static final int MAX_SITE_WINDOW_BYTES = 16 << 20;
-  private static final long MAX_UNSYNCED_BYTES = 64 << 20;
-  private static final long MIN_HELD_BYTES = 1 << 20;
-  private static final long MAX_HELD_BYTES = 4L << 30;
-
+/**
+ * The receiving side of replication. A fetch is visited when an event concerns it, in each tick
+ * while batches flow, and otherwise only at its timer.
+ */
+final class Fetcher implements InventorySender.Upstreams {
   private final Context context;
   private final StreamTable streams;
   private final Links links;
-
-  private final Deliverer deliverer;
   private final ReserveGate gate;
-  private final Map<Long, StreamFetch> fetches = new LinkedHashMap<>();
-  private final Budget budget;
-  private final DiskWindow diskWindow;
+  private final ReceiveWindows windows;
+  private final Consumer<StreamState> routeListener;
+  private final Searches searches;
   private final LinkRates linkRates;
-  private int backlogFetchCount;
 
-  private long tickedAt;
+  private final Map<Long, StreamFetch> fetches = new LinkedHashMap<>();
+  private final TimerQueue<Long> timers = new TimerQueue<>();
+  private final Set<StreamFetch> liveFetches = new LinkedHashSet<>();
+  private final Set<StreamFetch> backlogFetches = new LinkedHashSet<>();
 
+  /** The fetches whose route is updated in this cycle. */
+  private final SequencedSet<StreamFetch> changedFetches = new LinkedHashSet<>();
+
+  /**
+   * The fetches whose credit is checked in this cycle. Shared streams stay while they have none.
+   */
+  private final Set<StreamFetch> creditFetches = new LinkedHashSet<>();
+
+  /** {@code routeListener} gets each stream whose {@link #getRoute route} has changed. */
   Fetcher(
       Context context,
       StreamTable streams,
       Links links,
-      SyncDelay syncDelay,
-      Deliverer deliverer,
       ReserveGate gate,
-      Budget budget) {
-    this.budget = budget;
+      ReceiveWindows windows,
+      Consumer<StreamState> routeListener) {
     this.context = context;
     this.streams = streams;
     this.links = links;
-    this.diskWindow = new DiskWindow(syncDelay);
-    this.linkRates = new LinkRates(context);
-    this.deliverer = deliverer;
     this.gate = gate;
+    this.windows = windows;
+    this.routeListener = routeListener;
+    this.searches = new Searches(context, links);
+    this.linkRates = new LinkRates(context, backlogFetches);
   }
 
   StreamFetch activate(StreamState stream) {
-    return fetches.computeIfAbsent(
-        stream.getId(),
-        id -> new StreamFetch(context, links, stream, linkRates, computeWindow(stream)));
+    StreamFetch fetch = fetches.get(stream.getId());
+    if (fetch == null) {
+      fetch =
+          new StreamFetch(
+              context, links, stream, searches, linkRates, windows.computeLiveBytes(stream));
+      fetches.put(stream.getId(), fetch);
+      changedFetches.add(fetch);
+    }
+    return fetch;
   }
 
-  /** Asks for a prefix that a reachable server has, in {@code holderSite} if that is not empty. */
-  void request(StreamState stream, long sequence, String holderSite) {
+  /** Asks for a prefix that a reachable server has. */
+  void request(StreamState stream, long sequence) {
     if (sequence > stream.getReceived()) {
-      activate(stream).markOffered(sequence, holderSite);
+      StreamFetch fetch = activate(stream);
+      if (!fetch.isIncomplete() && !liveFetches.contains(fetch)) {
+        changedFetches.add(fetch);
+      }
+      fetch.markOffered();
       streams.advanceKnown(stream, sequence);
     }
   }
@@ -73,36 +94,91 @@ final class Fetcher {
   /** Asks for a prefix that may be unreachable. */
   void requestQuietly(StreamState stream, long sequence) {
     if (sequence > stream.getKnown()) {
-      request(stream, sequence, "");
+      request(stream, sequence);
     }
     if (sequence > stream.getReceived()) {
-      activate(stream).getMissingRange().markRequired();
+      activate(stream).markRequired();
     }
   }
 
-  /** Searches for a prefix that only a client's token names, and that may not exist. */
-  void requestUnconfirmed(StreamState stream, long sequence) {
-    if (sequence > stream.getReceived()) {
-      activate(stream).markUnconfirmed(sequence);
+  /** Notes a neighbour's position. Returns whether it is the first news of a stream that starts. */
+  boolean onProgress(StreamState stream, Peer peer, StreamProgress progress) {
+    boolean starts = stream.getKnown() <= stream.getReceived() && isIdle(stream);
+    boolean hasUpstream =
+        progress.upstreamReceived() > stream.getReceived()
+            && progress.upstream() != context.getSelfId();
+    request(stream, Math.max(progress.received(), hasUpstream ? progress.upstreamReceived() : 0));
+    StreamFetch fetch = fetches.get(stream.getId());
+    if (fetch != null && fetch.isIncomplete()) {
+      starts |= fetch.getRoute() == Route.NONE && !fetch.getStandbys().isAnyAhead();
+      fetch.getStandbys().recordProgress(Source.createDirect(peer), progress.received());
+      if (hasUpstream) {
+        fetch.getStandbys().recordUpstream(peer, progress);
+      }
+      if (fetch.getRoute() == Route.NONE || fetch.isLive()) {
+        changedFetches.add(fetch);
+      }
     }
+    return starts;
   }
 
-  void findSecondCopy(StreamState stream) {
-    activate(stream).findSecondCopy();
+  /** Returns whether the requests for {@code stream} may have ended, here or at a neighbour. */
+  boolean isIdle(StreamState stream) {
+    StreamFetch fetch = fetches.get(stream.getId());
+    return fetch == null
+        || fetch.getRequest().getIdleDuration() > StreamFetch.IDLE_TIMEOUT_MICROS / 2;
   }
 
-  /** Returns whether the transfer's batch is the next of its stream. */
-  boolean acceptTransfer(StreamState stream, Peer sender, ReplicationFrame.Transfer transfer) {
+  /** Passes the batches that are now next in their stream to {@code receiver}, in order. */
+  void onTransfer(
+      StreamState stream,
+      Peer sender,
+      ReplicationFrame.Transfer transfer,
+      Consumer<ReserveGate.Arrival> receiver) {
+    BatchHeader header = transfer.batch().header();
+    StreamFetch fetch = activate(stream);
+    FetchRequest request = fetch.getRequest();
+    request.onTransfer(sender, transfer);
+    ReserveGate.Arrival arrival =
+        new ReserveGate.Arrival(sender, transfer.batch(), transfer.backlog());
     long nextSequence = gate.getNextSequence(stream);
-    activate(stream).onTransfer(sender, transfer, nextSequence);
-    return transfer.batch().header().firstSequence() == nextSequence;
+    if (header.firstSequence() == nextSequence) {
+      receiver.accept(arrival);
+    } else if (header.firstSequence() > nextSequence) {
+      request.bufferEarlyBatch(arrival);
+      request(stream, header.computeLastSequence());
+      if (sender.getId() == header.sequencer()) {
+        fetch
+            .getStandbys()
+            .recordProgress(Source.createDirect(sender), header.computeLastSequence());
+      }
+    }
+    while (request.getReorderBuffer().pollNext(gate.getNextSequence(stream), receiver)) {}
+    if (transfer.backlog()) {
+      backlogFetches.add(fetch);
+      creditFetches.add(fetch);
+    }
+  }
+
+  void recordAppend(StreamFetch fetch, Batch batch, boolean backlog) {
+    fetch.recordAppend(batch, backlog);
+    if ((fetch.isLive() && liveFetches.add(fetch)) || fetch.getRequest().isExhausted()) {
+      changedFetches.add(fetch);
+    }
+  }
+
+  /** Has the credit of {@code stream} checked in this cycle. */
+  void scheduleCredit(StreamState stream) {
+    StreamFetch fetch = fetches.get(stream.getId());
+    if (fetch != null) {
+      creditFetches.add(fetch);
+    }
   }
 
   /** Stops fetching until the log can admit {@code rejected}. */
   void suspend(StreamState stream, Batch rejected) {
     BatchHeader header = rejected.header();
     int length = rejected.bytes().size();
-
     activate(stream)
         .suspend(
             () ->
@@ -113,145 +189,120 @@ final class Fetcher {
   void onOffer(Peer parent, ReplicationFrame.Offer offer) {
     StreamFetch fetch = fetches.get(offer.stream());
     if (fetch != null) {
-      fetch.getRequest().onOffer(parent, offer);
-      request(fetch.getStream(), offer.received(), "");
+      if (offer.route() != fetch.getRequest().getParentRoute()) {
+        changedFetches.add(fetch);
+      }
+      request(fetch.getStream(), offer.received());
+      fetch.onOffer(parent, offer);
     }
   }
 
-  void onFeedEnded(Peer parent, ReplicationFrame.FeedEnded ended) {
-    StreamFetch fetch = fetches.get(ended.stream());
+  /** Applies {@code event} to the fetch of {@code stream}, if there is one. */
+  void applyEvent(long stream, Consumer<StreamFetch> event) {
+    StreamFetch fetch = fetches.get(stream);
     if (fetch != null) {
-      fetch.onFeedEnded(parent, ended);
-    }
-  }
-
-  void onHolding(StreamState stream, Peer holder, ReplicationFrame.Holding holding) {
-    if (holding.available() || holding.sequence() == 0) {
-      request(stream, holding.received(), holder.getInfo().site());
-    }
-    StreamFetch fetch = fetches.get(stream.getId());
-    if (fetch != null) {
-      fetch.followTree();
-      fetch.onHolding(
-          holder,
-          holding,
-          fetch.isMissingBacklog() && isIdleLink(holder, fetch.isLimitingDelivery()));
+      event.accept(fetch);
+      changedFetches.add(fetch);
     }
   }
 
   void restartAll(Peer parent) {
-    fetches.values().stream()
-        .filter(fetch -> fetch.getRequest().hasParent(parent))
-        .forEach(StreamFetch::restart);
+    for (StreamFetch fetch : fetches.values()) {
+      if (fetch.getRequest().hasParent(parent)) {
+        fetch.getRequest().restart();
+      }
+    }
   }
 
-  boolean isParent(StreamState stream, Peer peer) {
-    StreamFetch fetch = fetches.get(stream.getId());
-    return fetch != null && fetch.getRequest().hasParent(peer);
+  void forgetStandby(Peer peer) {
+    fetches
+        .values()
+        .forEach(fetch -> fetch.getStandbys().removeIf(source -> source.peer().equals(peer)));
   }
 
-  boolean isRooted(StreamState stream) {
+  @Override
+  public InventorySender.@Nullable Upstream findUpstream(StreamState stream) {
     StreamFetch fetch = fetches.get(stream.getId());
-    return fetch != null && fetch.isRooted();
+    if (fetch == null) {
+      return null;
+    }
+    Standbys standbys = fetch.getStandbys();
+    Source best = standbys.findBest(source -> source.isRemote() && !source.isForwarded());
+    return best == null
+        ? null
+        : new InventorySender.Upstream(best.peer().getId(), standbys.getSequence(best));
+  }
+
+  Route getRoute(StreamState stream) {
+    StreamFetch fetch = fetches.get(stream.getId());
+    return fetch == null ? Route.TREE : fetch.getRoute();
   }
 
   boolean isOffered(StreamState stream) {
     StreamFetch fetch = fetches.get(stream.getId());
-    return fetch != null && fetch.getMissingRange().isOffered();
+    return fetch != null && fetch.isOffered();
   }
 
   boolean isGateway() {
     return fetches.values().stream().anyMatch(fetch -> fetch.getRequest().hasRemoteParent());
   }
 
-  void tick() {
-    fetches.values().removeIf(fetch -> !fetch.tick());
-    diskWindow.tick(backlogFetchCount > 0, context.getLog().getAppendedPosition());
-    long horizonMillis =
-        fetches.values().stream()
-            .filter(StreamFetch::isReceivingBacklog)
-            .mapToLong(fetch -> fetch.getRequest().getReadAhead().getTimestampMillis())
-            .min()
-            .orElse(Long.MAX_VALUE);
-    Map<Long, DiskWindow.Progress> backlogProgress = new HashMap<>();
+  Collection<StreamFetch> getLiveFetches() {
+    return liveFetches;
+  }
 
-    for (StreamFetch fetch : fetches.values()) {
-      long heldBytes = deliverer.getHeldBytes(fetch.getStream());
-      fetch.getRequest().getReadAhead().update(horizonMillis, heldBytes, context.getAge(tickedAt));
-      if (fetch.isReceivingBacklog()) {
-        StreamState stream = fetch.getStream();
-        backlogProgress.put(
-            stream.getId(), new DiskWindow.Progress(stream.getKnown(), stream.getReceived()));
+  /**
+   * With {@code allPresent}, the view is the whole roster, so what nobody offers does not exist.
+   */
+  void tick(boolean allPresent) {
+    liveFetches.removeIf(fetch -> !fetch.isLive());
+    backlogFetches.removeIf(
+        fetch -> !fetch.isMissingBacklog() || fetch.getRequest().getSource() == null);
+    windows.tick(backlogFetches, fetches.size());
+    changedFetches.addAll(liveFetches);
+    changedFetches.addAll(backlogFetches);
+    for (long stream : timers.pollDue(context.getNow())) {
+      StreamFetch fetch = Objects.requireNonNull(fetches.get(stream));
+      if (allPresent && fetch.isIncomplete() && fetch.isUnclaimed()) {
+        // Its unacknowledged batches vanished with a power loss or a disk.
+        streams.resetKnown(fetch.getStream());
+      }
+      if (fetch.isFinished()) {
+        fetch.close();
+        fetches.remove(stream);
+        changedFetches.remove(fetch);
+        creditFetches.remove(fetch);
+      } else {
+        changedFetches.add(fetch);
       }
     }
-    backlogFetchCount = backlogProgress.size();
-    diskWindow.sampleProgress(context.getNow(), backlogProgress);
-    tickedAt = context.getNow();
   }
 
-  /** Forgets unacknowledged batches that vanished with a power loss or a disk. */
-  void forgetUnclaimed() {
-    fetches.values().stream()
-        .filter(StreamFetch::isUnclaimed)
-        .forEach(fetch -> streams.resetKnown(fetch.getStream()));
+  /** Updates the fetches that changed, and returns whether the route of a live one did. */
+  boolean runCycle() {
+    boolean liveRouteChanged = false;
+    WorkCounter.addVisits(changedFetches.size() + creditFetches.size());
+    while (!changedFetches.isEmpty()) {
+      StreamFetch fetch = changedFetches.removeFirst();
+      Route previous = fetch.getRoute();
+      fetch.updateRoute();
+      if (fetch.getRoute() != previous) {
+        liveRouteChanged |= fetch.isLive();
+        routeListener.accept(fetch.getStream());
+      }
+      creditFetches.add(fetch);
+      timers.schedule(fetch.getStream().getId(), context.getNow() + fetch.computeTimerInterval());
+    }
+    creditFetches.removeIf(this::sendCredit);
+    return liveRouteChanged;
   }
 
-  void sendCredits() {
-    for (StreamFetch fetch : fetches.values()) {
-      int windowBytes =
-          Math.min(
-              fetch.getRequest().hasLocalParent() ? MAX_SITE_WINDOW_BYTES : MAX_WINDOW_BYTES,
-              computeWindow(fetch.getStream()));
-      fetch
-          .getRequest()
-          .sendCredit(
-              fetch.getRequest().isBacklog()
-                  ? Math.clamp(computeBacklogWindow(fetch), 0, windowBytes)
-                  : windowBytes,
-              gate.getWaitingSequence(fetch.getStream()));
-    }
-  }
-
-  /** Held backlog cannot be freed, so it must leave most of the log's room to live traffic. */
-  private long computeBacklogWindow(StreamFetch fetch) {
-    if (budget.isBacklogPaused() && links.getState(context.getSelfId()).ready()) {
-      return 0;
-    }
-    if (diskWindow.isCongested()
-        && fetch.getRequest().getReadAhead().getLeadMillis() > ReadAhead.LONG_LEAD_MILLIS
-        && !fetch.getStream().isSideStream()) {
-      // Any credit admits a whole batch, which is an equal share of a small window.
-      return 0;
-    }
-    int fetchCount = Math.max(1, backlogFetchCount);
-    long diskBytes = diskWindow.computeBytes(fetch.getRequest().getParentRoundTrip()) / fetchCount;
-    long roomBytes = budget.hasRoom() ? budget.getLimitBytes() - budget.getPinnedBytes() : 0;
-    long heldLimit = Math.max(MIN_HELD_BYTES, roomBytes / 4 / fetchCount);
+  /** Returns false if the call must be repeated in the next cycle. */
+  private boolean sendCredit(StreamFetch fetch) {
+    FetchRequest request = fetch.getRequest();
     StreamState stream = fetch.getStream();
-    return stream.isSideStream()
-        ? diskBytes
-        : Math.min(diskBytes, heldLimit - deliverer.getHeldBytes(stream));
-  }
-
-  /** A stream that is {@code limitingDelivery} may take the link from those that are not. */
-  private boolean isIdleLink(Peer link, boolean limitingDelivery) {
-    return fetches.values().stream()
-        .filter(limitingDelivery ? StreamFetch::isLimitingDelivery : StreamFetch::isMissingBacklog)
-        .noneMatch(fetch -> fetch.getStream().getSite().equals(link.getInfo().site()));
-  }
-
-  /** Bounds how far the transfer of a stream runs ahead of its delivery, and of the disk. */
-  private int computeWindow(StreamState stream) {
-    long allHeldBytes = Math.min(context.getLog().getBudgetBytes() / 4, MAX_HELD_BYTES);
-    long heldLimit =
-        Math.max(
-            Math.min(MIN_HELD_BYTES, allHeldBytes / 16),
-            allHeldBytes / Math.max(1, fetches.size()));
-    // A side stream is acknowledged while it is held, so its copies must not wait for delivery.
-    long room = stream.isSideStream() ? heldLimit : heldLimit - deliverer.getHeldBytes(stream);
-
-    Log log = context.getLog();
-    boolean diskBehind = log.getAppendedPosition() - log.getDurablePosition() > MAX_UNSYNCED_BYTES;
-    return diskBehind || gate.hasWaiting(stream) ? 0 : Math.clamp(room, 0, MAX_WINDOW_BYTES);
+    request.sendCredit(
+        windows.computeBytes(fetch), gate.getWaitingSequence(stream), fetch.isChildOfRoot());
+    return request.getWindowBytes() > 0 || stream.isSideStream() || request.getSource() == null;
   }
 }

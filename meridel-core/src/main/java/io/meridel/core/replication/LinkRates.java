@@ -4,6 +4,7 @@ import static io.meridel.core.runtime.Context.SECOND;
 
 import io.meridel.core.link.Peer;
 import io.meridel.core.runtime.Context;
+import java.util.Collection;
 import java.util.HashMap;
 import java.util.Map;
 import java.util.OptionalDouble;
@@ -21,8 +22,22 @@ final class LinkRates {
   private final Context context;
   private final Map<String, Peak> peaksBySite = new HashMap<>();
 
-  LinkRates(Context context) {
+  private final Collection<StreamFetch> backlogFetches;
+
+  LinkRates(Context context, Collection<StreamFetch> backlogFetches) {
     this.context = context;
+    this.backlogFetches = backlogFetches;
+  }
+
+  /** Returns whether no backlog needs {@code link}. A {@code shortLead} displaces long ones. */
+  boolean isIdle(Peer link, boolean shortLead) {
+    return backlogFetches.stream()
+        .filter(
+            fetch ->
+                !shortLead
+                    || (fetch.isReceivingBacklog()
+                        && fetch.getRequest().getReadAhead().hasShortLead()))
+        .noneMatch(fetch -> fetch.getStream().getSite().equals(link.getInfo().site()));
   }
 
   void recordRate(Peer sender, double bytesPerSecond) {

@@ -1,7 +1,5 @@
 package io.meridel.core.replication;
 
-import static io.meridel.core.runtime.Context.MILLISECOND;
-
 import io.meridel.core.link.Links;
 import io.meridel.core.link.Peer;
 import io.meridel.core.roster.Roster;
@@ -20,24 +18,21 @@ import org.jspecify.annotations.Nullable;
  * This server's position in the tree that spreads one stream through its site.
  *
  * <p>Each stream rotates the order of the site's servers by another offset. The offsets are evenly
- * spaced, so each server is interior in half of the trees, and the gateways of different sites
- * fetch from different servers. The root is the sequencer, or else the gateway.
+ * spaced, so each server is interior in half of the trees. The root is the sequencer, or else the
+ * gateway. The other sites fetch from different leaves of the tree in the stream's site, each
+ * through a gateway that has a link to its leaf, whatever the sizes of the two sites.
  *
  * <p>Positions follow from the roster. An interior server that is not serving swaps with a leaf, so
  * it moves only a few children, and nobody gets more while half of the site serves. See
  * journal/large-sites.md.
  *
- * @param parent the preferred parent, or null if there is none now
- * @param root the server at the root, or null if that is this one
- * @param gateway whether this server fetches the stream for its site
- * @param index the position in breadth-first order
+ * @param parent the preferred parent, or none
+ * @param originSite the stream's site if this server is the gateway, and otherwise empty
+ * @param index the position in breadth-first order, or 0 if no server above this one is serving
  * @param depth the number of positions above this one
  */
-record RelayTree(
-    @Nullable Peer parent, @Nullable Peer root, boolean gateway, int index, int depth) {
-  static final RelayTree NONE = new RelayTree(null, null, false, 0, 0);
-
-  private static final long DELAY_PER_LEVEL = 80 * MILLISECOND;
+record RelayTree(long parent, String originSite, long root, int index, int depth) {
+  static final RelayTree NONE = new RelayTree(Ids.NONE, "", Ids.NONE, 0, 0);
 
   /** Any number of consecutive multiples of this, modulo 1, are spread almost evenly. */
   private static final double GOLDEN_RATIO = 0.6180339887;
@@ -47,14 +42,26 @@ record RelayTree(
     if (stream.getSequencer() == self) {
       return NONE;
     }
+    Roster roster = links.getRoster();
     String site = context.getSelf().site();
-    List<Long> order = new ArrayList<>(links.getRoster().getSiteMembers(site));
+    int fanout = context.getConfig().relayFanout();
+    List<Long> order = new ArrayList<>(roster.getSiteMembers(site));
     Set<Long> relays = new HashSet<>(links.listRelays());
     if (!order.contains(self)) {
       order.add(self);
     }
-    double position = computeOffset(links.getRoster(), site, stream) * order.size();
-    Collections.rotate(order, -(int) position);
+    double offset = computeOffset(roster, stream);
+    int rotation = (int) (offset * order.size());
+    List<Long> originMembers = roster.getSiteMembers(stream.getSite());
+    long source = Ids.NONE;
+    if (!site.equals(stream.getSite()) && !originMembers.isEmpty()) {
+      source = selectSource(roster, stream, site, fanout);
+      // Two servers are linked if their ranks are equal modulo the size of the smaller site.
+      int size = Math.min(originMembers.size(), order.size());
+      rotation += originMembers.indexOf(source) % size - rotation % size;
+      rotation -= rotation >= order.size() ? size : 0;
+    }
+    Collections.rotate(order, -rotation);
     Peer sequencer = links.find(stream.getSequencer());
     if (sequencer != null && sequencer.isLocal() && sequencer.isResponsive()) {
       if (!order.contains(sequencer.getId())) {
@@ -63,8 +70,8 @@ record RelayTree(
       Collections.swap(order, 0, order.indexOf(sequencer.getId()));
       relays.add(sequencer.getId());
     }
-    int fanout = context.getConfig().relayFanout();
-    moveRelaysToInterior(order, relays, Math.ceilDiv(order.size() - 1, fanout), position % 1);
+    moveRelaysToInterior(
+        order, relays, Math.ceilDiv(order.size() - 1, fanout), offset * order.size() % 1);
 
     int index = order.indexOf(self);
     int depth = 0;
@@ -76,18 +83,33 @@ record RelayTree(
       }
     }
     return parent == Ids.NONE
-        ? createGateway(links, stream)
-        : new RelayTree(links.find(parent), links.find(order.getFirst()), false, index, depth);
+        ? new RelayTree(source, stream.getSite(), self, 0, 0)
+        : new RelayTree(parent, "", order.getFirst(), index, depth);
   }
 
-  /** Returns the position of a gateway, whose parent is its present link to the stream's site. */
-  static RelayTree createGateway(Links links, StreamState stream) {
-    return new RelayTree(links.findSiteLink(stream.getSite()), null, true, 0, 0);
+  /** Returns the preferred parent. A gateway whose source is unfit takes its link to that site. */
+  @Nullable Peer findParent(Links links) {
+    Peer peer = links.find(parent);
+    return originSite.isEmpty() || (peer != null && Links.isHealthy(peer))
+        ? peer
+        : links.findSiteLink(originSite);
   }
 
-  /** A delay reaches a whole subtree. Its top acts first, so that the rest keep their parents. */
-  long computeDepthDelay() {
-    return Math.clamp(depth - 1, 0, 4) * DELAY_PER_LEVEL;
+  /** Returns the server of the stream's site from which {@code site} fetches. */
+  private static long selectSource(Roster roster, StreamState stream, String site, int fanout) {
+    List<Long> order = new ArrayList<>(roster.getSiteMembers(stream.getSite()));
+    Collections.rotate(order, -(int) (computeOffset(roster, stream) * order.size()));
+    Collections.swap(order, 0, Math.max(0, order.indexOf(stream.getSequencer())));
+    List<String> otherSites = new ArrayList<>(roster.getSites());
+    otherSites.remove(stream.getSite());
+    int slot = Math.max(0, otherSites.indexOf(site));
+    int interiorCount = Math.ceilDiv(order.size() - 1, fanout);
+    int leafCount = order.size() - interiorCount;
+    // Once each leaf has as many children as an interior server, all servers take turns.
+    return order.get(
+        slot < fanout * leafCount
+            ? interiorCount + slot % leafCount
+            : order.size() - 1 - (slot - fanout * leafCount + 1) % order.size());
   }
 
   /**
@@ -115,16 +137,17 @@ record RelayTree(
     }
   }
 
-  /** Returns the rotation of the tree in {@code site}, as a multiple of the site's size. */
-  private static double computeOffset(Roster roster, String site, StreamState stream) {
+  /** Returns the rotation of the tree in the stream's site, as a fraction of that site's size. */
+  private static double computeOffset(Roster roster, StreamState stream) {
     List<String> sites = List.copyOf(roster.getSites());
     long priority = Roster.computeSequencerOrder(stream.getSequencer());
     long sequencerIndex =
         roster.getSiteMembers(stream.getSite()).stream()
             .filter(server -> Roster.computeSequencerOrder(server) < priority)
             .count();
-    return sequencerIndex * GOLDEN_RATIO
-        + (double) Stripes.decodeIndex(stream.getId()) / Stripes.MAX_COUNT
-        + (sites.indexOf(site) + sites.indexOf(stream.getSite()) + 1.0) / sites.size();
+    return (sequencerIndex * GOLDEN_RATIO
+            + (double) Stripes.decodeIndex(stream.getId()) / Stripes.MAX_COUNT
+            + (sites.indexOf(stream.getSite()) + 1.0) / Math.max(1, sites.size()))
+        % 1;
   }
 }

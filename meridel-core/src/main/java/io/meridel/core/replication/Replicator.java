@@ -17,20 +17,17 @@ import io.meridel.wire.Batch;
 import io.meridel.wire.BatchHeader;
 import io.meridel.wire.Frontier;
 import io.meridel.wire.Ids;
-import io.meridel.wire.peer.PeerFrame;
+import io.meridel.wire.ServerInfo;
+import io.meridel.wire.WorkCounter;
+import io.meridel.wire.peer.Lane;
 import io.meridel.wire.peer.ReplicationFrame;
+import io.meridel.wire.peer.ReplicationFrame.StreamProgress;
 import java.util.LinkedHashSet;
 import java.util.Set;
 import org.jspecify.annotations.Nullable;
 
 /** Stores batches, from this server's sequencer or from parents, and passes them to children. */
 public final class Replicator {
-  /** A stream that resumes after this long is announced, since requests for it may have lapsed. */
-  private static final long ANNOUNCE_AFTER_IDLE = 5 * SECOND;
-
-  /** Backlog follows a heal, after which this server may be another site's only source. */
-  private static final long ANNOUNCE_BACKLOG_AFTER_IDLE = SECOND;
-
   private final Context context;
   private final StreamTable streams;
   private final Links links;
@@ -39,12 +36,17 @@ public final class Replicator {
   private final ReserveGate gate;
   private final Fetcher fetcher;
   private final Feeder feeder;
-  private final Announcer announcer;
-  private final PendingSearches pendingSearches;
+  private final Forwarder forwarder;
+  private final SearchResponder searchResponder;
+  private final InventorySender inventorySender;
+  private final InventoryReceiver inventoryReceiver;
+  private final Watches watches;
+  private final CustodyPusher custodyPusher;
   private final Set<StreamState> syncedStreams = new LinkedHashSet<>();
   private final Set<StreamState> custodyStreams = new LinkedHashSet<>();
   private final Set<Peer> disconnectedPeers = new LinkedHashSet<>();
   private long custodianAt;
+
   private CopyListener copyListener = (server, stream, durable) -> {};
 
   /** Learns which prefix of a stream a server, possibly this one, has synced as a custodian. */
@@ -67,11 +69,18 @@ public final class Replicator {
     this.syncQueue = syncQueue;
     this.deliverer = deliverer;
     this.gate = gate;
-    this.fetcher =
-        new Fetcher(context, streams, links, syncQueue.getSyncDelay(), deliverer, gate, budget);
-    this.feeder = new Feeder(context, fetcher, links, view, syncQueue.getSyncDelay());
-    this.pendingSearches = new PendingSearches(context, this::describe);
-    this.announcer = new Announcer(context, links, stream -> describe(stream, 0));
+    ReceiveWindows windows =
+        new ReceiveWindows(context, links, syncQueue.getSyncDelay(), deliverer, gate, budget);
+    this.fetcher = new Fetcher(context, streams, links, gate, windows, this::onRouteChanged);
+    ReadLatency readLatency = new ReadLatency(context);
+    this.feeder =
+        new Feeder(context, fetcher::getRoute, view, syncQueue.getSyncDelay(), readLatency);
+    this.custodyPusher = new CustodyPusher(context, links, feeder);
+    this.forwarder = new Forwarder(context, links);
+    this.searchResponder = new SearchResponder(context, streams, links, fetcher, readLatency);
+    this.inventorySender = new InventorySender(context, links, streams.openChangeFeed(), fetcher);
+    this.inventoryReceiver = new InventoryReceiver(links, fetcher::forgetStandby);
+    this.watches = new Watches(context, links, streams);
   }
 
   public void setCopyListener(CopyListener listener) {
@@ -80,12 +89,14 @@ public final class Replicator {
 
   /** Appends the next batch of a stream that this server writes. */
   public void appendOwn(Batch batch) {
-    append(streams.get(batch.header().stream()), batch, null, false);
+    StreamState stream = streams.get(batch.header().stream());
+    append(stream, batch, null, false);
+    custodyPusher.addBatch(stream, batch.header());
   }
 
   /** Notes that a reachable server holds the literal frontier {@code available} durably. */
   public void onAvailable(Frontier available) {
-    available.forEach((stream, sequence) -> fetcher.request(streams.get(stream), sequence, ""));
+    available.forEach((stream, sequence) -> fetcher.request(streams.get(stream), sequence));
   }
 
   /** Notes that another server has delivered {@code compact}, so two copies of it existed. */
@@ -105,102 +116,52 @@ public final class Replicator {
     }
   }
 
-  public void onTransfer(Peer sender, ReplicationFrame.Transfer transfer) {
-    Batch batch = transfer.batch();
-    BatchHeader header = batch.header();
-    StreamState stream = streams.get(header.stream());
-    if (!fetcher.acceptTransfer(stream, sender, transfer)) {
+  public void onFrame(Peer sender, ReplicationFrame frame) {
+    if (frame instanceof ReplicationFrame.Transfer transfer) {
+      sender.recordBatch(transfer.backlog() ? Lane.BACKLOG : Lane.LIVE);
+    }
+    if (forwarder.forward(sender, frame)) {
       return;
     }
-    // A side stream's dependencies come from a client and may not exist, so tick asks for one at a
-    // time.
-    if (!header.sideStream()) {
-      requestDependencies(header);
-    }
-    ReserveGate.Arrival arrival = new ReserveGate.Arrival(sender, batch, transfer.backlog());
-    if (!gate.hasWaiting(stream) && gate.isAdmissible(stream, arrival)) {
-      admit(stream, arrival);
-      return;
-    }
-    streams.advanceKnown(stream, header.computeLastSequence());
-    if (!gate.offer(stream, arrival)) {
-      fetcher.suspend(stream, batch);
+    switch (frame) {
+      case ReplicationFrame.Transfer transfer -> {
+        StreamState stream = streams.get(transfer.stream());
+        fetcher.onTransfer(stream, sender, transfer, arrival -> receive(stream, arrival));
+      }
+      case ReplicationFrame.Fetch fetch -> onFetch(sender, fetch);
+      case ReplicationFrame.Credit credit -> {
+        if (!credit.forwarded()) {
+          recordCopy(sender, credit.stream(), credit.durable(), credit.kept());
+        }
+        feeder.onCredit(sender, credit);
+      }
+      case ReplicationFrame.Offer offer -> {
+        recordSecondCopy(sender, offer.stream(), offer.durable());
+        streams.get(offer.stream()).advanceAcknowledged(offer.acknowledged());
+        fetcher.onOffer(sender, offer);
+      }
+      case ReplicationFrame.Resend resend -> feeder.onResend(sender, resend);
+      case ReplicationFrame.Cancel cancel -> feeder.onCancel(sender, cancel);
+      case ReplicationFrame.FeedEnded ended ->
+          fetcher.applyEvent(ended.stream(), fetch -> fetch.onFeedEnded(sender, ended));
+      case ReplicationFrame.Locate locate -> searchResponder.onLocate(sender, locate);
+      case ReplicationFrame.Referral referral -> searchResponder.onReferral(sender, referral);
+      case ReplicationFrame.Holding holding -> onHolding(sender, holding);
+      case ReplicationFrame.Synced synced ->
+          recordCopy(sender, synced.stream(), synced.durable(), synced.kept());
+      case ReplicationFrame.Inventory inventory -> {
+        inventoryReceiver.onInventory(sender, inventory);
+        WorkCounter.addVisits(inventory.streams().size());
+        inventory.streams().forEach(progress -> onProgress(sender, progress));
+      }
+      case ReplicationFrame.InventoryGap gap -> inventorySender.onGap(sender, gap);
+      case ReplicationFrame.Watch watch -> inventorySender.onWatch(sender, watch);
     }
   }
 
   /** Appends the batches that waited for room. Must precede delivery in a cycle. */
   public void admitWaiting() {
     gate.drain(this::admit);
-  }
-
-  public void onFetch(Peer child, ReplicationFrame.Fetch fetch) {
-    StreamState stream = streams.get(fetch.stream());
-    fetcher.activate(stream).onFetch(child);
-    feeder.open(child, stream, fetch);
-  }
-
-  public void onRelayOffer(Peer sender, ReplicationFrame.RelayOffer offer) {
-    StreamState stream = streams.get(offer.stream());
-    stream.setOrigin(offer.sequencer(), offer.site());
-    fetcher.request(stream, offer.known(), "");
-    fetcher.activate(stream).onRelayOffer(sender);
-  }
-
-  public void onCredit(Peer child, ReplicationFrame.Credit credit) {
-    recordCopy(child, credit.stream(), credit.durable(), credit.kept());
-    feeder.onCredit(child, credit);
-  }
-
-  public void onCancel(Peer child, ReplicationFrame.Cancel cancel) {
-    feeder.onCancel(child, cancel);
-  }
-
-  public void onOffer(Peer parent, ReplicationFrame.Offer offer) {
-    recordSecondCopy(parent, offer.stream(), offer.durable());
-    streams.get(offer.stream()).advanceAcknowledged(offer.acknowledged());
-    fetcher.onOffer(parent, offer);
-  }
-
-  public void onFeedEnded(Peer parent, ReplicationFrame.FeedEnded ended) {
-    fetcher.onFeedEnded(parent, ended);
-  }
-
-  public void onSynced(Peer custodian, ReplicationFrame.Synced synced) {
-    recordCopy(custodian, synced.stream(), synced.durable(), synced.kept());
-  }
-
-  public void onLocate(Peer sender, ReplicationFrame.Locate locate) {
-    if (locate.relay()) {
-      PeerFrame relayed =
-          new ReplicationFrame.Locate(
-              locate.stream(), locate.sequence(), locate.requester(), false);
-      links.getLiveSitePeers().forEach(peer -> peer.send(relayed));
-    }
-    StreamState stream = streams.find(locate.stream());
-    if (stream == null || stream.getReceived() == 0) {
-      return;
-    }
-    ReplicationFrame.Holding holding = describe(stream, locate.sequence());
-    if (locate.requester() == sender.getId()) {
-      sender.send(holding);
-      if (!sender.isLocal() && holding.received() < locate.sequence()) {
-        pendingSearches.addSearch(sender, stream, locate.sequence());
-      }
-    } else if (holding.available() && holding.received() >= locate.sequence()) {
-      Peer requester = links.require(locate.requester());
-      if (requester != null) {
-        requester.send(holding);
-      }
-    }
-  }
-
-  public void onHolding(Peer holder, ReplicationFrame.Holding holding) {
-    StreamState stream = streams.get(holding.stream());
-    if (holding.sequencer() != Ids.NONE) {
-      stream.setOrigin(holding.sequencer(), holding.site());
-    }
-    recordCopy(holder, holding.stream(), holding.durable(), holding.kept());
-    fetcher.onHolding(stream, holder, holding);
   }
 
   /**
@@ -211,58 +172,58 @@ public final class Replicator {
   }
 
   /**
-   * Resumes the search for what the held batches wait for, and for their second copies. With {@code
-   * allPresent}, the view is the whole roster, so what nobody offers does not exist.
+   * With {@code allPresent}, the view is the whole roster, so what nobody offers does not exist.
    */
   public void tick(boolean allPresent) {
     disconnectedPeers.forEach(feeder::closeAll);
+    disconnectedPeers.forEach(forwarder::closeAll);
     disconnectedPeers.forEach(fetcher::restartAll);
     disconnectedPeers.clear();
     for (Deliverer.HeldStream held : deliverer.listHeld()) {
       if (held.obstacle() instanceof DeliveryRule.MissingDependency missing) {
         StreamState stream = held.stream();
-        requestAwaited(
-            !stream.isSideStream() || stream.hasRealDependencies(stream.getLogged() + 1),
-            missing.stream(),
-            missing.sequence());
-      } else if (held.obstacle() instanceof DeliveryRule.NoSecondCopy) {
-        fetcher.findSecondCopy(held.stream());
+        if (!stream.isSideStream() || stream.hasRealDependencies(stream.getLogged() + 1)) {
+          requestAwaited(missing.stream(), missing.sequence());
+        }
       }
-    }
-    if (allPresent) {
-      fetcher.forgetUnclaimed();
     }
     gate.forEachWaiting(
         header -> {
-          boolean real =
-              !header.sideStream()
-                  || streams.get(header.stream()).hasRealDependencies(header.firstSequence());
-          (real ? streams.expandUndelivered(header.dependencies()) : header.dependencies())
-              .forEach((id, sequence) -> requestAwaited(real, id, sequence));
+          if (!header.sideStream()
+              || streams.get(header.stream()).hasRealDependencies(header.firstSequence())) {
+            streams.expandUndelivered(header.dependencies()).forEach(this::requestAwaited);
+          }
         });
-    fetcher.tick();
+    fetcher.tick(allPresent);
     feeder.tick();
-    announcer.tick();
-    pendingSearches.removeExpired();
+    forwarder.tick();
+    custodyPusher.tick();
+    inventoryReceiver.tick();
+    inventorySender.tick();
+    updateWatches();
   }
 
   /** Reports this cycle's finished syncs to parents, children and sequencers. */
   public void runCycle() {
     for (StreamState stream : syncedStreams) {
       feeder.sendOffers(stream);
+      fetcher.scheduleCredit(stream);
       copyListener.onCopy(context.getSelfId(), stream.getId(), stream.getKept());
     }
     for (StreamState stream : custodyStreams) {
       Peer sequencer = links.require(stream.getSequencer());
-      if (sequencer != null && !fetcher.isParent(stream, sequencer)) {
+      if (sequencer != null) {
         sequencer.send(
             new ReplicationFrame.Synced(stream.getId(), stream.getDurable(), stream.getKept()));
       }
     }
     syncedStreams.clear();
     custodyStreams.clear();
-    fetcher.sendCredits();
+    if (fetcher.runCycle()) {
+      updateWatches();
+    }
     feeder.runCycle();
+    inventorySender.runCycle();
   }
 
   public boolean isGateway() {
@@ -283,6 +244,70 @@ public final class Replicator {
     return feeder.isFeeding();
   }
 
+  private void updateWatches() {
+    watches.update(fetcher.getLiveFetches(), inventorySender.listUnroutedStreams());
+  }
+
+  private void onRouteChanged(StreamState stream) {
+    feeder.sendOffers(stream);
+  }
+
+  private void onFetch(Peer child, ReplicationFrame.Fetch fetch) {
+    if (fetch.upstream() == Ids.NONE) {
+      feeder.open(child, streams.get(fetch.stream()), fetch);
+    } else {
+      forwarder.open(child, fetch);
+    }
+  }
+
+  private void onProgress(Peer neighbour, StreamProgress progress) {
+    StreamState stream = streams.get(progress.stream());
+    ServerInfo sequencer =
+        stream.getSite().isEmpty() ? links.getRoster().find(progress.sequencer()) : null;
+    if (sequencer != null) {
+      stream.setOrigin(progress.sequencer(), sequencer.site());
+    }
+    recordSecondCopy(neighbour, progress.stream(), progress.durable());
+    boolean starts = fetcher.onProgress(stream, neighbour, progress);
+    if (!neighbour.isLocal() && progress.received() > stream.getReceived()) {
+      // This server can now forward a request, and its site's gateway may have no other route.
+      inventorySender.markChanged(stream);
+      if (starts) {
+        inventorySender.announce(stream, true, false);
+      }
+    }
+  }
+
+  private void onHolding(Peer holder, ReplicationFrame.Holding holding) {
+    StreamState stream = streams.get(holding.stream());
+    if (holding.sequencer() != Ids.NONE) {
+      stream.setOrigin(holding.sequencer(), holding.site());
+    }
+    recordCopy(holder, holding.stream(), holding.durable(), holding.kept());
+    if (holding.available()) {
+      fetcher.request(stream, holding.received());
+    }
+    searchResponder.onHolding(holder, holding);
+    fetcher.applyEvent(holding.stream(), fetch -> fetch.onHolding(holder, holding));
+  }
+
+  /** Takes the next batch of {@code stream}. */
+  private void receive(StreamState stream, ReserveGate.Arrival arrival) {
+    BatchHeader header = arrival.batch().header();
+    // A side stream's dependencies come from a client and may not exist.
+    if (!header.sideStream()) {
+      requestDependencies(header);
+    }
+    if (!gate.hasWaiting(stream) && gate.isAdmissible(stream, arrival)) {
+      admit(stream, arrival);
+      return;
+    }
+    streams.advanceKnown(stream, header.computeLastSequence());
+    if (!gate.offer(stream, arrival)) {
+      fetcher.suspend(stream, arrival.batch());
+    }
+  }
+
   private void admit(StreamState stream, ReserveGate.Arrival arrival) {
     gate.recordAdmission(stream, arrival);
     append(stream, arrival.batch(), arrival.parent(), arrival.backlog());
@@ -296,17 +321,13 @@ public final class Replicator {
     streams.advanceReceived(stream, lastSequence);
     StreamFetch fetch = fetcher.activate(stream);
     deliverer.add(stream, batch, backlog && !fetch.wasLiveRecently());
-    feeder.onAppended(stream, backlog);
-    announcer.recordAppend(stream);
-    pendingSearches.answerSearches(stream);
-    if (fetch.recordProgress(batch, backlog)
-        > (backlog ? ANNOUNCE_BACKLOG_AFTER_IDLE : ANNOUNCE_AFTER_IDLE)) {
-      PeerFrame announcement = describe(stream, 0);
-      links.getSiteLinks().forEach(peer -> peer.send(announcement));
-      if (parent == null || !parent.isLocal()) {
-        links.getLiveSitePeers().forEach(peer -> peer.send(announcement));
-      }
+    feeder.onAppended(stream, batch, backlog);
+    // Backlog follows a heal, after which this server may be another site's only source.
+    if (fetcher.isIdle(stream) || (backlog && fetch.getRequest().getIdleDuration() > SECOND)) {
+      inventorySender.announce(
+          stream, parent == null || !fetch.getRequest().hasLocalParent(), true);
     }
+    fetcher.recordAppend(fetch, batch, backlog);
     boolean custodian = !backlog && header.custodians().contains(context.getSelfId());
     syncQueue.runWhenDurable(
         () -> {
@@ -327,7 +348,7 @@ public final class Replicator {
               StreamState dependency = streams.get(id);
 
               // A shared stream depends only on what some server had delivered or acknowledged.
-              fetcher.request(dependency, sequence, header.site());
+              fetcher.request(dependency, sequence);
               dependency.advanceSecured(sequence);
               if (context.isEnabled(Rule.DELIVERY_ELSEWHERE_PROVES_COPY)) {
                 dependency.advanceCopied(sequence, false);
@@ -335,35 +356,15 @@ public final class Replicator {
             });
   }
 
-  private void requestAwaited(boolean real, long id, long sequence) {
+  private void requestAwaited(long id, long sequence) {
     StreamState stream = streams.get(id);
-    if (real) {
-      stream.advanceSecured(sequence);
-      fetcher.requestQuietly(stream, sequence);
-    } else {
-      fetcher.requestUnconfirmed(stream, sequence);
-    }
+    stream.advanceSecured(sequence);
+    fetcher.requestQuietly(stream, sequence);
   }
 
   private void recordCopy(Peer peer, long stream, long durable, long kept) {
     recordSecondCopy(peer, stream, durable);
+    custodyPusher.recordCopy(peer.getId(), stream, durable);
     copyListener.onCopy(peer.getId(), stream, kept);
-  }
-
-  private ReplicationFrame.Holding describe(StreamState stream, long sequence) {
-    boolean available =
-        sequence > stream.getReceived()
-            || (sequence > 0 && context.getLog().findBatch(stream.getId(), sequence) != null);
-    return new ReplicationFrame.Holding(
-        stream.getId(),
-        stream.getSequencer(),
-        stream.getSite(),
-        sequence,
-        available,
-        stream.getReceived(),
-        stream.getDurable(),
-        stream.getKept(),
-        fetcher.isRooted(stream),
-        feeder.isSlow() || feeder.hasExcessChildren(stream));
   }
 }

@@ -241,6 +241,8 @@ class DisabledRuleTest {
 
   private static boolean reportsCopy(PeerFrame frame) {
     return frame instanceof ReplicationFrame.Offer
+        || (frame instanceof ReplicationFrame.Inventory inventory
+            && inventory.streams().stream().anyMatch(progress -> progress.durable() > 0))
         || (frame instanceof ReplicationFrame.Credit credit && credit.durable() > 0)
         || (frame instanceof ReplicationFrame.Holding holding && holding.durable() > 0);
   }

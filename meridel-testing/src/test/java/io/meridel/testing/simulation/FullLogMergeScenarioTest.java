@@ -7,7 +7,6 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import io.meridel.core.NodeStatus;
 import io.meridel.core.Rule;
-import io.meridel.wire.peer.PeerFrame;
 import io.meridel.wire.peer.ReplicationFrame;
 import java.util.ArrayList;
 import java.util.Collections;
@@ -179,9 +178,9 @@ class FullLogMergeScenarioTest {
     scenario.finish();
   }
 
-  /** The gateway reports slow reads, and receives only the start of the backlog. */
+  /** The gateway receives only the start of the backlog. */
   @Test
-  void childSearchesOtherSitesWhenItsSlowParentLacksBacklog() {
+  void childFetchesFromOtherSiteWhenItsParentLacksBacklog() {
     Scenario scenario = new Scenario(2, 2);
     List<SimulatedServer> site = scenario.simulation.getSite(2);
     Runnable heal = scenario.isolate(site);
@@ -200,15 +199,6 @@ class FullLogMergeScenarioTest {
               }
               return false;
             });
-    scenario.network.setArrivalObserver(
-        (receiver, frame) -> {
-          if (frame instanceof ReplicationFrame.Offer offer
-              && !receivers.isEmpty()
-              && !receiver.equals(receivers.getFirst())) {
-            scenario.simulation.schedule(
-                0, () -> Scenario.injectFrame(receivers.getFirst(), receiver, markSlow(offer)));
-          }
-        });
 
     heal.run();
 
@@ -222,17 +212,6 @@ class FullLogMergeScenarioTest {
                         scenario.hasReceived(subscriber, client.getMessages().getLast())));
     endLoss.run();
     scenario.finish();
-  }
-
-  private static PeerFrame markSlow(ReplicationFrame.Offer offer) {
-    return new ReplicationFrame.Offer(
-        offer.stream(),
-        offer.requestId(),
-        offer.received(),
-        offer.durable(),
-        offer.acknowledged(),
-        offer.rooted(),
-        true);
   }
 
   private static long getJournalEnd(SimulatedServer server) {

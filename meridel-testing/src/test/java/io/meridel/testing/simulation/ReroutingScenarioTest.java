@@ -101,6 +101,49 @@ class ReroutingScenarioTest {
         .isLessThan(LatencyHistory.PROMISED_LIMIT.toMillis());
   }
 
+  /** The third site needs over 3 s for its backlog, and must pass on new batches meanwhile. */
+  @Test
+  void relayThatIsBehindPassesOnNewestBatches() {
+    Scenario scenario = createScenario(3, 16 << 20);
+    Simulation simulation = scenario.simulation;
+    SimulatedServer origin = scenario.getServer("site1-1");
+    SimulatedServer relay = scenario.getServer("site3-1");
+    scenario.network.setCapacity(origin, relay, 1_000_000);
+    scenario.network.setCapacity(scenario.getServer("site2-1"), relay, 500_000);
+    Runnable healThirdSite = scenario.isolate(simulation.getSite(3));
+    List<SimulatedClient> clients = List.of(scenario.startTraffic(origin, 25, 1, 8000));
+    scenario.runFor(12 * SECOND);
+    SentMessage lastBeforeCut = clients.getFirst().getMessages().getLast();
+    healThirdSite.run();
+    Runnable heal = scenario.network.cut(simulation.getSite(1), simulation.getSite(2));
+    Scenario.Interval interval = scenario.runFor(2 * SECOND);
+    scenario.runFor(SECOND);
+    assertThat(scenario.getSubscribers(simulation.getSite(3)))
+        .noneMatch(subscriber -> scenario.hasReceived(subscriber, lastBeforeCut));
+    heal.run();
+    scenario.finish();
+
+    List<SimulatedSubscriber> receivers = scenario.getSubscribers(simulation.getSite(2));
+    long latencyMillis = scenario.computeLatencyMillis(clients, receivers, interval, 1);
+    System.out.println("slowest message behind a relay that is behind: " + latencyMillis + " ms");
+    assertThat(latencyMillis).isLessThan(LatencyHistory.PROMISED_LIMIT.toMillis());
+  }
+
+  /** The link carries two thirds of the stream's rate, and every ping. */
+  @Test
+  void narrowLinkIsBypassedThroughThirdSite() {
+    Scenario scenario = createScenario(3, 16 << 20);
+    SimulatedServer origin = scenario.getServer("site1-1");
+    List<SimulatedClient> clients = List.of(scenario.startTraffic(origin, 25, 1, 24_000));
+    scenario.runFor(SECOND);
+    scenario.network.setCapacity(origin, scenario.getServer("site2-1"), 400_000);
+    Scenario.Interval interval = scenario.runFor(12 * SECOND);
+    scenario.finish();
+
+    scenario.checkLatency(
+        clients, scenario.getSubscribers(scenario.simulation.getSite(2)), interval, 1000);
+  }
+
   /** For a moment both fetch from the other site, and each needs the other's copy to deliver. */
   @ParameterizedTest
   @ValueSource(strings = {"site2-1", "site2-2"})

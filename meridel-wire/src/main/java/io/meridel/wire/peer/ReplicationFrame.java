@@ -1,14 +1,43 @@
 package io.meridel.wire.peer;
 
 import io.meridel.wire.Batch;
+import io.meridel.wire.Ids;
 import io.meridel.wire.SharedBuffer;
 import io.meridel.wire.Tag;
+import java.util.List;
 
 /** A frame that locates a stream or moves its batches from a parent to a child. */
 public sealed interface ReplicationFrame extends PeerFrame {
-  /** One batch of a stream, in answer to a {@link Fetch}. */
+  /** How a server receives a stream. */
+  enum Route {
+    /** Its chain of parents is broken. */
+    NONE,
+    /** Its chain of parents leaves the relay tree, and so may pass through any server. */
+    DETOUR,
+    /** It lacks nothing, or its chain of parents follows the relay tree to the root. */
+    TREE
+  }
+
+  /** A frame that belongs to one request for one stream. */
+  interface RequestFrame {
+    long stream();
+
+    long requestId();
+  }
+
+  /**
+   * One batch of a stream. The batches of a request may arrive in any order.
+   *
+   * @param requestId that of a {@link Fetch}, or 0 if a sequencer sends the batch to a custodian
+   */
   @Tag(1)
-  record Transfer(long requestId, boolean backlog, Batch batch) implements ReplicationFrame {
+  record Transfer(long requestId, boolean backlog, Batch batch)
+      implements ReplicationFrame, RequestFrame {
+    @Override
+    public long stream() {
+      return batch.header().stream();
+    }
+
     @Override
     public SharedBuffer getAttachment() {
       return batch.bytes();
@@ -16,13 +45,24 @@ public sealed interface ReplicationFrame extends PeerFrame {
 
     @Override
     public long getOrderingKey() {
-      return batch.header().stream();
+      return stream() + Ids.mix(0, batch.header().firstSequence());
     }
   }
 
-  /** Asks for a stream from {@code firstSequence} on, replacing any earlier request for it. */
+  /**
+   * Asks for a stream from {@code firstSequence} on, replacing any earlier request of {@code
+   * requester} for it.
+   *
+   * @param upstream the server to which the receiver must forward the request, or none
+   */
   @Tag(3)
-  record Fetch(long stream, long requestId, long firstSequence, int windowBytes)
+  record Fetch(
+      long stream,
+      long requestId,
+      long firstSequence,
+      int windowBytes,
+      long requester,
+      long upstream)
       implements ReplicationFrame {}
 
   /**
@@ -32,6 +72,7 @@ public sealed interface ReplicationFrame extends PeerFrame {
    *     assign
    * @param waiting the last sequence number that waits in memory for the child's log, or 0
    * @param leadMillis how far the stream's backlog is ahead of the child's slowest stream
+   * @param forwarded whether the progress is not the sender's own, and so proves no copy there
    */
   @Tag(4)
   record Credit(
@@ -41,15 +82,15 @@ public sealed interface ReplicationFrame extends PeerFrame {
       long kept,
       long waiting,
       int windowBytes,
-      int leadMillis)
-      implements ReplicationFrame {}
+      int leadMillis,
+      boolean forwarded)
+      implements ReplicationFrame, RequestFrame {}
 
   /**
    * The parent's progress.
    *
    * @param acknowledged the prefix that two custodians each have confirmed, as far as it knows
    * @param slow whether its disk has lately been slow to read batches for children
-   * @param rooted whether its chain of preferred parents reaches the sequencer or another site
    */
   @Tag(5)
   record Offer(
@@ -58,17 +99,28 @@ public sealed interface ReplicationFrame extends PeerFrame {
       long received,
       long durable,
       long acknowledged,
-      boolean rooted,
+      Route route,
       boolean slow)
-      implements ReplicationFrame {}
+      implements ReplicationFrame, RequestFrame {}
+
+  /** Asks again for batches of a request that later ones have overtaken. */
+  @Tag(74)
+  record Resend(long stream, long requestId, long firstSequence, long lastSequence)
+      implements ReplicationFrame, RequestFrame {}
 
   /** The child ends a request. */
   @Tag(6)
-  record Cancel(long stream, long requestId) implements ReplicationFrame {}
+  record Cancel(long stream, long requestId) implements ReplicationFrame, RequestFrame {}
 
-  /** The parent ends a request, because it lacks the next batch or no longer knows the request. */
+  /**
+   * The parent ends a request.
+   *
+   * @param missingSequence the first batch that it has released or cannot read, or 0 if it no
+   *     longer knows the request. Earlier batches may still be in flight.
+   */
   @Tag(7)
-  record FeedEnded(long stream, long requestId, boolean missing) implements ReplicationFrame {}
+  record FeedEnded(long stream, long requestId, long missingSequence)
+      implements ReplicationFrame, RequestFrame {}
 
   /** Asks who has {@code sequence}. With {@code relay} the receiver also asks its site. */
   @Tag(8)
@@ -76,7 +128,7 @@ public sealed interface ReplicationFrame extends PeerFrame {
       implements ReplicationFrame {}
 
   /**
-   * Answers a {@link Locate}, or with {@code sequence} 0 announces a stream that became active.
+   * Answers a {@link Locate} of the receiver.
    *
    * @param available whether the sender can serve from {@code sequence}, now or when that arrives
    * @param kept as in {@link Credit}
@@ -91,19 +143,53 @@ public sealed interface ReplicationFrame extends PeerFrame {
       long received,
       long durable,
       long kept,
-      boolean rooted,
+      Route route,
       boolean slow)
       implements ReplicationFrame {}
 
-  /**
-   * Tells a stream's gateway that the sender has a working link to a holder of the prefix {@code
-   * known}. A gateway without one fetches from the sender.
-   */
-  @Tag(25)
-  record RelayOffer(long stream, long sequencer, String site, long known)
+  /** Returns to {@code requester} over the path of its relayed {@link Locate}. */
+  @Tag(70)
+  record Referral(long stream, long sequence, long requester, long holder)
       implements ReplicationFrame {}
 
   /** A custodian that batch headers name tells the sequencer what it has synced. */
   @Tag(10)
   record Synced(long stream, long durable, long kept) implements ReplicationFrame {}
+
+  /**
+   * The sender's position in one stream.
+   *
+   * @param sequencer none if the receiver watches the stream
+   * @param upstream a server of another site to which the sender can forward a request, or none
+   * @param upstreamReceived the prefix that {@code upstream} has
+   */
+  record StreamProgress(
+      long stream,
+      long sequencer,
+      long received,
+      long durable,
+      long upstream,
+      long upstreamReceived) {}
+
+  /**
+   * The unstable streams that changed after {@code fromVersion} of the sender's inventory, up to
+   * {@code toVersion}. Both are 0 if it lists only watched streams.
+   *
+   * @param inventoryId differs for each process
+   */
+  @Tag(71)
+  record Inventory(long inventoryId, long fromVersion, long toVersion, List<StreamProgress> streams)
+      implements ReplicationFrame {}
+
+  /** Asks again for the changes after {@code version}, because an {@link Inventory} was lost. */
+  @Tag(72)
+  record InventoryGap(long inventoryId, long version) implements ReplicationFrame {}
+
+  /**
+   * Names the streams whose changes the sender needs promptly, replacing its earlier list.
+   *
+   * @param unrouted those of {@code streams} for which the sender has no route
+   */
+  @Tag(73)
+  record Watch(List<Long> streams, List<Long> unrouted) implements ReplicationFrame {}
 }

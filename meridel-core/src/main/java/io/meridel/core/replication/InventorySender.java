@@ -1,0 +1,235 @@
+package io.meridel.core.replication;
+
+import static io.meridel.core.runtime.Context.SECOND;
+
+import io.meridel.core.link.Links;
+import io.meridel.core.link.Peer;
+import io.meridel.core.runtime.Context;
+import io.meridel.core.stream.StreamChanges;
+import io.meridel.core.stream.StreamState;
+import io.meridel.wire.Ids;
+import io.meridel.wire.peer.ReplicationFrame;
+import io.meridel.wire.peer.ReplicationFrame.StreamProgress;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.LinkedHashMap;
+import java.util.LinkedHashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.NavigableMap;
+import java.util.Set;
+import java.util.TreeMap;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Tells each neighbour which unstable streams have changed here: once a second, promptly for a
+ * stream that it watches, and promptly when a stream starts. One frame covers all streams, so the
+ * frame rate is bounded by the number of links. Each change gets a version, which lets a neighbour
+ * detect a lost frame, and resume after a cut.
+ */
+final class InventorySender {
+  private static final long FULL_INTERVAL_MICROS = SECOND;
+  private static final long PROMPT_INTERVAL_MICROS = 2 * Links.TICK_INTERVAL;
+  private static final int MAX_STREAMS_PER_FRAME = 512;
+
+  /** Finds a server of another site that is ahead of this one in a stream. */
+  interface Upstreams {
+    /** Returns null if there is none. */
+    @Nullable Upstream findUpstream(StreamState stream);
+  }
+
+  record Upstream(long server, long received) {}
+
+  private static final class Change {
+    final StreamState stream;
+    long version;
+
+    long received;
+    long durable;
+
+    Change(StreamState stream) {
+      this.stream = stream;
+    }
+  }
+
+  /** What one neighbour has been sent, and what it watches. */
+  private static final class Neighbour {
+    long epoch = -1;
+    long sentVersion;
+    long sentAt;
+    long watchedVersion;
+    long promptSentAt;
+    boolean behind;
+    ReplicationFrame.Watch watch = Watches.EMPTY;
+    long watchedAt;
+  }
+
+  private final Context context;
+  private final Links links;
+  private final Upstreams upstreams;
+  private final StreamChanges streamChanges;
+  private final long inventoryId;
+  private final Map<Long, Change> changesByStream = new HashMap<>();
+  private final NavigableMap<Long, Change> changesByVersion = new TreeMap<>();
+  private final Map<Peer, Neighbour> neighbours = new LinkedHashMap<>();
+  private long version;
+  private long localAnnouncedVersion;
+  private long remoteAnnouncedVersion;
+
+  private boolean announcementDue;
+
+  InventorySender(Context context, Links links, StreamChanges streamChanges, Upstreams upstreams) {
+    this.context = context;
+    this.links = links;
+    this.streamChanges = streamChanges;
+    this.upstreams = upstreams;
+    this.inventoryId = context.generateId();
+  }
+
+  void markChanged(StreamState stream) {
+    Change change = changesByStream.computeIfAbsent(stream.getId(), _ -> new Change(stream));
+    changesByVersion.remove(change.version);
+    change.version = ++version;
+    change.received = stream.getReceived();
+    change.durable = stream.getDurable();
+    changesByVersion.put(version, change);
+  }
+
+  /** Reports {@code stream} promptly to this site, to the other sites, or to both. */
+  void announce(StreamState stream, boolean local, boolean remote) {
+    markChanged(stream);
+    localAnnouncedVersion = local ? version : localAnnouncedVersion;
+    remoteAnnouncedVersion = remote ? version : remoteAnnouncedVersion;
+    announcementDue = true;
+  }
+
+  void onWatch(Peer peer, ReplicationFrame.Watch watch) {
+    Neighbour neighbour = neighbours.computeIfAbsent(peer, _ -> new Neighbour());
+    boolean urgent = !neighbour.watch.unrouted().containsAll(watch.unrouted());
+    neighbour.watch = watch;
+    neighbour.watchedAt = context.getNow();
+    neighbour.watchedVersion = 0;
+    if (urgent) {
+      sendWatched(peer, neighbour);
+    }
+  }
+
+  void onGap(Peer peer, ReplicationFrame.InventoryGap gap) {
+    Neighbour neighbour = neighbours.get(peer);
+    if (neighbour != null && gap.inventoryId() == inventoryId) {
+      neighbour.sentVersion = Math.min(neighbour.sentVersion, gap.version());
+      neighbour.behind = true;
+    }
+  }
+
+  /** Returns the streams for which some neighbour has no route. */
+  Set<Long> listUnroutedStreams() {
+    Set<Long> unrouted = new LinkedHashSet<>();
+    neighbours.values().forEach(neighbour -> unrouted.addAll(neighbour.watch.unrouted()));
+    return unrouted;
+  }
+
+  void runCycle() {
+    if (announcementDue) {
+      announcementDue = false;
+      links.getLivePeers().forEach(this::sendDue);
+    }
+  }
+
+  void tick() {
+    neighbours.keySet().removeIf(peer -> !peer.isLive() && !peer.equals(links.find(peer.getId())));
+    neighbours.forEach(
+        (peer, neighbour) -> {
+          if (context.getAge(neighbour.watchedAt) > Feed.CREDIT_TIMEOUT_MICROS) {
+            neighbour.watch = Watches.EMPTY;
+          }
+        });
+    streamChanges.drain(this::onStreamChanged);
+    links.getLivePeers().forEach(this::sendDue);
+  }
+
+  private void sendDue(Peer peer) {
+    Neighbour neighbour = neighbours.computeIfAbsent(peer, _ -> new Neighbour());
+    long promptAge = context.getAge(neighbour.promptSentAt);
+    boolean urgent =
+        neighbour.behind
+            || neighbour.epoch != peer.getEpoch()
+            || neighbour.sentVersion
+                < (peer.isLocal() ? localAnnouncedVersion : remoteAnnouncedVersion);
+    // A site peer watches all streams, and its parents' failures also change the relay trees.
+    boolean relaxed = peer.isLocal() && neighbour.watch.unrouted().isEmpty();
+    if (urgent && promptAge >= PROMPT_INTERVAL_MICROS) {
+      neighbour.promptSentAt = context.getNow();
+      sendChanges(peer, neighbour);
+    } else if (context.getAge(neighbour.sentAt)
+        >= (neighbour.sentVersion < version
+            ? FULL_INTERVAL_MICROS
+            : FetchRequest.KEEPALIVE_MICROS)) {
+      sendChanges(peer, neighbour);
+    } else if (promptAge >= (relaxed ? 2 : 1) * PROMPT_INTERVAL_MICROS) {
+      sendWatched(peer, neighbour);
+    }
+  }
+
+  private void sendChanges(Peer peer, Neighbour neighbour) {
+    List<StreamProgress> streams = new ArrayList<>();
+    long toVersion = version;
+    for (Change change : changesByVersion.tailMap(neighbour.sentVersion, false).values()) {
+      if (streams.size() == MAX_STREAMS_PER_FRAME) {
+        toVersion = change.version - 1;
+        break;
+      }
+      streams.add(describe(change.stream, change.stream.getSequencer()));
+    }
+    peer.send(
+        new ReplicationFrame.Inventory(inventoryId, neighbour.sentVersion, toVersion, streams));
+    neighbour.epoch = peer.getEpoch();
+    neighbour.sentVersion = toVersion;
+    neighbour.sentAt = context.getNow();
+    neighbour.behind = toVersion < version;
+  }
+
+  private void sendWatched(Peer peer, Neighbour neighbour) {
+    if (neighbour.watch.streams().isEmpty()) {
+      return;
+    }
+    List<StreamProgress> streams = new ArrayList<>();
+    for (long stream : neighbour.watch.streams()) {
+      Change change = changesByStream.get(stream);
+      if (change != null
+          && change.version > Math.max(neighbour.sentVersion, neighbour.watchedVersion)) {
+        streams.add(describe(change.stream, Ids.NONE));
+      }
+    }
+    neighbour.watchedVersion = version;
+    if (!streams.isEmpty()) {
+      neighbour.promptSentAt = context.getNow();
+      peer.send(new ReplicationFrame.Inventory(inventoryId, 0, 0, streams));
+    }
+  }
+
+  private StreamProgress describe(StreamState stream, long sequencer) {
+    Upstream upstream = upstreams.findUpstream(stream);
+    return new StreamProgress(
+        stream.getId(),
+        sequencer,
+        stream.getReceived(),
+        stream.getDurable(),
+        upstream == null ? Ids.NONE : upstream.server(),
+        upstream == null ? 0 : upstream.received());
+  }
+
+  private void onStreamChanged(StreamState stream) {
+    Change change = changesByStream.get(stream.getId());
+    if (stream.getKnown() <= stream.getStable()) {
+      if (change != null) {
+        changesByVersion.remove(change.version);
+        changesByStream.remove(stream.getId());
+      }
+    } else if (change == null
+        ? stream.getReceived() > stream.getStable()
+        : stream.getReceived() != change.received || stream.getDurable() != change.durable) {
+      markChanged(stream);
+    }
+  }
+}

@@ -1,0 +1,265 @@
+package io.meridel.core.replication;
+
+import static io.meridel.core.runtime.Context.MILLISECOND;
+import static io.meridel.core.runtime.Context.SECOND;
+
+import io.meridel.core.link.Links;
+import io.meridel.core.link.Peer;
+import io.meridel.core.runtime.Context;
+import io.meridel.core.stream.StreamState;
+import io.meridel.wire.peer.ReplicationFrame;
+import io.meridel.wire.peer.ReplicationFrame.Route;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Chooses the parent of one stream. It follows the relay tree, and leaves a parent only for a
+ * standby that is strictly ahead: at once if the parent is unreachable, and otherwise when the lead
+ * has lasted for a timeout. If all servers are late, none is ahead and nothing moves. A server that
+ * is ahead is no descendant, so such a move forms no cycle. See journal/relative-routing.md.
+ */
+final class ParentSelector {
+  /** The lead that is tolerated on a live stream, beyond the round trip that a move costs. */
+  static final long LIVE_LEAD_MICROS = 100 * MILLISECOND;
+
+  /** Backlog always has standbys ahead, so it moves only after it has stopped for this long. */
+  static final long BACKLOG_STALL_MICROS = SECOND;
+
+  /**
+   * How long a stream may stop while its route seems intact, and how long a late parent is avoided.
+   */
+  static final long HOLD_DOWN_MICROS = 5 * SECOND;
+
+  static final long PROBE_INTERVAL_MICROS = 250 * MILLISECOND;
+
+  private static final int MAX_BACKOFF_EXPONENT = 6;
+
+  private final Context context;
+  private final Links links;
+  private final StreamState stream;
+  private final FetchRequest request;
+  private final Standbys standbys;
+  private final BacklogRoute backlogRoute;
+
+  private RelayTree tree = RelayTree.NONE;
+  private long treeInputs;
+
+  /** The moves since this server last had all that its parent and standbys had. */
+  private int moveCount;
+
+  private long nextProbeAt;
+  private long probedSequence;
+  private long previousProbedSequence;
+
+  ParentSelector(
+      Context context,
+      Links links,
+      StreamState stream,
+      FetchRequest request,
+      Standbys standbys,
+      LinkRates linkRates) {
+    this.context = context;
+    this.links = links;
+    this.stream = stream;
+    this.request = request;
+    this.standbys = standbys;
+    this.backlogRoute = new BacklogRoute(context, stream, request, standbys, linkRates);
+  }
+
+  RelayTree getTree() {
+    return tree;
+  }
+
+  /** Returns whether no other server of this site is expected to bring the stream in. */
+  boolean isGateway() {
+    return tree.index() == 0;
+  }
+
+  /** Recomputes the tree. A server that was in it follows a change inside the site at once. */
+  void updateTree() {
+    if (stream.getSite().isEmpty()) {
+      return;
+    }
+    boolean inTree = request.hasLocalParent() && request.hasParent(tree.findParent(links));
+    Peer sequencer = links.find(stream.getSequencer());
+    long inputs =
+        2 * (links.listRelays().hashCode() + links.getRoster().getSiteDigest())
+            + (sequencer != null && sequencer.isLocal() && sequencer.isResponsive() ? 1 : 0);
+    if (inputs != treeInputs) {
+      treeInputs = inputs;
+      tree = RelayTree.compute(context, links, stream);
+      Source preferred = findPreferred();
+      if (inTree && preferred != null && !preferred.equals(request.getSource())) {
+        moveTo(preferred);
+      }
+    }
+  }
+
+  /** Applies the rule. {@code live} is whether the stream's newest batches are awaited. */
+  void selectParent(boolean live) {
+    Source current = request.getSource();
+    Source preferred = findPreferred();
+    if (preferred != null
+        && (current == null || (!current.peer().isResponsive() && !preferred.isRemote()))) {
+      moveTo(preferred);
+      return;
+    }
+    boolean unreachable =
+        current == null
+            || isUnreachable(current.peer())
+            || (live && current.peer().hasMissedPing())
+            || (isGateway() && request.getParentRoute() == Route.NONE && !request.isParentAhead());
+    Source standby =
+        standbys.findBest(
+            source ->
+                !source.equals(current)
+                    && isEligible(source)
+                    && (unreachable
+                        ? live || hasLastingLead(source)
+                        : isLeadExcessive(source, live)));
+    if (standby == null) {
+      moveCount = request.isParentAhead() || standbys.isAnyAhead() ? moveCount : 0;
+      backlogRoute.selectLink();
+      probe(preferred);
+    } else if (unreachable) {
+      moveTo(standby);
+    } else {
+      moveTo(standby);
+      moveCount++;
+      nextProbeAt = context.getNow() + HOLD_DOWN_MICROS;
+    }
+  }
+
+  /** Moves to a probed server that has kept up and does not depend on this one. */
+  void onHolding(Peer holder, ReplicationFrame.Holding holding) {
+    Source source = Source.createDirect(holder);
+    if (!source.equals(findProbeTarget(findPreferred()))
+        || holding.sequence() != probedSequence
+        || holding.route() != Route.TREE) {
+      return;
+    }
+    boolean slow =
+        (holding.slow() && request.isBacklog())
+            || (holder.isLocal()
+                && holder.getRoundTrip() > request.getParentRoundTrip() + LIVE_LEAD_MICROS);
+    // Early in a backlog, waiting for the gateway costs less than sharing the link with it.
+    boolean secondGateway =
+        !isGateway()
+            && request.hasRemoteParent()
+            && request.isBacklog()
+            && context.getAge(request.getStartedAt()) < HOLD_DOWN_MICROS;
+    if (!slow && (secondGateway || holding.received() + 1 >= previousProbedSequence)) {
+      moveTo(source);
+    }
+  }
+
+  /** Returns null while a new request awaits its answer. */
+  @Nullable Route computeRoute() {
+    Source current = request.getSource();
+    if (current == null || isUnreachable(current.peer())) {
+      return Route.NONE;
+    }
+    Route parentRoute = request.getParentRoute();
+    if (parentRoute == null || (parentRoute == Route.NONE && !request.isParentAhead())) {
+      return parentRoute;
+    }
+    boolean inTree =
+        current.isRemote()
+            ? isGateway() && !stream.getSite().equals(context.getSelf().site())
+            : parentRoute == Route.TREE && current.equals(findPreferred());
+    return inTree ? Route.TREE : Route.DETOUR;
+  }
+
+  void moveTo(Source source) {
+    request.start(source, standbys.getSequence(source));
+    probedSequence = 0;
+  }
+
+  private @Nullable Source findPreferred() {
+    Peer parent = tree.findParent(links);
+    return parent != null && parent.isResponsive() ? Source.createDirect(parent) : null;
+  }
+
+  /** A link that was pinged slowly seems responsive long after a cut, but answers no request. */
+  private boolean isUnreachable(Peer parent) {
+    return (parent.isLive() && !parent.isResponsive())
+        || (request.getParentRoute() == null
+            && parent.getRoundTrip() > 0
+            && Math.min(parent.getSilenceDuration(), context.getAge(request.getStartedAt()))
+                > parent.getRoundTrip() + LIVE_LEAD_MICROS);
+  }
+
+  /** A batch enters a site once, unless the gateway fails to bring it in. */
+  private boolean isEligible(Source source) {
+    if (!source.isRemote() || isGateway() || request.hasRemoteParent()) {
+      return true;
+    }
+    // The servers replace a failed gateway in turn, so that the others can follow the first.
+    long timeout = computeRoute() == Route.NONE ? BACKLOG_STALL_MICROS : HOLD_DOWN_MICROS;
+    return !source.isForwarded()
+        && Math.min(standbys.measureLeadDuration(source), request.getIdleDuration())
+            > timeout + tree.index() * LIVE_LEAD_MICROS;
+  }
+
+  /** The links to a site heal together, and a change of parent would restart a backlog's window. */
+  private boolean hasLastingLead(Source standby) {
+    return !standby.isRemote() || standbys.measureLeadDuration(standby) >= LIVE_LEAD_MICROS;
+  }
+
+  private boolean isLeadExcessive(Source standby, boolean live) {
+    long duration = Math.min(standbys.measureLeadDuration(standby), request.getOpenDuration());
+    // A delay reaches a whole subtree. Its top moves first, so that the rest keep their parents.
+    long timeout =
+        LIVE_LEAD_MICROS * (2 + tree.depth()) / 2
+            + Math.max(
+                standby.peer().getRoundTrip(),
+                request.getParentRoute() == null ? request.getParentRoundTrip() : 0)
+            + request.computeLocalDelay();
+    if (request.isParentSlow()) {
+      return duration > BACKLOG_STALL_MICROS << Math.min(moveCount, MAX_BACKOFF_EXPONENT);
+    }
+    if (!live) {
+      if (request.isParentAhead() || isAheadOfOtherStreams()) {
+        return false;
+      }
+      duration = Math.min(duration, request.getIdleDuration());
+      timeout += BACKLOG_STALL_MICROS;
+    } else if (request.isParentAhead() && request.getIdleDuration() < timeout) {
+      // A burst takes several round trips on any path.
+      timeout *= 3;
+    }
+    return duration > timeout << Math.min(moveCount, live ? MAX_BACKOFF_EXPONENT : 1);
+  }
+
+  /** Such a stream of a backlog yields the gateway's link to the others. */
+  private boolean isAheadOfOtherStreams() {
+    return request.getParentRoute() == Route.TREE
+        && !stream.isSideStream()
+        && stream.getReceived() > stream.getLogged();
+  }
+
+  private void probe(@Nullable Source preferred) {
+    Source target = findProbeTarget(preferred);
+    if (target != null && context.getNow() >= nextProbeAt && !backlogRoute.isDetour()) {
+      nextProbeAt =
+          context.getNow() + Math.max(PROBE_INTERVAL_MICROS, 2 * target.peer().getRoundTrip());
+      previousProbedSequence = probedSequence == 0 ? stream.getReceived() + 1 : probedSequence;
+      probedSequence = stream.getReceived() + 1;
+      target
+          .peer()
+          .send(
+              new ReplicationFrame.Locate(
+                  stream.getId(), probedSequence, context.getSelfId(), false));
+    }
+  }
+
+  /** Returns the tree's parent, or else the log of a remote server that is only forwarding. */
+  private @Nullable Source findProbeTarget(@Nullable Source preferred) {
+    Source current = request.getSource();
+    if (current == null || current.equals(preferred)) {
+      return null;
+    }
+    return preferred == null && current.isForwarded() && !current.peer().isLocal()
+        ? Source.createDirect(current.peer())
+        : preferred;
+  }
+}

@@ -1,0 +1,118 @@
+package io.meridel.core.replication;
+
+import io.meridel.core.delivery.Deliverer;
+import io.meridel.core.link.Links;
+import io.meridel.core.log.Log;
+import io.meridel.core.retention.Budget;
+import io.meridel.core.runtime.Context;
+import io.meridel.core.runtime.SyncDelay;
+import io.meridel.core.stream.StreamState;
+import java.util.Collection;
+import java.util.HashMap;
+import java.util.Map;
+
+/** Sizes the credit of each fetch, by what the disk and the log can take. */
+final class ReceiveWindows {
+  private static final int MAX_WINDOW_BYTES = 32 << 20;
+  private static final int MAX_SITE_WINDOW_BYTES = 16 << 20;
+  private static final long MAX_UNSYNCED_BYTES = 64 << 20;
+  private static final long MIN_HELD_BYTES = 1 << 20;
+  private static final long MAX_HELD_BYTES = 4L << 30;
+
+  private final Context context;
+  private final Links links;
+  private final Deliverer deliverer;
+  private final ReserveGate gate;
+  private final Budget budget;
+  private final DiskWindow diskWindow;
+  private int fetchCount;
+  private int backlogFetchCount;
+  private long tickedAt;
+
+  ReceiveWindows(
+      Context context,
+      Links links,
+      SyncDelay syncDelay,
+      Deliverer deliverer,
+      ReserveGate gate,
+      Budget budget) {
+    this.context = context;
+    this.links = links;
+    this.deliverer = deliverer;
+    this.gate = gate;
+    this.budget = budget;
+    this.diskWindow = new DiskWindow(syncDelay);
+  }
+
+  /** {@code backlogFetches} are those of the {@code openCount} fetches that lack backlog. */
+  void tick(Collection<StreamFetch> backlogFetches, int openCount) {
+    diskWindow.tick(backlogFetchCount > 0, context.getLog().getAppendedPosition());
+    long horizonMillis =
+        backlogFetches.stream()
+            .filter(StreamFetch::isReceivingBacklog)
+            .mapToLong(fetch -> fetch.getRequest().getReadAhead().getTimestampMillis())
+            .min()
+            .orElse(Long.MAX_VALUE);
+    Map<Long, DiskWindow.Progress> backlogProgress = new HashMap<>();
+    for (StreamFetch fetch : backlogFetches) {
+      StreamState stream = fetch.getStream();
+      fetch
+          .getRequest()
+          .getReadAhead()
+          .update(horizonMillis, deliverer.getHeldBytes(stream), context.getAge(tickedAt));
+      if (fetch.isReceivingBacklog()) {
+        backlogProgress.put(
+            stream.getId(), new DiskWindow.Progress(stream.getKnown(), stream.getReceived()));
+      }
+    }
+    fetchCount = openCount;
+    backlogFetchCount = backlogProgress.size();
+    diskWindow.sampleProgress(context.getNow(), backlogProgress);
+    tickedAt = context.getNow();
+  }
+
+  int computeBytes(StreamFetch fetch) {
+    FetchRequest request = fetch.getRequest();
+    int windowBytes =
+        Math.min(
+            request.hasLocalParent() ? MAX_SITE_WINDOW_BYTES : MAX_WINDOW_BYTES,
+            computeLiveBytes(fetch.getStream()));
+    return request.isBacklog()
+        ? Math.clamp(computeBacklogBytes(fetch), 0, windowBytes)
+        : windowBytes;
+  }
+
+  /** Bounds how far the transfer of a stream runs ahead of its delivery, and of the disk. */
+  int computeLiveBytes(StreamState stream) {
+    long allHeldBytes = Math.min(context.getLog().getBudgetBytes() / 4, MAX_HELD_BYTES);
+    long heldLimit =
+        Math.max(
+            Math.min(MIN_HELD_BYTES, allHeldBytes / 16), allHeldBytes / Math.max(1, fetchCount));
+    // A side stream is acknowledged while it is held, so its copies must not wait for delivery.
+    long freeBytes = stream.isSideStream() ? heldLimit : heldLimit - deliverer.getHeldBytes(stream);
+    Log log = context.getLog();
+    boolean diskBehind = log.getAppendedPosition() - log.getDurablePosition() > MAX_UNSYNCED_BYTES;
+    return diskBehind || gate.hasWaiting(stream) ? 0 : Math.clamp(freeBytes, 0, MAX_WINDOW_BYTES);
+  }
+
+  /** Held backlog cannot be freed, so it must leave most of the log's room to live traffic. */
+  private long computeBacklogBytes(StreamFetch fetch) {
+    if (budget.isBacklogPaused() && links.getState(context.getSelfId()).ready()) {
+      return 0;
+    }
+    if (diskWindow.isCongested()
+        && fetch.getRequest().getReadAhead().getLeadMillis() > ReadAhead.LONG_LEAD_MILLIS
+        && !fetch.getStream().isSideStream()) {
+      // Any credit admits a whole batch, which is an equal share of a small window.
+      return 0;
+    }
+    int count = Math.max(1, backlogFetchCount);
+    long diskBytes = diskWindow.computeBytes(fetch.getRequest().getParentRoundTrip()) / count;
+    long roomBytes = budget.hasRoom() ? budget.getLimitBytes() - budget.getPinnedBytes() : 0;
+    long heldLimit = Math.max(MIN_HELD_BYTES, roomBytes / 4 / count);
+    StreamState stream = fetch.getStream();
+    return stream.isSideStream()
+        ? diskBytes
+        : Math.min(diskBytes, heldLimit - deliverer.getHeldBytes(stream));
+  }
+}

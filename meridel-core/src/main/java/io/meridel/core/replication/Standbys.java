@@ -1,0 +1,93 @@
+package io.meridel.core.replication;
+
+import io.meridel.core.link.Peer;
+import io.meridel.core.runtime.Context;
+import io.meridel.core.stream.StreamState;
+import io.meridel.wire.peer.ReplicationFrame.StreamProgress;
+import java.util.Comparator;
+import java.util.LinkedHashMap;
+import java.util.Map;
+import java.util.function.Predicate;
+import org.jspecify.annotations.Nullable;
+
+/** The sources that are known to be ahead of this server in one stream. */
+final class Standbys {
+  /** Fit servers first, then the shortest path, the longest prefix and the latest report. */
+  private static final Comparator<Map.Entry<Source, Lead>> PREFERENCE =
+      Comparator.<Map.Entry<Source, Lead>, Boolean>comparing(
+              entry -> !entry.getKey().peer().getState().degraded())
+          .thenComparing(entry -> !entry.getKey().isForwarded())
+          .thenComparing(entry -> entry.getKey().peer().isLocal())
+          .thenComparingLong(entry -> entry.getValue().getSequence())
+          .thenComparingLong(entry -> entry.getValue().getReportedAt());
+
+  private final Context context;
+  private final StreamState stream;
+  private final Map<Source, Lead> leads = new LinkedHashMap<>();
+
+  Standbys(Context context, StreamState stream) {
+    this.context = context;
+    this.stream = stream;
+  }
+
+  void recordProgress(Source source, long sequence) {
+    if (sequence > stream.getReceived()) {
+      leads
+          .computeIfAbsent(source, _ -> new Lead())
+          .recordReport(sequence, stream.getReceived(), context.getNow());
+    } else {
+      leads.remove(source);
+    }
+  }
+
+  /** Notes the path through {@code relay} to the upstream server of {@code progress}. */
+  void recordUpstream(Peer relay, StreamProgress progress) {
+    long received = stream.getReceived();
+    // A relay in another site fetches the same batches for itself, so its link would carry them
+    // twice. That pays only if it is further behind this server than this one is behind the source.
+    boolean useful =
+        relay.isLocal() || received - progress.received() >= progress.upstreamReceived() - received;
+    recordProgress(
+        new Source(relay, progress.upstream()), useful ? progress.upstreamReceived() : 0);
+  }
+
+  void removeIf(Predicate<Source> condition) {
+    leads.keySet().removeIf(condition);
+  }
+
+  /** Returns the prefix that {@code source} has, or 0 if it is not known to be ahead. */
+  long getSequence(Source source) {
+    Lead lead = leads.get(source);
+    return lead == null ? 0 : lead.getSequence();
+  }
+
+  long measureLeadDuration(Source source) {
+    Lead lead = leads.get(source);
+    return lead == null
+        ? 0
+        : Math.min(
+            lead.measureDuration(stream.getReceived(), context.getNow()),
+            context.getAge(source.peer().getLiveSince()));
+  }
+
+  /** Returns the best responsive source that is ahead and meets {@code condition}, or null. */
+  @Nullable Source findBest(Predicate<Source> condition) {
+    if (leads.isEmpty()) {
+      return null;
+    }
+    leads.values().removeIf(lead -> lead.getSequence() <= stream.getReceived());
+    Map.Entry<Source, Lead> best = null;
+    for (Map.Entry<Source, Lead> entry : leads.entrySet()) {
+      if (entry.getKey().peer().isResponsive()
+          && (best == null || PREFERENCE.compare(entry, best) > 0)
+          && condition.test(entry.getKey())) {
+        best = entry;
+      }
+    }
+    return best == null ? null : best.getKey();
+  }
+
+  boolean isAnyAhead() {
+    return findBest(_ -> true) != null;
+  }
+}
