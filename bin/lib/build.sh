@@ -39,12 +39,27 @@ run_maven() (
   fi
 )
 
+# Unpacks the native libraries of the jars in $1 into $1/native/ARCHITECTURE. Each library would
+# otherwise unpack itself into the temporary directory, which may be mounted noexec.
+unpack_native_libraries() (
+  mkdir -p "$1/native/unpacked" "$1/native/x86_64" "$1/native/aarch64"
+  cd "$1/native/unpacked" || exit
+  local jar
+  for jar in ../../{zstd-jni,lz4-java,netty-*-linux}-*.jar; do
+    "$JAVA_HOME/bin/jar" --extract --file "$jar" linux net/jpountz/util/linux META-INF/native
+  done
+  mv {.,net/jpountz/util}/linux/amd64/*.so META-INF/native/*x86_64.so ../x86_64
+  mv {.,net/jpountz/util}/linux/aarch64/*.so META-INF/native/*aarch_64.so ../aarch64
+  rm -r "$1/native/unpacked"
+)
+
 # Builds the sources in $1, and moves the jars of the module $3, by default meridel-cli, into the new
 # directory $2 in one step.
 build_jars() {
   local module="${3:-meridel-cli}"
   run_maven "$1" -Pbenchmarks -pl "$module" -am package
   mv "$1/$module/target/$module-"*.jar "$1/$module/target/lib/"
+  [[ "$module" != meridel-cli ]] || unpack_native_libraries "$1/$module/target/lib"
   mv "$1/$module/target/lib" "$2"
 }
 

@@ -89,9 +89,9 @@ public final class ClusterLayout {
     List<Map<String, Address>> proxiesBySite = assignProxies();
     List<SiteConfig> sites = new ArrayList<>();
     for (int site = 0; site < spec.siteCount(); site++) {
-      String name = formatSiteName(site);
+      String name = ClusterSpec.formatSiteName(site);
       List<ServerConfig> servers =
-          IntStream.rangeClosed(1, previousCountsBySite.getOrDefault(name, spec.serversPerSite()))
+          IntStream.rangeClosed(1, previousCountsBySite.getOrDefault(name, spec.getSiteSize(site)))
               .mapToObj(number -> createServer(name + "-" + number))
               .toList();
       sites.add(new SiteConfig(name, proxiesBySite.get(site), servers));
@@ -128,15 +128,16 @@ public final class ClusterLayout {
       for (int second = first; second < spec.siteCount(); second++) {
         // Each server has a control connection to each site peer, and few connections of other
         // kinds.
-        long connectionsPerServer = first == second ? spec.serversPerSite() + 16 : 8;
-        long pairSocketCount = 2 * connectionsPerServer * spec.serversPerSite();
+        long connectionsPerServer = first == second ? spec.getSiteSize(first) + 16 : 8;
+        long pairSocketCount =
+            2 * connectionsPerServer * Math.max(spec.getSiteSize(first), spec.getSiteSize(second));
         if (proxy == null || socketCount + pairSocketCount > capacity) {
           proxy = reservations.reserveFreePort();
           socketCount = 0;
         }
         socketCount += pairSocketCount;
-        proxiesBySite.get(first).put(formatSiteName(second), proxy);
-        proxiesBySite.get(second).put(formatSiteName(first), proxy);
+        proxiesBySite.get(first).put(ClusterSpec.formatSiteName(second), proxy);
+        proxiesBySite.get(second).put(ClusterSpec.formatSiteName(first), proxy);
       }
     }
     return proxiesBySite;
@@ -151,9 +152,5 @@ public final class ClusterLayout {
         ManagementFactory.getPlatformMXBean(UnixOperatingSystemMXBean.class)
             .getMaxFileDescriptorCount();
     return Math.min(openFileLimit / 2, 16_000);
-  }
-
-  private static String formatSiteName(int index) {
-    return "site" + (index + 1);
   }
 }

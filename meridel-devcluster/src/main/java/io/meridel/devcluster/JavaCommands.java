@@ -23,7 +23,7 @@ public final class JavaCommands {
 
   static List<String> createServerCommand(ClusterDirectory directory, ClusterSpec spec, String id) {
     return createServerCommand(
-        directory.getConfigFile(), id, spec.siteCount() * spec.serversPerSite(), spec.jvmOptions());
+        directory.getConfigFile(), id, spec.countServers(), spec.jvmOptions());
   }
 
   /** Returns the command of one of the {@code serverCount} servers that share this machine. */
@@ -70,6 +70,10 @@ public final class JavaCommands {
     command.add("--enable-native-access=ALL-UNNAMED");
     command.add("--sun-misc-unsafe-memory-access=allow");
     command.add("-XX:+ExitOnOutOfMemoryError");
+    // The launcher names the directory of the unpacked native libraries in these properties.
+    Stream.of("java.library.path", "ZstdNativePath")
+        .filter(name -> System.getProperty(name) != null)
+        .forEach(name -> command.add("-D" + name + "=" + System.getProperty(name)));
     command.add("-cp");
     command.add(
         Stream.of(System.getProperty("java.class.path").split(File.pathSeparator, -1))

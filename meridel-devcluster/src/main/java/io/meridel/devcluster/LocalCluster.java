@@ -276,11 +276,15 @@ public final class LocalCluster {
     if (directory.hasCluster()) {
       LocalCluster previous = new LocalCluster(directory);
       if (previous.spec.siteCount() != spec.siteCount()
-          || previous.spec.serversPerSite() != spec.serversPerSite()) {
+          || previous.spec.serversPerSite() != spec.serversPerSite()
+          || !previous.spec.siteSizes().equals(spec.siteSizes())) {
         throw new CommandException(
-            "%s has a cluster with --sites %d --servers-per-site %d; another size needs another --dir"
+            "%s has a cluster with --sites %d --servers-per-site %d and %d servers in all; another size needs another --dir"
                 .formatted(
-                    directory.root(), previous.spec.siteCount(), previous.spec.serversPerSite()));
+                    directory.root(),
+                    previous.spec.siteCount(),
+                    previous.spec.serversPerSite(),
+                    previous.spec.countServers()));
       }
       previous.processes.stopAllProcesses();
       previousConfig = previous.config;

@@ -41,6 +41,12 @@ final class UpCommand implements Callable<Integer> {
   @Nullable Integer serversPerSite;
 
   @Option(
+      names = "--site-size",
+      paramLabel = "SITE=N",
+      description = "Another number of servers for one site, such as site1=8. Repeatable.")
+  @Nullable Map<String, Integer> siteSizes;
+
+  @Option(
       names = "--log-budget",
       paramLabel = "SIZE",
       description =
@@ -73,8 +79,8 @@ final class UpCommand implements Callable<Integer> {
         .commandLine()
         .getErr()
         .printf(
-            "Starting %d sites of %d servers in %s%n",
-            spec.siteCount(), spec.serversPerSite(), directory.path);
+            "Starting %d sites with %d servers in %s%n",
+            spec.siteCount(), spec.countServers(), directory.path);
     LocalCluster cluster = LocalCluster.start(directory.path, spec);
 
     PrintWriter output = command.commandLine().getOut();
@@ -109,6 +115,7 @@ final class UpCommand implements Callable<Integer> {
         mergedSettings,
         Objects.requireNonNullElse(jvmOptions, base.jvmOptions()),
         base.environment(),
-        base.useTls());
+        base.useTls(),
+        Objects.requireNonNullElse(siteSizes, base.siteSizes()));
   }
 }

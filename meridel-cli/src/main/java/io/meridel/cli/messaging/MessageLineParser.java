@@ -51,7 +51,7 @@ final class MessageLineParser {
       if (parser.currentToken() != JsonToken.START_OBJECT) {
         throw new InvalidLineException("expected a JSON object with \"subject\" and \"payload\"");
       }
-      OutgoingMessage message = parseFields(parser);
+      OutgoingMessage message = parseFields(parser, line);
       if (parser.nextToken() != null) {
         throw new InvalidLineException(
             "expected a line feed after the JSON object; lines end in LF or CRLF, not CR");
@@ -63,7 +63,8 @@ final class MessageLineParser {
     }
   }
 
-  private OutgoingMessage parseFields(JsonParser parser) throws IOException, InvalidLineException {
+  private OutgoingMessage parseFields(JsonParser parser, ByteBuffer line)
+      throws IOException, InvalidLineException {
     String subject = null;
     ByteBuffer payload = null;
     List<Header> headers = null;
@@ -76,7 +77,7 @@ final class MessageLineParser {
       switch (field) {
         case "subject" -> subject = requireFirst(field, subject, readString(parser, field));
         case "payload" ->
-            payload = requireFirst("payload or payloadBase64", payload, readUtf8(parser, field));
+            payload = requireFirst("payload or payloadBase64", payload, readPayload(parser, line));
         case "payloadBase64" ->
             payload =
                 requireFirst(
@@ -113,16 +114,26 @@ final class MessageLineParser {
     return headers;
   }
 
-  private ByteBuffer readUtf8(JsonParser parser, String field)
+  /** Returns a string as UTF-8, and an object or array as the bytes that it has in {@code line}. */
+  private ByteBuffer readPayload(JsonParser parser, ByteBuffer line)
       throws IOException, InvalidLineException {
-    requireString(parser, field);
+    if (parser.currentToken().isStructStart()) {
+      int start = (int) parser.currentTokenLocation().getByteOffset();
+      int end = (int) parser.skipChildren().currentLocation().getByteOffset();
+      return ByteBuffer.allocate(end - start)
+          .put(line.slice(line.position() + start, end - start))
+          .flip();
+    }
+    if (parser.currentToken() != JsonToken.VALUE_STRING) {
+      throw new InvalidLineException("\"payload\" must be a JSON string, object or array");
+    }
     try {
       return encoder.encode(
           CharBuffer.wrap(
               parser.getTextCharacters(), parser.getTextOffset(), parser.getTextLength()));
     } catch (CharacterCodingException e) {
       throw new InvalidLineException(
-          "\"" + field + "\" contains an unpaired surrogate; use payloadBase64 for binary data");
+          "\"payload\" contains an unpaired surrogate; use payloadBase64 for binary data");
     }
   }
 

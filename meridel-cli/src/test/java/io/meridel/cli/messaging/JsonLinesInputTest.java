@@ -23,6 +23,20 @@ class JsonLinesInputTest {
           .withHeaders(List.of(new Header("k", "v")));
 
   @Test
+  void objectPayloadKeepsItsBytes() throws Exception {
+    String payload = "{ \"km\": 1.10, \"stops\": [\"Köln\", \"}\"] }";
+    for (String prefix : List.of("", "  ", "\uFEFF")) {
+      String text = "previous" + prefix + "{\"payload\" : " + payload + " ,\"subject\":\"a\"}";
+      ByteBuffer line = ByteBuffer.wrap(text.getBytes(StandardCharsets.UTF_8)).position(8);
+      assertThat(
+              StandardCharsets.UTF_8
+                  .decode(new MessageLineParser().parseLine(line).payload())
+                  .toString())
+          .isEqualTo(payload);
+    }
+  }
+
+  @Test
   void readsByteOrderMarksCarriageReturnsAndBlankLines() throws IOException {
     assertThat(
             readAll(
@@ -59,7 +73,7 @@ class JsonLinesInputTest {
       textBlock =
           """
       {"subject":"a"} | "payload" is missing
-      {"subject":"a","payload":{}} | must be a JSON string
+      {"subject":"a","payload":7} | must be a JSON string, object or array
       {"subject":"a","payload":"","afer":"m1"} | unknown field "afer"
       {"subject":"a","payload":"","payloadBase64":""} | more than once
       {"subject":"a","payloadBase64":"*"} | not base64

@@ -11,6 +11,8 @@ import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Supplier;
+import java.util.regex.Matcher;
+import java.util.regex.Pattern;
 import java.util.stream.Stream;
 import java.util.zip.ZipFile;
 import org.junit.jupiter.api.Tag;
@@ -30,6 +32,10 @@ class InstallationTest {
     runCommand(installation, "tar", "--strip-components=1", "-xzf", archive);
     runDemoThroughSymlink(installation);
 
+    assertThat(runCommand(directory, installation.resolve("bin/audit"), "--help"))
+        .contains("Usage");
+    assertThat(installation.resolve("lib/native/aarch64").toFile().list()).hasSize(4);
+    assertLinksResolve(installation);
     assertThat(installation.resolve("examples/crew.py")).isExecutable();
     assertThat(installation.resolve("systemd/meridel@.service"))
         .content()
@@ -83,6 +89,17 @@ class InstallationTest {
         .isEqualTo(concurrentOutput.join());
     runDemoThroughSymlink(clone);
     assertThat(runCommand(clone, "git", "status", "--porcelain")).isEmpty();
+  }
+
+  private static void assertLinksResolve(Path installation) throws IOException {
+    try (Stream<Path> files = Files.walk(installation)) {
+      for (Path page : files.filter(file -> file.toString().endsWith(".md")).toList()) {
+        Matcher link = Pattern.compile("]\\(([^):#]+)[)#]").matcher(Files.readString(page));
+        while (link.find()) {
+          assertThat(page.resolveSibling(link.group(1))).as("link in " + page).exists();
+        }
+      }
+    }
   }
 
   private void runDemoThroughSymlink(Path installation) throws IOException {
