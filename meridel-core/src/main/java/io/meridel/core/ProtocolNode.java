@@ -170,6 +170,12 @@ public final class ProtocolNode implements Node {
       }
       case ReplicationFrame other -> parts.replicator.onFrame(peer, other);
       case CustodyFrame.CustodyRequest request -> parts.sequencer.onCustodyRequest(peer, request);
+      case CustodyFrame.CustodyQuery query ->
+          peer.send(parts.retention.custodyAudit.answerQuery(query));
+      case CustodyFrame.CustodyAnswer answer -> {
+        parts.retention.custodyAudit.onAnswer(peer, answer);
+        parts.administration.onFrame(peer, answer);
+      }
       case CustodyFrame.CustodyGrant grant -> {
         parts.sequencer.onCustodyGrant(peer, grant);
         parts.retention.custodyTransfer.onGrant(peer, grant);

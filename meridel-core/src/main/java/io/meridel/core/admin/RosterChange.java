@@ -11,6 +11,7 @@ import io.meridel.wire.Ids;
 import io.meridel.wire.ServerInfo;
 import io.meridel.wire.client.ErrorCode;
 import io.meridel.wire.peer.AdminFrame;
+import io.meridel.wire.peer.CustodyFrame;
 import io.meridel.wire.peer.PeerFrame;
 import java.util.ArrayList;
 import java.util.HashSet;
@@ -23,7 +24,9 @@ import java.util.stream.Stream;
 
 /**
  * Adds and retires servers. A reachable server is drained before it is retired. An unreachable one
- * is retired only if no acknowledged message can have both of its custodians out of reach.
+ * is retired only if no acknowledged message can have both of its custodians out of reach. A
+ * replacement first waits until no reachable server has under-replicated bytes. A plain retirement
+ * does not, since it may be the only way to free the space for their copies.
  */
 public final class RosterChange extends Operation {
   private static final long ANSWER_TIMEOUT = 5 * SECOND;
@@ -38,6 +41,7 @@ public final class RosterChange extends Operation {
   private final Request request;
   private final Drain drain;
   private final RetirementRisk risk;
+  private final ReplicationSurvey survey;
   private final long queryId;
   private final List<Long> retiring;
   private final Map<Long, Answer> answersByServer = new TreeMap<>();
@@ -50,6 +54,7 @@ public final class RosterChange extends Operation {
     this.drain = drain;
     this.risk = risk;
     this.queryId = context.generateId();
+    this.survey = new ReplicationSurvey(parts.links, parts.retention.custodyAudit, queryId);
     this.retiring =
         request.retired().stream()
             .map(Ids::hashName)
@@ -63,6 +68,8 @@ public final class RosterChange extends Operation {
   void onAnswer(long server, PeerFrame answer) {
     if (answer instanceof AdminFrame.DrainProgress progress && progress.queryId() == queryId) {
       answersByServer.put(server, new Answer(progress, context.getNow()));
+    } else if (answer instanceof CustodyFrame.CustodyAnswer custody) {
+      survey.onAnswer(server, custody);
     }
   }
 
@@ -73,6 +80,7 @@ public final class RosterChange extends Operation {
     }
     queriedAt = context.getNow();
     retiring.forEach(this::query);
+    List<String> underReplicated = listUnderReplicated();
     answersByServer
         .values()
         .removeIf(answer -> context.getAge(answer.receivedAt()) > ANSWER_TIMEOUT);
@@ -89,6 +97,12 @@ public final class RosterChange extends Operation {
     requireTwoCustodians(retiring);
     if (request.dryRun()) {
       finish("dry run, nothing changed: " + describeResult("would add", "would retire", silent));
+      return;
+    }
+    if (!underReplicated.isEmpty()) {
+      report(
+          "waiting for second custodians, which --force skips: "
+              + String.join("; ", underReplicated));
       return;
     }
     draining = true;
@@ -118,6 +132,18 @@ public final class RosterChange extends Operation {
     } else {
       commit(records, describeResult("added", "retired", silent));
     }
+  }
+
+  private List<String> listUnderReplicated() {
+    if (draining
+        || request.force()
+        || request.dryRun()
+        || request.added().isEmpty()
+        || retiring.isEmpty()) {
+      return List.of();
+    }
+    return survey.pollServers(
+        parts.roster.getMembers(), context.getAge(startedAt) < ANSWER_TIMEOUT);
   }
 
   private void query(long server) {

@@ -149,7 +149,7 @@ public final class Baselines {
   }
 
   /** Returns the baseline's checkpoint, or {@link #NONE}. */
-  long getId() {
+  public long getId() {
     return durableId;
   }
 

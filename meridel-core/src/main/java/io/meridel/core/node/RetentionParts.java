@@ -5,6 +5,7 @@ import io.meridel.core.checkpoint.BaselineAdoption;
 import io.meridel.core.checkpoint.BaselineDownload;
 import io.meridel.core.checkpoint.BaselineServer;
 import io.meridel.core.checkpoint.Baselines;
+import io.meridel.core.custody.CustodyAudit;
 import io.meridel.core.durable.DurablePins;
 import io.meridel.core.durable.LogSpace;
 import io.meridel.core.repair.DamageRepair;
@@ -33,6 +34,7 @@ public final class RetentionParts {
   public final Reclaimer reclaimer;
   public final CustodyTransfer custodyTransfer;
   public final CustodyConfirmation custodyConfirmation;
+  public final CustodyAudit custodyAudit;
   public final RangeFetcher rangeFetcher;
   public final RangeServer rangeServer;
   public final DamageRepair repair;
@@ -69,6 +71,8 @@ public final class RetentionParts {
     reclaimer = new Reclaimer(parts, this);
     custodyTransfer = new CustodyTransfer(parts, this);
     custodyConfirmation = new CustodyConfirmation(parts);
+    custodyAudit =
+        new CustodyAudit(context, parts.links, parts.streams, parts.custody, baselines::getId);
     rangeFetcher = new RangeFetcher(parts, this);
     rangeServer = new RangeServer(parts, this);
     repair = new DamageRepair(parts, this);
@@ -113,6 +117,7 @@ public final class RetentionParts {
     repair.tick();
     rangeFetcher.tick();
     custodyTransfer.tick();
+    custodyAudit.tick();
     if (parts.context.isEnabled(Rule.CONFIRM_CLOSED_STREAMS)) {
       custodyConfirmation.tick();
     }
@@ -144,5 +149,6 @@ public final class RetentionParts {
   void completeRecovery() {
     floor.completeRecovery();
     baselines.completeRecovery();
+    custodyAudit.completeRecovery();
   }
 }

@@ -76,6 +76,7 @@ public final class DamageRepair {
       context.logWarning("messages " + formatRange(range) + " are damaged: " + description);
     }
     damaged.add(range);
+    retention.custodyAudit.onDamage(range);
     limitClaims();
   }
 

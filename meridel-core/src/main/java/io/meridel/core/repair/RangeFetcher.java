@@ -17,6 +17,7 @@ import io.meridel.wire.peer.PeerFrame;
 import io.meridel.wire.peer.RepairFrame;
 import io.meridel.wire.peer.ReplicationFrame;
 import java.util.LinkedHashMap;
+import java.util.List;
 import java.util.Map;
 import org.jspecify.annotations.Nullable;
 
@@ -111,9 +112,14 @@ public final class RangeFetcher implements Custody.Collector {
     BatchHeader header = batch.header();
     long lastSequence = header.computeLastSequence();
     // What only other servers need must not take the reserve from what this one has to deliver.
+    int length = batch.bytes().size();
+    boolean fits =
+        parts.custody.isAwaited(header.stream(), header.firstSequence())
+            ? parts.budget.canPin(length, List.of())
+            : parts.budget.hasRoom();
     boolean declined =
-        !parts.budget.hasReserve(batch.bytes().size())
-            || (!parts.budget.hasRoom() && retention.floor.covers(header.stream(), lastSequence));
+        !parts.budget.hasReserve(length)
+            || (!fits && retention.floor.covers(header.stream(), lastSequence));
     jobs.forEach(
         (key, job) -> {
           if (key.stream() != header.stream()

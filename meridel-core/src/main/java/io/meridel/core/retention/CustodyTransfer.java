@@ -11,7 +11,6 @@ import io.meridel.core.node.RetentionParts;
 import io.meridel.core.runtime.Context;
 import io.meridel.core.stream.StreamRange;
 import io.meridel.wire.BatchHeader;
-import io.meridel.wire.ControlRecord;
 import io.meridel.wire.Ids;
 import io.meridel.wire.peer.CustodyFrame;
 import java.util.ArrayDeque;
@@ -24,10 +23,8 @@ import java.util.Set;
 import java.util.TreeMap;
 
 /**
- * Finds new custodians for the batches that this server keeps: in place of retired custodians, and
- * in place of itself during a hand-over. It scans the log and repeats the scan after a restart, so
- * it persists nothing. A server that returns with an empty or old disk needs no replacement, since
- * it fetches what it lacks and the headers still name it.
+ * Hands the batches that a leaving server keeps over to new custodians. It scans the log and
+ * repeats the scan after a restart, so it persists nothing.
  */
 public final class CustodyTransfer {
   private static final int MAX_TRANSFERS = 8;
@@ -35,7 +32,6 @@ public final class CustodyTransfer {
   private static final long MAX_TRANSFER_BYTES = 8 << 20;
   private static final long REQUEST_INTERVAL = SECOND;
   private static final long TARGET_TIMEOUT = 10 * SECOND;
-  private static final long RESCAN_INTERVAL = 10 * SECOND;
 
   /** The time in which sequencers learn to name other custodians than a leaving server. */
   private static final long ANNOUNCEMENT_DELAY = SECOND;
@@ -99,7 +95,6 @@ public final class CustodyTransfer {
   private final ArrayDeque<BatchLocation> unscannedBatches = new ArrayDeque<>();
   private Set<Long> leavingServers = Set.of();
   private long rosterDigest;
-  private long firstUnscannedSegment;
   private long nextScanAt;
   private long transferredBytes;
   private boolean scanStarted;
@@ -155,7 +150,7 @@ public final class CustodyTransfer {
       rosterDigest = parts.roster.getDigest();
       restartScan();
     }
-    if (isIdle() && context.getNow() >= nextScanAt && (!scanStarted || leavingServers.isEmpty())) {
+    if (!scanStarted && !leavingServers.isEmpty() && context.getNow() >= nextScanAt) {
       startScan();
     }
     scan();
@@ -172,25 +167,15 @@ public final class CustodyTransfer {
     transfers.clear();
     unscannedBatches.clear();
     unscannedSegments.clear();
-    firstUnscannedSegment = 0;
     scanStarted = false;
     nextScanAt = context.getNow() + ANNOUNCEMENT_DELAY;
   }
 
-  /** Later scans find batches that another component sealed before it learned of a retirement. */
   private void startScan() {
     scanStarted = true;
-    nextScanAt = context.getNow() + RESCAN_INTERVAL;
-    if (!leavingServers.isEmpty()
-        || parts.roster.listChanges().stream()
-            .anyMatch(ControlRecord.RetireServer.class::isInstance)) {
-      List<SegmentInfo> segments = log.listSegments();
-      segments.stream()
-          .filter(segment -> segment.id() >= firstUnscannedSegment)
-          .filter(segment -> !retention.baselines.covers(segment))
-          .forEach(unscannedSegments::add);
-      firstUnscannedSegment = segments.getLast().id();
-    }
+    log.listSegments().stream()
+        .filter(segment -> !retention.baselines.covers(segment))
+        .forEach(unscannedSegments::add);
   }
 
   private void scan() {
@@ -208,7 +193,7 @@ public final class CustodyTransfer {
       BatchLocation location = unscannedBatches.remove();
       boolean custodian = parts.custody.isCustodian(location);
       if (location.lastSequence() > retention.baselines.getSequence(location.stream())
-          && (custodian || (!leavingServers.isEmpty() && !isAcknowledged(location)))) {
+          && (custodian || !isAcknowledged(location))) {
         readCount++;
         Transfer transfer = createTransfer(location);
         if (transfer.copyCount > 0
@@ -225,24 +210,18 @@ public final class CustodyTransfer {
 
   /**
    * A hand-over does not rely on named custodians that may never have stored the batch. A custody
-   * record shows that a substitute may have relieved one of them, and that may be the retired
-   * server.
+   * record shows that a substitute may have relieved one of them.
    */
   private Transfer createTransfer(BatchLocation location) {
     BatchHeader header = log.readHeader(location);
-    boolean leaving = !leavingServers.isEmpty();
-    Set<Long> keepers = new HashSet<>(List.of(context.getSelfId()));
+    Set<Long> keepers = new HashSet<>();
     List<Long> namedCustodians = header == null ? List.of() : header.custodians();
-    boolean substituted = parts.custody.hasRecord(location);
-    if (leaving
-        ? !substituted && isAcknowledged(location)
-        : !substituted || parts.roster.listUndrained().isEmpty()) {
+    if (!parts.custody.hasRecord(location) && isAcknowledged(location)) {
       keepers.addAll(namedCustodians);
     }
     keepers.removeIf(server -> !parts.roster.contains(server) || leavingServers.contains(server));
     Set<Long> excluded = new HashSet<>(keepers);
     excluded.addAll(leavingServers);
-    excluded.add(context.getSelfId());
     long eligibleCount =
         parts.roster.getMembers().stream().filter(server -> !excluded.contains(server)).count();
     return new Transfer(

@@ -1,6 +1,7 @@
 package io.meridel.wire.peer;
 
 import io.meridel.wire.Tag;
+import java.util.List;
 
 /** A frame that assigns, confirms or ends the custody of a range. */
 public sealed interface CustodyFrame extends PeerFrame {
@@ -23,4 +24,31 @@ public sealed interface CustodyFrame extends PeerFrame {
   @Tag(36)
   record CustodyWithdrawal(long stream, long firstSequence, long lastSequence, boolean acknowledged)
       implements CustodyFrame {}
+
+  /** Asks which parts of {@code ranges} the receiver keeps. */
+  @Tag(100)
+  record CustodyQuery(long queryId, List<Range> ranges) implements CustodyFrame {}
+
+  /**
+   * Answers a {@link CustodyQuery}.
+   *
+   * @param generation changes when earlier answers no longer hold; none while the sender has not
+   *     scanned its log
+   * @param kept the parts that are in the sender's custody or under its baseline
+   * @param recorded the parts for which the sender has a custody record
+   * @param underReplicatedBytes the sender's custody that no other server has confirmed
+   * @param audited whether {@code underReplicatedBytes} is complete
+   */
+  @Tag(101)
+  record CustodyAnswer(
+      long queryId,
+      long generation,
+      List<Range> kept,
+      List<Range> recorded,
+      long underReplicatedBytes,
+      boolean audited)
+      implements CustodyFrame {}
+
+  /** Consecutive messages of one stream, both ends included. */
+  record Range(long stream, long firstSequence, long lastSequence) {}
 }

@@ -1,0 +1,42 @@
+# Restoring lost custody
+
+## Problem
+
+In 0.1.0 nothing checked that a batch still had two custodians. A wiped server was expected to fetch the log again and
+keep what the headers named. That fails in three ways:
+
+- A substitute is named in no header. Its custody is a journal record, which the wipe destroys.
+- A named server whose log is nearly full declines custody while it catches up, on the assumption that two others have it.
+- A wiped server stops at the first batch that it shared only with an absent server, and takes nothing after it.
+
+A second wipe then lost acknowledged messages, with no warning. `CustodyScenarioTest` reproduces the first case by
+dropping the audit's frames.
+
+## Options
+
+| Option | Why not |
+|---|---|
+| The wiped server recomputes its duties | It cannot know of substitutions, and a server on an old backup does not know that it lost anything. |
+| A control record at each start, after which all servers scan their logs | A full log cannot publish, and that is the case that matters. Each restart would also open a stream. |
+| The disk id in each ping | A backup has the same id. |
+| The acknowledging pair in a later header | It changes the stored format, and misses the end of each stream and every hand-over. |
+| **The surviving custodian asks who else keeps its ranges** | Chosen. One rule covers wipes, backups, damage, withdrawals and retirements, and nothing new is stored. It replaced the scan for retired custodians. |
+
+Answers come from a range set in memory, so a partner's restart costs no disk read. Headers are read only for ranges that
+nobody confirms, which also gives the exact byte count. In 200 seeds of `--operations`, queries and answers were 5.8% as many as pings.
+
+## Decisions
+
+- **An unreachable partner still counts.** Otherwise each split would copy all custody that crosses it. After its own restart a
+  server has no confirmations, and the first two servers of a restarting site would copy everything to each other. So the header
+  stands in for an unreachable partner, unless a custody record shows a substitution. Answers pass such records on to a wiped server.
+- **A server that catches up goes first, while it makes progress.** The first version waited for it unless another log was half empty.
+  In seeds 7 and 35 the wiped server stopped at a batch that only the absent server had, and 450 to 970 KB stayed at one copy
+  although other logs had space.
+- **`roster retire` does not wait for zero**, unlike `roster replace`. With full logs the retirement is what frees the space.
+
+## Wrong guesses
+
+- `--wipes` first failed 14 of 60 seeds. Most waited for a server that could not become ready before the absent one returned, and two had no
+  space anywhere. One lost messages because the absent server had itself been wiped just before it left, which no server can know.
+- The first scan took every indexed batch. Batches after a damaged, unacknowledged one exist nowhere else, and counted for ever (seed 46).

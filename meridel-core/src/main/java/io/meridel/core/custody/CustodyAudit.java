@@ -1,0 +1,291 @@
+package io.meridel.core.custody;
+
+import io.meridel.core.link.Links;
+import io.meridel.core.link.Peer;
+import io.meridel.core.retention.Custody;
+import io.meridel.core.roster.Roster;
+import io.meridel.core.runtime.Context;
+import io.meridel.core.stream.RangeSet;
+import io.meridel.core.stream.StreamRange;
+import io.meridel.core.stream.StreamTable;
+import io.meridel.wire.Ids;
+import io.meridel.wire.peer.CustodyFrame;
+import java.util.ArrayList;
+import java.util.LinkedHashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.TreeMap;
+import java.util.function.LongSupplier;
+import java.util.function.LongUnaryOperator;
+import java.util.stream.Stream;
+
+/**
+ * Checks that each batch in this server's custody has a second custodian.
+ *
+ * <p>A range is replicated while a <em>partner</em>, another server of the roster, has confirmed it
+ * in its current generation. A restart changes the generation, since the disk may be empty or old.
+ * An unreachable partner's confirmations hold. What no reachable server confirms goes to {@link
+ * CustodyRestorer}. A round waits for all reachable servers, so a late answer causes no copy.
+ */
+public final class CustodyAudit {
+  private static final long ROUND_INTERVAL_MICROS = Context.SECOND;
+  private static final int MAX_RANGES_PER_ROUND = 1024;
+
+  /** An unacknowledged batch is left to its sequencer for at least this many rounds. */
+  private static final int UNACKNOWLEDGED_ROUNDS = 5;
+
+  /** What one server has confirmed. */
+  private static final class Partner {
+    final RangeSet ranges = new RangeSet();
+    long generation = Ids.NONE;
+    long answeredAt;
+  }
+
+  private final Context context;
+  private final Links links;
+  private final Roster roster;
+  private final StreamTable streams;
+  private final Custody custody;
+  private final LongSupplier baselineIdSource;
+  private final CustodyInventory inventory;
+  private final CustodyRestorer restorer;
+  private final Map<Long, Partner> partners = new TreeMap<>();
+
+  /** New custody, until it is acknowledged or its sequencer has had its time. */
+  private final RangeSet recent = new RangeSet();
+
+  /** The ranges that wait for a round, or for its answers. */
+  private final RangeSet unconfirmed = new RangeSet();
+
+  /** The part of {@code unconfirmed} that is not new: a disk may have lost it. */
+  private final RangeSet suspect = new RangeSet();
+
+  private final Set<Peer> awaitedPeers = new LinkedHashSet<>();
+  private List<StreamRange> sampledRecent = List.of();
+  private List<StreamRange> queriedRanges = List.of();
+  private CustodyFrame.CustodyQuery query = new CustodyFrame.CustodyQuery(Ids.NONE, List.of());
+  private long queriedAt;
+  private long roundCount;
+  private long baselineId;
+
+  /** The result of {@code baselineIdSource} changes whenever the baseline advances. */
+  public CustodyAudit(
+      Context context,
+      Links links,
+      StreamTable streams,
+      Custody custody,
+      LongSupplier baselineIdSource) {
+    this.context = context;
+    this.links = links;
+    this.roster = links.getRoster();
+    this.streams = streams;
+    this.custody = custody;
+    this.baselineIdSource = baselineIdSource;
+    restorer = new CustodyRestorer(context, links, streams, custody, this::addPresumedPartner);
+    inventory = new CustodyInventory(context, streams, custody, new InventoryChanges());
+    custody.setListener(inventory);
+  }
+
+  public void completeRecovery() {
+    inventory.completeRecovery();
+  }
+
+  /** Returns the bytes of which this server is the only known custodian. */
+  public long countUnderReplicatedBytes() {
+    return restorer.countMissingBytes();
+  }
+
+  /** Returns false while a start, here or at a partner, may have left the count too low. */
+  public boolean isAudited() {
+    return inventory.getGeneration() != Ids.NONE
+        && suspect.isEmpty()
+        && restorer.isCountComplete()
+        && partners.entrySet().stream()
+            .allMatch(entry -> isCurrent(entry.getKey(), entry.getValue()));
+  }
+
+  /** The partners request a damaged range again, which returns it to the inventory. */
+  public void onDamage(StreamRange range) {
+    inventory.onEnded(range);
+  }
+
+  public CustodyFrame.CustodyAnswer answerQuery(CustodyFrame.CustodyQuery received) {
+    List<StreamRange> kept =
+        decodeRanges(received.ranges())
+            .flatMap(range -> inventory.reportKept(range).stream())
+            .toList();
+    return new CustodyFrame.CustodyAnswer(
+        received.queryId(),
+        inventory.getGeneration(),
+        encodeRanges(kept.stream()),
+        encodeRanges(kept.stream().flatMap(range -> custody.listRecorded(range).stream())),
+        countUnderReplicatedBytes(),
+        isAudited());
+  }
+
+  public void onAnswer(Peer sender, CustodyFrame.CustodyAnswer answer) {
+    if (answer.queryId() != query.queryId()
+        || answer.generation() == Ids.NONE
+        || !awaitedPeers.remove(sender)) {
+      return;
+    }
+    Partner previous = partners.get(sender.getId());
+    if (previous != null && previous.generation != answer.generation()) {
+      removePartner(sender.getId());
+    }
+    Partner partner = partners.computeIfAbsent(sender.getId(), _ -> new Partner());
+    partner.generation = answer.generation();
+    partner.answeredAt = context.getNow();
+    List<StreamRange> confirmed =
+        decodeRanges(answer.kept()).flatMap(range -> removeUnconfirmed(range).stream()).toList();
+    confirmed.forEach(partner.ranges::add);
+    if (!confirmed.isEmpty()) {
+      restorer.recordProgress(sender.getId());
+    }
+    // After a restart, a record is the only sign that the header may name the wrong partner.
+    decodeRanges(answer.recorded())
+        .flatMap(range -> partner.ranges.listOverlaps(range).stream())
+        .filter(range -> !custody.listRecorded(range).equals(List.of(range)))
+        .forEach(range -> custody.accept(range, true, () -> {}));
+  }
+
+  public void tick() {
+    inventory.tick();
+    awaitedPeers.removeIf(peer -> !peer.isLive());
+    if (awaitedPeers.isEmpty()) {
+      finishRound();
+    }
+    restorer.tick();
+    if (context.getAge(queriedAt) >= ROUND_INTERVAL_MICROS) {
+      queriedAt = context.getNow();
+      updatePartners();
+      if (awaitedPeers.isEmpty() && !links.getLivePeers().isEmpty()) {
+        startRound();
+      }
+      awaitedPeers.forEach(peer -> peer.send(query));
+    }
+  }
+
+  private void updatePartners() {
+    if (baselineId != baselineIdSource.getAsLong()) {
+      baselineId = baselineIdSource.getAsLong();
+      LongUnaryOperator baseline = stream -> streams.get(stream).getBaseline();
+      List.of(recent, unconfirmed, suspect).forEach(set -> set.removePrefixes(baseline));
+      partners.values().forEach(partner -> partner.ranges.removePrefixes(baseline));
+      inventory.removePrefixes(baseline);
+      restorer.removePrefixes(baseline);
+    }
+    partners.values().removeIf(partner -> partner.ranges.isEmpty());
+    for (long server : List.copyOf(partners.keySet())) {
+      if (roster.contains(server)) {
+        links.require(server);
+      } else {
+        removePartner(server);
+      }
+    }
+  }
+
+  private void startRound() {
+    promoteRecent();
+    queriedRanges = unconfirmed.streamRanges().limit(MAX_RANGES_PER_ROUND).toList();
+    List<CustodyFrame.Range> ranges =
+        encodeRanges(Stream.concat(queriedRanges.stream(), restorer.requestCopies().stream()));
+    query = new CustodyFrame.CustodyQuery(context.generateId(), ranges);
+    for (Peer peer : links.getLivePeers()) {
+      if (ranges.isEmpty() ? partners.containsKey(peer.getId()) : roster.contains(peer.getId())) {
+        awaitedPeers.add(peer);
+      }
+    }
+  }
+
+  private void finishRound() {
+    for (StreamRange queried : queriedRanges) {
+      unconfirmed.listOverlaps(queried).forEach(restorer::add);
+      unconfirmed.remove(queried);
+      suspect.remove(queried);
+    }
+    queriedRanges = List.of();
+  }
+
+  private void promoteRecent() {
+    for (StreamRange range : recent.listRanges()) {
+      promote(new StreamRange(range.stream(), 1, streams.get(range.stream()).getAcknowledged()));
+    }
+    if (++roundCount % UNACKNOWLEDGED_ROUNDS == 0) {
+      sampledRecent.forEach(this::promote);
+      sampledRecent = recent.listRanges();
+    }
+  }
+
+  private void promote(StreamRange range) {
+    recent.listOverlaps(range).forEach(unconfirmed::add);
+    recent.remove(range);
+  }
+
+  /** Returns the parts of {@code range} that had no partner. */
+  private List<StreamRange> removeUnconfirmed(StreamRange range) {
+    List<StreamRange> parts = new ArrayList<>(unconfirmed.listOverlaps(range));
+    parts.addAll(restorer.remove(range));
+    unconfirmed.remove(range);
+    suspect.remove(range);
+    return parts;
+  }
+
+  /** The server's first answer has another generation, so the range is then queried. */
+  private void addPresumedPartner(StreamRange range, long server) {
+    Partner partner = partners.computeIfAbsent(server, _ -> new Partner());
+    partner.generation = Ids.NONE;
+    partner.ranges.add(range);
+  }
+
+  private void removePartner(long server) {
+    Partner partner = partners.remove(server);
+    if (partner != null) {
+      partner.ranges.listRanges().forEach(this::addSuspect);
+    }
+  }
+
+  private void addSuspect(StreamRange range) {
+    unconfirmed.add(range);
+    suspect.add(range);
+  }
+
+  private boolean isCurrent(long server, Partner partner) {
+    Peer peer = links.find(server);
+    return roster.contains(server)
+        && (peer == null || !peer.isLive() || partner.answeredAt >= peer.getLiveSince());
+  }
+
+  private static List<CustodyFrame.Range> encodeRanges(Stream<StreamRange> ranges) {
+    return ranges
+        .map(
+            range ->
+                new CustodyFrame.Range(range.stream(), range.firstSequence(), range.lastSequence()))
+        .toList();
+  }
+
+  private static Stream<StreamRange> decodeRanges(List<CustodyFrame.Range> ranges) {
+    return ranges.stream()
+        .map(range -> new StreamRange(range.stream(), range.firstSequence(), range.lastSequence()));
+  }
+
+  private final class InventoryChanges implements CustodyInventory.Listener {
+    @Override
+    public void onAdded(StreamRange range, boolean recovered) {
+      if (recovered) {
+        restorer.markRecovered(range);
+        addSuspect(range);
+      } else {
+        recent.add(range);
+      }
+    }
+
+    @Override
+    public void onRemoved(StreamRange range) {
+      recent.remove(range);
+      removeUnconfirmed(range);
+      partners.values().forEach(partner -> partner.ranges.remove(range));
+    }
+  }
+}

@@ -1,0 +1,172 @@
+package io.meridel.core.custody;
+
+import io.meridel.core.log.BatchLocation;
+import io.meridel.core.log.Log;
+import io.meridel.core.log.SegmentInfo;
+import io.meridel.core.retention.Custody;
+import io.meridel.core.runtime.Context;
+import io.meridel.core.stream.RangeSet;
+import io.meridel.core.stream.StreamChanges;
+import io.meridel.core.stream.StreamRange;
+import io.meridel.core.stream.StreamState;
+import io.meridel.core.stream.StreamTable;
+import io.meridel.wire.Ids;
+import java.util.ArrayDeque;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.function.LongUnaryOperator;
+
+/**
+ * The ranges that this server has synced and keeps as a custodian. It is rebuilt from the log's
+ * index after each start. It may omit a range, which only costs a repeated request for custody.
+ */
+final class CustodyInventory implements Custody.Listener {
+  private static final int MAX_LOOKUPS_PER_TICK = 2048;
+
+  private final Context context;
+  private final Log log;
+  private final StreamTable streams;
+  private final Custody custody;
+  private final StreamChanges changes;
+  private final Listener listener;
+  private final RangeSet kept = new RangeSet();
+
+  /** The part of {@code kept} on which other servers may rely. */
+  private final RangeSet reported = new RangeSet();
+
+  /** For each stream, the synced prefix that is scanned or queued for a scan. */
+  private final Map<Long, Long> queuedPrefixes = new HashMap<>();
+
+  private final RangeSet unscannedRanges = new RangeSet();
+  private final ArrayDeque<SegmentInfo> unscannedSegments = new ArrayDeque<>();
+  private long generation;
+  private boolean scanning;
+
+  /** Learns of each change. */
+  interface Listener {
+    /** {@code recovered} is whether the log had {@code range} at the start. */
+    void onAdded(StreamRange range, boolean recovered);
+
+    void onRemoved(StreamRange range);
+  }
+
+  CustodyInventory(Context context, StreamTable streams, Custody custody, Listener listener) {
+    this.context = context;
+    this.log = context.getLog();
+    this.streams = streams;
+    this.custody = custody;
+    this.changes = streams.openChangeFeed();
+    this.listener = listener;
+  }
+
+  void completeRecovery() {
+    generation = context.generateId();
+    for (SegmentInfo segment : log.listSegments()) {
+      List<StreamRange> ranges = segment.streams().stream().filter(this::isAboveBaseline).toList();
+      ranges.forEach(
+          range -> queuedPrefixes.put(range.stream(), streams.get(range.stream()).getReceived()));
+      if (!ranges.isEmpty()) {
+        unscannedSegments.add(segment);
+      }
+    }
+  }
+
+  /** Returns an id that changes when a reported range is lost, or none during the first scan. */
+  long getGeneration() {
+    return unscannedSegments.isEmpty() ? generation : Ids.NONE;
+  }
+
+  /** Returns the parts of {@code range} that this server can supply, or replace by its baseline. */
+  List<StreamRange> reportKept(StreamRange range) {
+    List<StreamRange> parts = new ArrayList<>(kept.listOverlaps(range));
+    parts.forEach(reported::add);
+    StreamState stream = streams.find(range.stream());
+    if (stream != null && stream.getBaseline() >= range.firstSequence()) {
+      parts.add(new StreamRange(range.stream(), range.firstSequence(), stream.getBaseline()));
+    }
+    return parts;
+  }
+
+  @Override
+  public void onGranted(StreamRange range) {
+    add(range, false);
+  }
+
+  @Override
+  public void onEnded(StreamRange range) {
+    if (reported.intersects(range)) {
+      generation = context.generateId();
+    }
+    reported.remove(range);
+    kept.remove(range);
+    listener.onRemoved(range);
+  }
+
+  void removePrefixes(LongUnaryOperator prefixByStream) {
+    kept.removePrefixes(prefixByStream);
+    reported.removePrefixes(prefixByStream);
+    queuedPrefixes
+        .entrySet()
+        .removeIf(entry -> entry.getValue() <= prefixByStream.applyAsLong(entry.getKey()));
+  }
+
+  void tick() {
+    if (!scanning && !unscannedSegments.isEmpty()) {
+      scanning = true;
+      SegmentInfo segment = unscannedSegments.element();
+      if (segment.checkpointed()) {
+        log.readBatchLocations(segment.id(), this::finishSegment);
+      } else {
+        finishSegment(log.listBatches(segment.id()));
+      }
+    }
+    changes.drain(this::queueSynced);
+    for (int count = 0; count < MAX_LOOKUPS_PER_TICK && !unscannedRanges.isEmpty(); count++) {
+      StreamRange range = unscannedRanges.getFirst();
+      BatchLocation location = log.findBatch(range.stream(), range.lastSequence());
+      // The scan descends, since an adopted baseline leaves a gap below the new batches.
+      unscannedRanges.remove(location == null ? range : location.getRange());
+      if (location != null && custody.isCustodian(location)) {
+        add(location.getRange(), false);
+      }
+    }
+  }
+
+  private void finishSegment(List<BatchLocation> locations) {
+    scanning = false;
+    unscannedSegments.remove();
+    for (BatchLocation location : locations) {
+      // The index also lists damaged batches, and those after a gap.
+      if (custody.isCustodian(location)
+          && location.lastSequence() <= queuedPrefixes.getOrDefault(location.stream(), 0L)
+          && log.findBatch(location.stream(), location.firstSequence()) != null) {
+        add(location.getRange(), true);
+      }
+    }
+  }
+
+  private void queueSynced(StreamState stream) {
+    long prefix = Math.max(queuedPrefixes.getOrDefault(stream.getId(), 0L), stream.getBaseline());
+    if (stream.getReceived() < prefix) {
+      // A damaged batch that was never acknowledged is forgotten with its successors.
+      onEnded(new StreamRange(stream.getId(), stream.getReceived() + 1, prefix));
+      queuedPrefixes.put(stream.getId(), stream.getReceived());
+    } else if (stream.getDurable() > prefix) {
+      unscannedRanges.add(new StreamRange(stream.getId(), prefix + 1, stream.getDurable()));
+      queuedPrefixes.put(stream.getId(), stream.getDurable());
+    }
+  }
+
+  private void add(StreamRange range, boolean recovered) {
+    if (!kept.contains(range) && isAboveBaseline(range)) {
+      kept.add(range);
+      listener.onAdded(range, recovered);
+    }
+  }
+
+  private boolean isAboveBaseline(StreamRange range) {
+    return range.lastSequence() > streams.get(range.stream()).getBaseline();
+  }
+}
