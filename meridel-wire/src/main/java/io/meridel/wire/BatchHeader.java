@@ -8,7 +8,7 @@ import java.util.List;
  * @param firstSequence the stream sequence number of the first message, counted from 1
  * @param sequencer the server that writes the stream
  * @param site the sequencer's site
- * @param sideStream whether the stream holds one producer's messages with unreachable predecessors
+ * @param sideStream whether the stream holds messages with unreachable predecessors
  * @param viewId the sequencer's view when it sealed the batch
  * @param viewMembers the members of that view in the stream's first batch of the view, else empty
  * @param timestampMillis a hybrid timestamp, for scheduling and display only

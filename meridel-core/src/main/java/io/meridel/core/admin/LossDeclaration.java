@@ -11,6 +11,7 @@ import io.meridel.core.log.SegmentInfo;
 import io.meridel.core.node.NodeParts;
 import io.meridel.core.roster.Roster;
 import io.meridel.core.stream.StreamState;
+import io.meridel.core.stream.Stripes;
 import io.meridel.wire.BatchHeader;
 import io.meridel.wire.ControlRecord;
 import io.meridel.wire.Frontier;
@@ -282,9 +283,9 @@ public final class LossDeclaration extends Operation {
                             && run.getLastSequence() >= query.firstSequence())
                 .mapToLong(run -> Math.max(run.firstSequence(), query.firstSequence()))
                 .reduce(lowest, Math::min);
-        // A side stream has one producer, in ascending order.
+        // The side stream of one producer has its numbers in ascending order.
         boolean decided =
-            header.sideStream()
+            Stripes.hasSingleProducer(header)
                 && (!header.runs().getFirst().producer().getNumberingKey().equals(query.producer())
                     || header.runs().getLast().getLastSequence() >= query.firstSequence());
         next = decided ? Long.MAX_VALUE : header.computeLastSequence() + 1;

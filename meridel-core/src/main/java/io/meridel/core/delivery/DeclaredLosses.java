@@ -3,6 +3,7 @@ package io.meridel.core.delivery;
 import io.meridel.core.log.Log;
 import io.meridel.core.stream.StreamState;
 import io.meridel.core.stream.StreamTable;
+import io.meridel.core.stream.Stripes;
 import io.meridel.wire.BatchHeader;
 import io.meridel.wire.ControlRecord;
 import io.meridel.wire.Frontier;
@@ -70,11 +71,12 @@ public final class DeclaredLosses {
   }
 
   /**
-   * Returns whether {@code header} is of a side stream, and its producer's previous message is
-   * neither delivered nor declared lost. In a shared stream the dependencies cover that message.
+   * Returns whether {@code header} is of one producer's side stream, and that producer's previous
+   * message is neither delivered nor declared lost. In other streams the dependencies cover that
+   * message.
    */
   public boolean hasProducerGap(BatchHeader header, Log log) {
-    if (!header.sideStream()) {
+    if (!Stripes.hasSingleProducer(header)) {
       return false;
     }
     ProducerRun run = header.runs().getFirst();

@@ -30,6 +30,7 @@ import io.meridel.core.roster.Roster;
 import io.meridel.core.runtime.Context;
 import io.meridel.core.runtime.SyncQueue;
 import io.meridel.core.sequencing.Admission;
+import io.meridel.core.sequencing.PredecessorAvailability;
 import io.meridel.core.sequencing.Publishing;
 import io.meridel.core.sequencing.Sequencer;
 import io.meridel.core.session.ClientSessions;
@@ -106,7 +107,14 @@ public final class NodeParts {
     summaries = new Summaries(context, roster, streams, journal, view, grantPolicy);
     readiness = new Readiness(context, roster, links, journal, view, summaries);
     fitness = new RoleFitness(context, links, syncQueue, summaries);
-    admission = new Admission(services, journal, readiness, losses);
+    admission =
+        new Admission(
+            services,
+            journal,
+            readiness,
+            losses,
+            new PredecessorAvailability(
+                context.getLog(), streams, deliverer, replicator::isOffered));
     sequencer = new Sequencer(services);
     publishing = new Publishing(services, admission, sequencer);
     backbone = new Backbone(context, links, streams);

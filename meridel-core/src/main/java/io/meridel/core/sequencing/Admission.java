@@ -33,6 +33,7 @@ public final class Admission {
   private final Budget budget;
   private final Readiness readiness;
   private final DeclaredLosses losses;
+  private final PredecessorAvailability availability;
   private boolean draining;
 
   /**
@@ -44,7 +45,12 @@ public final class Admission {
   private @Nullable Frontier dependenciesBase;
 
   public Admission(
-      Sequencer.Services services, Journal journal, Readiness readiness, DeclaredLosses losses) {
+      Sequencer.Services services,
+      Journal journal,
+      Readiness readiness,
+      DeclaredLosses losses,
+      PredecessorAvailability availability) {
+    this.availability = availability;
     this.losses = losses;
     this.context = services.context();
     this.roster = services.roster();
@@ -135,6 +141,10 @@ public final class Admission {
   /** Returns whether {@code run} would be stored and then not delivered, as it is declared lost. */
   boolean isDeclaredLost(ProducerRun run) {
     return losses.intersects(run);
+  }
+
+  PredecessorAvailability getAvailability() {
+    return availability;
   }
 
   Budget getBudget() {

@@ -1,11 +1,18 @@
 package io.meridel.core.stream;
 
+import io.meridel.wire.BatchHeader;
+
 /**
  * A busy server spreads its producers over several streams, its stripes. Two bits of a stream's id
  * hold the stripe index, so that all servers give each stripe another relay tree.
  */
 public final class Stripes {
   public static final int MAX_COUNT = 4;
+
+  /** A side stream has no stripes, and its index says whether it has one producer or any number. */
+  public static final int SINGLE_PRODUCER_INDEX = 0;
+
+  public static final int MULTI_PRODUCER_INDEX = 1;
 
   /** The lower bits select a connection, and must stay random. */
   private static final int SHIFT = 8;
@@ -20,5 +27,12 @@ public final class Stripes {
 
   public static int decodeIndex(long stream) {
     return (int) ((stream & MASK) >> SHIFT);
+  }
+
+  /**
+   * Returns whether the stream has one producer, whose previous message no dependency may cover.
+   */
+  public static boolean hasSingleProducer(BatchHeader header) {
+    return header.sideStream() && decodeIndex(header.stream()) == SINGLE_PRODUCER_INDEX;
   }
 }
