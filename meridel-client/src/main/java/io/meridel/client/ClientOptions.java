@@ -22,6 +22,7 @@ public final class ClientOptions {
   Duration connectTimeout = Duration.ofSeconds(10);
   Duration publishTimeout = Duration.ofSeconds(30);
   Duration failoverTimeout = Duration.ofMillis(400);
+  Duration overloadTimeout = Duration.ofSeconds(3);
   long maxBufferedBytes = 64 << 20;
   boolean compressRuns;
   boolean orderedFailover;
@@ -51,6 +52,7 @@ public final class ClientOptions {
     connectTimeout = source.connectTimeout;
     publishTimeout = source.publishTimeout;
     failoverTimeout = source.failoverTimeout;
+    overloadTimeout = source.overloadTimeout;
     maxBufferedBytes = source.maxBufferedBytes;
     compressRuns = source.compressRuns;
     orderedFailover = source.orderedFailover;
@@ -127,6 +129,16 @@ public final class ClientOptions {
   /** Bounds the wait for buffer space, and then for an outcome other than unknown. Default 30 s. */
   public ClientOptions setPublishTimeout(Duration timeout) {
     publishTimeout = requirePositive("publishTimeout", timeout);
+    return this;
+  }
+
+  /**
+   * Sets how far an app that keeps publishing may fall behind an overloaded cluster. Its queued
+   * messages are then refused as {@code overloaded}. An app that has stopped publishing, or that
+   * {@code publish} blocks, waits for the publish timeout instead. Default 3 s.
+   */
+  public ClientOptions setOverloadTimeout(Duration timeout) {
+    overloadTimeout = requirePositive("overloadTimeout", timeout);
     return this;
   }
 

@@ -1,6 +1,7 @@
 package io.meridel.client;
 
 import io.meridel.client.protocol.FailureDetector;
+import io.meridel.client.protocol.ReconnectBudget;
 import io.meridel.wire.Ids;
 import io.meridel.wire.MalformedDataException;
 import io.meridel.wire.ProducerId;
@@ -132,12 +133,19 @@ final class ConnectionManager {
     if (!options.orderedFailover) {
       Collections.shuffle(servers.subList(1, serverCount));
     }
+    ReconnectBudget budget = new ReconnectBudget(serverCount);
     int shortConnectionCount = 0;
     long delayMillis = MIN_RECONNECT_MILLIS;
     try {
       for (int index = 0; closed.getCount() > 0; index = (index + 1) % serverCount) {
         long startNanos = System.nanoTime();
-        runConnection(servers.get(index));
+        boolean accepted = runConnection(servers.get(index));
+        if (accepted
+            && closed.await(
+                budget.chargeAttempt(TimeUnit.NANOSECONDS.toMillis(System.nanoTime())),
+                TimeUnit.MILLISECONDS)) {
+          return;
+        }
         if (System.nanoTime() - startNanos >= STABLE_CONNECTION_NANOS) {
           shortConnectionCount = 0;
           delayMillis = MIN_RECONNECT_MILLIS;
@@ -158,7 +166,8 @@ final class ConnectionManager {
     }
   }
 
-  private void runConnection(InetSocketAddress address) throws InterruptedException {
+  /** Returns whether the server accepted the connection. */
+  private boolean runConnection(InetSocketAddress address) throws InterruptedException {
     String server = address.getHostString() + ":" + address.getPort();
     Connection attempt = null;
     Thread writer = null;
@@ -193,6 +202,7 @@ final class ConnectionManager {
     if (attempt != null) {
       attempt.recycleReadBuffer();
     }
+    return writer != null;
   }
 
   private ClientFrame.Hello createHello() {
@@ -237,6 +247,8 @@ final class ConnectionManager {
         pipeline.onStored(null, stored);
       } else if (frame instanceof ServerFrame.NamedStored named) {
         pipeline.onStored(named.digestId(), named.stored());
+      } else if (frame instanceof ServerFrame.PublishWaiting waiting) {
+        pipeline.onWaiting(waiting);
       } else if (frame instanceof ServerFrame.Refused refused) {
         pipeline.onRefused(refused);
       } else if (frame instanceof ServerFrame.Reply reply) {

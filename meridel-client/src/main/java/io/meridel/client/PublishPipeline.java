@@ -87,6 +87,12 @@ final class PublishPipeline {
   private long retryAtNanos;
   private long retryDelayNanos = MIN_RETRY_NANOS;
   private boolean progressed;
+  private boolean retryAtSameServer;
+
+  /** When the server last made runs wait for admission, and when {@code publish} last blocked. */
+  private long throttledAtNanos = System.nanoTime();
+
+  private long blockedAtNanos = System.nanoTime();
 
   PublishPipeline(
       ClientOptions options,
@@ -151,7 +157,9 @@ final class PublishPipeline {
         () -> {
           if (state.getRefusal() != null && !closed) {
             state.resume();
-            if (connection != null && !state.isSessionOpen()) {
+            if (connection != null
+                && !state.isSessionOpen()
+                && !(retryPending && retryAtSameServer)) {
               startSession();
             }
           }
@@ -236,6 +244,17 @@ final class PublishPipeline {
         });
   }
 
+  void onWaiting(ServerFrame.PublishWaiting waiting) {
+    runLocked(
+        () -> {
+          progressed = true;
+          if (waiting.windowBytes() > 0) {
+            throttledAtNanos = System.nanoTime();
+            state.onThrottled(waiting.windowBytes());
+          }
+        });
+  }
+
   void onRefused(ServerFrame.Refused refused) {
     runLocked(
         () -> {
@@ -246,7 +265,9 @@ final class PublishPipeline {
           }
           if (retry == ProducerState.Retry.AT_NEXT_SERVER) {
             leaveServer();
-          } else if (retry == ProducerState.Retry.AFTER_DELAY) {
+          } else if (retry != ProducerState.Retry.NONE) {
+            retryAtSameServer = retry == ProducerState.Retry.AT_SAME_SERVER;
+            throttledAtNanos = retryAtSameServer ? System.nanoTime() : throttledAtNanos;
             retryPending = true;
             retryAtNanos = System.nanoTime() + retryDelayNanos;
             retryDelayNanos = Math.min(MAX_RETRY_NANOS, 2 * retryDelayNanos);
@@ -255,8 +276,8 @@ final class PublishPipeline {
   }
 
   /**
-   * Runs timeouts and retries. Returns whether runs were in flight with no outcome since the last
-   * call.
+   * Runs timeouts and retries. Returns whether runs were in flight with no news of them since the
+   * last call.
    */
   boolean advanceTime() {
     return callLocked(
@@ -305,6 +326,12 @@ final class PublishPipeline {
       Consumer<PublishOutcome> callback) {
     lock.lock();
     try {
+      if (state.findRefusableHead() != null) {
+        long expiredStartNanos = System.nanoTime() - options.overloadTimeout.toNanos();
+        if (blockedAtNanos - expiredStartNanos < 0) {
+          refuseIfThrottled(expiredStartNanos);
+        }
+      }
       Refusal refusal =
           bufferedBytes >= options.maxBufferedBytes ? awaitBufferSpace() : state.getRefusal();
       if (refusal != null) {
@@ -316,7 +343,9 @@ final class PublishPipeline {
       }
       includeTokenLocked(after);
       int contentBytes = headers.length + payload.remaining();
-      if (openRun != null && !openRun.hasRoom(subject.length, contentBytes)) {
+      if (openRun != null
+          && (!openRun.hasRoom(subject.length, contentBytes)
+              || openRun.getBlockBytes() >= state.getMaxRunBytes())) {
         sealOpenRun();
       }
       PendingRun run = openRun;
@@ -397,7 +426,8 @@ final class PublishPipeline {
       // A token can end a run early, which must not make the next ones small.
       nextRunCapacity =
           Math.min(
-              MessageLimits.MAX_RUN_BYTES, Math.max(2 * run.getBlockBytes(), nextRunCapacity / 2));
+              (int) Math.min(MessageLimits.MAX_RUN_BYTES, state.getMaxRunBytes()),
+              Math.max(2 * run.getBlockBytes(), nextRunCapacity / 2));
       signalWriterUnlessLingering();
     }
   }
@@ -433,12 +463,9 @@ final class PublishPipeline {
     if (openRun != null && openRun.getStartNanos() - expiredStartNanos <= 0) {
       sealOpenRun();
     }
-    Run<PendingRun> head = state.findRefusableHead();
-    if (head != null
-        && head.messages().getStartNanos() - expiredStartNanos <= 0
-        && unknownReason.equals(RefusalReason.CATCHING_UP.getCode())) {
-      sealOpenRun();
-      state.refuseUnsent(Refusal.createFromServer(RefusalReason.CATCHING_UP));
+    refuseIfThrottled(expiredStartNanos);
+    if (unknownReason.equals(RefusalReason.CATCHING_UP.getCode())) {
+      refuseIfExpired(expiredStartNanos, RefusalReason.CATCHING_UP);
     }
     String reason = connection == null ? "disconnected" : unknownReason;
     for (Iterator<PendingRun> runs = waitingRuns.iterator(); runs.hasNext(); ) {
@@ -452,10 +479,25 @@ final class PublishPipeline {
     }
   }
 
+  private void refuseIfThrottled(long expiredStartNanos) {
+    if (throttledAtNanos - expiredStartNanos > 0) {
+      refuseIfExpired(expiredStartNanos, RefusalReason.OVERLOADED);
+    }
+  }
+
+  /** Refuses all untransmitted messages if the oldest precedes {@code expiredStartNanos}. */
+  private void refuseIfExpired(long expiredStartNanos, RefusalReason reason) {
+    Run<PendingRun> head = state.findRefusableHead();
+    if (head != null && head.messages().getStartNanos() - expiredStartNanos <= 0) {
+      sealOpenRun();
+      state.refuseUnsent(Refusal.createFromServer(reason));
+    }
+  }
+
   private void retry() {
-    if (options.servers.size() > 1) {
+    if (options.servers.size() > 1 && !retryAtSameServer) {
       leaveServer();
-    } else {
+    } else if (!retryAtSameServer || state.getInFlightRunCount() == 0) {
       startSession();
     }
   }

@@ -53,6 +53,30 @@ class PublishingTest {
   }
 
   @Test
+  void staysWithAWaitingServerAndRefusesItsOwnBacklogAsOverloaded() throws Exception {
+    try (MeridelClient client =
+        MeridelClient.connect(
+            new ClientOptions(server.getAddress() + "," + standby.getAddress())
+                .setOverloadTimeout(Duration.ofSeconds(1)))) {
+      CompletableFuture<PublishOutcome> sent = client.publish("sent", PAYLOAD);
+      ClientFrame.Publish run = server.takeFrame(ClientFrame.Publish.class);
+      server.sendFrame(new ServerFrame.PublishWaiting(1));
+      server.sendFrame(new ServerFrame.Refused(run.session(), 1, RefusalReason.OVERLOADED));
+      ClientFrame.Publish resent = server.takeFrame(ClientFrame.Publish.class);
+
+      CompletableFuture<PublishOutcome> queued = client.publish("queued", PAYLOAD);
+      while (!client.publish("later", PAYLOAD).isDone()) {
+        server.sendFrame(new ServerFrame.PublishWaiting(1));
+        Thread.sleep(20);
+      }
+
+      assertRefused(queued, "overloaded");
+      server.sendStored(resent);
+      assertThat(sent.get()).isInstanceOf(PublishOutcome.Stored.class);
+    }
+  }
+
+  @Test
   void reportsUnknownAndLaterTheFinalOutcome() throws Exception {
     try (MeridelClient client =
         MeridelClient.connect(

@@ -25,12 +25,29 @@ public record NodeStatus(
     boolean ready,
     boolean acceptingSends,
     @Nullable String refusalReason,
+    AdmissionStatus admission,
     List<String> roles,
     LogStatus log,
     List<SiteStatus> sites,
     List<HeldStatus> held,
     List<String> stabilityBlockers,
     List<ServerInfo> roster) {
+  /**
+   * The control of the load that this server's clients add. Bytes include a fixed cost for each
+   * message and run.
+   *
+   * @param deliveryLagMillis the median delivery lag over the sites of the view
+   * @param sequencingDelayMillis the age of the oldest admitted run without an acknowledgement
+   * @param refusalCount how often a producer's queue was refused as overloaded since the start
+   */
+  public record AdmissionStatus(
+      long admittedBytesPerSecond,
+      long limitBytesPerSecond,
+      long deliveryLagMillis,
+      long sequencingDelayMillis,
+      int waitingProducerCount,
+      long refusalCount) {}
+
   /** The installed regular view. */
   public record ViewStatus(String id, List<String> members) {}
 

@@ -39,6 +39,19 @@ public interface Publisher {
      * another session has transmitted the same messages, which makes their outcome unknown.
      */
     void onRefused(long firstSequence, RefusalReason reason);
+
+    /**
+     * The server is working on the session's runs, so its client need not fail over. It repeats
+     * this several times a second while outcomes are late.
+     *
+     * @param windowBytes the most that should lack an outcome while runs wait for admission, else 0
+     */
+    default void onWaiting(int windowBytes) {}
+
+    /** Returns how long a run waits for admission before it is refused as overloaded. */
+    default long getAdmissionTimeoutMicros() {
+      return 2_000_000;
+    }
   }
 
   /**

@@ -20,7 +20,10 @@ public enum RefusalReason {
   SEQUENCE_CONFLICT,
 
   /** The named producer has used this number, too long ago to compare the content. */
-  SEQUENCE_EXPIRED;
+  SEQUENCE_EXPIRED,
+
+  /** The message waited too long for its producer's share of an overloaded cluster. */
+  OVERLOADED;
 
   /** Returns the code that users see, such as {@code budget_full}. */
   public String getCode() {

@@ -119,7 +119,8 @@ public final class PublishCommand implements Callable<Integer> {
   }
 
   private ClientOptions createClientOptions() {
-    ClientOptions options = connection.createClientOptions().setPublishTimeout(timeout);
+    ClientOptions options =
+        connection.createClientOptions().setPublishTimeout(timeout).setOverloadTimeout(timeout);
     if (producer != null && firstSequence != null) {
       return options.setProducer(
           ArgumentText.requireDecoded("--producer", producer),

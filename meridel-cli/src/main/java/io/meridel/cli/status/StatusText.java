@@ -132,8 +132,19 @@ final class StatusText {
 
   private static String formatSends(JsonNode status) {
     return status.path("acceptingSends").asBoolean()
-        ? "accepted"
+        ? "accepted" + formatThrottling(status.path("admission"))
         : "refused: " + getText(status, "refusalReason");
+  }
+
+  private static String formatThrottling(JsonNode admission) {
+    int waitingCount = admission.path("waitingProducerCount").asInt();
+    return waitingCount == 0
+        ? ""
+        : ", at %d KiB/s; %d producers wait; delivery lag %d ms"
+            .formatted(
+                admission.path("admittedBytesPerSecond").asLong() >> 10,
+                waitingCount,
+                admission.path("deliveryLagMillis").asLong());
   }
 
   private static String formatTable(List<String> headings, Stream<List<String>> rows) {

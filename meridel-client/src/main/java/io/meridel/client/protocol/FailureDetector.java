@@ -48,7 +48,7 @@ public final class FailureDetector {
    * Advances time on an established connection.
    *
    * @param receivedInput whether any bytes arrived in the interval
-   * @param stalled whether runs were in flight and none got an outcome in the interval
+   * @param stalled whether runs were in flight and the server said nothing of them in the interval
    * @param active whether anything waits for the server
    */
   public Action advance(
@@ -65,7 +65,7 @@ public final class FailureDetector {
 
     long timeoutMillis = baseTimeoutMillis * backoff;
     boolean silent = pingUnanswered && millisSincePing >= timeoutMillis * 3 / 4;
-    // Longer than the silence timeout, so that the server can first replace its sequencer.
+    // A server that answers pings is silent about runs only if it cannot store them.
     boolean noProgress = hasAlternative && millisSinceOutcome >= timeoutMillis * 5 / 4;
     if (silent || noProgress) {
       return recordTimeout();

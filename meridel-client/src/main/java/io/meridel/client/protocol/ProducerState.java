@@ -59,6 +59,9 @@ public final class ProducerState<T> {
   private boolean sessionAcknowledged;
   private long inFlightBytes;
 
+  /** The window that an overloaded server has set. It doubles with each window of outcomes. */
+  private long grantedWindowBytes = Integer.MAX_VALUE;
+
   /**
    * Creates a producer with no session.
    *
@@ -147,6 +150,8 @@ public final class ProducerState<T> {
     inFlight.removeFirst();
     inFlightBytes -= oldest.run().blockBytes();
     sessionAcknowledged = true;
+    grantedWindowBytes =
+        Math.min(Integer.MAX_VALUE, grantedWindowBytes + oldest.run().blockBytes());
     refusingServerCount = 0;
     lastAcknowledgedToken =
         stored
@@ -154,6 +159,16 @@ public final class ProducerState<T> {
             .advance(stored.stream(), stored.streamSequence() + stored.count() - 1);
     context.replace(oldest.token(), lastAcknowledgedToken);
     listener.onStored(oldest.run(), stored);
+  }
+
+  /** Applies the window of a server at which runs wait for admission. */
+  public void onThrottled(int windowBytes) {
+    grantedWindowBytes = windowBytes;
+  }
+
+  /** Returns the size up to which a run of several messages passes the window in good time. */
+  public long getMaxRunBytes() {
+    return grantedWindowBytes / 2;
   }
 
   /** Applies a refusal, and returns what the caller must do for the runs that remain. */
@@ -166,6 +181,9 @@ public final class ProducerState<T> {
     RefusalReason reason = refused.reason();
     if (unsent.isEmpty()) {
       return Retry.NONE;
+    }
+    if (reason == RefusalReason.OVERLOADED) {
+      return Retry.AT_SAME_SERVER;
     }
     if (SERVER_LOCAL_REASONS.contains(reason) && refusingServerCount < serverCount - 1) {
       refusingServerCount++;
@@ -242,7 +260,9 @@ public final class ProducerState<T> {
 
   private boolean hasWindow(int blockBytes, int windowBytes) {
     int limit = sessionAcknowledged ? windowBytes : Math.min(windowBytes, INITIAL_WINDOW_BYTES);
-    return sessionOpen && (inFlight.isEmpty() || inFlightBytes + blockBytes <= limit);
+    return sessionOpen
+        && (inFlight.isEmpty()
+            || inFlightBytes + blockBytes <= Math.min(limit, grantedWindowBytes));
   }
 
   private void requeueFrom(long firstSequence) {
@@ -273,6 +293,8 @@ public final class ProducerState<T> {
                 "the producer has stored different content under the sequence number of this message or an earlier one; continue after its last sequence number";
             case SEQUENCE_EXPIRED ->
                 "the producer used the sequence number of this message or an earlier one too long ago to compare the content; continue after its last sequence number";
+            case OVERLOADED ->
+                "the cluster is overloaded, and this message or an earlier one waited too long for admission";
             default -> "the server refused the message or an earlier one";
           });
     }
@@ -282,7 +304,10 @@ public final class ProducerState<T> {
   public enum Retry {
     NONE,
     AT_NEXT_SERVER,
-    AFTER_DELAY
+    AFTER_DELAY,
+
+    /** After a delay, and once the runs in flight have outcomes. */
+    AT_SAME_SERVER
   }
 
   /** Receives each run's final outcome. It must not call the producer. */

@@ -92,6 +92,7 @@ public final class StatusReporter {
         parts.readiness.isReady(),
         refusal == null,
         refusal == null ? null : refusal.getCode(),
+        parts.publishing.createAdmissionStatus(),
         listRoles(),
         describeLog(blockers),
         roster.getSites().stream().map(this::describeSite).toList(),

@@ -2,7 +2,9 @@ package io.meridel.core.sequencing;
 
 import static io.meridel.core.runtime.Context.SECOND;
 
+import io.meridel.core.NodeStatus;
 import io.meridel.core.Publisher;
+import io.meridel.core.admission.AdmissionControl;
 import io.meridel.core.link.Links;
 import io.meridel.core.link.Peer;
 import io.meridel.core.runtime.Context;
@@ -41,6 +43,7 @@ public final class Publishing {
   private final Set<PublishSession> busySessions = new LinkedHashSet<>();
   private final LinkedHashSet<PublishSession> dueSessions = new LinkedHashSet<>();
   private final NamedProducers namedProducers;
+  private final AdmissionControl admissionControl;
   private final ProducerId controlProducer;
   private final PublishSession controlSession;
   private final ArrayDeque<Consumer<Frontier>> controlCallbacks = new ArrayDeque<>();
@@ -55,7 +58,7 @@ public final class Publishing {
     this.links = services.links();
     this.admission = admission;
     this.sequencer = sequencer;
-    this.selector = new SequencerSelector(context, services.links(), services.view());
+    this.selector = new SequencerSelector(context, links);
     this.routers =
         IntStream.range(0, Stripes.MAX_COUNT)
             .mapToObj(
@@ -69,6 +72,12 @@ public final class Publishing {
                         selector,
                         () -> resubmitRuns(index)))
             .toList();
+    this.admissionControl =
+        new AdmissionControl(
+            context,
+            links,
+            this::getSequencingDelayMicros,
+            () -> admission.findSendObstacle() == null);
     this.namedProducers =
         new NamedProducers(
             context.getLog(),
@@ -81,6 +90,14 @@ public final class Publishing {
   }
 
   public Publisher open(ProducerId producer, Publisher.Listener listener) {
+    return admissionControl.openPublisher(listener, outcomes -> openSession(producer, outcomes));
+  }
+
+  public NodeStatus.AdmissionStatus createAdmissionStatus() {
+    return admissionControl.createStatus();
+  }
+
+  private Publisher openSession(ProducerId producer, Publisher.Listener listener) {
     nextRouterIndex = (nextRouterIndex + 1) % routers.size();
     return new PublishSession(
         this, routers.get(nextRouterIndex), context, admission, producer, listener);
@@ -109,6 +126,11 @@ public final class Publishing {
     return namedProducers.getLastSequence(name);
   }
 
+  /** Returns the age of the oldest run that a shared stream has not acknowledged. */
+  private long getSequencingDelayMicros() {
+    return routers.stream().mapToLong(Router::getDelayMicros).max().orElse(0);
+  }
+
   public boolean isStandby() {
     return selector.isStandby();
   }
@@ -126,6 +148,7 @@ public final class Publishing {
   }
 
   public void runCycle() {
+    admissionControl.runCycle();
     if (!dueSessions.isEmpty()) {
       dueSessions.removeIf(session -> !session.submitQueued());
     }
@@ -136,6 +159,7 @@ public final class Publishing {
   }
 
   public void tick() {
+    admissionControl.tick();
     busySessions.removeIf(session -> !session.isBusy());
     long selected = selector.select();
     int stripeCount = selector.selectStripeCount();

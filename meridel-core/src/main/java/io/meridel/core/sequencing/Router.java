@@ -5,6 +5,7 @@ import static io.meridel.core.runtime.Context.MILLISECOND;
 import io.meridel.core.link.Links;
 import io.meridel.core.link.Peer;
 import io.meridel.core.runtime.Context;
+import io.meridel.core.runtime.LoadSignals;
 import io.meridel.wire.Frontier;
 import io.meridel.wire.Ids;
 import io.meridel.wire.peer.Lane;
@@ -18,14 +19,16 @@ import org.jspecify.annotations.Nullable;
  * waiting for a view.
  *
  * <p>A planned change of sequencer first lets the outstanding runs finish. After a failure the
- * epoch changes, and the sessions submit their unacknowledged runs again.
+ * epoch changes, and the sessions submit their unacknowledged runs again. Those are stored twice,
+ * so lateness is no failure: a sequencer fails when its link does, or when it makes no progress
+ * although the rest of the view does.
  */
 final class Router {
-  private static final long PROGRESS_TIMEOUT = 300 * MILLISECOND;
-  private static final long MAX_PROGRESS_TIMEOUT = 16 * PROGRESS_TIMEOUT;
-  private static final long GAP_MEMORY = 10_000 * MILLISECOND;
+  /** Longer than a change of parent takes, and shorter than a client's failover timeout. */
+  private static final long PROGRESS_TIMEOUT_MICROS = 300 * MILLISECOND;
 
-  private record Outstanding(int byteCount, Consumer<Submission.Receipt> onStored) {}
+  private record Outstanding(
+      int byteCount, long submittedAt, Consumer<Submission.Receipt> onStored) {}
 
   private final int routerIndex;
   private final Context context;
@@ -45,10 +48,10 @@ final class Router {
   private long nextIndex;
   private Frontier sentDependencies = Frontier.EMPTY;
   private long progressAt;
-  private long longestGap;
-  private long longestGapAt;
+
   private int failureCount;
   private boolean draining;
+  private boolean connectionLost;
 
   Router(
       int routerIndex,
@@ -73,6 +76,11 @@ final class Router {
     return draining;
   }
 
+  /** Returns the age of the oldest run without an acknowledgement. */
+  long getDelayMicros() {
+    return outstanding.isEmpty() ? 0 : context.getAge(outstanding.element().submittedAt());
+  }
+
   long getOutstandingBytes() {
     return outstandingBytes;
   }
@@ -81,7 +89,8 @@ final class Router {
     if (outstanding.isEmpty()) {
       progressAt = context.getNow();
     }
-    outstanding.add(new Outstanding(submission.block().size(), submission.onStored()));
+    outstanding.add(
+        new Outstanding(submission.block().size(), context.getNow(), submission.onStored()));
     outstandingBytes += submission.block().size();
     if (remote != null) {
       Frontier changed = dependencies.equals(sentDependencies) ? Frontier.EMPTY : dependencies;
@@ -138,6 +147,7 @@ final class Router {
   void onConnectionLost(Peer peer) {
     if (peer.equals(remote)) {
       fail(false);
+      connectionLost = peer.equals(remote);
     }
   }
 
@@ -145,11 +155,13 @@ final class Router {
   void tick(long selected, int stripeCount) {
     selectedStripeIndex = routerIndex % stripeCount;
     boolean moving = selected != target || selectedStripeIndex != targetStripeIndex;
-    boolean stalled = !outstanding.isEmpty() && context.getAge(progressAt) > computeTimeout();
-    if ((local != null && local.isClosed())
-        || (remote != null && !(moving ? remote.isResponsive() : remote.isLive()))) {
+    boolean stalled =
+        !outstanding.isEmpty() && context.getAge(progressAt) > computeTimeoutMicros(moving);
+    if ((local != null && local.isClosed()) || (remote != null && !remote.isLive())) {
       fail(false);
-    } else if (stalled && (remote != null || selected != target)) {
+    } else if (remote != null
+        ? stalled || (connectionLost && !remote.isResponsive())
+        : stalled && selected != target) {
       fail(remote != null);
     } else if (moving && outstanding.isEmpty()) {
       connect(selected);
@@ -158,25 +170,18 @@ final class Router {
     }
   }
 
-  /**
-   * Resent runs are stored twice, so the timeout grows while no sequencer makes progress, and while
-   * acknowledgements come with long gaps.
-   */
-  private long computeTimeout() {
-    long gap = context.getAge(longestGapAt) < GAP_MEMORY ? longestGap : 0;
-    return Math.clamp(3 * gap, PROGRESS_TIMEOUT << Math.min(failureCount, 4), MAX_PROGRESS_TIMEOUT);
+  /** A sequencer that is no longer selected gets half the time. */
+  private long computeTimeoutMicros(boolean moving) {
+    LoadSignals load = context.getLoad();
+    long commonDelayMicros = Math.max(load.getMedianLagMicros(), load.getRecentQueueDelayMicros());
+    return (PROGRESS_TIMEOUT_MICROS + 2 * commonDelayMicros)
+        << (Math.min(failureCount, 3) + (moving ? 0 : 1));
   }
 
   private void complete(Submission.Receipt receipt) {
-    long gap = context.getAge(progressAt);
-    if (gap > longestGap || (gap > 0 && context.getAge(longestGapAt) >= GAP_MEMORY)) {
-      longestGap = gap;
-      longestGapAt = context.getNow();
-    } else if (gap > longestGap / 4) {
-      longestGapAt = context.getNow();
-    }
     progressAt = context.getNow();
     failureCount = 0;
+    connectionLost = false;
     Outstanding run = outstanding.remove();
     outstandingBytes -= run.byteCount();
     run.onStored().accept(receipt);
@@ -209,6 +214,7 @@ final class Router {
   private void connect(long server) {
     boolean sequencerLost = remote != null && !remote.isResponsive();
     target = server;
+    connectionLost = false;
     remote = links.find(server);
     // What the previous sequencer acknowledged may be unreachable now. A remote sequencer stalls on
     // such a dependency, and this server's own writer would put it in front of every producer.

@@ -4,7 +4,6 @@ import static io.meridel.core.runtime.Context.SECOND;
 
 import io.meridel.core.link.Links;
 import io.meridel.core.link.Peer;
-import io.meridel.core.membership.CurrentView;
 import io.meridel.core.roster.Roster;
 import io.meridel.core.runtime.Context;
 import io.meridel.core.stream.Stripes;
@@ -35,17 +34,16 @@ final class SequencerSelector {
 
   private final Context context;
   private final Links links;
-  private final CurrentView view;
+
   private final Map<Long, Long> suspectedAt = new HashMap<>();
   private int streamCount = 1;
   private int stripeCount = 1;
   private boolean ownStream;
   private long selected;
 
-  SequencerSelector(Context context, Links links, CurrentView view) {
+  SequencerSelector(Context context, Links links) {
     this.context = context;
     this.links = links;
-    this.view = view;
   }
 
   /** Avoids {@code server} for a while, because it made no progress. */
@@ -113,12 +111,20 @@ final class SequencerSelector {
         && !links.isLeaving(context.getSelfId());
   }
 
+  /** The present sequencer stays a candidate while its frames are only late. */
   private List<Long> rankCandidates() {
-    return links.getServingSiteMembers().stream()
+    Peer present = links.find(selected);
+    boolean late =
+        present != null
+            && present.isLive()
+            && !present.isResponsive()
+            && !present.getState().degraded();
+    return Stream.concat(
+            links.getServingSiteMembers().stream(), late ? Stream.of(selected) : Stream.empty())
+        .distinct()
         .filter(
             server ->
-                view.contains(server)
-                    && links.getState(server).freePermille() > 0
+                links.getState(server).freePermille() > 0
                     && context.getAge(suspectedAt.getOrDefault(server, 0L)) > SUSPICION_DURATION)
         .sorted(Comparator.comparingLong(Roster::computeSequencerOrder))
         .toList();

@@ -34,6 +34,7 @@ public final class NativeConnection extends SimpleChannelInboundHandler<ByteBuf>
   private @Nullable PublishSession publishSession;
   private long sessionNumber;
   private boolean named;
+  private boolean pacedByClient;
 
   private record Session(ProducerId producer, Permissions permissions, NativeRequests requests) {}
 
@@ -147,6 +148,7 @@ public final class NativeConnection extends SimpleChannelInboundHandler<ByteBuf>
       throw new SessionException(
           ErrorCode.INVALID_REQUEST, "producer id " + producer + " is reserved for servers");
     }
+    pacedByClient = hello.version() > ClientProtocol.MIN_VERSION;
     client.admitClient(hello.user());
     client.watchLogin(login, cause -> fail(cause.getCode(), cause.getMessage()));
     session =
@@ -217,6 +219,16 @@ public final class NativeConnection extends SimpleChannelInboundHandler<ByteBuf>
   /** A closed session reports nothing, so every outcome belongs to {@code sessionNumber}. */
   private final class OutcomeWriter implements PublishSession.Listener {
     @Override
+    public boolean isPacedByClient() {
+      return pacedByClient;
+    }
+
+    @Override
+    public void onWaiting(int windowBytes) {
+      output.send(new ServerFrame.PublishWaiting(windowBytes));
+    }
+
+    @Override
     public void onStored(Publisher.Stored stored) {
       ServerFrame.Stored frame =
           new ServerFrame.Stored(
@@ -234,7 +246,11 @@ public final class NativeConnection extends SimpleChannelInboundHandler<ByteBuf>
 
     @Override
     public void onRefused(long firstSequence, RefusalReason reason, String detail) {
-      output.send(new ServerFrame.Refused(sessionNumber, firstSequence, reason));
+      // Version 1 has no code for overload, and handles this one in the same way.
+      boolean unknownToClient = reason == RefusalReason.OVERLOADED && !pacedByClient;
+      output.send(
+          new ServerFrame.Refused(
+              sessionNumber, firstSequence, unknownToClient ? RefusalReason.BUDGET_FULL : reason));
       updateBackpressure();
     }
   }

@@ -27,7 +27,10 @@ public final class PublishSession {
   private static final int RUN_OVERHEAD_BYTES = 256;
   private static final int TOKEN_ENTRY_BYTES = 2 * Long.BYTES;
 
+  private static final long UNPACED_ADMISSION_TIMEOUT_MICROS = 30_000_000;
+
   private final SessionServices services;
+  private final boolean pacedByClient;
   private final NodeLoop loop;
   private final Executor executor;
   private final ProducerId producer;
@@ -35,6 +38,7 @@ public final class PublishSession {
   private final ArrayDeque<Run> runs = new ArrayDeque<>();
   private long nextSequence;
   private long blockBytes;
+  private int windowBytes = SessionConfig.PUBLISH_WINDOW_BYTES;
   private boolean refused;
   private boolean closed;
 
@@ -47,6 +51,17 @@ public final class PublishSession {
 
     /** {@code detail} is empty, or names the value that failed validation. */
     void onRefused(long firstSequence, RefusalReason reason, String detail);
+
+    /**
+     * Returns whether the client follows {@link #onWaiting} and resends what is refused as
+     * overloaded. Any other is slowed by not reading its connection, and its runs wait longer.
+     */
+    default boolean isPacedByClient() {
+      return false;
+    }
+
+    /** See {@link Publisher.Listener#onWaiting}. Called only if {@link #isPacedByClient}. */
+    default void onWaiting(int windowBytes) {}
   }
 
   private record Run(long lastSequence, int blockBytes, int chargedBytes) {}
@@ -58,6 +73,7 @@ public final class PublishSession {
     this.executor = executor;
     this.producer = producer;
     this.listener = listener;
+    this.pacedByClient = listener.isPacedByClient();
     loop.execute(() -> publisher = loop.getNode().openPublisher(producer, new OutcomeForwarder()));
   }
 
@@ -132,7 +148,7 @@ public final class PublishSession {
    * outstanding runs may always publish, so clients that exhaust the total cannot starve it.
    */
   public boolean needsBackpressure() {
-    return (runs.size() > 1 && blockBytes > SessionConfig.PUBLISH_WINDOW_BYTES)
+    return (runs.size() > 1 && blockBytes > windowBytes)
         || (!runs.isEmpty() && services.publishBytes.isExhausted());
   }
 
@@ -176,6 +192,8 @@ public final class PublishSession {
   private void handleStored(Publisher.Stored stored) {
     while (!runs.isEmpty()
         && runs.getFirst().lastSequence < stored.firstSequence() + stored.count()) {
+      windowBytes =
+          Math.min(SessionConfig.PUBLISH_WINDOW_BYTES, windowBytes + runs.getFirst().blockBytes);
       releaseRun(runs.removeFirst());
     }
     if (!closed) {
@@ -198,7 +216,27 @@ public final class PublishSession {
     services.publishBytes.release(run.chargedBytes);
   }
 
+  private void handleWaiting(int newWindowBytes) {
+    if (pacedByClient && !closed) {
+      listener.onWaiting(newWindowBytes);
+    } else if (newWindowBytes > 0) {
+      windowBytes = Math.min(SessionConfig.PUBLISH_WINDOW_BYTES, newWindowBytes);
+    }
+  }
+
   private final class OutcomeForwarder implements Publisher.Listener {
+    @Override
+    public void onWaiting(int newWindowBytes) {
+      Tasks.post(executor, () -> handleWaiting(newWindowBytes));
+    }
+
+    @Override
+    public long getAdmissionTimeoutMicros() {
+      return pacedByClient
+          ? Publisher.Listener.super.getAdmissionTimeoutMicros()
+          : UNPACED_ADMISSION_TIMEOUT_MICROS;
+    }
+
     @Override
     public void onStored(Publisher.Stored stored) {
       Tasks.post(executor, () -> handleStored(stored));

@@ -65,6 +65,27 @@ public final class PrometheusMetrics {
         "meridel_ready", "1 if the server has caught up since its start", node.ready() ? 1 : 0);
     addGauge(
         "meridel_accepting_sends", "1 if the server accepts sends", node.acceptingSends() ? 1 : 0);
+    NodeStatus.AdmissionStatus admission = node.admission();
+    addGauge(
+        "meridel_admitted_bytes_per_second",
+        "The rate that the server admits from its clients",
+        admission.admittedBytesPerSecond());
+    addGauge(
+        "meridel_admission_limit_bytes_per_second",
+        "The limit of the admitted rate",
+        admission.limitBytesPerSecond());
+    addGauge(
+        "meridel_admission_waiting_producers",
+        "Producers that wait for admission",
+        admission.waitingProducerCount());
+    addGauge(
+        "meridel_delivery_lag_seconds",
+        "The median delivery lag over the sites of the view",
+        admission.deliveryLagMillis() / 1e3);
+    addGauge(
+        "meridel_sequencing_delay_seconds",
+        "The age of the oldest admitted run without an acknowledgement",
+        admission.sequencingDelayMillis() / 1e3);
     addGauges(
         "meridel_refusing_sends",
         "1 for the reason with which sends are refused",

@@ -11,6 +11,7 @@ import java.nio.ByteBuffer;
 import java.util.List;
 import java.util.function.BiConsumer;
 import java.util.function.Consumer;
+import java.util.function.IntConsumer;
 import org.jspecify.annotations.Nullable;
 
 /** A client's connection to one process, and the {@link Publisher} behind it. */
@@ -23,6 +24,7 @@ final class PublishSession implements Publisher.Listener {
   private final ProducerId producer;
   private final BiConsumer<Long, Publisher.Stored> storedHandler;
   private final Consumer<ServerFrame.Refused> refusedHandler;
+  private final IntConsumer waitingHandler;
   private @Nullable Publisher publisher;
   private long sessionId;
   private boolean closed;
@@ -32,7 +34,9 @@ final class PublishSession implements Publisher.Listener {
       ServerProcess process,
       ProducerId producer,
       BiConsumer<Long, Publisher.Stored> storedHandler,
-      Consumer<ServerFrame.Refused> refusedHandler) {
+      Consumer<ServerFrame.Refused> refusedHandler,
+      IntConsumer waitingHandler) {
+    this.waitingHandler = waitingHandler;
     this.environment = simulation.getEnvironment();
     this.oracle = simulation.getOracle();
     this.process = process;
@@ -102,6 +106,11 @@ final class PublishSession implements Publisher.Listener {
   public void onRefused(long firstSequence, RefusalReason reason) {
     sendToClient(
         () -> refusedHandler.accept(new ServerFrame.Refused(sessionId, firstSequence, reason)));
+  }
+
+  @Override
+  public void onWaiting(int windowBytes) {
+    sendToClient(() -> waitingHandler.accept(windowBytes));
   }
 
   private Publisher getPublisher() {

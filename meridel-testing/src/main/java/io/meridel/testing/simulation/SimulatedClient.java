@@ -10,6 +10,7 @@ import io.meridel.core.Publisher;
 import io.meridel.wire.Frontier;
 import io.meridel.wire.NamedIds;
 import io.meridel.wire.ProducerId;
+import io.meridel.wire.RefusalReason;
 import io.meridel.wire.client.ServerFrame;
 import java.util.ArrayList;
 import java.util.Arrays;
@@ -43,6 +44,7 @@ public final class SimulatedClient {
   private @Nullable PublishSession session;
   private Predicate<Publisher.Stored> acknowledgementFilter = stored -> true;
   private boolean named;
+  private long overloadTimeoutMicros = Long.MAX_VALUE;
   private long answeredSequence;
   private long progressMicros;
   private long retryMicros;
@@ -64,6 +66,11 @@ public final class SimulatedClient {
    */
   public void useDigests() {
     named = true;
+  }
+
+  /** Gives up messages that have waited this long for admission. By default they keep waiting. */
+  public void setOverloadTimeout(long micros) {
+    overloadTimeoutMicros = micros;
   }
 
   /** Publishes one small message. */
@@ -258,7 +265,9 @@ public final class SimulatedClient {
       trace(() -> "opens a session at " + server);
       state.startSession();
       progressMicros = environment.getNowMicros();
-      current = new PublishSession(simulation, process, producer, this::onStored, this::onRefused);
+      current =
+          new PublishSession(
+              simulation, process, producer, this::onStored, this::onRefused, this::onWaiting);
       session = current;
     }
     ProducerState.Transmission<List<SentMessage>> transmission;
@@ -302,12 +311,30 @@ public final class SimulatedClient {
     transmitRuns();
   }
 
+  private void onWaiting(int windowBytes) {
+    progressMicros = environment.getNowMicros();
+    if (windowBytes > 0) {
+      state.onThrottled(windowBytes);
+      refuseIfOverloaded();
+    }
+  }
+
+  private void refuseIfOverloaded() {
+    ProducerState.Run<List<SentMessage>> head = state.findRefusableHead();
+    if (head != null
+        && environment.getNowMicros() - head.messages().getFirst().sendMicros
+            > overloadTimeoutMicros) {
+      state.refuseUnsent(ProducerState.Refusal.createFromServer(RefusalReason.OVERLOADED));
+    }
+  }
+
   private void onRefused(ServerFrame.Refused refused) {
     trace(() -> "gets " + refused + " from " + server);
     environment.counters().increment("refusals " + refused.reason().getCode());
     switch (state.onRefused(refused)) {
       case AT_NEXT_SERVER -> moveToNextServer();
-      case AFTER_DELAY -> retryMicros = environment.getNowMicros() + RETRY_DELAY_MICROS;
+      case AFTER_DELAY, AT_SAME_SERVER ->
+          retryMicros = environment.getNowMicros() + RETRY_DELAY_MICROS;
       case NONE -> {}
     }
   }

@@ -92,6 +92,15 @@ public sealed interface ServerFrame {
   @Tag(40)
   record NamedStored(ProducerId digestId, Stored stored) implements ServerFrame {}
 
+  /**
+   * The server is working on the connection's runs. It repeats this while their outcomes are late.
+   *
+   * @param windowBytes a lower publish window while runs wait for admission, else 0. Each stored
+   *     run raises it by the run's size.
+   */
+  @Tag(42)
+  record PublishWaiting(int windowBytes) implements ServerFrame {}
+
   /** The highest number of a named producer that the server's component has delivered, or 0. */
   @Tag(41)
   record LastSequence(long id, long sequence) implements ServerFrame, Reply {}

@@ -1,0 +1,186 @@
+package io.meridel.core.admission;
+
+import static io.meridel.core.runtime.Context.MILLISECOND;
+import static io.meridel.core.runtime.Context.SECOND;
+
+import io.meridel.core.NodeStatus;
+import io.meridel.core.Publisher;
+import io.meridel.core.link.Links;
+import io.meridel.core.link.Peer;
+import io.meridel.core.runtime.Context;
+import io.meridel.core.runtime.LoadSignals;
+import java.util.LinkedHashSet;
+import java.util.Set;
+import java.util.function.BooleanSupplier;
+import java.util.function.Function;
+import java.util.function.LongSupplier;
+import java.util.stream.LongStream;
+
+/**
+ * Limits what this server's producers publish to what its view delivers promptly. Excess load waits
+ * here or in its client, where it costs the cluster nothing and can still be refused.
+ */
+public final class AdmissionControl {
+  /** Several reports fit into a client's default failover timeout. */
+  private static final long REPORT_INTERVAL_MICROS = 120 * MILLISECOND;
+
+  /** After this long without an outcome, another server may serve the client better. */
+  private static final long MAX_REPORTED_STALL_MICROS = 10 * SECOND;
+
+  /** What all servers together admit before they have any measurement. */
+  private static final int INITIAL_CLUSTER_BYTES_PER_SECOND = 16 << 20;
+
+  private static final int MIN_INITIAL_BYTES_PER_SECOND = 256 << 10;
+
+  private final Context context;
+  private final Links links;
+  private final LongSupplier sequencingDelayMicros;
+  private final BooleanSupplier canAcknowledge;
+  private final RateController controller = new RateController();
+  private final FairQueue queue = new FairQueue();
+  private final ProducerRates rates = new ProducerRates();
+  private final Set<QueuedPublisher> busyPublishers = new LinkedHashSet<>();
+  private long tickedAt;
+  private long refilledAt;
+  private long reportedAt;
+  private long refusalCount;
+
+  /**
+   * @param sequencingDelayMicros the age of the oldest run that a sequencer has not acknowledged
+   * @param canAcknowledge whether this server takes sends and has a second server
+   */
+  public AdmissionControl(
+      Context context,
+      Links links,
+      LongSupplier sequencingDelayMicros,
+      BooleanSupplier canAcknowledge) {
+    this.context = context;
+    this.links = links;
+    this.sequencingDelayMicros = sequencingDelayMicros;
+    this.canAcknowledge = canAcknowledge;
+  }
+
+  /** Returns a publisher whose admitted runs go to one that {@code targetFactory} creates. */
+  public Publisher openPublisher(
+      Publisher.Listener listener, Function<Publisher.Listener, Publisher> targetFactory) {
+    return new QueuedPublisher(this, context, listener, targetFactory);
+  }
+
+  public void runCycle() {
+    admitRuns();
+    if (queue.countFlows() > 0) {
+      context.wakeAt(context.getNow() + Links.TICK_INTERVAL / 4);
+    }
+  }
+
+  public void tick() {
+    long elapsedMicros = context.getAge(tickedAt);
+    tickedAt = context.getNow();
+    rates.advanceTime(elapsedMicros);
+    context.getLoad().setOwnProducerRate((int) (rates.getProducerRate() / 1024));
+    boolean acknowledging = canAcknowledge.getAsBoolean();
+    controller.update(
+        new RateController.Sample(
+            acknowledging ? computeDelayMicros() : 0,
+            context.getLoad().getPropagationDelayMicros(),
+            computeUsedRate(),
+            Math.max(
+                MIN_INITIAL_BYTES_PER_SECOND,
+                INITIAL_CLUSTER_BYTES_PER_SECOND
+                    / Math.max(1, links.getRoster().getMembers().size()))),
+        elapsedMicros);
+    if (context.getAge(reportedAt) >= REPORT_INTERVAL_MICROS) {
+      reportedAt = context.getNow();
+      reportWaits(acknowledging && links.getServingSiteMembers().contains(context.getSelfId()));
+    }
+  }
+
+  public NodeStatus.AdmissionStatus createStatus() {
+    return new NodeStatus.AdmissionStatus(
+        (long) rates.getTotalRate(),
+        (long) controller.getLimit(),
+        context.getLoad().getMedianLagMicros() / MILLISECOND,
+        sequencingDelayMicros.getAsLong() / MILLISECOND,
+        queue.countFlows(),
+        refusalCount);
+  }
+
+  void onQueued(QueuedPublisher publisher) {
+    busyPublishers.add(publisher);
+    queue.addFlow(publisher);
+    admitRuns();
+  }
+
+  void onAdmitted(QueuedPublisher publisher, int costBytes) {
+    rates.addBytes(publisher, costBytes);
+  }
+
+  private void admitRuns() {
+    queue.addTokens(controller.getLimit(), context.getAge(refilledAt));
+    refilledAt = context.getNow();
+    queue.admitItems();
+  }
+
+  /** A server that is not {@code healthy} stays silent on a stall, so that its clients move. */
+  private void reportWaits(boolean healthy) {
+    // Each producer may queue its share of one target delay, which outlasts its next outcome.
+    long queueBytes =
+        (long)
+            (controller.getLimit()
+                / Math.max(1, queue.countFlows())
+                * RateController.TARGET_DELAY_MICROS
+                / SECOND);
+    for (QueuedPublisher publisher : busyPublishers) {
+      publisher.reportWait(
+          REPORT_INTERVAL_MICROS,
+          healthy ? MAX_REPORTED_STALL_MICROS : REPORT_INTERVAL_MICROS,
+          queueBytes);
+      refusalCount += publisher.refuseIfTimedOut() ? 1 : 0;
+    }
+    busyPublishers.removeIf(QueuedPublisher::isIdle);
+    queue.removeEmptyFlows();
+  }
+
+  private long computeDelayMicros() {
+    LoadSignals load = context.getLoad();
+    long pipelineMicros =
+        Math.max(sequencingDelayMicros.getAsLong(), load.getMedianLagMicros())
+            - computeFixedDelayMicros();
+    return Math.max(pipelineMicros, load.getQueueDelayMicros()) - computeFairnessMicros();
+  }
+
+  /** Returns the delay that less load would not remove: distant custodians, and slow disks. */
+  private long computeFixedDelayMicros() {
+    long[] syncMicros =
+        LongStream.concat(
+                LongStream.of(context.getLoad().getRecentSyncMicros()),
+                links.getLiveSitePeers().stream()
+                    .mapToLong(peer -> peer.getState().syncDelayMillis() * MILLISECOND))
+            .sorted()
+            .toArray();
+    long slowSyncMicros =
+        Math.max(0, syncMicros[syncMicros.length / 2] - RateController.TARGET_DELAY_MICROS / 3);
+    return 2 * slowSyncMicros
+        + (links.getServingSiteMembers().size() < 2 ? links.getMaxRoundTrip() : 0);
+  }
+
+  /**
+   * Servers tolerate more delay the lighter their producers are than the view's heaviest. So the
+   * heaviest yield first, and all that wait converge to one rate within a factor of 2.
+   */
+  private long computeFairnessMicros() {
+    LoadSignals load = context.getLoad();
+    double ratio = (load.getMaxProducerRate() + 1.0) / (load.getOwnProducerRate() + 1.0);
+    return (long)
+        (Math.max(0, Math.log(ratio / 2) / Math.log(2)) * RateController.TARGET_DELAY_MICROS / 3);
+  }
+
+  /** The clients of any site peer may fail over to this server. */
+  private double computeUsedRate() {
+    double rate = rates.getTotalRate();
+    for (Peer peer : links.getLiveSitePeers()) {
+      rate = Math.max(rate, 1024.0 * peer.getState().publishRate());
+    }
+    return rate;
+  }
+}

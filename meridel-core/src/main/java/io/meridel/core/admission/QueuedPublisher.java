@@ -1,0 +1,151 @@
+package io.meridel.core.admission;
+
+import io.meridel.core.Publisher;
+import io.meridel.core.runtime.Context;
+import io.meridel.wire.Frontier;
+import io.meridel.wire.ProducerId;
+import io.meridel.wire.RefusalReason;
+import io.meridel.wire.SendHistory;
+import io.meridel.wire.SharedBuffer;
+import java.util.ArrayDeque;
+import java.util.function.Function;
+
+/** Queues one producer's runs until their admission, and tells the producer while it waits. */
+final class QueuedPublisher implements Publisher, Publisher.Listener, FairQueue.Flow {
+  /** What a run and a message cost every server, as the bytes that would cost as much. */
+  private static final int RUN_COST_BYTES = 256;
+
+  private static final int MESSAGE_COST_BYTES = 32;
+
+  private record Run(
+      long firstSequence, int costBytes, long queuedAt, SharedBuffer block, Runnable submission) {}
+
+  private final AdmissionControl control;
+  private final Context context;
+  private final Publisher.Listener listener;
+  private final Publisher target;
+  private final ArrayDeque<Run> queued = new ArrayDeque<>();
+
+  /** The admitted runs that have no outcome. Their blocks are released. */
+  private final ArrayDeque<Run> admitted = new ArrayDeque<>();
+
+  private long admittedBytes;
+  private long progressAt;
+  private boolean ended;
+
+  QueuedPublisher(
+      AdmissionControl control,
+      Context context,
+      Publisher.Listener listener,
+      Function<Publisher.Listener, Publisher> targetFactory) {
+    this.control = control;
+    this.context = context;
+    this.listener = listener;
+    this.target = targetFactory.apply(this);
+  }
+
+  @Override
+  public void publish(long firstSequence, int count, Frontier token, SharedBuffer block) {
+    enqueueRun(
+        firstSequence, count, block, () -> target.publish(firstSequence, count, token, block));
+  }
+
+  @Override
+  public void publishNamed(
+      long sequence, ProducerId digestId, SendHistory history, Frontier token, SharedBuffer block) {
+    enqueueRun(
+        sequence, 1, block, () -> target.publishNamed(sequence, digestId, history, token, block));
+  }
+
+  @Override
+  public void close() {
+    dropRuns(0);
+    target.close();
+  }
+
+  @Override
+  public void onStored(Stored stored) {
+    admittedBytes -= admitted.remove().costBytes();
+    progressAt = context.getNow();
+    listener.onStored(stored);
+  }
+
+  @Override
+  public void onRefused(long firstSequence, RefusalReason reason) {
+    dropRuns(firstSequence);
+    listener.onRefused(firstSequence, reason);
+  }
+
+  @Override
+  public int peekCostBytes() {
+    return queued.isEmpty() ? 0 : queued.element().costBytes();
+  }
+
+  @Override
+  public void admitOldest() {
+    Run run = queued.remove();
+    if (admitted.isEmpty()) {
+      progressAt = context.getNow();
+    }
+    admitted.add(run);
+    admittedBytes += run.costBytes();
+    control.onAdmitted(this, run.costBytes());
+    run.submission().run();
+    run.block().release();
+  }
+
+  boolean isIdle() {
+    return queued.isEmpty() && admitted.isEmpty();
+  }
+
+  /** Refuses the queued runs if the oldest has timed out, and returns whether it has. */
+  boolean refuseIfTimedOut() {
+    if (getQueueAgeMicros() <= listener.getAdmissionTimeoutMicros()) {
+      return false;
+    }
+    onRefused(queued.element().firstSequence(), RefusalReason.OVERLOADED);
+    return true;
+  }
+
+  /**
+   * Tells the listener of a wait of over {@code minMicros}, unless the admitted runs have had no
+   * outcome for {@code maxMicros}.
+   *
+   * @param queueBytes how much the producer may have queued
+   */
+  void reportWait(long minMicros, long maxMicros, long queueBytes) {
+    long stallMicros = admitted.isEmpty() ? 0 : context.getAge(progressAt);
+    if (stallMicros > maxMicros) {
+      return;
+    }
+    if (getQueueAgeMicros() > minMicros) {
+      listener.onWaiting(Math.clamp(admittedBytes + queueBytes, 1, Integer.MAX_VALUE));
+    } else if (stallMicros > minMicros) {
+      listener.onWaiting(0);
+    }
+  }
+
+  private long getQueueAgeMicros() {
+    return queued.isEmpty() ? 0 : context.getAge(queued.element().queuedAt());
+  }
+
+  private void enqueueRun(long firstSequence, int count, SharedBuffer block, Runnable submission) {
+    if (!ended) {
+      block.retain();
+      int costBytes = block.size() + RUN_COST_BYTES + count * MESSAGE_COST_BYTES;
+      queued.add(new Run(firstSequence, costBytes, context.getNow(), block, submission));
+      if (queued.size() == 1) {
+        control.onQueued(this);
+      }
+    }
+  }
+
+  private void dropRuns(long firstSequence) {
+    ended = true;
+    queued.forEach(run -> run.block().release());
+    queued.clear();
+    while (!admitted.isEmpty() && admitted.getLast().firstSequence() >= firstSequence) {
+      admittedBytes -= admitted.removeLast().costBytes();
+    }
+  }
+}
