@@ -1,6 +1,8 @@
 package io.meridel.server.peer;
 
 import io.meridel.wire.ServerInfo;
+import io.meridel.wire.peer.Lane;
+import java.util.EnumMap;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -13,6 +15,7 @@ final class Peer {
   private final PeerContext context;
   private final PeerConnector connector;
   private final Map<Route.Key, Route> routes = new HashMap<>();
+  private final Map<Lane, RoutePool> pools = new EnumMap<>(Lane.class);
   private ServerInfo info;
   private long epoch;
   private long frameReceivedMicros;
@@ -41,6 +44,28 @@ final class Peer {
     return routes.computeIfAbsent(key, _ -> new Route(context, connector, this, key));
   }
 
+  Route selectRoute(Lane lane, int maxRouteCount) {
+    return pools.computeIfAbsent(lane, _ -> new RoutePool(this, lane, maxRouteCount)).selectRoute();
+  }
+
+  /**
+   * Replaces all connections, unless some data connection has had an acknowledgement since {@code
+   * silenceStartMillis}. A NAT forgets idle flows together, and each would cost another timeout.
+   */
+  void replaceConnectionsIfSilent(long silenceStartMillis) {
+    boolean anyAcknowledged =
+        routes.entrySet().stream()
+            .filter(entry -> entry.getKey().lane() != Lane.CONTROL)
+            .flatMap(entry -> entry.getValue().getEstablished().stream())
+            .anyMatch(connection -> connection.wasAcknowledgedAfter(silenceStartMillis));
+    if (!anyAcknowledged) {
+      disconnect(roundTripMillis * 1000);
+      for (Lane lane : Lane.values()) {
+        getRoute(new Route.Key(lane, 0)).open();
+      }
+    }
+  }
+
   void recordFrame() {
     frameReceivedMicros = context.loop().getUptimeMicros();
   }
@@ -53,6 +78,7 @@ final class Peer {
   void disconnect(long roundTripMicros) {
     roundTripMillis = Math.ceilDiv(roundTripMicros, 1000);
     epoch++;
+    pools.clear();
     routes.values().forEach(Route::reset);
   }
 

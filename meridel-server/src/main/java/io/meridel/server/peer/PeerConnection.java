@@ -15,6 +15,7 @@ import io.netty.channel.ChannelHandlerContext;
 import io.netty.channel.ChannelInboundHandlerAdapter;
 import io.netty.channel.ChannelOption;
 import io.netty.channel.EventLoop;
+import io.netty.channel.epoll.EpollSocketChannel;
 import io.netty.handler.codec.DecoderException;
 import io.netty.handler.ssl.SslHandler;
 import java.io.IOException;
@@ -22,6 +23,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Objects;
 import java.util.concurrent.TimeUnit;
+import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.concurrent.atomic.AtomicLong;
 import org.jspecify.annotations.Nullable;
 
@@ -39,6 +41,8 @@ final class PeerConnection extends ChannelInboundHandlerAdapter {
 
   /** Counted for each frame towards the unhandled bytes, for its decoded objects. */
   private static final int FRAME_OVERHEAD_BYTES = 256;
+
+  private static final AtomicBoolean warnedOfCongestionControl = new AtomicBoolean();
 
   private final PeerContext context;
   private final Listener listener;
@@ -59,6 +63,7 @@ final class PeerConnection extends ChannelInboundHandlerAdapter {
   // Written on the I/O thread, before the task that lets the node's thread read them.
   private @Nullable Channel channel;
   private @Nullable PeerHello remoteHello;
+  private @Nullable WideAreaSocket wideAreaSocket;
   private TrafficCounters.@Nullable Counters counters;
 
   // Used on the I/O thread only.
@@ -70,6 +75,9 @@ final class PeerConnection extends ChannelInboundHandlerAdapter {
     void onHello(PeerConnection connection, PeerHello hello);
 
     void onFrame(PeerHello hello, PeerFrame frame);
+
+    /** The connection is open, but its packets have not passed since {@code silenceStartMillis}. */
+    void onDeadFlow(PeerConnection connection, long silenceStartMillis);
 
     void onClosed(PeerConnection connection);
   }
@@ -107,6 +115,10 @@ final class PeerConnection extends ChannelInboundHandlerAdapter {
 
   long getUnwrittenBytes() {
     return unwrittenBytes.get();
+  }
+
+  boolean wasAcknowledgedAfter(long timeMillis) {
+    return wideAreaSocket != null && wideAreaSocket.getAcknowledgedAtMillis() > timeMillis;
   }
 
   /** Writes and flushes {@code frames} on the I/O thread. */
@@ -203,6 +215,9 @@ final class PeerConnection extends ChannelInboundHandlerAdapter {
     remoteHello = hello;
     counters = context.traffic().getCounters(hello.sender().site(), hello.lane());
     decoder.setMaxFrameBytes(MAX_FRAME_BYTES);
+    if (!hello.sender().site().equals(context.self().site())) {
+      configureWideArea((EpollSocketChannel) handlerContext.channel(), hello.lane());
+    }
     if (context.nodeThreadLanes().contains(hello.lane())) {
       moving = true;
       handlerContext
@@ -211,6 +226,19 @@ final class PeerConnection extends ChannelInboundHandlerAdapter {
           .addListener(_ -> moveToNodeThread(handlerContext.channel()));
     } else {
       reportHello();
+    }
+  }
+
+  private void configureWideArea(EpollSocketChannel socket, Lane lane) {
+    wideAreaSocket =
+        new WideAreaSocket(
+            socket, lane, start -> runOnNodeThread(() -> listener.onDeadFlow(this, start)));
+    if (!wideAreaSocket.trySelectBbr() && !warnedOfCongestionControl.getAndSet(true)) {
+      context
+          .warnings()
+          .logWarning(
+              "cannot select the congestion control bbr, so packet loss limits the rate between sites;"
+                  + " run 'modprobe tcp_bbr', and keep bbr in net.ipv4.tcp_allowed_congestion_control");
     }
   }
 
@@ -247,6 +275,9 @@ final class PeerConnection extends ChannelInboundHandlerAdapter {
   }
 
   private void writeNow(OutboundFrames frames) {
+    if (wideAreaSocket != null) {
+      wideAreaSocket.recordWrite();
+    }
     frames
         .writeTo(Objects.requireNonNull(channel))
         .addListener(

@@ -10,6 +10,7 @@ import io.meridel.server.security.Tls;
 import io.meridel.wire.ServerInfo;
 import io.meridel.wire.peer.Lane;
 import io.meridel.wire.peer.PeerFrame;
+import io.meridel.wire.peer.ReplicationFrame;
 import io.netty.channel.Channel;
 import java.util.HashMap;
 import java.util.LinkedHashSet;
@@ -44,7 +45,7 @@ public final class PeerTransport implements Network {
             new TrafficCounters(),
             new ThrottledLog("peer"));
     connector = new PeerConnector(context, io, tls, config.site().peerProxies());
-    // Several connections spread streams over I/O threads, and over TCP windows on a long link.
+    // Several connections spread the frames over I/O threads.
     dataConnectionCount = config.settings().cores() == 1 ? 1 : MAX_CONNECTIONS_PER_LANE;
     loop.addCycleHook(this::flush);
   }
@@ -64,7 +65,14 @@ public final class PeerTransport implements Network {
         lane == Lane.CONTROL ? 0 : Math.floorMod(frame.getOrderingKey(), dataConnectionCount);
     Peer peer = getPeer(destination);
     peer.setInfo(destination);
-    Route route = peer.getRoute(new Route.Key(lane, index));
+    Route route =
+        lane != Lane.CONTROL && frame instanceof ReplicationFrame.Transfer
+            ? peer.selectRoute(
+                lane,
+                destination.site().equals(context.self().site())
+                    ? dataConnectionCount
+                    : PeerHello.MAX_CONNECTIONS_PER_LANE)
+            : peer.getRoute(new Route.Key(lane, index));
     route.enqueue(frame);
     unflushed.add(route);
   }
@@ -114,6 +122,11 @@ public final class PeerTransport implements Network {
     @Override
     public void onFrame(PeerHello hello, PeerFrame frame) {
       Objects.requireNonNull(route).onFrame(hello, frame);
+    }
+
+    @Override
+    public void onDeadFlow(PeerConnection connection, long silenceStartMillis) {
+      Objects.requireNonNull(route).onDeadFlow(connection, silenceStartMillis);
     }
 
     @Override

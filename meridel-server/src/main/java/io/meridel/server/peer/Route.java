@@ -65,8 +65,7 @@ final class Route implements PeerConnection.Listener {
       return;
     }
     PeerConnection connection = established.isEmpty() ? null : established.getFirst();
-    long backlogBytes =
-        queued.getByteCount() + (connection == null ? 0 : connection.getUnwrittenBytes());
+    long backlogBytes = getPendingBytes();
     if (backlogBytes
         > (key.lane() == Lane.CONTROL ? MAX_QUEUED_CONTROL_BYTES : MAX_QUEUED_DATA_BYTES)) {
       context
@@ -88,9 +87,29 @@ final class Route implements PeerConnection.Listener {
     } else if (connection != null) {
       connection.write(queued);
       queued = new OutboundFrames();
-    } else if (connecting == null) {
+    } else {
+      open();
+    }
+  }
+
+  /** Starts a connection attempt, unless there is one or a connection. */
+  void open() {
+    if (established.isEmpty() && connecting == null) {
       connect();
     }
+  }
+
+  boolean isEstablished() {
+    return !established.isEmpty();
+  }
+
+  /** Returns the flushed bytes that the socket has not yet taken. */
+  long getUnwrittenBytes() {
+    return established.isEmpty() ? 0 : established.getFirst().getUnwrittenBytes();
+  }
+
+  long getPendingBytes() {
+    return queued.getByteCount() + getUnwrittenBytes();
   }
 
   /** Registers an accepted connection and replies to its hello. */
@@ -144,11 +163,24 @@ final class Route implements PeerConnection.Listener {
               2 * reconnectDelayMicros,
               isRetryingFast() ? FAST_ATTEMPT_INTERVAL_MILLIS * 1000L : MAX_RECONNECT_DELAY_MICROS);
       if (established.isEmpty()) {
+        boolean dataLost = key.lane() != Lane.CONTROL && queued.getFrameCount() > 0;
         discardQueued();
+        if (dataLost) {
+          context.loop().getNode().onConnectionLost(peer.getInfo());
+        }
         if (isRetryingFast()) {
           connect();
         }
       }
+    }
+  }
+
+  @Override
+  public void onDeadFlow(PeerConnection connection, long silenceStartMillis) {
+    if (established.remove(connection)) {
+      connection.abandon();
+      peer.replaceConnectionsIfSilent(silenceStartMillis);
+      reportLoss(connection);
     }
   }
 

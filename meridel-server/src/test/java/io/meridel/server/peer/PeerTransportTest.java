@@ -2,6 +2,7 @@ package io.meridel.server.peer;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.meridel.core.Network;
 import io.meridel.core.Node;
 import io.meridel.server.config.Address;
 import io.meridel.server.net.FrameEncoder;
@@ -13,6 +14,7 @@ import io.meridel.wire.Ids;
 import io.meridel.wire.ServerInfo;
 import io.meridel.wire.peer.Lane;
 import io.meridel.wire.peer.PeerFrame;
+import io.meridel.wire.peer.RepairFrame;
 import io.meridel.wire.peer.ReplicationFrame;
 import io.netty.buffer.ByteBuf;
 import io.netty.buffer.ByteBufAllocator;
@@ -23,6 +25,7 @@ import java.net.Socket;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.Random;
@@ -53,7 +56,7 @@ class PeerTransportTest {
       for (int index = 0; index < 300; index++) {
         sender.send(
             receiver.info,
-            Lane.LIVE,
+            Lane.CONTROL,
             index,
             TransportFixture.createBatch(1, random.nextInt(1 << random.nextInt(22))));
       }
@@ -63,7 +66,7 @@ class PeerTransportTest {
       // Only the inbound connection can carry the reply, because the address is invalid.
       receiver.send(
           new ServerInfo("a", "site", "invalid"),
-          Lane.LIVE,
+          Lane.CONTROL,
           7,
           TransportFixture.createBatch(1, 100));
       assertThat(sender.takeEvent()).isEqualTo("b:7");
@@ -72,16 +75,39 @@ class PeerTransportTest {
   }
 
   /** One connection's window limits its rate over a long round trip. */
-  @Test
-  void spreadsStreamsOverSeveralConnections() throws Exception {
-    try (var receiver = new TransportFixture("b");
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void spreadsOneStreamOverMoreConnectionsOnlyUnderLoad(boolean secure) throws Exception {
+    try (var receiver =
+            new TransportFixture("rail", "b", secure ? createTls("rail", "b") : null, Map.of());
         var proxy = new RecordingProxy(receiver.info);
-        var sender = new TransportFixture("rail", "a", null, proxy.getProxies())) {
-      for (int stream = 1; stream <= 2; stream++) {
-        sender.send(receiver.info, Lane.LIVE, stream, TransportFixture.createBatch(stream, 100));
-        assertThat(receiver.takeEvent()).isEqualTo("a:" + stream);
+        var sender =
+            new TransportFixture(
+                "rail", "a", secure ? createTls("rail", "a") : null, proxy.getProxies())) {
+      sender.send(receiver.info, Lane.LIVE, 0, TransportFixture.createBatch(1, 100));
+      assertThat(receiver.takeEvent()).isEqualTo("a:0");
+      assertThat(proxy.events).containsExactly("a b");
+
+      Random random = new Random(1);
+      for (int round = 0;
+          round < 10 || proxy.events.size() < Network.MAX_CONNECTIONS_PER_LANE;
+          round++) {
+        List<String> expected = new ArrayList<>();
+        List<String> received = new ArrayList<>();
+        List<PeerFrame> frames = new ArrayList<>();
+        for (int index = 0; index < 30; index++) {
+          Batch batch = TransportFixture.createBatch(1, random.nextInt(1 << random.nextInt(22)));
+          frames.add(new ReplicationFrame.Transfer(index, false, batch));
+          expected.add("a:" + index);
+        }
+        sender.loop.execute(
+            () -> frames.forEach(frame -> sender.transport.send(receiver.info, Lane.LIVE, frame)));
+        while (received.size() < expected.size()) {
+          received.add(receiver.takeEvent());
+        }
+        assertThat(received).containsExactlyInAnyOrderElementsOf(expected);
       }
-      assertThat(proxy.events).containsExactly("a b", "a b");
+      assertThat(proxy.events).hasSize(Network.MAX_CONNECTIONS_PER_LANE).containsOnly("a b");
     }
   }
 
@@ -134,7 +160,7 @@ class PeerTransportTest {
         var receiver = new TransportFixture("b")) {
       sender.send(receiver.info, 0);
       assertThat(receiver.takeEvent()).isEqualTo("a:0");
-      Batch batch = TransportFixture.createBatch(1, 1 << 20);
+      Batch batch = TransportFixture.createBatch(Network.MAX_CONNECTIONS_PER_LANE, 1 << 20);
       // An I/O thread reads this lane, so only the pause limits what a stalled node receives.
       sender.send(receiver.info, Lane.BACKLOG, 0, TransportFixture.createBatch(1, 10));
       assertThat(receiver.takeEvent()).isEqualTo("a:0");
@@ -142,8 +168,9 @@ class PeerTransportTest {
       try {
         // These fit in the sender's queue. After a close, epoll would read despite the pause.
         int index = 1;
+        PeerFrame ordered = new RepairFrame.RangeBatch(false, false, batch);
         for (; index <= 24; index++) {
-          sender.send(receiver.info, Lane.BACKLOG, index, batch);
+          sender.loop.execute(() -> sender.transport.send(receiver.info, Lane.BACKLOG, ordered));
         }
         LongAdder readBytes =
             receiver.transport.getTraffic().getCounters("site", Lane.BACKLOG).receivedBytes();

@@ -141,9 +141,11 @@ final class TransportFixture implements AutoCloseable {
                 case "getIncarnation" -> {
                   return incarnation;
                 }
-                case "onFrame" ->
-                    frameHandler.accept(
-                        (ServerInfo) arguments[0], (ReplicationFrame.Transfer) arguments[2]);
+                case "onFrame" -> {
+                  if (arguments[2] instanceof ReplicationFrame.Transfer transfer) {
+                    frameHandler.accept((ServerInfo) arguments[0], transfer);
+                  }
+                }
                 case "onConnectionLost" -> events.add("lost " + ((ServerInfo) arguments[0]).name());
                 default -> {}
               }

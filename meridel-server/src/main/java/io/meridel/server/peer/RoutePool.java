@@ -1,0 +1,52 @@
+package io.meridel.server.peer;
+
+import io.meridel.wire.peer.Lane;
+import java.util.ArrayList;
+import java.util.List;
+
+/**
+ * Spreads the frames of one lane that need no order over as many connections as their rate needs.
+ * Packet loss and socket buffers limit each connection over a long round trip.
+ */
+final class RoutePool {
+  /** Smaller frames of one cycle share a connection, and so a system call. */
+  private static final int SHARED_WRITE_BYTES = 32 << 10;
+
+  private final Peer peer;
+  private final Lane lane;
+  private final int maxRouteCount;
+  private final List<Route> routes = new ArrayList<>();
+
+  RoutePool(Peer peer, Lane lane, int maxRouteCount) {
+    this.peer = peer;
+    this.lane = lane;
+    this.maxRouteCount = maxRouteCount;
+    addRoute();
+  }
+
+  /** Returns the first idle route, or else the least loaded. If all are busy, the pool doubles. */
+  Route selectRoute() {
+    Route best = routes.getFirst();
+    boolean growing = false;
+    for (Route route : routes) {
+      if (!route.isEstablished()) {
+        route.open();
+        growing = true;
+      } else if (route.getUnwrittenBytes() == 0 && route.getPendingBytes() < SHARED_WRITE_BYTES) {
+        return route;
+      } else if (!best.isEstablished() || route.getPendingBytes() < best.getPendingBytes()) {
+        best = route;
+      }
+    }
+    int routeCount = growing ? routes.size() : Math.min(2 * routes.size(), maxRouteCount);
+    while (routes.size() < routeCount) {
+      addRoute().open();
+    }
+    return best;
+  }
+
+  private Route addRoute() {
+    routes.add(peer.getRoute(new Route.Key(lane, routes.size())));
+    return routes.getLast();
+  }
+}
