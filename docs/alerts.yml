@@ -38,6 +38,18 @@ groups:
         labels: {severity: critical}
         annotations:
           summary: "{{ $labels.instance }} holds messages whose predecessor no known server has."
+      - alert: MeridelUnderReplicated
+        expr: meridel_log_under_replicated_bytes > 0
+        for: 1m
+        labels: {severity: critical}
+        annotations:
+          summary: "{{ $labels.instance }} is the only known custodian of {{ $value | humanize1024 }}B. Replace no other disk."
+      - alert: MeridelCustodyAuditIncomplete
+        expr: meridel_log_custody_audited == 0
+        for: 15m
+        labels: {severity: warning}
+        annotations:
+          summary: "{{ $labels.instance }} has not confirmed the second copies of its custody."
       - alert: MeridelStabilityStalled
         expr: meridel_delivered_messages_total offset 15m > meridel_stable_messages_total
         for: 1m

@@ -60,6 +60,8 @@ public record NodeStatus(
    *     nothing is trimmed
    * @param damaged the first ranges that wait for repair, as {@code stream:first..last}
    * @param repairedCount the messages repaired since the server started
+   * @param underReplicatedBytes the batches of which this server is the only known custodian
+   * @param custodyAudited false while {@code underReplicatedBytes} may be too low after a start
    */
   public record LogStatus(
       long usedBytes,
@@ -69,7 +71,9 @@ public record NodeStatus(
       @Nullable Double secondsUntilFull,
       Map<String, Long> historyStartsAfter,
       List<String> damaged,
-      long repairedCount) {}
+      long repairedCount,
+      long underReplicatedBytes,
+      boolean custodyAudited) {}
 
   /**
    * Another site, or this one.

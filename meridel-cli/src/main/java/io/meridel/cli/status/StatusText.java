@@ -53,6 +53,10 @@ final class StatusText {
                         log.path("secondsUntilFull").isNumber()
                             ? "full in " + formatSeconds(log.path("secondsUntilFull"))
                             : "not filling")),
+            List.of(
+                "under-replicated",
+                formatBytes(log, "underReplicatedBytes")
+                    + (log.path("custodyAudited").asBoolean() ? "" : " so far")),
             List.of("log pinned by", formatNames(log.path("pinnedBy"))));
     return formatRows(fields)
         + formatTable(

@@ -183,7 +183,9 @@ public final class StatusReporter {
         secondsUntilFull,
         historyStart,
         parts.retention.repair.listDamage(),
-        parts.retention.repair.getRepairedCount());
+        parts.retention.repair.getRepairedCount(),
+        parts.retention.custodyAudit.countUnderReplicatedBytes(),
+        parts.retention.custodyAudit.isAudited());
   }
 
   private NodeStatus.SiteStatus describeSite(String site) {

@@ -153,6 +153,14 @@ public final class PrometheusMetrics {
     addGauge("meridel_log_used_bytes", "Size of the data directory", log.usedBytes());
     addGauge(
         "meridel_log_pinned_bytes", "Bytes that cannot be released or trimmed", log.pinnedBytes());
+    addGauge(
+        "meridel_log_under_replicated_bytes",
+        "Bytes of which this server is the only known custodian",
+        log.underReplicatedBytes());
+    addGauge(
+        "meridel_log_custody_audited",
+        "1 if the count of under-replicated bytes is complete",
+        log.custodyAudited() ? 1 : 0);
     addGauge("meridel_log_budget_bytes", "The log budget", log.budgetBytes());
     addGauge(
         "meridel_log_until_full_seconds",

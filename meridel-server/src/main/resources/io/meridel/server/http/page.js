@@ -6,7 +6,7 @@
  * @typedef {{site: string, sentBytes: number, receivedBytes: number}} Link
  * @typedef {{site: string, count: number, reason: string, waitingFor: string, holders: string[]}} Held
  * @typedef {{usedBytes: number, budgetBytes: number, pinnedBytes: number, pinnedBy: string[],
- *   secondsUntilFull: ?number}} Log
+ *   secondsUntilFull: ?number, underReplicatedBytes: number, custodyAudited: boolean}} Log
  * @typedef {{id: string, site: string, clusterId: string, view: {id: string, members: string[]},
  *   deliveredCount: number, heldCount: number, stableCount: number, acceptingSends: boolean,
  *   refusalReason: ?string, roles: string[], log: Log, sites: Site[], held: Held[],
@@ -225,6 +225,7 @@ function renderLog({log, stabilityBlockers}) {
   const entries = [
     ['Disk use', `${formatBytes(log.usedBytes)} of ${formatBytes(log.budgetBytes)}, ${formatBytes(log.pinnedBytes)} pinned`],
     ['Full in', log.secondsUntilFull === null ? 'not filling' : formatDuration(log.secondsUntilFull)],
+    ['Under-replicated', formatBytes(log.underReplicatedBytes) + (log.custodyAudited ? '' : ' so far')],
     ['Pinned by', createBadges(log.pinnedBy, '')],
     ['Stability waits for', createBadges(stabilityBlockers, 'warning')],
   ];

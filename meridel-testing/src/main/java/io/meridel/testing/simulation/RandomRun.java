@@ -22,6 +22,8 @@ public final class RandomRun {
     DISK_FAULTS,
     /** The disk faults, and {@link FillingSplits}. */
     FULL_LOGS,
+    /** The disk faults, and then {@link SuccessiveWipes}. */
+    WIPES,
     /** See {@link RandomOperations}. */
     OPERATIONS,
     /** Work takes CPU time, and there are {@link OverloadFaults}. */
@@ -43,7 +45,7 @@ public final class RandomRun {
     this.mix = mix;
     this.settings = Settings.draw(random);
     settings.changesRoster = mix == Mix.OPERATIONS;
-    if (mix == Mix.DISK_FAULTS || mix == Mix.FULL_LOGS) {
+    if (mix == Mix.DISK_FAULTS || mix == Mix.FULL_LOGS || mix == Mix.WIPES) {
       settings.limitBudget(SMALL_BUDGET_BYTES);
       settings.compression = Compression.NONE;
       settings.bytesPerSecond = Math.max(settings.bytesPerSecond, 2 * SMALL_BUDGET_BYTES);
@@ -135,6 +137,9 @@ public final class RandomRun {
     workload.stop();
     if (operations != null) {
       operations.finish();
+    }
+    if (mix == Mix.WIPES) {
+      new SuccessiveWipes(simulation).run();
     }
     simulation.getCounters().add("convergence ms", simulation.converge() / MILLISECOND);
   }

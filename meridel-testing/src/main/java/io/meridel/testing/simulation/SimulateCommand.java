@@ -83,6 +83,11 @@ public final class SimulateCommand implements Callable<Integer> {
   boolean fullLogs;
 
   @Option(
+      names = "--wipes",
+      description = "As --disk-faults, followed by successive wipes of different servers.")
+  boolean wipes;
+
+  @Option(
       names = "--operations",
       description = "Add roster changes, drains, durable subscriptions and lost ranges.")
   boolean operations;
@@ -109,10 +114,11 @@ public final class SimulateCommand implements Callable<Integer> {
 
   @Override
   public Integer call() throws InterruptedException, ExecutionException {
-    if (Collections.frequency(List.of(diskFaults, fullLogs, operations, overload), true) > 1) {
+    if (Collections.frequency(List.of(diskFaults, fullLogs, wipes, operations, overload), true)
+        > 1) {
       throw new ParameterException(
           spec.commandLine(),
-          "Give at most one of --disk-faults, --full-logs, --operations and --overload.");
+          "Give at most one of --disk-faults, --wipes, --full-logs, --operations and --overload.");
     }
     if (seed != null && seeds == null) {
       return runOneSeed(seed);
@@ -133,6 +139,9 @@ public final class SimulateCommand implements Callable<Integer> {
   private RandomRun.Mix selectMix() {
     if (overload) {
       return RandomRun.Mix.OVERLOAD;
+    }
+    if (wipes) {
+      return RandomRun.Mix.WIPES;
     }
     if (fullLogs) {
       return RandomRun.Mix.FULL_LOGS;

@@ -1,0 +1,184 @@
+package io.meridel.testing.simulation;
+
+import static io.meridel.testing.simulation.EventQueue.SECOND;
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import io.meridel.core.admin.Operation;
+import io.meridel.core.admin.RosterChange;
+import io.meridel.core.log.Log;
+import io.meridel.wire.peer.CustodyFrame;
+import java.util.Comparator;
+import java.util.List;
+import java.util.Objects;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+
+/** Custody that a disk has lost is counted and restored, while one server is absent. */
+class CustodyScenarioTest {
+  private static final int PAYLOAD_BYTES = 8000;
+
+  private final Scenario scenario = new Scenario(Settings.createUniform(1, 6).limitBudget(2 << 20));
+  private final Simulation simulation = scenario.simulation;
+  private final SimulatedServer absent = scenario.getServer("site1-6");
+  private final List<SimulatedServer> present = simulation.getServersExcept(List.of(absent));
+
+  @Test
+  void fullLogsSurviveSuccessiveWipesOfAllServers() {
+    absent.kill();
+    scenario.runFor(2 * SECOND);
+    publishMessages(1000);
+    assertThat(present).noneMatch(server -> server.getStatus().acceptingSends());
+
+    for (SimulatedServer server : present) {
+      server.wipeDisk();
+      server.start();
+      assertThat(SuccessiveWipes.waitForReplication(simulation, present)).isTrue();
+    }
+
+    absent.start();
+    scenario.finish();
+  }
+
+  @ParameterizedTest
+  @CsvSource({"0,false", "1,false", "1,true"})
+  void lostCustodyOfSubstitutedBatchIsRestored(int firstIndex, boolean survivorRestarts) {
+    List<SimulatedServer> custodians = storeWithSubstitute();
+    SimulatedServer survivor = custodians.get(1 - firstIndex);
+
+    custodians.get(firstIndex).wipeDisk();
+    if (survivorRestarts) {
+      survivor.kill();
+    }
+    present.forEach(SimulatedServer::start);
+    assertThat(SuccessiveWipes.waitForReplication(simulation, present)).isTrue();
+    survivor.wipeDisk();
+
+    simulation.getServers().forEach(SimulatedServer::start);
+    scenario.finish();
+  }
+
+  @Test
+  void secondWipeLosesMessagesWithoutTheAudit() {
+    scenario.network.dropFrames((_, frame) -> frame instanceof CustodyFrame.CustodyQuery);
+    for (SimulatedServer server : storeWithSubstitute().reversed()) {
+      server.wipeDisk();
+      server.start();
+      scenario.runFor(10 * SECOND);
+    }
+    absent.start();
+
+    assertThatThrownBy(scenario::finish).isInstanceOf(PromiseViolatedError.class);
+  }
+
+  @Test
+  void replacementWaitsUntilNoBytesAreUnderReplicated() {
+    List<SimulatedServer> custodians = storeWithSubstitute();
+    scenario.network.dropFrames((_, frame) -> frame instanceof CustodyFrame.CustodyRequest);
+    custodians.getLast().wipeDisk();
+    custodians.getLast().start();
+    simulation.waitForOneView(present, 30 * SECOND);
+    SimulatedServer added = simulation.addServer(absent);
+    // It never starts, so the oracles must not expect it to have the stable messages.
+    simulation.removeServer(added);
+    var administration = custodians.getLast().getNode().getAdministration();
+    long operation =
+        administration.startRosterChange(
+            new RosterChange.Request(
+                List.of(added.getInfo()), List.of(absent.getName()), false, false));
+
+    scenario.runFor(8 * SECOND);
+    long byteCount = custodians.getFirst().getStatus().log().underReplicatedBytes();
+    assertThat(byteCount).isGreaterThan(PAYLOAD_BYTES);
+    assertThat(administration.pollOperation(operation).message())
+        .contains(custodians.getFirst() + " has " + byteCount + " under-replicated bytes");
+
+    scenario.network.dropFrames((_, _) -> false);
+    simulation.waitUntil(
+        "the replacement is done",
+        30 * SECOND,
+        () -> administration.pollOperation(operation).state() == Operation.State.DONE);
+    assertThat(sumUnderReplicatedBytes()).isZero();
+  }
+
+  @Test
+  void staggeredRestartWithIntactDisksCopiesNothing() {
+    absent.kill();
+    scenario.runFor(2 * SECOND);
+    publishMessages(300);
+    present.forEach(SimulatedServer::kill);
+    scenario.network.setArrivalObserver(
+        (_, frame) -> assertThat(frame).isNotInstanceOf(CustodyFrame.CustodyRequest.class));
+
+    for (SimulatedServer server : present) {
+      server.start();
+      scenario.runFor(6 * SECOND);
+      assertThat(sumUnderReplicatedBytes()).isZero();
+    }
+
+    assertThat(present).allMatch(server -> server.getStatus().log().custodyAudited());
+  }
+
+  /**
+   * Stops the absent server while batches name it, and then lets the others release their spare
+   * copies. Returns the named custodian and the substitute of one such batch.
+   */
+  private List<SimulatedServer> storeWithSubstitute() {
+    SimulatedClient client = simulation.addClient(present.getFirst());
+    while (true) {
+      Runnable resumeDisk = absent.stallDisk();
+      SentMessage message = client.publish(1, PAYLOAD_BYTES).getFirst();
+      simulation.waitUntil(message + " is stored", 5 * SECOND, message::isStored);
+      if (isNamed(absent, message)) {
+        // Every server keeps the batch until it learns of the acknowledgement.
+        scenario.runFor(SECOND);
+        absent.losePower();
+        resumeDisk.run();
+        return releaseSpareCopies(message);
+      }
+      resumeDisk.run();
+      scenario.runFor(SECOND / 20);
+    }
+  }
+
+  private List<SimulatedServer> releaseSpareCopies(SentMessage message) {
+    publishMessages(400);
+    List<SimulatedServer> holders =
+        present.stream()
+            .filter(
+                server -> getLog(server).findBatch(message.stream, message.streamSequence) != null)
+            .sorted(Comparator.comparing(server -> !isNamed(server, message)))
+            .toList();
+    assertThat(holders)
+        .extracting(SimulatedServer::getName)
+        .containsExactlyInAnyOrderElementsOf(message.getStoredOn());
+    return holders;
+  }
+
+  private boolean isNamed(SimulatedServer server, SentMessage message) {
+    Log log = getLog(scenario.getServer(message.getStoredOn().getFirst()));
+    return log.readHeader(log.findBatch(message.stream, message.streamSequence))
+        .custodians()
+        .contains(server.getInfo().computeId());
+  }
+
+  private static Log getLog(SimulatedServer server) {
+    return Objects.requireNonNull(server.getProcess()).getLog();
+  }
+
+  private void publishMessages(int count) {
+    present.forEach(
+        server -> scenario.startTraffic(server, count / 5 / present.size(), 1, PAYLOAD_BYTES));
+    scenario.runFor(5 * SECOND);
+    scenario.stopTraffic();
+    scenario.runFor(3 * SECOND);
+  }
+
+  private long sumUnderReplicatedBytes() {
+    return present.stream()
+        .filter(SimulatedServer::isRunning)
+        .mapToLong(server -> server.getStatus().log().underReplicatedBytes())
+        .sum();
+  }
+}
