@@ -25,6 +25,9 @@ public final class LatencyWindow {
 
   private static final long MAX_LATENCY_MICROS = TimeUnit.HOURS.toMicros(1);
 
+  /** The intervals above this are counted in the report, whatever the limit. */
+  private static final long REPORTED_MILLIS = 250;
+
   private record Samples(Map<Long, Histogram> histogramByInterval, LatencyHistory history) {
     Histogram sumIntervals() {
       Histogram total = new Histogram(2);
@@ -74,7 +77,7 @@ public final class LatencyWindow {
   @Override
   public String toString() {
     List<Long> intervalP99s = computeIntervalP99s();
-    return "p50 %d ms, p99 %d ms, max %d ms; p99 by interval: median %d ms, worst %d ms, %d of %d over the limit"
+    return "p50 %d ms, p99 %d ms, max %d ms; p99 by interval: median %d ms, worst %d ms, %d of %d over the limit, %d over %d ms"
         .formatted(
             getWorstPercentile(50).toMillis(),
             getWorstPercentile(99).toMillis(),
@@ -82,7 +85,9 @@ public final class LatencyWindow {
             intervalP99s.get(intervalP99s.size() / 2),
             intervalP99s.getLast(),
             intervalP99s.stream().filter(millis -> millis >= limit.toMillis()).count(),
-            intervalP99s.size());
+            intervalP99s.size(),
+            intervalP99s.stream().filter(millis -> millis >= REPORTED_MILLIS).count(),
+            REPORTED_MILLIS);
   }
 
   /** Returns the worst server's p99 of each interval in milliseconds, in ascending order. */

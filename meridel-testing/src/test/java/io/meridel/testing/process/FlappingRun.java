@@ -3,6 +3,7 @@ package io.meridel.testing.process;
 import static io.meridel.testing.process.ProcessCluster.TIMEOUT;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.meridel.checker.LatencyHistory;
 import io.meridel.command.Units;
 import io.meridel.devcluster.ClusterSpec;
 import io.meridel.devcluster.LocalCluster;
@@ -63,14 +64,15 @@ class FlappingRun {
     LatencyWindow.Filter linked = filterBySite(topology, schedule::hasStayedLinked);
     LatencyWindow.Filter connected = filterBySite(topology, schedule::hasStayedConnected);
     harness.expectLatency(
-        "servers whose direct link stayed up", false, Duration.ofMillis(250), linked);
+        "servers whose direct link stayed up", false, LatencyHistory.PROMISED_LIMIT, linked);
     harness.expectLatency(
         "servers with overlapping paths",
         false,
-        Duration.ofMillis(250),
+        LatencyHistory.PROMISED_LIMIT,
         filterBySite(topology, schedule::hasOverlappingPaths));
-    harness.expectLatency("connected servers", false, Duration.ofMillis(250), connected);
-    harness.expectLatency("connected servers, with views", true, Duration.ofSeconds(1), connected);
+    harness.expectLatency("connected servers", false, LatencyHistory.PROMISED_LIMIT, connected);
+    harness.expectLatency(
+        "connected servers, with views", true, LatencyHistory.PROMISED_LIMIT, connected);
 
     long initialViewCount = workload.countViews();
     long startMicros = workload.getElapsedMicros();
