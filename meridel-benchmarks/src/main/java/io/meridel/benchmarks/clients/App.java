@@ -1,6 +1,7 @@
 package io.meridel.benchmarks.clients;
 
 import java.nio.ByteBuffer;
+import java.util.List;
 import java.util.function.Consumer;
 
 /** One connection that subscribes to one subject and publishes to another. */
@@ -13,7 +14,10 @@ interface App extends AutoCloseable {
 
   /** Connects apps in one protocol. */
   interface Connector {
-    /** {@code receiver} borrows each payload on {@code subject}, on one thread at a time. */
-    App connect(String address, String subject, Consumer<ByteBuffer> receiver);
+    /**
+     * Connects to the first of {@code addresses}. {@code receiver} borrows each payload on {@code
+     * subject}, on one thread at a time.
+     */
+    App connect(List<String> addresses, String subject, Consumer<ByteBuffer> receiver);
   }
 }

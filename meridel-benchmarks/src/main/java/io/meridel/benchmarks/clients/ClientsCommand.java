@@ -22,6 +22,8 @@ import java.util.List;
 import java.util.Locale;
 import java.util.Map;
 import java.util.concurrent.Callable;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.TimeUnit;
 import java.util.function.Function;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Option;
@@ -51,6 +53,12 @@ public final class ClientsCommand implements Callable<Integer> {
 
   @Option(names = "--qos", description = "The MQTT QoS, 1 or 2. Default: ${DEFAULT-VALUE}.")
   int qos = 1;
+
+  @Option(
+      names = "--crash",
+      description =
+          "Kill one server a quarter into the first rate. Only the apps of --system sessions move to another.")
+  boolean crash;
 
   @Option(names = "--apps", description = "Connections in all. Default: ${DEFAULT-VALUE}.")
   int appCount = 12;
@@ -104,8 +112,8 @@ public final class ClientsCommand implements Callable<Integer> {
           IoThreads io = new IoThreads(Math.min(8, Runtime.getRuntime().availableProcessors()))) {
         MqttApp.Options options = new MqttApp.Options(qos, system.equals("sessions"));
         App.Connector mqtt =
-            (address, subject, receiver) ->
-                MqttApp.connect(io, options, address, subject, receiver);
+            (addresses, subject, receiver) ->
+                MqttApp.connect(io, options, addresses, subject, receiver);
         correct &=
             switch (system) {
               case "native" ->
@@ -192,12 +200,17 @@ public final class ClientsCommand implements Callable<Integer> {
 
   private boolean measure(
       String system, App.Connector connector, List<String> addresses, List<ProcessHandle> servers) {
-    try (RingLoad load = new RingLoad(connector, addresses, appCount)) {
+    try (RingLoad load = new RingLoad(connector, addresses, appCount, crash && qos == 1)) {
       long misorderedCount =
           load.run(Math.max(1, rates.getFirst() / 2), warmUpDuration, payloadBytes)
               .misorderedCount();
+      List<ProcessHandle> survivors = servers.subList(crash ? 1 : 0, servers.size());
+      if (crash) {
+        CompletableFuture.delayedExecutor(duration.toMillis() / 4, TimeUnit.MILLISECONDS)
+            .execute(servers.getFirst()::destroyForcibly);
+      }
       for (long rate : rates) {
-        long cpuMicrosBefore = sumCpuMicros(servers);
+        long cpuMicrosBefore = sumCpuMicros(survivors);
         RingLoad.Result result = load.run(rate, duration, payloadBytes);
         misorderedCount += result.misorderedCount();
         long p99Micros = result.latencyMicros().getValueAtPercentile(99);
@@ -209,7 +222,7 @@ public final class ClientsCommand implements Callable<Integer> {
             rate,
             result.latencyMicros().getValueAtPercentile(50) / 1e3,
             result.missingCount() > 0 ? Double.POSITIVE_INFINITY : p99Micros / 1e3,
-            (double) (sumCpuMicros(servers) - cpuMicrosBefore)
+            (double) (sumCpuMicros(survivors) - cpuMicrosBefore)
                 / result.latencyMicros().getTotalCount(),
             result.missingCount(),
             misorderedCount);

@@ -8,16 +8,17 @@ import io.meridel.client.SubscriptionOptions;
 import io.meridel.command.CommandException;
 import java.nio.ByteBuffer;
 import java.time.Duration;
+import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Consumer;
 
 /** An app on the Java client. Virtual threads let one process hold thousands of them. */
 record NativeApp(MeridelClient client) implements App {
-  static App connect(String address, String subject, Consumer<ByteBuffer> receiver) {
+  static App connect(List<String> addresses, String subject, Consumer<ByteBuffer> receiver) {
     MeridelClient client =
         MeridelClient.connect(
-            new ClientOptions(address).setThreadFactory(Thread.ofVirtual().factory()));
+            new ClientOptions(addresses.getFirst()).setThreadFactory(Thread.ofVirtual().factory()));
     client.subscribe(
         new SubscriptionOptions().addFilter(subject).setBorrowMessages(true),
         message -> receiver.accept(message.getPayloadView()));

@@ -5,6 +5,7 @@ import java.nio.ByteBuffer;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Arrays;
+import java.util.Collections;
 import java.util.List;
 import java.util.SplittableRandom;
 import java.util.concurrent.CompletableFuture;
@@ -34,6 +35,7 @@ final class RingLoad implements AutoCloseable {
    */
   private static final long MIN_SLEEP_NANOS = 500_000;
 
+  private final boolean atLeastOnce;
   private final List<App> apps;
   private final List<String> subjects;
   private final long[] sentCounts;
@@ -44,18 +46,22 @@ final class RingLoad implements AutoCloseable {
   /** {@code misorderedCount} counts messages that do not directly follow their predecessor. */
   record Result(Histogram latencyMicros, long missingCount, long misorderedCount) {}
 
-  RingLoad(App.Connector connector, List<String> addresses, int appCount) {
+  /** With {@code atLeastOnce}, a receiver ignores the messages that it has had. */
+  RingLoad(App.Connector connector, List<String> addresses, int appCount, boolean atLeastOnce) {
+    this.atLeastOnce = atLeastOnce;
     subjects = IntStream.range(0, appCount).mapToObj(index -> "app/" + index).toList();
     sentCounts = new long[appCount];
     List<CompletableFuture<App>> connections = new ArrayList<>();
     try (ExecutorService executor =
         Executors.newFixedThreadPool(CONNECTING_THREAD_COUNT, Thread.ofVirtual().factory())) {
       for (int index = 0; index < appCount; index++) {
-        String address = addresses.get(index % addresses.size());
+        List<String> rotated = new ArrayList<>(addresses);
+        Collections.rotate(rotated, -index);
+        Collections.rotate(rotated.subList(1, rotated.size()), index / rotated.size());
         String subject = subjects.get(index);
         connections.add(
             CompletableFuture.supplyAsync(
-                () -> connector.connect(address, subject, new Receiver()), executor));
+                () -> connector.connect(rotated, subject, new Receiver()), executor));
       }
     }
     apps = connections.stream().map(CompletableFuture::join).toList();
@@ -108,8 +114,12 @@ final class RingLoad implements AutoCloseable {
 
     @Override
     public void accept(ByteBuffer payload) {
-      latencyMicros.recordValue((System.nanoTime() - payload.getLong()) / 1000);
+      long dueNanos = payload.getLong();
       long sequence = payload.getLong();
+      if (atLeastOnce && sequence <= lastSequence) {
+        return;
+      }
+      latencyMicros.recordValue((System.nanoTime() - dueNanos) / 1000);
       if (sequence != lastSequence + 1) {
         misorderedCount.increment();
       }

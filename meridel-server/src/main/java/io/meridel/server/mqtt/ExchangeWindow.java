@@ -1,6 +1,7 @@
 package io.meridel.server.mqtt;
 
 import io.meridel.server.mqtt.StoredSession.Stage;
+import io.meridel.server.session.Quota;
 import io.meridel.wire.Frontier;
 import io.meridel.wire.message.MessageId;
 import java.util.Collection;
@@ -13,6 +14,16 @@ import org.jspecify.annotations.Nullable;
  * until all before it have finished, since a resumed session reads its message again.
  */
 final class ExchangeWindow {
+  private static final int MAX_COUNT = 4096;
+
+  /** Each write of a persistent session lists its exchanges. */
+  private static final int MAX_PERSISTENT_COUNT = 256;
+
+  /** These are always allowed, so that clients which exhaust the total cannot starve others. */
+  private static final int MIN_COUNT = 8;
+
+  private static final int EXCHANGE_BYTES = 192;
+
   /** One message's exchange. It holds no payload: a retransmission reads the log. */
   static final class Exchange {
     final int packetId;
@@ -40,10 +51,33 @@ final class ExchangeWindow {
       this.losses = losses;
       this.cursor = cursor;
     }
+
+    long computeBytes() {
+      return EXCHANGE_BYTES + (long) Long.BYTES * cursor.size();
+    }
   }
 
   private final LinkedHashMap<Integer, Exchange> exchanges = new LinkedHashMap<>();
+  private final Quota totalBytes;
+  private final boolean persistent;
+  private long chargedBytes;
   private int lastPacketId;
+
+  ExchangeWindow(Quota totalBytes, boolean persistent) {
+    this.totalBytes = totalBytes;
+    this.persistent = persistent;
+  }
+
+  boolean canBegin() {
+    return exchanges.size()
+            < (totalBytes.isExhausted() ? MIN_COUNT : persistent ? MAX_PERSISTENT_COUNT : MAX_COUNT)
+        && !(persistent && spansSubscriptionChange());
+  }
+
+  /** Returns the window's bytes to the total. Its exchanges can still be captured. */
+  void close() {
+    chargeBytes(-chargedBytes);
+  }
 
   Collection<Exchange> getExchanges() {
     return exchanges.values();
@@ -63,15 +97,16 @@ final class ExchangeWindow {
             message.getQos(),
             message.getContent().id(),
             message.getLosses(),
-            message.computeCursorBefore());
+            persistent ? message.computeCursorBefore() : Frontier.EMPTY);
     exchanges.put(lastPacketId, exchange);
+    chargeBytes(exchange.computeBytes());
     return exchange;
   }
 
-  /** Only a session that can be resumed needs {@code keepOrder}. */
-  void finish(Exchange exchange, boolean keepOrder) {
+  void finish(Exchange exchange) {
+    chargeBytes(exchange.restored ? 0 : -exchange.computeBytes());
     exchange.stage = Stage.NOTHING;
-    if (!keepOrder) {
+    if (!persistent) {
       exchanges.remove(exchange.packetId);
     }
     while (!exchanges.isEmpty() && exchanges.firstEntry().getValue().stage == Stage.NOTHING) {
@@ -85,7 +120,7 @@ final class ExchangeWindow {
   }
 
   /** Returns whether a new message might precede the cursor from which the others are reread. */
-  boolean spansSubscriptionChange() {
+  private boolean spansSubscriptionChange() {
     Exchange first = findUnacknowledged();
     return first != null && first.subscriptionChanged;
   }
@@ -114,6 +149,11 @@ final class ExchangeWindow {
       }
     }
     return cursor == null ? sentCursor : cursor;
+  }
+
+  private void chargeBytes(long byteCount) {
+    chargedBytes += byteCount;
+    totalBytes.charge(byteCount);
   }
 
   StoredSession.Window capture() {

@@ -14,6 +14,7 @@ public final class MqttServer {
   final OpenSessions sessions;
   final UnsentMemory unsentMemory;
   final Quota willBytes;
+  final Quota exchangeBytes;
   final int maxPacketBytes;
 
   private final ThrottledLog log = new ThrottledLog("mqtt");
@@ -22,7 +23,8 @@ public final class MqttServer {
     this.services = services;
     SessionConfig config = services.getConfig();
     unsentMemory = new UnsentMemory(config.bufferBytes());
-    willBytes = new Quota("bytes of delayed MQTT wills", config.bufferBytes());
+    willBytes = new Quota("bytes of delayed MQTT wills", config.bufferBytes() / 2);
+    exchangeBytes = new Quota("bytes of unfinished MQTT exchanges", config.bufferBytes() / 2);
     sessions = new OpenSessions(services.getLoop(), unsentMemory.quota);
     MessageLimits limits = config.messageLimits();
     maxPacketBytes =

@@ -20,7 +20,6 @@ import org.jspecify.annotations.Nullable;
  * So the identifier is stored before the PUBLISH is sent, and the PUBREC before the PUBREL is.
  */
 final class OutboundFlow {
-  static final int MAX_WINDOW_COUNT = 256;
 
   /** The limit on the QoS 2 messages that wait until their identifiers are stored. */
   private static final int MAX_STAGED_BYTES = 512 << 10;
@@ -156,7 +155,7 @@ final class OutboundFlow {
     if (!received) {
       unreleasedCount -= first && exchange.qos == 2 ? 1 : 0;
       activeCount -= exchange.active ? 1 : 0;
-      window.finish(exchange, recorder.isPersistent());
+      window.finish(exchange);
     } else if (first) {
       exchange.stage = Stage.RELEASE;
       activate(exchange);
@@ -175,6 +174,7 @@ final class OutboundFlow {
     staged.clear();
     reread.values().forEach(OutboundMessage::release);
     reread.clear();
+    window.close();
   }
 
   private boolean canWrite() {
@@ -187,10 +187,7 @@ final class OutboundFlow {
     // Many clients give a QoS 2 message to the app only at PUBREL, so a lower QoS would overtake
     // it.
     if ((qos < 2 ? unreleasedCount > 0 : stagedBytes >= MAX_STAGED_BYTES)
-        || (qos > 0
-            && (activeCount >= receiveMaximum
-                || window.getExchanges().size() >= MAX_WINDOW_COUNT
-                || (recorder.isPersistent() && window.spansSubscriptionChange())))) {
+        || (qos > 0 && (activeCount >= receiveMaximum || !window.canBegin()))) {
       return false;
     }
     MqttProperties properties = writer.createProperties(message);

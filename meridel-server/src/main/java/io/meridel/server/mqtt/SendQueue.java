@@ -28,6 +28,7 @@ final class SendQueue extends ChannelOutboundHandlerAdapter {
   private static final WriteBufferWaterMark WATER_MARK = new WriteBufferWaterMark(1, CHUNK_BYTES);
 
   private static final int ENTRY_BYTES = 512;
+  private static final int MAX_ENTRIES_WITHOUT_MEMORY = 256;
 
   private static final class Entry {
     final MqttMessage packet;
@@ -74,7 +75,7 @@ final class SendQueue extends ChannelOutboundHandlerAdapter {
       writeEntries(false);
     }
     // Messages stop at a full socket, so only unread replies can add up.
-    if (entries.size() > OutboundFlow.MAX_WINDOW_COUNT && memory.quota.isExhausted()) {
+    if (entries.size() > MAX_ENTRIES_WITHOUT_MEMORY && memory.quota.isExhausted()) {
       client.abort();
     }
     if (client.isClosing()) {

@@ -43,7 +43,7 @@ final class SessionReader implements Subscriber.Sink {
   private final UnsentMemory memory;
   private final EventLoop executor;
   private final boolean persistent;
-  private final ExchangeWindow window = new ExchangeWindow();
+  private final ExchangeWindow window;
   private final OutboundFlow flow;
   private final Listener listener;
   private final List<Runnable> positionWaiters = new ArrayList<>();
@@ -73,6 +73,7 @@ final class SessionReader implements Subscriber.Sink {
     this.executor = writer.getClient().getChannel().eventLoop();
     this.persistent = recorder.isPersistent();
     this.listener = listener;
+    this.window = new ExchangeWindow(server.exchangeBytes, persistent);
     this.flow = new OutboundFlow(writer, recorder, memory, window, receiveMaximum, this::resume);
   }
 

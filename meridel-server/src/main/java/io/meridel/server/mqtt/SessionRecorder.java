@@ -71,9 +71,9 @@ final class SessionRecorder {
     return writeRefused;
   }
 
-  /** Returns the version of the last stored write, or 0. */
+  /** Returns the version that has all changes so far, or 0 while a write is pending. */
   long getStoredVersion() {
-    return storedVersion;
+    return writing ? 0 : storedVersion;
   }
 
   /**
