@@ -126,7 +126,10 @@ def show_board(arguments: argparse.Namespace) -> None:
         train = message.topic.removeprefix(SUBJECT_PREFIX)
         state["drivers"][train] = message.payload.decode(errors="replace")
         state["count"] += 1
-        state["cursor"] = dict(message.properties.UserProperty)["cursor"]
+        values = dict(message.properties.UserProperty)
+        if "lost" in values:
+            print(f"the board may be incomplete: lost {values['lost']}", file=sys.stderr)
+        state["cursor"] = values["cursor"]
         save_state(arguments.state, state)
         print(train, state["drivers"][train], flush=True)
 

@@ -16,8 +16,10 @@ import io.meridel.wire.SharedBuffer;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 
 /** Seals runs into the batches of one stream at a time. No other writer ever appends to it. */
 final class StreamWriter {
@@ -98,7 +100,7 @@ final class StreamWriter {
     if (!closed) {
       submission.block().retain();
       pending.add(new Pending(submission, runDependencies, routeEpoch));
-      pendingBytes += submission.block().size();
+      pendingBytes += submission.computeBytes();
     }
   }
 
@@ -107,7 +109,7 @@ final class StreamWriter {
     for (int remaining = pending.size(); remaining > 0; remaining--) {
       Pending entry = pending.remove();
       if (entry.routeEpoch() == routeEpoch) {
-        pendingBytes -= entry.submission().block().size();
+        pendingBytes -= entry.submission().computeBytes();
         entry.submission().block().release();
       } else {
         pending.add(entry);
@@ -257,7 +259,7 @@ final class StreamWriter {
 
   private boolean trySeal() {
     List<Long> custodians = selector.selectPair((int) Math.min(pendingBytes, getMaxBatchBytes()));
-    int firstLength = pending.element().submission().block().size();
+    int firstLength = pending.element().submission().computeBytes();
     boolean control = pending.element().submission().isControl();
     int requiredBytes = firstLength + (int) tracker.getUnacknowledgedBytes();
     if (custodians.isEmpty()
@@ -269,10 +271,17 @@ final class StreamWriter {
     List<Submission> submissions = new ArrayList<>();
     int length = 0;
     Frontier joined = Frontier.EMPTY;
-    while (!pending.isEmpty()
-        && submissions.size() < MAX_BATCH_RUNS
-        && pending.element().submission().isControl() == control) {
-      int blockSize = pending.element().submission().block().size();
+    // A batch has one kind. Runs pass those of the other kind, but never one of their own route.
+    ArrayDeque<Pending> passed = new ArrayDeque<>(0);
+    Set<Long> passedRoutes = new HashSet<>();
+    while (!pending.isEmpty() && submissions.size() < MAX_BATCH_RUNS) {
+      if (pending.element().submission().isControl() != control
+          || (!passed.isEmpty() && passedRoutes.contains(pending.element().routeEpoch()))) {
+        passedRoutes.add(pending.element().routeEpoch());
+        passed.push(pending.remove());
+        continue;
+      }
+      int blockSize = pending.element().submission().computeBytes();
       if (!submissions.isEmpty() && length + blockSize > getMaxBatchBytes()) {
         break;
       }
@@ -284,11 +293,13 @@ final class StreamWriter {
       submissions.add(next.submission());
       length += blockSize;
     }
+    passed.forEach(pending::push);
     pendingBytes -= length;
     BatchHeader header = createHeader(submissions, custodians);
     services.streams().get(header.stream()).describe(header);
     nextSequence = header.computeLastSequence() + 1;
-    sealedAt = context.getNow();
+    // The passed runs were due too, so they do not wait for another interval.
+    sealedAt = passed.isEmpty() ? context.getNow() : sealedAt;
     tracker.add(header, length, submissions.stream().map(Submission::onStored).toList());
     List<SharedBuffer> blocks = submissions.stream().map(Submission::block).toList();
     services

@@ -22,6 +22,17 @@ record Submission(
   /** Where a run is stored, and the dependencies of its batch. */
   record Receipt(long stream, long streamSequence, Frontier dependencies, List<String> storedOn) {}
 
+  /** Counts the block and any session updates. Other control records are small. */
+  int computeBytes() {
+    int bytes = block.size();
+    for (ControlRecord record : controlRecords) {
+      if (record instanceof ControlRecord.SessionUpdates sessions) {
+        bytes += sessions.updates().stream().mapToInt(update -> update.length).sum();
+      }
+    }
+    return bytes;
+  }
+
   boolean isControl() {
     return !controlRecords.isEmpty();
   }

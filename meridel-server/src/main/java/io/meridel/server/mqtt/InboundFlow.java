@@ -235,6 +235,12 @@ final class InboundFlow implements PublishSession.Listener {
       waitingRuns.addFirst(publishedRuns.removeLast());
     }
     nextInPublishSession = null;
+    if (reason == RefusalReason.OVERLOADED && !writer.getClient().isClosing()) {
+      // A stock client would only reconnect and resend, so the runs wait for admission again.
+      publishWaitingRuns();
+      listener.onPublishProgress();
+      return;
+    }
     boolean numbering =
         reason == RefusalReason.SEQUENCE_GAP
             || reason == RefusalReason.SEQUENCE_CONFLICT

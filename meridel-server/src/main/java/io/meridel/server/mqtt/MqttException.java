@@ -35,7 +35,7 @@ final class MqttException extends RuntimeException {
           case TOO_LARGE -> Disconnect.PACKET_TOO_LARGE;
           case NOT_AUTHORIZED -> Disconnect.NOT_AUTHORIZED;
           case INVALID_MESSAGE -> Disconnect.TOPIC_NAME_INVALID;
-          case NO_SECOND_SERVER, CATCHING_UP -> Disconnect.SERVER_BUSY;
+          case NO_SECOND_SERVER, CATCHING_UP, OVERLOADED -> Disconnect.SERVER_BUSY;
           case DRAINING, RETIRED -> Disconnect.USE_ANOTHER_SERVER;
           default -> Disconnect.IMPLEMENTATION_SPECIFIC_ERROR;
         };

@@ -215,7 +215,7 @@ final class SessionReader implements Subscriber.Sink {
   @Override
   public void accept(Delivery delivery) {
     if (delivery instanceof Delivery.Opened opened) {
-      if (!rereading && start instanceof Start.Earliest && !opened.cursor().isEmpty()) {
+      if (!rereading && start.isGap(opened.cursor())) {
         addLoss(TRIMMED_HISTORY);
       }
       notifyPositionWaiters();

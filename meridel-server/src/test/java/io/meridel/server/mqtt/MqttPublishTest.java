@@ -155,6 +155,19 @@ class MqttPublishTest {
   }
 
   @Test
+  void overloadDelaysMessagesAndKeepsTheConnection() throws IOException {
+    RawMqttClient client = connect("a");
+    server.changeNode(node -> node.refusal = RefusalReason.OVERLOADED);
+    client.send(createPublish("hold", 1, 1, false), createPublish("release", 1, 2, false));
+    server.waitUntil(
+        "the run is refused twice", () -> server.queryNode(node -> node.refusedCount) > 1);
+    server.changeNode(node -> node.refusal = null);
+
+    assertThat(client.receiveReply(PUBACK, 1).get("id")).endsWith(":1");
+    assertThat(client.receiveReply(PUBACK, 2).get("id")).endsWith(":2");
+  }
+
+  @Test
   void fieldThatExceedsItsPacketIsMalformed() throws IOException {
     RawMqttClient client = connect("a");
     // A PUBLISH of 2 bytes, which declare a topic of 32,512 bytes.

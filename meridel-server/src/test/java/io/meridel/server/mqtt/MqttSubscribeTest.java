@@ -24,6 +24,7 @@ import io.netty.handler.codec.mqtt.MqttQoS;
 import io.netty.handler.codec.mqtt.MqttReasonCodes.Disconnect;
 import java.io.IOException;
 import java.util.List;
+import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.extension.RegisterExtension;
 
@@ -155,6 +156,62 @@ class MqttSubscribeTest {
         .containsEntry("lost", "stream 7:1..1");
     assertThat(getUserProperties(client.receivePublish("a/2").variableHeader().properties()))
         .doesNotContainKey("lost");
+  }
+
+  @Test
+  void firstMessageFromEarliestReportsTrimmedHistory() throws IOException {
+    server.deliver("hold");
+    server.changeNode(FakeNode::trimAll);
+    server.deliver("release");
+    RawMqttClient client = connect(createConnect("a"));
+    client.subscribe("#", 0, "from", "earliest");
+
+    assertThat(getUserProperties(client.receivePublish("release").variableHeader().properties()))
+        .containsEntry("lost", "trimmed history");
+  }
+
+  @Test
+  void unfinishedExchangeIsResentAfterItsFilterIsRemoved() throws IOException {
+    RawMqttClient first = connect(createConnect("a"));
+    first.subscribe("old", 2);
+    server.deliver("old");
+    first.receivePublish("old");
+    first.send(MqttMessageBuilders.unsubscribe().messageId(2).addTopicFilter("old").build());
+    first.receive(MqttMessageType.UNSUBACK);
+    first.subscribe("new", 2);
+    server.deliver("old", "new");
+
+    RawMqttClient resumed = connect(createConnect("a"));
+    assertThat(resumed.receivePublish("old").fixedHeader().isDup()).isTrue();
+    resumed.send(createReply(PUBREC, 1));
+    resumed.receiveReply(PUBREL, 1);
+    resumed.receivePublish("new");
+  }
+
+  @Test
+  void subscribersThatStopReadingDifferentMessagesStayWithinTheQuota() throws IOException {
+    String[] topics = IntStream.range(0, 40).mapToObj(index -> "t/" + index).toArray(String[]::new);
+    for (String topic : topics) {
+      RawMqttClient stalled = connect(createConnect(topic));
+      stalled.socket.setReceiveBufferSize(4096);
+      stalled.subscribe(topic, 0);
+    }
+    for (int count = 0; count < 100; count++) {
+      server.deliver(List.of(), new byte[60_000], topics);
+    }
+
+    server.waitUntil(
+        "some are disconnected",
+        () -> {
+          assertThat(server.getUnsentMqttBytes()).isLessThan(3L * SessionFixture.BUFFER_BYTES / 2);
+          return server.getUsage().connectionCount() < topics.length;
+        });
+    RawMqttClient reading = connect(createConnect("reading"));
+    reading.subscribe("t/0", 0, "from", "earliest");
+    for (int count = 0; count < 100; count++) {
+      reading.receivePublish("t/0");
+    }
+    reading.expectNoPacket();
   }
 
   @Test

@@ -132,6 +132,10 @@ public final class SessionFixture implements BeforeEachCallback, AfterEachCallba
         + NetUtil.toSocketAddressString((InetSocketAddress) mqttListener.localAddress());
   }
 
+  public long getUnsentMqttBytes() {
+    return mqtt.getUnsentBytes();
+  }
+
   public SessionServices getServices() {
     return services;
   }

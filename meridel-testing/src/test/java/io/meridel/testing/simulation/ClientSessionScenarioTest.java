@@ -51,6 +51,11 @@ class ClientSessionScenarioTest {
       return version.get();
     }
 
+    void writeContinuously() {
+      getLease()
+          .write(SessionStatus.ATTACHED, createContent(""), _ -> execute(this::writeContinuously));
+    }
+
     @Override
     public void onGranted(SessionLease.@Nullable Restored session) {
       outcome = session == null ? "new" : new String(session.content().exchanges(), UTF_8);
@@ -215,6 +220,29 @@ class ClientSessionScenarioTest {
     assertThat(new Connection(scenario, "site1-1", new SessionKey("desk", "a")).write("a"))
         .isPositive();
     scenario.publishAndWait(scenario.simulation.addClient(reader.server));
+  }
+
+  @Test
+  void continuousWritesOfSessionsDoNotDelayMessages() {
+    Scenario scenario = new Scenario(1, 8);
+    List<SimulatedServer> servers = scenario.simulation.getServers();
+    List<Connection> connections =
+        servers.stream()
+            .map(
+                server ->
+                    new Connection(
+                        scenario, server.getName(), new SessionKey("", server.getName())))
+            .toList();
+    List<SimulatedClient> clients = scenario.startTraffic(servers, 1000);
+    Scenario.Interval quiet = scenario.runFor(SECOND / 2);
+    connections.forEach(connection -> connection.execute(connection::writeContinuously));
+    Scenario.Interval busy = scenario.runFor(SECOND / 2);
+    scenario.stopTraffic();
+    scenario.runFor(SECOND / 4);
+    List<SimulatedSubscriber> subscribers = scenario.getSubscribers(servers);
+
+    assertThat(scenario.computeLatencyMillis(clients, subscribers, busy, 0.5))
+        .isLessThanOrEqualTo(2 * scenario.computeLatencyMillis(clients, subscribers, quiet, 0.5));
   }
 
   private static Scenario createSmallLogs() {
