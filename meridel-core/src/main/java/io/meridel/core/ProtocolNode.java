@@ -91,21 +91,13 @@ public final class ProtocolNode implements Node {
     return context.getExternalDeadline();
   }
 
-  /** Election follows the summaries, since later parts rely on each follower having one. */
   private void tick() {
     parts.syncQueue.tick();
-    parts.fitness.tick();
     parts.links.tick(describeState());
-    parts.summaries.tick();
-    parts.election.tick();
+    parts.control.tick();
     parts.readiness.tick();
-    parts.grantPolicy.tick(parts.exchange.computeNewsDelay());
     parts.subscriptions.paceReplays(
         parts.syncQueue.getSyncDelay(), parts.counts.getDeliveredCount());
-    parts.exchange.tick();
-    parts.flusher.tick();
-    parts.coordinator.tick();
-    parts.stability.tick();
     parts.replicator.tick(parts.view.getDigest() == parts.roster.getDigest());
     parts.sequencer.tick();
     parts.publishing.tick();
@@ -123,7 +115,9 @@ public final class ProtocolNode implements Node {
   private ServerState describeState() {
     int syncDelayMillis =
         (int)
-            Math.min(Integer.MAX_VALUE / 4, parts.syncQueue.getRecentDelay() / Context.MILLISECOND);
+            Math.min(
+                Integer.MAX_VALUE / 4,
+                context.getLoad().getRecentSyncMicros() / Context.MILLISECOND);
     return new ServerState(
         parts.readiness.isReady(),
         parts.readiness.isEstablished(),
@@ -131,11 +125,11 @@ public final class ProtocolNode implements Node {
         parts.budget.getOfferedRoomKibibytes(),
         syncDelayMillis,
         parts.publishing.getPublishRate(),
-        parts.election.getLeaderId(),
-        parts.election.getCell(),
-        parts.election.isSolitary(),
+        parts.control.election.getLeaderId(),
+        parts.control.election.getGroup(),
+        parts.control.election.isSingleton(),
         parts.administration.drain.isLeaving(),
-        parts.fitness.isDegraded());
+        parts.control.ejection.isEjected());
   }
 
   @Override
@@ -183,19 +177,7 @@ public final class ProtocolNode implements Node {
       case SequencingFrame.Forward forward -> parts.sequencer.onForward(peer, forward);
       case SequencingFrame.ForwardStored stored -> parts.publishing.onStored(stored);
       case SequencingFrame.ForwardRejected rejected -> parts.publishing.onRejected(rejected);
-      case MembershipFrame.Summary summary -> parts.exchange.onSummary(peer, summary);
-      case MembershipFrame.Briefing briefing -> parts.exchange.onBriefing(peer, briefing);
-      case MembershipFrame.Reachability reachability ->
-          parts.exchange.onReachability(peer, reachability);
-      case MembershipFrame.Stable stable -> parts.stability.onStable(peer, stable);
-      case MembershipFrame.Flood flood -> parts.backbone.onFlood(peer, flood);
-      case MembershipFrame.FlushRequest request ->
-          parts.installer.flush(
-              request.viewId(),
-              request.timeoutMicros(),
-              report -> peer.send(new MembershipFrame.FlushReply(report)));
-      case MembershipFrame.FlushReply reply -> parts.flusher.onReport(peer.getId(), reply.result());
-      case MembershipFrame.FlushDecision decision -> parts.installer.onDecision(decision.result());
+      case MembershipFrame membership -> parts.control.onFrame(peer, membership);
       case CustodyFrame.CustodyWithdrawal withdrawal ->
           parts.custody.withdraw(
               new StreamRange(

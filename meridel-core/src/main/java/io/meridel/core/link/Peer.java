@@ -15,7 +15,7 @@ import io.meridel.wire.peer.ServerState;
 public final class Peer {
   static final long ACTIVE_PING_INTERVAL = 100 * MILLISECOND;
   private static final long WIDE_AREA_FEED_PING_INTERVAL = 40 * MILLISECOND;
-  static final long MIN_FAILURE_TIMEOUT = 400 * MILLISECOND;
+  public static final long MIN_FAILURE_TIMEOUT = 400 * MILLISECOND;
   private static final long LEASE = 5 * SECOND / 2;
   private static final long MIN_READMISSION_DELAY = 250 * MILLISECOND;
   private static final long MAX_READMISSION_DELAY = 2 * SECOND;
@@ -49,7 +49,7 @@ public final class Peer {
   private long readmissionDelay;
   private long steadyAt;
   private long liveSince;
-  private long cellSince;
+  private long groupSince;
   private long liveReceivedAt;
   private long backlogReceivedAt;
   private long reconnectAt;
@@ -161,9 +161,9 @@ public final class Peer {
     }
   }
 
-  /** Returns when the peer joined its current cell. */
-  public long getCellSince() {
-    return cellSince;
+  /** Returns when the peer joined its current membership group. */
+  public long getGroupSince() {
+    return groupSince;
   }
 
   /** Returns a number that changes when the link fails or the peer restarts. */
@@ -247,10 +247,10 @@ public final class Peer {
 
   void onPing(LinkFrame.Ping ping, ServerState newState) {
     long now = context.getNow();
-    if (!isHearing() && !local && context.getSelfId() < id) {
+    if (!isHeartbeatCurrent() && !local && context.getSelfId() < id) {
       openDataConnections();
     }
-    if (!isHearing() || (ping.hearing() && !heardByPeer)) {
+    if (!isHeartbeatCurrent() || (ping.hearing() && !heardByPeer)) {
       pingSentAt = 0;
       reconnectAt = now + SECOND;
     }
@@ -259,7 +259,7 @@ public final class Peer {
     peerPingInterval = ping.intervalMillis() * MILLISECOND;
     heardByPeer = ping.hearing();
     listedByPeer = ping.listed();
-    cellSince = newState.cell() == state.cell() ? cellSince : now;
+    groupSince = newState.cell() == state.cell() ? groupSince : now;
     state = newState;
     if (ping.required()) {
       requiredByPeerUntil = now + LEASE;
@@ -293,7 +293,7 @@ public final class Peer {
       network.disconnect(info, 0);
       return false;
     }
-    if (live && !(isHearing() && heardByPeer)) {
+    if (live && !(isHeartbeatCurrent() && heardByPeer)) {
       fail();
     }
     if (!live && now >= reconnectAt) {
@@ -307,14 +307,14 @@ public final class Peer {
             >= Math.min(interval, announcedInterval) - Links.TICK_INTERVAL / 2) {
       pingSentAt = now;
       announcedInterval = interval;
-      long echo = isHearing() ? peerSentMicros + context.getAge(pingReceivedAt) : 0;
+      long echo = isHeartbeatCurrent() ? peerSentMicros + context.getAge(pingReceivedAt) : 0;
       send(
           new LinkFrame.Ping(
               now,
               echo,
               (int) (interval / MILLISECOND),
               now < requiredUntil,
-              isHearing(),
+              isHeartbeatCurrent(),
               listed,
               ownState));
     }
@@ -333,9 +333,15 @@ public final class Peer {
     }
   }
 
-  private boolean isHearing() {
-    return context.getAge(pingReceivedAt)
-        < Math.max(MIN_FAILURE_TIMEOUT, 2 * peerPingInterval + 2 * ACTIVE_PING_INTERVAL);
+  /**
+   * Any frame is a heartbeat on a live link. Pings must still arrive within a lease, since only
+   * they prove the control connection and the opposite direction.
+   */
+  private boolean isHeartbeatCurrent() {
+    long timeoutMicros =
+        Math.max(MIN_FAILURE_TIMEOUT, 2 * peerPingInterval + 2 * ACTIVE_PING_INTERVAL);
+    return context.getAge(live ? frameReceivedAt : pingReceivedAt) < timeoutMicros
+        && context.getAge(pingReceivedAt) < LEASE;
   }
 
   private void fail() {

@@ -5,169 +5,250 @@ import static io.meridel.core.runtime.Context.SECOND;
 
 import io.meridel.core.link.Links;
 import io.meridel.core.link.Peer;
+import io.meridel.core.progress.PeerReports;
+import io.meridel.core.progress.ReportSender;
 import io.meridel.core.runtime.Context;
 import io.meridel.wire.Ids;
-import io.meridel.wire.peer.ServerState;
+import io.meridel.wire.peer.MembershipFrame;
 import java.util.Comparator;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Assigns this server to a cell: a leader and the servers of its site that are linked and level
- * with it. A healthy site is one cell. Several leaders in a site are safe, so this needs no vote.
+ * Assigns this server to a membership group: a leader and the servers of its site that follow it. A
+ * connected site is one group. Several leaders in a site are safe, so this needs no vote.
  *
- * <p>A server leads if it finds no level leader, or if it has a link to a cell that its leader
- * cannot reach. A leader yields to a better one unless other cells are connected only through it.
+ * <p>Lag never adds a leader. A server leads only if it reaches none, if it has a link to a group
+ * that its leader cannot reach, or if its leader hands over to it. A leader yields to a better one
+ * unless other groups are connected only through it.
  */
 public final class Election {
-  private static final long STARTUP_DELAY = 400 * MILLISECOND;
-  private static final long STAGGER = 300 * MILLISECOND;
-  private static final long BRIDGE_DELAY = 3 * SECOND / 2;
-  private static final long BRIDGE_TENURE = 6 * SECOND;
+  private static final long STAGGER_MICROS = 300 * MILLISECOND;
+  private static final long BRIDGE_DELAY_MICROS = 3 * SECOND / 2;
 
   private final Context context;
   private final Links links;
-  private final Summaries summaries;
-  private final Backbone backbone;
+  private final PeerReports reports;
+  private final LeaderOverlay overlay;
+
+  /** Orders the servers of a site as leaders, best first. */
+  private final Comparator<Long> ranking;
+
   private @Nullable Peer leader;
-  private long cell;
+  private long group;
   private List<Peer> followers = List.of();
-  private List<Long> reachableCells = List.of();
+  private List<Peer> inSyncFollowers = List.of();
+  private List<Long> reachableGroups = List.of();
+  private long successor;
   private long leaderlessSince;
   private long unbridgedSince;
   private long leadUntil;
-  private boolean solitary = true;
-  private boolean hasJoinedCell;
+  private long inSyncAt;
+  private boolean singleton = true;
+  private boolean hasJoinedGroup;
 
-  public Election(Context context, Links links, Summaries summaries, Backbone backbone) {
+  public Election(Context context, Links links, PeerReports reports, LeaderOverlay overlay) {
     this.context = context;
     this.links = links;
-    this.summaries = summaries;
-    this.backbone = backbone;
-    this.leaderlessSince = context.getNow() + STARTUP_DELAY;
+    this.reports = reports;
+    this.overlay = overlay;
+    this.ranking =
+        Comparator.comparing(this::isUnfit)
+            .thenComparing((Long server) -> links.getState(server).solitary())
+            .thenComparing(Comparator.naturalOrder());
+    this.leaderlessSince = context.getNow() + Peer.MIN_FAILURE_TIMEOUT;
   }
 
   public boolean isLeader() {
-    return backbone.getOwnCell() != Ids.NONE;
+    return overlay.getOwnGroup() != Ids.NONE;
   }
 
   public boolean isLedBy(Peer peer) {
     return peer.equals(leader);
   }
 
-  /** Returns the leader of this server's cell, or none. */
+  /** Returns the leader of this server's group, or none. */
   public long getLeaderId() {
     return isLeader() ? context.getSelfId() : leader == null ? Ids.NONE : leader.getId();
   }
 
-  public long getCell() {
-    return cell;
+  public long getGroup() {
+    return group;
   }
 
-  /** Returns whether this server is alone in its cell. Losing a leader does not change this. */
-  public boolean isSolitary() {
-    return solitary;
+  /** Returns whether this server is in sync with none of its group. Losing a leader keeps this. */
+  public boolean isSingleton() {
+    return singleton;
   }
 
-  /** Returns the other members of the cell that this server leads. Each has a summary. */
+  /** Returns whether this server follows a leader with which it has long been out of sync. */
+  public boolean isCatchingUp() {
+    return leader != null && context.getAge(inSyncAt) > 3 * computeHandshakeMicros();
+  }
+
+  /** Returns the other members of the group that this server leads. Each has a summary. */
   public List<Peer> getFollowers() {
     return followers;
   }
 
-  void setReachableCells(List<Long> cells) {
-    reachableCells = cells;
+  /** Returns the followers that are in sync with this leader. The others are catching up. */
+  List<Peer> getInSyncFollowers() {
+    return inSyncFollowers;
+  }
+
+  /** Returns whether this leader is in sync with no follower and no other group. */
+  boolean isIsolatedByLag() {
+    return inSyncFollowers.isEmpty() && overlay.getInSyncGroups().size() == 1;
+  }
+
+  @Nullable Peer getLeader() {
+    return leader;
+  }
+
+  /** Returns the latest report of this server's leader, or null. */
+  MembershipFrame.@Nullable SiteProgress findLeaderReport() {
+    return leader != null && reports.find(leader) instanceof MembershipFrame.SiteProgress report
+        ? report
+        : null;
+  }
+
+  /** Returns the follower that this leader asks to take over, or none. */
+  long getSuccessor() {
+    return successor;
+  }
+
+  /** Asks the best fit follower to lead, unless the site has a fit leader. */
+  void requestHandover() {
+    if (listLeaders().stream().allMatch(peer -> isUnfit(peer.getId()))
+        && followers.stream().noneMatch(peer -> peer.getId() == successor)) {
+      successor =
+          followers.stream()
+              .map(Peer::getId)
+              .filter(server -> !isUnfit(server))
+              .min(ranking)
+              .orElse(Ids.NONE);
+    }
+  }
+
+  void setReachableGroups(List<Long> groups) {
+    reachableGroups = groups;
+  }
+
+  /** Returns the time in which a new leader and a follower exchange reports and pings. */
+  private long computeHandshakeMicros() {
+    return STAGGER_MICROS + 4 * reports.getIntervalMicros();
   }
 
   public void tick() {
-    hasJoinedCell |= cell != Ids.NONE;
-    Peer best =
-        links.getLiveSitePeers().stream()
-            .filter(peer -> peer.isLeader() && summaries.isMutuallyLevel(peer))
-            .min(
-                Comparator.comparing((Peer peer) -> peer.getState().solitary())
-                    .thenComparingLong(Peer::getId))
-            .orElse(null);
+    hasJoinedGroup |= group != Ids.NONE;
     if (isLeader()) {
-      followers =
-          links.getLiveSitePeers().stream()
-              .filter(
-                  peer ->
-                      peer.getState().cell() == cell
-                          && peer.isSteady()
-                          && summaries.isMutuallyLevel(peer))
-              .toList();
-      solitary = followers.isEmpty() && (solitary || context.getNow() > leadUntil);
-      if (best != null
-          && best.isSteady()
-          && outranksSelf(best)
-          && context.getNow() > leadUntil
-          && backbone.isReplaceableBy(best.getState().cell())) {
-        follow(best);
-      } else if (!canLead(context.getSelfId())
-          && followers.stream().anyMatch(peer -> canLead(peer.getId()))) {
-        resign();
-      }
-      return;
+      updateFollowers();
+      yieldToBetterLeader();
+    } else {
+      selectLeader();
     }
-    if (leader != null
-        && !(leader.isLive()
-            && leader.getState().cell() == cell
-            && leader.isLeader()
-            && summaries.isMutuallyLevel(leader))) {
-      leader = null;
-      cell = Ids.NONE;
-      leaderlessSince = context.getNow();
-    }
-    if (leader == null && best != null) {
-      follow(best);
-    } else if (leader == null && context.getAge(leaderlessSince) >= computeCandidacyDelay()) {
-      lead(0);
-    } else if (leader != null && isBridgeNeeded()) {
-      solitary = true;
-      lead(BRIDGE_TENURE);
+    if (leader == null || !singleton) {
+      inSyncAt = context.getNow();
     }
   }
 
-  private boolean outranksSelf(Peer other) {
-    return other.getState().solitary() != followers.isEmpty()
-        ? followers.isEmpty()
-        : other.getId() < context.getSelfId();
-  }
-
-  /** The lowest leaderless server goes first, and the others get time to become level with it. */
-  private long computeCandidacyDelay() {
-    long handshake = STAGGER + 4 * summaries.getReportInterval();
-    long lowerCount =
+  private void updateFollowers() {
+    followers =
         links.getLiveSitePeers().stream()
             .filter(
                 peer ->
-                    peer.getState().leader() == Ids.NONE
-                        || (peer.getState().leader() != peer.getId()
-                            && !isLiveLeader(peer.getState().leader())))
-            .filter(peer -> peer.getId() < context.getSelfId() && canLead(peer.getId()))
-            .count();
-    boolean leaderExists = links.getLiveSitePeers().stream().anyMatch(Peer::isLeader);
-    long unfitDelay = canLead(context.getSelfId()) ? 0 : 6 * handshake;
-    // At a start, lower servers may only be slow to connect. Leaders' traffic grows with the cube
-    // of their number, so each step may only double the candidates; see journal/leader-storm.md.
-    long rank = hasJoinedCell ? lowerCount : Math.max(lowerCount, links.getRank());
-    long stepCount = Math.min(rank, Long.SIZE + 1 - Long.numberOfLeadingZeros(rank));
-    return unfitDelay + (leaderExists ? 2 * handshake : 0) + stepCount * handshake;
+                    peer.getState().cell() == group
+                        && reports.find(peer) instanceof MembershipFrame.Summary)
+            .toList();
+    inSyncFollowers =
+        followers.stream()
+            .filter(peer -> peer.isSteady() && reports.isMutuallyInSync(peer))
+            .toList();
+    singleton = inSyncFollowers.isEmpty() && (singleton || context.getNow() > leadUntil);
+    successor = isUnfit(context.getSelfId()) ? successor : Ids.NONE;
   }
 
-  private boolean isLiveLeader(long server) {
-    Peer peer = links.find(server);
-    return peer != null && peer.isLive() && peer.isLeader();
+  /**
+   * When two parts of a site reconnect, each needs its own view and grants until they are in sync.
+   * So the second best leader stays for that time, if it is in sync with anybody else.
+   */
+  private void yieldToBetterLeader() {
+    List<Peer> betterLeaders =
+        listLeaders().stream()
+            .filter(
+                peer -> peer.isSteady() && ranking.compare(peer.getId(), context.getSelfId()) < 0)
+            .toList();
+    boolean dispensable = betterLeaders.size() > 1 || successor != Ids.NONE || isIsolatedByLag();
+    for (Peer peer : betterLeaders) {
+      if (context.getNow() > leadUntil
+          && (dispensable || reports.isMutuallyInSync(peer))
+          && overlay.isReplaceableBy(peer.getState().cell())) {
+        follow(peer);
+        return;
+      }
+    }
+  }
+
+  private void selectLeader() {
+    if (leader != null
+        && !(leader.isLive() && leader.isLeader() && leader.getState().cell() == group)) {
+      leader = null;
+      group = Ids.NONE;
+      leaderlessSince = context.getNow();
+    }
+    Comparator<Peer> preference =
+        Comparator.comparing((Peer peer) -> !peer.isSteady() || !reports.isMutuallyInSync(peer))
+            .thenComparing(peer -> isUnfit(peer.getId()));
+    Peer best = listLeaders().stream().min(preference).orElse(null);
+    MembershipFrame.SiteProgress leaderReport = findLeaderReport();
+    if (best != null && (leader == null || preference.compare(best, leader) < 0)) {
+      follow(best);
+    } else if (leader == null
+        ? context.getAge(leaderlessSince) >= computeCandidacyDelayMicros()
+        : leaderReport != null && leaderReport.successor()) {
+      lead(computeHandshakeMicros());
+    } else if (leader != null && isBridgeNeeded()) {
+      singleton = true;
+      lead(4 * BRIDGE_DELAY_MICROS);
+    }
+    if (leader != null) {
+      singleton = !reports.isMutuallyInSync(leader);
+    }
+  }
+
+  /** Returns the other leaders of this site that this server reaches, best first. */
+  private List<Peer> listLeaders() {
+    return links.getLiveSitePeers().stream()
+        .filter(Peer::isLeader)
+        .sorted(Comparator.comparing(Peer::getId, ranking))
+        .toList();
+  }
+
+  /**
+   * The best leaderless server goes first. At a start, better ones may only be slow to connect, and
+   * each step may only double the candidates; see journal/leader-storm.md.
+   */
+  private long computeCandidacyDelayMicros() {
+    long betterCount =
+        links.getLiveSitePeers().stream()
+            .filter(peer -> ranking.compare(peer.getId(), context.getSelfId()) < 0)
+            .count();
+    long rank = hasJoinedGroup ? betterCount : Math.max(betterCount, links.getRank());
+    long stepCount = Math.min(rank, Long.SIZE + 1 - Long.numberOfLeadingZeros(rank));
+    // Such a server has more likely lost its links than its site has lost the leader.
+    boolean suspect = isUnfit(context.getSelfId()) || links.wasPausedLately();
+    return (suspect ? stepCount + 2 : stepCount) * computeHandshakeMicros();
   }
 
   private boolean isBridgeNeeded() {
     long lastPingAt = 0;
     for (Peer peer : links.getLivePeers()) {
-      long peerCell = peer.getState().cell();
-      if (peerCell != Ids.NONE
-          && peerCell != cell
-          && !reachableCells.contains(peerCell)
-          && context.getAge(Math.max(peer.getLiveSince(), peer.getCellSince())) > BRIDGE_DELAY) {
+      long peerGroup = peer.getState().cell();
+      if (peerGroup != Ids.NONE
+          && peerGroup != group
+          && !reachableGroups.contains(peerGroup)
+          && context.getAge(Math.max(peer.getLiveSince(), peer.getGroupSince()))
+              > BRIDGE_DELAY_MICROS) {
         lastPingAt = Math.max(lastPingAt, peer.getPingReceivedAt());
       }
     }
@@ -176,37 +257,29 @@ public final class Election {
     }
     // Only a new ping proves the link, since an idle link is slower to fail than the leader's.
     return lastPingAt - unbridgedSince
-        > 2 * summaries.getReportInterval() + STAGGER + links.getRank() * STAGGER / 2;
+        > 2 * reports.getIntervalMicros() + STAGGER_MICROS + links.getRank() * STAGGER_MICROS / 2;
   }
 
-  private boolean canLead(long server) {
-    ServerState state = links.getState(server);
-    return !links.isLeaving(server) && !(state.degraded() && state.hasStalledDisk());
-  }
-
-  /** Lets a follower take over from a server that is leaving or whose disk is stalled. */
-  private void resign() {
-    backbone.setOwnCell(Ids.NONE);
-    cell = Ids.NONE;
-    followers = List.of();
-    leaderlessSince = context.getNow();
+  private boolean isUnfit(Long server) {
+    return links.isLeaving(server) || links.getState(server).degraded();
   }
 
   private void follow(Peer newLeader) {
-    backbone.setOwnCell(Ids.NONE);
+    overlay.setOwnGroup(Ids.NONE);
     leader = newLeader;
-    cell = newLeader.getState().cell();
+    group = newLeader.getState().cell();
     followers = List.of();
-    solitary = false;
-    unbridgedSince = context.getNow() + SECOND;
+    inSyncFollowers = List.of();
+    successor = Ids.NONE;
+    unbridgedSince = context.getNow() + ReportSender.REFRESH_INTERVAL_MICROS;
     context.logDebug("following leader " + newLeader.getInfo().name());
   }
 
-  private void lead(long minTenure) {
+  private void lead(long minTenureMicros) {
     leader = null;
-    cell = context.generateId();
-    leadUntil = context.getNow() + Math.max(minTenure, STAGGER + 4 * summaries.getReportInterval());
-    backbone.setOwnCell(cell);
-    context.logDebug("leading cell " + Ids.format(cell));
+    group = context.generateId();
+    leadUntil = context.getNow() + minTenureMicros;
+    overlay.setOwnGroup(group);
+    context.logDebug("leading group " + Ids.format(group));
   }
 }

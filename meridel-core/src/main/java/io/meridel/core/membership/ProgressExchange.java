@@ -1,71 +1,86 @@
 package io.meridel.core.membership;
 
-import static io.meridel.core.runtime.Context.SECOND;
+import static io.meridel.core.runtime.Context.MILLISECOND;
 
-import io.meridel.core.Rule;
-import io.meridel.core.delivery.DeliveryRule;
+import io.meridel.core.journal.Journal;
 import io.meridel.core.link.Links;
 import io.meridel.core.link.Peer;
-import io.meridel.core.replication.Replicator;
-import io.meridel.core.roster.Roster;
+import io.meridel.core.progress.DeliveryLagMeter;
+import io.meridel.core.progress.PeerReports;
+import io.meridel.core.progress.ProgressAggregator;
+import io.meridel.core.progress.ProgressTable;
+import io.meridel.core.progress.ReportSender;
 import io.meridel.core.runtime.Context;
-import io.meridel.core.sequencing.Sequencer;
+import io.meridel.core.stream.StreamState;
 import io.meridel.core.stream.StreamTable;
 import io.meridel.wire.Frontier;
 import io.meridel.wire.Ids;
-import io.meridel.wire.ServerInfo;
-import io.meridel.wire.peer.Announcement;
+import io.meridel.wire.peer.LoadReport;
 import io.meridel.wire.peer.MembershipFrame;
-import io.meridel.wire.peer.PeerFrame;
-import java.util.HashMap;
+import io.meridel.wire.peer.ProgressDelta;
+import io.meridel.wire.peer.StreamProgress;
 import java.util.List;
-import java.util.Map;
-import java.util.Objects;
-import java.util.TreeMap;
-import java.util.function.Function;
+import java.util.stream.Stream;
 
 /**
- * Spreads progress in two levels. Members send summaries to their site's leaders, leaders announce
- * their cell's aggregate to each other, and each leader briefs its site on the result.
+ * Spreads progress and load in two levels. Members send summaries to their site's leaders, leaders
+ * announce their group's aggregate to each other, and each leader reports the result to its site.
  */
 public final class ProgressExchange {
-  private static final int MAX_MEMBER_SYNC_MILLIS = 1500;
-
-  private record SentFrame(PeerFrame frame, long epoch, long sentAt) {}
-
-  private record Channel(Peer peer, Class<?> kind) {}
-
   private final Context context;
-  private final Roster roster;
   private final Links links;
   private final StreamTable streams;
-  private final Summaries summaries;
-  private final Backbone backbone;
+  private final Journal journal;
+  private final CurrentView view;
+  private final ProgressAggregator aggregator;
+  private final PeerReports reports;
+  private final ReportSender sender;
+  private final LeaderOverlay overlay;
   private final Election election;
-  private final Replicator replicator;
-  private final DeliveryRule deliveryRule;
-  private final Stragglers stragglers;
-  private final Map<Channel, SentFrame> sentFrames = new HashMap<>();
+  private final Ejection ejection;
+  private final LeaderReporter leaderReporter;
+  private final DeliveryLagMeter lagMeter;
+
+  /** The aggregate of all connected groups. Losing a leader keeps the last one. */
+  private ProgressTable componentTable = new ProgressTable();
+
   private List<String> reachableSites = List.of();
-  private Frontier lastAvailable = Frontier.EMPTY;
+  private Frontier sampledPending = Frontier.EMPTY;
+  private long sampledViewId;
+  private long unsettledAt;
   private long reportedAt;
+  private long reportedToLeaderAt;
+  private long refreshedAt;
 
   public ProgressExchange(
-      Sequencer.Services services,
-      Summaries summaries,
-      Backbone backbone,
+      Context context,
+      Links links,
+      StreamTable streams,
+      Journal journal,
+      CurrentView view,
+      ProgressAggregator aggregator,
+      PeerReports reports,
+      ReportSender sender,
+      LeaderOverlay overlay,
       Election election,
-      DeliveryRule deliveryRule) {
-    this.context = services.context();
-    this.roster = services.roster();
-    this.links = services.links();
-    this.streams = services.streams();
-    this.replicator = services.replicator();
-    this.summaries = summaries;
-    this.backbone = backbone;
+      Ejection ejection) {
+    this.context = context;
+    this.links = links;
+    this.streams = streams;
+    this.journal = journal;
+    this.view = view;
+    this.aggregator = aggregator;
+    this.reports = reports;
+    this.sender = sender;
+    this.overlay = overlay;
     this.election = election;
-    this.deliveryRule = deliveryRule;
-    this.stragglers = new Stragglers(context, streams);
+    this.ejection = ejection;
+    this.leaderReporter =
+        new LeaderReporter(
+            context, links, view, aggregator, reports, sender, overlay, election, ejection);
+    this.lagMeter =
+        new DeliveryLagMeter(
+            streams, stream -> !stream.isSideStream() && view.contains(stream.getSequencer()));
   }
 
   /** Returns whether this server reaches {@code site}, directly or through other sites. */
@@ -75,198 +90,139 @@ public final class ProgressExchange {
         || reachableSites.contains(site);
   }
 
-  /** Returns what reachable servers now report having, as far as it is undelivered here. */
+  /** Returns the literal frontier that connected servers report as delivered or pending. */
   public Frontier getAvailable() {
-    return lastAvailable;
+    return componentTable.collect(StreamProgress::getAvailable);
   }
 
-  /** Returns how long a member's progress takes to reach all other members, at most. */
-  public long computeNewsDelay() {
-    return 3 * (summaries.getReportInterval() + Links.TICK_INTERVAL) + links.getMaxRoundTrip();
+  /** Returns what this leader and its present followers have delivered. */
+  public List<ProgressAggregator.Minimum> computeMinimums() {
+    updateTables();
+    return aggregator.listMinimums();
   }
 
-  public void onSummary(Peer sender, MembershipFrame.Summary summary) {
-    summaries.onSummary(sender, summary);
-    replicator.onDeliveredElsewhere(summary.delivered());
-    replicator.onAvailable(summary.pending());
-  }
-
-  public void onBriefing(Peer sender, MembershipFrame.Briefing briefing) {
-    onSummary(sender, briefing.summary());
-    replicator.onAvailable(briefing.available());
-    if (election.isLedBy(sender)) {
-      lastAvailable = summaries.getExpandedDelivered(sender).join(briefing.available());
-      deliveryRule.setViewGrant(
-          summaries.getExpandedDelivered(sender).join(briefing.grant()), computeNewsDelay());
+  public void onReport(Peer peer, MembershipFrame.Report report) {
+    if (reports.onReport(peer, report) && election.isLedBy(peer)) {
+      updateTables();
+      if (report instanceof MembershipFrame.SiteProgress progress) {
+        recordViewLoad(progress.load());
+      }
     }
   }
 
-  public void onReachability(Peer sender, MembershipFrame.Reachability reachability) {
-    if (election.isLedBy(sender)) {
-      election.setReachableCells(reachability.cells());
+  public void onReachability(Peer peer, MembershipFrame.Reachability reachability) {
+    if (election.isLedBy(peer)) {
+      election.setReachableGroups(reachability.groups());
       reachableSites = reachability.sites();
     }
   }
 
   public void tick() {
+    long lagMicros = measureLagMicros();
+    ejection.tick(lagMicros);
     if (election.isLeader()) {
-      backbone.tick();
-      announceTopology();
+      overlay.tick();
+      leaderReporter.announceTopology();
     }
-    if (context.getAge(reportedAt) < summaries.getReportInterval()) {
+    if (context.getAge(reportedAt) >= reports.getIntervalMicros()) {
+      reportedAt = context.getNow();
+      sendReports(
+          new LoadReport(toCoarseMillis(lagMicros), context.getLoad().getOwnProducerRate()));
+    }
+    if (context.getAge(refreshedAt) >= ReportSender.REFRESH_INTERVAL_MICROS) {
+      refreshedAt = context.getNow();
+      List<Long> rewoundStreams = aggregator.takeRewoundStreams();
+      Stream.concat(reports.listReplicas().stream(), overlay.listConnectedReplicas().stream())
+          .forEach(replica -> replica.repeatRowsAhead(rewoundStreams));
+      sender.removeIdleChannels();
+    }
+  }
+
+  /** A follower that is catching up has no live streams, and reports its lag behind the leader. */
+  private long measureLagMicros() {
+    long lagMicros =
+        lagMeter.measureLagMicros(
+            componentTable, context.getLoad().getPropagationDelayMicros(), context.getNow());
+    Peer leader = election.getLeader();
+    return leader != null && election.isSingleton() ? reports.getLagMicros(leader) : lagMicros;
+  }
+
+  private void sendReports(LoadReport load) {
+    updateTables();
+    if (election.isLeader()) {
+      recordViewLoad(leaderReporter.sendProgress(load));
+      reachableSites = leaderReporter.sendReachability();
+    }
+    boolean leaderReportDue = isReportToLeaderDue(load);
+    for (Peer peer : links.getLivePeers()) {
+      boolean due =
+          !peer.getState().ready()
+              || (peer.isLocal()
+                  && peer.isLeader()
+                  && (leaderReportDue || !election.isLedBy(peer)));
+      if (due && !(peer.isLocal() && election.isLeader())) {
+        sender.sendReport(
+            peer, aggregator.getOwnTable(), delta -> createSummary(peer, load, delta));
+      }
+    }
+  }
+
+  private void updateTables() {
+    aggregator.setDelivered(journal.getDurableHead().delivered());
+    if (election.isLeader()) {
+      componentTable = aggregator.getComponentTable();
+      leaderReporter.aggregateProgress();
       return;
     }
-    reportedAt = context.getNow();
-    sentFrames
-        .values()
-        .removeIf(
-            sent ->
-                context.getAge(sent.sentAt())
-                    > (sent.frame() instanceof MembershipFrame.Reachability ? 3 * SECOND : SECOND));
-    if (election.isLeader()) {
-      lead();
+    Peer leader = election.getLeader();
+    if (leader != null && election.findLeaderReport() != null) {
+      componentTable = reports.getTable(leader);
     }
-    boolean leaderReportDue = summaries.isReportToLeaderDue();
-    for (Peer peer : links.getLivePeers()) {
-      if (peer.isLocal()
-          ? !election.isLeader()
-              && ((peer.isLeader() && (leaderReportDue || !election.isLedBy(peer)))
-                  || !peer.getState().ready())
-          : !peer.getState().ready()) {
-        sendIfChanged(peer, summaries.createOwn(peer));
-      }
-    }
+    aggregator.updateAsFollower(
+        new ProgressAggregator.Source(Ids.NONE, componentTable, view.getMembers().size() > 1));
   }
 
-  /** Sends a state that differs from the last one sent, and an unchanged one now and then. */
-  public void sendIfChanged(Peer peer, PeerFrame frame) {
-    Channel channel = new Channel(peer, frame.getClass());
-    SentFrame previous = sentFrames.get(channel);
-    if (previous == null
-        || previous.epoch() != peer.getEpoch()
-        || !previous.frame().equals(frame)) {
-      sentFrames.put(channel, new SentFrame(frame, peer.getEpoch(), context.getNow()));
-      peer.send(frame);
+  /**
+   * In a large cluster a member reports in each interval only while deliveries wait or its view
+   * changes, and otherwise as often as stability needs it.
+   */
+  private boolean isReportToLeaderDue(LoadReport load) {
+    if (!streams.covers(StreamState::getDelivered, sampledPending)
+        || sampledViewId != view.getId()
+        || load.lagMillis() * MILLISECOND > reports.getIntervalMicros()) {
+      unsettledAt = context.getNow();
     }
+    sampledPending = aggregator.takeRecentlyPending();
+    sampledViewId = view.getId();
+    boolean due =
+        context.getAge(unsettledAt) < ReportSender.REFRESH_INTERVAL_MICROS
+            || context.getAge(reportedToLeaderAt) >= reports.getQuietIntervalMicros();
+    reportedToLeaderAt = due ? context.getNow() : reportedToLeaderAt;
+    return due;
   }
 
-  /** A server whose disk is stalled cannot log a flush record, so it is left out of views. */
-  private void announceTopology() {
-    Map<Long, MembershipFrame.Summary> members = new TreeMap<>();
-    members.put(context.getSelfId(), summaries.createOwn(null));
-    election
-        .getFollowers()
-        .forEach(
-            follower ->
-                members.put(follower.getId(), Objects.requireNonNull(summaries.find(follower))));
-    long viewId =
-        members.values().stream().mapToLong(MembershipFrame.Summary::viewId).max().orElseThrow();
-    members
-        .keySet()
-        .removeIf(
-            server ->
-                !roster.contains(server)
-                    || links.getState(server).syncDelayMillis() > MAX_MEMBER_SYNC_MILLIS);
-    boolean agreed = members.values().stream().allMatch(summary -> summary.viewId() == viewId);
-    long digest =
-        agreed
-            ? members.values().stream()
-                .mapToLong(MembershipFrame.Summary::viewDigest)
-                .findFirst()
-                .orElse(Ids.NONE)
-            : Ids.NONE;
-    backbone.announceState(
-        new Announcement.Topology(
-            context.getSelfId(),
-            List.copyOf(members.keySet()),
-            backbone.listOwnLinks(),
-            viewId,
-            digest));
+  private MembershipFrame.Summary createSummary(Peer peer, LoadReport load, ProgressDelta delta) {
+    return new MembershipFrame.Summary(
+        reports.isInSyncWith(peer),
+        view.getId(),
+        view.getDigest(),
+        links.getRoster().getSiteDigest(),
+        load,
+        toCoarseMillis(context.getLoad().getRecentQueueDelayMicros()),
+        delta);
   }
 
-  private void lead() {
-    MembershipFrame.Summary own = summaries.createOwn(null);
-    Frontier available = own.pending();
-    Frontier grant = computeCellGrant(own);
-    for (Peer follower : election.getFollowers()) {
-      MembershipFrame.Summary summary = Objects.requireNonNull(summaries.find(follower));
-      available = available.join(summary.delivered()).join(summary.pending());
-    }
-    backbone.announceState(
-        new Announcement.Progress(
-            own.delivered(), selectUndelivered(available), selectUndelivered(grant)));
-    for (long cell : backbone.getConnectedCells()) {
-      Announcement.Progress progress = backbone.find(cell, Announcement.Progress.class);
-      if (progress != null && cell != backbone.getOwnCell()) {
-        available =
-            available
-                .join(streams.expandUndelivered(progress.delivered()))
-                .join(progress.available());
-        replicator.onDeliveredElsewhere(progress.delivered());
-        if (backbone.getLevelCells().contains(cell)) {
-          grant = grant.meet(streams.expand(progress.delivered()).join(progress.grant()));
-        }
-      }
-    }
-    lastAvailable = available;
-    replicator.onAvailable(available);
-    deliveryRule.setViewGrant(grant, computeNewsDelay());
-    reachableSites =
-        backbone.findAll(backbone.getConnectedCells(), Announcement.Topology.class).stream()
-            .map(topology -> roster.find(topology.leader()))
-            .filter(Objects::nonNull)
-            .map(ServerInfo::site)
-            .distinct()
-            .sorted()
-            .toList();
-    PeerFrame reachability =
-        new MembershipFrame.Reachability(List.copyOf(backbone.getConnectedCells()), reachableSites);
-    Frontier undeliveredAvailable = selectUndelivered(available);
-    Frontier undeliveredGrant = selectUndelivered(grant);
-    for (Peer peer : links.getLiveSitePeers()) {
-      // The leader's own pending entries are among the available ones.
-      MembershipFrame.Summary summary =
-          new MembershipFrame.Summary(
-              summaries.isLevelWith(peer),
-              own.viewId(),
-              own.viewDigest(),
-              own.rosterDigest(),
-              own.delivered(),
-              Frontier.EMPTY,
-              Frontier.EMPTY);
-      sendIfChanged(
-          peer, new MembershipFrame.Briefing(summary, undeliveredAvailable, undeliveredGrant));
-      if (election.getFollowers().contains(peer)) {
-        sendIfChanged(peer, reachability);
-      }
-    }
+  private void recordViewLoad(LoadReport load) {
+    context
+        .getLoad()
+        .recordViewLoad(
+            load.lagMillis() * MILLISECOND,
+            load.producerRate(),
+            reports.computePropagationDelayMicros());
   }
 
-  /** Returns the lowest grant of the cell's members, stragglers aside. */
-  private Frontier computeCellGrant(MembershipFrame.Summary own) {
-    if (stragglers.isSampleDue() && context.isEnabled(Rule.STRAGGLER_LEAVES_VIEW)) {
-      stragglers.sample(collectFrontiers(own, MembershipFrame.Summary::pending));
-    }
-    Map<Long, Frontier> grants = collectFrontiers(own, MembershipFrame.Summary::grant);
-    grants.keySet().removeIf(stragglers::contains);
-    return grants.values().stream().reduce(Frontier::meet).orElse(Frontier.EMPTY);
-  }
-
-  /** Returns each member's expanded delivered frontier, joined with {@code entries}. */
-  private Map<Long, Frontier> collectFrontiers(
-      MembershipFrame.Summary own, Function<MembershipFrame.Summary, Frontier> entries) {
-    Map<Long, Frontier> frontiers = new HashMap<>();
-    frontiers.put(context.getSelfId(), streams.expand(own.delivered()).join(entries.apply(own)));
-    for (Peer follower : election.getFollowers()) {
-      MembershipFrame.Summary summary = Objects.requireNonNull(summaries.find(follower));
-      frontiers.put(
-          follower.getId(), summaries.getExpandedDelivered(follower).join(entries.apply(summary)));
-    }
-    return frontiers;
-  }
-
-  private Frontier selectUndelivered(Frontier frontier) {
-    return frontier.map(
-        (stream, sequence) -> sequence > streams.get(stream).getDelivered() ? sequence : 0);
+  /** Rounds down to whole ticks, so that the noise of an idle server changes no report. */
+  private static int toCoarseMillis(long micros) {
+    return Math.clamp((micros - micros % Links.TICK_INTERVAL) / MILLISECOND, 0, Integer.MAX_VALUE);
   }
 }

@@ -6,6 +6,7 @@ import io.meridel.core.journal.Journal;
 import io.meridel.core.journal.JournalRecord;
 import io.meridel.core.link.Links;
 import io.meridel.core.link.Peer;
+import io.meridel.core.progress.PeerReports;
 import io.meridel.core.roster.Roster;
 import io.meridel.core.runtime.Context;
 import java.util.ArrayList;
@@ -27,7 +28,7 @@ public final class Readiness {
   private final Links links;
   private final Journal journal;
   private final CurrentView view;
-  private final Summaries summaries;
+  private final PeerReports reports;
 
   /** Counts ticks, since neither recovery nor a pause gives links the time to come up. */
   private long discoveryDuration;
@@ -45,13 +46,13 @@ public final class Readiness {
       Links links,
       Journal journal,
       CurrentView view,
-      Summaries summaries) {
+      PeerReports reports) {
     this.context = context;
     this.roster = roster;
     this.links = links;
     this.journal = journal;
     this.view = view;
-    this.summaries = summaries;
+    this.reports = reports;
   }
 
   public boolean isReady() {
@@ -108,7 +109,7 @@ public final class Readiness {
     if (isolated && !wasIsolated) {
       context.logWarning("no other server is reachable; serving reads, which may be out of date");
     }
-    if (!sources.isEmpty() && sources.stream().allMatch(summaries::isLevelWith)) {
+    if (!sources.isEmpty() && sources.stream().allMatch(reports::isInSyncWith)) {
       caughtUp = true;
       context.logInfo("caught up with " + sources.size() + " servers and ready");
     }

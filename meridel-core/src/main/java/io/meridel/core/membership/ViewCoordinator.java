@@ -4,6 +4,7 @@ import static io.meridel.core.runtime.Context.MILLISECOND;
 import static io.meridel.core.runtime.Context.SECOND;
 
 import io.meridel.core.link.Links;
+import io.meridel.core.progress.PeerReports;
 import io.meridel.core.roster.Roster;
 import io.meridel.core.runtime.Context;
 import io.meridel.wire.Ids;
@@ -17,27 +18,27 @@ import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Starts and decides flush rounds, in the leader of the lowest cell of a level component. It keeps
- * no state that a successor needs, and two coordinators at once only cost an abandoned round.
+ * Starts and decides flush rounds, in the leader of the lowest group of an in-sync component. It
+ * keeps no state that a successor needs, and two coordinators at once only cost an abandoned round.
  */
-public final class ViewCoordinator implements Backbone.Listener {
+public final class ViewCoordinator implements LeaderOverlay.Listener {
   /** Changes within this time of each other become one view change. */
-  private static final long SETTLE_TIME = 150 * MILLISECOND;
+  private static final long SETTLE_TIME_MICROS = 150 * MILLISECOND;
 
-  private static final long MAX_SETTLE_TIME = 3 * SECOND / 2;
-  private static final long BASE_ROUND_TIMEOUT = 500 * MILLISECOND;
+  private static final long MAX_SETTLE_TIME_MICROS = 3 * SECOND / 2;
+  private static final long BASE_ROUND_TIMEOUT_MICROS = 500 * MILLISECOND;
   private static final int MAX_BACKOFF_STEPS = 4;
 
   private static final class Round {
-    final List<Long> cells;
-    final Set<Long> awaitedCells;
+    final List<Long> groups;
+    final Set<Long> awaitedGroups;
     final long timeout;
     final long deadline;
     FlushResult result;
 
-    Round(long viewId, List<Long> cells, long timeout, long deadline) {
-      this.cells = cells;
-      this.awaitedCells = new HashSet<>(cells);
+    Round(long viewId, List<Long> groups, long timeout, long deadline) {
+      this.groups = groups;
+      this.awaitedGroups = new HashSet<>(groups);
       this.timeout = timeout;
       this.deadline = deadline;
       this.result = FlushResult.createEmpty(viewId);
@@ -46,8 +47,8 @@ public final class ViewCoordinator implements Backbone.Listener {
 
   private final Context context;
   private final Links links;
-  private final Summaries summaries;
-  private final Backbone backbone;
+  private final PeerReports reports;
+  private final LeaderOverlay overlay;
   private @Nullable Round round;
   private long expectedDigest;
   private long expectedSince;
@@ -56,16 +57,16 @@ public final class ViewCoordinator implements Backbone.Listener {
   private long nextRoundAt;
   private int attemptCount;
 
-  public ViewCoordinator(Context context, Links links, Summaries summaries, Backbone backbone) {
+  public ViewCoordinator(Context context, Links links, PeerReports reports, LeaderOverlay overlay) {
     this.context = context;
     this.links = links;
-    this.summaries = summaries;
-    this.backbone = backbone;
-    backbone.addListener(this);
+    this.reports = reports;
+    this.overlay = overlay;
+    overlay.addListener(this);
   }
 
   public void tick() {
-    if (backbone.getOwnCell() == Ids.NONE) {
+    if (overlay.getOwnGroup() == Ids.NONE) {
       round = null;
       agreedAt = context.getNow();
       leadingSince = context.getNow();
@@ -98,43 +99,47 @@ public final class ViewCoordinator implements Backbone.Listener {
       attemptCount = 0;
       return;
     }
-    boolean coordinating = backbone.getLevelCells().iterator().next() == backbone.getOwnCell();
+    boolean coordinating = overlay.getInSyncGroups().iterator().next() == overlay.getOwnGroup();
     boolean settled =
         context.getAge(Math.max(expectedSince, agreedAt))
-                > SETTLE_TIME + summaries.getReportInterval()
-            || context.getAge(agreedAt) > MAX_SETTLE_TIME;
+                > SETTLE_TIME_MICROS + reports.getIntervalMicros()
+            || context.getAge(agreedAt) > MAX_SETTLE_TIME_MICROS;
     // A new leader first waits for its followers and for the other leaders. The wait follows the
     // current round trip, because a pause of seconds can be in the one from before.
     boolean discoveryEnded =
         context.getAge(leadingSince)
-            >= 2 * SETTLE_TIME + 6 * summaries.getReportInterval() + 6 * links.getMaxRoundTrip();
+            >= 2 * SETTLE_TIME_MICROS
+                + 6 * reports.getIntervalMicros()
+                + 6 * links.getMaxRoundTrip();
     if (coordinating && settled && discoveryEnded && context.getNow() >= nextRoundAt) {
       // Later attempts wait longer, for members behind several relays or on slow disks.
       long timeout =
-          (BASE_ROUND_TIMEOUT + 3 * links.getMaxRoundTrip()) * Math.max(2, 1 + attemptCount) / 2;
+          (BASE_ROUND_TIMEOUT_MICROS + 3 * links.getMaxRoundTrip())
+              * Math.max(2, 1 + attemptCount)
+              / 2;
       long viewId = CurrentView.generateId(highestViewId, context.getRandom());
-      List<Long> cells = List.copyOf(backbone.getLevelCells());
-      round = new Round(viewId, cells, timeout, context.getNow() + timeout * 3 / 5);
-      backbone.announce(new Announcement.Proposal(viewId, cells, timeout));
+      List<Long> groups = List.copyOf(overlay.getInSyncGroups());
+      round = new Round(viewId, groups, timeout, context.getNow() + timeout * 3 / 5);
+      overlay.announce(new Announcement.Proposal(viewId, groups, timeout));
     }
   }
 
   @Override
   public void onAnnouncement(MembershipFrame.Flood flood) {
-    long cell = flood.cell();
+    long group = flood.group();
     Announcement announcement = flood.announcement();
     if (announcement instanceof Announcement.Proposal proposal
-        && cell != backbone.getOwnCell()
-        && proposal.cells().contains(backbone.getOwnCell())) {
+        && group != overlay.getOwnGroup()
+        && proposal.groups().contains(overlay.getOwnGroup())) {
       nextRoundAt = Math.max(nextRoundAt, context.getNow() + proposal.timeoutMicros());
     }
     Round open = round;
     if (open != null
-        && announcement instanceof Announcement.CellFlush flush
+        && announcement instanceof Announcement.GroupFlush flush
         && flush.result().viewId() == open.result.viewId()
-        && open.awaitedCells.remove(cell)) {
+        && open.awaitedGroups.remove(group)) {
       open.result = open.result.merge(flush.result());
-      if (open.awaitedCells.isEmpty()) {
+      if (open.awaitedGroups.isEmpty()) {
         decide(open);
       }
     }
@@ -157,16 +162,16 @@ public final class ViewCoordinator implements Backbone.Listener {
     nextRoundAt =
         context.getNow()
             + open.timeout / 2
-            + 2 * summaries.getReportInterval()
-            + attemptCount * BASE_ROUND_TIMEOUT / 2;
+            + 2 * reports.getIntervalMicros()
+            + attemptCount * BASE_ROUND_TIMEOUT_MICROS / 2;
     attemptCount = Math.min(attemptCount + 1, MAX_BACKOFF_STEPS);
-    backbone.announce(
+    overlay.announce(
         new Announcement.Decision(
-            open.cells, unchanged ? FlushResult.createEmpty(result.viewId()) : result));
+            open.groups, unchanged ? FlushResult.createEmpty(result.viewId()) : result));
   }
 
   private List<Announcement.Topology> listTopologies() {
-    return backbone.findAll(backbone.getLevelCells(), Announcement.Topology.class).stream()
+    return overlay.findAll(overlay.getInSyncGroups(), Announcement.Topology.class).stream()
         .filter(topology -> !topology.members().isEmpty())
         .toList();
   }

@@ -7,7 +7,6 @@ import io.meridel.core.journal.JournalRecord;
 import io.meridel.core.replication.Replicator;
 import io.meridel.core.roster.Roster;
 import io.meridel.core.runtime.Context;
-import io.meridel.core.sequencing.Sequencer;
 import io.meridel.core.stream.StreamState;
 import io.meridel.core.stream.StreamTable;
 import io.meridel.wire.Frontier;
@@ -37,14 +36,21 @@ public final class ViewInstaller {
   private long deadline;
   private JournalRecord.@Nullable Installed decided;
 
-  public ViewInstaller(Sequencer.Services services, Journal journal, Deliverer deliverer) {
-    this.context = services.context();
-    this.streams = services.streams();
-    this.view = services.view();
-    this.replicator = services.replicator();
+  public ViewInstaller(
+      Context context,
+      Roster roster,
+      StreamTable streams,
+      Journal journal,
+      CurrentView view,
+      Replicator replicator,
+      Deliverer deliverer) {
+    this.context = context;
+    this.streams = streams;
+    this.view = view;
+    this.replicator = replicator;
     this.journal = journal;
     this.deliverer = deliverer;
-    this.roster = services.roster();
+    this.roster = roster;
   }
 
   /** Abandons a round that was open at the restart, and installs a view of this server alone. */
@@ -58,6 +64,17 @@ public final class ViewInstaller {
             self,
             view.getMembers(),
             journal.getHead().delivered()));
+  }
+
+  /** Moves to a view of this server alone, unless it is in one or a round is open. */
+  public void leaveView() {
+    if (view.getMembers().size() > 1 && !isOpen()) {
+      // The round waits only for this server's disk, and so needs no timeout.
+      flush(
+          CurrentView.generateId(view.getId(), context.getRandom()),
+          Long.MAX_VALUE - context.getNow(),
+          this::onDecision);
+    }
   }
 
   /** Opens a round in place of any other. {@code onDurable} gets this member's report. */

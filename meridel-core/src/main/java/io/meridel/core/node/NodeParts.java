@@ -12,15 +12,10 @@ import io.meridel.core.delivery.GrantPolicy;
 import io.meridel.core.group.Groups;
 import io.meridel.core.journal.Journal;
 import io.meridel.core.link.Links;
-import io.meridel.core.membership.Backbone;
-import io.meridel.core.membership.CellFlusher;
 import io.meridel.core.membership.CurrentView;
 import io.meridel.core.membership.Election;
 import io.meridel.core.membership.ProgressExchange;
 import io.meridel.core.membership.Readiness;
-import io.meridel.core.membership.RoleFitness;
-import io.meridel.core.membership.Summaries;
-import io.meridel.core.membership.ViewCoordinator;
 import io.meridel.core.membership.ViewInstaller;
 import io.meridel.core.replication.Replicator;
 import io.meridel.core.replication.ReserveGate;
@@ -35,6 +30,7 @@ import io.meridel.core.sequencing.Publishing;
 import io.meridel.core.sequencing.Sequencer;
 import io.meridel.core.session.ClientSessions;
 import io.meridel.core.stability.Stability;
+import io.meridel.core.stability.StableFrontier;
 import io.meridel.core.stream.MessageCounts;
 import io.meridel.core.stream.StreamTable;
 import io.meridel.core.subscription.Subscriptions;
@@ -63,18 +59,16 @@ public final class NodeParts {
   public final GrantPolicy grantPolicy;
   public final ReserveGate gate;
   public final Replicator replicator;
-  public final Summaries summaries;
+
   public final Readiness readiness;
-  public final RoleFitness fitness;
+
   public final Admission admission;
   public final Sequencer sequencer;
   public final Publishing publishing;
-  public final Backbone backbone;
+  public final ControlPlane control;
+  public final ViewInstaller installer;
   public final Election election;
   public final ProgressExchange exchange;
-  public final ViewInstaller installer;
-  public final CellFlusher flusher;
-  public final ViewCoordinator coordinator;
   public final Stability stability;
   public final ComponentBarrier barrier;
   public final ClientSessions sessions;
@@ -104,9 +98,26 @@ public final class NodeParts {
     Sequencer.Services services =
         new Sequencer.Services(
             context, roster, links, streams, view, budget, custody, replicator, encoder);
-    summaries = new Summaries(context, roster, streams, journal, view, grantPolicy);
-    readiness = new Readiness(context, roster, links, journal, view, summaries);
-    fitness = new RoleFitness(context, links, syncQueue, summaries);
+    installer = new ViewInstaller(context, roster, streams, journal, view, replicator, deliverer);
+    StableFrontier stable = new StableFrontier(streams, counts, context.getListener()::onStable);
+    control =
+        new ControlPlane(
+            context,
+            links,
+            streams,
+            journal,
+            view,
+            replicator,
+            grantPolicy,
+            deliveryRule,
+            installer,
+            stable,
+            budget::isTurningOverFast);
+    election = control.election;
+    exchange = control.exchange;
+    stability = control.stability;
+    readiness = new Readiness(context, roster, links, journal, view, control.reports);
+
     admission =
         new Admission(
             services,
@@ -117,13 +128,7 @@ public final class NodeParts {
                 context.getLog(), streams, deliverer, replicator::isOffered));
     sequencer = new Sequencer(services);
     publishing = new Publishing(services, admission, sequencer);
-    backbone = new Backbone(context, links, streams);
-    election = new Election(context, links, summaries, backbone);
-    exchange = new ProgressExchange(services, summaries, backbone, election, deliveryRule);
-    installer = new ViewInstaller(services, journal, deliverer);
-    flusher = new CellFlusher(context, links, backbone, installer);
-    coordinator = new ViewCoordinator(context, links, summaries, backbone);
-    stability = new Stability(services, counts, summaries, backbone, election, exchange);
+
     barrier = new ComponentBarrier(context, streams, deliverer, new SessionWiring(this));
     sessions = new ClientSessions(context, roster, new SessionWiring(this));
     retention = new RetentionParts(this);

@@ -65,16 +65,17 @@ record SessionWiring(NodeParts parts) implements SessionEnvironment, ComponentBa
 
   @Override
   public long getPropagationDelayMicros() {
-    return parts.summaries.getQuietReportInterval() + parts.exchange.computeNewsDelay();
+    return parts.control.reports.getQuietIntervalMicros()
+        + parts.control.reports.computePropagationDelayMicros();
   }
 
   @Override
   public boolean isReachable(String site) {
-    return parts.exchange.isReachable(site);
+    return parts.control.exchange.isReachable(site);
   }
 
   @Override
   public Frontier getAvailable() {
-    return parts.exchange.getAvailable();
+    return parts.control.exchange.getAvailable();
   }
 }

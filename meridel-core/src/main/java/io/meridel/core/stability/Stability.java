@@ -6,15 +6,14 @@ import static io.meridel.core.runtime.Context.SECOND;
 import io.meridel.core.Rule;
 import io.meridel.core.link.Links;
 import io.meridel.core.link.Peer;
-import io.meridel.core.membership.Backbone;
 import io.meridel.core.membership.Election;
+import io.meridel.core.membership.LeaderOverlay;
 import io.meridel.core.membership.ProgressExchange;
-import io.meridel.core.membership.Summaries;
-import io.meridel.core.retention.Budget;
+import io.meridel.core.progress.PeerReports;
+import io.meridel.core.progress.ProgressAggregator;
+import io.meridel.core.progress.ReportSender;
 import io.meridel.core.roster.Roster;
 import io.meridel.core.runtime.Context;
-import io.meridel.core.sequencing.Sequencer;
-import io.meridel.core.stream.MessageCounts;
 import io.meridel.core.stream.StreamState;
 import io.meridel.core.stream.StreamTable;
 import io.meridel.wire.Frontier;
@@ -22,33 +21,30 @@ import io.meridel.wire.Ids;
 import io.meridel.wire.peer.Announcement;
 import io.meridel.wire.peer.MembershipFrame;
 import io.meridel.wire.peer.PeerFrame;
-import java.util.ArrayList;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Set;
 import java.util.TreeMap;
+import java.util.TreeSet;
+import java.util.function.BooleanSupplier;
 import java.util.stream.Collectors;
-import org.jspecify.annotations.Nullable;
 
 /**
  * Computes the stable frontier: the minimum, over the whole roster, of what servers have durably
- * delivered. Each leader announces its cell's minimum, keeps the latest minimum that covers each
+ * delivered. Each leader announces its group's minimum, keeps the latest minimum that covers each
  * server, passes those to every leader that it meets, and tells its site the result.
  */
-public final class Stability implements Backbone.Listener {
-  private static final long ROUND_INTERVAL = 400 * MILLISECOND;
+public final class Stability implements LeaderOverlay.Listener {
 
   /** For a log that holds only seconds of traffic, all of which must be stable to be trimmed. */
-  private static final long FAST_ROUND_INTERVAL = 60 * MILLISECOND;
+  private static final long FAST_ROUND_INTERVAL_MICROS = 60 * MILLISECOND;
 
-  private static final long MAX_ROUND_INTERVAL = 4 * SECOND;
-  private static final long REFRESH_INTERVAL = 2 * SECOND;
   private static final int SERVERS_PER_ROUND = 20;
 
   /** A server holds stability back once it has lacked a message of this server for this long. */
-  private static final long BLOCKER_LAG = 3 * SECOND;
+  private static final long BLOCKER_LAG_MICROS = 3 * SECOND;
 
   private record Report(MembershipFrame.Flood flood, Announcement.Minimum minimum) {}
 
@@ -56,50 +52,61 @@ public final class Stability implements Backbone.Listener {
   private final Roster roster;
   private final Links links;
   private final StreamTable streams;
-  private final MessageCounts counts;
-  private final Budget budget;
-  private final Summaries summaries;
-  private final Backbone backbone;
+  private final StableFrontier stable;
+  private final BooleanSupplier fastTurnover;
+  private final ProgressAggregator aggregator;
+  private final PeerReports reports;
+  private final ReportSender sender;
+  private final LeaderOverlay overlay;
   private final Election election;
   private final ProgressExchange exchange;
   private final Map<Long, Report> reportsByServer = new TreeMap<>();
-  private Frontier stable = Frontier.EMPTY;
+
   private List<Long> blockers = List.of();
-  private Announcement.@Nullable Minimum announced;
+  private List<Announcement.Minimum> announced = List.of();
   private long announcedAt;
   private Frontier blockerProbe = Frontier.EMPTY;
   private long blockerProbedAt;
   private long clock;
   private long roundAt;
 
-  /** The time from the last round to the next tick, or 0 until that tick. */
-  private long roundDuration = Links.TICK_INTERVAL;
-
   private long roundCount;
 
+  /** {@code fastTurnover} tells whether the log holds only seconds of traffic. */
   public Stability(
-      Sequencer.Services services,
-      MessageCounts counts,
-      Summaries summaries,
-      Backbone backbone,
+      Context context,
+      Links links,
+      StreamTable streams,
+      StableFrontier stable,
+      BooleanSupplier fastTurnover,
+      ProgressAggregator aggregator,
+      PeerReports reports,
+      ReportSender sender,
+      LeaderOverlay overlay,
       Election election,
       ProgressExchange exchange) {
-    this.context = services.context();
-    this.roster = services.roster();
-    this.links = services.links();
-    this.streams = services.streams();
-    this.counts = counts;
-    this.budget = services.budget();
-    this.summaries = summaries;
-    this.backbone = backbone;
+    this.context = context;
+    this.roster = links.getRoster();
+    this.links = links;
+    this.streams = streams;
+    this.stable = stable;
+    this.fastTurnover = fastTurnover;
+    this.aggregator = aggregator;
+    this.reports = reports;
+    this.sender = sender;
+    this.overlay = overlay;
     this.election = election;
     this.exchange = exchange;
-    backbone.addListener(this);
+    overlay.addListener(this);
   }
 
-  /** Returns the compact stable frontier that this server has heard of since it started. */
-  public Frontier getStable() {
-    return stable;
+  /** Takes entries that every server is known to have delivered. */
+  public void advance(Frontier delivered) {
+    stable.advance(delivered);
+  }
+
+  public void advanceStream(long stream, long sequence) {
+    stable.advanceStream(stream, sequence);
   }
 
   /** Returns the servers that hold stability back. */
@@ -130,77 +137,93 @@ public final class Stability implements Backbone.Listener {
     }
   }
 
-  public void onStable(Peer sender, MembershipFrame.Stable frame) {
-    advance(frame.stable());
-    if (election.isLedBy(sender) && frame.rosterDigest() == roster.getDigest()) {
+  public void onStable(Peer peer, MembershipFrame.Stable frame) {
+    stable.advance(frame.stable());
+    if (election.isLedBy(peer) && frame.rosterDigest() == roster.getDigest()) {
       blockers = roster.decodeBitmap(frame.blockerBitmap());
     }
   }
 
   public void tick() {
-    roundDuration = roundDuration == 0 ? context.getAge(roundAt) : roundDuration;
-    if (!election.isLeader() || context.getAge(roundAt) < computeRoundInterval()) {
+    long intervalMicros =
+        fastTurnover.getAsBoolean()
+            ? FAST_ROUND_INTERVAL_MICROS
+            : PeerReports.QUIET_INTERVAL_MICROS;
+    if (!election.isLeader() || context.getAge(roundAt) < intervalMicros) {
       return;
     }
-    roundDuration = 0;
     roundAt = context.getNow();
-    MembershipFrame.Summary own = summaries.createOwn(null);
-    announceMinimum(own);
+    announceMinimums();
+    List<Report> latest = listReports();
     if (roster.getMembers().stream().allMatch(this::isCounted)) {
-      listReports().stream()
-          .map(report -> streams.expand(report.minimum().delivered()))
+      latest.stream()
+          .map(report -> report.minimum().getDelivered())
           .reduce(Frontier::meet)
-          .map(streams::compact)
-          .ifPresent(this::advance);
+          .ifPresent(stable::advance);
     }
-    updateBlockers(own);
+    updateBlockers(latest);
+    trackUnstableStreams(latest);
     // In a large site this is the larger part of a leader's traffic, so it skips rounds.
     if (++roundCount % (1 + links.getLiveSitePeers().size() / SERVERS_PER_ROUND) == 0
-        || budget.isTurningOverFast()) {
+        || fastTurnover.getAsBoolean()) {
       PeerFrame frame =
-          new MembershipFrame.Stable(stable, roster.getDigest(), roster.encodeBitmap(blockers));
-      // A full leader may lack the opening frontiers that it needs to compare this cell's report.
-      links.getLivePeers().stream()
-          .filter(peer -> peer.isLocal() || peer.getState().freePermille() == 0)
-          .forEach(peer -> exchange.sendIfChanged(peer, frame));
+          new MembershipFrame.Stable(
+              stable.getFrontier(), roster.getDigest(), roster.encodeBitmap(blockers));
+      links.getLiveSitePeers().forEach(peer -> sender.sendState(peer, frame));
     }
   }
 
-  /** With hundreds of unstable streams a round is slow, and must leave time for delivering them. */
-  private long computeRoundInterval() {
-    return Math.clamp(
-        4 * (roundDuration - Links.TICK_INTERVAL),
-        budget.isTurningOverFast() ? FAST_ROUND_INTERVAL : ROUND_INTERVAL,
-        MAX_ROUND_INTERVAL);
+  /**
+   * The authors of a report may be unreachable, so this leader tracks its streams in their stead.
+   */
+  private void trackUnstableStreams(List<Report> latest) {
+    Set<Long> tracked = new TreeSet<>();
+    selectUnstable(
+            latest.stream()
+                .map(report -> report.minimum().tracked())
+                .reduce(blockerProbe, Frontier::join))
+        .forEach((stream, _) -> tracked.add(stream));
+    aggregator.setLeaderTrackedStreams(tracked);
   }
 
-  private void announceMinimum(MembershipFrame.Summary own) {
-    List<Long> servers = new ArrayList<>(List.of(context.getSelfId()));
-    Frontier minimum = streams.expand(own.delivered());
-    for (Peer follower : election.getFollowers()) {
-      if (Objects.requireNonNull(summaries.find(follower)).rosterDigest() == own.rosterDigest()
-          || !context.isEnabled(Rule.REPORT_NEEDS_SAME_ROSTER)) {
-        servers.add(follower.getId());
-        minimum = minimum.meet(summaries.getExpandedDelivered(follower));
-      }
-    }
-    String wholeSite = "";
-    if (Set.copyOf(servers).equals(Set.copyOf(roster.getSiteMembers(context.getSelf().site())))) {
-      wholeSite = context.getSelf().site();
-      servers.clear();
-    }
-    Frontier compact = streams.compact(minimum);
-    boolean changed =
-        announced == null
-            || !announced.delivered().equals(compact)
-            || !announced.servers().equals(servers)
-            || announced.rosterDigest() != own.rosterDigest();
-    if (changed || context.getAge(announcedAt) > REFRESH_INTERVAL) {
-      announced =
-          new Announcement.Minimum(++clock, own.rosterDigest(), wholeSite, servers, compact);
+  private Frontier selectUnstable(Frontier frontier) {
+    return frontier.map(
+        (stream, sequence) -> sequence > streams.get(stream).getStable() ? sequence : 0);
+  }
+
+  /** Members that are catching up have their own report, so that they lower nobody else's. */
+  private void announceMinimums() {
+    List<Announcement.Minimum> minimums =
+        exchange.computeMinimums().stream()
+            .map(this::describeMinimum)
+            .filter(minimum -> !listServers(minimum).isEmpty())
+            .toList();
+    if (!minimums.equals(announced)
+        || context.getAge(announcedAt) > LeaderOverlay.REFRESH_INTERVAL_MICROS) {
+      announced = minimums;
       announcedAt = context.getNow();
-      backbone.announce(announced);
+      minimums.forEach(minimum -> overlay.announce(minimum.withClock(++clock)));
     }
+  }
+
+  private Announcement.Minimum describeMinimum(ProgressAggregator.Minimum minimum) {
+    List<Long> servers = minimum.servers().stream().filter(this::hasSameRoster).toList();
+    String site = context.getSelf().site();
+    boolean wholeSite = Set.copyOf(servers).equals(Set.copyOf(roster.getSiteMembers(site)));
+    return new Announcement.Minimum(
+        0,
+        roster.getSiteDigest(),
+        wholeSite ? site : "",
+        wholeSite ? List.of() : servers,
+        minimum.table().collect(row -> row.tracked() ? row.delivered() : 0),
+        minimum.table().collect(row -> row.tracked() ? 0 : row.delivered()));
+  }
+
+  private boolean hasSameRoster(long member) {
+    return member == context.getSelfId()
+        || !context.isEnabled(Rule.REPORT_NEEDS_SAME_ROSTER)
+        || reports.getSummary(Objects.requireNonNull(links.find(member))).rosterDigest()
+            == roster.getSiteDigest();
   }
 
   /** A report from another roster may cover messages that follow the addition of a server. */
@@ -225,49 +248,27 @@ public final class Stability implements Backbone.Listener {
     reportsByServer.forEach(
         (server, report) -> {
           if (roster.contains(server)) {
-            distinct.putIfAbsent(Ids.mix(report.flood().cell(), report.flood().version()), report);
+            distinct.putIfAbsent(Ids.mix(report.flood().group(), report.flood().version()), report);
           }
         });
     return List.copyOf(distinct.values());
   }
 
-  private void updateBlockers(MembershipFrame.Summary own) {
+  private void updateBlockers(List<Report> latest) {
     if (streams.covers(StreamState::getStable, blockerProbe)) {
       blockers = List.of();
-      blockerProbe = own.delivered();
+      blockerProbe = aggregator.getOwnTable().collect(row -> row.tracked() ? row.delivered() : 0);
       blockerProbedAt = context.getNow();
-    } else if (context.getAge(blockerProbedAt) > BLOCKER_LAG) {
-      Frontier unstable =
-          blockerProbe.map(
-              (stream, sequence) -> sequence > streams.get(stream).getStable() ? sequence : 0);
+    } else if (context.getAge(blockerProbedAt) > BLOCKER_LAG_MICROS) {
+      Frontier unstable = selectUnstable(blockerProbe);
       Set<Report> behind =
-          listReports().stream()
-              .filter(report -> !streams.expand(report.minimum().delivered()).covers(unstable))
+          latest.stream()
+              .filter(report -> !report.minimum().getDelivered().covers(unstable))
               .collect(Collectors.toSet());
       blockers =
           roster.getMembers().stream()
               .filter(server -> !isCounted(server) || behind.contains(reportsByServer.get(server)))
               .toList();
-    }
-  }
-
-  public void advance(Frontier reported) {
-    Frontier joined = streams.compact(stable.join(reported));
-    // A report can skip a short stream, and the entries that only this one implies would stay for
-    // ever.
-    stable = joined.size() > reported.size() ? streams.compactFully(joined) : joined;
-    streams.expand(stable).forEach(this::advanceStream);
-  }
-
-  /** The cap matters on a server with a wiped or old disk, which lacks some stable messages. */
-  public void advanceStream(long id, long sequence) {
-    StreamState stream = streams.get(id);
-    long previous = stream.getStable();
-    long capped = Math.min(sequence, stream.getDelivered());
-    if (capped > previous) {
-      streams.advanceStable(stream, capped);
-      counts.addStable(id, previous, capped);
-      context.getListener().onStable();
     }
   }
 }

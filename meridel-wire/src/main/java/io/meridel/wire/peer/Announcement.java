@@ -4,28 +4,27 @@ import io.meridel.wire.Frontier;
 import io.meridel.wire.Tag;
 import java.util.List;
 
-/** State that the leader of a cell floods to all other leaders. */
+/** State that the leader of a group floods to all other leaders. */
 public sealed interface Announcement {
   /**
-   * The cell's members and its links to other cells.
+   * The group's members that are in sync, and its links to other groups.
    *
    * @param viewId the highest view id among the members
    * @param viewDigest the digest of the view that all members share, or none if they differ
    */
   @Tag(1)
   record Topology(
-      long leader, List<Long> members, List<CellLink> links, long viewId, long viewDigest)
+      long leader, List<Long> members, List<GroupLink> links, long viewId, long viewDigest)
       implements Announcement {}
 
   /**
-   * What the cell has.
+   * What the group has.
    *
-   * @param delivered what the leader has delivered
-   * @param available the entries above {@code delivered} that some member holds durably
-   * @param grant the entries above {@code delivered} that every member allows to be delivered
+   * @param load the aggregate over the members that are in sync
+   * @param delta what the leader has delivered, some member holds, and those in sync allow
    */
   @Tag(2)
-  record Progress(Frontier delivered, Frontier available, Frontier grant) implements Announcement {}
+  record Progress(LoadReport load, ProgressDelta delta) implements Announcement {}
 
   /**
    * What all of {@code servers} have durably delivered.
@@ -34,24 +33,41 @@ public sealed interface Announcement {
    * @param rosterDigest the roster that these servers had delivered
    * @param wholeSite a site whose members in that roster take the place of {@code servers}, or
    *     empty
+   * @param tracked the literal entries of the streams that one of these servers tracks
+   * @param untracked the literal entries of the streams that only other servers track
    */
   @Tag(3)
   record Minimum(
-      long clock, long rosterDigest, String wholeSite, List<Long> servers, Frontier delivered)
-      implements Announcement {}
+      long clock,
+      long rosterDigest,
+      String wholeSite,
+      List<Long> servers,
+      Frontier tracked,
+      Frontier untracked)
+      implements Announcement {
+    public Minimum withClock(long time) {
+      return new Minimum(time, rosterDigest, wholeSite, servers, tracked, untracked);
+    }
 
-  /** Starts a flush round in {@code cells}. A member abandons it after {@code timeoutMicros}. */
+    public Frontier getDelivered() {
+      return tracked.join(untracked);
+    }
+  }
+
+  /** Starts a flush round in {@code groups}. A member abandons it after {@code timeoutMicros}. */
   @Tag(4)
-  record Proposal(long viewId, List<Long> cells, long timeoutMicros) implements Announcement {}
+  record Proposal(long viewId, List<Long> groups, long timeoutMicros) implements Announcement {}
 
-  /** The flush reports of one cell. */
+  /** The flush reports of one group. */
   @Tag(5)
-  record CellFlush(FlushResult result) implements Announcement {}
+  record GroupFlush(FlushResult result) implements Announcement {}
 
   /** Ends a round. A member that {@code result} does not list abandons it. */
   @Tag(6)
-  record Decision(List<Long> cells, FlushResult result) implements Announcement {}
+  record Decision(List<Long> groups, FlushResult result) implements Announcement {}
 
-  /** A live link to the leader of {@code cell}, and whether this leader is level with that one. */
-  record CellLink(long cell, boolean level) {}
+  /**
+   * A live link to the leader of {@code group}, and whether this leader is in sync with that one.
+   */
+  record GroupLink(long group, boolean inSync) {}
 }

@@ -6,36 +6,50 @@ import java.util.List;
 
 /** A frame that reports progress or changes the view. */
 public sealed interface MembershipFrame extends PeerFrame {
+  /** A frame with the changes of one of the sender's tables. */
+  sealed interface Report extends MembershipFrame {
+    /** Returns whether the sender keeps up with what the receiver delivers. */
+    boolean inSync();
+
+    ProgressDelta progress();
+  }
+
   /**
-   * A server's progress, for the leaders of its site and for neighbours that are catching up.
+   * A server's own progress, for the leaders of its site and for neighbours that are not ready.
    *
-   * @param level whether the sender is level with the receiver
-   * @param pending the entries above {@code delivered} that are durable at the sender
-   * @param grant the entries above {@code delivered} that the sender allows to be delivered
+   * @param queueDelayMillis the longest recent wait of an event for the sender's protocol thread
    */
   @Tag(16)
   record Summary(
-      boolean level,
+      boolean inSync,
       long viewId,
       long viewDigest,
       long rosterDigest,
-      Frontier delivered,
-      Frontier pending,
-      Frontier grant)
-      implements MembershipFrame {}
+      LoadReport load,
+      int queueDelayMillis,
+      ProgressDelta progress)
+      implements Report {}
 
   /**
    * A leader's knowledge, for the servers of its site.
    *
-   * @param available the entries above the summary's that some reachable server holds durably
-   * @param grant the entries above the summary's that every member of the view allows
+   * @param ejected whether the receiver, if it is a follower, must give up its roles
+   * @param successor whether it must take over the lead
+   * @param load the aggregate over the groups of the view
+   * @param progress what the leader has delivered, some connected server holds, and the view allows
    */
   @Tag(17)
-  record Briefing(Summary summary, Frontier available, Frontier grant) implements MembershipFrame {}
+  record SiteProgress(
+      boolean inSync, boolean ejected, boolean successor, LoadReport load, ProgressDelta progress)
+      implements Report {}
 
-  /** A leader tells its site which cells and sites it can reach, directly or by relay. */
+  /** Follows a lost delta in the progress of {@code group}, or in the reports if that is none. */
+  @Tag(119)
+  record FullStateRequest(long group) implements MembershipFrame {}
+
+  /** A leader tells its site which groups and sites it can reach, directly or by relay. */
   @Tag(18)
-  record Reachability(List<Long> cells, List<String> sites) implements MembershipFrame {}
+  record Reachability(List<Long> groups, List<String> sites) implements MembershipFrame {}
 
   /**
    * A leader tells its site the stable frontier, and the servers that hold it back, as a bitmap
@@ -45,9 +59,9 @@ public sealed interface MembershipFrame extends PeerFrame {
   record Stable(Frontier stable, long rosterDigest, List<Long> blockerBitmap)
       implements MembershipFrame {}
 
-  /** An announcement. A higher {@code version} of the same cell and kind supersedes it. */
+  /** An announcement. A higher {@code version} of the same group and kind supersedes it. */
   @Tag(20)
-  record Flood(long cell, long version, Announcement announcement) implements MembershipFrame {}
+  record Flood(long group, long version, Announcement announcement) implements MembershipFrame {}
 
   /** A leader asks a member to flush. */
   @Tag(21)

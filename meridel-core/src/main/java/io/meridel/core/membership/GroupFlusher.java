@@ -12,42 +12,43 @@ import java.util.HashSet;
 import java.util.List;
 import java.util.Set;
 
-/** A leader's part of a flush round: it relays the round to its cell and merges the reports. */
-public final class CellFlusher implements Backbone.Listener {
+/** A leader's part of a flush round: it relays the round to its group and merges the reports. */
+public final class GroupFlusher implements LeaderOverlay.Listener {
   private final Context context;
   private final Links links;
-  private final Backbone backbone;
+  private final LeaderOverlay overlay;
   private final ViewInstaller installer;
   private final Set<Long> awaitedMembers = new HashSet<>();
   private List<Long> members = List.of();
   private FlushResult result = FlushResult.createEmpty(Ids.NONE);
-  private long coordinatorCell;
+  private long coordinatorGroup;
   private long deadline;
   private boolean collecting;
 
-  public CellFlusher(Context context, Links links, Backbone backbone, ViewInstaller installer) {
+  public GroupFlusher(
+      Context context, Links links, LeaderOverlay overlay, ViewInstaller installer) {
     this.context = context;
     this.links = links;
-    this.backbone = backbone;
+    this.overlay = overlay;
     this.installer = installer;
-    backbone.addListener(this);
+    overlay.addListener(this);
   }
 
   @Override
   public void onAnnouncement(MembershipFrame.Flood flood) {
     Announcement announcement = flood.announcement();
     if (announcement instanceof Announcement.Proposal proposal
-        && proposal.cells().contains(backbone.getOwnCell())) {
+        && proposal.groups().contains(overlay.getOwnGroup())) {
       Announcement.Topology topology =
-          backbone.find(backbone.getOwnCell(), Announcement.Topology.class);
+          overlay.find(overlay.getOwnGroup(), Announcement.Topology.class);
       members = topology == null ? List.of() : topology.members();
       awaitedMembers.clear();
       awaitedMembers.addAll(members);
       result = FlushResult.createEmpty(proposal.viewId());
       deadline = context.getNow() + proposal.timeoutMicros() * 3 / 10;
       collecting = true;
-      coordinatorCell =
-          backbone.getConnectedCells().contains(flood.cell()) ? flood.cell() : Ids.NONE;
+      coordinatorGroup =
+          overlay.getConnectedGroups().contains(flood.group()) ? flood.group() : Ids.NONE;
       sendToMembers(
           new MembershipFrame.FlushRequest(proposal.viewId(), proposal.timeoutMicros()),
           () ->
@@ -70,20 +71,20 @@ public final class CellFlusher implements Backbone.Listener {
 
   public void tick() {
     // Subscribers to views need not wait out the round of a coordinator that is cut off.
-    if (coordinatorCell != Ids.NONE && !backbone.getConnectedCells().contains(coordinatorCell)) {
+    if (coordinatorGroup != Ids.NONE && !overlay.getConnectedGroups().contains(coordinatorGroup)) {
       finishRound(FlushResult.createEmpty(result.viewId()));
     }
     if (collecting && (awaitedMembers.isEmpty() || context.getNow() > deadline)) {
       collecting = false;
-      if (backbone.getOwnCell() != Ids.NONE) {
-        backbone.announce(new Announcement.CellFlush(result));
+      if (overlay.getOwnGroup() != Ids.NONE) {
+        overlay.announce(new Announcement.GroupFlush(result));
       }
     }
   }
 
   private void finishRound(FlushResult decision) {
     collecting = false;
-    coordinatorCell = Ids.NONE;
+    coordinatorGroup = Ids.NONE;
     sendToMembers(
         new MembershipFrame.FlushDecision(decision), () -> installer.onDecision(decision));
   }

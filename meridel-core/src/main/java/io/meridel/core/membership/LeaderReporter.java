@@ -1,0 +1,161 @@
+package io.meridel.core.membership;
+
+import io.meridel.core.link.Links;
+import io.meridel.core.link.Peer;
+import io.meridel.core.progress.PeerReports;
+import io.meridel.core.progress.ProgressAggregator;
+import io.meridel.core.progress.ProgressTable;
+import io.meridel.core.progress.ReportSender;
+import io.meridel.core.roster.Roster;
+import io.meridel.core.runtime.Context;
+import io.meridel.wire.Ids;
+import io.meridel.wire.ServerInfo;
+import io.meridel.wire.peer.Announcement;
+import io.meridel.wire.peer.LoadReport;
+import io.meridel.wire.peer.MembershipFrame;
+import io.meridel.wire.peer.PeerFrame;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Objects;
+import java.util.Set;
+
+/**
+ * A leader's reports: its group's topology and aggregate to the overlay, and the result to its
+ * site.
+ */
+final class LeaderReporter {
+  private final Context context;
+  private final Links links;
+  private final Roster roster;
+  private final CurrentView view;
+  private final ProgressAggregator aggregator;
+  private final PeerReports reports;
+  private final ReportSender sender;
+  private final LeaderOverlay overlay;
+  private final Election election;
+  private final Ejection ejection;
+
+  LeaderReporter(
+      Context context,
+      Links links,
+      CurrentView view,
+      ProgressAggregator aggregator,
+      PeerReports reports,
+      ReportSender sender,
+      LeaderOverlay overlay,
+      Election election,
+      Ejection ejection) {
+    this.context = context;
+    this.links = links;
+    this.roster = links.getRoster();
+    this.view = view;
+    this.aggregator = aggregator;
+    this.reports = reports;
+    this.sender = sender;
+    this.overlay = overlay;
+    this.election = election;
+    this.ejection = ejection;
+  }
+
+  /** Announces the members that belong in the view: those that are in sync and can flush. */
+  void announceTopology() {
+    List<Long> members = new ArrayList<>();
+    long viewId = view.getId();
+    long viewDigest = view.getDigest();
+    long lowestViewId = Long.MAX_VALUE;
+    if (isEligibleForView(context.getSelfId())) {
+      members.add(context.getSelfId());
+      lowestViewId = viewId;
+    }
+    for (Peer follower : election.getInSyncFollowers()) {
+      MembershipFrame.Summary summary = reports.getSummary(follower);
+      if (summary.viewId() > viewId) {
+        viewId = summary.viewId();
+        viewDigest = summary.viewDigest();
+      }
+      if (isEligibleForView(follower.getId())) {
+        members.add(follower.getId());
+        lowestViewId = Math.min(lowestViewId, summary.viewId());
+      }
+    }
+    members.sort(null);
+    overlay.announceTopology(members, viewId, lowestViewId == viewId ? viewDigest : Ids.NONE);
+  }
+
+  /** Brings the aggregates up to date with the present followers and connected groups. */
+  void aggregateProgress() {
+    ProgressTable own = aggregator.getOwnTable();
+    List<ProgressAggregator.Source> members = new ArrayList<>();
+    members.add(
+        new ProgressAggregator.Source(
+            context.getSelfId(), own, ejection.isPacing(context.getSelfId(), own)));
+    Set<Peer> inSync = Set.copyOf(election.getInSyncFollowers());
+    for (Peer follower : election.getFollowers()) {
+      ProgressTable table = reports.getTable(follower);
+      members.add(
+          new ProgressAggregator.Source(
+              follower.getId(),
+              table,
+              inSync.contains(follower) && ejection.isPacing(follower.getId(), table)));
+    }
+    List<ProgressAggregator.Source> groups = new ArrayList<>();
+    for (long group : overlay.getConnectedGroups()) {
+      if (overlay.find(group, Announcement.Progress.class) != null
+          && group != overlay.getOwnGroup()) {
+        groups.add(
+            new ProgressAggregator.Source(
+                group,
+                overlay.getReplica(group).getTable(),
+                overlay.getInSyncGroups().contains(group)));
+      }
+    }
+    aggregator.updateAsLeader(members, groups);
+  }
+
+  /** Sends the aggregates, and returns the load of the view. */
+  LoadReport sendProgress(LoadReport ownLoad) {
+    List<LoadReport> loads = new ArrayList<>(List.of(ownLoad));
+    election
+        .getInSyncFollowers()
+        .forEach(follower -> loads.add(reports.getSummary(follower).load()));
+    overlay.announceProgress(LoadReport.aggregate(loads));
+    LoadReport viewLoad =
+        LoadReport.aggregate(
+            overlay.findAll(overlay.getInSyncGroups(), Announcement.Progress.class).stream()
+                .map(Announcement.Progress::load)
+                .toList());
+    for (Peer peer : links.getLiveSitePeers()) {
+      sender.sendReport(
+          peer,
+          aggregator.getComponentTable(),
+          delta ->
+              new MembershipFrame.SiteProgress(
+                  reports.isInSyncWith(peer),
+                  ejection.hasEjected(peer.getId()),
+                  election.getSuccessor() == peer.getId(),
+                  viewLoad,
+                  delta));
+    }
+    return viewLoad;
+  }
+
+  /** Tells the followers which groups and sites are connected, and returns the sites. */
+  List<String> sendReachability() {
+    List<String> sites =
+        overlay.findAll(overlay.getConnectedGroups(), Announcement.Topology.class).stream()
+            .map(topology -> roster.find(topology.leader()))
+            .filter(Objects::nonNull)
+            .map(ServerInfo::site)
+            .distinct()
+            .sorted()
+            .toList();
+    PeerFrame frame =
+        new MembershipFrame.Reachability(List.copyOf(overlay.getConnectedGroups()), sites);
+    election.getFollowers().forEach(follower -> sender.sendState(follower, frame));
+    return sites;
+  }
+
+  private boolean isEligibleForView(long server) {
+    return roster.contains(server) && !ejection.isStalled(server);
+  }
+}

@@ -1,0 +1,155 @@
+package io.meridel.core.node;
+
+import io.meridel.core.Rule;
+import io.meridel.core.delivery.DeliveryRule;
+import io.meridel.core.delivery.GrantPolicy;
+import io.meridel.core.journal.Journal;
+import io.meridel.core.link.Links;
+import io.meridel.core.link.Peer;
+import io.meridel.core.membership.CurrentView;
+import io.meridel.core.membership.Ejection;
+import io.meridel.core.membership.Election;
+import io.meridel.core.membership.GroupFlusher;
+import io.meridel.core.membership.LeaderOverlay;
+import io.meridel.core.membership.ProgressExchange;
+import io.meridel.core.membership.ViewCoordinator;
+import io.meridel.core.membership.ViewInstaller;
+import io.meridel.core.progress.PeerReports;
+import io.meridel.core.progress.ProgressAggregator;
+import io.meridel.core.progress.ReportSender;
+import io.meridel.core.replication.Replicator;
+import io.meridel.core.runtime.Context;
+import io.meridel.core.stability.Stability;
+import io.meridel.core.stability.StableFrontier;
+import io.meridel.core.stream.StreamState;
+import io.meridel.core.stream.StreamTable;
+import io.meridel.wire.Frontier;
+import io.meridel.wire.Ids;
+import io.meridel.wire.peer.MembershipFrame;
+import java.util.function.BooleanSupplier;
+
+/** Constructs the parts for progress reports, membership and stability, and runs them in order. */
+public final class ControlPlane {
+  public final PeerReports reports;
+  public final Election election;
+  public final Ejection ejection;
+  public final ProgressExchange exchange;
+  public final Stability stability;
+
+  private final ProgressAggregator aggregator;
+  private final ReportSender sender;
+  private final LeaderOverlay overlay;
+  private final GrantPolicy grantPolicy;
+  private final DeliveryRule deliveryRule;
+  private final ViewInstaller installer;
+  private final GroupFlusher flusher;
+  private final ViewCoordinator coordinator;
+
+  ControlPlane(
+      Context context,
+      Links links,
+      StreamTable streams,
+      Journal journal,
+      CurrentView view,
+      Replicator replicator,
+      GrantPolicy grantPolicy,
+      DeliveryRule deliveryRule,
+      ViewInstaller installer,
+      StableFrontier stable,
+      BooleanSupplier fastTurnover) {
+
+    this.grantPolicy = grantPolicy;
+    this.deliveryRule = deliveryRule;
+    this.installer = installer;
+    aggregator =
+        new ProgressAggregator(
+            streams,
+            new DataPlaneAdapter(replicator, deliveryRule),
+            context.isEnabled(Rule.EXPAND_ONLY_CLOSED_FRONTIERS)
+                ? StreamState::getDelivered
+                : StreamState::getDurable);
+
+    reports = new PeerReports(context, links, streams, aggregator);
+    sender = new ReportSender(context);
+    overlay = new LeaderOverlay(context, links, streams, aggregator);
+    election = new Election(context, links, reports, overlay);
+    ejection = new Ejection(context, links, reports, election, aggregator.getOwnTable());
+    exchange =
+        new ProgressExchange(
+            context,
+            links,
+            streams,
+            journal,
+            view,
+            aggregator,
+            reports,
+            sender,
+            overlay,
+            election,
+            ejection);
+    flusher = new GroupFlusher(context, links, overlay, installer);
+    coordinator = new ViewCoordinator(context, links, reports, overlay);
+    stability =
+        new Stability(
+            context,
+            links,
+            streams,
+            stable,
+            fastTurnover,
+            aggregator,
+            reports,
+            sender,
+            overlay,
+            election,
+            exchange);
+  }
+
+  /** Election follows the reports, since later parts rely on each follower having a summary. */
+  public void tick() {
+    reports.tick();
+    election.tick();
+    long propagationMicros = reports.computePropagationDelayMicros();
+    deliveryRule.setGrantDelay(propagationMicros);
+    grantPolicy.tick(propagationMicros);
+    exchange.tick();
+    flusher.tick();
+    coordinator.tick();
+    if (election.isCatchingUp()) {
+      installer.leaveView();
+    }
+    stability.tick();
+  }
+
+  public void onFrame(Peer peer, MembershipFrame frame) {
+    switch (frame) {
+      case MembershipFrame.Report report -> exchange.onReport(peer, report);
+      case MembershipFrame.FullStateRequest request when request.group() == Ids.NONE ->
+          sender.resetReports(peer);
+      case MembershipFrame.FullStateRequest request -> overlay.sendFullState(peer, request.group());
+      case MembershipFrame.Reachability reachability -> exchange.onReachability(peer, reachability);
+      case MembershipFrame.Stable stable -> stability.onStable(peer, stable);
+      case MembershipFrame.Flood flood -> overlay.onFlood(peer, flood);
+      case MembershipFrame.FlushRequest request ->
+          installer.flush(
+              request.viewId(),
+              request.timeoutMicros(),
+              report -> peer.send(new MembershipFrame.FlushReply(report)));
+      case MembershipFrame.FlushReply reply -> flusher.onReport(peer.getId(), reply.result());
+      case MembershipFrame.FlushDecision decision -> installer.onDecision(decision.result());
+    }
+  }
+
+  private record DataPlaneAdapter(Replicator replicator, DeliveryRule deliveryRule)
+      implements ProgressAggregator.DataPlane {
+    @Override
+    public void onRemoteProgress(Frontier delivered, Frontier available) {
+      replicator.onDeliveredElsewhere(delivered);
+      replicator.onAvailable(available);
+    }
+
+    @Override
+    public void setViewGrant(long stream, long sequence) {
+      deliveryRule.setViewGrant(stream, sequence);
+    }
+  }
+}

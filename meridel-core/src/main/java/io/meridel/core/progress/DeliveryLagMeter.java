@@ -1,0 +1,57 @@
+package io.meridel.core.progress;
+
+import static io.meridel.core.runtime.Context.SECOND;
+
+import io.meridel.core.stream.StreamChanges;
+import io.meridel.core.stream.StreamState;
+import io.meridel.core.stream.StreamTable;
+import java.util.ArrayDeque;
+import java.util.function.Predicate;
+
+/**
+ * Measures for how long this server has known of the oldest live message that it has not delivered.
+ */
+public final class DeliveryLagMeter {
+  /** The range of the measurement. A message that can never be delivered counts no longer. */
+  private static final long MAX_LAG_MICROS = 5 * SECOND;
+
+  private record Sample(StreamState stream, long known, long sampledAt) {}
+
+  private final StreamChanges changes;
+  private final Predicate<StreamState> liveFilter;
+  private final ArrayDeque<Sample> samples = new ArrayDeque<>();
+
+  /** {@code liveFilter} selects the streams that count. */
+  public DeliveryLagMeter(StreamTable streams, Predicate<StreamState> liveFilter) {
+    this.changes = streams.openChangeFeed();
+    this.liveFilter = liveFilter;
+  }
+
+  /**
+   * Returns the lag. After {@code propagationMicros}, a message that is not received counts only if
+   * {@code reachable} lists it, since its only holder may have failed.
+   */
+  public long measureLagMicros(ProgressTable reachable, long propagationMicros, long now) {
+    changes.drain(
+        stream -> {
+          if (stream.getKnown() > stream.getDelivered() && liveFilter.test(stream)) {
+            samples.add(new Sample(stream, stream.getKnown(), now));
+          }
+        });
+    for (; !samples.isEmpty(); samples.remove()) {
+      Sample sample = samples.element();
+      StreamState stream = sample.stream();
+      long ageMicros = now - sample.sampledAt();
+      long obtainable =
+          ageMicros < propagationMicros
+              ? sample.known()
+              : Math.max(stream.getReceived(), reachable.get(stream.getId()).getAvailable());
+      if (stream.getDelivered() < Math.min(sample.known(), obtainable)
+          && ageMicros <= MAX_LAG_MICROS
+          && liveFilter.test(stream)) {
+        return ageMicros;
+      }
+    }
+    return 0;
+  }
+}

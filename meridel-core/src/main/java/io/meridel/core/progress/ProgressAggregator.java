@@ -1,0 +1,269 @@
+package io.meridel.core.progress;
+
+import io.meridel.core.stream.StreamChanges;
+import io.meridel.core.stream.StreamState;
+import io.meridel.core.stream.StreamTable;
+import io.meridel.wire.Frontier;
+import io.meridel.wire.peer.StreamProgress;
+import java.util.Collection;
+import java.util.HashMap;
+import java.util.LinkedHashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.function.ToLongFunction;
+import java.util.stream.Stream;
+
+/**
+ * Maintains the tables that this server sends, by recomputing only the streams that have changed.
+ *
+ * <p>A server <em>tracks</em> the streams of its compact delivered frontier and those with pending
+ * batches. Leaders spread the union, and each server reports its literal positions in all of it. So
+ * tables are comparable row by row, and a stream that every connected server has passed leaves them
+ * whether or not it is stable. A missing row only understates a position.
+ */
+public final class ProgressAggregator {
+  /** The parts of this server that replicate and deliver. All frontiers are literal. */
+  public interface DataPlane {
+    /** Notes what other servers have delivered, and what they hold durably. */
+    void onRemoteProgress(Frontier delivered, Frontier available);
+
+    /** Sets the prefix that all members of the view allow, or 0 if it is delivered here. */
+    void setViewGrant(long stream, long sequence);
+  }
+
+  /** The table of the server or group {@code id}, and whether its grants count. */
+  public record Source(long id, ProgressTable table, boolean granting) {}
+
+  /** What all of {@code servers} have delivered. A row is tracked if one of them tracks it. */
+  public record Minimum(List<Long> servers, ProgressTable table) {}
+
+  private final StreamTable streams;
+  private final StreamChanges changes;
+  private final DataPlane dataPlane;
+  private final ToLongFunction<StreamState> reportedPrefix;
+  private final ProgressTable ownTable = new ProgressTable();
+  private final ProgressTable groupTable = new ProgressTable();
+  private final ProgressTable componentTable = new ProgressTable();
+  private final ProgressTable grantingMinimum = new ProgressTable();
+  private final ProgressTable laggingMinimum = new ProgressTable();
+  private final Set<Long> changedStreams = new LinkedHashSet<>();
+  private final Set<Long> rewoundStreams = new LinkedHashSet<>();
+  private final Map<Long, Long> recentlyPending = new HashMap<>();
+
+  private Frontier compactDelivered = Frontier.EMPTY;
+  private Set<Long> leaderTrackedStreams = Set.of();
+  private List<Source> members = List.of();
+  private List<Source> groups = List.of();
+
+  /** {@code reportedPrefix} gives the prefix that this server reports as delivered. */
+  public ProgressAggregator(
+      StreamTable streams, DataPlane dataPlane, ToLongFunction<StreamState> reportedPrefix) {
+    this.streams = streams;
+    this.changes = streams.openChangeFeed();
+    this.dataPlane = dataPlane;
+    this.reportedPrefix = reportedPrefix;
+  }
+
+  /** Creates an empty replica, whose changes reach this aggregator and the data plane. */
+  public ProgressReplica createReplica() {
+    return new ProgressReplica(streams, this::onRemoteRows);
+  }
+
+  public ProgressTable getOwnTable() {
+    return ownTable;
+  }
+
+  /** Returns a leader's aggregate of its own membership group. */
+  public ProgressTable getGroupTable() {
+    return groupTable;
+  }
+
+  /** Returns a leader's aggregate of all connected groups. */
+  public ProgressTable getComponentTable() {
+    return componentTable;
+  }
+
+  /** Returns the minimums of the members whose grants count and of the others, as last updated. */
+  public List<Minimum> listMinimums() {
+    return List.of(
+        new Minimum(listMembers(true), grantingMinimum),
+        new Minimum(listMembers(false), laggingMinimum));
+  }
+
+  /** Takes the compact frontier of what this server has durably delivered. */
+  public void setDelivered(Frontier compact) {
+    markMissing(compactDelivered, compact);
+    markMissing(compact, compactDelivered);
+    compactDelivered = compact;
+  }
+
+  /** Sets the streams that this server tracks as a leader, besides those of its members. */
+  public void setLeaderTrackedStreams(Set<Long> tracked) {
+    if (!tracked.equals(leaderTrackedStreams)) {
+      changedStreams.addAll(leaderTrackedStreams);
+      changedStreams.addAll(tracked);
+      leaderTrackedStreams = tracked;
+    }
+  }
+
+  /** Returns the streams that have lost durable batches since the previous call. */
+  public List<Long> takeRewoundStreams() {
+    List<Long> rewound = List.copyOf(rewoundStreams);
+    rewoundStreams.clear();
+    return rewound;
+  }
+
+  /** Returns the pending prefixes of the own rows that have changed since the previous call. */
+  public Frontier takeRecentlyPending() {
+    Frontier pending = Frontier.copyOf(recentlyPending);
+    recentlyPending.clear();
+    return pending;
+  }
+
+  /** Updates the own table. The grant is that of {@code leader} if it is granting, else the own. */
+  public void updateAsFollower(Source leader) {
+    for (long stream : takeChangedStreams(List.of(), List.of(leader))) {
+      StreamProgress component = leader.table().get(stream);
+      StreamProgress own = describeOwn(stream);
+      putOwn(own, component.tracked());
+      applyGrant(own, leader.granting() ? component : own);
+      for (ProgressTable table :
+          List.of(groupTable, componentTable, grantingMinimum, laggingMinimum)) {
+        table.put(StreamProgress.createEmpty(stream));
+      }
+    }
+  }
+
+  /**
+   * Updates all tables. {@code newMembers} includes the own table; {@code newGroups} are the
+   * others.
+   */
+  public void updateAsLeader(List<Source> newMembers, List<Source> newGroups) {
+    for (long stream : takeChangedStreams(newMembers, newGroups)) {
+      StreamProgress own = describeOwn(stream);
+      Aggregate aggregate = new Aggregate();
+      Aggregate granting = new Aggregate();
+      Aggregate lagging = new Aggregate();
+      for (Source member : members) {
+        StreamProgress row = member.table().equals(ownTable) ? own : member.table().get(stream);
+        aggregate.add(row, member.granting());
+        (member.granting() ? granting : lagging).add(row, false);
+      }
+      aggregate.tracked |= leaderTrackedStreams.contains(stream);
+      StreamProgress group = aggregate.toRow(own);
+      groups.forEach(other -> aggregate.add(other.table().get(stream), other.granting()));
+      StreamProgress component = aggregate.toRow(own);
+      StreamProgress empty = StreamProgress.createEmpty(stream);
+      putOwn(own, aggregate.tracked);
+      grantingMinimum.put(aggregate.tracked ? granting.toMinimum(stream) : empty);
+      laggingMinimum.put(aggregate.tracked ? lagging.toMinimum(stream) : empty);
+      groupTable.put(aggregate.tracked ? group : empty);
+      componentTable.put(aggregate.tracked ? component : empty);
+      applyGrant(own, component);
+    }
+  }
+
+  private List<Long> listMembers(boolean granting) {
+    return members.stream()
+        .filter(member -> member.granting() == granting)
+        .map(Source::id)
+        .toList();
+  }
+
+  private void onRemoteRows(Collection<StreamProgress> rows) {
+    if (!rows.isEmpty()) {
+      rows.forEach(row -> changedStreams.add(row.stream()));
+      dataPlane.onRemoteProgress(
+          ProgressTable.collect(rows, StreamProgress::delivered),
+          ProgressTable.collect(rows, StreamProgress::getAvailable));
+    }
+  }
+
+  private List<Long> takeChangedStreams(List<Source> newMembers, List<Source> newGroups) {
+    changes.drain(stream -> changedStreams.add(stream.getId()));
+    if (!newMembers.equals(members) || !newGroups.equals(groups)) {
+      markAll(ownTable);
+      markAll(componentTable);
+      markReplaced(members, newMembers);
+      markReplaced(groups, newGroups);
+      members = newMembers;
+      groups = newGroups;
+    }
+    List<Long> changed = List.copyOf(changedStreams);
+    changedStreams.clear();
+    return changed;
+  }
+
+  private void markReplaced(List<Source> previous, List<Source> next) {
+    Stream.concat(previous.stream(), next.stream())
+        .filter(source -> previous.contains(source) != next.contains(source))
+        .forEach(source -> markAll(source.table()));
+  }
+
+  private void markAll(ProgressTable table) {
+    table.listRows().forEach(row -> changedStreams.add(row.stream()));
+  }
+
+  private void markMissing(Frontier source, Frontier other) {
+    source.forEach(
+        (stream, _) -> {
+          if (other.get(stream) == 0) {
+            changedStreams.add(stream);
+          }
+        });
+  }
+
+  private StreamProgress describeOwn(long id) {
+    StreamState stream = streams.find(id);
+    return stream == null
+        ? StreamProgress.createEmpty(id)
+        : StreamProgress.of(
+            id,
+            reportedPrefix.applyAsLong(stream),
+            stream.getDurable(),
+            stream.getGranted(),
+            stream.getDurable() > stream.getDelivered() || compactDelivered.get(id) > 0);
+  }
+
+  private void putOwn(StreamProgress own, boolean trackedElsewhere) {
+    if (own.getAvailable() < ownTable.get(own.stream()).getAvailable()) {
+      rewoundStreams.add(own.stream());
+    }
+    if (ownTable.put(
+            own.tracked() || trackedElsewhere ? own : StreamProgress.createEmpty(own.stream()))
+        && own.pendingCount() > 0) {
+      recentlyPending.put(own.stream(), own.getAvailable());
+    }
+  }
+
+  private void applyGrant(StreamProgress own, StreamProgress view) {
+    dataPlane.setViewGrant(
+        own.stream(), view.getGranted() > own.delivered() ? view.getGranted() : 0);
+  }
+
+  /** The combination of one stream's rows. */
+  private static final class Aggregate {
+    long minDelivered = Frontier.MAX_SEQUENCE;
+    long maxAvailable;
+    long minGranted = Frontier.MAX_SEQUENCE;
+    boolean tracked;
+
+    void add(StreamProgress row, boolean granting) {
+      minDelivered = Math.min(minDelivered, row.delivered());
+      maxAvailable = Math.max(maxAvailable, row.getAvailable());
+      minGranted = granting ? Math.min(minGranted, row.getGranted()) : minGranted;
+      tracked |= row.tracked();
+    }
+
+    StreamProgress toMinimum(long stream) {
+      long delivered = Math.min(minDelivered, maxAvailable);
+      return new StreamProgress(stream, delivered, 0, 0, tracked && delivered > 0);
+    }
+
+    StreamProgress toRow(StreamProgress own) {
+      return StreamProgress.of(
+          own.stream(), own.delivered(), maxAvailable, Math.min(minGranted, maxAvailable), tracked);
+    }
+  }
+}
