@@ -2,6 +2,7 @@ package io.meridel.benchmarks;
 
 import io.meridel.benchmarks.clients.ClientsCommand;
 import io.meridel.benchmarks.merge.MergeCommand;
+import io.meridel.benchmarks.subscribers.SubscribersCommand;
 import io.meridel.command.CommandException;
 import io.meridel.command.CommandLines;
 import io.meridel.loadgen.WorkloadOptions;
@@ -34,7 +35,12 @@ import picocli.CommandLine.Spec;
     mixinStandardHelpOptions = true,
     scope = CommandLine.ScopeType.INHERIT,
     usageHelpWidth = 100,
-    subcommands = {MergeCommand.class, ClientsCommand.class, CopiesCommand.class},
+    subcommands = {
+      MergeCommand.class,
+      ClientsCommand.class,
+      SubscribersCommand.class,
+      CopiesCommand.class
+    },
     description =
         "Measure the sustained rate, CPU time and latency of Meridel and its peers on this machine.")
 public final class CompareCommand implements Callable<Integer> {

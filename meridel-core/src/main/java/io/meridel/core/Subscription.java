@@ -2,8 +2,11 @@ package io.meridel.core;
 
 import io.meridel.wire.Batch;
 import io.meridel.wire.Frontier;
+import io.meridel.wire.ProducerId;
 import io.meridel.wire.client.LostRange;
+import io.meridel.wire.message.MessageId;
 import java.util.List;
+import java.util.Map;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
@@ -30,6 +33,17 @@ public interface Subscription {
     return null;
   }
 
+  /**
+   * Returns the index of the next journal record to read. The last event came from an earlier one.
+   */
+  long getJournalIndex();
+
+  /**
+   * Returns where another reader can take over, or null inside a journal record, before the start,
+   * and with views.
+   */
+  @Nullable Position findPosition();
+
   /** Notes that the subscriber's events wait {@code lagMicros} in queues after they are polled. */
   void reportLag(long lagMicros);
 
@@ -41,6 +55,31 @@ public interface Subscription {
    * @param permanent whether no server has the missing messages, so that the subscription must fail
    */
   record Wait(String reason, boolean permanent) {}
+
+  /**
+   * A subscriber's state between two journal records. Its next events are those of a subscription
+   * after {@code prefix}, less what it covers.
+   *
+   * @param prefix the deliveries before {@code journalIndex}
+   * @param cursor the subscriber's cursor, which covers {@code prefix}
+   * @param coveredEndIndex a journal index from which on the subscriber covers nothing
+   */
+  record Position(
+      long journalIndex,
+      Frontier prefix,
+      Frontier cursor,
+      Frontier covered,
+      Map<ProducerId, Long> coveredMarks,
+      long coveredEndIndex) {
+    /**
+     * Returns whether the subscriber has the message {@code id}, by the copy at this position or by
+     * another.
+     */
+    public boolean coversMessage(long stream, long sequence, MessageId id) {
+      return covered.get(stream) >= sequence
+          || coveredMarks.getOrDefault(id.producer(), 0L) >= id.sequence();
+    }
+  }
 
   /** Where a subscription starts. */
   sealed interface Start {
@@ -93,8 +132,11 @@ public interface Subscription {
       boolean transitional, long viewId, List<String> members, boolean partial, Frontier cursor)
       implements Event {}
 
-  /** Messages that an operator declared lost. Their successors follow without them. */
-  record Lost(LostRange range, Frontier cursor) implements Event {}
+  /**
+   * Messages that an operator declared lost. Their successors follow without them. The message
+   * {@code position} reports the loss.
+   */
+  record Lost(LostRange range, Frontier position, Frontier cursor) implements Event {}
 
   /** The last event: messages after the cursor are no longer on this server. */
   record Trimmed(Frontier earliestCursor) implements Event {}

@@ -126,6 +126,16 @@ final class DurableReader implements Subscription {
   }
 
   @Override
+  public long getJournalIndex() {
+    return journalReader != null ? journalReader.getJournalIndex() : store.getScanIndex();
+  }
+
+  @Override
+  public @Nullable Position findPosition() {
+    return journalReader != null ? journalReader.findPosition() : null;
+  }
+
+  @Override
   public @Nullable Wait getWait() {
     return journalReader != null ? journalReader.getWait() : null;
   }
@@ -224,7 +234,7 @@ final class DurableReader implements Subscription {
       return null;
     }
     advanceCursor(loss.cursorAfter());
-    return new Lost(loss.range(), cursor);
+    return new Lost(loss.range(), loss.position(), cursor);
   }
 
   private @Nullable Event takeMessage(SourceBatch source, long sequence, MessageId id) {

@@ -13,6 +13,7 @@ import java.nio.ByteBuffer;
 import java.util.List;
 import java.util.NavigableMap;
 import java.util.TreeMap;
+import java.util.function.LongPredicate;
 import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 
@@ -69,12 +70,21 @@ public final class Journal {
    * stays failed.
    */
   public long findLastIndex(long low, Predicate<JournalPosition> test) {
+    return findLastAccepted(
+        low,
+        index -> {
+          JournalPosition position = readPosition(index);
+          return position != null && test.test(position);
+        });
+  }
+
+  /** Like {@link #findLastIndex}, for a test of the index. */
+  public long findLastAccepted(long low, LongPredicate test) {
     long passed = low;
     long high = durableEnd;
     while (passed < high) {
       long middle = (passed + high + 1) >>> 1;
-      JournalPosition position = readPosition(middle);
-      if (position != null && test.test(position)) {
+      if (test.test(middle)) {
         passed = middle;
       } else {
         high = middle - 1;

@@ -26,7 +26,11 @@ final class CheckpointedIndex {
 
   private static final int MAX_REBUILT_SEGMENTS = 2;
 
+  /** A smaller cache drops a directory for its own block, so each lookup would load both twice. */
+  private static final long MIN_PREFETCH_CACHE_BYTES = 256 << 10;
+
   private final IndexFiles files;
+  private final boolean prefetches;
   private final LongConsumer damagedIndexListener;
   private final NavigableMap<Long, SegmentSummary> summaries = new TreeMap<>();
   private final RangeIndex<SegmentSummary> segmentsByRange = new RangeIndex<>();
@@ -52,6 +56,7 @@ final class CheckpointedIndex {
 
   CheckpointedIndex(IndexFiles files, long cacheBytes, LongConsumer damagedIndexListener) {
     this.files = files;
+    this.prefetches = cacheBytes >= MIN_PREFETCH_CACHE_BYTES;
     this.damagedIndexListener = damagedIndexListener;
     blockCache = new LruCache<>(cacheBytes, Block::weight);
   }
@@ -118,7 +123,7 @@ final class CheckpointedIndex {
    * were loaded.
    */
   boolean prefetchBlock(Disk disk, long stream, long sequence, Runnable callback) {
-    Miss first = findMiss(stream, sequence);
+    Miss first = prefetches ? findMiss(stream, sequence) : null;
     if (first == null) {
       return false;
     }

@@ -10,6 +10,7 @@ import io.meridel.wire.Frontier;
 import io.meridel.wire.ProducerId;
 import java.util.Map;
 import java.util.Objects;
+import java.util.function.LongPredicate;
 import org.jspecify.annotations.Nullable;
 
 /** Finds a cursor in this server's delivery order. */
@@ -28,6 +29,14 @@ public record CursorLocator(Journal journal, StreamTable streams) {
    * no expansion.
    */
   public @Nullable Location locateCursor(Frontier cursor, long minIndex) {
+    return locateCursor(cursor, minIndex, _ -> true);
+  }
+
+  /**
+   * The search reads only the records that {@code isLoaded} accepts. After it rejects one, the
+   * result has no meaning.
+   */
+  @Nullable Location locateCursor(Frontier cursor, long minIndex, LongPredicate isLoaded) {
     long startIndex = minIndex;
     for (int entry = 0; entry < cursor.size(); entry++) {
       StreamState stream = streams.find(cursor.getStreamAt(entry));
@@ -35,22 +44,45 @@ public record CursorLocator(Journal journal, StreamTable streams) {
         startIndex = Math.max(startIndex, stream.getFirstJournalIndex() + 1);
       }
     }
-    Location location = searchFrom(cursor, startIndex);
-    return location != null || startIndex == minIndex ? location : searchFrom(cursor, minIndex);
+    Location location = searchFrom(cursor, startIndex, isLoaded);
+    return location != null || startIndex == minIndex
+        ? location
+        : searchFrom(cursor, minIndex, isLoaded);
   }
 
   public boolean isDelivered(Frontier cursor) {
     return streams.covers(StreamState::getDelivered, cursor);
   }
 
-  private @Nullable Location searchFrom(Frontier cursor, long startIndex) {
+  private @Nullable Location searchFrom(Frontier cursor, long startIndex, LongPredicate isLoaded) {
+    if (!isLoaded.test(startIndex)) {
+      return null;
+    }
     Frontier covered = streams.expand(cursor, stream -> stream.getFirstJournalIndex() < startIndex);
-    JournalPosition start = journal.readPosition(startIndex);
-    return start == null || !covered.covers(start.delivered())
-        ? null
-        : new Location(
-            journal.findLastIndex(startIndex, position -> covered.covers(position.delivered())),
-            covered);
+    LongPredicate isCovered =
+        index -> {
+          JournalPosition position = isLoaded.test(index) ? journal.readPosition(index) : null;
+          return position != null && covered.covers(position.delivered());
+        };
+    return isCovered.test(startIndex)
+        ? new Location(journal.findLastAccepted(startIndex, isCovered), covered)
+        : null;
+  }
+
+  /**
+   * Returns a journal index from which on {@code location} covers nothing. That is nearly always
+   * close to its own.
+   */
+  long findCoveredEnd(Location location) {
+    for (long index = location.index();
+        index < journal.getDurableEnd();
+        index += 1 + index - location.index()) {
+      JournalPosition position = journal.readPosition(index);
+      if (position != null && streams.implies(position.delivered(), location.covered())) {
+        return index;
+      }
+    }
+    return journal.getDurableEnd();
   }
 
   /**
@@ -61,13 +93,7 @@ public record CursorLocator(Journal journal, StreamTable streams) {
     if (journal.getDurableHead().duplicateEnd() <= location.index()) {
       return true;
     }
-    // Nothing is covered after the first position that includes the whole cursor.
-    long endIndex =
-        1
-            + journal.findLastIndex(
-                location.index(),
-                position -> !streams.implies(position.delivered(), location.covered()));
-    JournalPosition end = journal.readPosition(Math.min(endIndex, journal.getDurableEnd()));
+    JournalPosition end = journal.readPosition(findCoveredEnd(location));
     long duplicateEnd = Objects.requireNonNullElse(end, journal.getDurableHead()).duplicateEnd();
     while (duplicateEnd > location.index()) {
       JournalRecord record = journal.read(duplicateEnd - 1);

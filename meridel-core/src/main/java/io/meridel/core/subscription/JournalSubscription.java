@@ -35,6 +35,10 @@ import org.jspecify.annotations.Nullable;
  */
 final class JournalSubscription implements Subscription {
   private static final int MAX_RECORDS_PER_POLL = 4096;
+
+  /** A cache that is too small for a search must not make it repeat for ever. */
+  private static final int MAX_SEARCH_PREFETCHES = 64;
+
   private static final long LAG_REPORT_VALIDITY = 100 * Context.MILLISECOND;
 
   /** {@code journalIndex} is not above the record that delivered the batch. */
@@ -46,6 +50,7 @@ final class JournalSubscription implements Subscription {
   private final Roster roster;
   private final CurrentView currentView;
   private final BatchSource batchSource;
+  private final EventCache eventCache;
   private final boolean withViews;
   private final Consumer<JournalSubscription> onClose;
   private final ArrayDeque<Event> events = new ArrayDeque<>();
@@ -70,6 +75,9 @@ final class JournalSubscription implements Subscription {
   private long progressAt;
   private long reportedLag;
   private long lagReportedAt;
+  private long prefetchedIndex = -1;
+  private int searchCount;
+  private boolean prefetching;
   private boolean ended;
 
   JournalSubscription(
@@ -79,6 +87,7 @@ final class JournalSubscription implements Subscription {
       Roster roster,
       CurrentView currentView,
       BatchSource batchSource,
+      EventCache eventCache,
       Start start,
       boolean withViews,
       Consumer<JournalSubscription> onClose) {
@@ -88,6 +97,7 @@ final class JournalSubscription implements Subscription {
     this.roster = roster;
     this.currentView = currentView;
     this.batchSource = batchSource;
+    this.eventCache = eventCache;
     this.withViews = withViews;
     this.onClose = onClose;
     this.startCursor = start instanceof Start.After after ? after.cursor() : Frontier.EMPTY;
@@ -112,8 +122,8 @@ final class JournalSubscription implements Subscription {
     return ended;
   }
 
-  /** Returns the index of the next journal record to read. */
-  long getIndex() {
+  @Override
+  public long getJournalIndex() {
     return index;
   }
 
@@ -171,7 +181,7 @@ final class JournalSubscription implements Subscription {
 
   @Override
   public @Nullable Event poll() {
-    if (replayPacer.isBlocked() && !ended) {
+    if ((prefetching || replayPacer.isBlocked()) && !ended) {
       return null;
     }
 
@@ -205,14 +215,19 @@ final class JournalSubscription implements Subscription {
   public void readBatch(Messages messages, Consumer<@Nullable Batch> callback) {
     PendingRead read = new PendingRead(index - 1, messages.stream(), messages.firstSequence());
     pendingReads.add(read);
-    batchSource.readBatch(
-        read.stream(),
-        read.sequence(),
-        batch -> {
-          pendingReads.remove(read);
-          progressAt = batch == null ? progressAt : context.getNow();
-          callback.accept(batch);
-        });
+    Runnable readBody =
+        () ->
+            batchSource.readBatch(
+                read.stream(),
+                read.sequence(),
+                batch -> {
+                  pendingReads.remove(read);
+                  progressAt = batch == null ? progressAt : context.getNow();
+                  callback.accept(batch);
+                });
+    if (!context.getLog().prefetchLocation(read.stream(), read.sequence(), readBody)) {
+      readBody.run();
+    }
   }
 
   @Override
@@ -231,7 +246,26 @@ final class JournalSubscription implements Subscription {
 
   @Override
   public @Nullable Wait getWait() {
-    return shown != null || ended ? null : cursorWait.describeWait();
+    return shown != null || ended || searchCount > 0 ? null : cursorWait.describeWait();
+  }
+
+  @Override
+  public @Nullable Position findPosition() {
+    if (shown == null
+        || ended
+        || withViews
+        || !events.isEmpty()
+        || index < journal.getFirstIndex()) {
+      return null;
+    }
+    JournalPosition position = journal.readPosition(index);
+    if (position == null) {
+      return null;
+    }
+    if (index >= prefixIndex) {
+      shown.resetTo(position.delivered());
+    }
+    return shown.createPosition(index, position.delivered(), prefixIndex);
   }
 
   @Override
@@ -246,7 +280,15 @@ final class JournalSubscription implements Subscription {
     if (!locator.isDelivered(startCursor)) {
       return;
     }
-    CursorLocator.Location location = locator.locateCursor(startCursor, journal.getFirstIndex());
+    boolean mayPrefetch = ++searchCount <= MAX_SEARCH_PREFETCHES;
+    CursorLocator.Location location =
+        locator.locateCursor(
+            startCursor,
+            journal.getFirstIndex(),
+            probed -> !(mayPrefetch && prefetchRecord(probed)));
+    if (prefetching) {
+      return;
+    }
     Map<ProducerId, Long> marks = new HashMap<>();
     if (location == null
         || (context.isEnabled(Rule.CURSOR_COVERS_ANY_COPY)
@@ -254,8 +296,23 @@ final class JournalSubscription implements Subscription {
       endTrimmed();
       return;
     }
-    prefixIndex = journal.getDurableEnd();
+    prefixIndex = locator.findCoveredEnd(location);
     startAt(location.index(), new ShownSet(streams, startCursor, location.covered(), marks));
+  }
+
+  /** Returns whether the subscription must wait for a record to be loaded from disk. */
+  private boolean prefetchRecord(long recordIndex) {
+    prefetching =
+        prefetching
+            || context
+                .getLog()
+                .prefetchJournal(
+                    recordIndex,
+                    () -> {
+                      prefetching = false;
+                      context.getListener().onDelivered();
+                    });
+    return prefetching;
   }
 
   private void startAt(long startIndex, @Nullable ShownSet resumed) {
@@ -307,6 +364,19 @@ final class JournalSubscription implements Subscription {
       }
       return false;
     }
+    boolean shareable = !withViews && index >= Math.max(prefixIndex, journal.getStart());
+    EventCache.Entry cached = shareable ? eventCache.findEntry(index) : null;
+    if (cached != null) {
+      eventCursor = cached.cursorBefore();
+      events.addAll(cached.events());
+      shownSet.resetTo(cached.cursorAfter());
+      index++;
+      return true;
+    }
+    if (prefetchedIndex != index && prefetchRecord(index)) {
+      prefetchedIndex = index;
+      return false;
+    }
     JournalRecord record = readOrEnd(index);
     if (record == null) {
       return false;
@@ -326,6 +396,10 @@ final class JournalSubscription implements Subscription {
     long nextViewId =
         withViews || before.flushingViewId() == Ids.NONE ? shownViewId : before.flushingViewId();
     getBatches(record).forEach(batch -> show(shownSet, batch, shownViewId, nextViewId));
+    if (shareable) {
+      eventCache.addEntry(
+          new EventCache.Entry(index, eventCursor, List.copyOf(events), shownSet.getCursor()));
+    }
     index++;
     return true;
   }
@@ -438,7 +512,8 @@ final class JournalSubscription implements Subscription {
               nextViewId));
     }
     for (LostRange lost : LostRanges.listRanges(batch, coveredSequence)) {
-      events.add(new Lost(lost, shownSet.getCursor()));
+      events.add(
+          new Lost(lost, Frontier.of(batch.stream(), batch.lastSequence()), shownSet.getCursor()));
     }
   }
 

@@ -1,5 +1,6 @@
 package io.meridel.core.subscription;
 
+import io.meridel.core.Subscription;
 import io.meridel.core.journal.DeliveredBatch;
 import io.meridel.core.stream.StreamTable;
 import io.meridel.wire.Frontier;
@@ -43,6 +44,11 @@ final class ShownSet {
 
   Frontier getCursor() {
     return cursor;
+  }
+
+  Subscription.Position createPosition(long journalIndex, Frontier prefix, long coveredEndIndex) {
+    return new Subscription.Position(
+        journalIndex, prefix, cursor, covered, Map.copyOf(shownMarks), coveredEndIndex);
   }
 
   long getCoveredSequence(long stream) {

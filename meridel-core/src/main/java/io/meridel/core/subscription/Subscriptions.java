@@ -60,6 +60,7 @@ public final class Subscriptions {
   /** When each recent end of the journal was first seen. The first entry stands for older ones. */
   private final TreeMap<Long, Long> timesByEnd = new TreeMap<>();
 
+  private final EventCache eventCache = new EventCache();
   private long measuredAt;
   private long sampledDeliveredCount;
 
@@ -81,7 +82,16 @@ public final class Subscriptions {
   public Subscription open(Subscription.Start start, boolean withViews) {
     JournalSubscription subscription =
         new JournalSubscription(
-            context, journal, streams, roster, view, batchSource, start, withViews, open::remove);
+            context,
+            journal,
+            streams,
+            roster,
+            view,
+            batchSource,
+            eventCache,
+            start,
+            withViews,
+            open::remove);
     if (!subscription.hasEnded()) {
       open.put(subscription, 0L);
     }
@@ -197,7 +207,7 @@ public final class Subscriptions {
    * of this process does not count.
    */
   private long computeReadLag(JournalSubscription subscription) {
-    Map.Entry<Long, Long> end = timesByEnd.higherEntry(subscription.getIndex());
+    Map.Entry<Long, Long> end = timesByEnd.higherEntry(subscription.getJournalIndex());
     return end == null ? 0 : Math.max(0, measuredAt - end.getValue());
   }
 

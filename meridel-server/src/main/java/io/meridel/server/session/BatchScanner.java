@@ -2,6 +2,7 @@ package io.meridel.server.session;
 
 import io.meridel.wire.Batch;
 import io.meridel.wire.message.MessageBlock;
+import io.meridel.wire.message.MessageId;
 import io.meridel.wire.message.MessageIdResolver;
 import io.meridel.wire.message.MessageReader;
 import io.meridel.wire.message.SubjectFilter;
@@ -44,6 +45,14 @@ final class BatchScanner {
     return reader.getSubject();
   }
 
+  long getStreamSequence() {
+    return batchSequence + reader.getIndex();
+  }
+
+  MessageId resolveId() {
+    return ids.resolveId(reader.getIndex());
+  }
+
   boolean matchesAny(List<SubjectFilter> filters) {
     for (SubjectFilter filter : filters) {
       if (reader.matches(filter)) {
@@ -56,9 +65,9 @@ final class BatchScanner {
   Delivery.Message copyMessage(String subject) {
     byte[] headers = new byte[reader.getHeadersLength()];
     reader.getHeadersView().get(headers);
-    int index = reader.getIndex();
+
     return new Delivery.Message(
-        batchSequence + index, ids.resolveId(index), subject, headers, reader.copyPayload());
+        getStreamSequence(), resolveId(), subject, headers, reader.copyPayload());
   }
 
   private static byte[] getScratch(int length) {

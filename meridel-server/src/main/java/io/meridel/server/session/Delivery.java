@@ -4,6 +4,8 @@ import io.meridel.core.Subscription;
 import io.meridel.wire.Batch;
 import io.meridel.wire.BatchHeader;
 import io.meridel.wire.Frontier;
+import io.meridel.wire.MalformedDataException;
+import io.meridel.wire.client.ErrorCode;
 import io.meridel.wire.message.MessageId;
 import java.util.List;
 
@@ -73,7 +75,13 @@ public sealed interface Delivery {
   record Waiting(String reason) implements Delivery {}
 
   /** The last delivery of a subscription that cannot continue. */
-  record Failure(SessionException cause) implements Delivery {}
+  record Failure(SessionException cause) implements Delivery {
+    static Failure createUndecodable(MalformedDataException error) {
+      return new Failure(
+          new SessionException(
+              ErrorCode.INTERNAL_ERROR, "cannot decode a stored batch: " + error.getMessage()));
+    }
+  }
 
   /**
    * A matched message. It is a copy on the heap that all its subscribers share, so a slow one keeps

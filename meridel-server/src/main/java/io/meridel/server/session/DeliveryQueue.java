@@ -24,6 +24,7 @@ final class DeliveryQueue {
   private final Executor consumerExecutor;
   private final Runnable drainTask;
   private volatile @Nullable Runnable roomListener;
+  private volatile boolean awaitsEmpty;
   private volatile boolean closed;
 
   /** {@code drain} runs on {@code consumerExecutor} after deliveries are added. */
@@ -37,6 +38,10 @@ final class DeliveryQueue {
         };
   }
 
+  long getQueuedBytes() {
+    return queuedBytes.get();
+  }
+
   boolean hasRoom() {
     return queuedBytes.get() < getWindowBytes();
   }
@@ -46,8 +51,16 @@ final class DeliveryQueue {
    * twice.
    */
   void awaitRoom(Runnable listener) {
+    awaitsEmpty = false;
     roomListener = listener;
-    notifyIfHalfEmpty();
+    notifyIfDrained();
+  }
+
+  /** Like {@link #awaitRoom}, when the queue is empty. */
+  void awaitEmpty(Runnable listener) {
+    awaitsEmpty = true;
+    roomListener = listener;
+    notifyIfDrained();
   }
 
   /** Takes ownership of {@code delivery}. */
@@ -81,7 +94,7 @@ final class DeliveryQueue {
       int bytes = delivery.computeBytes();
       queuedBytes.addAndGet(-bytes);
       total.release(bytes);
-      notifyIfHalfEmpty();
+      notifyIfDrained();
     }
     return delivery;
   }
@@ -101,9 +114,9 @@ final class DeliveryQueue {
     }
   }
 
-  private void notifyIfHalfEmpty() {
+  private void notifyIfDrained() {
     Runnable listener = roomListener;
-    if (listener != null && queuedBytes.get() < getWindowBytes() / 2) {
+    if (listener != null && queuedBytes.get() < (awaitsEmpty ? 1 : getWindowBytes() / 2)) {
       roomListener = null;
       listener.run();
     }

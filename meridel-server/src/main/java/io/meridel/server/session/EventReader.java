@@ -20,10 +20,13 @@ final class EventReader {
   private final Subscription subscription;
   private final DeliveryQueue queue;
   private final Quota totalReads;
+  private final Selector selector;
   private final ArrayDeque<Slot> slots = new ArrayDeque<>();
   private String waitReason = "";
   private boolean ended;
   private boolean readFromCache;
+  private boolean stopping;
+  private long queuedCount;
 
   /** Why {@link #poll} returned. */
   enum State {
@@ -33,14 +36,31 @@ final class EventReader {
     READING,
     QUEUE_FULL,
     /** More events are ready, and other work gets the thread first. */
-    YIELDED
+    YIELDED,
+    /**
+     * After {@link #stopAtRecordEnd}: all events so far are in the queue, and the subscription has
+     * a position.
+     */
+    STOPPED
+  }
+
+  /** Lets the owner act between the subscription and the reads. */
+  interface Selector {
+    /** Every event of the records before {@code journalIndex} has been polled. */
+    default void reachIndex(long journalIndex) {}
+
+    /** Returns false to queue only the cursor after {@code range}, and read nothing. */
+    default boolean mayMatch(Subscription.Messages range) {
+      return true;
+    }
   }
 
   private static final class Slot {
     @Nullable Delivery delivery;
   }
 
-  EventReader(Subscription subscription, DeliveryQueue queue, Quota totalReads) {
+  EventReader(Subscription subscription, DeliveryQueue queue, Quota totalReads, Selector selector) {
+    this.selector = selector;
     this.subscription = subscription;
     this.queue = queue;
     this.totalReads = totalReads;
@@ -50,6 +70,8 @@ final class EventReader {
     for (int count = 0; count < MAX_EVENTS_PER_POLL; count++) {
       if (ended) {
         return State.IDLE;
+      } else if (stopping && subscription.findPosition() != null) {
+        return slots.isEmpty() ? State.STOPPED : State.READING;
       } else if (!queue.hasRoom()) {
         return State.QUEUE_FULL;
       } else if (slots.size() >= MAX_PENDING_READS || (totalReads.isExhausted() && mayNeedDisk())) {
@@ -57,6 +79,10 @@ final class EventReader {
       }
       Subscription.Event event = subscription.poll();
       reportWait();
+      selector.reachIndex(subscription.getJournalIndex() - (event == null ? 0 : 1));
+      if (event == null && stopping && subscription.findPosition() != null) {
+        continue;
+      }
       if (event == null) {
         return slots.isEmpty() ? State.IDLE : State.READING;
       }
@@ -65,9 +91,35 @@ final class EventReader {
     return State.YIELDED;
   }
 
-  /** Returns whether everything that the node has delivered is in the queue. */
-  boolean isAtHead() {
-    return !ended && slots.isEmpty() && subscription.isAtHead();
+  void stopAtRecordEnd() {
+    stopping = true;
+  }
+
+  Subscription.@Nullable Position findPosition() {
+    return ended || !slots.isEmpty() ? null : subscription.findPosition();
+  }
+
+  long getJournalIndex() {
+    return subscription.getJournalIndex();
+  }
+
+  boolean hasEnded() {
+    return ended;
+  }
+
+  boolean isWaiting() {
+    return !waitReason.isEmpty();
+  }
+
+  /** Counts the events and markers that were added to the queue. */
+  long getQueuedCount() {
+    return queuedCount;
+  }
+
+  /** Queues {@code marker} after the events that were polled so far. */
+  void addMarker(Delivery marker) {
+    slots.add(new Slot());
+    complete(slots.getLast(), marker);
   }
 
   Frontier getCursor() {
@@ -110,6 +162,8 @@ final class EventReader {
     Slot slot = new Slot();
     slots.add(slot);
     switch (event) {
+      case Subscription.Messages range when !selector.mayMatch(range) ->
+          complete(slot, new Delivery.Progress(Delivery.computeCursorAfter(range)));
       case Subscription.Messages range -> {
         totalReads.charge(1);
         subscription.readBatch(
@@ -147,6 +201,7 @@ final class EventReader {
         delivery.release();
       } else {
         ended = delivery instanceof Delivery.Failure;
+        queuedCount++;
         queue.add(delivery);
       }
     }

@@ -2,12 +2,13 @@ package io.meridel.server.session;
 
 import io.meridel.core.Node;
 import io.meridel.core.Subscription;
+import io.meridel.wire.Frontier;
 import io.meridel.wire.message.SubjectFilter;
 import java.util.List;
 import java.util.concurrent.atomic.AtomicInteger;
 
 /**
- * One attachment of a subscriber to the node. Its producer is either a reader of its own or the
+ * One attachment of a subscriber to the node. Its producer is either a reader of its own or a
  * shared matcher, and changes only between two deliveries.
  */
 final class Feed {
@@ -21,6 +22,14 @@ final class Feed {
 
   /** Empty if the subscriber takes whole batches. */
   volatile List<SubjectFilter> filters;
+
+  /** Tells the feed's matcher that the filters have changed or the queue is closed. */
+  volatile Runnable changeListener = () -> {};
+
+  /**
+   * The cursor after the last delivery from a matcher, or the first one. Only the producer uses it.
+   */
+  Frontier reportedCursor = Frontier.EMPTY;
 
   Feed(DeliveryQueue queue, String durableName, List<SubjectFilter> filters, boolean withViews) {
     this.queue = queue;

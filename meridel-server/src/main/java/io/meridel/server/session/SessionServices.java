@@ -65,7 +65,7 @@ public final class SessionServices implements AutoCloseable {
     stripeBytes = new Quota("bytes queued on stripes", config.bufferBytes() / 4);
     partialFrames = new FrameBudget(config.bufferBytes());
     handshakeFrames = new FrameBudget(config.bufferBytes() / 4);
-    hub = new SubscriptionHub(loop);
+    hub = new SubscriptionHub(loop, config.bufferBytes());
     queries = new PendingQueries(loop);
     loop.addListener(hub);
     loop.addCycleHook(hub::pollReaders);
@@ -109,7 +109,7 @@ public final class SessionServices implements AutoCloseable {
   /**
    * What clients use of the server's limits.
    *
-   * @param sharedSubscriptionCount the filtered subscriptions that one shared reader serves
+   * @param sharedSubscriptionCount the filtered subscriptions that shared readers serve
    */
   public record Usage(
       long connectionCount,

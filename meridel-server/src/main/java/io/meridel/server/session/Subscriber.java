@@ -128,7 +128,7 @@ public final class Subscriber {
     filters = List.copyOf(newFilters);
     if (feed != null) {
       feed.filters = filters;
-      services.hub.updateFilters(feed);
+      feed.changeListener.run();
     }
   }
 
@@ -204,10 +204,7 @@ public final class Subscriber {
       try {
         process(next);
       } catch (MalformedDataException e) {
-        process(
-            new Delivery.Failure(
-                new SessionException(
-                    ErrorCode.INTERNAL_ERROR, "cannot decode a stored batch: " + e.getMessage())));
+        process(Delivery.Failure.createUndecodable(e));
       } finally {
         next.release();
       }

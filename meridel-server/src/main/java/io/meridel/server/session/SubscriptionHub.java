@@ -4,43 +4,50 @@ import io.meridel.core.NodeListener;
 import io.meridel.core.Subscription;
 import io.meridel.server.loop.NodeLoop;
 import io.meridel.wire.Frontier;
+import java.util.ArrayDeque;
 import java.util.HashMap;
-import java.util.HashSet;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
-import java.util.Set;
-import org.jspecify.annotations.Nullable;
+import java.util.function.Consumer;
 
 /**
  * Connects feeds to core subscriptions, on the node's thread.
  *
- * <p>Every feed starts with a reader of its own. A filtered feed moves to the shared reader when
- * both are at the head, where their cursors cover the same messages. It moves back, at the cursor
- * before the first message that it misses, when its queue is full.
+ * <p>Every feed starts with a reader of its own. A filtered feed uses that only to find its
+ * position in the journal, and then moves to {@link SharedReaders}. If it is evicted there, it
+ * starts again once its queue is empty.
  */
 final class SubscriptionHub implements NodeListener {
   private static final int MAX_TOTAL_READS = 128;
 
+  /**
+   * Bounds the searches for cursors in one cycle, and separately the checks of cursors that are
+   * ahead.
+   */
+  private static final int MAX_CURSORS_PER_CYCLE = 32;
+
+  private static final EventReader.Selector SELECT_ALL = new EventReader.Selector() {};
+
   private final NodeLoop loop;
   private final Quota totalReads = new Quota("batch reads", MAX_TOTAL_READS);
+  private final SharedReaders sharedReaders;
   private final Map<Feed, EventReader> ownReaders = new HashMap<>();
-  private final Set<Feed> sharedFeeds = new HashSet<>();
+  private final ArrayDeque<Runnable> deferredOpens = new ArrayDeque<>();
 
   /** The feeds with a reader of their own that have room, in the order of their next poll. */
   private final LinkedHashSet<Feed> activeFeeds = new LinkedHashSet<>();
 
-  private final SharedMatcher matcher;
-  private @Nullable EventReader sharedReader;
+  /** The feeds whose cursors the server has not delivered. */
+  private final LinkedHashSet<Feed> waitingFeeds = new LinkedHashSet<>();
+
   private boolean pollNeeded;
   private boolean polling;
-  private volatile int sharedCount;
 
-  SubscriptionHub(NodeLoop loop) {
+  SubscriptionHub(NodeLoop loop, long bufferBytes) {
     this.loop = loop;
-    this.matcher =
-        new SharedMatcher((feed, cursor) -> loop.execute(() -> resumeOwnReader(feed, cursor)));
+    this.sharedReaders = new SharedReaders(loop, bufferBytes, this::requestPoll, this::reopenFeed);
   }
 
   /**
@@ -48,30 +55,25 @@ final class SubscriptionHub implements NodeListener {
    * Delivery.Opened}.
    */
   void openFeed(Feed feed, Subscription.Start start) {
-    loop.execute(
-        () -> {
-          EventReader reader = openOwnReader(feed, start);
+    Consumer<EventReader> confirm =
+        reader -> {
           reader.reportWait();
+          feed.reportedCursor = reader.getCursor();
           feed.queue.add(new Delivery.Opened(reader.getCursor()));
-        });
-  }
-
-  /**
-   * Thread-safe. Applies {@code feed.filters} to every message that is delivered after the call.
-   */
-  void updateFilters(Feed feed) {
-    matcher.refresh(feed);
+          activateFeed(feed);
+        };
+    loop.execute(() -> openOwnReader(feed, start, confirm));
   }
 
   /** Thread-safe. */
   void closeFeed(Feed feed) {
     feed.queue.close();
+    feed.changeListener.run();
     loop.execute(
         () -> {
           closeOwnReader(feed);
-          if (leaveSharedReader(feed)) {
-            matcher.refresh(feed);
-          }
+          sharedReaders.removeFeed(feed);
+          pollNeeded = true;
         });
   }
 
@@ -81,20 +83,21 @@ final class SubscriptionHub implements NodeListener {
       loop.execute(
           () -> {
             long lagMicros = 1000L * feed.unreportedLagMillis.getAndSet(0);
-            EventReader reader = sharedFeeds.contains(feed) ? sharedReader : ownReaders.get(feed);
+            EventReader reader = ownReaders.get(feed);
             if (reader != null) {
               reader.reportLag(lagMicros);
             }
+            sharedReaders.reportLag(feed, lagMicros);
           });
     }
   }
 
   int getSharedCount() {
-    return sharedCount;
+    return sharedReaders.getFeedCount();
   }
 
   void close() {
-    matcher.close();
+    sharedReaders.close();
   }
 
   @Override
@@ -102,7 +105,7 @@ final class SubscriptionHub implements NodeListener {
     pollNeeded = true;
     if (polling) {
       // A subscription yielded during a long scan, after the cycle's deadline was computed.
-      loop.execute(() -> pollNeeded = true);
+      requestPoll();
     }
   }
 
@@ -111,50 +114,91 @@ final class SubscriptionHub implements NodeListener {
     if (!pollNeeded) {
       return;
     }
+    for (int count = 0; count < MAX_CURSORS_PER_CYCLE && !deferredOpens.isEmpty(); count++) {
+      deferredOpens.remove().run();
+    }
     pollNeeded = false;
     polling = true;
-    if (sharedReader != null && poll(sharedReader) == EventReader.State.QUEUE_FULL) {
-      sharedReader.getQueue().awaitRoom(() -> loop.execute(() -> pollNeeded = true));
+    int waitingCount = waitingFeeds.size();
+    for (int count = Math.min(waitingCount, MAX_CURSORS_PER_CYCLE); count > 0; count--) {
+      activeFeeds.add(waitingFeeds.removeFirst());
     }
-    for (Feed feed : List.copyOf(activeFeeds)) {
-      EventReader reader = Objects.requireNonNull(ownReaders.get(feed));
-      boolean hadTurn = !totalReads.isExhausted();
-      if (poll(reader) == EventReader.State.QUEUE_FULL) {
-        activeFeeds.remove(feed);
-        feed.queue.awaitRoom(() -> loop.execute(() -> activate(feed)));
-      } else if (feed.canShareReader() && reader.isAtHead()) {
-        joinSharedReader(feed, reader);
-      } else if (hadTurn) {
-        activeFeeds.addLast(feed);
-      }
+    List.copyOf(activeFeeds).forEach(this::pollOwnReader);
+    sharedReaders.pollReaders(this::pollReader);
+    if (!deferredOpens.isEmpty() || waitingFeeds.size() < waitingCount) {
+      requestPoll();
     }
     polling = false;
   }
 
-  private EventReader.State poll(EventReader reader) {
+  private void pollOwnReader(Feed feed) {
+    EventReader reader = Objects.requireNonNull(ownReaders.get(feed));
+    boolean hadTurn = !totalReads.isExhausted();
+    EventReader.State state = pollReader(reader);
+    if (state == EventReader.State.STOPPED) {
+      // Until a shared reader arrives, the feed's own subscription holds back trimming.
+      activeFeeds.remove(feed);
+      sharedReaders.addFeed(
+          feed, Objects.requireNonNull(reader.findPosition()), () -> closeOwnReader(feed));
+    } else if (state == EventReader.State.QUEUE_FULL) {
+      activeFeeds.remove(feed);
+      feed.queue.awaitRoom(() -> loop.execute(() -> activateFeed(feed)));
+    } else if (reader.isWaiting()) {
+      activeFeeds.remove(feed);
+      waitingFeeds.add(feed);
+    } else if (hadTurn) {
+      activeFeeds.addLast(feed);
+    }
+  }
+
+  private EventReader.State pollReader(EventReader reader) {
     EventReader.State state = reader.poll();
     if (state == EventReader.State.READING) {
       pollNeeded = true;
     } else if (state == EventReader.State.YIELDED) {
-      loop.execute(() -> pollNeeded = true);
+      requestPoll();
     }
     return state;
   }
 
-  private EventReader openOwnReader(Feed feed, Subscription.Start start) {
-    EventReader reader =
-        new EventReader(feed.openSubscription(loop.getNode(), start), feed.queue, totalReads);
-    ownReaders.put(feed, reader);
-    activate(feed);
-    return reader;
+  /** Thread-safe. */
+  private void requestPoll() {
+    loop.execute(() -> pollNeeded = true);
   }
 
-  private EventReader openReader(Subscription.Start start, boolean withViews, DeliveryQueue queue) {
-    return new EventReader(loop.getNode().openSubscription(start, withViews), queue, totalReads);
+  private void reopenFeed(Feed feed, Frontier cursor) {
+    openOwnReader(
+        feed,
+        new Subscription.Start.After(cursor),
+        _ -> feed.queue.awaitEmpty(() -> loop.execute(() -> activateFeed(feed))));
   }
 
-  private void activate(Feed feed) {
-    if (ownReaders.containsKey(feed)) {
+  /** A cursor means the same in a later cycle, and the other starts do not. */
+  private void openOwnReader(Feed feed, Subscription.Start start, Consumer<EventReader> callback) {
+    Runnable open =
+        () -> {
+          if (feed.queue.isClosed()) {
+            return;
+          }
+          EventReader reader =
+              new EventReader(
+                  feed.openSubscription(loop.getNode(), start), feed.queue, totalReads, SELECT_ALL);
+          if (feed.canShareReader()) {
+            reader.stopAtRecordEnd();
+          }
+          ownReaders.put(feed, reader);
+          callback.accept(reader);
+        };
+    pollNeeded = true;
+    if (start instanceof Subscription.Start.After) {
+      deferredOpens.add(open);
+    } else {
+      open.run();
+    }
+  }
+
+  private void activateFeed(Feed feed) {
+    if (ownReaders.containsKey(feed) && !sharedReaders.isPending(feed)) {
       activeFeeds.add(feed);
       pollNeeded = true;
     }
@@ -162,43 +206,10 @@ final class SubscriptionHub implements NodeListener {
 
   private void closeOwnReader(Feed feed) {
     activeFeeds.remove(feed);
+    waitingFeeds.remove(feed);
     EventReader reader = ownReaders.remove(feed);
     if (reader != null) {
       reader.close();
-    }
-  }
-
-  private void joinSharedReader(Feed feed, EventReader ownReader) {
-    if (sharedReader == null) {
-      sharedReader = openReader(new Subscription.Start.Latest(), false, matcher.getQueue());
-    }
-    if (sharedReader.isAtHead()) {
-      matcher.add(feed, ownReader.getCursor());
-      closeOwnReader(feed);
-      sharedFeeds.add(feed);
-      sharedCount = sharedFeeds.size();
-    } else {
-      closeSharedReaderIfUnused();
-    }
-  }
-
-  private void resumeOwnReader(Feed feed, Frontier cursor) {
-    if (leaveSharedReader(feed)) {
-      openOwnReader(feed, new Subscription.Start.After(cursor));
-    }
-  }
-
-  private boolean leaveSharedReader(Feed feed) {
-    boolean removed = sharedFeeds.remove(feed);
-    sharedCount = sharedFeeds.size();
-    closeSharedReaderIfUnused();
-    return removed;
-  }
-
-  private void closeSharedReaderIfUnused() {
-    if (sharedReader != null && sharedFeeds.isEmpty()) {
-      sharedReader.close();
-      sharedReader = null;
     }
   }
 }

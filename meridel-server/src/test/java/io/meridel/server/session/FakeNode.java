@@ -25,8 +25,11 @@ import io.netty.buffer.Unpooled;
 import java.lang.reflect.Proxy;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Map;
+import java.util.Objects;
 import java.util.Random;
 import java.util.TreeMap;
+import java.util.TreeSet;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
@@ -47,12 +50,17 @@ public final class FakeNode {
   long trimmedSequence;
   long stableSequence;
   int subscriptionCount;
+  int readCount;
   final List<ByteBuf> buffers = new ArrayList<>();
 
   private final NodeLoop loop;
   private final NodeListener listener;
   private final BatchAssembler assembler = new BatchAssembler(Compression.ZSTD);
   private final TreeMap<Long, Batch> batches = new TreeMap<>();
+
+  /** The last sequence number of each journal record, which is one batch or one loss. */
+  private final TreeSet<Long> recordEnds = new TreeSet<>();
+
   private final List<Long> lostSequences = new ArrayList<>();
   private final List<Runnable> pendingReads = new ArrayList<>();
   private final List<Runnable> pausedWrites = new ArrayList<>();
@@ -89,6 +97,7 @@ public final class FakeNode {
   /** Passes over one sequence number as lost. */
   public void declareLost() {
     lostSequences.add(++lastSequence);
+    recordEnds.add(lastSequence);
     listener.onDelivered();
   }
 
@@ -171,6 +180,7 @@ public final class FakeNode {
     batches.put(first, new Batch(header, NettyBuffer.wrap(buffers.getLast())));
     runs.add(new StoredRun(run, token));
     lastSequence += run.count();
+    recordEnds.add(lastSequence);
     listener.onDelivered();
     return first;
   }
@@ -250,7 +260,10 @@ public final class FakeNode {
       }
       if (lostSequences.contains(sequence + 1)) {
         sequence++;
-        return new Lost(new LostRange(LostRange.Kind.STREAM, "7", sequence, sequence), getCursor());
+        return new Lost(
+            new LostRange(LostRange.Kind.STREAM, "7", sequence, sequence),
+            getCursor(),
+            getCursor());
       }
       long last = batches.floorEntry(sequence + 1).getValue().header().computeLastSequence();
       Event event = new Messages(STREAM, sequence + 1, (int) (last - sequence), getCursor(), 1, 1);
@@ -260,6 +273,7 @@ public final class FakeNode {
 
     @Override
     public void readBatch(Messages messages, Consumer<Batch> callback) {
+      readCount++;
       Batch batch = batches.floorEntry(messages.firstSequence()).getValue();
       if (random.nextBoolean()) {
         callback.accept(batch);
@@ -267,6 +281,27 @@ public final class FakeNode {
         pendingReads.add(() -> callback.accept(batch));
         loop.execute(() -> pendingReads.remove(random.nextInt(pendingReads.size())).run());
       }
+    }
+
+    @Override
+    public long getJournalIndex() {
+      return recordEnds.headSet(sequence, true).size();
+    }
+
+    @Override
+    public @Nullable Position findPosition() {
+      if (sequence < trimmedSequence || sequence > lastSequence) {
+        return null;
+      }
+      long prefixSequence = Objects.requireNonNullElse(recordEnds.floor(sequence), 0L);
+      long index = getJournalIndex();
+      return new Position(
+          index,
+          Frontier.of(STREAM, prefixSequence),
+          getCursor(),
+          getCursor(),
+          Map.of(),
+          prefixSequence == sequence ? index : index + 1);
     }
 
     @Override

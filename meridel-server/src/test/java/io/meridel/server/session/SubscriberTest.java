@@ -8,6 +8,7 @@ import io.meridel.wire.client.ClientFrame;
 import io.meridel.wire.client.ErrorCode;
 import io.meridel.wire.client.ServerFrame;
 import java.io.IOException;
+import java.io.UncheckedIOException;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
@@ -79,6 +80,59 @@ class SubscriberTest {
       assertThat(client.receiveSequences(3000)).isEqualTo(listSequences(2, 6000, 2));
     }
     traffic.join();
+  }
+
+  @Test
+  void subscribersThatCatchUpFromDifferentCursorsShareReads() throws IOException {
+    int batchCount = 400;
+    for (int count = 0; count < batchCount; count++) {
+      server.deliver(List.of(), new byte[1], "a", "b", "a");
+    }
+    List<RawClient> clients = new ArrayList<>();
+    for (int index = 0; index < 40; index++) {
+      clients.add(RawClient.connect(server, ""));
+    }
+    // The node's thread gets all requests in one cycle.
+    server.changeNode(
+        _ -> {
+          for (int index = 0; index < clients.size(); index++) {
+            try {
+              clients.get(index).send(createSubscribe(1, 7L * index, UNLIMITED_CREDIT, "a"));
+            } catch (IOException e) {
+              throw new UncheckedIOException(e);
+            }
+          }
+          server.waitUntil(
+              "all requests are parsed",
+              () -> server.getUsage().subscriptionCount() == clients.size());
+        });
+    for (int index = 0; index < clients.size(); index++) {
+      List<Long> expected =
+          listSequences(7L * index + 1, 3L * batchCount, 1).stream()
+              .filter(sequence -> sequence % 3 != 2)
+              .toList();
+      assertThat(clients.get(index).receiveSequences(expected.size())).isEqualTo(expected);
+    }
+    server.waitUntil(
+        "only the live reader remains",
+        () -> server.queryNode(node -> node.subscriptionCount) == 1);
+    assertThat(server.<Integer>queryNode(node -> node.readCount))
+        .isLessThan(clients.size() * batchCount / 4);
+  }
+
+  @Test
+  void subscriberThatCatchesUpSkipsBatchesThatCannotMatch() throws IOException {
+    RawClient live = subscribe(0, UNLIMITED_CREDIT, "end");
+    waitForSharedCount(1);
+    for (int index = 0; index < 300; index++) {
+      server.deliver("track/" + index + (index % 100 == 0 ? "/release" : "/hold"));
+    }
+    server.deliver("end");
+    live.receiveSequences(1);
+    server.changeNode(node -> node.readCount = 0);
+    assertThat(subscribe(0, UNLIMITED_CREDIT, "track/+/release", "end/#").receiveSequences(4))
+        .containsExactly(1L, 101L, 201L, 301L);
+    assertThat(server.<Integer>queryNode(node -> node.readCount)).isLessThan(10);
   }
 
   @Test

@@ -10,6 +10,7 @@ import java.nio.ByteBuffer;
 import java.nio.charset.StandardCharsets;
 import java.util.List;
 import java.util.Objects;
+import java.util.concurrent.atomic.AtomicInteger;
 import java.util.stream.LongStream;
 import org.junit.jupiter.api.Test;
 
@@ -123,33 +124,46 @@ class DamagedHistoryScenarioTest {
         damaged.kill();
         damaged.start();
         scenario.runFor(SECOND / 2);
-        assertThat(countReadableMessages(damaged))
+        assertThat(countReadableMessages(scenario, damaged))
             .as("messages after damage to record %d", records.indexOf(record))
             .isEqualTo(expectedCount);
       }
     }
     heal.run();
     scenario.finish();
-    assertThat(countReadableMessages(damaged)).isEqualTo(client.getMessages().size());
+    assertThat(countReadableMessages(scenario, damaged)).isEqualTo(client.getMessages().size());
   }
 
-  private static int countReadableMessages(SimulatedServer server) {
+  private static int countReadableMessages(Scenario scenario, SimulatedServer server) {
     Subscription replay =
         server.getNode().openSubscription(new Subscription.Start.Earliest(), true);
-    int count = 0;
-    for (Subscription.Event event = replay.poll(); event != null; event = replay.poll()) {
-      count += event instanceof Subscription.Messages messages ? messages.count() : 0;
-    }
+    AtomicInteger count = new AtomicInteger();
+    Runnable stopPolling =
+        scenario.simulation.repeat(
+            () -> SECOND / 200,
+            () -> {
+              for (Subscription.Event event = replay.poll(); event != null; event = replay.poll()) {
+                count.addAndGet(
+                    event instanceof Subscription.Messages messages ? messages.count() : 0);
+              }
+            });
+    scenario.runFor(SECOND / 10);
+    stopPolling.run();
     replay.close();
-    return count;
+    return count.get();
   }
 
   private static void readAllBatches(SimulatedServer server) {
     Subscription replay =
         server.getNode().openSubscription(new Subscription.Start.Earliest(), false);
-    while (replay.poll() instanceof Subscription.Messages messages) {
-      replay.readBatch(messages, _ -> {});
-    }
+    Runnable readAvailable =
+        () -> {
+          while (replay.poll() instanceof Subscription.Messages messages) {
+            replay.readBatch(messages, _ -> {});
+          }
+        };
+    Objects.requireNonNull(server.getProcess()).addDeliveryHook(readAvailable);
+    readAvailable.run();
   }
 
   private static void corruptFirstPayload(SimulatedServer server, int segmentIndex) {
