@@ -175,6 +175,12 @@ public final class ProtocolNode implements Node {
         parts.retention.custodyTransfer.onGrant(peer, grant);
       }
       case SequencingFrame.Forward forward -> parts.sequencer.onForward(peer, forward);
+      case SequencingFrame.ForwardHeld forward ->
+          parts.sequencer.onForwardHeld(peer.getId(), forward, peer::send);
+      case SequencingFrame.PredecessorQuery query ->
+          parts.publishing.getProbe().onQuery(peer, query);
+      case SequencingFrame.PredecessorAnswer answer ->
+          parts.publishing.getProbe().onAnswer(peer, answer);
       case SequencingFrame.ForwardStored stored -> parts.publishing.onStored(stored);
       case SequencingFrame.ForwardRejected rejected -> parts.publishing.onRejected(rejected);
       case MembershipFrame membership -> parts.control.onFrame(peer, membership);

@@ -149,4 +149,8 @@ public sealed interface ControlRecord {
   /** Changes to client sessions. They stay encoded, since few readers of a record need them. */
   @Tag(30)
   record SessionUpdates(List<byte[]> updates) implements ControlRecord {}
+
+  /** Changes nothing. It lets a stream without traffic roll, which shortens the frontiers. */
+  @Tag(80)
+  record NoOp() implements ControlRecord {}
 }

@@ -110,28 +110,12 @@ public final class Admission {
    * Returns whether a shared stream can carry a run with {@code token} without holding others up.
    */
   boolean isShareable(Frontier token) {
-    return token.allMatch(
-        (id, sequence) -> {
-          StreamState stream = streams.find(id);
-          return (stream != null && stream.getLogged() >= sequence)
-              || acknowledged.get(id) >= sequence;
-        });
+    return token.allMatch(this::isShareableEntry);
   }
 
-  /** Returns whether {@code token} waits only for streams of this view that are arriving late. */
-  boolean isOnlyLate(Frontier token) {
-    Frontier missing =
-        streams
-            .expandUndelivered(token)
-            .map((id, sequence) -> isShareable(Frontier.of(id, sequence)) ? 0 : sequence);
-    return !missing.isEmpty()
-        && missing.allMatch(
-            (id, sequence) -> {
-              StreamState stream = streams.find(id);
-              return stream != null
-                  && stream.getKnown() > stream.getLogged()
-                  && view.contains(stream.getSequencer());
-            });
+  /** Returns the entries of {@code token} that keep a run out of the shared streams. */
+  Frontier selectMissing(Frontier token) {
+    return token.map((id, sequence) -> isShareableEntry(id, sequence) ? 0 : sequence);
   }
 
   public void setDraining(boolean draining) {
@@ -163,7 +147,7 @@ public final class Admission {
    */
   public boolean hasWholeHistory() {
     return view.getDigest() == roster.getDigest()
-        && streams.getUnstable().stream()
+        && streams.getUndelivered().stream()
             .noneMatch(stream -> stream.isSideStream() && stream.getLogged() < stream.getKnown());
   }
 
@@ -198,6 +182,11 @@ public final class Admission {
     return dependencies;
   }
 
+  /** Returns whether delivered side streams enlarge this server's frontier. */
+  boolean hasCompleteSideStreams() {
+    return RollPolicy.hasCompleteSideStreams(streams, journal.getHead().delivered());
+  }
+
   void addAcknowledged(Frontier token) {
     acknowledged = acknowledged.join(token);
     dependenciesBase = null;
@@ -213,5 +202,10 @@ public final class Admission {
 
   private Frontier selectUndelivered(Frontier frontier) {
     return frontier.map((id, sequence) -> streams.get(id).getDelivered() < sequence ? sequence : 0);
+  }
+
+  private boolean isShareableEntry(long id, long sequence) {
+    StreamState stream = streams.find(id);
+    return (stream != null && stream.getLogged() >= sequence) || acknowledged.get(id) >= sequence;
   }
 }

@@ -1,19 +1,17 @@
 package io.meridel.core.sequencing;
 
-import static io.meridel.core.runtime.Context.MILLISECOND;
-
 import io.meridel.core.Publisher;
 import io.meridel.core.Rule;
 import io.meridel.core.runtime.Context;
 import io.meridel.wire.ControlRecord;
 import io.meridel.wire.Frontier;
-import io.meridel.wire.Ids;
 import io.meridel.wire.ProducerId;
 import io.meridel.wire.ProducerRun;
 import io.meridel.wire.RefusalReason;
 import io.meridel.wire.SendHistory;
 import io.meridel.wire.SharedBuffer;
 import java.util.ArrayDeque;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Objects;
 import org.jspecify.annotations.Nullable;
@@ -24,22 +22,10 @@ import org.jspecify.annotations.Nullable;
  *
  * <p>On any change of stream all unacknowledged runs are submitted again, in order, after the last
  * acknowledged one. So no stream holds a message without depending on a copy of its predecessor.
+ * Held runs are submitted in groups, each after the acknowledgement of the one before, so each may
+ * enter another side stream.
  */
 final class PublishSession implements Publisher {
-  /** How long a run waits for its predecessors to arrive before it is stored as held. */
-  private static final long PREDECESSOR_TIMEOUT = 400 * MILLISECOND;
-
-  /**
-   * Under overload many clients fail over, and a side stream for each would add to the load. See
-   * journal/large-sites.md.
-   */
-  private static final long LATE_PREDECESSOR_TIMEOUT = 10_000 * MILLISECOND;
-
-  /** Each check for late predecessors expands the session's token. */
-  private static final long LATE_CHECK_INTERVAL = 100 * MILLISECOND;
-
-  private static final long SIDE_DRAIN_TIMEOUT = 1000 * MILLISECOND;
-
   private record Entry(
       ProducerRun run,
       Frontier token,
@@ -56,17 +42,19 @@ final class PublishSession implements Publisher {
   private final Listener listener;
   private final ArrayDeque<Entry> submitted = new ArrayDeque<>();
   private final ArrayDeque<Entry> queued = new ArrayDeque<>();
-  private @Nullable StreamWriter sideWriter;
+  private PredecessorProbe.@Nullable Wait predecessorWait;
   private @Nullable ProducerRun firstRun;
   private Frontier lastStoredToken = Frontier.EMPTY;
-  private Frontier sideToken = Frontier.EMPTY;
+
+  /** The missing predecessors of the held runs, apart from the session's own messages. */
+  private Frontier heldToken = Frontier.EMPTY;
+
   private long nextSequence;
   private long highestSubmittedSequence;
   private long predecessorJournalEnd = -1;
   private long generation;
-  private long blockedSince;
-  private long lateAt;
-  private long sideProgressAt;
+  private boolean holding;
+  private boolean submittedAsHeld;
   private boolean refusing;
   private boolean closed;
 
@@ -156,28 +144,29 @@ final class PublishSession implements Publisher {
     discardQueued();
   }
 
-  /** Returns whether the session has runs without an outcome or an open side stream. */
+  /** Returns whether the session has runs without an outcome. */
   boolean isBusy() {
-    return !submitted.isEmpty() || !queued.isEmpty() || sideWriter != null;
+    return !submitted.isEmpty() || !queued.isEmpty();
   }
 
   /** Handles the failure of the route to the shared stream. */
   void onRouteFailure(Router failed) {
-    if (sideWriter == null && failed.equals(router)) {
+    if (!submittedAsHeld && failed.equals(router)) {
       restart();
+    }
+  }
+
+  void onHeldRouteFailure() {
+    if (submittedAsHeld) {
+      restart();
+      wake();
     }
   }
 
   /** Submits the queued runs that can go now. Returns whether it must be called again later. */
   boolean submitQueued() {
-    if (sideWriter != null && (sideWriter.isClosed() || isShareable(sideToken))) {
-      // Each run without an acknowledgement would be stored a second time.
-      if (!sideWriter.isClosed()
-          && !submitted.isEmpty()
-          && context.getAge(sideProgressAt) < SIDE_DRAIN_TIMEOUT) {
-        return true;
-      }
-      restart();
+    if (submittedAsHeld) {
+      return false;
     }
     while (!queued.isEmpty()) {
       Entry entry = queued.element();
@@ -187,24 +176,19 @@ final class PublishSession implements Publisher {
           refuseQueued(refusal);
         }
         break;
-      } else if (sideWriter != null) {
-        sideToken = sideToken.join(entry.token());
-        sideProgressAt = context.getNow();
-        sideWriter.append(
-            createSubmission(),
-            admission.getDependencies().join(sideToken).join(lastStoredToken),
-            Ids.NONE);
+      } else if (isHolding()) {
+        return submitHeld(entry);
       } else if (isShareable(entry.token())) {
         if (!publishing.isOpen(router) || !isImplicitPastDurable(entry)) {
           break;
         }
         router.submit(
             createSubmission(), admission.getDependencies(entry.token().join(lastStoredToken)));
-      } else if (!tryOpenSideStream(entry)) {
-        break;
+      } else {
+        return awaitPredecessors(entry);
       }
     }
-    return !queued.isEmpty() || sideWriter != null;
+    return !queued.isEmpty();
   }
 
   private boolean isShareable(Frontier token) {
@@ -232,31 +216,80 @@ final class PublishSession implements Publisher {
         && context.getLog().getProducerMark(producer) < firstRun.firstSequence() - 1;
   }
 
-  private boolean tryOpenSideStream(Entry entry) {
-    if (blockedSince == 0) {
-      blockedSince = entry.acceptedAt();
+  private boolean isHolding() {
+    if (holding && admission.isShareable(heldToken) && !hasProducerGap()) {
+      holding = false;
+      heldToken = Frontier.EMPTY;
     }
-    if (context.getAge(blockedSince) < PREDECESSOR_TIMEOUT
-        || entry.controlRecords().size() > 0
-        || context.getAge(lateAt) < LATE_CHECK_INTERVAL) {
+    return holding;
+  }
+
+  /** Waits while the predecessors are late. Returns whether the session must be called again. */
+  private boolean awaitPredecessors(Entry entry) {
+    if (predecessorWait == null) {
+      predecessorWait =
+          publishing.getProbe().startWait(Objects.requireNonNull(firstRun), this::wake);
+    }
+    if (!predecessorWait.isUnreachable() || !entry.controlRecords().isEmpty()) {
+      predecessorWait.await(admission.selectMissing(entry.token().join(lastStoredToken)));
       return false;
     }
-    if (context.getAge(blockedSince) < LATE_PREDECESSOR_TIMEOUT
-        && admission.isOnlyLate(entry.token().join(lastStoredToken))) {
-      lateAt = context.getNow();
-      return false;
+    if (!submitted.isEmpty()) {
+      return true;
     }
     boolean skipsNumbers =
         admission.isShareable(entry.token()) && hasProducerGap() && admission.hasWholeHistory();
-    StreamWriter writer = skipsNumbers ? null : publishing.getSequencer().openSideWriter();
-    if (writer != null) {
-      restart();
-      sideWriter = writer;
-      sideToken = entry.token().join(lastStoredToken);
-    } else if (entry.run().firstSequence() > highestSubmittedSequence) {
+    if (!skipsNumbers && !publishing.getHeldRouter().isAtLimit()) {
+      return submitHeld(entry);
+    }
+    if (entry.run().firstSequence() > highestSubmittedSequence) {
       refuseQueued(skipsNumbers ? RefusalReason.SEQUENCE_GAP : RefusalReason.TOO_MANY_SIDE_STREAMS);
     }
-    return writer != null;
+    return !queued.isEmpty();
+  }
+
+  /**
+   * Submits {@code first} and the following runs that wait for nothing more. Returns whether the
+   * session must be called again.
+   */
+  private boolean submitHeld(Entry first) {
+    boolean producerGap = hasProducerGap();
+    if (!publishing.getHeldRouter().isOpen(!holding)
+        || !(producerGap || isImplicitPastDurable(first))) {
+      return true;
+    }
+    Frontier token = first.token().join(lastStoredToken);
+    Frontier missing = admission.selectMissing(token);
+    List<Submission> submissions = new ArrayList<>();
+    do {
+      token = token.join(queued.element().token());
+      submissions.add(createSubmission());
+    } while (!queued.isEmpty()
+        && !mustWaitForRoom(queued.element())
+        && missing.covers(admission.selectMissing(queued.element().token())));
+    HeldRuns runs =
+        new HeldRuns(
+            submissions,
+            admission.getDependencies(token.subtract(missing)),
+            missing,
+            producerGap && lastStoredToken.isEmpty());
+    boolean startsHolding = !holding;
+    heldToken = heldToken.join(startsHolding ? missing : missing.subtract(lastStoredToken));
+    holding = true;
+    submittedAsHeld = true;
+    publishing.getHeldRouter().submit(runs, startsHolding);
+    return false;
+  }
+
+  private void wake() {
+    publishing.schedule(this, 0);
+  }
+
+  private void endPredecessorWait() {
+    if (predecessorWait != null) {
+      predecessorWait.cancel();
+      predecessorWait = null;
+    }
   }
 
   /** Only the first submission of a run waits, since only that can still be refused. */
@@ -277,7 +310,7 @@ final class PublishSession implements Publisher {
     Entry entry = queued.remove();
     submitted.add(entry);
     admission.getBudget().addSubmittedBytes(entry.block().size());
-    blockedSince = 0;
+    endPredecessorWait();
     highestSubmittedSequence = Math.max(highestSubmittedSequence, entry.run().getLastSequence());
     long submittedGeneration = generation;
     return new Submission(
@@ -296,16 +329,14 @@ final class PublishSession implements Publisher {
     admission.getBudget().addSubmittedBytes(-entry.block().size());
     entry.block().release();
     ProducerRun run = entry.run();
-    lastStoredToken =
-        receipt
-            .dependencies()
-            .advance(receipt.stream(), receipt.streamSequence() + run.count() - 1);
+    lastStoredToken = receipt.computeToken(run.count());
     // The receipt cannot decide this: a later batch omits what the stream's first one waits for.
-    boolean held = sideWriter != null && (!admission.isShareable(sideToken) || hasProducerGap());
-    if (sideWriter == null) {
+    boolean held = submittedAsHeld && isHolding();
+    if (!submittedAsHeld) {
       admission.addAcknowledged(lastStoredToken);
-    } else {
-      sideProgressAt = context.getNow();
+    } else if (submitted.isEmpty()) {
+      submittedAsHeld = false;
+      wake();
     }
     listener.onStored(
         new Stored(
@@ -325,13 +356,11 @@ final class PublishSession implements Publisher {
       queued.addFirst(submitted.removeLast());
       admission.getBudget().addSubmittedBytes(-queued.element().block().size());
     }
-    if (sideWriter != null) {
-      sideWriter.close();
-      sideWriter = null;
-    }
+    submittedAsHeld = false;
   }
 
   private void discardQueued() {
+    endPredecessorWait();
     queued.forEach(entry -> entry.block().release());
     queued.clear();
   }

@@ -37,9 +37,11 @@ public final class Publishing {
   private final Context context;
   private final Links links;
   private final Admission admission;
-  private final Sequencer sequencer;
+
   private final SequencerSelector selector;
   private final List<Router> routers;
+  private final HeldRouter heldRouter;
+  private final PredecessorProbe probe;
   private final Set<PublishSession> busySessions = new LinkedHashSet<>();
   private final LinkedHashSet<PublishSession> dueSessions = new LinkedHashSet<>();
   private final NamedProducers namedProducers;
@@ -51,13 +53,21 @@ public final class Publishing {
   private long controlSequence;
   private long publishedBytes;
   private long rateSampledAt;
+  private long frontierCheckedAt;
   private int publishRate;
 
   public Publishing(Sequencer.Services services, Admission admission, Sequencer sequencer) {
     this.context = services.context();
     this.links = services.links();
     this.admission = admission;
-    this.sequencer = sequencer;
+    this.probe =
+        new PredecessorProbe(context, links, services.streams(), admission.getAvailability());
+    this.heldRouter =
+        new HeldRouter(
+            context,
+            links,
+            sequencer,
+            () -> busySessions.forEach(PublishSession::onHeldRouteFailure));
     this.selector = new SequencerSelector(context, links);
     this.routers =
         IntStream.range(0, Stripes.MAX_COUNT)
@@ -137,18 +147,22 @@ public final class Publishing {
 
   public void onStored(SequencingFrame.ForwardStored stored) {
     routers.forEach(router -> router.onStored(stored));
+    heldRouter.onReply(stored);
   }
 
   public void onRejected(SequencingFrame.ForwardRejected rejected) {
     routers.forEach(router -> router.onRejected(rejected));
+    heldRouter.onReply(rejected);
   }
 
   public void onConnectionLost(Peer peer) {
     routers.forEach(router -> router.onConnectionLost(peer));
+    heldRouter.onConnectionLost(peer);
   }
 
   public void runCycle() {
     admissionControl.runCycle();
+    probe.runCycle();
     if (!dueSessions.isEmpty()) {
       dueSessions.removeIf(session -> !session.submitQueued());
     }
@@ -164,6 +178,11 @@ public final class Publishing {
     long selected = selector.select();
     int stripeCount = selector.selectStripeCount();
     routers.forEach(router -> router.tick(selected, stripeCount));
+    heldRouter.tick(selected);
+    probe.tick();
+    if (selected == context.getSelfId()) {
+      requestRoll();
+    }
     long elapsed = context.getAge(rateSampledAt);
     if (elapsed >= RATE_INTERVAL) {
       publishRate = (int) ((publishRate + (publishedBytes >> 10) * SECOND / elapsed) / 2);
@@ -191,8 +210,26 @@ public final class Publishing {
     return namedProducers;
   }
 
-  Sequencer getSequencer() {
-    return sequencer;
+  HeldRouter getHeldRouter() {
+    return heldRouter;
+  }
+
+  public PredecessorProbe getProbe() {
+    return probe;
+  }
+
+  /**
+   * A stream rolls only with a batch, so this supplies batches while a roll would shorten cursors.
+   */
+  private void requestRoll() {
+    if (context.getAge(frontierCheckedAt) >= RollPolicy.FAST_SAMPLE_INTERVAL_MICROS) {
+      frontierCheckedAt = context.getNow();
+      if (controlCallbacks.isEmpty()
+          && admission.hasCompleteSideStreams()
+          && admission.findSendObstacle() == null) {
+        publishControl(new ControlRecord.NoOp(), _ -> {});
+      }
+    }
   }
 
   private void resubmitRuns(int routerIndex) {

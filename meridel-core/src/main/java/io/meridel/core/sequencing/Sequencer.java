@@ -10,13 +10,13 @@ import io.meridel.core.retention.Custody;
 import io.meridel.core.roster.Roster;
 import io.meridel.core.runtime.Context;
 import io.meridel.core.stream.StreamRange;
-import io.meridel.core.stream.StreamState;
 import io.meridel.core.stream.StreamTable;
 import io.meridel.core.stream.Stripes;
 import io.meridel.wire.Frontier;
 import io.meridel.wire.peer.CustodyFrame;
 import io.meridel.wire.peer.SequencingFrame;
 import java.util.ArrayList;
+import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
@@ -25,10 +25,6 @@ import org.jspecify.annotations.Nullable;
 
 /** Owns this server's stream writers, and admits the runs that other servers forward to it. */
 public final class Sequencer {
-  private static final int MAX_OPEN_SIDE_STREAMS = 256;
-
-  /** Each becomes an entry of the tokens after a heal, and a token has at most 4,096 entries. */
-  private static final int MAX_HELD_SIDE_STREAMS = 1024;
 
   /** The parts of a node that sequencing uses. */
   public record Services(
@@ -45,12 +41,18 @@ public final class Sequencer {
   private record RouteKey(Peer sender, int routerIndex) {}
 
   private final Services services;
-  private final List<StreamWriter> sideWriters = new ArrayList<>();
+  private final SideStreams sideStreams;
+  private final Map<Long, InboundHeldRoute> heldRoutesBySender = new HashMap<>();
   private final Map<RouteKey, InboundRoute> routes = new LinkedHashMap<>();
   private final List<StreamWriter> sharedWriters = new ArrayList<>();
 
   public Sequencer(Services services) {
     this.services = services;
+    this.sideStreams =
+        new SideStreams(
+            services.context(),
+            services.streams(),
+            index -> new StreamWriter(services, true, index));
     for (int index = 0; index < Stripes.MAX_COUNT; index++) {
       sharedWriters.add(new StreamWriter(services, false, index));
     }
@@ -98,6 +100,27 @@ public final class Sequencer {
     }
   }
 
+  /** Takes a held run from {@code sender}, which may be this server. */
+  public void onForwardHeld(
+      long sender, SequencingFrame.ForwardHeld forward, Consumer<SequencingFrame> replyChannel) {
+    if (forward.index() == 0) {
+      InboundHeldRoute replaced =
+          heldRoutesBySender.put(sender, new InboundHeldRoute(forward.epoch(), replyChannel));
+      if (replaced != null) {
+        replaced.close();
+      }
+    }
+    InboundHeldRoute route = heldRoutesBySender.get(sender);
+    if (route == null || !route.isContinuedBy(forward)) {
+      replyChannel.accept(new SequencingFrame.ForwardRejected(forward.epoch()));
+      return;
+    }
+    HeldRuns runs = route.accept(forward);
+    if (runs != null) {
+      sideStreams.add(runs, route);
+    }
+  }
+
   public void onCustodyRequest(Peer sequencer, CustodyFrame.CustodyRequest request) {
     services.replicator().onAvailable(Frontier.of(request.stream(), request.lastSequence()));
     services
@@ -121,13 +144,12 @@ public final class Sequencer {
   public void runCycle() {
     routes.values().forEach(InboundRoute::runCycle);
     sharedWriters.forEach(StreamWriter::runCycle);
-    sideWriters.forEach(StreamWriter::runCycle);
+    sideStreams.runCycle();
   }
 
   public void tick() {
     sharedWriters.forEach(StreamWriter::tick);
-    sideWriters.forEach(StreamWriter::tick);
-    sideWriters.removeIf(StreamWriter::isClosed);
+    sideStreams.tick();
     routes.values().removeIf(route -> !route.tick());
   }
 
@@ -138,31 +160,9 @@ public final class Sequencer {
     return sharedWriters.get(stripeIndex);
   }
 
-  /** Opens a writer for one producer's held messages, or returns null at the limit. */
-  @Nullable StreamWriter openSideWriter() {
-    if (sideWriters.size() >= MAX_OPEN_SIDE_STREAMS
-        || countHeldSideStreams() >= MAX_HELD_SIDE_STREAMS) {
-      return null;
-    }
-    sideWriters.add(new StreamWriter(services, true, 0));
-    return sideWriters.getLast();
-  }
-
-  /** Counts the side streams of all sequencers that are held here, or are about to be. */
-  private long countHeldSideStreams() {
-    StreamTable streams = services.streams();
-    long heldCount =
-        streams.getUnstable().stream()
-            .filter(stream -> stream.isSideStream() && stream.getLogged() < stream.getReceived())
-            .count();
-    return heldCount
-        + sideWriters.stream()
-            .filter(
-                writer -> {
-                  StreamState stream = streams.find(writer.getTracker().getStream());
-                  return stream == null || stream.getReceived() == 0;
-                })
-            .count();
+  /** Counts the side streams of all sequencers that are held here. */
+  int countHeldSideStreams() {
+    return sideStreams.countHeld();
   }
 
   private void withTracker(long stream, Consumer<AcknowledgementTracker> action) {
@@ -173,13 +173,11 @@ public final class Sequencer {
   }
 
   private @Nullable StreamWriter findWriter(long stream) {
-    for (List<StreamWriter> writers : List.of(sharedWriters, sideWriters)) {
-      for (StreamWriter writer : writers) {
-        if (writer.getTracker().getStream() == stream) {
-          return writer;
-        }
+    for (StreamWriter writer : sharedWriters) {
+      if (writer.getTracker().getStream() == stream) {
+        return writer;
       }
     }
-    return null;
+    return sideStreams.findWriter(stream);
   }
 }

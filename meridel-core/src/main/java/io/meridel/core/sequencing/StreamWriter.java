@@ -37,20 +37,22 @@ final class StreamWriter {
   private static final long ACTIVITY_SAMPLE_INTERVAL = 250 * MILLISECOND;
   private static final long MIN_SEAL_INTERVAL = 2 * MILLISECOND;
 
-  /** Each producer has its own side stream, so many can open at once. */
+  /** Many side streams can be open at once. */
   private static final long MIN_SIDE_SEAL_INTERVAL = 10 * MILLISECOND;
 
   private static final long MAX_SEAL_INTERVAL = 40 * MILLISECOND;
   private static final long ABANDON_TIMEOUT = 3 * SECOND;
-  private static final int MAX_IDLE_DEPENDENCIES = 8;
+  private static final int MAX_BATCHES_PER_CYCLE = 64;
 
-  private record Pending(Submission submission, Frontier dependencies, long routeEpoch) {}
+  private record Pending(
+      Submission submission, Frontier dependencies, long routeEpoch, long batchGroup) {}
 
   private final Sequencer.Services services;
   private final Context context;
   private final boolean sideStream;
   private final int stripeIndex;
   private final CustodianSelector selector;
+  private final RollPolicy rollPolicy;
   private final ArrayDeque<Pending> pending = new ArrayDeque<>();
 
   /** Encoded batches by first sequence number, until those before them are appended. */
@@ -60,8 +62,8 @@ final class StreamWriter {
   private long nextSequence = 1;
   private long pendingBytes;
   private Frontier dependencies = Frontier.EMPTY;
-  private Frontier sampledDependencies = Frontier.EMPTY;
-  private long nextSampleAt;
+  private Frontier compactDependencies = Frontier.EMPTY;
+  private long batchGroup;
   private Frontier activitySample = Frontier.EMPTY;
   private long activitySampledAt;
   private int activeRemoteStreamCount;
@@ -79,6 +81,7 @@ final class StreamWriter {
     this.context = services.context();
     this.sideStream = sideStream;
     this.selector = new CustodianSelector(context, services.links());
+    this.rollPolicy = new RollPolicy(services.streams(), context.getRandom());
     this.tracker = createTracker();
   }
 
@@ -99,9 +102,14 @@ final class StreamWriter {
   void append(Submission submission, Frontier runDependencies, long routeEpoch) {
     if (!closed) {
       submission.block().retain();
-      pending.add(new Pending(submission, runDependencies, routeEpoch));
+      pending.add(new Pending(submission, runDependencies, routeEpoch, batchGroup));
       pendingBytes += submission.computeBytes();
     }
+  }
+
+  /** Keeps the runs that are appended from now on out of the batches of earlier runs. */
+  void endBatch() {
+    batchGroup++;
   }
 
   /** Drops the unsealed runs of a route that has failed, since their sessions submit them again. */
@@ -128,10 +136,16 @@ final class StreamWriter {
     // reserve.
     long maxUnacknowledgedBytes =
         Math.min(MAX_UNACKNOWLEDGED_BYTES, services.budget().getShareBytes());
+    int batchCount = 0;
     while (!pending.isEmpty()
         && tracker.getUnacknowledgedBytes() < maxUnacknowledgedBytes
         && log.getAppendedPosition() - log.getDurablePosition() < MAX_UNSYNCED_BYTES) {
-      if (pendingBytes < getMaxBatchBytes()
+      if (batchCount++ == MAX_BATCHES_PER_CYCLE) {
+        context.wakeAt(context.getNow());
+        return;
+      }
+      if (pending.element().batchGroup() == batchGroup
+          && pendingBytes < getMaxBatchBytes()
           && pending.size() < MAX_BATCH_RUNS
           && context.getAge(sealedAt) < interval) {
         context.wakeAt(sealedAt + interval);
@@ -164,12 +178,9 @@ final class StreamWriter {
     if (context.getAge(activitySampledAt) >= ACTIVITY_SAMPLE_INTERVAL) {
       sampleActivity();
     }
-    if (context.getNow() >= nextSampleAt) {
-      // Random intervals let one writer roll first, and its opening frontier relieves the others.
-      nextSampleAt = context.getNow() + context.getRandom().nextLong(4 * SECOND, 12 * SECOND);
-      int idleCount = dependencies.size() - dependencies.subtract(sampledDependencies).size();
-      rollDue = idleCount >= MAX_IDLE_DEPENDENCIES && nextSequence > 1;
-      sampledDependencies = dependencies;
+    // Until the second batch, the dependencies are the opening frontier.
+    if (!sideStream && compactDependencies.get(tracker.getStream()) > 0) {
+      rollDue |= rollPolicy.sampleDependencies(dependencies, context.getNow());
     }
   }
 
@@ -274,7 +285,10 @@ final class StreamWriter {
     // A batch has one kind. Runs pass those of the other kind, but never one of their own route.
     ArrayDeque<Pending> passed = new ArrayDeque<>(0);
     Set<Long> passedRoutes = new HashSet<>();
-    while (!pending.isEmpty() && submissions.size() < MAX_BATCH_RUNS) {
+    long group = pending.element().batchGroup();
+    while (!pending.isEmpty()
+        && pending.element().batchGroup() == group
+        && submissions.size() < MAX_BATCH_RUNS) {
       if (pending.element().submission().isControl() != control
           || (!passed.isEmpty() && passedRoutes.contains(pending.element().routeEpoch()))) {
         passedRoutes.add(pending.element().routeEpoch());
@@ -316,8 +330,11 @@ final class StreamWriter {
 
   private BatchHeader createHeader(List<Submission> submissions, List<Long> custodians) {
     long stream = tracker.getStream();
-    Frontier compact = services.streams().compact(dependencies.advance(stream, nextSequence - 1));
-    dependencies = compact.map((id, sequence) -> id == stream ? 0 : sequence);
+    compactDependencies =
+        services
+            .streams()
+            .compact(dependencies.advance(stream, nextSequence - 1), compactDependencies);
+    dependencies = compactDependencies.map((id, sequence) -> id == stream ? 0 : sequence);
     timestampMillis = Math.max(timestampMillis, context.getWallMillis());
     CurrentView view = services.view();
     List<Long> viewMembers = viewId == view.getId() ? List.of() : view.getMembers();

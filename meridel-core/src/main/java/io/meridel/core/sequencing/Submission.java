@@ -20,7 +20,12 @@ record Submission(
     SharedBuffer block,
     Consumer<Receipt> onStored) {
   /** Where a run is stored, and the dependencies of its batch. */
-  record Receipt(long stream, long streamSequence, Frontier dependencies, List<String> storedOn) {}
+  record Receipt(long stream, long streamSequence, Frontier dependencies, List<String> storedOn) {
+    /** Returns the token of the run's last message. */
+    Frontier computeToken(int messageCount) {
+      return dependencies.advance(stream, streamSequence + messageCount - 1);
+    }
+  }
 
   /** Counts the block and any session updates. Other control records are small. */
   int computeBytes() {

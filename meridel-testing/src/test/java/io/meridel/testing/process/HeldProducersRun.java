@@ -11,8 +11,10 @@ import io.meridel.client.PublishOutcome;
 import io.meridel.client.SubscriptionListener;
 import io.meridel.client.SubscriptionOptions;
 import io.meridel.command.Polling;
+import io.meridel.devcluster.ClusterSpec;
 import io.meridel.devcluster.LocalCluster;
 import io.meridel.devcluster.Topology;
+import io.meridel.devcluster.proxy.LinkSettings;
 import io.meridel.devcluster.proxy.NetworkFaults;
 import io.meridel.loadgen.dispatch.LatencyWindow;
 import io.meridel.loadgen.dispatch.Workload;
@@ -23,6 +25,7 @@ import java.util.ArrayList;
 import java.util.BitSet;
 import java.util.Collections;
 import java.util.List;
+import java.util.Map;
 import java.util.Random;
 import java.util.concurrent.Callable;
 import java.util.concurrent.CompletableFuture;
@@ -64,7 +67,11 @@ class HeldProducersRun {
   void everyRoundConvergesAndDelaysNoLiveTraffic() throws Exception {
     System.out.println("seed " + SEED);
     assertThat(TOKEN_SITE_COUNT).as("--token-sites").isLessThan(SITE_COUNT);
-    cluster = harness.start(SITE_COUNT + 1, SERVERS_PER_SITE);
+    cluster =
+        harness.start(
+            ClusterSpec.create(SITE_COUNT + 1, SERVERS_PER_SITE)
+                .withLink(LinkSettings.UNIMPAIRED.withRtt(Duration.ofMillis(40)))
+                .withSettings(Map.of("logBudget", ProcessCluster.LONG_RUN_LOG_BUDGET)));
     sites = cluster.getTopology().getSites().subList(0, SITE_COUNT);
     for (String site : sites) {
       holdPublishers.add(harness.connectClient(harness.createClientOptions(site)));

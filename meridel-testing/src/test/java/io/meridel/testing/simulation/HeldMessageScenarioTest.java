@@ -4,8 +4,10 @@ import static io.meridel.testing.simulation.EventQueue.MILLISECOND;
 import static io.meridel.testing.simulation.EventQueue.SECOND;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.meridel.wire.CausalOrder;
 import io.meridel.wire.Frontier;
 import io.meridel.wire.peer.ReplicationFrame;
+import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
@@ -98,8 +100,10 @@ class HeldMessageScenarioTest {
     scenario.finish();
   }
 
-  @Test
-  void clientThatMovesToLaggingServerOpensNoSideStream() {
+  /** After 3 s the lagging server is outside the view. */
+  @ParameterizedTest
+  @ValueSource(ints = {1, 12})
+  void clientThatMovesToLaggingServerOpensNoSideStream(int lagSeconds) {
     Scenario scenario = new Scenario(1, 3);
     Simulation simulation = scenario.simulation;
     SimulatedClient client = simulation.addClient(simulation.getServers());
@@ -117,9 +121,12 @@ class HeldMessageScenarioTest {
     scenario.publishAndWait(client);
 
     client.moveTo(lagging);
-    simulation.schedule(SECOND, resume);
-    assertThat(scenario.publishAndWait(client).isHeld()).isFalse();
+    client.publish();
+    scenario.runFor(lagSeconds * SECOND);
+    resume.run();
     scenario.finish();
+
+    assertThat(simulation.getCounters().get("side streams")).isZero();
   }
 
   /** Such a token can come from a cluster that was restored from backups. */
@@ -141,35 +148,148 @@ class HeldMessageScenarioTest {
     assertThat(FinalChecks.findViewDisagreement(servers)).isNull();
   }
 
-  /**
-   * Each connection opens a side stream, and each one adds an entry to every frontier after the
-   * heal.
-   */
   @Test
-  void heldSideStreamsOfClosedSessionsCountAgainstTheLimit() {
+  void producersThatReconnectStayInTheirSideStream() {
     Scenario scenario = new Scenario(2, 2);
     Simulation simulation = scenario.simulation;
     Runnable heal = scenario.isolate(simulation.getSite(2));
     SentMessage hold = scenario.publishAndWait(simulation.addClient(simulation.getSite(1)));
-    SimulatedServer server = scenario.getServer("site2-1");
+    List<SimulatedServer> site = simulation.getSite(2);
     List<SimulatedClient> releasers =
-        Stream.generate(() -> simulation.addClient(server)).limit(60).toList();
+        Stream.generate(() -> simulation.addClient(site)).limit(20).toList();
     releasers.forEach(releaser -> releaser.observe(hold, hold.getToken()));
+    scenario.runFor(SECOND);
 
-    for (int round = 0; round < 20; round++) {
+    for (int round = 0; round < 6; round++) {
       for (SimulatedClient releaser : releasers) {
-        releaser.moveTo(server);
+        releaser.moveTo(site.get(round % 2));
         releaser.publish();
       }
       scenario.runFor(500 * MILLISECOND);
     }
 
+    assertThat(site.getFirst().getStatus().held())
+        .singleElement()
+        .matches(held -> held.count() == 6 * 20);
+    heal.run();
+    scenario.finish();
+  }
+
+  /** No two tokens of different unknown streams can share a side stream. */
+  @Test
+  void heldSideStreamsAreLimited() {
+    Settings settings = Settings.createUniform(1, 2);
+    settings.maxClientCount = 1101;
+    Scenario scenario = new Scenario(settings);
+    Simulation simulation = scenario.simulation;
+    SimulatedServer server = scenario.getServer("site1-1");
+    for (int stream = 1; stream <= 1100; stream++) {
+      SimulatedClient client = simulation.addClient(server);
+      client.includeToken(Frontier.of(stream, 1));
+      client.publish();
+    }
+
+    scenario.runFor(SECOND);
+    assertThat(simulation.getCounters().get("side streams")).isBetween(1L, 5 * 64L);
+    simulation.waitUntil(
+        "every send has an outcome",
+        4 * SECOND,
+        () -> simulation.getClients().stream().noneMatch(SimulatedClient::hasPendingMessages));
+
     assertThat(server.getStatus().held()).hasSize(1024);
     assertThat(simulation.getCounters().get("refusals too_many_side_streams")).isPositive();
     scenario.waitForDelivery(
-        scenario.publishAndWait(simulation.addClient(server)), simulation.getSite(2), SECOND);
+        scenario.publishAndWait(simulation.addClient(server)), simulation.getServers(), SECOND);
+  }
+
+  /** Site 2 gets the first hold from site 3, which has also missed the second one. */
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void heldMessageWaitsForNoOtherProducersPredecessor(boolean releaseIsFirst) {
+    Scenario scenario = new Scenario(3, 2);
+    Simulation simulation = scenario.simulation;
+    List<SimulatedServer> site = simulation.getSite(2);
+    scenario.network.cut(simulation.getSite(1), site);
+    Runnable heal = scenario.network.cut(simulation.getSite(3), site);
+    SimulatedClient holder = simulation.addClient(simulation.getSite(1));
+    SentMessage hold = scenario.publishAndWait(holder);
+    scenario.waitForDelivery(hold, simulation.getSite(3), SECOND);
+    scenario.isolate(simulation.getSite(1));
+    scenario.runFor(SECOND);
+    Frontier laterToken = scenario.publishAndWait(holder).getToken();
+    SimulatedClient releaser = simulation.addClient(site);
+    releaser.observe(hold, hold.getToken());
+    if (releaseIsFirst) {
+      scenario.publishAndWait(releaser);
+    }
+    for (Frontier token :
+        List.of(laterToken, Frontier.of(hold.stream, 1_000_000), hold.getToken().advance(1, 1))) {
+      SimulatedClient other = simulation.addClient(site);
+      other.includeToken(token);
+      other.publish();
+    }
+    holder.restartWithoutToken(0);
+    holder.includeToken(hold.getToken());
+    holder.moveTo(site.getFirst());
+    holder.publish();
+    SentMessage release = scenario.publishAndWait(releaser);
+    scenario.runFor(SECOND);
+
+    assertThat(release.isHeld()).isTrue();
+    heal.run();
+    List<SimulatedServer> merged = simulation.getServersExcept(simulation.getSite(1));
+    scenario.waitForDelivery(release, merged, 3 * SECOND);
+    simulation.waitUntil(
+        "the other four messages are held at both sites",
+        3 * SECOND,
+        () -> merged.stream().allMatch(server -> server.getStatus().heldCount() == 4));
+  }
+
+  /** An app detects a conflict by this order, so sharing a side stream must not change it. */
+  @Test
+  void heldMessageStaysConcurrentWithLaterMessagesOfTheOtherSide() {
+    Scenario scenario = new Scenario(2, 2);
+    Simulation simulation = scenario.simulation;
+    Runnable heal = scenario.isolate(simulation.getSite(2));
+    SimulatedClient holder = simulation.addClient(simulation.getSite(1));
+    List<SentMessage> holds =
+        List.of(scenario.publishAndWait(holder), scenario.publishAndWait(holder));
+    scenario.runFor(SECOND);
+    List<SentMessage> releases = new ArrayList<>();
+    for (SentMessage hold : holds.reversed()) {
+      SimulatedClient releaser = simulation.addClient(simulation.getSite(2));
+      releaser.observe(hold, hold.getToken());
+      releases.addFirst(releaser.publish());
+    }
+    scenario.runFor(SECOND);
     heal.run();
     scenario.finish();
+
+    assertThat(releases.getFirst().stream).isEqualTo(releases.getLast().stream);
+    assertThat(
+            scenario
+                .getServer("site1-1")
+                .getNode()
+                .compareTokens(releases.getFirst().getToken(), holds.getLast().getToken()))
+        .isEqualTo(CausalOrder.CONCURRENT);
+  }
+
+  /** P11: site 2 is gone before any server that has its held message gets the predecessor. */
+  @Test
+  void heldMessageTravelsByRelay() {
+    Scenario scenario = new Scenario(3, 2);
+    Simulation simulation = scenario.simulation;
+    Runnable heal = scenario.isolate(simulation.getSite(1));
+    SentMessage hold = scenario.publishAndWait(simulation.addClient(simulation.getSite(1)));
+    SimulatedClient releaser = simulation.addClient(simulation.getSite(2));
+    releaser.observe(hold, hold.getToken());
+    SentMessage release = scenario.publishAndWait(releaser);
+    scenario.runFor(SECOND);
+
+    scenario.isolate(simulation.getSite(2));
+    heal.run();
+
+    scenario.waitForDelivery(release, simulation.getSite(1), 3 * SECOND);
   }
 
   @Test
