@@ -11,6 +11,7 @@ import io.meridel.wire.SharedBuffer;
 import io.meridel.wire.WireReader;
 import java.nio.ByteBuffer;
 import java.util.List;
+import java.util.Map;
 import java.util.NavigableMap;
 import java.util.TreeMap;
 import java.util.function.LongPredicate;
@@ -133,7 +134,13 @@ public final class Journal {
 
   private @Nullable JournalRecord findDecoded(long index) {
     CachedRecord cached = cache[(int) (index % CACHE_SIZE)];
-    return cached != null && cached.index() == index ? cached.record() : null;
+    if (cached != null && cached.index() == index) {
+      return cached.record();
+    }
+    Map.Entry<Long, JournalRecord.RolledBack> rollback = rollbacksByLastIndex.ceilingEntry(index);
+    return rollback != null && rollback.getValue().firstIndex() <= index
+        ? new JournalRecord(rollback.getValue().position(), new JournalRecord.Delivered(List.of()))
+        : null;
   }
 
   /** Returns the position before {@code index}, at most the durable end, or null if unreadable. */
