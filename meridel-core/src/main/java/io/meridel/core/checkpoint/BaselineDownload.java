@@ -139,7 +139,7 @@ public final class BaselineDownload {
 
   private void queryPersistentGaps() {
     Map<Long, Gap> gaps = new LinkedHashMap<>();
-    for (StreamState stream : parts.streams.getUnstable()) {
+    for (StreamState stream : parts.streams.getUndelivered()) {
       long sequence = findFirstMissing(stream);
       if (sequence <= stream.getReceived() || mayBeTrimmed(stream, sequence)) {
         Gap previous = gapsByStream.get(stream.getId());

@@ -6,15 +6,17 @@ import io.meridel.core.link.Peer;
 import io.meridel.core.log.BatchLocation;
 import io.meridel.core.node.NodeParts;
 import io.meridel.core.runtime.Context;
+import io.meridel.core.stream.StreamChanges;
 import io.meridel.core.stream.StreamState;
 import io.meridel.wire.BatchHeader;
-import io.meridel.wire.Frontier;
 import io.meridel.wire.peer.ReplicationFrame;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.HashMap;
+import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -33,12 +35,16 @@ public final class CustodyConfirmation {
   /** For each stream of this round, the kept prefix of each server that has answered. */
   private final Map<Long, Map<Long, Long>> answersByStream = new HashMap<>();
 
-  private Frontier sampledUnconfirmed = Frontier.EMPTY;
+  /** The streams with delivered, unconfirmed batches, and the first one at the last round or 0. */
+  private final Map<Long, Long> sampledByStream = new LinkedHashMap<>();
+
+  private final StreamChanges changes;
   private long queriedAt;
 
   public CustodyConfirmation(NodeParts parts) {
     this.parts = parts;
     this.context = parts.context;
+    this.changes = parts.streams.openChangeFeed();
   }
 
   /** The queries need links to other sites, so they start when a quarter of the log is pinned. */
@@ -48,18 +54,19 @@ public final class CustodyConfirmation {
     }
     queriedAt = context.getNow();
     answersByStream.clear();
+    changes.drain(this::updateStream);
     if (parts.budget.getPinnedBytes() < parts.budget.getLimitBytes() / 4) {
       return;
     }
-    List<StreamState> stalled = new ArrayList<>(parts.streams.getUnstable());
-    stalled.removeIf(
-        stream -> sampledUnconfirmed.get(stream.getId()) != getFirstUnconfirmed(stream));
-    sampledUnconfirmed =
-        parts.streams.collect(
-            stream ->
-                getFirstUnconfirmed(stream) <= stream.getDelivered()
-                    ? getFirstUnconfirmed(stream)
-                    : 0);
+    List<StreamState> stalled = new ArrayList<>();
+    for (long id : List.copyOf(sampledByStream.keySet())) {
+      StreamState stream = parts.streams.get(id);
+      long sequence = getFirstUnconfirmed(stream);
+      if (Objects.equals(sampledByStream.put(id, sequence), sequence)) {
+        stalled.add(stream);
+      }
+      updateStream(stream);
+    }
     Collections.shuffle(stalled, context.getRandom());
     stalled.stream().limit(MAX_STREAMS_PER_ROUND).forEach(this::queryCustodians);
   }
@@ -78,6 +85,14 @@ public final class CustodyConfirmation {
         return;
       }
       stream.advanceAcknowledged(header.computeLastSequence());
+    }
+  }
+
+  private void updateStream(StreamState stream) {
+    if (Math.max(getFirstUnconfirmed(stream), stream.getStable() + 1) <= stream.getDelivered()) {
+      sampledByStream.putIfAbsent(stream.getId(), 0L);
+    } else {
+      sampledByStream.remove(stream.getId());
     }
   }
 
