@@ -244,6 +244,11 @@ public final class ClientSubscription implements AutoCloseable {
     }
 
     @Override
+    public Optional<Frontier> getResumeCursor() {
+      return Optional.of(receivedCursor);
+    }
+
+    @Override
     public boolean onReply(ServerFrame.Reply reply, ByteBuffer frameBuffer) {
       if (reply instanceof ServerFrame.Subscribed subscribed) {
         acceptStart(subscribed.cursor(), false);

@@ -1,5 +1,6 @@
 package io.meridel.client;
 
+import io.meridel.client.protocol.FailbackTimer;
 import io.meridel.client.protocol.FailureDetector;
 import io.meridel.client.protocol.ReconnectBudget;
 import io.meridel.wire.Ids;
@@ -29,7 +30,11 @@ import java.util.concurrent.TimeUnit;
 import javax.net.ssl.SSLHandshakeException;
 import org.jspecify.annotations.Nullable;
 
-/** Keeps a client connected to one of its servers. Its thread connects, reads, and fails over. */
+/**
+ * Keeps a client connected to one of its servers. Its thread connects, reads, and fails over. It
+ * returns to the first server when that has recovered, so that clients stay spread as they were
+ * configured.
+ */
 final class ConnectionManager {
   private static final System.Logger LOGGER = System.getLogger(ConnectionManager.class.getName());
   private static final long MIN_RECONNECT_MILLIS = 20;
@@ -47,6 +52,8 @@ final class ConnectionManager {
   private final PublishPipeline pipeline;
   private final ExchangeTable exchanges;
   private final FailureDetector detector;
+  private final FailbackTimer failbackTimer = new FailbackTimer(new SplittableRandom());
+  private final FailbackProbe failbackProbe;
   private final CompletableFuture<ServerFrame.Welcome> firstWelcome = new CompletableFuture<>();
   private final CountDownLatch closed = new CountDownLatch(1);
   private final Map<String, String> lastErrors = new ConcurrentHashMap<>();
@@ -54,6 +61,8 @@ final class ConnectionManager {
   private @Nullable Connection connection;
   private boolean established;
   private long connectedNanos;
+  private volatile boolean atFirstServer;
+  private volatile boolean returning;
 
   ConnectionManager(
       ClientOptions options,
@@ -64,6 +73,7 @@ final class ConnectionManager {
     this.producer = producer;
     this.pipeline = pipeline;
     this.exchanges = exchanges;
+    this.failbackProbe = new FailbackProbe(options);
     this.detector = new FailureDetector(options.failoverTimeout.toMillis(), options.servers.size());
   }
 
@@ -105,6 +115,16 @@ final class ConnectionManager {
         connection.close(unavailableReason);
         return;
       }
+      if (established && atFirstServer) {
+        failbackTimer.advanceAtFirstServer(elapsedMillis);
+      } else if (established && failbackTimer.advanceAtOtherServer(elapsedMillis)) {
+        Connection current = connection;
+        failbackProbe.startProbe(
+            createHello(),
+            getWelcome().server(),
+            exchanges::listResumeCursors,
+            () -> returnToFirstServer(current));
+      }
       FailureDetector.Action action =
           established
               ? detector.advance(elapsedMillis, connection.pollReceivedInput(), stalled, active)
@@ -122,8 +142,27 @@ final class ConnectionManager {
 
   synchronized void close() {
     closed.countDown();
+    failbackProbe.cancelProbe();
     if (connection != null) {
       connection.close("the client was closed");
+    }
+  }
+
+  /** Prefers a moment without outstanding sends, which would be stored twice. */
+  private void returnToFirstServer(Connection current) {
+    try {
+      pipeline.awaitOutcomes(options.failoverTimeout);
+    } catch (InterruptedException e) {
+      Thread.currentThread().interrupt();
+      return;
+    }
+    boolean repeatable = exchanges.isRepeatable();
+    synchronized (this) {
+      if (repeatable && current.equals(connection)) {
+        returning = true;
+        failbackTimer.recordReturn();
+        current.close("the client returns to its first server");
+      }
     }
   }
 
@@ -137,7 +176,11 @@ final class ConnectionManager {
     int shortConnectionCount = 0;
     long delayMillis = MIN_RECONNECT_MILLIS;
     try {
-      for (int index = 0; closed.getCount() > 0; index = (index + 1) % serverCount) {
+      for (int index = 0;
+          closed.getCount() > 0;
+          index = returning ? 0 : (index + 1) % serverCount) {
+        returning = false;
+        atFirstServer = index == 0;
         long startNanos = System.nanoTime();
         boolean accepted = runConnection(servers.get(index));
         if (accepted

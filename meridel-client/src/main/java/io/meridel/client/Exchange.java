@@ -1,9 +1,11 @@
 package io.meridel.client;
 
+import io.meridel.wire.Frontier;
 import io.meridel.wire.MalformedDataException;
 import io.meridel.wire.client.ClientFrame;
 import io.meridel.wire.client.ServerFrame;
 import java.nio.ByteBuffer;
+import java.util.Optional;
 
 /**
  * A request, subscription or group membership. The {@link ExchangeTable}'s monitor is held in each
@@ -16,6 +18,11 @@ interface Exchange {
   /** Returns whether it is safe to open the exchange again after a connection is lost. */
   default boolean isRepeatable() {
     return true;
+  }
+
+  /** Returns the cursor after which a new connection continues, if the exchange reads the log. */
+  default Optional<Frontier> getResumeCursor() {
+    return Optional.empty();
   }
 
   /**

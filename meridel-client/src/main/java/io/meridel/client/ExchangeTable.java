@@ -1,5 +1,6 @@
 package io.meridel.client;
 
+import io.meridel.wire.Frontier;
 import io.meridel.wire.client.ClientFrame;
 import io.meridel.wire.client.ClientProtocol;
 import io.meridel.wire.client.ErrorCode;
@@ -7,6 +8,7 @@ import io.meridel.wire.client.ServerFrame;
 import java.nio.ByteBuffer;
 import java.util.Iterator;
 import java.util.LinkedHashMap;
+import java.util.List;
 import java.util.Map;
 import org.jspecify.annotations.Nullable;
 
@@ -61,6 +63,18 @@ final class ExchangeTable {
 
   synchronized boolean isEmpty() {
     return exchanges.isEmpty();
+  }
+
+  /** Returns whether a change of connections would fail no exchange. */
+  synchronized boolean isRepeatable() {
+    return exchanges.values().stream().allMatch(Exchange::isRepeatable);
+  }
+
+  synchronized List<Frontier> listResumeCursors() {
+    return exchanges.values().stream()
+        .flatMap(exchange -> exchange.getResumeCursor().stream())
+        .distinct()
+        .toList();
   }
 
   synchronized void onConnected(Connection newConnection) {

@@ -111,6 +111,11 @@ final class NativeRequests {
               id,
               () -> services.queries.findLastSequence(name.bindToUser(user)),
               sequence -> new ServerFrame.LastSequence(id, sequence));
+      case ClientFrame.CheckMove(long id, String currentServer, List<Frontier> cursors) ->
+          runQuery(
+              id,
+              () -> services.queries.checkMove(currentServer, cursors),
+              _ -> new ServerFrame.Done(id));
       case ClientFrame.GetStatus(long id) ->
           runQuery(id, services.statusSource, json -> new ServerFrame.Json(id, json));
       case ClientFrame.Admin(long id, String request) ->

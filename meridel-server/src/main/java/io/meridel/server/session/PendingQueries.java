@@ -2,12 +2,16 @@ package io.meridel.server.session;
 
 import io.meridel.core.Node;
 import io.meridel.core.NodeListener;
+import io.meridel.core.NodeStatus;
+import io.meridel.core.Subscription;
 import io.meridel.server.loop.NodeLoop;
 import io.meridel.wire.CausalOrder;
 import io.meridel.wire.Frontier;
 import io.meridel.wire.ProducerId;
+import io.meridel.wire.client.ClientFrame;
 import io.meridel.wire.client.ErrorCode;
 import java.util.LinkedHashSet;
+import java.util.List;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.BooleanSupplier;
@@ -19,11 +23,16 @@ final class PendingQueries implements NodeListener {
   /** The node has no notification for a newly received stream, so comparisons are polled. */
   private static final long COMPARISON_INTERVAL_MICROS = 50_000;
 
+  /** All clients of a restarted server ask whether they can return. */
+  private static final long STATUS_VALIDITY_MICROS = 500_000;
+
   private final NodeLoop loop;
   private final Set<BooleanSupplier> stabilityQueries = new LinkedHashSet<>();
   private final Set<BooleanSupplier> comparisons = new LinkedHashSet<>();
   private boolean stableAdvanced;
   private long nextComparisonMicros;
+  private @Nullable NodeStatus recentStatus;
+  private long statusExpiryMicros;
 
   PendingQueries(NodeLoop loop) {
     this.loop = loop;
@@ -66,6 +75,36 @@ final class PendingQueries implements NodeListener {
               }
               return submit(comparisons, node -> node.findLastSequence(name));
             });
+  }
+
+  /** See {@link ClientFrame.CheckMove}. */
+  CompletableFuture<Boolean> checkMove(String currentServer, List<Frontier> cursors) {
+    SessionException.checkLimit(
+        "cursors in a request", cursors.size(), ClientFrame.CheckMove.MAX_CURSOR_COUNT);
+    return loop.call(
+        node -> {
+          if (recentStatus == null || loop.getMonotonicMicros() >= statusExpiryMicros) {
+            recentStatus = node.getStatus();
+            statusExpiryMicros = loop.getMonotonicMicros() + STATUS_VALIDITY_MICROS;
+          }
+          if (!recentStatus.acceptingSends()
+              || !recentStatus.view().members().contains(currentServer)) {
+            throw new SessionException(
+                ErrorCode.UNAVAILABLE,
+                "this server refuses sends, or the client's server is not in its view");
+          }
+          Subscription earliest = node.openSubscription(new Subscription.Start.Earliest(), false);
+          Frontier floor = earliest.getCursor();
+          earliest.close();
+          for (Frontier cursor : cursors) {
+            CausalOrder order = node.compareTokens(floor, cursor);
+            if (order != CausalOrder.BEFORE && order != CausalOrder.EQUAL) {
+              throw new SessionException(
+                  ErrorCode.UNAVAILABLE, "this server may lack the history after a cursor");
+            }
+          }
+          return true;
+        });
   }
 
   @Override

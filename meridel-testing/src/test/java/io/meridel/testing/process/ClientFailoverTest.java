@@ -22,9 +22,12 @@ import io.meridel.wire.client.Token;
 import java.io.IOException;
 import java.nio.charset.StandardCharsets;
 import java.time.Duration;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.BlockingQueue;
+import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.concurrent.LinkedBlockingQueue;
+import java.util.function.Supplier;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
@@ -77,6 +80,33 @@ class ClientFailoverTest {
       }
     }
     harness.finishAndCheck();
+  }
+
+  @Test
+  void clientReturnsToItsFirstServerAndMissesNothing() throws IOException {
+    LocalCluster cluster = harness.start(1, 3);
+    MeridelClient client =
+        harness.connectClient(harness.createClientOptions("site1").setFailoverTimeout(TIMEOUT));
+    List<String> received = new CopyOnWriteArrayList<>();
+    client.subscribe(
+        new SubscriptionOptions().addFilter("track/+"),
+        message -> received.add(new String(message.getPayload(), StandardCharsets.UTF_8)));
+    List<String> sent = new ArrayList<>();
+    Supplier<String> publishAndGetServer =
+        () -> {
+          sent.add(String.valueOf(sent.size()));
+          Operator.publishStored(client, sent.getLast());
+          return client.getServerName();
+        };
+    assertThat(publishAndGetServer.get()).isEqualTo("site1-1");
+    cluster.killServers("site1-1");
+    assertThat(publishAndGetServer.get()).isNotEqualTo("site1-1");
+
+    cluster.startServers("site1-1");
+
+    waitUntil("the client returns", () -> publishAndGetServer.get().equals("site1-1"));
+    waitUntil("all messages arrive", () -> received.size() >= sent.size());
+    assertThat(received).isEqualTo(sent);
   }
 
   @Test
@@ -134,6 +164,10 @@ class ClientFailoverTest {
   private static List<Message> readMessages(
       MeridelClient client, @Nullable Token cursor, long count) {
     SubscriptionOptions options = new SubscriptionOptions();
+    if (cursor != null && client.getServerName().endsWith("-2")) {
+      // This filter also matches everything, but is served by a shared reader.
+      options.addFilter("+/#");
+    }
     BlockingQueue<Message> messages = new LinkedBlockingQueue<>();
     try (ClientSubscription _ =
         client.subscribe(cursor == null ? options : options.startAfter(cursor), messages::add)) {

@@ -180,6 +180,17 @@ public sealed interface ClientFrame {
     }
   }
 
+  /**
+   * Asks whether a client of {@code currentServer} can move here without harm: this server accepts
+   * sends, has that one in its view, and has the history after {@code cursors}. {@code Done} or
+   * {@code UNAVAILABLE} follows.
+   */
+  @Tag(50)
+  record CheckMove(long id, String currentServer, List<Frontier> cursors) implements ClientFrame {
+    /** A frame has room for only one cursor of the largest size. */
+    public static final int MAX_CURSOR_COUNT = 1;
+  }
+
   /** Where a subscription starts. The ordinal is the wire value. */
   enum StartPosition {
     /** At the cluster's first message. If that is trimmed, the result is {@code CURSOR_TRIMMED}. */
