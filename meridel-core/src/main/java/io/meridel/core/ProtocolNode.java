@@ -22,6 +22,7 @@ import io.meridel.wire.peer.MembershipFrame;
 import io.meridel.wire.peer.PeerFrame;
 import io.meridel.wire.peer.RepairFrame;
 import io.meridel.wire.peer.ReplicationFrame;
+import io.meridel.wire.peer.RetentionFrame;
 import io.meridel.wire.peer.SequencingFrame;
 import io.meridel.wire.peer.ServerState;
 import io.meridel.wire.peer.SubscriptionFrame;
@@ -189,6 +190,7 @@ public final class ProtocolNode implements Node {
               new StreamRange(
                   withdrawal.stream(), withdrawal.firstSequence(), withdrawal.lastSequence()),
               withdrawal.acknowledged());
+      case RetentionFrame lease -> parts.leases.onFrame(peer, lease);
       case RepairFrame.RangeRequest request ->
           parts.retention.rangeServer.onRangeRequest(peer, request);
       case RepairFrame.RangeBatch batch -> parts.retention.rangeFetcher.onRangeBatch(peer, batch);
@@ -284,6 +286,11 @@ public final class ProtocolNode implements Node {
   @Override
   public NodeStatus getStatus() {
     return statusReporter.createStatus();
+  }
+
+  /** Returns the parts, for the oracles of the simulator. */
+  public NodeParts getParts() {
+    return parts;
   }
 
   private final class LogEvents implements Log.Listener {

@@ -106,7 +106,7 @@ public final class Administration {
               + " bytes; see log.pinnedBy in the status");
     }
     budget = new JournalRecord.BudgetChanged(budgetBytes, configuredBudgetBytes);
-    context.getLog().setBudgetBytes(budgetBytes);
+    parts.retention.budgetAdjuster.setTargetBytes(budgetBytes);
     parts.journal.append(budget, onDurable);
     context.logInfo("the log budget is now " + budgetBytes + " bytes");
   }
@@ -172,7 +172,7 @@ public final class Administration {
       budget = new JournalRecord.BudgetChanged(configuredBudgetBytes, configuredBudgetBytes);
       parts.journal.append(budget);
     } else if (budget.budgetBytes() != configuredBudgetBytes) {
-      context.getLog().setBudgetBytes(budget.budgetBytes());
+      parts.retention.budgetAdjuster.setTargetBytes(budget.budgetBytes());
       context.logInfo(
           "the log budget is " + budget.budgetBytes() + " bytes, as an operator set it");
     }

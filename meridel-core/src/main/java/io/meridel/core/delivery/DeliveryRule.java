@@ -147,7 +147,7 @@ public final class DeliveryRule {
   /** A log without room cannot wait for other members, but still protects its own subscribers. */
   private long computeGrantedSequence(StreamState stream) {
     long granted = getViewGrant(stream);
-    return budget.hasRoom() ? granted : Math.max(granted, stream.getGranted());
+    return budget.canAwaitGrant() ? granted : Math.max(granted, stream.getGranted());
   }
 
   /** Prefers a copy in this site, so that a client that saw the batch can fail over locally. */

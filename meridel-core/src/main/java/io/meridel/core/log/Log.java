@@ -110,6 +110,9 @@ public interface Log extends StreamArchive {
   /** Returns the bytes that can still be appended within the budget alone, or a negative number. */
   long getBudgetedAppendableBytes();
 
+  /** Returns the bytes that compactions can write without a deletion, or a negative number. */
+  long getCopyableBytes();
+
   /** Returns the size of all files other than segments and their indexes. */
   long getMetadataBytes();
 

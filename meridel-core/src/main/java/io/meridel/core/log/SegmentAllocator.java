@@ -141,6 +141,15 @@ final class SegmentAllocator {
     deleteFreeFiles(Math.max(0, keptFileCount) + countSegmentsAwaitingFile());
   }
 
+  /** Returns the size of the free files that no segment is about to reuse. */
+  long sumIdleFreeBytes() {
+    return Math.max(0, freeFiles.size() - countSegmentsAwaitingFile()) * segmentBytes;
+  }
+
+  void deleteIdleFreeFiles() {
+    deleteFreeFiles(countSegmentsAwaitingFile());
+  }
+
   /** Their space is reserved, and a new file for one could precede the deletion of a free file. */
   private long countSegmentsAwaitingFile() {
     return unprepared.values().stream()

@@ -288,8 +288,13 @@ public final class SegmentedLog implements Log {
   }
 
   @Override
+  public long getCopyableBytes() {
+    return computeUnreservedBytes() + allocator.getSegmentBytes() - allocator.sumIdleFreeBytes();
+  }
+
+  @Override
   public boolean deleteFreeFiles() {
-    allocator.deleteFreeFiles(0);
+    allocator.deleteIdleFreeFiles();
     return allocator.getDeletingBytes() > 0;
   }
 
@@ -300,6 +305,10 @@ public final class SegmentedLog implements Log {
     }
     budgetBytes = newBudgetBytes;
     allocator.setBudgetBytes(newBudgetBytes);
+    // A segment can be freed only after it is sealed.
+    if (tail.getActive().capacity > 2L * allocator.getSegmentBytes()) {
+      sealActiveSegment();
+    }
     limitFreeFiles();
   }
 
@@ -423,15 +432,19 @@ public final class SegmentedLog implements Log {
     OpenSegment active = tail.getActive();
     if (recordBytes > active.getRemainingBytes()) {
       if (!active.isEmpty()) {
-        OpenSegment next = allocator.takeSpare();
-        committer.append(active, new GroupCommitter.SealPayload(next), RecordHeader.BYTES);
-        tail.addSegment(next);
+        sealActiveSegment();
       }
       tail.getActive().ensureRemaining(recordBytes);
       allocator.prepare(tail.getActive());
       limitFreeFiles();
     }
     return recordBytes;
+  }
+
+  private void sealActiveSegment() {
+    OpenSegment next = allocator.takeSpare();
+    committer.append(tail.getActive(), new GroupCommitter.SealPayload(next), RecordHeader.BYTES);
+    tail.addSegment(next);
   }
 
   /** Keeps back one segment, because files grow a segment at a time and compaction copies one. */

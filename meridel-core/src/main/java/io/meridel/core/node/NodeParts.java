@@ -19,8 +19,14 @@ import io.meridel.core.membership.Readiness;
 import io.meridel.core.membership.ViewInstaller;
 import io.meridel.core.replication.Replicator;
 import io.meridel.core.replication.ReserveGate;
+import io.meridel.core.retention.BacklogAdmission;
 import io.meridel.core.retention.Budget;
 import io.meridel.core.retention.Custody;
+import io.meridel.core.retention.HistoryLeases;
+import io.meridel.core.retention.KeepRule;
+import io.meridel.core.retention.SegmentTable;
+import io.meridel.core.retention.SpaceLedger;
+import io.meridel.core.retention.ThirdCopyPolicy;
 import io.meridel.core.roster.Roster;
 import io.meridel.core.runtime.Context;
 import io.meridel.core.runtime.SyncQueue;
@@ -50,7 +56,11 @@ public final class NodeParts {
   public final CurrentView view = new CurrentView();
   public final SyncQueue syncQueue;
   public final Journal journal;
+  public final SegmentTable segments = new SegmentTable();
   public final Budget budget;
+  public final KeepRule keepRule;
+  public final SpaceLedger ledger;
+  public final HistoryLeases leases;
   public final Custody custody;
   public final Groups groups;
   public final Subscriptions subscriptions;
@@ -83,7 +93,7 @@ public final class NodeParts {
     links = new Links(context, network, roster);
     syncQueue = new SyncQueue(context);
     journal = new Journal(context, syncQueue, streams);
-    budget = new Budget(context);
+    budget = new Budget(context.getLog(), segments);
     custody = new Custody(context, streams, journal, syncQueue, budget);
     groups = new Groups(context, roster, view);
     subscriptions = new Subscriptions(context, journal, streams, roster, view, this::readBatch);
@@ -93,8 +103,16 @@ public final class NodeParts {
 
     deliverer =
         new Deliverer(context, streams, journal, deliveryRule, deliveryState, counts, grantPolicy);
-    gate = new ReserveGate(context, streams, budget, custody, losses, links, deliveryRule);
-    replicator = new Replicator(context, streams, links, syncQueue, deliverer, budget, gate, view);
+    keepRule = new KeepRule(context, streams, custody, new ThirdCopyPolicy(context, roster, links));
+    ledger = new SpaceLedger(context, streams, keepRule, segments);
+    custody.setObserver(ledger);
+    leases =
+        new HistoryLeases(
+            context, journal, streams, links, budget, ledger, subscriptions::findLowestIndexFrom);
+    BacklogAdmission backlogAdmission =
+        new BacklogAdmission(streams, budget, leases, deliverer::getHeldBytes, view::contains);
+    gate = new ReserveGate(context, streams, budget, custody, losses, backlogAdmission);
+    replicator = new Replicator(context, streams, links, syncQueue, deliverer, gate, view);
     Sequencer.Services services =
         new Sequencer.Services(
             context, roster, links, streams, view, budget, custody, replicator, encoder);
@@ -112,7 +130,7 @@ public final class NodeParts {
             deliveryRule,
             installer,
             stable,
-            budget::isTurningOverFast);
+            budget::needsFastStability);
     election = control.election;
     exchange = control.exchange;
     stability = control.stability;

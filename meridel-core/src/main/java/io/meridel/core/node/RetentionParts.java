@@ -11,12 +11,12 @@ import io.meridel.core.durable.LogSpace;
 import io.meridel.core.repair.DamageRepair;
 import io.meridel.core.repair.RangeFetcher;
 import io.meridel.core.repair.RangeServer;
+import io.meridel.core.retention.BudgetAdjuster;
 import io.meridel.core.retention.CustodyConfirmation;
 import io.meridel.core.retention.CustodyTransfer;
 import io.meridel.core.retention.HistoryFloor;
-import io.meridel.core.retention.KeepRule;
+import io.meridel.core.retention.HistoryTrimmer;
 import io.meridel.core.retention.Reclaimer;
-import io.meridel.core.retention.ThirdCopyPolicy;
 import io.meridel.core.runtime.Context;
 import io.meridel.core.stream.StreamRange;
 import io.meridel.core.subscription.CursorLocator;
@@ -30,8 +30,9 @@ public final class RetentionParts {
   public final DurablePins pins;
   public final LogSpace space;
   public final HistoryFloor floor;
-  public final KeepRule keepRule;
+
   public final Reclaimer reclaimer;
+  public final BudgetAdjuster budgetAdjuster;
   public final CustodyTransfer custodyTransfer;
   public final CustodyConfirmation custodyConfirmation;
   public final CustodyAudit custodyAudit;
@@ -66,9 +67,19 @@ public final class RetentionParts {
     baselines = new Baselines(parts);
 
     floor = new HistoryFloor(parts.journal, parts.streams);
-    ThirdCopyPolicy thirdCopyPolicy = new ThirdCopyPolicy(context, parts.roster, parts.links);
-    keepRule = new KeepRule(context, parts.streams, baselines, parts.custody, thirdCopyPolicy);
-    reclaimer = new Reclaimer(parts, this);
+    HistoryTrimmer trimmer =
+        new HistoryTrimmer(
+            parts.journal, floor, parts.segments, parts.ledger, parts.budget, parts.leases);
+    reclaimer =
+        new Reclaimer(
+            context.getLog(),
+            parts.segments,
+            parts.ledger,
+            parts.budget,
+            parts.keepRule,
+            floor,
+            trimmer);
+    budgetAdjuster = new BudgetAdjuster(context, parts.budget, parts.ledger);
     custodyTransfer = new CustodyTransfer(parts, this);
     custodyConfirmation = new CustodyConfirmation(parts);
     custodyAudit =
@@ -112,6 +123,10 @@ public final class RetentionParts {
 
   public void tick() {
     parts.budget.setPeers(parts.links.getLivePeers());
+    long pinIndex = Math.max(pins.getLimitIndex(), parts.journal.getFirstIndex());
+    reclaimer.setPinIndex(pinIndex < parts.journal.getDurableEnd() ? pinIndex : Long.MAX_VALUE);
+    parts.leases.tick();
+    budgetAdjuster.tick();
     download.tick();
     adoption.tick();
     repair.tick();
@@ -129,7 +144,13 @@ public final class RetentionParts {
 
   /** Must be the last part of a cycle, since it may capture a checkpoint. */
   public void runCycle() {
-    reclaimer.runCycle();
+    parts.ledger.runCycle();
+    reclaimer.runCycle(pins::getLimitIndex, getStagingIndex());
+    parts.budget.update(parts.view.getDigest() == parts.roster.getDigest());
+    if (reclaimer.getMissingBytes() > 0
+        || parts.budget.needsBaseline(parts.streams.getUnstable().isEmpty())) {
+      baselines.requestCheckpoint(false);
+    }
     baselines.runCycle();
   }
 
@@ -149,6 +170,9 @@ public final class RetentionParts {
   void completeRecovery() {
     floor.completeRecovery();
     baselines.completeRecovery();
+    budgetAdjuster.completeRecovery();
+    parts.ledger.completeRecovery(floor.getIndex());
+    parts.leases.completeRecovery(floor.getFrontier());
     custodyAudit.completeRecovery();
   }
 }

@@ -177,7 +177,7 @@ public final class StatusReporter {
         .forEach((stream, sequence) -> historyStart.put(Ids.format(stream), sequence));
     return new NodeStatus.LogStatus(
         log.getUsedBytes(),
-        log.getBudgetBytes(),
+        parts.retention.budgetAdjuster.getTargetBytes(),
         pinnedBytes,
         pinnedBy,
         secondsUntilFull,

@@ -1,9 +1,7 @@
 package io.meridel.core.replication;
 
 import io.meridel.core.delivery.Deliverer;
-import io.meridel.core.link.Links;
 import io.meridel.core.log.Log;
-import io.meridel.core.retention.Budget;
 import io.meridel.core.runtime.Context;
 import io.meridel.core.runtime.SyncDelay;
 import io.meridel.core.stream.StreamState;
@@ -20,27 +18,22 @@ final class ReceiveWindows {
   private static final long MAX_HELD_BYTES = 4L << 30;
 
   private final Context context;
-  private final Links links;
+
   private final Deliverer deliverer;
   private final ReserveGate gate;
-  private final Budget budget;
+
   private final DiskWindow diskWindow;
   private int fetchCount;
   private int backlogFetchCount;
   private long tickedAt;
 
-  ReceiveWindows(
-      Context context,
-      Links links,
-      SyncDelay syncDelay,
-      Deliverer deliverer,
-      ReserveGate gate,
-      Budget budget) {
+  ReceiveWindows(Context context, SyncDelay syncDelay, Deliverer deliverer, ReserveGate gate) {
+
     this.context = context;
-    this.links = links;
+
     this.deliverer = deliverer;
     this.gate = gate;
-    this.budget = budget;
+
     this.diskWindow = new DiskWindow(syncDelay);
   }
 
@@ -97,9 +90,7 @@ final class ReceiveWindows {
 
   /** Held backlog cannot be freed, so it must leave most of the log's room to live traffic. */
   private long computeBacklogBytes(StreamFetch fetch) {
-    if (budget.isBacklogPaused() && links.getState(context.getSelfId()).ready()) {
-      return 0;
-    }
+
     if (diskWindow.isCongested()
         && fetch.getRequest().getReadAhead().getLeadMillis() > ReadAhead.LONG_LEAD_MILLIS
         && !fetch.getStream().isSideStream()) {
@@ -108,11 +99,6 @@ final class ReceiveWindows {
     }
     int count = Math.max(1, backlogFetchCount);
     long diskBytes = diskWindow.computeBytes(fetch.getRequest().getParentRoundTrip()) / count;
-    long roomBytes = budget.hasRoom() ? budget.getLimitBytes() - budget.getPinnedBytes() : 0;
-    long heldLimit = Math.max(MIN_HELD_BYTES, roomBytes / 4 / count);
-    StreamState stream = fetch.getStream();
-    return stream.isSideStream()
-        ? diskBytes
-        : Math.min(diskBytes, heldLimit - deliverer.getHeldBytes(stream));
+    return Math.min(diskBytes, gate.computeBacklogCreditBytes(fetch.getStream()));
   }
 }

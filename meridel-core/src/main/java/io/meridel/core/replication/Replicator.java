@@ -8,7 +8,6 @@ import io.meridel.core.delivery.DeliveryRule;
 import io.meridel.core.link.Links;
 import io.meridel.core.link.Peer;
 import io.meridel.core.membership.CurrentView;
-import io.meridel.core.retention.Budget;
 import io.meridel.core.runtime.Context;
 import io.meridel.core.runtime.SyncQueue;
 import io.meridel.core.stream.StreamState;
@@ -60,7 +59,6 @@ public final class Replicator {
       Links links,
       SyncQueue syncQueue,
       Deliverer deliverer,
-      Budget budget,
       ReserveGate gate,
       CurrentView view) {
     this.context = context;
@@ -69,8 +67,7 @@ public final class Replicator {
     this.syncQueue = syncQueue;
     this.deliverer = deliverer;
     this.gate = gate;
-    ReceiveWindows windows =
-        new ReceiveWindows(context, links, syncQueue.getSyncDelay(), deliverer, gate, budget);
+    ReceiveWindows windows = new ReceiveWindows(context, syncQueue.getSyncDelay(), deliverer, gate);
     this.fetcher = new Fetcher(context, streams, links, gate, windows, this::onRouteChanged);
     ReadLatency readLatency = new ReadLatency(context);
     this.feeder =

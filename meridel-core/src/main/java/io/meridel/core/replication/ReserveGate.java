@@ -2,9 +2,8 @@ package io.meridel.core.replication;
 
 import io.meridel.core.Rule;
 import io.meridel.core.delivery.DeclaredLosses;
-import io.meridel.core.delivery.DeliveryRule;
-import io.meridel.core.link.Links;
 import io.meridel.core.link.Peer;
+import io.meridel.core.retention.BacklogAdmission;
 import io.meridel.core.retention.Budget;
 import io.meridel.core.retention.Custody;
 import io.meridel.core.runtime.Context;
@@ -23,17 +22,16 @@ import java.util.function.BiConsumer;
 import java.util.function.Consumer;
 
 /**
- * Admits transferred batches to a log that has no room outside the replication reserve, or none for
- * more held batches.
+ * Admits transferred batches to the log, and keeps in memory those that it cannot take yet.
  *
- * <p>The reserve takes only batches whose whole causal past is in the log, since a held batch could
- * crowd out the very batches that it waits for. Its last part takes only batches that two other
- * servers keep, and this server declines their custody, so it can free them once they are
- * delivered. The others wait here, in memory, so that streams that depend on each other still pass
- * at the speed of the link.
+ * <p>A log near its limit takes only batches whose whole causal past is in the log, since a held
+ * batch could crowd out the very batches that it waits for. Beyond {@link Budget#canPin} it takes
+ * only batches that two other servers keep, and this server declines their custody, so it can free
+ * them once they are delivered. The others wait here, in memory, so that streams that depend on
+ * each other still pass at the speed of the link.
  *
  * <p>A side stream's custodian takes its held batches as long as it can pin them. Backlog also
- * waits while sends need the room, or while this server is too far ahead of its view.
+ * obeys the {@link BacklogAdmission}.
  */
 public final class ReserveGate {
   private static final long MAX_WAITING_BYTES = 64 << 20;
@@ -58,8 +56,7 @@ public final class ReserveGate {
   private final StreamTable streams;
   private final Budget budget;
   private final Custody custody;
-  private final BacklogLead lead;
-  private final Links links;
+  private final BacklogAdmission backlogAdmission;
   private final Map<StreamState, WaitingQueue> waitingByStream = new LinkedHashMap<>();
 
   /**
@@ -75,10 +72,8 @@ public final class ReserveGate {
       Budget budget,
       Custody custody,
       DeclaredLosses losses,
-      Links links,
-      DeliveryRule deliveryRule) {
-    this.links = links;
-    this.lead = new BacklogLead(context, budget, deliveryRule);
+      BacklogAdmission backlogAdmission) {
+    this.backlogAdmission = backlogAdmission;
     this.losses = losses;
     this.custody = custody;
     this.context = context;
@@ -88,6 +83,11 @@ public final class ReserveGate {
 
   public boolean hasWaiting(StreamState stream) {
     return waitingByStream.containsKey(stream);
+  }
+
+  /** Returns the credit that the log's space allows for the backlog of {@code stream}. */
+  long computeBacklogCreditBytes(StreamState stream) {
+    return backlogAdmission.computeCreditBytes(stream);
   }
 
   /** Returns the sequence number after the batches that are received or wait here. */
@@ -104,7 +104,10 @@ public final class ReserveGate {
   /** Returns whether the next batch of {@code stream} may be appended now. */
   boolean isAdmissible(StreamState stream, Arrival arrival) {
     return isAdmissible(stream, arrival.batch().header(), arrival.batch().bytes().size())
-        && !(isBacklog(arrival) && mustBacklogWait(stream));
+        && (!isBacklog(arrival)
+            || (!backlogAdmission.isWaitingForSubscriber(stream)
+                && (backlogAdmission.hasSpace(stream, arrival.batch())
+                    || !context.isEnabled(Rule.BACKLOG_YIELDS_SCARCE_ROOM))));
   }
 
   /** Returns whether the log has space for the next batch of {@code stream}. */
@@ -124,20 +127,14 @@ public final class ReserveGate {
   void recordAdmission(StreamState stream, Arrival arrival) {
     BatchHeader header = arrival.batch().header();
     if (isBacklog(arrival)) {
-      // A live side stream can last for ever, and must not prolong a refusal.
-      if (arrival.backlog() || hasWaiting(stream)) {
-        budget.recordBacklog();
-      }
-      if (budget.isNearHeldLimit()) {
-        lead.addBatch(stream, header.computeLastSequence(), arrival.batch().bytes().size());
-      }
+      backlogAdmission.recordAdmission(stream);
     }
-    if (!isNamed(header)) {
-      budget.recordSpareCopy();
-    }
-    if (!budget.hasRoom()
-        && canDecline(stream, header)
-        && (isNamed(header) || header.computeLastSequence() > stream.getAcknowledged())) {
+    backlogAdmission.recordArrival(header);
+    boolean exceedsLimit =
+        isNamed(header)
+            ? !budget.canPin(arrival.batch().bytes().size(), header.controlRecords())
+            : !budget.hasRoom() && header.computeLastSequence() > stream.getAcknowledged();
+    if (exceedsLimit && canDecline(stream, header)) {
       custody.decline(
           new StreamRange(stream.getId(), header.firstSequence(), header.computeLastSequence()));
     }
@@ -149,6 +146,7 @@ public final class ReserveGate {
   /** Keeps a batch for {@link #drain}. Returns false if the memory for that is used up. */
   boolean offer(StreamState stream, Arrival arrival) {
     stream.advanceAcknowledged(arrival.batch().header().acknowledgedSequence());
+    backlogAdmission.recordArrival(arrival.batch().header());
     SharedBuffer bytes = arrival.batch().bytes();
     // Side streams can wait for a whole split, and must leave memory to the streams that they need.
     boolean extendsSideStream = arrival.batch().header().sideStream() && hasWaiting(stream);
@@ -178,7 +176,7 @@ public final class ReserveGate {
     deliverableByStream
         .entrySet()
         .removeIf(entry -> entry.getValue() <= entry.getKey().getLogged());
-    lead.removeGranted();
+    backlogAdmission.runCycle();
     for (boolean progressed = !waitingByStream.isEmpty(); progressed; ) {
       progressed = false;
       boolean holding =
@@ -216,19 +214,10 @@ public final class ReserveGate {
         && context.isEnabled(Rule.RESERVE_TAKES_NO_CUSTODY);
   }
 
-  /**
-   * Returns whether no live message waits for the batch. A server that is not ready has no sends.
-   */
+  /** A batch that a request for custody waits for counts as live. */
   private boolean isBacklog(Arrival arrival) {
     BatchHeader header = arrival.batch().header();
-    return (arrival.backlog() || (header.sideStream() && !isNamed(header)))
-        && !custody.isAwaited(header.stream(), header.firstSequence())
-        && links.getState(context.getSelfId()).ready();
-  }
-
-  private boolean mustBacklogWait(StreamState stream) {
-    return (budget.isBacklogPaused() || (budget.isNearHeldLimit() && lead.isExcessive(stream)))
-        && context.isEnabled(Rule.BACKLOG_YIELDS_SCARCE_ROOM);
+    return arrival.backlog() && !custody.isAwaited(header.stream(), header.firstSequence());
   }
 
   /** A side stream is acknowledged while it is held, so its custodians cannot wait for delivery. */

@@ -58,8 +58,9 @@ public final class HistoryFloor {
     }
   }
 
-  Point getAppended() {
-    return appended;
+  /** Returns the journal index of the durable floor. */
+  public long getIndex() {
+    return durable.index();
   }
 
   /** Returns null if the record at {@code index} is unreadable. */

@@ -1,64 +1,101 @@
 package io.meridel.core.retention;
 
 import io.meridel.core.Rule;
-import io.meridel.core.checkpoint.Baselines;
 import io.meridel.core.log.BatchLocation;
+import io.meridel.core.retention.StreamPrefixes.Kind;
 import io.meridel.core.runtime.Context;
 import io.meridel.core.stream.StreamState;
 import io.meridel.core.stream.StreamTable;
+import io.meridel.wire.Frontier;
+import org.jspecify.annotations.Nullable;
 
-/** Decides whether other servers need this server's copy of a batch. */
+/** Decides why this server keeps its copy of a batch. */
 public final class KeepRule {
-  /** Why a batch is kept, apart from the history that subscriptions may read. */
+  /** Why a batch is kept. The first reason that applies counts. */
   public enum Need {
-    /** Every server has delivered it, or its custodians keep it. */
-    NONE,
-    /** It is a spare copy, which is dropped before sends are refused. */
-    THIRD_COPY,
+    /** This server has not delivered it. */
+    HELD,
+    /** It was delivered at or after the pin of a durable subscription. */
+    SUBSCRIPTION,
     /** It may be one of the last two copies until the baseline covers it. */
     CUSTODY,
-    /** This server has not delivered it. */
-    HELD
+    /** It is above the history floor. */
+    HISTORY,
+    /** The baseline does not cover it, and its custodians keep it. It may be a third copy. */
+    SPARE,
+    NONE
   }
 
   private final Context context;
   private final StreamTable streams;
-  private final Baselines baselines;
   private final Custody custody;
   private final ThirdCopyPolicy thirdCopyPolicy;
+  private @Nullable Frontier unpinned;
 
   public KeepRule(
-      Context context,
-      StreamTable streams,
-      Baselines baselines,
-      Custody custody,
-      ThirdCopyPolicy thirdCopyPolicy) {
+      Context context, StreamTable streams, Custody custody, ThirdCopyPolicy thirdCopyPolicy) {
     this.context = context;
     this.streams = streams;
-    this.baselines = baselines;
     this.custody = custody;
     this.thirdCopyPolicy = thirdCopyPolicy;
   }
 
   public Need findNeed(BatchLocation location) {
-    StreamState stream = streams.get(location.stream());
-    long lastSequence = location.lastSequence();
-    if (lastSequence > stream.getLogged()) {
+    return findNeed(location, capturePrefixes(streams.get(location.stream())));
+  }
+
+  /** Depends only on {@code prefixes} and on the custody ranges, which the ledger observes. */
+  Need findNeed(BatchLocation location, StreamPrefixes prefixes) {
+    if (!prefixes.covers(Kind.LOGGED, location)) {
       return Need.HELD;
     }
-    if (lastSequence <= baselines.getSequence(location.stream())) {
-      return Need.NONE;
+    if (!prefixes.covers(Kind.UNPINNED, location)) {
+      return Need.SUBSCRIPTION;
     }
-    if (custody.isDeclined(location)) {
-      if (location.custodian()) {
-        return Need.THIRD_COPY;
-      }
-    } else if ((custody.isCustodian(location) && context.isEnabled(Rule.CUSTODIANS_KEEP_UNSTABLE))
-        || lastSequence > stream.getAcknowledged()) {
+    boolean inBaseline = prefixes.covers(Kind.BASELINE, location);
+    if (!inBaseline && isInCustody(location, prefixes)) {
       return Need.CUSTODY;
     }
-    return thirdCopyPolicy.isKeeper(stream, ThirdCopyPolicy.computeChunkKey(location))
-        ? Need.THIRD_COPY
-        : Need.NONE;
+    if (!prefixes.covers(Kind.TRIMMED, location)) {
+      return Need.HISTORY;
+    }
+    return inBaseline ? Need.NONE : Need.SPARE;
+  }
+
+  /** Returns whether a compaction copies the batch at {@code location}. */
+  boolean isKept(BatchLocation location, boolean keepsThirdCopies) {
+    return switch (findNeed(location)) {
+      case HELD, SUBSCRIPTION, CUSTODY, HISTORY -> true;
+      case SPARE -> keepsThirdCopies && isThirdCopy(location);
+      case NONE -> false;
+    };
+  }
+
+  StreamPrefixes capturePrefixes(StreamState stream) {
+    return StreamPrefixes.capture(
+        stream, unpinned == null ? StreamPrefixes.NO_PIN : unpinned.get(stream.getId()));
+  }
+
+  /** Returns the deliveries before the lowest pin, or null if there is no pin. */
+  @Nullable Frontier getUnpinned() {
+    return unpinned;
+  }
+
+  void setUnpinned(@Nullable Frontier unpinned) {
+    this.unpinned = unpinned;
+  }
+
+  /** Every server keeps a batch until its custodians have confirmed it. */
+  private boolean isInCustody(BatchLocation location, StreamPrefixes prefixes) {
+    return !custody.isDeclined(location)
+        && ((custody.isCustodian(location) && context.isEnabled(Rule.CUSTODIANS_KEEP_UNSTABLE))
+            || !prefixes.covers(Kind.ACKNOWLEDGED, location));
+  }
+
+  /** A server that the header names and that is no custodian is the first place to be asked. */
+  private boolean isThirdCopy(BatchLocation location) {
+    return (location.custodian() && custody.isDeclined(location))
+        || thirdCopyPolicy.isKeeper(
+            streams.get(location.stream()), ThirdCopyPolicy.computeChunkKey(location));
   }
 }

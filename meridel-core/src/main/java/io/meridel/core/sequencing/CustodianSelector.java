@@ -54,13 +54,7 @@ final class CustodianSelector {
   /** Returns this server and its live neighbours that are not leaving, the best custodian first. */
   List<Long> rankCandidates() {
     Map<Long, Double> scores = new TreeMap<>();
-    int minFreePermille =
-        (int)
-                links.getLiveSitePeers().stream()
-                    .mapToInt(peer -> peer.getState().freePermille())
-                    .average()
-                    .orElse(0)
-            - MAX_IMBALANCE_PERMILLE;
+    int minFreePermille = computeMinFreePermille();
     scores.put(context.getSelfId(), computeScore(context.getSelfId(), true, minFreePermille));
     for (Peer peer : links.getLivePeers()) {
       scores.put(peer.getId(), computeScore(peer.getId(), peer.isLocal(), minFreePermille));
@@ -70,6 +64,16 @@ final class CustodianSelector {
         .sorted(Map.Entry.<Long, Double>comparingByValue().reversed())
         .map(Map.Entry::getKey)
         .toList();
+  }
+
+  /** A server must not reach its limit, and refuse sends, while its site has much space left. */
+  private int computeMinFreePermille() {
+    int sum = 0;
+    for (Peer peer : links.getLiveSitePeers()) {
+      sum += peer.getState().freePermille();
+    }
+    int mean = sum / Math.max(1, links.getLiveSitePeers().size());
+    return Math.max(mean - MAX_IMBALANCE_PERMILLE, mean / 2);
   }
 
   private boolean isFit(long server) {
@@ -84,6 +88,7 @@ final class CustodianSelector {
                 < 2;
     return (serving.contains(server) || remoteNeeded)
         && links.getState(server).roomKibibytes() > 0
+        && links.getState(server).freePermille() >= computeMinFreePermille()
         && !links.isLeaving(server);
   }
 

@@ -27,6 +27,10 @@ public final class StreamChanges {
     }
   }
 
+  public boolean hasChanges() {
+    return !changed.isEmpty();
+  }
+
   void add(StreamState stream) {
     if ((stream.queuedFeedMask & mask) == 0) {
       stream.queuedFeedMask |= mask;

@@ -132,20 +132,13 @@ final class JournalSubscription implements Subscription {
    */
   long getNeededIndex() {
     long firstIndex = journal.getFirstIndex();
-    if (shown == null && !ended) {
-      // This server is still catching up with the cursor, and may trim what the cursor covers.
-      CursorLocator.Location location =
-          locator.locateCursor(startCursor, Math.max(index, firstIndex));
-      long coveredIndex = location == null ? Math.max(index, firstIndex) : location.index();
-      progressAt = coveredIndex > Math.max(index, firstIndex) ? context.getNow() : progressAt;
-      index = coveredIndex;
-    }
+
     if (ended || index < firstIndex) {
       return Long.MAX_VALUE;
     }
     long eventIndex = events.isEmpty() ? index : index - 1;
     return Math.max(
-        firstIndex, hasPendingRead() ? pendingReads.element().journalIndex() : eventIndex);
+        firstIndex, pendingReads.isEmpty() ? eventIndex : pendingReads.element().journalIndex());
   }
 
   ReplayPacer getReplayPacer() {
@@ -155,10 +148,6 @@ final class JournalSubscription implements Subscription {
   /** Returns when the subscriber last took an event or a batch, or was at the head. */
   long getProgressAt() {
     return progressAt;
-  }
-
-  boolean hasPendingRead() {
-    return !pendingReads.isEmpty();
   }
 
   boolean isAwaitingRepair() {

@@ -13,7 +13,6 @@ import io.meridel.core.stream.StreamTable;
 import java.util.LinkedHashMap;
 import java.util.Map;
 import java.util.TreeMap;
-import java.util.stream.Stream;
 
 /** Opens subscriptions, and measures how far the live ones lag behind delivery. */
 public final class Subscriptions {
@@ -23,29 +22,13 @@ public final class Subscriptions {
   /** A subscription is live while it lags by less than this. */
   private static final long MAX_LIVE_LAG = 2 * SECOND;
 
-  /**
-   * Sends wait for space rather than trim what a subscriber needs that reads and lags less than
-   * this.
-   */
+  /** A subscription that has read nothing for this long stops pacing a merge. */
   private static final long MAX_ACTIVE_LAG = 5 * SECOND;
 
   private static final long MAX_ACTIVE_PAUSE = SECOND / 2;
 
-  /** The limit for a pause that this server may have caused. */
-  private static final long MAX_SERVER_PAUSE = 4 * SECOND;
-
   /** A subscription that lags by this much is slower than a merge may be, and stops counting. */
   private static final long MAX_MEASURED_LAG = 10 * SECOND;
-
-  /** The delays with which a subscriber still holds back trimming. */
-  public enum Tolerance {
-    /** Sends wait for the space, so only a short pause and a bounded lag are allowed. */
-    SHORT_PAUSES,
-    /** A pause may be longer while the subscriber waits for the disk. */
-    SLOW_READS,
-    /** Any pause may be longer, and the lag has no limit. */
-    ANY_LAG
-  }
 
   private final Context context;
   private final Journal journal;
@@ -148,11 +131,6 @@ public final class Subscriptions {
         .count();
   }
 
-  /** Returns the lowest journal index that any subscription needs, at most the durable end. */
-  public long findLowestIndex() {
-    return findLowestIndex(open.keySet().stream());
-  }
-
   /**
    * Returns the lowest journal index, from {@code minIndex} on, that a subscription needs, or the
    * maximum. A damaged batch is given up only after a catch-up, which its readers must not block.
@@ -164,25 +142,6 @@ public final class Subscriptions {
         .filter(index -> index >= minIndex)
         .min()
         .orElse(Long.MAX_VALUE);
-  }
-
-  /**
-   * Ignores the subscribers that exceed {@code tolerance}. One that waits for its cursor stalls as
-   * soon as it keeps the rest of that out of the log.
-   */
-  public long findLowestActiveIndex(Tolerance tolerance) {
-    return findLowestIndex(
-        open.keySet().stream().filter(subscription -> isActive(subscription, tolerance)));
-  }
-
-  /** A damaged batch is given up only after a catch-up, which its readers must not block. */
-  private boolean isActive(JournalSubscription subscription, Tolerance tolerance) {
-    boolean lagAllowed = tolerance == Tolerance.ANY_LAG && subscription.hasStarted();
-    boolean pauseAllowed =
-        lagAllowed || (tolerance == Tolerance.SLOW_READS && subscription.hasPendingRead());
-    return computePause(subscription) < (pauseAllowed ? MAX_SERVER_PAUSE : MAX_ACTIVE_PAUSE)
-        && (lagAllowed || computeReadLag(subscription) < MAX_ACTIVE_LAG)
-        && !subscription.isAwaitingRepair();
   }
 
   /** Time in which there was nothing to read is no pause, although nobody polls during it. */
@@ -209,11 +168,5 @@ public final class Subscriptions {
   private long computeReadLag(JournalSubscription subscription) {
     Map.Entry<Long, Long> end = timesByEnd.higherEntry(subscription.getJournalIndex());
     return end == null ? 0 : Math.max(0, measuredAt - end.getValue());
-  }
-
-  private long findLowestIndex(Stream<JournalSubscription> subscriptions) {
-    return subscriptions
-        .mapToLong(JournalSubscription::getNeededIndex)
-        .reduce(journal.getDurableEnd(), Math::min);
   }
 }

@@ -21,7 +21,6 @@ import java.util.SplittableRandom;
 import java.util.function.Consumer;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
-import org.junit.jupiter.params.provider.EnumSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
 /** Which subscriptions pace a merge and hold back trimming, on a simulated disk. */
@@ -50,37 +49,15 @@ final class SubscriptionsTest {
   }
 
   @Test
-  void idleSubscriptionHoldsBackTrimmingUntilItStalls() {
-    subscriptions.open(new Subscription.Start.Latest(), false).poll();
-    long nextIndex = parts.journal.getDurableEnd();
-    measureLagAfter(10 * SECOND);
-
+  void subscriptionBelowMinimumIndexDoesNotHideLaterOnes() {
+    subscriptions.open(new Subscription.Start.Latest(), false);
+    long firstIndex = parts.journal.getDurableEnd();
     appendRecord();
+    subscriptions.open(new Subscription.Start.Latest(), false);
 
-    assertThat(subscriptions.findLowestActiveIndex(Subscriptions.Tolerance.SHORT_PAUSES))
-        .isEqualTo(nextIndex);
-    measureLagAfter(0);
-    measureLagAfter(SECOND);
-    assertThat(subscriptions.findLowestActiveIndex(Subscriptions.Tolerance.SHORT_PAUSES))
-        .isEqualTo(nextIndex + 1);
-  }
-
-  @ParameterizedTest
-  @EnumSource(names = {"SLOW_READS", "ANY_LAG"})
-  void pendingReadHoldsBackTrimmingForLessThanItsTimeout(Subscriptions.Tolerance tolerance) {
-    Subscription subscription = subscriptions.open(new Subscription.Start.Latest(), false);
-    subscription.poll();
-    long readIndex = parts.journal.getDurableEnd() - 1;
-    subscription.readBatch(new Subscription.Messages(7, 1, 1, Frontier.EMPTY, 1, 1), _ -> {});
-    measureLagAfter(0);
-    appendRecord();
-
-    measureLagAfter(0);
-    measureLagAfter(3 * SECOND);
-    assertThat(subscriptions.findLowestActiveIndex(tolerance)).isEqualTo(readIndex);
-    measureLagAfter(3 * SECOND / 2);
-    assertThat(subscriptions.findLowestActiveIndex(tolerance))
-        .isEqualTo(parts.journal.getDurableEnd());
+    assertThat(subscriptions.findLowestIndexFrom(0)).isEqualTo(firstIndex);
+    assertThat(subscriptions.findLowestIndexFrom(firstIndex + 1)).isEqualTo(firstIndex + 1);
+    assertThat(subscriptions.findLowestIndexFrom(firstIndex + 2)).isEqualTo(Long.MAX_VALUE);
   }
 
   @Test
@@ -95,11 +72,11 @@ final class SubscriptionsTest {
     }
 
     readCallbacks.get(1).accept(null);
-    assertThat(subscriptions.findLowestIndex()).isEqualTo(firstIndex);
+    assertThat(subscriptions.findLowestIndexFrom(0)).isEqualTo(firstIndex);
     readCallbacks.get(0).accept(null);
-    assertThat(subscriptions.findLowestIndex()).isEqualTo(firstIndex + 2);
+    assertThat(subscriptions.findLowestIndexFrom(0)).isEqualTo(firstIndex + 2);
     readCallbacks.get(2).accept(null);
-    assertThat(subscriptions.findLowestIndex()).isEqualTo(firstIndex + 3);
+    assertThat(subscriptions.findLowestIndexFrom(0)).isEqualTo(firstIndex + 3);
   }
 
   @ParameterizedTest
@@ -107,16 +84,16 @@ final class SubscriptionsTest {
   void onlySuccessfulReadCountsAsProgress(boolean successful) {
     Subscription subscription = subscriptions.open(new Subscription.Start.Latest(), false);
     subscription.poll();
-    long nextIndex = parts.journal.getDurableEnd();
     subscription.readBatch(new Subscription.Messages(7, 1, 1, Frontier.EMPTY, 1, 1), _ -> {});
     appendRecord();
     measureLagAfter(0);
     measureLagAfter(2 * SECOND);
+    measureLagAfter(6 * SECOND);
 
     readCallbacks.getFirst().accept(successful ? new Batch(null, null) : null);
 
-    assertThat(subscriptions.findLowestActiveIndex(Subscriptions.Tolerance.SLOW_READS))
-        .isEqualTo(successful ? nextIndex : nextIndex + 1);
+    assertThat(subscriptions.measureLiveLag(0) != Subscriptions.NO_LIVE_SUBSCRIPTION)
+        .isEqualTo(successful);
   }
 
   @Test
@@ -133,8 +110,8 @@ final class SubscriptionsTest {
   @Test
   void subscriptionThatWaitsForItsCursorIsNotLive() {
     subscriptions.open(new Subscription.Start.After(Frontier.EMPTY.advance(7, 1)), false);
-    // The search for free space moves the subscription's index to the end of the journal.
-    subscriptions.findLowestIndex();
+
+    assertThat(subscriptions.findLowestIndexFrom(0)).isEqualTo(Long.MAX_VALUE);
 
     assertThat(measureLagAfter(0)).isEqualTo(Subscriptions.NO_LIVE_SUBSCRIPTION);
   }

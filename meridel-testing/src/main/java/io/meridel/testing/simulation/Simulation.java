@@ -70,6 +70,7 @@ public final class Simulation {
       }
     }
     repeat(() -> RECONNECT_INTERVAL_MICROS, this::reconnectApps);
+    new SpaceOracle(this).start();
     if (settings.trimsHistory) {
       new RetentionOracle(this).start();
     }

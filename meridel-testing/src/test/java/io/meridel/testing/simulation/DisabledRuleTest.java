@@ -81,7 +81,8 @@ class DisabledRuleTest {
   @Test
   void reserveStaysFreeForMissingPredecessor() {
     Settings settings = Settings.createUniform(3, 2);
-    settings.budgetBytes = 12 << 20;
+    settings.budgetBytes = 32 << 20;
+    settings.streamPerServer = true;
     // That rule slows the held backlog down, and would hide whether this one keeps it out.
     settings.disabledRules = Set.of(Rule.BACKLOG_YIELDS_SCARCE_ROOM);
     assertNeeded(
@@ -101,7 +102,7 @@ class DisabledRuleTest {
           scenario.stopTraffic();
           SentMessage hold = simulation.addClient(origin).publish(1, 100_000).getFirst();
           scenario.waitForDelivery(hold, simulation.getSite(2), SECOND);
-          scenario.startTraffic(scenario.getServer("site2-1"), 100, 1, 20_000);
+          simulation.getSite(2).forEach(server -> scenario.startTraffic(server, 100, 1, 20_000));
           scenario.runFor(2 * SECOND);
           scenario.stopTraffic();
 

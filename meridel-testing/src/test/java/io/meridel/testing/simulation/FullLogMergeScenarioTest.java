@@ -5,15 +5,11 @@ import static io.meridel.testing.simulation.EventQueue.SECOND;
 import static io.meridel.testing.simulation.RetentionScenarioTest.publishUntilFull;
 import static org.assertj.core.api.Assertions.assertThat;
 
-import io.meridel.core.NodeStatus;
-import io.meridel.core.Rule;
 import io.meridel.wire.peer.ReplicationFrame;
 import java.util.ArrayList;
 import java.util.Collections;
-import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
-import java.util.Map;
 import java.util.Objects;
 import java.util.Set;
 import org.junit.jupiter.api.Test;
@@ -79,17 +75,15 @@ class FullLogMergeScenarioTest {
 
   @Test
   void fullServerStaysNearSlowerMemberOfItsView() {
-    // A 32nd of the budget is 16 messages, and the backlog has several streams.
-    long leadCount = measureMaxLeadCount(Set.of());
+    long leadCount = measureMaxLeadCount(true);
 
     assertThat(leadCount).isLessThan(100);
-    assertThat(measureMaxLeadCount(Set.of(Rule.BACKLOG_YIELDS_SCARCE_ROOM)))
-        .isGreaterThan(leadCount * 3 / 2);
+    assertThat(measureMaxLeadCount(false)).isGreaterThan(leadCount * 3 / 2);
   }
 
-  private static long measureMaxLeadCount(Set<Rule> disabledRules) {
+  private static long measureMaxLeadCount(boolean pacedMerges) {
     Settings settings = new Settings(List.of(4, 1, 1)).limitBudget(BUDGET_BYTES);
-    settings.disabledRules = disabledRules;
+    settings.pacedMerges = pacedMerges;
     Scenario scenario = new Scenario(settings);
     SimulatedServer fast = scenario.getServer("site2-1");
     SimulatedServer slow = scenario.getServer("site3-1");
@@ -115,7 +109,7 @@ class FullLogMergeScenarioTest {
 
   /** Slow disks keep the backlog arriving for several seconds. */
   @Test
-  void sendsResumeDuringMergeOnlyWhenHalfOfLogIsUnpinned() {
+  void sendsResumeDuringMergeAsSoonAsTheirSpaceIsFree() {
     Scenario scenario = new Scenario(Settings.createUniform(2, 2).limitBudget(BUDGET_BYTES));
     List<SimulatedServer> servers = scenario.simulation.getServers();
     Runnable heal = scenario.isolate(scenario.simulation.getSite(1));
@@ -127,27 +121,21 @@ class FullLogMergeScenarioTest {
     servers.forEach(server -> scenario.startTraffic(server, 20, 1, 4000));
     scenario.runFor(SECOND);
     assertThat(servers).noneMatch(server -> server.getStatus().acceptingSends());
-    Map<SimulatedServer, Long> pinnedBytesAtResume = new HashMap<>();
+    long sideCount = servers.getFirst().getStatus().deliveredCount();
 
     heal.run();
     scenario.simulation.waitUntil(
-        "every server has resumed sends",
+        "every server accepts sends",
         20 * SECOND,
-        () -> {
-          for (SimulatedServer server : servers) {
-            NodeStatus status = server.getStatus();
-            if (status.acceptingSends()) {
-              pinnedBytesAtResume.putIfAbsent(server, status.log().pinnedBytes());
-            }
-          }
-          return pinnedBytesAtResume.size() == servers.size();
-        });
+        () -> servers.stream().allMatch(server -> server.getStatus().acceptingSends()));
 
-    // 7/16 of the budget is half of the space above the reserve.
-    assertThat(Collections.max(pinnedBytesAtResume.values()))
-        .isLessThanOrEqualTo(BUDGET_BYTES * 7 / 16);
+    assertThat(servers).allMatch(server -> server.getStatus().deliveredCount() < sideCount * 3 / 2);
+    List<SimulatedClient> clients = scenario.startTraffic(scenario.simulation.getSite(1), 20);
+    Scenario.Interval interval = scenario.runFor(5 * SECOND);
     restoreActions.forEach(Runnable::run);
     scenario.finish();
+    scenario.checkLatency(
+        clients, scenario.getSubscribers(scenario.simulation.getSite(1)), interval, 1000);
   }
 
   /** The side stream has no missing dependency, and waits only for its producer's first message. */

@@ -84,7 +84,7 @@ class ReclaimScenarioTest {
 
   /** Custody pins most of the log, and another site's batches take all the space that is freed. */
   @Test
-  void sendToContendedLogIsRefusedWithinOneSecond() {
+  void sendToContendedLogHasOutcomeWithinOneSecond() {
     Scenario scenario = new Scenario(new Settings(List.of(2, 6, 1)).limitBudget(BUDGET_BYTES));
     List<SimulatedServer> site = scenario.simulation.getSite(1);
     SimulatedServer absent = scenario.getServer("site3-1");
@@ -97,14 +97,14 @@ class ReclaimScenarioTest {
     scenario.startTraffic(scenario.getServer("site2-1"), 250, 1, 4000);
     SimulatedClient client = scenario.startTraffic(site.getFirst(), 20, 1, 0);
 
-    scenario.simulation.waitUntil(
-        "a send is refused",
-        10 * SECOND,
-        () -> client.getMessages().stream().anyMatch(SentMessage::isRefused));
+    for (int count = 0; count < 200; count++) {
+      scenario.runFor(50 * MILLISECOND);
+      long dueMicros = scenario.simulation.getNowMicros() - SECOND;
+      assertThat(client.getMessages())
+          .filteredOn(message -> message.getSendMicros() <= dueMicros)
+          .allMatch(message -> message.isStored() || message.isRefused());
+    }
 
-    SentMessage refused =
-        client.getMessages().stream().filter(SentMessage::isRefused).findFirst().orElseThrow();
-    assertThat(scenario.simulation.getNowMicros() - refused.getSendMicros()).isLessThan(SECOND);
     endActions.forEach(Runnable::run);
     absent.start();
     scenario.finish();

@@ -12,6 +12,7 @@ public sealed interface PeerFrame
         MembershipFrame,
         RepairFrame,
         ReplicationFrame,
+        RetentionFrame,
         SequencingFrame,
         SubscriptionFrame {
   Codec<PeerFrame> CODEC = Codec.derive(PeerFrame.class);

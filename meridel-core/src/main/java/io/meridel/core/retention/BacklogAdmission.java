@@ -1,0 +1,111 @@
+package io.meridel.core.retention;
+
+import io.meridel.core.stream.StreamChanges;
+import io.meridel.core.stream.StreamState;
+import io.meridel.core.stream.StreamTable;
+import io.meridel.wire.Batch;
+import io.meridel.wire.BatchHeader;
+import java.util.HashMap;
+import java.util.HashSet;
+import java.util.Map;
+import java.util.Set;
+import java.util.function.LongPredicate;
+import java.util.function.ToLongFunction;
+
+/**
+ * Decides when backlog enters the log. It must leave free space to live traffic, keep each stream's
+ * held bytes within an equal share, and wait for the {@link HistoryLeases}. Backlog that a live
+ * batch of this view depends on waits for no subscriber.
+ *
+ * <p>Each stream has its own share, so the member of a view that is slowest in a stream can always
+ * advance it.
+ */
+public final class BacklogAdmission {
+  private static final long MIN_CREDIT_BYTES = 1 << 20;
+
+  private final StreamTable streams;
+  private final Budget budget;
+  private final HistoryLeases leases;
+  private final ToLongFunction<StreamState> heldBytes;
+  private final LongPredicate viewMembership;
+  private final StreamChanges streamChanges;
+
+  /** The streams that have held backlog, and so a share. */
+  private final Set<StreamState> sharingStreams = new HashSet<>();
+
+  private final Map<StreamState, Long> awaitedSequences = new HashMap<>();
+
+  public BacklogAdmission(
+      StreamTable streams,
+      Budget budget,
+      HistoryLeases leases,
+      ToLongFunction<StreamState> heldBytes,
+      LongPredicate viewMembership) {
+    this.streams = streams;
+    this.budget = budget;
+    this.leases = leases;
+    this.heldBytes = heldBytes;
+    this.viewMembership = viewMembership;
+    this.streamChanges = streams.openChangeFeed();
+  }
+
+  /** Returns whether {@code batch}, the next one of {@code stream}, fits the space for backlog. */
+  public boolean hasSpace(StreamState stream, Batch batch) {
+    return budget.hasBacklogSpace(batch.bytes().size())
+        && ((batch.header().sideStream() && budget.canHoldBatch())
+            || heldBytes.applyAsLong(stream) < computeShareBytes());
+  }
+
+  /**
+   * Returns the bytes of backlog to request for {@code stream}. What exceeds its share waits in
+   * memory, so that a delivery is followed by the next append without a round trip.
+   */
+  public long computeCreditBytes(StreamState stream) {
+    return isWaitingForSubscriber(stream)
+        ? 0
+        : Math.max(
+            MIN_CREDIT_BYTES,
+            computeShareBytes() - (stream.isSideStream() ? 0 : heldBytes.applyAsLong(stream)));
+  }
+
+  public void recordAdmission(StreamState stream) {
+    sharingStreams.add(stream);
+  }
+
+  /** Notes a transferred batch, whether it is appended or waits. */
+  public void recordArrival(BatchHeader header) {
+    if (leases.isPausingBacklog()
+        && !header.sideStream()
+        && viewMembership.test(header.sequencer())) {
+      streams
+          .expandUndelivered(header.dependencies())
+          .forEach(
+              (id, sequence) -> {
+                StreamState dependency = streams.get(id);
+                if (sequence > dependency.getReceived()) {
+                  awaitedSequences.merge(dependency, sequence, Math::max);
+                }
+              });
+    }
+  }
+
+  public void runCycle() {
+    streamChanges.drain(
+        stream -> {
+          if (stream.getLogged() >= stream.getReceived() || stream.isSideStream()) {
+            sharingStreams.remove(stream);
+          }
+          awaitedSequences.computeIfPresent(
+              stream, (_, sequence) -> sequence > stream.getReceived() ? sequence : null);
+        });
+  }
+
+  private long computeShareBytes() {
+    return budget.getHeldBacklogLimitBytes() / Math.max(1, sharingStreams.size());
+  }
+
+  public boolean isWaitingForSubscriber(StreamState stream) {
+    return !awaitedSequences.containsKey(stream)
+        && leases.mustBacklogWait(stream, stream.getReceived() + 1);
+  }
+}

@@ -1,0 +1,70 @@
+package io.meridel.core.retention;
+
+import static io.meridel.core.runtime.Context.MILLISECOND;
+
+import io.meridel.core.log.Log;
+import io.meridel.core.runtime.Context;
+
+/**
+ * Lowers the log's budget to a target in steps, each of which takes only space that is free.
+ *
+ * <p>So the log is always within its current budget and has its reserve, appends go on, and
+ * segments shrink before the old ones must be freed. While the pinned bytes exceed the limit of the
+ * target, the budget stays above it and the server refuses sends like any full one.
+ */
+public final class BudgetAdjuster {
+  /** Subscribers have left a large segment by the time that it no longer fits. */
+  private static final long STEP_INTERVAL_MICROS = 100 * MILLISECOND;
+
+  private static final int MAX_STEP_DIVISOR = 8;
+
+  private final Context context;
+  private final Log log;
+  private final Budget budget;
+  private final SpaceLedger ledger;
+  private long targetBytes;
+  private long steppedAt;
+
+  public BudgetAdjuster(Context context, Budget budget, SpaceLedger ledger) {
+    this.context = context;
+    this.log = context.getLog();
+    this.budget = budget;
+    this.ledger = ledger;
+    this.targetBytes = log.getBudgetBytes();
+  }
+
+  /** Returns the budget that the cluster file or an operator has set. */
+  public long getTargetBytes() {
+    return targetBytes;
+  }
+
+  public void setTargetBytes(long budgetBytes) {
+    targetBytes = budgetBytes;
+    log.setBudgetBytes(Math.max(budgetBytes, log.getBudgetBytes()));
+  }
+
+  /** Starts from the size of a data directory that was written with a larger budget. */
+  public void completeRecovery() {
+    if (log.getUsedBytes() > log.getBudgetBytes()) {
+      log.setBudgetBytes(log.getUsedBytes() + log.getUsedBytes() / MAX_STEP_DIVISOR);
+    }
+  }
+
+  public void tick() {
+    long currentBytes = log.getBudgetBytes();
+    if (currentBytes == targetBytes
+        || context.getAge(steppedAt) < STEP_INTERVAL_MICROS
+        || !ledger.hasCountedAllSegments()
+        || budget.getFreeBytes() < budget.getHeadroomBytes() / 3) {
+      return;
+    }
+    steppedAt = context.getNow();
+    long stepBytes =
+        Math.min(
+            Math.min(currentBytes / MAX_STEP_DIVISOR, budget.getFreeBytes() / 2),
+            budget.getLimitBytes() - budget.getPinnedBytes() + budget.getUnitBytes() / 4);
+    if (stepBytes >= budget.getUnitBytes() / 4) {
+      log.setBudgetBytes(Math.max(targetBytes, currentBytes - stepBytes));
+    }
+  }
+}

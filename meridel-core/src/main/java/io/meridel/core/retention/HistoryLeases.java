@@ -1,0 +1,276 @@
+package io.meridel.core.retention;
+
+import static io.meridel.core.runtime.Context.SECOND;
+
+import io.meridel.core.journal.Journal;
+import io.meridel.core.link.Links;
+import io.meridel.core.link.Peer;
+import io.meridel.core.retention.DeliveryTimeline.Sample;
+import io.meridel.core.runtime.Context;
+import io.meridel.core.stream.StreamState;
+import io.meridel.core.stream.StreamTable;
+import io.meridel.wire.Frontier;
+import io.meridel.wire.peer.RetentionFrame;
+import java.util.LinkedHashMap;
+import java.util.LinkedHashSet;
+import java.util.Map;
+import java.util.Set;
+import java.util.function.LongUnaryOperator;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Keeps backlog from pushing a subscriber of this site out of the history that is always kept.
+ *
+ * <p>Each server tells its site peers the cursor of its slowest subscriber, since that subscriber
+ * fails over to them. Backlog waits while any such cursor, or the server's own, lags by half of
+ * {@link Budget#getMinHistoryBytes}. It waits at most {@link #LEASE_MICROS} for one to catch up.
+ *
+ * <p>A batch that a peer's cursor covers never waits for peers, so servers that deliver concurrent
+ * streams in different orders do not wait for each other.
+ */
+public final class HistoryLeases {
+  /** The time that a subscriber has to fail over, or to catch up. */
+  private static final long LEASE_MICROS = 30 * SECOND;
+
+  private static final long RENEWAL_INTERVAL_MICROS = SECOND;
+
+  /** The timeline has about this many samples in the history that is always kept. */
+  private static final int SAMPLE_COUNT = 64;
+
+  /** The slowest subscriber of one server. */
+  private static final class Lease {
+    Frontier cursor = Frontier.EMPTY;
+    @Nullable Frontier expandedCursor;
+    long renewedAt;
+
+    /** Since when the lag has exceeded a quarter of the minimum history, or 0. */
+    long laggingSince;
+  }
+
+  private final Context context;
+  private final Journal journal;
+  private final StreamTable streams;
+  private final Links links;
+  private final Budget budget;
+  private final SpaceLedger ledger;
+  private final LongUnaryOperator lowestReaderIndex;
+  private final Lease ownLease = new Lease();
+  private final Map<Long, Lease> leasesByPeer = new LinkedHashMap<>();
+  private final Set<Peer> queryingPeers = new LinkedHashSet<>();
+  private DeliveryTimeline timeline = new DeliveryTimeline(new Sample(0, Frontier.EMPTY, 0, 0));
+  private boolean evaluatedInTick;
+  private long evaluatedAt;
+  private boolean waitsForOwnReader;
+  private boolean waitsForPeer;
+  private long awaitedIndex = Long.MAX_VALUE;
+
+  /** The same without the subscribers of live peers, which may be waiting for this server's. */
+  private long firmIndex = Long.MAX_VALUE;
+
+  private long followedPeerAt;
+
+  /**
+   * Creates the leases.
+   *
+   * @param lowestReaderIndex returns the lowest journal index, from its argument on, that a
+   *     subscription of this server needs, or the maximum
+   */
+  public HistoryLeases(
+      Context context,
+      Journal journal,
+      StreamTable streams,
+      Links links,
+      Budget budget,
+      SpaceLedger ledger,
+      LongUnaryOperator lowestReaderIndex) {
+    this.context = context;
+    this.journal = journal;
+    this.streams = streams;
+    this.links = links;
+    this.budget = budget;
+    this.ledger = ledger;
+    this.lowestReaderIndex = lowestReaderIndex;
+  }
+
+  /** Counts the recovered history, which begins after {@code floor}, as delivered just now. */
+  public void completeRecovery(Frontier floor) {
+    timeline =
+        new DeliveryTimeline(
+            new Sample(
+                journal.getFirstIndex(), floor, ledger.getDeliveredBytes(), context.getNow()));
+  }
+
+  /** Returns whether any backlog waits for a subscriber. */
+  public boolean isPausingBacklog() {
+    return (waitsForOwnReader || waitsForPeer) && isEvaluated();
+  }
+
+  /**
+   * Returns the journal index of the slowest subscriber while the leases are evaluated, or the
+   * maximum.
+   */
+  long getAwaitedIndex() {
+    if (!isEvaluated()) {
+      return Long.MAX_VALUE;
+    }
+    boolean blocksPeer =
+        context.getAge(followedPeerAt) < RENEWAL_INTERVAL_MICROS
+            && !budget.hasBacklogSpace(budget.getMaxBatchBytes());
+    return blocksPeer ? firmIndex : awaitedIndex;
+  }
+
+  /** Returns whether the backlog of {@code stream} at {@code sequence} waits for a subscriber. */
+  public boolean mustBacklogWait(StreamState stream, long sequence) {
+    if (!evaluatedInTick) {
+      evaluate();
+    }
+    if (waitsForOwnReader || !waitsForPeer) {
+      return waitsForOwnReader;
+    }
+    for (Lease lease : leasesByPeer.values()) {
+      if (lease.expandedCursor != null && lease.expandedCursor.get(stream.getId()) >= sequence) {
+        followedPeerAt = context.getNow();
+        return false;
+      }
+    }
+    return true;
+  }
+
+  public void onFrame(Peer sender, RetentionFrame frame) {
+    switch (frame) {
+      case RetentionFrame.HistoryLeaseQuery _ -> queryingPeers.add(sender);
+      case RetentionFrame.HistoryLease renewal when renewal.active() -> {
+        Lease lease = leasesByPeer.computeIfAbsent(sender.getId(), _ -> new Lease());
+        lease.cursor = renewal.cursor();
+        lease.expandedCursor = null;
+        lease.renewedAt = context.getNow();
+      }
+      case RetentionFrame.HistoryLease _ -> leasesByPeer.remove(sender.getId());
+    }
+  }
+
+  public void tick() {
+    evaluatedInTick = false;
+    Sample last = timeline.getLast();
+    if (journal.getDurableEnd() > last.index()
+        && (computeLagBytes(last) > budget.getMinHistoryBytes() / SAMPLE_COUNT
+            || context.getAge(last.sampledAtMicros()) > RENEWAL_INTERVAL_MICROS)) {
+      timeline.add(sampleHead());
+    }
+    timeline.removeBefore(context.getNow() - 2 * LEASE_MICROS, journal.getFirstIndex());
+    // Beyond the limit, the minimum history alone is less than half of the unpinned budget.
+    if (!budget.hasRoom()) {
+      evaluate();
+    }
+    if (context.getAge(ownLease.renewedAt) >= RENEWAL_INTERVAL_MICROS) {
+      ownLease.renewedAt = context.getNow();
+      leasesByPeer
+          .values()
+          .removeIf(
+              lease -> context.getAge(lease.renewedAt) > LEASE_MICROS + RENEWAL_INTERVAL_MICROS);
+      // A peer that a stale lease delays asks for a new one, so no subscriber means no frame.
+      if (findOwnReader() != null) {
+        queryingPeers.addAll(links.getLiveSitePeers());
+      }
+    }
+    if (!queryingPeers.isEmpty()) {
+      Sample reader = findOwnReader();
+      RetentionFrame frame =
+          new RetentionFrame.HistoryLease(
+              reader != null, reader == null ? Frontier.EMPTY : reader.delivered());
+      queryingPeers.forEach(peer -> peer.send(frame));
+      queryingPeers.clear();
+    }
+  }
+
+  private boolean isEvaluated() {
+    return context.getAge(evaluatedAt) < RENEWAL_INTERVAL_MICROS;
+  }
+
+  /** Runs at most once in a tick, and only while there is backlog or the log is full. */
+  private void evaluate() {
+    if (context.getAge(evaluatedAt) > LEASE_MICROS) {
+      ownLease.laggingSince = 0;
+      leasesByPeer.values().forEach(lease -> lease.laggingSince = 0);
+    }
+    evaluatedInTick = true;
+    awaitedIndex = Long.MAX_VALUE;
+    evaluatedAt = context.getNow();
+    waitsForOwnReader = updateLag(ownLease, findOwnReader());
+    waitsForPeer = false;
+    updatePeerLags(false);
+    firmIndex = awaitedIndex;
+    updatePeerLags(true);
+  }
+
+  private void updatePeerLags(boolean livePeers) {
+    leasesByPeer.forEach(
+        (server, lease) -> {
+          Peer peer = links.find(server);
+          if ((peer != null && peer.isLive()) == livePeers) {
+            waitsForPeer |= updateLag(lease, findPeerReader(lease));
+            if (lease.laggingSince != 0 && peer != null && livePeers) {
+              peer.send(new RetentionFrame.HistoryLeaseQuery());
+            }
+          }
+        });
+  }
+
+  /**
+   * Returns whether backlog waits for {@code reader}, which is null if it is out of the history.
+   */
+  private boolean updateLag(Lease lease, @Nullable Sample reader) {
+    long lagBytes = reader == null ? 0 : computeLagBytes(reader);
+    long maxLagBytes = Math.max(budget.getUnitBytes(), budget.getMinHistoryBytes() / 2);
+    if (lagBytes <= maxLagBytes / 2) {
+      lease.laggingSince = 0;
+    } else if (lease.laggingSince == 0) {
+      lease.laggingSince = context.getNow();
+    }
+    if (reader == null
+        || (lease.laggingSince != 0 && context.getAge(lease.laggingSince) >= LEASE_MICROS)) {
+      return false;
+    }
+    awaitedIndex = Math.min(awaitedIndex, reader.index());
+    return lagBytes > maxLagBytes;
+  }
+
+  private @Nullable Sample findOwnReader() {
+    long index =
+        lowestReaderIndex.applyAsLong(
+            Math.max(journal.getFirstIndex(), timeline.getFirst().index()));
+    if (index == Long.MAX_VALUE) {
+      return null;
+    }
+    return index >= journal.getDurableEnd() ? sampleHead() : timeline.findByIndex(index);
+  }
+
+  /** A cursor has no position here until the opening frontiers of its streams have arrived. */
+  private @Nullable Sample findPeerReader(Lease lease) {
+    if (lease.expandedCursor == null) {
+      Frontier expanded = streams.expand(lease.cursor, this::isKnownAtFirstSample);
+      if (!streams.covers(stream -> stream.getOpening() == null ? 0 : Long.MAX_VALUE, expanded)) {
+        return null;
+      }
+      lease.expandedCursor = expanded;
+    }
+    return timeline.findByCursor(lease.expandedCursor);
+  }
+
+  /** No sample names what the opening frontier of such a stream implies. */
+  private boolean isKnownAtFirstSample(StreamState stream) {
+    return stream.getFirstJournalIndex() < timeline.getFirst().index();
+  }
+
+  private long computeLagBytes(Sample sample) {
+    return ledger.getDeliveredBytes() - sample.deliveredBytes();
+  }
+
+  private Sample sampleHead() {
+    return new Sample(
+        journal.getDurableEnd(),
+        journal.getDurableHead().delivered(),
+        ledger.getDeliveredBytes(),
+        context.getNow());
+  }
+}

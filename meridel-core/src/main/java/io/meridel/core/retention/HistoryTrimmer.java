@@ -1,0 +1,119 @@
+package io.meridel.core.retention;
+
+import io.meridel.core.journal.Journal;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Raises the history floor in delivery order, by about the bytes that cleaning asks for.
+ *
+ * <p>Invariant: the floor passes a delivery record only if the history from that record on exceeds
+ * {@link Budget#getMinHistoryBytes}. While backlog arrives, it passes a subscriber of this site
+ * only if live traffic needs the space.
+ */
+public final class HistoryTrimmer {
+  private final Journal journal;
+  private final HistoryFloor floor;
+  private final SegmentTable segments;
+  private final SpaceLedger ledger;
+  private final Budget budget;
+  private final HistoryLeases leases;
+  private boolean trimming;
+
+  public HistoryTrimmer(
+      Journal journal,
+      HistoryFloor floor,
+      SegmentTable segments,
+      SpaceLedger ledger,
+      Budget budget,
+      HistoryLeases leases) {
+    this.leases = leases;
+    this.journal = journal;
+    this.floor = floor;
+    this.segments = segments;
+    this.ledger = ledger;
+    this.budget = budget;
+  }
+
+  /**
+   * Passes up to {@code requestedBytes} of history, and no record from {@code limitIndex} on.
+   * Returns whether a step of the floor is in progress, after which the counters change.
+   */
+  boolean trim(long requestedBytes, long limitIndex, long expectedFreeBytes) {
+    if (trimming || !ledger.isCurrent()) {
+      return true;
+    }
+    boolean neededForLiveTraffic =
+        expectedFreeBytes < budget.getLiveMarginBytes() / 2
+            && segments.getHistoryBytes() > budget.getUnpinnedBytes() / 2;
+    long maxIndex =
+        neededForLiveTraffic ? limitIndex : Math.min(limitIndex, leases.getAwaitedIndex());
+    long excessBytes = segments.getHistoryBytes() - budget.getMinHistoryBytes();
+    // Each step appends a journal record, so a step must be much larger than one.
+    HistoryFloor.Point point =
+        excessBytes < budget.getUnitBytes() / 2
+            ? null
+            : findPoint(
+                Math.min(requestedBytes, excessBytes),
+                Math.clamp(maxIndex, journal.getFirstIndex(), journal.getDurableEnd()));
+    if (point == null
+        || (sumPassedBytes(point, excessBytes) > excessBytes
+            && expectedFreeBytes > budget.getMinFreeBytes())) {
+      return false;
+    }
+    trimming = true;
+    floor.advance(point, () -> trimming = false);
+    return true;
+  }
+
+  /**
+   * Bisects the journal for a point that passes most of {@code maxBytes} and no more. A first
+   * record that is larger by itself is passed alone.
+   */
+  private HistoryFloor.@Nullable Point findPoint(long maxBytes, long limitIndex) {
+    long floorIndex = floor.getIndex();
+    long low = floorIndex;
+    long high = Math.min(limitIndex, findSegmentBoundary(floorIndex, maxBytes));
+    HistoryFloor.Point best = null;
+    for (long probe = high; low < high; probe = (low + high + 1) >>> 1) {
+      HistoryFloor.Point point = floor.readPoint(probe);
+      long passedBytes = point == null ? Long.MAX_VALUE : sumPassedBytes(point, maxBytes);
+      if (passedBytes > maxBytes) {
+        high = probe - 1;
+      } else if (passedBytes >= maxBytes / 4 * 3) {
+        return point;
+      } else {
+        best = point;
+        low = probe;
+      }
+    }
+    // Damaged records have no position, and are passed with the first readable one.
+    long firstIndex = Math.max(floorIndex + 1, journal.getFirstIndex());
+    for (long index = firstIndex; best == null && index <= limitIndex; index++) {
+      best = floor.readPoint(index);
+    }
+    return best;
+  }
+
+  /** Returns the journal index after the first segments that together exceed {@code byteCount}. */
+  private long findSegmentBoundary(long floorIndex, long byteCount) {
+    long sizeBytes = 0;
+    for (SegmentUsage segment : segments.listSegmentsAfter(floorIndex)) {
+      if (sizeBytes > byteCount) {
+        return segment.journalEnd;
+      }
+      sizeBytes += segment.sizeBytes;
+    }
+    return Long.MAX_VALUE;
+  }
+
+  private long sumPassedBytes(HistoryFloor.Point point, long maxBytes) {
+    long overheadBytes = 0;
+    for (SegmentUsage segment : segments.listSegmentsAfter(floor.getIndex())) {
+      if (segment.journalEnd > point.index()) {
+        break;
+      }
+      overheadBytes += segment.getFreeableBytes();
+    }
+    return overheadBytes + ledger.sumReadableBytes(point.delivered(), maxBytes);
+  }
+}

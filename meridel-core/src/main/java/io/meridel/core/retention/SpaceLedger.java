@@ -1,0 +1,324 @@
+package io.meridel.core.retention;
+
+import io.meridel.core.log.BatchLocation;
+import io.meridel.core.log.Log;
+import io.meridel.core.log.SegmentInfo;
+import io.meridel.core.log.SegmentObserver;
+import io.meridel.core.retention.KeepRule.Need;
+import io.meridel.core.retention.StreamPrefixes.Kind;
+import io.meridel.core.runtime.Context;
+import io.meridel.core.stream.RangeSet;
+import io.meridel.core.stream.StreamChanges;
+import io.meridel.core.stream.StreamRange;
+import io.meridel.core.stream.StreamState;
+import io.meridel.core.stream.StreamTable;
+import io.meridel.wire.Frontier;
+import java.util.ArrayDeque;
+import java.util.Comparator;
+import java.util.LinkedHashMap;
+import java.util.LinkedHashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.SequencedSet;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Keeps the counters of the {@link SegmentTable} equal to what the {@link KeepRule} says.
+ *
+ * <p>Invariant: each batch of a counted segment is counted once, under the need that its stream's
+ * <em>counted</em> prefixes give it. When a prefix or a custody range changes, only the batches in
+ * between are looked up and moved, so each batch costs a constant number of steps in its life.
+ * Nothing is stored: after a restart the indexes are read in the background.
+ */
+public final class SpaceLedger implements SegmentObserver, RangeSet.Observer {
+  /** A prefix moves this far in one step, which bounds the batches that the step visits. */
+  private static final int STEP_MESSAGE_COUNT = 8192;
+
+  private static final int MAX_VISITS_PER_CYCLE = 4096;
+  private static final int MAX_CONCURRENT_INDEX_READS = 2;
+  private static final List<Kind> KINDS = List.of(Kind.values());
+
+  /** A stream with batches whose need can still change. */
+  private static final class Account {
+    final StreamState stream;
+    StreamPrefixes counted;
+    long highestSequence;
+
+    Account(StreamState stream, StreamPrefixes counted) {
+      this.stream = stream;
+      this.counted = counted;
+    }
+
+    /** Returns the prefix in which every batch has the need {@link Need#NONE} for ever. */
+    long getSettledSequence() {
+      return Math.min(
+          counted.get(Kind.UNPINNED),
+          Math.min(counted.get(Kind.BASELINE), counted.get(Kind.TRIMMED)));
+    }
+  }
+
+  private final Context context;
+  private final Log log;
+  private final StreamTable streams;
+  private final KeepRule keepRule;
+  private final SegmentTable segments;
+  private final StreamChanges streamChanges;
+  private final Map<Long, Account> accountsByStream = new LinkedHashMap<>();
+  private final SequencedSet<Account> outdatedAccounts = new LinkedHashSet<>();
+  private final ArrayDeque<SegmentInfo> unreadSegments = new ArrayDeque<>();
+  private int indexReadCount;
+  private long visitCount;
+  private long appendedBatchBytes;
+  private long deliveredBatchBytes;
+
+  public SpaceLedger(
+      Context context, StreamTable streams, KeepRule keepRule, SegmentTable segments) {
+    this.context = context;
+    this.log = context.getLog();
+    this.streams = streams;
+    this.keepRule = keepRule;
+    this.segments = segments;
+    this.streamChanges = streams.openChangeFeed();
+  }
+
+  /**
+   * Starts counting. The segments from {@code floorIndex} on come first, as they are freed next.
+   */
+  public void completeRecovery(long floorIndex) {
+    log.setSegmentObserver(this);
+    log.listSegments().stream()
+        .sorted(Comparator.comparing(segment -> segment.journalEnd() <= floorIndex))
+        .forEach(
+            segment -> {
+              SegmentUsage usage = segments.add(segment.id(), false);
+              if (segment.checkpointed()) {
+                unreadSegments.add(segment);
+              } else {
+                countSegment(usage, segment, log.listBatches(segment.id()));
+              }
+            });
+    readIndexes();
+  }
+
+  /** Returns whether the counters include every segment and every change so far. */
+  public boolean isExact() {
+    return isCurrent() && hasCountedAllSegments() && !streamChanges.hasChanges();
+  }
+
+  boolean hasCountedAllSegments() {
+    return indexReadCount == 0;
+  }
+
+  /** Returns whether the previous cycle has moved every prefix. */
+  boolean isCurrent() {
+    return outdatedAccounts.isEmpty();
+  }
+
+  /**
+   * Returns a counter that grows by the history that is delivered. A journal record counts twice,
+   * since the index repeats it.
+   */
+  long getDeliveredBytes() {
+    return deliveredBatchBytes + 2 * (log.getAppendedPosition() - appendedBatchBytes);
+  }
+
+  /** Moves the batches that prefixes have passed since the previous cycle, up to a bound. */
+  public void runCycle() {
+    streamChanges.drain(stream -> markOutdated(stream.getId()));
+    long visitLimit = visitCount + MAX_VISITS_PER_CYCLE;
+    while (!outdatedAccounts.isEmpty() && visitCount < visitLimit) {
+      Account account = outdatedAccounts.removeFirst();
+      if (!movePrefixes(account)) {
+        outdatedAccounts.add(account);
+      } else if (account.getSettledSequence() >= account.highestSequence) {
+        accountsByStream.remove(account.stream.getId());
+      }
+    }
+    if (!outdatedAccounts.isEmpty()) {
+      context.wakeAt(context.getNow() + 1);
+    }
+  }
+
+  /** Sets the deliveries before the lowest pin of a durable subscription, or null for no pin. */
+  void setUnpinned(@Nullable Frontier unpinned) {
+    Frontier previous = keepRule.getUnpinned();
+    keepRule.setUnpinned(unpinned);
+    if (previous == null || unpinned == null) {
+      outdatedAccounts.addAll(accountsByStream.values());
+    } else {
+      previous.subtract(unpinned).forEach((stream, _) -> markOutdated(stream));
+      unpinned.subtract(previous).forEach((stream, _) -> markOutdated(stream));
+    }
+  }
+
+  /**
+   * Returns the readable bytes that a floor at {@code delivered} would pass, or some number above
+   * {@code maxBytes} if they exceed that.
+   */
+  long sumReadableBytes(Frontier delivered, long maxBytes) {
+    long[] byteCount = {0};
+    for (int index = 0; index < delivered.size(); index++) {
+      Account account = accountsByStream.get(delivered.getStreamAt(index));
+      if (account == null) {
+        continue;
+      }
+      long last = Math.min(delivered.getSequenceAt(index), account.highestSequence);
+      long passed = account.counted.get(Kind.TRIMMED);
+      while (passed < last && byteCount[0] <= maxBytes) {
+        long stepEnd = Math.min(last, passed + STEP_MESSAGE_COUNT);
+        log.forEachBatch(
+            new StreamRange(account.stream.getId(), passed + 1, stepEnd),
+            batch -> byteCount[0] += batch.lastSequence() <= stepEnd ? batch.getRecordBytes() : 0);
+        passed = stepEnd;
+      }
+    }
+    return byteCount[0];
+  }
+
+  @Override
+  public void onBatchAppended(BatchLocation location) {
+    appendedBatchBytes += location.getRecordBytes();
+    addBatch(findOrAddSegment(location.segment()), location);
+  }
+
+  @Override
+  public void onSegmentCheckpointed(SegmentInfo segment) {
+    segments.describe(findOrAddSegment(segment.id()), segment);
+  }
+
+  @Override
+  public void onSegmentRewritten(SegmentInfo segment, List<BatchLocation> batches) {
+    SegmentUsage previous = segments.find(segment.id());
+    segments.remove(segment.id());
+    SegmentUsage usage = segments.add(segment.id(), false);
+    usage.compacting = previous != null && previous.compacting;
+    countSegment(usage, segment, batches);
+  }
+
+  @Override
+  public void onSegmentFreed(long segment) {
+    segments.remove(segment);
+  }
+
+  @Override
+  public void beforeChange(StreamRange custodyRange) {
+    addCustodyRange(custodyRange, -1);
+  }
+
+  @Override
+  public void afterChange(StreamRange custodyRange) {
+    addCustodyRange(custodyRange, 1);
+  }
+
+  private void addCustodyRange(StreamRange range, int sign) {
+    Account account = accountsByStream.get(range.stream());
+    if (account != null) {
+      long first = Math.max(range.firstSequence(), account.counted.get(Kind.BASELINE) + 1);
+      log.forEachBatch(
+          new StreamRange(range.stream(), first, range.lastSequence()),
+          location -> {
+            SegmentUsage segment = findCountedSegment(location);
+            if (segment != null) {
+              addBytes(segment, location, account.counted, sign);
+            }
+          });
+    }
+  }
+
+  /** Moves each counted prefix by one step. Returns whether all have reached the stream's. */
+  private boolean movePrefixes(Account account) {
+    StreamPrefixes target = keepRule.capturePrefixes(account.stream);
+    boolean reached = true;
+    for (Kind kind : KINDS) {
+      // No batch lies above the highest sequence number, so a prefix moves freely there.
+      long from = Math.min(account.counted.get(kind), account.highestSequence);
+      long goal = Math.min(target.get(kind), account.highestSequence);
+      long to = Math.clamp(goal, from - STEP_MESSAGE_COUNT, from + STEP_MESSAGE_COUNT);
+      StreamPrefixes before = account.counted;
+      if (before.get(kind) != target.get(kind)) {
+        StreamPrefixes after = before.with(kind, to == goal ? target.get(kind) : to);
+        account.counted = after;
+        visitCount++;
+        log.forEachBatch(
+            new StreamRange(account.stream.getId(), Math.min(from, to) + 1, Math.max(from, to)),
+            location -> moveBatch(location, before, after));
+      }
+      reached &= to == goal;
+    }
+    return reached;
+  }
+
+  private void moveBatch(BatchLocation location, StreamPrefixes before, StreamPrefixes after) {
+    visitCount++;
+    if (!before.covers(Kind.LOGGED, location) && after.covers(Kind.LOGGED, location)) {
+      deliveredBatchBytes += location.getRecordBytes();
+    }
+    SegmentUsage segment = findCountedSegment(location);
+    if (segment != null) {
+      addBytes(segment, location, before, -1);
+      addBytes(segment, location, after, 1);
+    }
+  }
+
+  private void readIndexes() {
+    while (indexReadCount < MAX_CONCURRENT_INDEX_READS && !unreadSegments.isEmpty()) {
+      SegmentInfo segment = unreadSegments.remove();
+      indexReadCount++;
+      log.readBatchLocations(
+          segment.id(),
+          batches -> {
+            indexReadCount--;
+            // An index repair may have counted the segment meanwhile.
+            SegmentUsage usage = segments.find(segment.id());
+            if (usage != null && !usage.counted) {
+              countSegment(usage, segment, batches);
+            }
+            readIndexes();
+          });
+    }
+  }
+
+  private void countSegment(SegmentUsage usage, SegmentInfo info, List<BatchLocation> batches) {
+    batches.forEach(location -> addBatch(usage, location));
+    segments.describe(usage, info);
+  }
+
+  private void addBatch(SegmentUsage segment, BatchLocation location) {
+    Account account = accountsByStream.get(location.stream());
+    if (account == null) {
+      StreamState stream = streams.get(location.stream());
+      account = new Account(stream, keepRule.capturePrefixes(stream));
+      accountsByStream.put(location.stream(), account);
+      // The next cycle closes the account if the stream is settled already.
+      outdatedAccounts.add(account);
+    }
+    account.highestSequence = Math.max(account.highestSequence, location.lastSequence());
+    addBytes(segment, location, account.counted, 1);
+  }
+
+  private void addBytes(
+      SegmentUsage segment, BatchLocation location, StreamPrefixes prefixes, long sign) {
+    segments.addBytes(
+        segment,
+        keepRule.findNeed(location, prefixes),
+        prefixes.isReadable(location),
+        sign * location.getRecordBytes());
+  }
+
+  private @Nullable SegmentUsage findCountedSegment(BatchLocation location) {
+    SegmentUsage segment = segments.find(location.segment());
+    return segment != null && segment.counted ? segment : null;
+  }
+
+  private SegmentUsage findOrAddSegment(long segment) {
+    SegmentUsage usage = segments.find(segment);
+    return usage != null ? usage : segments.add(segment, true);
+  }
+
+  private void markOutdated(long stream) {
+    Account account = accountsByStream.get(stream);
+    if (account != null) {
+      outdatedAccounts.add(account);
+    }
+  }
+}

@@ -1,0 +1,101 @@
+package io.meridel.testing.simulation;
+
+import static io.meridel.testing.simulation.Environment.require;
+import static io.meridel.testing.simulation.EventQueue.MILLISECOND;
+
+import io.meridel.core.ProtocolNode;
+import io.meridel.core.log.BatchLocation;
+import io.meridel.core.log.Log;
+import io.meridel.core.log.SegmentInfo;
+import io.meridel.core.node.NodeParts;
+import io.meridel.core.retention.KeepRule.Need;
+import io.meridel.core.stream.StreamState;
+import java.util.EnumMap;
+import java.util.List;
+import java.util.Map;
+
+/**
+ * Recomputes one server's byte counters after another from its indexes and the keep rule, and
+ * checks that they are equal and that the server refuses sends only when its log is mostly pinned.
+ */
+final class SpaceOracle {
+  private static final long CHECK_INTERVAL_MICROS = 110 * MILLISECOND;
+
+  /** The share of the budget that must be pinned at a refusal, with 64 segments and with more. */
+  private static final double MIN_PINNED_SHARE_OF_SMALLEST_LOG = 0.7;
+
+  private static final double MIN_PINNED_SHARE = 0.8;
+
+  private final Simulation simulation;
+  private int checkCount;
+
+  SpaceOracle(Simulation simulation) {
+    this.simulation = simulation;
+  }
+
+  void start() {
+    simulation.repeat(() -> CHECK_INTERVAL_MICROS, this::checkNextServer);
+  }
+
+  private void checkNextServer() {
+    List<SimulatedServer> servers = simulation.getServers();
+    SimulatedServer server = servers.get(checkCount++ % servers.size());
+    if (server.isRunning()
+        && server.getNode() instanceof ProtocolNode node
+        && node.getParts().ledger.isExact()) {
+      simulation.getCounters().increment("space counter checks");
+      checkCounters(server, node.getParts());
+      checkRefusal(server, node.getParts());
+    }
+  }
+
+  private static void checkCounters(SimulatedServer server, NodeParts parts) {
+    Log log = parts.context.getLog();
+    Map<Need, Long> totalBytes = new EnumMap<>(Need.class);
+    long readableBytes = 0;
+    for (SegmentInfo segment : log.listSegments()) {
+      Map<Need, Long> segmentBytes = new EnumMap<>(Need.class);
+      for (BatchLocation location : log.listBatches(segment.id())) {
+        segmentBytes.merge(
+            parts.keepRule.findNeed(location), (long) location.getRecordBytes(), Long::sum);
+        StreamState stream = parts.streams.get(location.stream());
+        long sequence = location.lastSequence();
+        if (sequence > stream.getTrimmed() && sequence <= stream.getLogged()) {
+          readableBytes += location.getRecordBytes();
+        }
+      }
+      for (Need need : Need.values()) {
+        totalBytes.merge(need, segmentBytes.getOrDefault(need, 0L), Long::sum);
+        long countedBytes = parts.segments.getBytes(segment.id(), need);
+        requireEqual(server, need, countedBytes, segmentBytes.getOrDefault(need, 0L));
+      }
+    }
+    for (Need need : Need.values()) {
+      requireEqual(server, need, parts.segments.getBytes(need), totalBytes.getOrDefault(need, 0L));
+    }
+    requireEqual(server, "readable", parts.segments.getReadableBytes(), readableBytes);
+  }
+
+  private static void checkRefusal(SimulatedServer server, NodeParts parts) {
+    Log log = parts.context.getLog();
+    double minShare =
+        log.getBudgetBytes() <= 64 * log.getNominalSegmentBytes()
+            ? MIN_PINNED_SHARE_OF_SMALLEST_LOG
+            : MIN_PINNED_SHARE;
+    long pinnedBytes = parts.budget.getPinnedBytes();
+    require(
+        !parts.budget.isFull()
+            || log.isDiskFull()
+            || pinnedBytes >= minShare * log.getBudgetBytes(),
+        () -> server + " refuses sends with only " + pinnedBytes + " pinned bytes");
+  }
+
+  private static void requireEqual(
+      SimulatedServer server, Object counter, long countedBytes, long expectedBytes) {
+    require(
+        countedBytes == expectedBytes,
+        () ->
+            "%s counts %d %s bytes, and its indexes have %d"
+                .formatted(server, countedBytes, counter, expectedBytes));
+  }
+}

@@ -1,0 +1,116 @@
+package io.meridel.testing.simulation;
+
+import static io.meridel.testing.simulation.EventQueue.MILLISECOND;
+import static io.meridel.testing.simulation.EventQueue.SECOND;
+import static io.meridel.testing.simulation.RetentionScenarioTest.publishBudgets;
+import static io.meridel.testing.simulation.RetentionScenarioTest.publishUntilFull;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.meridel.core.NodeStatus;
+import io.meridel.core.Subscription;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+
+/** A subscriber that lags by less than half of the unpinned budget is never trimmed. */
+class HistoryScenarioTest {
+  private static final long BUDGET_BYTES = 2 << 20;
+  private static final int PAYLOAD_BYTES = 4000;
+
+  /** A message with its headers, its delivery record and its part of a segment's unused end. */
+  private static final int LOG_BYTES_PER_MESSAGE = 5200;
+
+  private final Map<SimulatedServer, Long> protectedIndexes = new HashMap<>();
+
+  /** The oldest segments contain batches that are delivered last. */
+  @Test
+  void freeingLongHeldBatchesKeepsHalfOfUnpinnedBudgetReadable() {
+    Scenario scenario = new Scenario(new Settings(List.of(8, 2)).limitBudget(BUDGET_BYTES));
+    SimulatedServer server = scenario.getServer("site1-1");
+    Runnable heal = scenario.isolate(scenario.simulation.getSite(1));
+    SimulatedClient roaming = scenario.simulation.addClient(scenario.getServer("site2-1"));
+    scenario.publishAndWait(roaming);
+    roaming.moveTo(server);
+    Runnable stopHeldTraffic = roaming.startTraffic(5, 1, PAYLOAD_BYTES);
+    Runnable stopChecks =
+        scenario.simulation.repeat(
+            () -> 50 * MILLISECOND,
+            () -> scenario.simulation.getServers().forEach(each -> checkHistory(scenario, each)));
+
+    publishBudgets(scenario, List.of(server), 1, 2 * SECOND);
+    stopHeldTraffic.run();
+    heal.run();
+    publishBudgets(scenario, List.of(server), 1, 3 * SECOND);
+
+    stopChecks.run();
+    scenario.finish();
+    assertThat(server.getStatus().log().historyStartsAfter()).isNotEmpty();
+  }
+
+  @ParameterizedTest
+  @CsvSource({"3, false", "28, true"})
+  void sitePeerKeepsHistoryForFailoverDuringMergeOfTwoBudgets(long delaySeconds, boolean full) {
+    Scenario scenario = new Scenario(new Settings(List.of(7, 3)).limitBudget(BUDGET_BYTES));
+    SimulatedServer server = scenario.getServer("site2-1");
+    SimulatedSubscriber subscriber = scenario.getSubscriber(server);
+    Runnable heal = scenario.isolate(scenario.simulation.getSite(1));
+    publishBudgets(scenario, List.of(scenario.getServer("site1-1")), 2, 3 * SECOND);
+    if (full) {
+      publishUntilFull(scenario, server);
+    }
+    int deliveryCount = subscriber.getDeliveries().size();
+    heal.run();
+    scenario.simulation.waitUntil(
+        "the merge has begun",
+        5 * SECOND,
+        () -> subscriber.getDeliveries().size() > deliveryCount + 20);
+
+    Runnable resume = server.pause();
+    scenario.runFor(delaySeconds * SECOND);
+    subscriber.moveTo(scenario.getServer("site2-2"));
+    scenario.runFor(SECOND);
+    resume.run();
+
+    scenario.finish();
+    assertThat(subscriber.getTrimCount()).isZero();
+  }
+
+  @Test
+  void stalledSubscriberDelaysMergeOnlyForOneLease() {
+    Scenario scenario = new Scenario(new Settings(List.of(4, 1)).limitBudget(BUDGET_BYTES));
+    SimulatedServer server = scenario.getServer("site2-1");
+    Runnable heal = scenario.isolate(List.of(server));
+    publishBudgets(scenario, List.of(scenario.getServer("site1-1")), 1, 2 * SECOND);
+    Subscription stalled =
+        server.getNode().openSubscription(new Subscription.Start.Latest(), false);
+
+    heal.run();
+    long mergeMicros =
+        scenario.simulation.waitForOneView(scenario.simulation.getServers(), 40 * SECOND);
+
+    assertThat(mergeMicros).isGreaterThan(30 * SECOND);
+    stalled.close();
+    scenario.finish();
+  }
+
+  /** Resumes from the oldest cursor that the rule protects. */
+  private void checkHistory(Scenario scenario, SimulatedServer server) {
+    NodeStatus status = server.getStatus();
+    List<SimulatedSubscriber.Delivery> deliveries = scenario.getSubscriber(server).getDeliveries();
+    long unpinnedBytes = BUDGET_BYTES - status.log().pinnedBytes();
+    long index = status.deliveredCount() - unpinnedBytes / 2 / LOG_BYTES_PER_MESSAGE;
+    // A subscriber that has once exceeded the lag is not protected when the pinned bytes fall.
+    index = protectedIndexes.merge(server, index, Math::max);
+    if (index >= 0 && index < deliveries.size()) {
+      Subscription.Start start = new Subscription.Start.After(deliveries.get((int) index).cursor());
+      Subscription subscription = server.getNode().openSubscription(start, false);
+      assertThat(subscription.poll())
+          .as("%s after message %d of %d", server, index, status.deliveredCount())
+          .isNotInstanceOf(Subscription.Trimmed.class);
+      subscription.close();
+    }
+  }
+}
