@@ -27,7 +27,7 @@ final class Connection {
   private long receiverEpoch;
   private long queuedBytes;
   private int transmittedOffset;
-  private long earliestDepartureMicros;
+  
   private long lastArrivalMicros;
 
   /** The frames in flight whose arrival time has passed. */
@@ -77,9 +77,8 @@ final class Connection {
     return transport.equals(receiver) && !receiverClosed;
   }
 
-  /** Queues {@code frame}, which the sender's current cycle produces at {@code readyMicros}. */
-  void send(byte[] frame, long readyMicros) {
-    earliestDepartureMicros = readyMicros;
+  void send(byte[] frame) {
+if (senderClosed) { return; }
     if (queuedBytes > MAX_QUEUED_BYTES) {
       environment.counters().increment("frames dropped from a full queue");
       return;
@@ -94,7 +93,7 @@ final class Connection {
     if (!stalled && !queuedFrames.isEmpty()) {
       byte[] frame = queuedFrames.element();
       int length = Math.min(maxBytes, frame.length - transmittedOffset);
-      long departureMicros = Math.max(earliestDepartureMicros, link.reserve(length));
+      long departureMicros = link.reserve(length);
       transmittedOffset += length;
       if (transmittedOffset == frame.length) {
         transmittedOffset = 0;

@@ -44,7 +44,12 @@ final class ServerProcess implements NodeListener {
   private @Nullable Node node;
   private long timerMicros = Long.MAX_VALUE;
   private long deadlineMicros;
-  private long busyUntilMicros;
+  private long nextCycleMicros;
+
+/** When the current cycle ends, or 0 between cycles. */
+private long cycleEndMicros;
+
+private boolean wakeAfterCycle;
   private int pauseCount;
   private int cyclesWithoutWait;
   private boolean wakeScheduled;
@@ -118,7 +123,17 @@ final class ServerProcess implements NodeListener {
     };
   }
 
-  /** Runs {@code task} on the node's thread, unless the process ends first. */
+  /** Multiplies the time that the current cycle still takes, if there is one, by {@code ratio}. */
+void scaleRemainingCycle(double ratio) {
+if (cycleEndMicros > 0) {
+long remainingMicros = cycleEndMicros - environment.getNowMicros();
+long scaledMicros = Math.round(ratio * remainingMicros);
+server.getCpu().addBusyMicros(scaledMicros - remainingMicros);
+scheduleCycleEnd(scaledMicros);
+}
+}
+
+/** Runs {@code task} on the node's thread, unless the process ends first. */
   void execute(Runnable task) {
     if (alive) {
       tasks.addDataTask(() -> runTask(task));
@@ -227,13 +242,26 @@ final class ServerProcess implements NodeListener {
     }
   }
 
-  private void scheduleWake() {
-    if (!wakeScheduled && pauseCount == 0) {
+  private void scheduleCycleEnd(long remainingMicros) {
+long endMicros = environment.getNowMicros() + remainingMicros;
+cycleEndMicros = endMicros;
+environment.schedule(remainingMicros, () -> {
+if (cycleEndMicros == endMicros) {
+cycleEndMicros = 0;
+transport.flush();
+if (wakeAfterCycle) { scheduleWake(); }
+}
+});
+}
+
+private void scheduleWake() {
+wakeAfterCycle = cycleEndMicros > 0;
+if (!wakeAfterCycle &&!wakeScheduled && pauseCount == 0) {
       wakeScheduled = true;
       environment.schedule(
           Math.max(
               environment.drawBetween(1, MAX_WAKE_MICROS),
-              busyUntilMicros - environment.getNowMicros()),
+              nextCycleMicros - environment.getNowMicros()),
           () -> {
             wakeScheduled = false;
             runCycle();
@@ -245,7 +273,7 @@ final class ServerProcess implements NodeListener {
     if (!alive || pauseCount > 0) {
       return;
     }
-    if (environment.getNowMicros() < busyUntilMicros) {
+    if (cycleEndMicros > 0 || environment.getNowMicros() < nextCycleMicros) {
       scheduleWake();
       return;
     }
@@ -263,9 +291,9 @@ final class ServerProcess implements NodeListener {
       List.copyOf(deliveryHooks).forEach(Runnable::run);
     }
     tasks.finishCycle();
-    busyUntilMicros =
-        environment.getNowMicros()
-            + Math.max(cpu.finishCycle(), cluster.settings().cpuModel.minCycleIntervalMicros());
+    nextCycleMicros = environment.getNowMicros() + cluster.settings().cpuModel.minCycleIntervalMicros();
+long cycleMicros = cpu.finishCycle();
+if (cycleMicros > 0) { scheduleCycleEnd(cycleMicros); }
     if (cluster.settings().changesRoster) {
       cluster.oracle().getRosterOracle().observe(server.getName(), log);
     }

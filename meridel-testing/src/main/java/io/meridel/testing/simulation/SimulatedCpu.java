@@ -49,11 +49,14 @@ public final class SimulatedCpu {
     return micros;
   }
 
-  /** Adds {@code factor - 1} times the normal cost to all work, until the result is run. */
-  Runnable slowDown(int factor) {
-    slowdownFactor += factor - 1;
-    return () -> slowdownFactor -= factor - 1;
-  }
+  /** Adds {@code change} times the normal cost to all work. Returns the new cost over the old. */
+double changeSlowdown(int change) {
+slowdownFactor += change;
+return (double) slowdownFactor / (slowdownFactor - change);
+}
+
+/** Corrects the duration of a cycle during which the speed has changed. */
+void addBusyMicros(long micros) { busyMicros += micros; }
 
   void startCycle() {
     inCycle = true;

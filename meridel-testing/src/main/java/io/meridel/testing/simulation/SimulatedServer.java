@@ -190,7 +190,8 @@ public final class SimulatedServer {
 
   /** Multiplies the costs of {@link Settings#cpuModel} by {@code factor}. */
   public Runnable slowCpu(int factor) {
-    return traceFault("CPU slowdown by a factor of " + factor, cpu.slowDown(factor));
+    changeSlowdown(factor - 1);
+return traceFault("CPU slowdown by a factor of " + factor, () -> changeSlowdown(1 - factor));
   }
 
   public SimulatedCpu getCpu() {
@@ -360,7 +361,12 @@ public final class SimulatedServer {
     }
   }
 
-  private void restoreDiskLatency() {
+  private void changeSlowdown(int change) {
+double ratio = cpu.changeSlowdown(change);
+if (process != null) { process.scaleRemainingCycle(ratio); }
+}
+
+private void restoreDiskLatency() {
     disk.setLatency(MIN_DISK_LATENCY_MICROS, cluster.settings().maxDiskLatencyMicros);
   }
 

@@ -30,7 +30,12 @@ final class Transport implements Network {
   private final Map<SimulatedServer, Long> epochs = new HashMap<>();
   private final WireWriter writer = new WireWriter();
 
-  private record Route(String peer, Lane lane, int index) {}
+  private final List<QueuedFrame> outbox = new ArrayList<>();
+
+@SuppressWarnings("ArrayRecordComponent")
+private record QueuedFrame(Connection connection, byte[] bytes) {}
+
+private record Route(String peer, Lane lane, int index) {}
 
   Transport(Cluster cluster, ServerProcess process) {
     this.environment = cluster.environment();
@@ -69,8 +74,15 @@ final class Transport implements Network {
       outboundConnections.put(route, connection);
       addConnection(target, connection);
     }
-    connection.send(bytes, environment.getNowMicros() + cpu.getElapsedMicros());
-  }
+    outbox.add(new QueuedFrame(connection, bytes));
+if (cpu.getElapsedMicros() == 0) { flush(); }
+}
+
+/** Releases the frames of a cycle at its end, as the real transport does. */
+void flush() {
+outbox.forEach(frame -> frame.connection().send(frame.bytes()));
+outbox.clear();
+}
 
   @Override
   public void disconnect(ServerInfo peer, long roundTripMicros) {

@@ -26,7 +26,8 @@ class ScaleScenarioTest {
   @ValueSource(ints = {320, 1000})
   void controlTrafficAndConvergenceStayBounded(int serverCount) {
     Settings settings = Settings.createWideArea(SITE_COUNT, serverCount);
-    Scenario scenario = new Scenario(settings);
+    settings.cpuModel = CpuModel.CALIBRATED.withMinCycleInterval(3 * MILLISECOND);
+Scenario scenario = new Scenario(settings);
     Simulation simulation = scenario.simulation;
     List<SimulatedServer> servers = simulation.getServers();
     System.out.printf(
@@ -34,7 +35,8 @@ class ScaleScenarioTest {
         "%d servers: started in %d ms%n",
         serverCount,
         simulation.getNowMicros() / MILLISECOND);
-    List<SimulatedClient> clients =
+    assertThat(simulation.getNowMicros()).as("cold start").isLessThan(15 * SECOND);
+List<SimulatedClient> clients =
         IntStream.rangeClosed(1, SITE_COUNT)
             .mapToObj(site -> scenario.startTraffic(simulation.getSite(site).getFirst(), 10, 1, 0))
             .toList();
