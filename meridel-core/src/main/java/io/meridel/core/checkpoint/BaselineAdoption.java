@@ -135,7 +135,7 @@ public final class BaselineAdoption {
             parts.streams.get(snapshot.id()).advanceDurable(snapshot.logged());
             parts.streams.get(snapshot.id()).advanceDelivered(snapshot.logged());
           }
-          parts.stability.advance(delivered);
+          parts.stable.advance(delivered);
           retention.floor.advanceTo(index + 1);
         });
   }
@@ -191,7 +191,7 @@ public final class BaselineAdoption {
     stream.advanceDelivered(snapshot.logged());
     stream.advanceTrimmed(snapshot.logged());
     stream.advanceBaseline(snapshot.baseline());
-    parts.stability.advanceStream(snapshot.id(), snapshot.logged());
+    parts.stable.advanceStream(snapshot.id(), snapshot.logged());
   }
 
   /** A member that only one side has, and whose join the other has delivered, has left. */

@@ -77,7 +77,7 @@ public final class Baselines {
       captured = snapshot.position().delivered();
       if (id == appendedId) {
         setBaseline(id, captured);
-        parts.stability.advance(captured);
+        parts.stable.advance(captured);
       } else if (snapshot.retention().hasAllMarks()) {
         addCandidate(new Candidate(id, captured, 0, snapshot.counts().loggedCount()));
       }

@@ -80,7 +80,7 @@ public final class ComponentBarrier {
     }
     long delayMicros = component.getPropagationDelayMicros();
     Frontier available = component.getAvailable();
-    Frontier known = streams.collect(stream -> computeTarget(stream, available));
+    Frontier known = streams.collectUndelivered(stream -> computeTarget(stream, available));
     obstacles = null;
     for (int remaining = waiters.size(); remaining > 0; remaining--) {
       Waiter waiter = waiters.remove();

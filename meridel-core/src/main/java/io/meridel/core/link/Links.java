@@ -29,10 +29,10 @@ public final class Links {
   /** The period of all protocol timers. */
   public static final long TICK_INTERVAL = 20 * MILLISECOND;
 
-  private static final long PAUSE_THRESHOLD = 100 * MILLISECOND;
-  private static final long ALTERNATE_PROBE_DURATION = 3 * SECOND / 2;
+  private static final long PAUSE_THRESHOLD_MICROS = 100 * MILLISECOND;
+  private static final long ALTERNATE_PROBE_DURATION_MICROS = 3 * SECOND / 2;
 
-  private static final long IDLE_PING_INTERVAL_PER_SERVER = 3 * MILLISECOND;
+  private static final long IDLE_PING_INTERVAL_PER_SERVER_MICROS = 3 * MILLISECOND;
 
   private record Alternate(long server, int offset, long since) {}
 
@@ -76,33 +76,33 @@ public final class Links {
   public void onPing(Peer peer, LinkFrame.Ping ping) {
     ServerState state = ping.state();
     // Until its addition is delivered here, a server is in no group and so in no view of this one.
-    peer.onPing(ping, roster.find(peer.getId()) == null ? state.withoutCell() : state);
+    peer.onPing(ping, roster.find(peer.getId()) == null ? state.withoutGroup() : state);
   }
 
   /** Must precede the events that queued up while this process was paused. */
   public void detectOwnPause() {
     long gap = context.getAge(observedAt);
     observedAt = context.getNow();
-    if (gap > PAUSE_THRESHOLD) {
+    if (gap > PAUSE_THRESHOLD_MICROS) {
       peers.values().forEach(peer -> peer.discountPause(gap));
       connectedAt += gap;
-      resumedAt = gap > Peer.MIN_FAILURE_TIMEOUT ? observedAt : resumedAt;
+      resumedAt = gap > Peer.MIN_FAILURE_TIMEOUT_MICROS ? observedAt : resumedAt;
     }
   }
 
   /** Returns whether a pause that failed this server's links has just ended. */
-  public boolean wasPausedLately() {
-    return context.getAge(resumedAt) < Peer.MIN_FAILURE_TIMEOUT;
+  public boolean hasRecentProcessPause() {
+    return context.getAge(resumedAt) < Peer.MIN_FAILURE_TIMEOUT_MICROS;
   }
 
   public void tick(ServerState state) {
-    if (state.cell() != ownState.cell()
+    if (state.group() != ownState.group()
         || state.ready() != ownState.ready()
         || Integer.highestOneBit(state.roomKibibytes())
             != Integer.highestOneBit(ownState.roomKibibytes())
         || state.leaving() != ownState.leaving()
-        || state.solitary() != ownState.solitary()
-        || state.degraded() != ownState.degraded()
+        || state.singleton() != ownState.singleton()
+        || state.ejected() != ownState.ejected()
         || (state.freePermille() == 0) != (ownState.freePermille() == 0)) {
       peers.values().forEach(Peer::schedulePing);
     }
@@ -120,18 +120,20 @@ public final class Links {
     // slowly.
     long idleInterval =
         Math.clamp(
-            roster.getMembers().size() * IDLE_PING_INTERVAL_PER_SERVER,
-            Peer.ACTIVE_PING_INTERVAL,
+            roster.getMembers().size() * IDLE_PING_INTERVAL_PER_SERVER_MICROS,
+            Peer.ACTIVE_PING_INTERVAL_MICROS,
             SECOND);
     long followerInterval =
-        Math.max(Peer.ACTIVE_PING_INTERVAL, siteMembers.size() * IDLE_PING_INTERVAL_PER_SERVER);
+        Math.max(
+            Peer.ACTIVE_PING_INTERVAL_MICROS,
+            siteMembers.size() * IDLE_PING_INTERVAL_PER_SERVER_MICROS);
     boolean leading = state.leader() == context.getSelfId();
     List<Peer> live = new ArrayList<>();
     List<Peer> liveInSite = new ArrayList<>();
     for (Iterator<Peer> iterator = peers.values().iterator(); iterator.hasNext(); ) {
       Peer peer = iterator.next();
       long activeInterval =
-          peer.isLocal() && leading ? followerInterval : Peer.ACTIVE_PING_INTERVAL;
+          peer.isLocal() && leading ? followerInterval : Peer.ACTIVE_PING_INTERVAL_MICROS;
       boolean active = peer.isLocal() ? leading || peer.isLeader() : leading && peer.isLeader();
       if (!peer.tick(
           active ? activeInterval : idleInterval, state, roster.find(peer.getId()) != null)) {
@@ -208,11 +210,6 @@ public final class Links {
    * order. Connected servers compute the same list.
    */
   public List<Long> getServingSiteMembers() {
-    return servingSiteMembers;
-  }
-
-  /** Returns the servers of this site that may be parents in this server's relay trees. */
-  public List<Long> listRelays() {
     return servingSiteMembers;
   }
 
@@ -298,7 +295,8 @@ public final class Links {
     }
     if (peer != null && peer.isLive() && (isFit(peer) || !siteLinks.containsKey(site))) {
       siteLinks.put(site, peer);
-    } else if (alternate == null || context.getAge(alternate.since()) > ALTERNATE_PROBE_DURATION) {
+    } else if (alternate == null
+        || context.getAge(alternate.since()) > ALTERNATE_PROBE_DURATION_MICROS) {
       // Each site starts at another offset, so that no server takes over all links of a failed one.
       int previousOffset =
           alternate == null
@@ -313,7 +311,7 @@ public final class Links {
 
   /** Returns whether {@code peer} and its link are fit to carry streams between sites. */
   public static boolean isFit(Peer peer) {
-    return peer.isSteady() && isHealthy(peer);
+    return peer.isPastHoldDown() && isHealthy(peer);
   }
 
   /** Returns whether {@code peer} answers and can take roles, whatever its link's history. */
@@ -323,7 +321,7 @@ public final class Links {
         && state.ready()
         && !state.leaving()
         && state.freePermille() > 0
-        && !state.degraded();
+        && !state.ejected();
   }
 
   /** Applies each preference in turn, unless it would leave nobody. */
@@ -333,9 +331,10 @@ public final class Links {
     // If most links have just failed, the cause is this server or an overload of the whole site.
     boolean commonFailure =
         liveSitePeers.size() > 1
-            && 2 * liveSitePeers.stream().filter(Peer::isSteady).count() < liveSitePeers.size();
+            && 2 * liveSitePeers.stream().filter(Peer::isPastHoldDown).count()
+                < liveSitePeers.size();
     for (Peer peer : liveSitePeers) {
-      if (peer.isResponsive() && (peer.isSteady() || commonFailure)) {
+      if (peer.isResponsive() && (peer.isPastHoldDown() || commonFailure)) {
         members.add(peer.getId());
       }
     }
@@ -345,11 +344,11 @@ public final class Links {
     retainIfAny(members, server -> getState(server).ready());
     retainIfAny(members, server -> getState(server).freePermille() > 0);
     // Servers that are catching up keep their roles if the rest would get over twice their load.
-    if (2 * members.stream().filter(server -> getState(server).solitary()).count()
+    if (2 * members.stream().filter(server -> getState(server).singleton()).count()
         <= members.size()) {
-      members.removeIf(server -> getState(server).solitary());
+      members.removeIf(server -> getState(server).singleton());
     }
-    retainIfAny(members, server -> !getState(server).degraded());
+    retainIfAny(members, server -> !getState(server).ejected());
     return members;
   }
 

@@ -13,16 +13,14 @@ import io.meridel.wire.peer.ServerState;
 
 /** The link to one other server, with its failure detector. */
 public final class Peer {
-  static final long ACTIVE_PING_INTERVAL = 100 * MILLISECOND;
-  private static final long WIDE_AREA_FEED_PING_INTERVAL = 40 * MILLISECOND;
-  public static final long MIN_FAILURE_TIMEOUT = 400 * MILLISECOND;
-  private static final long LEASE = 5 * SECOND / 2;
-  private static final long MIN_READMISSION_DELAY = 250 * MILLISECOND;
-  private static final long MAX_READMISSION_DELAY = 2 * SECOND;
-  private static final long RECONNECT_INTERVAL = 5 * SECOND;
-  private static final long FLAP_MEMORY = 10 * SECOND;
-
-  private static final long LATENESS_HALF_LIFE = 10 * SECOND;
+  static final long ACTIVE_PING_INTERVAL_MICROS = 100 * MILLISECOND;
+  private static final long WIDE_AREA_FEED_PING_INTERVAL_MICROS = 40 * MILLISECOND;
+  public static final long MIN_FAILURE_TIMEOUT_MICROS = 400 * MILLISECOND;
+  private static final long LEASE_MICROS = 5 * SECOND / 2;
+  private static final long MIN_READMISSION_DELAY_MICROS = 250 * MILLISECOND;
+  private static final long MAX_READMISSION_DELAY_MICROS = 2 * SECOND;
+  private static final long RECONNECT_INTERVAL_MICROS = 5 * SECOND;
+  private static final long FLAP_MEMORY_MICROS = 10 * SECOND;
 
   private final Context context;
   private final Network network;
@@ -53,8 +51,6 @@ public final class Peer {
   private long liveReceivedAt;
   private long backlogReceivedAt;
   private long reconnectAt;
-  private long maxLateness;
-  private long maxLatenessAt;
 
   private final DelayEstimator roundTrip = new DelayEstimator();
   private DelayEstimator outboundDelay = new DelayEstimator();
@@ -65,7 +61,7 @@ public final class Peer {
     this.info = info;
     this.id = info.computeId();
     this.local = info.site().equals(context.getSelf().site());
-    this.reconnectAt = context.getNow() + LEASE;
+    this.reconnectAt = context.getNow() + LEASE_MICROS;
   }
 
   public long getId() {
@@ -100,7 +96,7 @@ public final class Peer {
   }
 
   /** Returns whether the link is live and has served the delay that its recent failures earned. */
-  public boolean isSteady() {
+  public boolean isPastHoldDown() {
     return live && context.getNow() >= steadyAt;
   }
 
@@ -119,25 +115,13 @@ public final class Peer {
     return getSilenceDuration() > peerPingInterval + Links.TICK_INTERVAL / 2;
   }
 
-  /** Returns whether a ping is overdue by twice as much as any recent frame that did arrive. */
-  public boolean isUnusuallySilent() {
-    return hasMissedPing() && getSilenceDuration() > peerPingInterval + 2 * maxLateness;
-  }
-
   public long getSilenceDuration() {
     return context.getAge(frameReceivedAt);
   }
 
-  /**
-   * Returns whether the link works just now. A slowly pinged one stays responsive long after a cut.
-   */
-  public boolean hasRecentFrame() {
-    return isResponsive() && getSilenceDuration() < ACTIVE_PING_INTERVAL;
-  }
-
   /** Returns whether the link is live, or is new and has carried a frame just now. */
   public boolean isUsable() {
-    return live || (getSilenceDuration() < SECOND && context.getAge(failedAt) > LEASE);
+    return live || (getSilenceDuration() < SECOND && context.getAge(failedAt) > LEASE_MICROS);
   }
 
   public long getPingReceivedAt() {
@@ -194,7 +178,7 @@ public final class Peer {
 
   /** Keeps the link open for the length of a lease. */
   public void require() {
-    requiredUntil = context.getNow() + LEASE;
+    requiredUntil = context.getNow() + LEASE_MICROS;
   }
 
   /**
@@ -209,7 +193,7 @@ public final class Peer {
   public void reconnect() {
     network.disconnect(info, getRoundTrip());
     // The transport repeats its own attempts, and another call would end a handshake in progress.
-    reconnectAt = context.getNow() + RECONNECT_INTERVAL;
+    reconnectAt = context.getNow() + RECONNECT_INTERVAL_MICROS;
   }
 
   /** A running peer sees the loss too and pings at once, if necessary over a new connection. */
@@ -231,18 +215,10 @@ public final class Peer {
       state = ServerState.UNKNOWN;
       pingReceivedAt = 0;
     }
-    recordLateness();
+
     frameReceivedAt = context.getNow();
     replyDeadline = Long.MAX_VALUE;
     return true;
-  }
-
-  private void recordLateness() {
-    long lateness = getSilenceDuration() - peerPingInterval;
-    if (live && (lateness > maxLateness || context.getAge(maxLatenessAt) > LATENESS_HALF_LIFE)) {
-      maxLateness = Math.max(maxLateness / 2, lateness);
-      maxLatenessAt = context.getNow();
-    }
   }
 
   void onPing(LinkFrame.Ping ping, ServerState newState) {
@@ -259,10 +235,10 @@ public final class Peer {
     peerPingInterval = ping.intervalMillis() * MILLISECOND;
     heardByPeer = ping.hearing();
     listedByPeer = ping.listed();
-    groupSince = newState.cell() == state.cell() ? groupSince : now;
+    groupSince = newState.group() == state.group() ? groupSince : now;
     state = newState;
     if (ping.required()) {
-      requiredByPeerUntil = now + LEASE;
+      requiredByPeerUntil = now + LEASE_MICROS;
     }
     // A ping from before the link was live may have waited for the connection's handshake.
     if (live && ping.hearing() && ping.echoMicros() > liveSince && ping.echoMicros() <= now) {
@@ -273,7 +249,7 @@ public final class Peer {
       live = true;
       liveSince = now;
 
-      steadyAt = context.getAge(failedAt) < FLAP_MEMORY ? now + readmissionDelay : now;
+      steadyAt = context.getAge(failedAt) < FLAP_MEMORY_MICROS ? now + readmissionDelay : now;
     }
   }
 
@@ -288,7 +264,7 @@ public final class Peer {
   /** Detects failure and sends a due ping. Returns false once neither side needs the link. */
   boolean tick(long pingInterval, ServerState ownState, boolean listed) {
     long now = context.getNow();
-    if (now > Math.max(requiredUntil, requiredByPeerUntil) && getSilenceDuration() > LEASE) {
+    if (now > Math.max(requiredUntil, requiredByPeerUntil) && getSilenceDuration() > LEASE_MICROS) {
       fail();
       network.disconnect(info, 0);
       return false;
@@ -299,7 +275,7 @@ public final class Peer {
     if (!live && now >= reconnectAt) {
       reconnect();
     }
-    long feedInterval = local ? ACTIVE_PING_INTERVAL : WIDE_AREA_FEED_PING_INTERVAL;
+    long feedInterval = local ? ACTIVE_PING_INTERVAL_MICROS : WIDE_AREA_FEED_PING_INTERVAL_MICROS;
     long interval = now < fastUntil ? feedInterval : pingInterval;
     // The peer expects the next ping at the interval that the previous one announced.
     if (now <= Math.max(requiredUntil, requiredByPeerUntil)
@@ -339,9 +315,10 @@ public final class Peer {
    */
   private boolean isHeartbeatCurrent() {
     long timeoutMicros =
-        Math.max(MIN_FAILURE_TIMEOUT, 2 * peerPingInterval + 2 * ACTIVE_PING_INTERVAL);
+        Math.max(
+            MIN_FAILURE_TIMEOUT_MICROS, 2 * peerPingInterval + 2 * ACTIVE_PING_INTERVAL_MICROS);
     return context.getAge(live ? frameReceivedAt : pingReceivedAt) < timeoutMicros
-        && context.getAge(pingReceivedAt) < LEASE;
+        && context.getAge(pingReceivedAt) < LEASE_MICROS;
   }
 
   private void fail() {
@@ -349,11 +326,13 @@ public final class Peer {
     if (live) {
       live = false;
       heardByPeer = false;
-      boolean flapping = context.getAge(failedAt) < FLAP_MEMORY;
+      boolean flapping = context.getAge(failedAt) < FLAP_MEMORY_MICROS;
       readmissionDelay =
-          flapping ? Math.min(2 * readmissionDelay, MAX_READMISSION_DELAY) : MIN_READMISSION_DELAY;
+          flapping
+              ? Math.min(2 * readmissionDelay, MAX_READMISSION_DELAY_MICROS)
+              : MIN_READMISSION_DELAY_MICROS;
       failedAt = context.getNow();
-      reconnectAt = failedAt + MIN_FAILURE_TIMEOUT;
+      reconnectAt = failedAt + MIN_FAILURE_TIMEOUT_MICROS;
       context.logDebug("link to " + info.name() + " failed");
     }
   }

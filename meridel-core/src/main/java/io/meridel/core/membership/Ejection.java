@@ -126,7 +126,7 @@ public final class Ejection {
             ? Integer.MAX_VALUE
             : Math.max(lagMicros, STEPS_PER_DELIVERY * stepMicros),
         state.hasStalledDisk() ? OutlierDetector.Priority.FAILED : priority,
-        state.degraded());
+        state.ejected());
   }
 
   private long computeLagBehindFollowers() {

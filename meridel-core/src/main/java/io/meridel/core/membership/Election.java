@@ -54,9 +54,9 @@ public final class Election {
     this.overlay = overlay;
     this.ranking =
         Comparator.comparing(this::isUnfit)
-            .thenComparing((Long server) -> links.getState(server).solitary())
+            .thenComparing((Long server) -> links.getState(server).singleton())
             .thenComparing(Comparator.naturalOrder());
-    this.leaderlessSince = context.getNow() + Peer.MIN_FAILURE_TIMEOUT;
+    this.leaderlessSince = context.getNow() + Peer.MIN_FAILURE_TIMEOUT_MICROS;
   }
 
   public boolean isLeader() {
@@ -157,12 +157,12 @@ public final class Election {
         links.getLiveSitePeers().stream()
             .filter(
                 peer ->
-                    peer.getState().cell() == group
+                    peer.getState().group() == group
                         && reports.find(peer) instanceof MembershipFrame.Summary)
             .toList();
     inSyncFollowers =
         followers.stream()
-            .filter(peer -> peer.isSteady() && reports.isMutuallyInSync(peer))
+            .filter(peer -> peer.isPastHoldDown() && reports.isMutuallyInSync(peer))
             .toList();
     singleton = inSyncFollowers.isEmpty() && (singleton || context.getNow() > leadUntil);
     successor = isUnfit(context.getSelfId()) ? successor : Ids.NONE;
@@ -176,13 +176,14 @@ public final class Election {
     List<Peer> betterLeaders =
         listLeaders().stream()
             .filter(
-                peer -> peer.isSteady() && ranking.compare(peer.getId(), context.getSelfId()) < 0)
+                peer ->
+                    peer.isPastHoldDown() && ranking.compare(peer.getId(), context.getSelfId()) < 0)
             .toList();
     boolean dispensable = betterLeaders.size() > 1 || successor != Ids.NONE || isIsolatedByLag();
     for (Peer peer : betterLeaders) {
       if (context.getNow() > leadUntil
           && (dispensable || reports.isMutuallyInSync(peer))
-          && overlay.isReplaceableBy(peer.getState().cell())) {
+          && overlay.isReplaceableBy(peer.getState().group())) {
         follow(peer);
         return;
       }
@@ -191,13 +192,14 @@ public final class Election {
 
   private void selectLeader() {
     if (leader != null
-        && !(leader.isLive() && leader.isLeader() && leader.getState().cell() == group)) {
+        && !(leader.isLive() && leader.isLeader() && leader.getState().group() == group)) {
       leader = null;
       group = Ids.NONE;
       leaderlessSince = context.getNow();
     }
     Comparator<Peer> preference =
-        Comparator.comparing((Peer peer) -> !peer.isSteady() || !reports.isMutuallyInSync(peer))
+        Comparator.comparing(
+                (Peer peer) -> !peer.isPastHoldDown() || !reports.isMutuallyInSync(peer))
             .thenComparing(peer -> isUnfit(peer.getId()));
     Peer best = listLeaders().stream().min(preference).orElse(null);
     MembershipFrame.SiteProgress leaderReport = findLeaderReport();
@@ -236,14 +238,14 @@ public final class Election {
     long rank = hasJoinedGroup ? betterCount : Math.max(betterCount, links.getRank());
     long stepCount = Math.min(rank, Long.SIZE + 1 - Long.numberOfLeadingZeros(rank));
     // Such a server has more likely lost its links than its site has lost the leader.
-    boolean suspect = isUnfit(context.getSelfId()) || links.wasPausedLately();
+    boolean suspect = isUnfit(context.getSelfId()) || links.hasRecentProcessPause();
     return (suspect ? stepCount + 2 : stepCount) * computeHandshakeMicros();
   }
 
   private boolean isBridgeNeeded() {
     long lastPingAt = 0;
     for (Peer peer : links.getLivePeers()) {
-      long peerGroup = peer.getState().cell();
+      long peerGroup = peer.getState().group();
       if (peerGroup != Ids.NONE
           && peerGroup != group
           && !reachableGroups.contains(peerGroup)
@@ -261,13 +263,13 @@ public final class Election {
   }
 
   private boolean isUnfit(Long server) {
-    return links.isLeaving(server) || links.getState(server).degraded();
+    return links.isLeaving(server) || links.getState(server).ejected();
   }
 
   private void follow(Peer newLeader) {
     overlay.setOwnGroup(Ids.NONE);
     leader = newLeader;
-    group = newLeader.getState().cell();
+    group = newLeader.getState().group();
     followers = List.of();
     inSyncFollowers = List.of();
     successor = Ids.NONE;

@@ -207,7 +207,8 @@ public final class LeaderOverlay {
             entry ->
                 new Announcement.GroupLink(
                     entry.getKey(),
-                    entry.getValue().probe().isInSync() && entry.getValue().leader().isSteady()))
+                    entry.getValue().probe().isInSync()
+                        && entry.getValue().leader().isPastHoldDown()))
         .toList();
   }
 
@@ -226,10 +227,10 @@ public final class LeaderOverlay {
               Peer leader = entry.getValue().leader();
               return leader.getEpoch() != entry.getValue().epoch()
                   || !leader.isLeader()
-                  || leader.getState().cell() != entry.getKey();
+                  || leader.getState().group() != entry.getKey();
             });
     for (Peer peer : links.getLivePeers()) {
-      if (peer.isLive() && peer.isLeader() && !adjacent.containsKey(peer.getState().cell())) {
+      if (peer.isLive() && peer.isLeader() && !adjacent.containsKey(peer.getState().group())) {
         addAdjacency(peer);
       }
     }
@@ -248,11 +249,11 @@ public final class LeaderOverlay {
 
   private void addAdjacency(Peer leader) {
     adjacent.put(
-        leader.getState().cell(),
+        leader.getState().group(),
         new Adjacency(
             leader, leader.getEpoch(), context.getNow(), new ReplicationLagProbe(streams)));
     announcedAt.remove(Announcement.Progress.class);
-    boolean connectedBefore = getConnectedGroups().contains(leader.getState().cell());
+    boolean connectedBefore = getConnectedGroups().contains(leader.getState().group());
 
     for (long group : connectedBefore ? Set.of(ownGroup) : getConnectedGroups()) {
       sendFullState(leader, group);
@@ -300,7 +301,7 @@ public final class LeaderOverlay {
     // nothing.
     Set<Long> informed = new HashSet<>();
     if (sender != null) {
-      for (long group : new long[] {flood.group(), sender.getState().cell()}) {
+      for (long group : new long[] {flood.group(), sender.getState().group()}) {
         informed.add(group);
         listLinks(group).forEach(link -> informed.add(link.group()));
       }

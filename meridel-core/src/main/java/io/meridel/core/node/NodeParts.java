@@ -13,8 +13,6 @@ import io.meridel.core.group.Groups;
 import io.meridel.core.journal.Journal;
 import io.meridel.core.link.Links;
 import io.meridel.core.membership.CurrentView;
-import io.meridel.core.membership.Election;
-import io.meridel.core.membership.ProgressExchange;
 import io.meridel.core.membership.Readiness;
 import io.meridel.core.membership.ViewInstaller;
 import io.meridel.core.replication.Replicator;
@@ -35,7 +33,6 @@ import io.meridel.core.sequencing.PredecessorAvailability;
 import io.meridel.core.sequencing.Publishing;
 import io.meridel.core.sequencing.Sequencer;
 import io.meridel.core.session.ClientSessions;
-import io.meridel.core.stability.Stability;
 import io.meridel.core.stability.StableFrontier;
 import io.meridel.core.stream.MessageCounts;
 import io.meridel.core.stream.StreamTable;
@@ -77,9 +74,7 @@ public final class NodeParts {
   public final Publishing publishing;
   public final ControlPlane control;
   public final ViewInstaller installer;
-  public final Election election;
-  public final ProgressExchange exchange;
-  public final Stability stability;
+  public final StableFrontier stable;
   public final ComponentBarrier barrier;
   public final ClientSessions sessions;
   public final RetentionParts retention;
@@ -117,7 +112,7 @@ public final class NodeParts {
         new Sequencer.Services(
             context, roster, links, streams, view, budget, custody, replicator, encoder);
     installer = new ViewInstaller(context, roster, streams, journal, view, replicator, deliverer);
-    StableFrontier stable = new StableFrontier(streams, counts, context.getListener()::onStable);
+    stable = new StableFrontier(streams, counts, context.getListener()::onStable);
     control =
         new ControlPlane(
             context,
@@ -131,9 +126,7 @@ public final class NodeParts {
             installer,
             stable,
             budget::needsFastStability);
-    election = control.election;
-    exchange = control.exchange;
-    stability = control.stability;
+
     readiness = new Readiness(context, roster, links, journal, view, control.reports);
 
     admission =

@@ -55,7 +55,7 @@ record SessionWiring(NodeParts parts) implements SessionEnvironment, ComponentBa
 
   @Override
   public boolean isCurrent() {
-    return parts.readiness.isReady() && !parts.links.wasPausedLately();
+    return parts.readiness.isReady() && !parts.links.hasRecentProcessPause();
   }
 
   @Override

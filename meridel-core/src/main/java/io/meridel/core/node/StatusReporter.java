@@ -79,7 +79,7 @@ public final class StatusReporter {
                     .map(this::describeHeld),
                 listMissing())
             .toList();
-    List<String> blockers = roster.getSortedNames(parts.stability.getBlockers());
+    List<String> blockers = roster.getSortedNames(parts.control.stability.getBlockers());
     return new NodeStatus(
         parts.context.getSelf().name(),
         parts.context.getSelf().site(),
@@ -106,7 +106,7 @@ public final class StatusReporter {
 
   private void sampleStalls() {
     Map<StreamState, Stall> stalls = new LinkedHashMap<>();
-    for (StreamState stream : parts.streams.getUnstable()) {
+    for (StreamState stream : parts.streams.getUndelivered()) {
       if (stream.getKnown() > stream.getReceived() && stream.getLogged() == stream.getReceived()) {
         Stall previous = stallsByStream.get(stream);
         stalls.put(
@@ -145,7 +145,7 @@ public final class StatusReporter {
         new TreeMap<>(
             Map.of(
                 "leader",
-                parts.election.isLeader(),
+                parts.control.election.isLeader(),
                 "sequencer",
                 parts.sequencer.isActive(),
                 "standby",
@@ -197,11 +197,12 @@ public final class StatusReporter {
     } else if (trend != null && trend.perSecond < -1) {
       seconds = backlog / -trend.perSecond;
     }
-    return new NodeStatus.SiteStatus(site, parts.exchange.isReachable(site), backlog, seconds);
+    return new NodeStatus.SiteStatus(
+        site, parts.control.exchange.isReachable(site), backlog, seconds);
   }
 
   private long countBacklog(String site) {
-    return parts.streams.getUnstable().stream()
+    return parts.streams.getUndelivered().stream()
         .filter(stream -> stream.getSite().equals(site))
         .mapToLong(stream -> stream.getKnown() - stream.getDelivered())
         .sum();

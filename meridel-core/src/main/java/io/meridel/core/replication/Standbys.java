@@ -15,7 +15,7 @@ final class Standbys {
   /** Fit servers first, then the shortest path, the longest prefix and the latest report. */
   private static final Comparator<Map.Entry<Source, Lead>> PREFERENCE =
       Comparator.<Map.Entry<Source, Lead>, Boolean>comparing(
-              entry -> !entry.getKey().peer().getState().degraded())
+              entry -> !entry.getKey().peer().getState().ejected())
           .thenComparing(entry -> !entry.getKey().isForwarded())
           .thenComparing(entry -> entry.getKey().peer().isLocal())
           .thenComparingLong(entry -> entry.getValue().getSequence())

@@ -116,7 +116,7 @@ final class Watches {
   /** In each relay tree, at least one of the two has another parent than this server. */
   private List<Peer> selectSiteStandbys() {
     List<Peer> ring = new ArrayList<>(links.getLiveSitePeers());
-    ring.removeIf(peer -> !links.listRelays().contains(peer.getId()));
+    ring.removeIf(peer -> !links.getServingSiteMembers().contains(peer.getId()));
     if (ring.size() < 2) {
       ring = new ArrayList<>(links.getLiveSitePeers());
     }

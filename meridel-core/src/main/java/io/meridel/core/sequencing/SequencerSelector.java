@@ -101,7 +101,7 @@ final class SequencerSelector {
   }
 
   /**
-   * A busy server keeps its stream while it is degraded. Its uncompressed runs would cost it more
+   * A busy server keeps its stream while it is ejected. Its uncompressed runs would cost it more
    * than sequencing does, and would overload the next server too.
    */
   private boolean canKeepOwnStream() {
@@ -118,7 +118,7 @@ final class SequencerSelector {
         present != null
             && present.isLive()
             && !present.isResponsive()
-            && !present.getState().degraded();
+            && !present.getState().ejected();
     return Stream.concat(
             links.getServingSiteMembers().stream(), late ? Stream.of(selected) : Stream.empty())
         .distinct()

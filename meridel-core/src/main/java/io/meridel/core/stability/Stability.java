@@ -100,15 +100,6 @@ public final class Stability implements LeaderOverlay.Listener {
     overlay.addListener(this);
   }
 
-  /** Takes entries that every server is known to have delivered. */
-  public void advance(Frontier delivered) {
-    stable.advance(delivered);
-  }
-
-  public void advanceStream(long stream, long sequence) {
-    stable.advanceStream(stream, sequence);
-  }
-
   /** Returns the servers that hold stability back. */
   public List<Long> getBlockers() {
     return blockers;

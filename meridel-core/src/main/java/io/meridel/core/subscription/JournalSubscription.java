@@ -413,7 +413,8 @@ final class JournalSubscription implements Subscription {
   }
 
   private void showCut(ShownSet shownSet, JournalRecord.Installed install) {
-    Frontier cut = expand(install.cut());
+    // A stream that was opened before the flush implies none of the batches after it.
+    Frontier cut = streams.expand(install.cut(), stream -> stream.getFirstJournalIndex() < index);
     List<DeliveredBatch> postponed = new ArrayList<>();
     for (long next = index; next < scanIndex; next++) {
       JournalRecord record = readOrEnd(next);

@@ -27,7 +27,7 @@ final class Connection {
   private long receiverEpoch;
   private long queuedBytes;
   private int transmittedOffset;
-  
+
   private long lastArrivalMicros;
 
   /** The frames in flight whose arrival time has passed. */
@@ -78,7 +78,9 @@ final class Connection {
   }
 
   void send(byte[] frame) {
-if (senderClosed) { return; }
+    if (senderClosed) {
+      return;
+    }
     if (queuedBytes > MAX_QUEUED_BYTES) {
       environment.counters().increment("frames dropped from a full queue");
       return;

@@ -46,10 +46,10 @@ final class ServerProcess implements NodeListener {
   private long deadlineMicros;
   private long nextCycleMicros;
 
-/** When the current cycle ends, or 0 between cycles. */
-private long cycleEndMicros;
+  /** When the current cycle ends, or 0 between cycles. */
+  private long cycleEndMicros;
 
-private boolean wakeAfterCycle;
+  private boolean wakeAfterCycle;
   private int pauseCount;
   private int cyclesWithoutWait;
   private boolean wakeScheduled;
@@ -124,16 +124,16 @@ private boolean wakeAfterCycle;
   }
 
   /** Multiplies the time that the current cycle still takes, if there is one, by {@code ratio}. */
-void scaleRemainingCycle(double ratio) {
-if (cycleEndMicros > 0) {
-long remainingMicros = cycleEndMicros - environment.getNowMicros();
-long scaledMicros = Math.round(ratio * remainingMicros);
-server.getCpu().addBusyMicros(scaledMicros - remainingMicros);
-scheduleCycleEnd(scaledMicros);
-}
-}
+  void scaleRemainingCycle(double ratio) {
+    if (cycleEndMicros > 0) {
+      long remainingMicros = cycleEndMicros - environment.getNowMicros();
+      long scaledMicros = Math.round(ratio * remainingMicros);
+      server.getCpu().addBusyMicros(scaledMicros - remainingMicros);
+      scheduleCycleEnd(scaledMicros);
+    }
+  }
 
-/** Runs {@code task} on the node's thread, unless the process ends first. */
+  /** Runs {@code task} on the node's thread, unless the process ends first. */
   void execute(Runnable task) {
     if (alive) {
       tasks.addDataTask(() -> runTask(task));
@@ -243,20 +243,24 @@ scheduleCycleEnd(scaledMicros);
   }
 
   private void scheduleCycleEnd(long remainingMicros) {
-long endMicros = environment.getNowMicros() + remainingMicros;
-cycleEndMicros = endMicros;
-environment.schedule(remainingMicros, () -> {
-if (cycleEndMicros == endMicros) {
-cycleEndMicros = 0;
-transport.flush();
-if (wakeAfterCycle) { scheduleWake(); }
-}
-});
-}
+    long endMicros = environment.getNowMicros() + remainingMicros;
+    cycleEndMicros = endMicros;
+    environment.schedule(
+        remainingMicros,
+        () -> {
+          if (cycleEndMicros == endMicros) {
+            cycleEndMicros = 0;
+            transport.flush();
+            if (wakeAfterCycle) {
+              scheduleWake();
+            }
+          }
+        });
+  }
 
-private void scheduleWake() {
-wakeAfterCycle = cycleEndMicros > 0;
-if (!wakeAfterCycle &&!wakeScheduled && pauseCount == 0) {
+  private void scheduleWake() {
+    wakeAfterCycle = cycleEndMicros > 0;
+    if (!wakeAfterCycle && !wakeScheduled && pauseCount == 0) {
       wakeScheduled = true;
       environment.schedule(
           Math.max(
@@ -291,9 +295,12 @@ if (!wakeAfterCycle &&!wakeScheduled && pauseCount == 0) {
       List.copyOf(deliveryHooks).forEach(Runnable::run);
     }
     tasks.finishCycle();
-    nextCycleMicros = environment.getNowMicros() + cluster.settings().cpuModel.minCycleIntervalMicros();
-long cycleMicros = cpu.finishCycle();
-if (cycleMicros > 0) { scheduleCycleEnd(cycleMicros); }
+    nextCycleMicros =
+        environment.getNowMicros() + cluster.settings().cpuModel.minCycleIntervalMicros();
+    long cycleMicros = cpu.finishCycle();
+    if (cycleMicros > 0) {
+      scheduleCycleEnd(cycleMicros);
+    }
     if (cluster.settings().changesRoster) {
       cluster.oracle().getRosterOracle().observe(server.getName(), log);
     }

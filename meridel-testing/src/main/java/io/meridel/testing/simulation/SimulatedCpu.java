@@ -50,13 +50,15 @@ public final class SimulatedCpu {
   }
 
   /** Adds {@code change} times the normal cost to all work. Returns the new cost over the old. */
-double changeSlowdown(int change) {
-slowdownFactor += change;
-return (double) slowdownFactor / (slowdownFactor - change);
-}
+  double changeSlowdown(int change) {
+    slowdownFactor += change;
+    return (double) slowdownFactor / (slowdownFactor - change);
+  }
 
-/** Corrects the duration of a cycle during which the speed has changed. */
-void addBusyMicros(long micros) { busyMicros += micros; }
+  /** Corrects the duration of a cycle during which the speed has changed. */
+  void addBusyMicros(long micros) {
+    busyMicros += micros;
+  }
 
   void startCycle() {
     inCycle = true;

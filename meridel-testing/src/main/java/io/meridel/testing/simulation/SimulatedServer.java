@@ -191,7 +191,7 @@ public final class SimulatedServer {
   /** Multiplies the costs of {@link Settings#cpuModel} by {@code factor}. */
   public Runnable slowCpu(int factor) {
     changeSlowdown(factor - 1);
-return traceFault("CPU slowdown by a factor of " + factor, () -> changeSlowdown(1 - factor));
+    return traceFault("CPU slowdown by a factor of " + factor, () -> changeSlowdown(1 - factor));
   }
 
   public SimulatedCpu getCpu() {
@@ -362,11 +362,13 @@ return traceFault("CPU slowdown by a factor of " + factor, () -> changeSlowdown(
   }
 
   private void changeSlowdown(int change) {
-double ratio = cpu.changeSlowdown(change);
-if (process != null) { process.scaleRemainingCycle(ratio); }
-}
+    double ratio = cpu.changeSlowdown(change);
+    if (process != null) {
+      process.scaleRemainingCycle(ratio);
+    }
+  }
 
-private void restoreDiskLatency() {
+  private void restoreDiskLatency() {
     disk.setLatency(MIN_DISK_LATENCY_MICROS, cluster.settings().maxDiskLatencyMicros);
   }
 

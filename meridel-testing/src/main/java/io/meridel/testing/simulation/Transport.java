@@ -32,10 +32,10 @@ final class Transport implements Network {
 
   private final List<QueuedFrame> outbox = new ArrayList<>();
 
-@SuppressWarnings("ArrayRecordComponent")
-private record QueuedFrame(Connection connection, byte[] bytes) {}
+  @SuppressWarnings("ArrayRecordComponent")
+  private record QueuedFrame(Connection connection, byte[] bytes) {}
 
-private record Route(String peer, Lane lane, int index) {}
+  private record Route(String peer, Lane lane, int index) {}
 
   Transport(Cluster cluster, ServerProcess process) {
     this.environment = cluster.environment();
@@ -75,14 +75,16 @@ private record Route(String peer, Lane lane, int index) {}
       addConnection(target, connection);
     }
     outbox.add(new QueuedFrame(connection, bytes));
-if (cpu.getElapsedMicros() == 0) { flush(); }
-}
+    if (cpu.getElapsedMicros() == 0) {
+      flush();
+    }
+  }
 
-/** Releases the frames of a cycle at its end, as the real transport does. */
-void flush() {
-outbox.forEach(frame -> frame.connection().send(frame.bytes()));
-outbox.clear();
-}
+  /** Releases the frames of a cycle at its end, as the real transport does. */
+  void flush() {
+    outbox.forEach(frame -> frame.connection().send(frame.bytes()));
+    outbox.clear();
+  }
 
   @Override
   public void disconnect(ServerInfo peer, long roundTripMicros) {

@@ -27,7 +27,7 @@ class ScaleScenarioTest {
   void controlTrafficAndConvergenceStayBounded(int serverCount) {
     Settings settings = Settings.createWideArea(SITE_COUNT, serverCount);
     settings.cpuModel = CpuModel.CALIBRATED.withMinCycleInterval(3 * MILLISECOND);
-Scenario scenario = new Scenario(settings);
+    Scenario scenario = new Scenario(settings);
     Simulation simulation = scenario.simulation;
     List<SimulatedServer> servers = simulation.getServers();
     System.out.printf(
@@ -36,7 +36,7 @@ Scenario scenario = new Scenario(settings);
         serverCount,
         simulation.getNowMicros() / MILLISECOND);
     assertThat(simulation.getNowMicros()).as("cold start").isLessThan(15 * SECOND);
-List<SimulatedClient> clients =
+    List<SimulatedClient> clients =
         IntStream.rangeClosed(1, SITE_COUNT)
             .mapToObj(site -> scenario.startTraffic(simulation.getSite(site).getFirst(), 10, 1, 0))
             .toList();

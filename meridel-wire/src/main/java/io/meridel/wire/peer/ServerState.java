@@ -8,13 +8,13 @@ import io.meridel.wire.Ids;
  * @param established whether its log belongs to a founded cluster
  * @param freePermille the unpinned share of its log budget, or 0 if it has no room for new sends
  * @param roomKibibytes the space that it has for new sends now, which may be 0 while it frees more
- * @param syncDelayMillis the longest recent wait for its disk
+ * @param syncDelayMillis the longest recent commit, as timed by its disk's thread
  * @param publishRate kibibytes a second from its own clients
- * @param leader the leader of its cell, or none
- * @param cell the id of that cell, or none
- * @param solitary whether it leads a cell with no other member
+ * @param leader the leader of its membership group, or none
+ * @param group the id of that group, or none
+ * @param singleton whether it is in sync with no other server of that group
  * @param leaving whether it is draining or retired, and so takes no role
- * @param degraded whether it has lately been too slow or too far behind for roles
+ * @param ejected whether its leader has found it too slow for roles
  */
 public record ServerState(
     boolean ready,
@@ -24,17 +24,17 @@ public record ServerState(
     int syncDelayMillis,
     int publishRate,
     long leader,
-    long cell,
-    boolean solitary,
+    long group,
+    boolean singleton,
     boolean leaving,
-    boolean degraded) {
+    boolean ejected) {
   private static final int STALLED_SYNC_MILLIS = 1000;
 
   public static final ServerState UNKNOWN =
       new ServerState(false, false, 0, 0, 0, 0, Ids.NONE, Ids.NONE, true, false, false);
 
   /** Returns this state as that of a server that neither leads nor follows. */
-  public ServerState withoutCell() {
+  public ServerState withoutGroup() {
     return new ServerState(
         ready,
         established,
@@ -46,7 +46,7 @@ public record ServerState(
         Ids.NONE,
         true,
         leaving,
-        degraded);
+        ejected);
   }
 
   public boolean hasStalledDisk() {
