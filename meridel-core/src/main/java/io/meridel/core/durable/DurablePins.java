@@ -106,6 +106,12 @@ public final class DurablePins implements HistoryPins {
     return store.getScanIndex() < dueIndex ? filteredCopies.cursors.listLowest() : List.of();
   }
 
+  /** Returns whether {@link #getLimitIndex} will rise without any acknowledgement. */
+  public boolean isAdvancing() {
+    return getFilteredIndex() < Math.min(dueIndex, unfilteredCursors.getLowestIndex())
+        && scanner.hasSpace();
+  }
+
   public Frontier getFloor() {
     return floor.get();
   }

@@ -8,6 +8,8 @@ public interface LogSpace {
   /** Returns whether sends still fit. */
   boolean hasRoom();
 
-  /** Returns whether records that no operator waits for, and spill files, may be written. */
+  /**
+   * Returns whether records that no operator waits for may be published, and spill files rewritten.
+   */
   boolean canWriteState();
 }

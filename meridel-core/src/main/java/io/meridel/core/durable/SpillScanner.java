@@ -123,7 +123,15 @@ final class SpillScanner {
     return (member.getCopy().limitBytes() > 0
             || space.getPinnedBytes() > context.getLog().getBudgetBytes() / 2
             || !space.hasRoom())
-        && space.canWriteState()
+        && hasSpace();
+  }
+
+  /**
+   * Spilling frees more than it writes, so it may use the reserve: other servers' traffic can fill
+   * the log behind a slow scan.
+   */
+  boolean hasSpace() {
+    return context.getLog().getAppendableBytes() > context.getLog().getNominalSegmentBytes()
         && !store.isIndexFull();
   }
 
@@ -191,7 +199,11 @@ final class SpillScanner {
   private final class Round {
     final long endIndex;
     private final long maxScannedBytes = context.getLog().getBudgetBytes() / 64;
-    private final long maxChunkBytes = Math.min(MAX_CHUNK_BYTES, maxScannedBytes);
+    private final long maxChunkBytes =
+        Math.clamp(
+            context.getLog().getAppendableBytes() / 8,
+            1,
+            Math.min(MAX_CHUNK_BYTES, maxScannedBytes));
     private final ArrayDeque<ScanStep.Item> items = new ArrayDeque<>();
     private final Set<String> neededFilters = new HashSet<>();
     private final ChunkBuilder builder = new ChunkBuilder();

@@ -125,6 +125,7 @@ public final class RetentionParts {
     parts.budget.setPeers(parts.links.getLivePeers());
     long pinIndex = Math.max(pins.getLimitIndex(), parts.journal.getFirstIndex());
     reclaimer.setPinIndex(pinIndex < parts.journal.getDurableEnd() ? pinIndex : Long.MAX_VALUE);
+    parts.budget.setPinAdvancing(pins.isAdvancing());
     parts.leases.tick();
     budgetAdjuster.tick();
     download.tick();

@@ -48,6 +48,7 @@ public final class Budget {
   private long copiedBytes;
   private long peerRoomBytes = Long.MAX_VALUE;
   private boolean rosterInView;
+  private boolean pinAdvancing;
   private boolean full;
   private boolean leaving;
 
@@ -66,7 +67,9 @@ public final class Budget {
    * whole roster is in the view.
    */
   public long getLastingPinnedBytes() {
-    return getPinnedBytes() - (rosterInView ? segments.getBytes(Need.CUSTODY) : 0);
+    return getPinnedBytes()
+        - (rosterInView ? segments.getBytes(Need.CUSTODY) : 0)
+        - (pinAdvancing ? segments.getBytes(Need.SUBSCRIPTION) : 0);
   }
 
   /** Returns the pinned bytes at which the log is full. Half of the reserve is history. */
@@ -259,6 +262,13 @@ public final class Budget {
   /** Changes the bytes that compactions in progress write. */
   void addCopiedBytes(long byteCount) {
     copiedBytes += byteCount;
+  }
+
+  /**
+   * Notes whether the pin of the durable subscriptions rises by itself, so that sends wait for it.
+   */
+  public void setPinAdvancing(boolean pinAdvancing) {
+    this.pinAdvancing = pinAdvancing;
   }
 
   void setLeaving(boolean leaving) {

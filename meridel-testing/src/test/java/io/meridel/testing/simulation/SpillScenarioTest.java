@@ -80,6 +80,31 @@ class SpillScenarioTest {
     simulation.waitUntil("the spill files are deleted", SECOND, () -> getSpilledBytes() == 0);
   }
 
+  @ParameterizedTest
+  @ValueSource(strings = {"site1-1", "site1-2"})
+  void logThatFillsBehindASlowScanRefusesNothingAndRecovers(String sender) {
+    startCluster(1, 1, 4);
+    App app = new App("absent", "track/release");
+    releaser.moveTo(simulation.getServer("site1-3"));
+    Runnable stopReleases = simulation.repeat(() -> 100 * MILLISECOND, () -> publishRelease(0));
+    server.delayNextRead(4 * SECOND);
+    publishPastBudget(simulation.getServer(sender));
+    stopReleases.run();
+    simulation.waitUntil(
+        "all is delivered",
+        10 * SECOND,
+        () ->
+            !releaser.hasPendingMessages()
+                && server
+                    .getNode()
+                    .hasDelivered(simulation.getServer("site1-2").getNode().getDelivered()));
+    simulation.runFor(SECOND);
+
+    assertThat(simulation.getCounters().get("refusals budget_full")).isZero();
+    app.readAndAcknowledge(Integer.MAX_VALUE);
+    assertThat(app.received).isEqualTo(listIds(releases));
+  }
+
   @Test
   void cursorThatCoversADuplicateCoversTheSpilledMessage() {
     startCluster(1, 2, 2);
@@ -99,7 +124,7 @@ class SpillScenarioTest {
     heal.run();
     simulation.runFor(3 * SECOND);
     publishRelease(0);
-    publishPastBudget();
+    publishPastBudget(server);
 
     app.acknowledge(remoteCursor);
     app.readAndAcknowledge(Integer.MAX_VALUE);
@@ -113,7 +138,7 @@ class SpillScenarioTest {
     startCluster(1, 1, 2);
     App app = new App("absent", "track/release");
     publishRelease(0);
-    publishPastBudget();
+    publishPastBudget(server);
     ObservedDisk disk = server.getObservedDisk();
     disk.listFiles().keySet().stream()
         .filter(name -> name.endsWith(".spill"))
@@ -145,8 +170,8 @@ class SpillScenarioTest {
     releases.addAll(releaser.publish(1, payloadBytes));
   }
 
-  private void publishPastBudget() {
-    Runnable stop = simulation.addClient(server).startTraffic(60, 1, 20_000);
+  private void publishPastBudget(SimulatedServer sender) {
+    Runnable stop = simulation.addClient(sender).startTraffic(60, 1, 20_000);
     simulation.runFor(6 * SECOND);
     stop.run();
     simulation.runFor(SECOND);
