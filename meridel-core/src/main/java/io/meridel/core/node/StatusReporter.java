@@ -6,6 +6,7 @@ import io.meridel.core.NodeStatus;
 import io.meridel.core.delivery.Deliverer;
 import io.meridel.core.delivery.DeliveryRule;
 import io.meridel.core.log.Log;
+import io.meridel.core.retention.FillForecast;
 import io.meridel.core.roster.Roster;
 import io.meridel.core.stream.StreamState;
 import io.meridel.wire.Ids;
@@ -29,7 +30,7 @@ public final class StatusReporter {
 
   private final NodeParts parts;
   private final Map<String, Trend> backlogTrends = new HashMap<>();
-  private final Trend pinnedTrend = new Trend();
+  private final FillForecast forecast;
   private Map<StreamState, Stall> stallsByStream = Map.of();
   private long sampledAt;
 
@@ -49,9 +50,11 @@ public final class StatusReporter {
 
   public StatusReporter(NodeParts parts) {
     this.parts = parts;
+    this.forecast = new FillForecast(parts.context, parts.links, parts.budget);
   }
 
   public void tick() {
+    forecast.tick();
     long elapsed = parts.context.getAge(sampledAt);
     if (elapsed >= SAMPLE_INTERVAL) {
       sampledAt = parts.context.getNow();
@@ -64,7 +67,7 @@ public final class StatusReporter {
                   backlogTrends
                       .computeIfAbsent(site, key -> new Trend())
                       .sample(countBacklog(site), seconds));
-      pinnedTrend.sample(parts.budget.getPinnedBytes(), seconds);
+
       sampleStalls();
     }
   }
@@ -163,10 +166,7 @@ public final class StatusReporter {
   private NodeStatus.LogStatus describeLog(List<String> blockers) {
     Log log = parts.context.getLog();
     long pinnedBytes = parts.budget.getPinnedBytes();
-    Double secondsUntilFull =
-        pinnedTrend.perSecond < 1
-            ? null
-            : Math.max(0, parts.budget.getLimitBytes() - pinnedBytes) / pinnedTrend.perSecond;
+
     List<String> pinnedBy = new ArrayList<>(parts.retention.pins.listLimiting());
     blockers.forEach(name -> pinnedBy.add("server " + name));
     Map<String, Long> historyStart = new TreeMap<>();
@@ -180,7 +180,7 @@ public final class StatusReporter {
         parts.retention.budgetAdjuster.getTargetBytes(),
         pinnedBytes,
         pinnedBy,
-        secondsUntilFull,
+        forecast.predictSeconds(),
         historyStart,
         parts.retention.repair.listDamage(),
         parts.retention.repair.getRepairedCount(),

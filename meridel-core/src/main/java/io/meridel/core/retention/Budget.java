@@ -46,6 +46,7 @@ public final class Budget {
   private final SegmentTable segments;
   private long submittedBytes;
   private long copiedBytes;
+  private long encodingBytes;
   private long peerRoomBytes = Long.MAX_VALUE;
   private boolean rosterInView;
   private boolean pinAdvancing;
@@ -105,11 +106,16 @@ public final class Budget {
     submittedBytes += byteCount;
   }
 
+  /** Changes the bytes of the batches that this server has sealed and not yet appended. */
+  public void addEncodingBytes(long byteCount) {
+    encodingBytes += byteCount;
+  }
+
   /** Returns whether a batch with {@code controlRecords} may be kept until it is stable. */
   public boolean canPin(long batchBytes, List<ControlRecord> controlRecords) {
     int unitCount =
         controlRecords.stream().anyMatch(Budget::isOperatorRecord) ? OPERATOR_UNITS : CUSTODY_UNITS;
-    return batchBytes < getPinnableBytes() + unitCount * getUnitBytes()
+    return batchBytes + encodingBytes < getPinnableBytes() + unitCount * getUnitBytes()
         && (log.isDiskFull()
             ? getAppendableBytes() > batchBytes + DISK_FULL_CUSTODY_UNITS * getUnitBytes()
             : getFreeBytes() > batchBytes);
@@ -203,6 +209,15 @@ public final class Budget {
     return Math.max(0, Math.min(unpinnedBytes / 2, unpinnedBytes - getWorkingBytes()));
   }
 
+  boolean isRosterInView() {
+    return rosterInView;
+  }
+
+  /** Returns the bytes of the messages that durable subscriptions pin. */
+  long getSubscriptionBytes() {
+    return segments.getBytes(Need.SUBSCRIPTION) + log.getSpillFiles().getTotalBytes();
+  }
+
   long getUnpinnedBytes() {
     return log.getBudgetBytes() - getPinnedBytes();
   }
@@ -216,8 +231,10 @@ public final class Budget {
   long getFreeBytes() {
     // A file system that another program has filled is no reason to trim history.
     long appendableBytes = log.getBudgetedAppendableBytes();
-    // The log keeps back one segment for copies.
+    // The log keeps back one segment for copies. A batch can leave its own size unused in a
+    // segment.
     return appendableBytes
+        - 2 * encodingBytes
         - Math.max(0, copiedBytes - getUnitBytes())
         - (long) (JOURNAL_UNITS * getUnitBytes());
   }

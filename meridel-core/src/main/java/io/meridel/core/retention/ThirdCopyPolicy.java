@@ -54,8 +54,7 @@ public final class ThirdCopyPolicy {
     if (serving.stream().anyMatch(server -> Ids.mix(chunkKey, server) > ownWeight)) {
       return false;
     }
-    if (serving.size() < roster.getSiteMembers(ownSite).size()
-        && context.isEnabled(Rule.THIRD_COPY_IN_ABSENT_SITE)) {
+    if (hasAbsentSitePeer(ownSite) && context.isEnabled(Rule.THIRD_COPY_IN_ABSENT_SITE)) {
       return true;
     }
     long ownSiteWeight = computeWeight(chunkKey, ownSite);
@@ -63,6 +62,13 @@ public final class ThirdCopyPolicy {
         .noneMatch(
             site ->
                 !site.equals(stream.getSite()) && computeWeight(chunkKey, site) > ownSiteWeight);
+  }
+
+  /** A peer that is only slow still has all that this server has. */
+  private boolean hasAbsentSitePeer(String site) {
+    long readyCount =
+        links.getLiveSitePeers().stream().filter(peer -> peer.getState().ready()).count();
+    return readyCount + 1 < roster.getSiteMembers(site).size();
   }
 
   private long computeWeight(long chunkKey, String site) {

@@ -316,6 +316,8 @@ final class StreamWriter {
     sealedAt = passed.isEmpty() ? context.getNow() : sealedAt;
     tracker.add(header, length, submissions.stream().map(Submission::onStored).toList());
     List<SharedBuffer> blocks = submissions.stream().map(Submission::block).toList();
+    int encodingBytes = length;
+    services.budget().addEncodingBytes(encodingBytes);
     services
         .encoder()
         .encode(
@@ -323,6 +325,7 @@ final class StreamWriter {
             control ? List.of() : blocks,
             batch -> {
               blocks.forEach(SharedBuffer::release);
+              services.budget().addEncodingBytes(-encodingBytes);
               appendInOrder(batch);
             });
     return true;
