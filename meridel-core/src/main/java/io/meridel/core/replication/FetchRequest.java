@@ -8,6 +8,7 @@ import io.meridel.core.link.Peer;
 import io.meridel.core.runtime.Context;
 import io.meridel.core.stream.StreamState;
 import io.meridel.wire.Batch;
+import io.meridel.wire.Ids;
 import io.meridel.wire.peer.Lane;
 import io.meridel.wire.peer.ReplicationFrame;
 import io.meridel.wire.peer.ReplicationFrame.Route;
@@ -181,10 +182,7 @@ final class FetchRequest {
 
   void onOffer(ReplicationFrame.Offer offer) {
     Session current = Objects.requireNonNull(session);
-    current.offered =
-        current.parentRoute == null
-            ? offer.received()
-            : Math.max(current.offered, offer.received());
+    current.offered = offer.received();
     current.parentRoute = offer.route();
     current.parentSlow = offer.slow();
   }
@@ -207,6 +205,15 @@ final class FetchRequest {
 
   /** Switches to {@code source}, which has the prefix {@code knownPrefix} at least. */
   void start(Source source, long knownPrefix) {
+    if (session != null) {
+      context.logDebug(
+          "stream "
+              + Ids.format(stream.getId())
+              + " moves from parent "
+              + session.source.peer().getInfo().name()
+              + " to "
+              + source.peer().getInfo().name());
+    }
     boolean backlogInFlight = false;
     if (session != null && !session.source.equals(source)) {
       backlogInFlight = backlog && isParentAhead() && session.source.peer().isResponsive();

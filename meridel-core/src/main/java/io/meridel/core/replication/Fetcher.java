@@ -1,6 +1,5 @@
 package io.meridel.core.replication;
 
-
 import io.meridel.core.link.Links;
 import io.meridel.core.link.Peer;
 import io.meridel.core.runtime.Context;
@@ -241,6 +240,11 @@ final class Fetcher implements InventorySender.Upstreams {
   boolean isOffered(StreamState stream) {
     StreamFetch fetch = fetches.get(stream.getId());
     return fetch != null && fetch.isOffered();
+  }
+
+  boolean hasSupplier(StreamState stream) {
+    StreamFetch fetch = fetches.get(stream.getId());
+    return fetch != null && fetch.hasSupplier();
   }
 
   boolean isGateway() {

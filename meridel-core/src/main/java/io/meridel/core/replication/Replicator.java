@@ -237,6 +237,13 @@ public final class Replicator {
     return fetcher.isOffered(stream);
   }
 
+  /**
+   * Returns false if the next batch of {@code stream} needs a search, and so is not merely late.
+   */
+  public boolean hasSupplier(StreamState stream) {
+    return fetcher.hasSupplier(stream);
+  }
+
   public boolean isRelay() {
     return feeder.isFeeding();
   }

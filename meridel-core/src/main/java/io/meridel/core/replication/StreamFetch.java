@@ -116,6 +116,11 @@ final class StreamFetch {
         || (!isReleased() && standbys.isAnyAhead());
   }
 
+  /** Returns whether some neighbour is expected to supply the next batch. */
+  boolean hasSupplier() {
+    return !isReleased() && !needsSearch();
+  }
+
   /** Returns whether nobody has offered or needed the missing data for some time. */
   boolean isUnclaimed() {
     return context.getAge(Math.max(offeredAt, requiredAt)) > 2 * OFFER_VALIDITY_MICROS

@@ -178,6 +178,14 @@ final class Route implements PeerConnection.Listener {
   @Override
   public void onDeadFlow(PeerConnection connection, long silenceStartMillis) {
     if (established.remove(connection)) {
+      context
+          .warnings()
+          .logWarning(
+              "replacing a connection to "
+                  + peer.getInfo().name()
+                  + " on lane "
+                  + key.lane()
+                  + ", whose packets are no longer acknowledged");
       connection.abandon();
       peer.replaceConnectionsIfSilent(silenceStartMillis);
       reportLoss(connection);
