@@ -40,10 +40,14 @@ public final class AdmissionControl {
   private final FairQueue queue = new FairQueue();
   private final ProducerRates rates = new ProducerRates();
   private final Set<QueuedPublisher> busyPublishers = new LinkedHashSet<>();
+  private long windowBytes = Long.MAX_VALUE;
   private long tickedAt;
   private long refilledAt;
   private long reportedAt;
   private long refusalCount;
+
+  /** The cost of the admitted runs that have no outcome. */
+  private long inFlightBytes;
 
   /**
    * @param sequencingDelayMicros the age of the oldest run that a sequencer has not acknowledged
@@ -78,10 +82,12 @@ public final class AdmissionControl {
     tickedAt = context.getNow();
     rates.advanceTime(elapsedMicros);
     context.getLoad().setOwnProducerRate((int) (rates.getProducerRate() / 1024));
+    long fixedDelayMicros = computeFixedDelayMicros();
+    long sequencingMicros = sequencingDelayMicros.getAsLong() - fixedDelayMicros;
     boolean acknowledging = canAcknowledge.getAsBoolean();
     controller.update(
         new RateController.Sample(
-            acknowledging ? computeDelayMicros() : 0,
+            acknowledging ? computeDelayMicros(sequencingMicros, fixedDelayMicros) : 0,
             context.getLoad().getPropagationDelayMicros(),
             computeUsedRate(),
             Math.max(
@@ -89,6 +95,13 @@ public final class AdmissionControl {
                 INITIAL_CLUSTER_BYTES_PER_SECOND
                     / Math.max(1, links.getRoster().getMembers().size()))),
         elapsedMicros);
+    windowBytes =
+        !acknowledging || sequencingMicros < RateController.TARGET_DELAY_MICROS / 3
+            ? Long.MAX_VALUE
+            : (long)
+                (controller.getIntegratedLimit()
+                    * (double) (RateController.TARGET_DELAY_MICROS + fixedDelayMicros)
+                    / SECOND);
     if (context.getAge(reportedAt) >= REPORT_INTERVAL_MICROS) {
       reportedAt = context.getNow();
       reportWaits(acknowledging && links.getServingSiteMembers().contains(context.getSelfId()));
@@ -113,12 +126,25 @@ public final class AdmissionControl {
 
   void onAdmitted(QueuedPublisher publisher, int costBytes) {
     rates.addBytes(publisher, costBytes);
+    inFlightBytes += costBytes;
+  }
+
+  void onCompleted(int costBytes) {
+    inFlightBytes -= costBytes;
+  }
+
+  /**
+   * A delay shows only as it passes, so a window bounds what a limit that is far too high admits
+   * meanwhile. It applies only while sequencing is slow, since runs also wait for predecessors.
+   */
+  private boolean isWindowOpen() {
+    return inFlightBytes < windowBytes;
   }
 
   private void admitRuns() {
     queue.addTokens(controller.getLimit(), context.getAge(refilledAt));
     refilledAt = context.getNow();
-    queue.admitItems();
+    queue.admitItems(this::isWindowOpen);
   }
 
   /** A server that is not {@code healthy} stays silent on a stall, so that its clients move. */
@@ -141,12 +167,16 @@ public final class AdmissionControl {
     queue.removeEmptyFlows();
   }
 
-  private long computeDelayMicros() {
+  private long computeDelayMicros(long sequencingMicros, long fixedDelayMicros) {
     LoadSignals load = context.getLoad();
-    long pipelineMicros =
-        Math.max(sequencingDelayMicros.getAsLong(), load.getMedianLagMicros())
-            - computeFixedDelayMicros();
-    return Math.max(pipelineMicros, load.getQueueDelayMicros()) - computeFairnessMicros();
+    long delayMicros =
+        Math.max(
+            Math.max(sequencingMicros, load.getQueueDelayMicros()),
+            load.getMedianLagMicros() - fixedDelayMicros);
+    // Fairness lets a limit grow, but never by slow start.
+    return Math.max(
+        delayMicros - computeFairnessMicros(),
+        Math.min(delayMicros, RateController.TARGET_DELAY_MICROS * 2 / 3));
   }
 
   /** Returns the delay that less load would not remove: distant custodians, and slow disks. */

@@ -5,6 +5,7 @@ import static io.meridel.core.runtime.Context.SECOND;
 
 import java.util.Comparator;
 import java.util.PriorityQueue;
+import java.util.function.BooleanSupplier;
 
 /**
  * Shares a byte rate equally among flows, by self-clocked fair queueing behind a token bucket. A
@@ -57,9 +58,9 @@ final class FairQueue {
         Math.min(bytesPerMicro * BURST_MICROS, tokenBytes + bytesPerMicro * (double) elapsedMicros);
   }
 
-  /** Admits items for as long as there are tokens. */
-  void admitItems() {
-    while (tokenBytes > 0 && !turns.isEmpty()) {
+  /** Admits items for as long as there are tokens and {@code isOpen} holds. */
+  void admitItems(BooleanSupplier isOpen) {
+    while (tokenBytes > 0 && !turns.isEmpty() && isOpen.getAsBoolean()) {
       Turn turn = turns.remove();
       int costBytes = turn.flow().peekCostBytes();
       if (costBytes > 0) {

@@ -23,7 +23,7 @@ final class ProducerRates {
     return totalRate;
   }
 
-  /** Returns the mean rate of the producers in the last second, weighted by their bytes. */
+  /** Returns the mean rate of the producers in the last seconds, weighted by their bytes. */
   double getProducerRate() {
     return producerRate;
   }
@@ -41,7 +41,9 @@ final class ProducerRates {
         sum += (double) byteCount[0];
         squareSum += Math.pow((double) byteCount[0], 2);
       }
-      producerRate = squareSum / Math.max(1, sum) * SECOND / (double) intervalMicros;
+      double rate = squareSum / Math.max(1, sum) * SECOND / (double) intervalMicros;
+      // It falls slowly, or a server that has just yielded would count as light and take it back.
+      producerRate = Math.max(rate, (2 * producerRate + rate) / 3);
       bytesByProducer.clear();
       intervalMicros = 0;
     }

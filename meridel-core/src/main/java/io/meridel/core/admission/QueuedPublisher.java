@@ -65,7 +65,7 @@ final class QueuedPublisher implements Publisher, Publisher.Listener, FairQueue.
 
   @Override
   public void onStored(Stored stored) {
-    admittedBytes -= admitted.remove().costBytes();
+    completeRun(admitted.remove());
     progressAt = context.getNow();
     listener.onStored(stored);
   }
@@ -140,12 +140,17 @@ final class QueuedPublisher implements Publisher, Publisher.Listener, FairQueue.
     }
   }
 
+  private void completeRun(Run run) {
+    admittedBytes -= run.costBytes();
+    control.onCompleted(run.costBytes());
+  }
+
   private void dropRuns(long firstSequence) {
     ended = true;
     queued.forEach(run -> run.block().release());
     queued.clear();
     while (!admitted.isEmpty() && admitted.getLast().firstSequence() >= firstSequence) {
-      admittedBytes -= admitted.removeLast().costBytes();
+      completeRun(admitted.removeLast());
     }
   }
 }

@@ -25,7 +25,7 @@ final class RateController {
   /** The limit is at most this many times the rate in use, which bounds a sudden overload. */
   private static final int HEADROOM_RATIO = 2;
 
-  /** The limit at the target delay. */
+  /** The limit without its proportional term. */
   private double integratedLimit;
 
   private double limit;
@@ -44,6 +44,11 @@ final class RateController {
     return limit;
   }
 
+  /** Returns the limit that would apply with no delay. */
+  double getIntegratedLimit() {
+    return integratedLimit;
+  }
+
   void update(Sample sample, long elapsedMicros) {
     // No queue drains faster than time passes, so a steeper fall is an effect of sampling.
     delayMicros =
@@ -53,8 +58,11 @@ final class RateController {
             MAX_DELAY_RATIO * TARGET_DELAY_MICROS);
     double feedbackMicros = (double) (TARGET_DELAY_MICROS + sample.propagationMicros());
     double error = (double) (TARGET_DELAY_MICROS - delayMicros) / feedbackMicros;
-    double proportional = Math.pow(2, error);
-    double ceiling = Math.max(sample.initialRate(), HEADROOM_RATIO * sample.usedRate());
+    // Far above the target admission all but stops, well before the lag would split the view.
+    double excess = Math.max(0, (double) delayMicros / TARGET_DELAY_MICROS - 1.5);
+    double proportional = Math.pow(2, (double) -delayMicros / feedbackMicros - excess * excess);
+    double ceiling =
+        Math.max(sample.initialRate(), HEADROOM_RATIO * sample.usedRate() / proportional);
     if (integratedLimit == 0) {
       integratedLimit = ceiling;
     }
@@ -67,11 +75,13 @@ final class RateController {
               Math.min(integratedLimit, ceiling) * Math.pow(2, step * error / 3));
     } else if (integratedLimit < ceiling) {
       // Slow start: the second term dominates while there is almost no queue.
+      double slowStartGain = 1 + 2 * Math.pow(TARGET_DELAY_MICROS / feedbackMicros, 2);
       double idleShare = 1 - (double) delayMicros / TARGET_DELAY_MICROS;
       integratedLimit =
           Math.min(
               ceiling,
-              integratedLimit * Math.pow(2, step * (error / 3 + 2 * Math.pow(idleShare, 3))));
+              integratedLimit
+                  * Math.pow(2, step * (error / 3 + slowStartGain * Math.pow(idleShare, 3))));
     } else {
       integratedLimit =
           Math.max(

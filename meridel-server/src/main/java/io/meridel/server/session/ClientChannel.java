@@ -158,6 +158,11 @@ public final class ClientChannel {
     services.getLoop().execute(() -> Tasks.post(channel.eventLoop(), task));
   }
 
+  /** Runs {@code task} on the event loop after the node's next cycle, however long its queue is. */
+  public void runAfterNodeCycle(Runnable task) {
+    services.getLoop().executeControl(() -> Tasks.post(channel.eventLoop(), task));
+  }
+
   /** Restarts the idle timeout. */
   public void recordPacket() {
     lastPacketNanos = System.nanoTime();

@@ -84,7 +84,7 @@ public final class NativeConnection extends SimpleChannelInboundHandler<ByteBuf>
       updateBackpressure();
     } else if (frame instanceof ClientFrame.Ping) {
       client.recordRequest();
-      client.runAfterNodeRoundTrip(() -> output.send(new ServerFrame.Pong()));
+      client.runAfterNodeCycle(() -> output.send(new ServerFrame.Pong()));
     } else {
       session.requests.handleFrame(frame);
     }
