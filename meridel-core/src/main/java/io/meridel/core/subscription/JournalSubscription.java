@@ -52,7 +52,7 @@ final class JournalSubscription implements Subscription {
   private final BatchSource batchSource;
   private final EventCache eventCache;
   private final boolean withViews;
-  private final Consumer<JournalSubscription> onClose;
+  private final Consumer<JournalSubscription> usageListener;
   private final ArrayDeque<Event> events = new ArrayDeque<>();
   private final ReplayPacer replayPacer = new ReplayPacer();
   private final ArrayDeque<PendingRead> pendingReads = new ArrayDeque<>();
@@ -90,7 +90,7 @@ final class JournalSubscription implements Subscription {
       EventCache eventCache,
       Start start,
       boolean withViews,
-      Consumer<JournalSubscription> onClose) {
+      Consumer<JournalSubscription> usageListener) {
     this.context = context;
     this.journal = journal;
     this.streams = streams;
@@ -98,8 +98,9 @@ final class JournalSubscription implements Subscription {
     this.currentView = currentView;
     this.batchSource = batchSource;
     this.eventCache = eventCache;
+    this.progressAt = context.getNow();
     this.withViews = withViews;
-    this.onClose = onClose;
+    this.usageListener = usageListener;
     this.startCursor = start instanceof Start.After after ? after.cursor() : Frontier.EMPTY;
     this.eventCursor = startCursor;
     this.locator = new CursorLocator(journal, streams);
@@ -150,6 +151,11 @@ final class JournalSubscription implements Subscription {
     return progressAt;
   }
 
+  /** Returns whether nothing changes until the subscriber calls again. */
+  boolean isQuiescent() {
+    return pendingReads.isEmpty() && !replayPacer.isBlocked() && getReportedLag() == 0;
+  }
+
   boolean isAwaitingRepair() {
     PendingRead oldest = pendingReads.peek();
     return oldest != null && context.getLog().findBatch(oldest.stream(), oldest.sequence()) == null;
@@ -166,6 +172,7 @@ final class JournalSubscription implements Subscription {
   public void reportLag(long lagMicros) {
     reportedLag = lagMicros;
     lagReportedAt = context.getNow();
+    usageListener.accept(this);
   }
 
   @Override
@@ -177,6 +184,7 @@ final class JournalSubscription implements Subscription {
     if (shown == null && !ended) {
       resumeIfDelivered();
     }
+    usageListener.accept(this);
     for (int count = 0; events.isEmpty() && !ended && shown != null && readRecord(shown); count++) {
       if (count == MAX_RECORDS_PER_POLL && events.isEmpty()) {
         context.getListener().onDelivered();
@@ -261,7 +269,7 @@ final class JournalSubscription implements Subscription {
   public void close() {
     ended = true;
     events.clear();
-    onClose.accept(this);
+    usageListener.accept(this);
   }
 
   /** Starts at the last record before which the cursor covers everything. */
@@ -527,7 +535,7 @@ final class JournalSubscription implements Subscription {
             journal.readPosition(journal.getFirstIndex()), journal.getDurableHead());
     events.add(new Trimmed(earliest.delivered()));
     ended = true;
-    onClose.accept(this);
+    usageListener.accept(this);
   }
 
   static List<DeliveredBatch> getBatches(JournalRecord record) {

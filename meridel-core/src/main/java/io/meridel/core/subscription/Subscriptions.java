@@ -10,7 +10,8 @@ import io.meridel.core.roster.Roster;
 import io.meridel.core.runtime.Context;
 import io.meridel.core.runtime.SyncDelay;
 import io.meridel.core.stream.StreamTable;
-import java.util.LinkedHashMap;
+import java.util.ArrayList;
+import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
 
@@ -37,8 +38,7 @@ public final class Subscriptions {
   private final CurrentView view;
   private final BatchSource batchSource;
 
-  /** The open subscriptions, with the time at which each was last live. */
-  private final Map<JournalSubscription, Long> open = new LinkedHashMap<>();
+  private final OpenSubscriptions open = new OpenSubscriptions();
 
   /** When each recent end of the journal was first seen. The first entry stands for older ones. */
   private final TreeMap<Long, Long> timesByEnd = new TreeMap<>();
@@ -74,10 +74,8 @@ public final class Subscriptions {
             eventCache,
             start,
             withViews,
-            open::remove);
-    if (!subscription.hasEnded()) {
-      open.put(subscription, 0L);
-    }
+            open::updateSubscription);
+    open.updateSubscription(subscription);
     return subscription;
   }
 
@@ -88,11 +86,15 @@ public final class Subscriptions {
    */
   public long measureLiveLag(long mergeStartedAt) {
     recordJournalEnd();
-    long maxLag = NO_LIVE_SUBSCRIPTION;
-    for (Map.Entry<JournalSubscription, Long> entry : open.entrySet()) {
+    long maxLag =
+        open.getDormantCountsByIndex().containsKey(journal.getDurableEnd())
+            ? 0
+            : NO_LIVE_SUBSCRIPTION;
+    List<JournalSubscription> unused = new ArrayList<>();
+    for (Map.Entry<JournalSubscription, Long> entry : open.getActive().entrySet()) {
       JournalSubscription subscription = entry.getKey();
-      long lag = computeReadLag(subscription) + subscription.getReportedLag();
-      if (lag < MAX_LIVE_LAG && subscription.hasStarted()) {
+      long lag = computeReadLag(subscription.getJournalIndex()) + subscription.getReportedLag();
+      if (lag < MAX_LIVE_LAG) {
         entry.setValue(context.getNow());
       }
       long liveAt = entry.getValue();
@@ -101,7 +103,13 @@ public final class Subscriptions {
           && context.getAge(Math.max(liveAt, subscription.getProgressAt())) < MAX_ACTIVE_LAG) {
         maxLag = Math.max(maxLag, lag);
       }
+      if (context.getAge(subscription.getProgressAt()) >= MAX_ACTIVE_LAG
+          && (subscription.isAtHead() || context.getAge(liveAt) >= MAX_ACTIVE_LAG)
+          && subscription.isQuiescent()) {
+        unused.add(subscription);
+      }
     }
+    unused.forEach(open::makeDormant);
     measuredAt = context.getNow();
     return maxLag;
   }
@@ -110,13 +118,17 @@ public final class Subscriptions {
    * Makes the subscriptions that read history yield the disk and the processors to live traffic.
    */
   public void paceReplays(SyncDelay syncDelay, long deliveredCount) {
-    for (JournalSubscription subscription : open.keySet()) {
+    if (open.hasUnstarted()) {
+      // The reason for a wait can change without a delivery.
+      context.getListener().onDelivered();
+    }
+    for (JournalSubscription subscription : open.getActive().keySet()) {
       ReplayPacer pacer = subscription.getReplayPacer();
-      boolean replaying = computeReadLag(subscription) >= MAX_LIVE_LAG;
+      boolean replaying = computeReadLag(subscription.getJournalIndex()) >= MAX_LIVE_LAG;
       if (replaying && computePause(subscription) < MAX_ACTIVE_PAUSE) {
         syncDelay.markBacklog();
       }
-      if (pacer.isBlocked() || !subscription.hasStarted()) {
+      if (pacer.isBlocked()) {
         context.getListener().onDelivered();
       }
       pacer.update(replaying && syncDelay.isAboveTarget(), deliveredCount - sampledDeliveredCount);
@@ -126,9 +138,13 @@ public final class Subscriptions {
 
   /** Counts the subscriptions that are too far behind to be live. */
   public long countLagging() {
-    return open.keySet().stream()
-        .filter(subscription -> computeReadLag(subscription) >= MAX_LIVE_LAG)
-        .count();
+    return open.getActive().keySet().stream()
+            .filter(subscription -> computeReadLag(subscription.getJournalIndex()) >= MAX_LIVE_LAG)
+            .count()
+        + open.getDormantCountsByIndex().entrySet().stream()
+            .filter(entry -> computeReadLag(entry.getKey()) >= MAX_LIVE_LAG)
+            .mapToLong(Map.Entry::getValue)
+            .sum();
   }
 
   /**
@@ -136,17 +152,20 @@ public final class Subscriptions {
    * maximum. A damaged batch is given up only after a catch-up, which its readers must not block.
    */
   public long findLowestIndexFrom(long minIndex) {
-    return open.keySet().stream()
-        .filter(subscription -> subscription.hasStarted() && !subscription.isAwaitingRepair())
+    Long dormantIndex =
+        open.getDormantCountsByIndex().ceilingKey(Math.max(minIndex, journal.getFirstIndex()));
+    return open.getActive().keySet().stream()
+        .filter(subscription -> !subscription.isAwaitingRepair())
         .mapToLong(JournalSubscription::getNeededIndex)
         .filter(index -> index >= minIndex)
-        .min()
-        .orElse(Long.MAX_VALUE);
+        .reduce(dormantIndex == null ? Long.MAX_VALUE : dormantIndex, Math::min);
   }
 
   /** Time in which there was nothing to read is no pause, although nobody polls during it. */
   private long computePause(JournalSubscription subscription) {
-    return Math.min(context.getAge(subscription.getProgressAt()), computeReadLag(subscription));
+    return Math.min(
+        context.getAge(subscription.getProgressAt()),
+        computeReadLag(subscription.getJournalIndex()));
   }
 
   private void recordJournalEnd() {
@@ -162,11 +181,11 @@ public final class Subscriptions {
   }
 
   /**
-   * Returns the age of the subscription's next record at the previous measurement, so that a pause
-   * of this process does not count.
+   * Returns the age of a record at the previous measurement, so that a pause of this process does
+   * not count.
    */
-  private long computeReadLag(JournalSubscription subscription) {
-    Map.Entry<Long, Long> end = timesByEnd.higherEntry(subscription.getJournalIndex());
+  private long computeReadLag(long journalIndex) {
+    Map.Entry<Long, Long> end = timesByEnd.higherEntry(journalIndex);
     return end == null ? 0 : Math.max(0, measuredAt - end.getValue());
   }
 }

@@ -97,6 +97,28 @@ final class SubscriptionsTest {
   }
 
   @Test
+  void unusedSubscriptionKeepsItsIndexAndCountsAgainWhenItIsPolled() {
+    Subscription subscription = subscriptions.open(new Subscription.Start.Latest(), false);
+    long index = parts.journal.getDurableEnd();
+    measureLagAfter(6 * SECOND);
+    assertThat(measureLagAfter(SECOND)).isZero();
+
+    appendRecord();
+    measureLagAfter(0);
+    measureLagAfter(6 * SECOND);
+    assertThat(measureLagAfter(6 * SECOND)).isEqualTo(Subscriptions.NO_LIVE_SUBSCRIPTION);
+    assertThat(subscriptions.findLowestIndexFrom(0)).isEqualTo(index);
+    assertThat(subscriptions.countLagging()).isOne();
+
+    subscription.poll();
+    assertThat(measureLagAfter(0)).isZero();
+    assertThat(subscriptions.findLowestIndexFrom(0)).isEqualTo(index + 1);
+    measureLagAfter(6 * SECOND);
+    subscription.close();
+    assertThat(subscriptions.findLowestIndexFrom(0)).isEqualTo(Long.MAX_VALUE);
+  }
+
+  @Test
   void pauseOfServerIsNotSubscriberLag() {
     subscriptions.open(new Subscription.Start.Latest(), false);
     appendRecord();

@@ -11,7 +11,9 @@ import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Random;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.locks.LockSupport;
 import java.util.stream.IntStream;
 import java.util.stream.LongStream;
 import org.junit.jupiter.api.Test;
@@ -135,6 +137,32 @@ class SubscriberTest {
     assertThat(server.<Integer>queryNode(node -> node.readCount)).isLessThan(10);
   }
 
+  /** Subscribers are evicted, wait for readers and move between them, while traffic continues. */
+  @Test
+  void subscribersWithRandomCursorsAndCreditMissNothing() throws Exception {
+    int batchCount = 600;
+    byte[] payload = new byte[8000];
+    IntStream.range(0, batchCount / 2).forEach(_ -> server.deliver(List.of(), payload, "a", "b"));
+    List<CompletableFuture<?>> subscribers = new ArrayList<>();
+    for (int seed = 0; seed < 16; seed++) {
+      Random random = new Random(seed);
+      long afterSequence = random.nextInt(batchCount);
+      RawClient client = subscribe(afterSequence, 0, "b");
+      List<Long> expected = listSequences(afterSequence / 2 * 2 + 2, 2L * batchCount, 2);
+      subscribers.add(
+          CompletableFuture.runAsync(
+              () -> receiveInBursts(client, expected, payload.length, random),
+              Thread::startVirtualThread));
+    }
+    IntStream.range(0, batchCount / 2).forEach(_ -> server.deliver(List.of(), payload, "a", "b"));
+    for (CompletableFuture<?> subscriber : subscribers) {
+      subscriber.get();
+    }
+    server.waitUntil(
+        "only the live reader remains",
+        () -> server.queryNode(node -> node.subscriptionCount) == 1);
+  }
+
   @Test
   void idleFilteredSubscriberGetsItsCursorAdvanced() throws IOException {
     RawClient client = subscribe(0, UNLIMITED_CREDIT, "a");
@@ -149,6 +177,22 @@ class SubscriberTest {
     server.deliver("a", "a");
     server.changeNode(FakeNode::trimAll);
     subscribe(1, 0).expectFailure(1, ErrorCode.CURSOR_TRIMMED, "no longer");
+  }
+
+  private static void receiveInBursts(
+      RawClient client, List<Long> expected, int payloadBytes, Random random) {
+    try {
+      for (int start = 0; start < expected.size(); ) {
+        int count = Math.min(expected.size() - start, 1 + random.nextInt(100));
+        LockSupport.parkNanos(random.nextLong(150_000_000));
+        client.send(new ClientFrame.Credit(1, count * (payloadBytes + 1000)));
+        assertThat(client.receiveSequences(count))
+            .isEqualTo(expected.subList(start, start + count));
+        start += count;
+      }
+    } catch (IOException e) {
+      throw new UncheckedIOException(e);
+    }
   }
 
   private RawClient subscribe(long afterSequence, long creditBytes, String... filters)
