@@ -162,6 +162,7 @@ public final class BaselineDownload {
   private boolean mayBeTrimmed(StreamState stream, long sequence) {
     return sequence <= stream.getKnown()
         && !parts.gate.hasWaiting(stream)
+        && !parts.replicator.hasSupplier(stream)
         && (sequence <= stream.getSecured() || parts.replicator.isOffered(stream));
   }
 

@@ -31,7 +31,10 @@ final class FetchRequest {
   private final ReorderBuffer reorderBuffer = new ReorderBuffer();
   private @Nullable Session session;
 
-  /** Keeps sending live batches until the first batch of {@link #session} arrives. */
+  /**
+   * Keeps sending live batches until the first batch of {@link #session} arrives. If that crosses a
+   * wide-area link, it continues for one retry timeout, in which TCP opens its window.
+   */
   private @Nullable Session previousSession;
 
   private boolean backlog;
@@ -170,7 +173,11 @@ final class FetchRequest {
         session.pacedSequence = Math.max(session.pacedSequence, lastSequence);
       }
       backlog = transfer.backlog();
-      cancelPreviousSession();
+      if (backlog
+          || !session.source.isRemote()
+          || context.getAge(session.startedAt) > RETRY_TIMEOUT_MICROS) {
+        cancelPreviousSession();
+      }
     } else if (transfer.backlog()) {
       // A previous parent gets no credit, so its backlog would occupy the link's window.
       cancelPreviousSession();

@@ -46,6 +46,9 @@ final class ParentSelector {
   /** The moves since this server last had all that its parent and standbys had. */
   private int moveCount;
 
+  /** Whether the parent has had a live batch for a whole timeout, in which none has arrived. */
+  private boolean parentSilent;
+
   private long nextProbeAt;
   private long probedSequence;
   private long previousProbedSequence;
@@ -103,6 +106,15 @@ final class ParentSelector {
       moveTo(preferred);
       return;
     }
+    // An ejected server is more likely the cause of its own stall than its parent is.
+    parentSilent =
+        live
+            && !links.getState(context.getSelfId()).ejected()
+            && current != null
+            && request.isParentAhead()
+            && request.getReorderBuffer().isEmpty()
+            && request.getIdleDuration() >= standbys.measureLeadDuration(current)
+            && isLeadExcessive(current, true);
     boolean unreachable =
         current == null
             || isUnreachable(current.peer())
@@ -115,7 +127,7 @@ final class ParentSelector {
                     && isEligible(source)
                     && (unreachable
                         ? live || hasLastingLead(source)
-                        : isLeadExcessive(source, live)));
+                        : parentSilent || isLeadExcessive(source, live)));
     if (standby == null) {
       moveCount = request.isParentAhead() || standbys.isAnyAhead() ? moveCount : 0;
       backlogRoute.selectLink();
@@ -155,7 +167,7 @@ final class ParentSelector {
   /** Returns null while a new request awaits its answer. */
   @Nullable Route computeRoute() {
     Source current = request.getSource();
-    if (current == null || isUnreachable(current.peer())) {
+    if (current == null || isUnreachable(current.peer()) || parentSilent) {
       return Route.NONE;
     }
     Route parentRoute = request.getParentRoute();
@@ -172,6 +184,7 @@ final class ParentSelector {
   void moveTo(Source source) {
     request.start(source, standbys.getSequence(source));
     probedSequence = 0;
+    parentSilent = false;
   }
 
   private @Nullable Source findPreferred() {
@@ -190,7 +203,7 @@ final class ParentSelector {
 
   /** A batch enters a site once, unless the gateway fails to bring it in. */
   private boolean isEligible(Source source) {
-    if (!source.isRemote() || isGateway() || request.hasRemoteParent()) {
+    if (!source.isRemote() || isGateway() || request.hasRemoteParent() || parentSilent) {
       return true;
     }
     // The servers replace a failed gateway in turn, so that the others can follow the first.

@@ -93,7 +93,9 @@ final class Watches {
 
   private static boolean isUnrouted(StreamFetch fetch) {
     return fetch.getRoute() == Route.NONE
-        && (fetch.isGateway() || !fetch.getRequest().hasLocalParent());
+        && (fetch.isGateway()
+            || !fetch.getRequest().hasLocalParent()
+            || fetch.getRequest().isParentAhead());
   }
 
   private static void addWatch(

@@ -59,10 +59,10 @@ final class Peer {
             .flatMap(entry -> entry.getValue().getEstablished().stream())
             .anyMatch(connection -> connection.wasAcknowledgedAfter(silenceStartMillis));
     if (!anyAcknowledged) {
-      disconnect(roundTripMillis * 1000);
-      for (Lane lane : Lane.values()) {
-        getRoute(new Route.Key(lane, 0)).open();
-      }
+      // Many new connections together pass the accumulated batches in fewer round trips.
+      List<Route> used = routes.values().stream().filter(Route::isEstablished).toList();
+      resetRoutes();
+      used.forEach(Route::open);
     }
   }
 
@@ -77,8 +77,12 @@ final class Peer {
 
   void disconnect(long roundTripMicros) {
     roundTripMillis = Math.ceilDiv(roundTripMicros, 1000);
-    epoch++;
     pools.clear();
+    resetRoutes();
+  }
+
+  private void resetRoutes() {
+    epoch++;
     routes.values().forEach(Route::reset);
   }
 

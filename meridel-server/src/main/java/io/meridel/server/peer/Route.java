@@ -188,6 +188,7 @@ final class Route implements PeerConnection.Listener {
                   + ", whose packets are no longer acknowledged");
       connection.abandon();
       peer.replaceConnectionsIfSilent(silenceStartMillis);
+      open();
       reportLoss(connection);
     }
   }
