@@ -1,0 +1,88 @@
+package io.meridel.testing.simulation;
+
+import java.util.Map;
+import io.meridel.core.Node;
+import java.util.Set;
+import java.util.Collections;
+import java.util.Collection;
+import java.util.TreeMap;
+import java.util.ArrayDeque;
+import java.util.Arrays;
+import java.lang.reflect.Array;
+import java.lang.reflect.Field;
+import java.lang.reflect.Modifier;
+import java.util.IdentityHashMap;
+
+/** Estimates the memory that a node retains, without the simulator's own objects and disks. */
+final class HeapEstimator {
+  private static final int HEADER_BYTES = 16;
+  private static final int ENTRY_BYTES = 32;
+
+  private final Set<Object> visited = Collections.newSetFromMap(new IdentityHashMap<>());
+  private final ArrayDeque<Object> unvisited = new ArrayDeque<>();
+
+  private HeapEstimator() {}
+
+  /** Returns the bytes that are reachable from {@code node}, by class name. */
+  static Map<String, Long> estimateBytes(Node node) {
+    HeapEstimator estimator = new HeapEstimator();
+    Map<String, Long> bytesByClass = new TreeMap<>();
+    estimator.add(node);
+    while (!estimator.unvisited.isEmpty()) {
+      Object object = estimator.unvisited.remove();
+      bytesByClass.merge(object.getClass().getName(), HEADER_BYTES + estimator.visit(object), Long::sum);
+    }
+    return bytesByClass;
+  }
+
+  private long visit(Object object) {
+    switch (object) {
+      case Map<?, ?> map -> {
+        map.keySet().forEach(this::add);
+        map.values().forEach(this::add);
+        return (long) ENTRY_BYTES * map.size();
+      }
+      case Collection<?> collection -> {
+        collection.forEach(this::add);
+        return (long) (collection instanceof Set ? ENTRY_BYTES : Integer.BYTES) * collection.size();
+      }
+      case Object[] array -> {
+        return visit(Arrays.asList(array));
+      }
+      case byte[] bytes -> {
+        return bytes.length;
+      }
+      default -> {
+        return (long) Long.BYTES * (object.getClass().isArray() ? Array.getLength(object) : visitFields(object));
+      }
+    }
+  }
+
+  private int visitFields(Object object) {
+    int fieldCount = 0;
+    for (Class<?> type = object.getClass(); type.getName().startsWith("io.meridel"); type = type.getSuperclass()) {
+      for (Field field : type.getDeclaredFields()) {
+        if (!Modifier.isStatic(field.getModifiers())) {
+          fieldCount++;
+          add(field.getType().isPrimitive() ? null : readField(field, object));
+        }
+      }
+    }
+    return fieldCount;
+  }
+
+  private void add(Object object) {
+    if (object != null && !object.getClass().getPackageName().contains(".simulat") && visited.add(object)) {
+      unvisited.add(object);
+    }
+  }
+
+  private static Object readField(Field field, Object object) {
+    try {
+      field.setAccessible(true);
+      return field.get(object);
+    } catch (IllegalAccessException e) {
+      throw new IllegalStateException("cannot read field " + field, e);
+    }
+  }
+}
