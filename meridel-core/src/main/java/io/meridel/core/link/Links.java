@@ -285,9 +285,10 @@ public final class Links {
     }
     Alternate alternate = alternates.get(site);
     Peer peer = alternate == null ? null : require(alternate.server());
-    // When the whole site returns, an alternate is no more reliable than the counterpart.
+    // Late pings open no link. When the whole site returns, an alternate is no more reliable than
+    // the counterpart.
     if (counterpart != null
-        && isHealthy(counterpart)
+        && (alternate == null ? canTakeRoles(counterpart) : isHealthy(counterpart))
         && (peer == null
             || !peer.isLive()
             || peer.getLiveSince() > counterpart.getLiveSince() - SECOND / 2)) {
@@ -316,8 +317,12 @@ public final class Links {
 
   /** Returns whether {@code peer} answers and can take roles, whatever its link's history. */
   public static boolean isHealthy(Peer peer) {
+    return peer.isResponsive() && canTakeRoles(peer);
+  }
+
+  private static boolean canTakeRoles(Peer peer) {
     ServerState state = peer.getState();
-    return peer.isResponsive()
+    return peer.isLive()
         && state.ready()
         && !state.leaving()
         && state.freePermille() > 0

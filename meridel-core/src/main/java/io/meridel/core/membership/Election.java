@@ -209,7 +209,7 @@ public final class Election {
         ? context.getAge(leaderlessSince) >= computeCandidacyDelayMicros()
         : leaderReport != null && leaderReport.successor()) {
       lead(computeHandshakeMicros());
-    } else if (leader != null && isBridgeNeeded()) {
+    } else if (leader != null && isBridgeNeeded(leader)) {
       singleton = true;
       lead(4 * BRIDGE_DELAY_MICROS);
     }
@@ -242,7 +242,7 @@ public final class Election {
     return (suspect ? stepCount + 2 : stepCount) * computeHandshakeMicros();
   }
 
-  private boolean isBridgeNeeded() {
+  private boolean isBridgeNeeded(Peer currentLeader) {
     long lastPingAt = 0;
     for (Peer peer : links.getLivePeers()) {
       long peerGroup = peer.getState().group();
@@ -254,7 +254,10 @@ public final class Election {
         lastPingAt = Math.max(lastPingAt, peer.getPingReceivedAt());
       }
     }
-    if (lastPingAt == 0) {
+    // A slow leader reports a new group late, and a slow follower reads that report late.
+    if (lastPingAt == 0
+        || !currentLeader.isResponsive()
+        || context.getLoad().getQueueDelayMicros() > STAGGER_MICROS / 2) {
       unbridgedSince = context.getNow();
     }
     // Only a new ping proves the link, since an idle link is slower to fail than the leader's.

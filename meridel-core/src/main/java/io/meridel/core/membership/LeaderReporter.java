@@ -13,7 +13,6 @@ import io.meridel.wire.ServerInfo;
 import io.meridel.wire.peer.Announcement;
 import io.meridel.wire.peer.LoadReport;
 import io.meridel.wire.peer.MembershipFrame;
-import io.meridel.wire.peer.PeerFrame;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Objects;
@@ -139,8 +138,8 @@ final class LeaderReporter {
     return viewLoad;
   }
 
-  /** Tells the followers which groups and sites are connected, and returns the sites. */
-  List<String> sendReachability() {
+  /** Tells the followers which groups and sites are connected, unless they know. */
+  MembershipFrame.Reachability sendReachability() {
     List<String> sites =
         overlay.findAll(overlay.getConnectedGroups(), Announcement.Topology.class).stream()
             .map(topology -> roster.find(topology.leader()))
@@ -149,10 +148,13 @@ final class LeaderReporter {
             .distinct()
             .sorted()
             .toList();
-    PeerFrame frame =
+    MembershipFrame.Reachability frame =
         new MembershipFrame.Reachability(List.copyOf(overlay.getConnectedGroups()), sites);
-    election.getFollowers().forEach(follower -> sender.sendState(follower, frame));
-    return sites;
+    int digest = frame.computeDigest();
+    election.getFollowers().stream()
+        .filter(follower -> reports.getSummary(follower).reachabilityDigest() != digest)
+        .forEach(follower -> sender.sendState(follower, frame));
+    return frame;
   }
 
   private boolean isEligibleForView(long server) {

@@ -18,7 +18,7 @@ import io.meridel.wire.Ids;
 import io.meridel.wire.peer.LoadReport;
 import io.meridel.wire.peer.MembershipFrame;
 import io.meridel.wire.peer.ProgressDelta;
-import io.meridel.wire.peer.StreamProgress;
+import io.meridel.wire.peer.ProgressRow;
 import java.util.List;
 import java.util.stream.Stream;
 
@@ -44,7 +44,8 @@ public final class ProgressExchange {
   /** The aggregate of all connected groups. Losing a leader keeps the last one. */
   private ProgressTable componentTable = new ProgressTable();
 
-  private List<String> reachableSites = List.of();
+  private MembershipFrame.Reachability reachability =
+      new MembershipFrame.Reachability(List.of(), List.of());
   private Frontier sampledPending = Frontier.EMPTY;
   private long sampledViewId;
   private long unsettledAt;
@@ -87,12 +88,12 @@ public final class ProgressExchange {
   public boolean isReachable(String site) {
     return site.equals(context.getSelf().site())
         || links.findSiteLink(site) != null
-        || reachableSites.contains(site);
+        || reachability.sites().contains(site);
   }
 
   /** Returns the literal frontier that connected servers report as delivered or pending. */
   public Frontier getAvailable() {
-    return componentTable.collect(StreamProgress::getAvailable);
+    return componentTable.collect(ProgressRow::getAvailable);
   }
 
   /** Returns what this leader and its present followers have delivered. */
@@ -113,7 +114,7 @@ public final class ProgressExchange {
   public void onReachability(Peer peer, MembershipFrame.Reachability reachability) {
     if (election.isLedBy(peer)) {
       election.setReachableGroups(reachability.groups());
-      reachableSites = reachability.sites();
+      this.reachability = reachability;
     }
   }
 
@@ -151,7 +152,7 @@ public final class ProgressExchange {
     updateTables();
     if (election.isLeader()) {
       recordViewLoad(leaderReporter.sendProgress(load));
-      reachableSites = leaderReporter.sendReachability();
+      reachability = leaderReporter.sendReachability();
     }
     boolean leaderReportDue = isReportToLeaderDue(load);
     for (Peer peer : links.getLivePeers()) {
@@ -209,6 +210,7 @@ public final class ProgressExchange {
         links.getRoster().getSiteDigest(),
         load,
         toCoarseMillis(context.getLoad().getRecentQueueDelayMicros()),
+        reachability.computeDigest(),
         delta);
   }
 

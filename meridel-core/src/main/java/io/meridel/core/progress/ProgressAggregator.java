@@ -4,7 +4,7 @@ import io.meridel.core.stream.StreamChanges;
 import io.meridel.core.stream.StreamState;
 import io.meridel.core.stream.StreamTable;
 import io.meridel.wire.Frontier;
-import io.meridel.wire.peer.StreamProgress;
+import io.meridel.wire.peer.ProgressRow;
 import java.util.Collection;
 import java.util.HashMap;
 import java.util.LinkedHashSet;
@@ -51,6 +51,7 @@ public final class ProgressAggregator {
   private final Set<Long> rewoundStreams = new LinkedHashSet<>();
   private final Map<Long, Long> recentlyPending = new HashMap<>();
 
+  private ProgressTable trackingTable = componentTable;
   private Frontier compactDelivered = Frontier.EMPTY;
   private Set<Long> leaderTrackedStreams = Set.of();
   private List<Source> members = List.of();
@@ -123,15 +124,17 @@ public final class ProgressAggregator {
 
   /** Updates the own table. The grant is that of {@code leader} if it is granting, else the own. */
   public void updateAsFollower(Source leader) {
+    if (trackingTable.equals(componentTable)) {
+      markAll(componentTable);
+      List.of(groupTable, componentTable, grantingMinimum, laggingMinimum)
+          .forEach(ProgressTable::clear);
+    }
+    trackingTable = leader.table();
     for (long stream : takeChangedStreams(List.of(), List.of(leader))) {
-      StreamProgress component = leader.table().get(stream);
-      StreamProgress own = describeOwn(stream);
+      ProgressRow component = leader.table().get(stream);
+      ProgressRow own = describeOwn(stream);
       putOwn(own, component.tracked());
       applyGrant(own, leader.granting() ? component : own);
-      for (ProgressTable table :
-          List.of(groupTable, componentTable, grantingMinimum, laggingMinimum)) {
-        table.put(StreamProgress.createEmpty(stream));
-      }
     }
   }
 
@@ -140,21 +143,22 @@ public final class ProgressAggregator {
    * others.
    */
   public void updateAsLeader(List<Source> newMembers, List<Source> newGroups) {
+    trackingTable = componentTable;
     for (long stream : takeChangedStreams(newMembers, newGroups)) {
-      StreamProgress own = describeOwn(stream);
+      ProgressRow own = describeOwn(stream);
       Aggregate aggregate = new Aggregate();
       Aggregate granting = new Aggregate();
       Aggregate lagging = new Aggregate();
       for (Source member : members) {
-        StreamProgress row = member.table().equals(ownTable) ? own : member.table().get(stream);
+        ProgressRow row = member.table().equals(ownTable) ? own : member.table().get(stream);
         aggregate.add(row, member.granting());
         (member.granting() ? granting : lagging).add(row, false);
       }
       aggregate.tracked |= leaderTrackedStreams.contains(stream);
-      StreamProgress group = aggregate.toRow(own);
+      ProgressRow group = aggregate.toRow(own);
       groups.forEach(other -> aggregate.add(other.table().get(stream), other.granting()));
-      StreamProgress component = aggregate.toRow(own);
-      StreamProgress empty = StreamProgress.createEmpty(stream);
+      ProgressRow component = aggregate.toRow(own);
+      ProgressRow empty = ProgressRow.createEmpty(stream);
       putOwn(own, aggregate.tracked);
       grantingMinimum.put(aggregate.tracked ? granting.toMinimum(stream) : empty);
       laggingMinimum.put(aggregate.tracked ? lagging.toMinimum(stream) : empty);
@@ -171,18 +175,19 @@ public final class ProgressAggregator {
         .toList();
   }
 
-  private void onRemoteRows(Collection<StreamProgress> rows) {
+  private void onRemoteRows(Collection<ProgressRow> rows) {
     if (!rows.isEmpty()) {
       rows.forEach(row -> changedStreams.add(row.stream()));
       dataPlane.onRemoteProgress(
-          ProgressTable.collect(rows, StreamProgress::delivered),
-          ProgressTable.collect(rows, StreamProgress::getAvailable));
+          ProgressTable.collect(rows, ProgressRow::delivered),
+          ProgressTable.collect(rows, ProgressRow::getAvailable));
     }
   }
 
   private List<Long> takeChangedStreams(List<Source> newMembers, List<Source> newGroups) {
-    changes.drain(stream -> changedStreams.add(stream.getId()));
+    changes.drain(this::markOwnChange);
     if (!newMembers.equals(members) || !newGroups.equals(groups)) {
+      changedStreams.addAll(leaderTrackedStreams);
       markAll(ownTable);
       markAll(componentTable);
       markReplaced(members, newMembers);
@@ -193,6 +198,17 @@ public final class ProgressAggregator {
     List<Long> changed = List.copyOf(changedStreams);
     changedStreams.clear();
     return changed;
+  }
+
+  /** A stream without a row and without pending batches gets a row only when somebody tracks it. */
+  private void markOwnChange(StreamState stream) {
+    if (stream.getDurable() > stream.getDelivered() || isListed(stream.getId())) {
+      changedStreams.add(stream.getId());
+    }
+  }
+
+  private boolean isListed(long stream) {
+    return !ownTable.get(stream).isEmpty() || trackingTable.get(stream).tracked();
   }
 
   private void markReplaced(List<Source> previous, List<Source> next) {
@@ -214,11 +230,11 @@ public final class ProgressAggregator {
         });
   }
 
-  private StreamProgress describeOwn(long id) {
+  private ProgressRow describeOwn(long id) {
     StreamState stream = streams.find(id);
     return stream == null
-        ? StreamProgress.createEmpty(id)
-        : StreamProgress.of(
+        ? ProgressRow.createEmpty(id)
+        : ProgressRow.of(
             id,
             reportedPrefix.applyAsLong(stream),
             stream.getDurable(),
@@ -226,18 +242,18 @@ public final class ProgressAggregator {
             stream.getDurable() > stream.getDelivered() || compactDelivered.get(id) > 0);
   }
 
-  private void putOwn(StreamProgress own, boolean trackedElsewhere) {
+  private void putOwn(ProgressRow own, boolean trackedElsewhere) {
     if (own.getAvailable() < ownTable.get(own.stream()).getAvailable()) {
       rewoundStreams.add(own.stream());
     }
     if (ownTable.put(
-            own.tracked() || trackedElsewhere ? own : StreamProgress.createEmpty(own.stream()))
+            own.tracked() || trackedElsewhere ? own : ProgressRow.createEmpty(own.stream()))
         && own.pendingCount() > 0) {
       recentlyPending.put(own.stream(), own.getAvailable());
     }
   }
 
-  private void applyGrant(StreamProgress own, StreamProgress view) {
+  private void applyGrant(ProgressRow own, ProgressRow view) {
     dataPlane.setViewGrant(
         own.stream(), view.getGranted() > own.delivered() ? view.getGranted() : 0);
   }
@@ -249,20 +265,20 @@ public final class ProgressAggregator {
     long minGranted = Frontier.MAX_SEQUENCE;
     boolean tracked;
 
-    void add(StreamProgress row, boolean granting) {
+    void add(ProgressRow row, boolean granting) {
       minDelivered = Math.min(minDelivered, row.delivered());
       maxAvailable = Math.max(maxAvailable, row.getAvailable());
       minGranted = granting ? Math.min(minGranted, row.getGranted()) : minGranted;
       tracked |= row.tracked();
     }
 
-    StreamProgress toMinimum(long stream) {
+    ProgressRow toMinimum(long stream) {
       long delivered = Math.min(minDelivered, maxAvailable);
-      return new StreamProgress(stream, delivered, 0, 0, tracked && delivered > 0);
+      return new ProgressRow(stream, delivered, 0, 0, tracked && delivered > 0);
     }
 
-    StreamProgress toRow(StreamProgress own) {
-      return StreamProgress.of(
+    ProgressRow toRow(ProgressRow own) {
+      return ProgressRow.of(
           own.stream(), own.delivered(), maxAvailable, Math.min(minGranted, maxAvailable), tracked);
     }
   }

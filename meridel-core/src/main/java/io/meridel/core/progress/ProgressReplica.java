@@ -3,11 +3,13 @@ package io.meridel.core.progress;
 import io.meridel.core.stream.StreamState;
 import io.meridel.core.stream.StreamTable;
 import io.meridel.wire.Frontier;
+import io.meridel.wire.Ids;
 import io.meridel.wire.peer.ProgressDelta;
-import io.meridel.wire.peer.StreamProgress;
+import io.meridel.wire.peer.ProgressRow;
 import java.util.Collection;
 import java.util.LinkedHashMap;
 import java.util.Map;
+import java.util.TreeMap;
 
 /**
  * A copy of another server's table. It applies a delta only to a version that the delta starts from
@@ -16,15 +18,16 @@ import java.util.Map;
 public final class ProgressReplica {
   /** Receives the rows that a delta has changed, and later again those that are still ahead. */
   public interface Listener {
-    void onRows(Collection<StreamProgress> rows);
+    void onRows(Collection<ProgressRow> rows);
   }
 
   private final StreamTable streams;
   private final Listener listener;
   private final ProgressTable table = new ProgressTable();
+  private final Map<Integer, Long> streamsByKey = new TreeMap<>();
 
   /** Includes every row that is ahead of this server. */
-  private final Map<Long, StreamProgress> rowsAhead = new LinkedHashMap<>();
+  private final Map<Long, ProgressRow> rowsAhead = new LinkedHashMap<>();
 
   private long version = ProgressDelta.FULL_STATE;
 
@@ -38,13 +41,23 @@ public final class ProgressReplica {
     if (delta.baseVersion() > version || delta.version() < version) {
       return false;
     }
-    Map<Long, StreamProgress> changes = new LinkedHashMap<>();
+    Map<Long, ProgressRow> changes = new LinkedHashMap<>();
     if (delta.baseVersion() == ProgressDelta.FULL_STATE) {
+      streamsByKey.clear();
       table
           .listRows()
-          .forEach(row -> changes.put(row.stream(), StreamProgress.createEmpty(row.stream())));
+          .forEach(row -> changes.put(row.stream(), ProgressRow.createEmpty(row.stream())));
     }
-    delta.rows().forEach(row -> changes.put(row.stream(), row));
+    for (ProgressDelta.Change change : delta.changes()) {
+      if (change.row().stream() != Ids.NONE) {
+        streamsByKey.put(change.key(), change.row().stream());
+      }
+      // An unknown key is the removal of a stream that a later full state has already omitted.
+      Long stream = streamsByKey.get(change.key());
+      if (stream != null) {
+        changes.put(stream, change.row().withStream(stream));
+      }
+    }
     changes.values().removeIf(row -> !table.put(row));
     version = delta.version();
     rowsAhead.putAll(changes);
@@ -58,7 +71,13 @@ public final class ProgressReplica {
 
   /** Returns the full state under the version of the original, for a server that lacks it. */
   public ProgressDelta createFullState() {
-    return new ProgressDelta(ProgressDelta.FULL_STATE, version, table.listRows());
+    return new ProgressDelta(
+        ProgressDelta.FULL_STATE,
+        version,
+        streamsByKey.entrySet().stream()
+            .map(entry -> new ProgressDelta.Change(entry.getKey(), table.get(entry.getValue())))
+            .filter(change -> !change.row().isEmpty())
+            .toList());
   }
 
   /** Returns the entries that the other server has delivered and this one has not. */
@@ -76,12 +95,12 @@ public final class ProgressReplica {
     listener.onRows(selectRowsAhead());
   }
 
-  private Collection<StreamProgress> selectRowsAhead() {
+  private Collection<ProgressRow> selectRowsAhead() {
     rowsAhead.values().removeIf(row -> !isAhead(row));
     return rowsAhead.values();
   }
 
-  private boolean isAhead(StreamProgress row) {
+  private boolean isAhead(ProgressRow row) {
     if (row.getAvailable() == 0) {
       return false;
     }

@@ -6,7 +6,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import io.meridel.core.stream.StreamState;
 import io.meridel.core.stream.StreamTable;
 import io.meridel.wire.peer.ProgressDelta;
-import io.meridel.wire.peer.StreamProgress;
+import io.meridel.wire.peer.ProgressRow;
 import org.junit.jupiter.api.Test;
 
 /** A stream grows by one message in each step, and this server delivers it some steps later. */
@@ -61,7 +61,7 @@ class LagMeasurementTest {
   private void runSteps(int count, int lagSteps) {
     for (long end = step + count; step < end; ) {
       long now = ++step * STEP_MICROS;
-      remote.put(StreamProgress.of(1, step, step, step, true));
+      remote.put(ProgressRow.of(1, step, step, step, true));
       replica.apply(remote.createDelta(ProgressDelta.FULL_STATE));
       streams.advanceKnown(stream, step);
       stream.advanceDelivered(step - lagSteps);

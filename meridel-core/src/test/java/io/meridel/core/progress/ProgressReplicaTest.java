@@ -2,8 +2,9 @@ package io.meridel.core.progress;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.meridel.wire.Ids;
 import io.meridel.wire.peer.ProgressDelta;
-import io.meridel.wire.peer.StreamProgress;
+import io.meridel.wire.peer.ProgressRow;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.HashMap;
@@ -23,9 +24,9 @@ class ProgressReplicaTest {
   @ValueSource(longs = {1, 2, 3})
   void replicaEqualsAVersionOfTheOriginalDespiteLossRepetitionAndReordering(long seed) {
     SplittableRandom random = new SplittableRandom(seed);
-    Map<Long, Set<StreamProgress>> rowsByVersion = new HashMap<>();
+    Map<Long, Set<ProgressRow>> rowsByVersion = new HashMap<>();
     List<ProgressDelta> inFlight = new ArrayList<>();
-    Set<StreamProgress> expected = Set.of();
+    Set<ProgressRow> expected = Set.of();
     long sentVersion = ProgressDelta.FULL_STATE;
     int partialCount = 0;
     for (int step = 0; step < 2000; step++) {
@@ -33,8 +34,8 @@ class ProgressReplicaTest {
         long stream = 1L + step / 5 + random.nextInt(20);
         original.put(
             random.nextInt(4) == 0
-                ? StreamProgress.of(stream, random.nextInt(9), random.nextInt(9), 0, true)
-                : StreamProgress.createEmpty(stream));
+                ? ProgressRow.of(stream, random.nextInt(9), random.nextInt(9), 0, true)
+                : ProgressRow.createEmpty(stream));
       }
       ProgressDelta sent = original.createDelta(sentVersion);
       sentVersion = sent.version();
@@ -52,18 +53,22 @@ class ProgressReplicaTest {
         assertThat(Set.copyOf(replica.getTable().listRows())).isEqualTo(expected);
       }
     }
+    ProgressReplica relayed = new ProgressReplica(TestStreams.createTable(), _ -> {});
+    assertThat(relayed.apply(replica.createFullState())).isTrue();
+    assertThat(Set.copyOf(relayed.getTable().listRows())).isEqualTo(expected);
     assertThat(partialCount).isGreaterThan(1000);
   }
 
   @Test
   void deltaOmitsIdleStreams() {
     for (long stream = 1; stream <= 10_000; stream++) {
-      original.put(StreamProgress.of(stream, 0, 1, 1, true));
+      original.put(ProgressRow.of(stream, 0, 1, 1, true));
     }
     long version = original.getVersion();
-    StreamProgress changed = StreamProgress.of(7, 1, 1, 1, true);
+    ProgressRow changed = ProgressRow.of(7, 1, 1, 1, true);
     original.put(changed);
 
-    assertThat(original.createDelta(version).rows()).containsExactly(changed);
+    assertThat(original.createDelta(version).changes())
+        .containsExactly(new ProgressDelta.Change(6, changed.withStream(Ids.NONE)));
   }
 }

@@ -1,17 +1,17 @@
 package io.meridel.testing.simulation;
 
-import java.util.Map;
 import io.meridel.core.Node;
-import java.util.Set;
-import java.util.Collections;
-import java.util.Collection;
-import java.util.TreeMap;
-import java.util.ArrayDeque;
-import java.util.Arrays;
 import java.lang.reflect.Array;
 import java.lang.reflect.Field;
 import java.lang.reflect.Modifier;
+import java.util.ArrayDeque;
+import java.util.Arrays;
+import java.util.Collection;
+import java.util.Collections;
 import java.util.IdentityHashMap;
+import java.util.Map;
+import java.util.Set;
+import java.util.TreeMap;
 
 /** Estimates the memory that a node retains, without the simulator's own objects and disks. */
 final class HeapEstimator {
@@ -30,37 +30,36 @@ final class HeapEstimator {
     estimator.add(node);
     while (!estimator.unvisited.isEmpty()) {
       Object object = estimator.unvisited.remove();
-      bytesByClass.merge(object.getClass().getName(), HEADER_BYTES + estimator.visit(object), Long::sum);
+      bytesByClass.merge(
+          object.getClass().getName(), HEADER_BYTES + estimator.visit(object), Long::sum);
     }
     return bytesByClass;
   }
 
   private long visit(Object object) {
-    switch (object) {
+    return switch (object) {
       case Map<?, ?> map -> {
         map.keySet().forEach(this::add);
         map.values().forEach(this::add);
-        return (long) ENTRY_BYTES * map.size();
+        yield (long) ENTRY_BYTES * map.size();
       }
       case Collection<?> collection -> {
         collection.forEach(this::add);
-        return (long) (collection instanceof Set ? ENTRY_BYTES : Integer.BYTES) * collection.size();
+        yield (long) (collection instanceof Set ? ENTRY_BYTES : Integer.BYTES) * collection.size();
       }
-      case Object[] array -> {
-        return visit(Arrays.asList(array));
-      }
-      case byte[] bytes -> {
-        return bytes.length;
-      }
-      default -> {
-        return (long) Long.BYTES * (object.getClass().isArray() ? Array.getLength(object) : visitFields(object));
-      }
-    }
+      case Object[] array -> visit(Arrays.asList(array));
+      case byte[] bytes -> bytes.length;
+      default ->
+          (long) Long.BYTES
+              * (object.getClass().isArray() ? Array.getLength(object) : visitFields(object));
+    };
   }
 
   private int visitFields(Object object) {
     int fieldCount = 0;
-    for (Class<?> type = object.getClass(); type.getName().startsWith("io.meridel"); type = type.getSuperclass()) {
+    for (Class<?> type = object.getClass();
+        type.getName().startsWith("io.meridel");
+        type = type.getSuperclass()) {
       for (Field field : type.getDeclaredFields()) {
         if (!Modifier.isStatic(field.getModifiers())) {
           fieldCount++;
@@ -72,7 +71,9 @@ final class HeapEstimator {
   }
 
   private void add(Object object) {
-    if (object != null && !object.getClass().getPackageName().contains(".simulat") && visited.add(object)) {
+    if (object != null
+        && !object.getClass().getPackageName().contains(".simulat")
+        && visited.add(object)) {
       unvisited.add(object);
     }
   }

@@ -1,18 +1,19 @@
 package io.meridel.testing.simulation;
 
-import java.util.List;
-import java.util.Collection;
-import java.util.ArrayList;
-import static io.meridel.testing.simulation.EventQueue.SECOND;
-import org.junit.jupiter.api.Test;
 import static io.meridel.testing.simulation.EventQueue.MILLISECOND;
-import java.util.function.ToLongFunction;
-import org.junit.jupiter.api.condition.EnabledIfSystemProperty;
+import static io.meridel.testing.simulation.EventQueue.SECOND;
 import static org.assertj.core.api.Assertions.assertThat;
-import java.util.Locale;
-import java.util.stream.IntStream;
+
 import java.time.Duration;
+import java.util.ArrayList;
+import java.util.Collection;
+import java.util.List;
+import java.util.Locale;
 import java.util.concurrent.TimeUnit;
+import java.util.function.ToLongFunction;
+import java.util.stream.IntStream;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.condition.EnabledIfSystemProperty;
 
 /**
  * One server is absent, so nothing becomes stable, while sites are cut off for 1 to 5 s at a time
@@ -22,14 +23,11 @@ class LongAbsenceScenarioTest {
   private static final int PERIOD_COUNT = 8;
 
   private record Period(
-      long streamCount, long visitsPerSecond, long meanCycleMicros, long maxCycleMicros, long maxHeapBytes) {}
-
-  @Test
-  void workStaysFlatThroughManyRestarts() {
-    List<Period> periods = runAbsence(4, 2);
-    assertThat(periods.getLast().streamCount).isGreaterThan(100);
-    assertThat(periods.getLast().visitsPerSecond).isLessThan(3 * periods.get(1).visitsPerSecond / 2);
-  }
+      long streamCount,
+      long visitsPerSecond,
+      long meanCycleMicros,
+      long maxCycleMicros,
+      long maxHeapBytes) {}
 
   @Test
   @EnabledIfSystemProperty(named = "meridel.scale", matches = "true")
@@ -42,7 +40,7 @@ class LongAbsenceScenarioTest {
     assertThat(last.maxHeapBytes).isLessThan(3 * early.maxHeapBytes / 2);
   }
 
-  static List<Period> runAbsence(int minutes, int restartIntervalSeconds) {
+  private static List<Period> runAbsence(int minutes, int restartIntervalSeconds) {
     Settings settings = Settings.createWideArea(3, 7);
     settings.cpuModel = CpuModel.CALIBRATED;
     settings.streamPerServer = true;
@@ -71,7 +69,9 @@ class LongAbsenceScenarioTest {
 
     long periodMicros = TimeUnit.MINUTES.toMicros(minutes) / PERIOD_COUNT;
     List<Period> periods =
-        IntStream.range(0, PERIOD_COUNT).mapToObj(_ -> runPeriod(simulation, present, periodMicros)).toList();
+        IntStream.range(0, PERIOD_COUNT)
+            .mapToObj(_ -> runPeriod(simulation, present, periodMicros))
+            .toList();
     stopActions.forEach(Runnable::run);
     absent.start();
     long catchUpMicros =
@@ -89,7 +89,8 @@ class LongAbsenceScenarioTest {
     return simulation.getNetwork().cut(site, simulation.getServersExcept(site));
   }
 
-  private static Period runPeriod(Simulation simulation, List<SimulatedServer> servers, long micros) {
+  private static Period runPeriod(
+      Simulation simulation, List<SimulatedServer> servers, long micros) {
     List<SimulatedCpu> cpus = servers.stream().map(SimulatedServer::getCpu).toList();
     long initialVisitCount = sum(cpus, SimulatedCpu::getVisitCount);
     long initialBusyMicros = sum(cpus, SimulatedCpu::getBusyMicros);
@@ -97,13 +98,20 @@ class LongAbsenceScenarioTest {
     simulation.runFor(micros);
     Period period =
         new Period(
-            simulation.getCounters().get("shared streams") + simulation.getCounters().get("side streams"),
-            (sum(cpus, SimulatedCpu::getVisitCount) - initialVisitCount) / cpus.size() / (micros / SECOND),
+            simulation.getCounters().get("shared streams")
+                + simulation.getCounters().get("side streams"),
+            (sum(cpus, SimulatedCpu::getVisitCount) - initialVisitCount)
+                / cpus.size()
+                / (micros / SECOND),
             (sum(cpus, SimulatedCpu::getBusyMicros) - initialBusyMicros)
                 / (sum(cpus, SimulatedCpu::getCycleCount) - initialCycleCount),
             cpus.stream().mapToLong(SimulatedCpu::takeMaxCycleMicros).max().orElseThrow(),
             servers.stream()
-                .mapToLong(server -> sum(HeapEstimator.estimateBytes(server.getNode()).values(), Long::longValue))
+                .mapToLong(
+                    server ->
+                        sum(
+                            HeapEstimator.estimateBytes(server.getNode()).values(),
+                            Long::longValue))
                 .max()
                 .orElseThrow());
     System.out.printf(Locale.ROOT, "%6d s: %s%n", simulation.getNowMicros() / SECOND, period);

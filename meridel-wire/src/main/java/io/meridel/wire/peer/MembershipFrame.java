@@ -3,6 +3,7 @@ package io.meridel.wire.peer;
 import io.meridel.wire.Frontier;
 import io.meridel.wire.Tag;
 import java.util.List;
+import java.util.Objects;
 
 /** A frame that reports progress or changes the view. */
 public sealed interface MembershipFrame extends PeerFrame {
@@ -18,6 +19,7 @@ public sealed interface MembershipFrame extends PeerFrame {
    * A server's own progress, for the leaders of its site and for neighbours that are not ready.
    *
    * @param queueDelayMillis the longest recent wait of an event for the sender's protocol thread
+   * @param reachabilityDigest the digest of the last {@link Reachability} from the sender's leader
    */
   @Tag(16)
   record Summary(
@@ -27,6 +29,7 @@ public sealed interface MembershipFrame extends PeerFrame {
       long rosterDigest,
       LoadReport load,
       int queueDelayMillis,
+      int reachabilityDigest,
       ProgressDelta progress)
       implements Report {}
 
@@ -49,7 +52,11 @@ public sealed interface MembershipFrame extends PeerFrame {
 
   /** A leader tells its site which groups and sites it can reach, directly or by relay. */
   @Tag(18)
-  record Reachability(List<Long> groups, List<String> sites) implements MembershipFrame {}
+  record Reachability(List<Long> groups, List<String> sites) implements MembershipFrame {
+    public int computeDigest() {
+      return Objects.hash(groups, sites) & Integer.MAX_VALUE;
+    }
+  }
 
   /**
    * A leader tells its site the stable frontier, and the servers that hold it back, as a bitmap

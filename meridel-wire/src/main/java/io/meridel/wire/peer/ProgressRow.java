@@ -10,9 +10,9 @@ import io.meridel.wire.Frontier;
  * @param grantedCount the messages after {@code delivered} that may be delivered
  * @param tracked whether every connected server must report its positions in the stream
  */
-public record StreamProgress(
+public record ProgressRow(
     long stream, long delivered, long pendingCount, long grantedCount, boolean tracked) {
-  public StreamProgress {
+  public ProgressRow {
     if ((delivered | pendingCount | grantedCount) < 0
         || Math.max(pendingCount, grantedCount) > Frontier.MAX_SEQUENCE - delivered) {
       throw new IllegalArgumentException(
@@ -22,9 +22,9 @@ public record StreamProgress(
   }
 
   /** Creates a row from three prefixes. One that is below {@code delivered} counts as equal. */
-  public static StreamProgress of(
+  public static ProgressRow of(
       long stream, long delivered, long available, long granted, boolean tracked) {
-    return new StreamProgress(
+    return new ProgressRow(
         stream,
         delivered,
         Math.max(0, available - delivered),
@@ -33,8 +33,12 @@ public record StreamProgress(
   }
 
   /** Creates the row of a stream that a table does not list. */
-  public static StreamProgress createEmpty(long stream) {
-    return new StreamProgress(stream, 0, 0, 0, false);
+  public static ProgressRow createEmpty(long stream) {
+    return new ProgressRow(stream, 0, 0, 0, false);
+  }
+
+  public ProgressRow withStream(long id) {
+    return new ProgressRow(id, delivered, pendingCount, grantedCount, tracked);
   }
 
   public boolean isEmpty() {
