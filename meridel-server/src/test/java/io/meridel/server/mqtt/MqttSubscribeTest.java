@@ -15,6 +15,8 @@ import io.meridel.server.session.SessionFixture;
 import io.meridel.wire.Frontier;
 import io.meridel.wire.client.Token;
 import io.meridel.wire.message.Header;
+import io.netty.buffer.ByteBuf;
+import io.netty.buffer.ByteBufUtil;
 import io.netty.handler.codec.mqtt.MqttConnectReturnCode;
 import io.netty.handler.codec.mqtt.MqttMessage;
 import io.netty.handler.codec.mqtt.MqttMessageBuilders;
@@ -24,6 +26,7 @@ import io.netty.handler.codec.mqtt.MqttQoS;
 import io.netty.handler.codec.mqtt.MqttReasonCodes.Disconnect;
 import java.io.IOException;
 import java.util.List;
+import java.util.Random;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.extension.RegisterExtension;
@@ -212,6 +215,20 @@ class MqttSubscribeTest {
       reading.receivePublish("t/0");
     }
     reading.expectNoPacket();
+  }
+
+  @Test
+  void payloadIsIntactAroundTheChunkSize() throws IOException {
+    RawMqttClient client = connect(createConnect("a"));
+    client.subscribe("a", 1);
+    for (int length : List.of(0, 8191, 8192, 8193, 16_384, 60_000)) {
+      byte[] payload = new byte[length];
+      new Random(length).nextBytes(payload);
+      server.deliver(List.of(), payload, "a");
+      ByteBuf received = (ByteBuf) client.receive(MqttMessageType.PUBLISH).payload();
+      assertThat(ByteBufUtil.getBytes(received)).isEqualTo(payload);
+      received.release();
+    }
   }
 
   @Test

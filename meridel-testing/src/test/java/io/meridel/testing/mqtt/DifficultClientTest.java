@@ -21,6 +21,7 @@ import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.HexFormat;
 import java.util.List;
+import java.util.Map;
 import org.eclipse.paho.client.mqttv3.MqttException;
 import org.junit.jupiter.api.DynamicTest;
 import org.junit.jupiter.api.TestFactory;
@@ -50,6 +51,7 @@ class DifficultClientTest {
                         "-Xmx256m", "-XX:MaxDirectMemorySize=256m", "-XX:ActiveProcessorCount=2")));
     return List.of(
         DynamicTest.dynamicTest("Paho Python after a retained message", this::checkPahoPython),
+        DynamicTest.dynamicTest("an app's own properties", this::checkOwnProperties),
         DynamicTest.dynamicTest("default Mosquitto bridge", () -> checkBridge(directory)),
         DynamicTest.dynamicTest("subscribers that stop reading", this::checkStalledSubscribers),
         DynamicTest.dynamicTest("draining server", this::checkDrain));
@@ -73,6 +75,25 @@ class DifficultClientTest {
         assertThat(paho.listLines("disconnected")).isNotEmpty();
       }
     }
+  }
+
+  private void checkOwnProperties() throws IOException {
+    List<String> payloads = harness.collectPayloads("site1-2", "sensor");
+    List<String> expected = List.of("first 1", "reused 1", "skipped 900", "text x");
+    try (StockClients clients = new StockClients(cluster)) {
+      for (String payload : expected) {
+        List<Object> options = new ArrayList<>(List.of("-c", "-i", "sensor", "-m", payload));
+        Map.of("producer", "acme", "sequence", payload.split(" ", -1)[1], "after", "lunch")
+            .forEach(
+                (key, value) ->
+                    options.addAll(List.of("-D", "publish", "user-property", key, value)));
+        clients
+            .startMosquitto("mosquitto_pub", "site1-1", "5", 2, "sensor", options.toArray())
+            .waitForSuccess();
+      }
+    }
+    waitUntil("the last message is delivered", () -> payloads.contains(expected.getLast()));
+    assertThat(payloads).isEqualTo(expected);
   }
 
   private void checkBridge(Path directory) throws IOException {

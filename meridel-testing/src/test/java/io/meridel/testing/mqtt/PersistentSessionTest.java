@@ -111,7 +111,7 @@ class PersistentSessionTest {
       assertThat(resumeMosquittoSub(clients, "site2-2", "-C", 2).waitForSuccess())
           .containsExactly("hold 1", "release 1");
 
-      checkTakeover(clients);
+      checkTakeover(cluster, clients);
 
       cluster.changeNetwork(network -> network.cut("site1", "site2"));
       cluster.waitForView("site1", TIMEOUT);
@@ -129,8 +129,31 @@ class PersistentSessionTest {
     }
   }
 
-  private void checkTakeover(StockClients clients) {
+  private void checkTakeover(LocalCluster cluster, StockClients clients) throws IOException {
     List<String> wills = harness.collectPayloads("site1-2", "will");
+    // The paused server finds the socket closed before it hears of the next connection.
+    Program paused =
+        clients.startMosquitto(
+            "mosquitto_sub",
+            "site1-1",
+            "311",
+            0,
+            "a",
+            "-d",
+            "-i",
+            "train",
+            "--will-topic",
+            "will",
+            "--will-payload",
+            "paused");
+    paused.waitForLines("Subscribed", 1);
+    cluster.pauseServers("site1-1");
+    cluster.waitForView("site1-2,site2", TIMEOUT);
+    connectWithWill(clients, "site1-2", "disconnected").disconnect();
+    paused.process().destroyForcibly().onExit().join();
+    cluster.resumeServers("site1-1");
+    cluster.waitForView(harness.getAllSites(), TIMEOUT);
+
     Mqtt5BlockingClient first = connectWithWill(clients, "site1-1", "moved");
     Mqtt5BlockingClient second = connectWithWill(clients, "site2-1", "gone");
     waitUntil("the first connection has ended", () -> !first.getState().isConnected());
