@@ -109,6 +109,19 @@ public final class Deliverer {
     return queue == null ? 0 : queue.getByteCount();
   }
 
+  /** Returns the streams whose next batch is received, and is being read or is damaged. */
+  public List<StreamState> listUnread() {
+    return scheduler.listUnread();
+  }
+
+  /**
+   * Visits some of the messages that held batches wait for, and that are known to exist. Successive
+   * calls cover all.
+   */
+  public void visitRealDependencies(Frontier.EntryConsumer visitor) {
+    scheduler.visitRealDependencies(visitor);
+  }
+
   /** Returns the streams that have batches without a delivery record. */
   public List<HeldStream> listHeld() {
     WorkCounter.addVisits(queues.size());
@@ -202,7 +215,7 @@ public final class Deliverer {
     HeldQueue.Entry entry = queue.peek();
     if (entry == null) {
       if (stream.getLogged() < stream.getReceived()) {
-        scheduler.retry(queue);
+        scheduler.addUnread(queue);
       } else if (stream.getLogged() >= queue.getUrgentSequence()) {
         removeQueue(queue);
       }

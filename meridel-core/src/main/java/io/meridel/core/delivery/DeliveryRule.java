@@ -11,7 +11,6 @@ import io.meridel.core.stream.StreamState;
 import io.meridel.core.stream.StreamTable;
 import io.meridel.wire.BatchHeader;
 import io.meridel.wire.ControlRecord;
-import io.meridel.wire.Frontier;
 import io.meridel.wire.ProducerId;
 import io.meridel.wire.ProducerRun;
 import java.util.List;
@@ -25,9 +24,9 @@ import org.jspecify.annotations.Nullable;
  */
 public final class DeliveryRule {
   /** A member that lacks a batch for this long stops pacing the view, and then leaves it. */
-  public static final long GRANT_TIMEOUT = 5000 * MILLISECOND;
+  private static final long GRANT_TIMEOUT_MICROS = 5000 * MILLISECOND;
 
-  private static final long SITE_COPY_TIMEOUT = 200 * MILLISECOND;
+  private static final long SITE_COPY_TIMEOUT_MICROS = 200 * MILLISECOND;
 
   /** Why a batch waits. */
   public sealed interface Obstacle {}
@@ -51,7 +50,6 @@ public final class DeliveryRule {
   private final Budget budget;
   private final DeclaredLosses losses;
 
-  private Frontier viewGrant = Frontier.EMPTY;
   private long grantDelay = Long.MAX_VALUE;
 
   public DeliveryRule(
@@ -69,16 +67,6 @@ public final class DeliveryRule {
     this.budget = budget;
   }
 
-  /**
-   * Sets the literal frontier that every member of the view has granted. {@code delay} bounds how
-   * long a grant takes, so that pacing alone cannot turn live batches into backlog for ever.
-   */
-  public void setViewGrant(Frontier grant, long delay) {
-    grantDelay = delay;
-    viewGrant.join(grant).forEach((stream, _) -> setViewGrant(stream, grant.get(stream)));
-    viewGrant = grant;
-  }
-
   /** Sets the prefix of {@code stream} that every member of the view has granted. */
   public void setViewGrant(long stream, long sequence) {
     streams.get(stream).setViewGranted(sequence);
@@ -90,15 +78,6 @@ public final class DeliveryRule {
    */
   public void setGrantDelay(long delayMicros) {
     grantDelay = delayMicros;
-  }
-
-  /** Returns the prefix of {@code stream} that every member of the view has granted. */
-  public long getViewGrant(StreamState stream) {
-    return stream.getViewGranted();
-  }
-
-  public long getGrantDelay() {
-    return grantDelay;
   }
 
   @Nullable Obstacle findObstacle(HeldQueue queue, HeldQueue.Entry entry) {
@@ -127,7 +106,7 @@ public final class DeliveryRule {
     // A member that grants nothing would stay level for as long as nobody delivers, and so would
     // never leave the view. One batch past it makes it fall behind, and the rest stays paced.
     return context.getAge(queue.getGrantWaitStart(header.firstSequence(), context.getNow()))
-            < GRANT_TIMEOUT
+            < GRANT_TIMEOUT_MICROS
         ? new Paced()
         : null;
   }
@@ -146,7 +125,7 @@ public final class DeliveryRule {
 
   /** A log without room cannot wait for other members, but still protects its own subscribers. */
   private long computeGrantedSequence(StreamState stream) {
-    long granted = getViewGrant(stream);
+    long granted = stream.getViewGranted();
     return budget.canAwaitGrant() ? granted : Math.max(granted, stream.getGranted());
   }
 
@@ -156,7 +135,7 @@ public final class DeliveryRule {
       return true;
     }
     return stream.getCopied() >= entry.lastSequence()
-        && (context.getAge(entry.receivedAt()) > SITE_COPY_TIMEOUT || !hasServingSitePeer());
+        && (context.getAge(entry.receivedAt()) > SITE_COPY_TIMEOUT_MICROS || !hasServingSitePeer());
   }
 
   private boolean hasServingSitePeer() {

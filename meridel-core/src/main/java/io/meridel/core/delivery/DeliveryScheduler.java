@@ -3,15 +3,19 @@ package io.meridel.core.delivery;
 import io.meridel.core.stream.SequenceWaiters;
 import io.meridel.core.stream.StreamState;
 import io.meridel.wire.BatchHeader;
+import io.meridel.wire.Frontier;
 import io.meridel.wire.ProducerId;
 import io.meridel.wire.ProducerRun;
+import java.util.LinkedHashSet;
+import java.util.List;
+import java.util.Set;
 
 /**
  * Decides which queues the delivery rule examines. A blocked queue is registered under what blocks
  * it, and costs nothing until that advances.
  */
 final class DeliveryScheduler {
-  private static final int MAX_RETRIES_PER_TICK = 128;
+  private static final int MAX_VISITS_PER_TICK = 128;
 
   private final FairQueueSet due = new FairQueueSet();
   private final SequenceWaiters<Long, HeldQueue> dependencyWaiters = new SequenceWaiters<>();
@@ -20,12 +24,20 @@ final class DeliveryScheduler {
   /** The queues whose block reason can also end with time, or with a change of links or view. */
   private final FairQueueSet retried = new FairQueueSet();
 
+  /** The queues that wait for a dependency that is known to exist. */
+  private final FairQueueSet requesting = new FairQueueSet();
+
+  /** The queues whose next batch is received and has no header in memory. */
+  private final Set<HeldQueue> unread = new LinkedHashSet<>();
+
   boolean hasDue() {
     return due.size() > 0;
   }
 
   HeldQueue removeDue() {
-    return due.removeNext();
+    HeldQueue queue = due.removeNext();
+    unread.remove(queue);
+    return queue;
   }
 
   void wake(HeldQueue queue) {
@@ -39,22 +51,47 @@ final class DeliveryScheduler {
   void block(HeldQueue queue, DeliveryRule.Obstacle obstacle) {
     queue.setObstacle(obstacle);
     switch (obstacle) {
-      case DeliveryRule.MissingDependency missing ->
-          dependencyWaiters.register(queue, missing.stream(), missing.sequence());
+      case DeliveryRule.MissingDependency missing -> {
+        dependencyWaiters.register(queue, missing.stream(), missing.sequence());
+        StreamState stream = queue.getStream();
+        if (!stream.isSideStream() || stream.hasRealDependencies(stream.getLogged() + 1)) {
+          requesting.add(queue);
+        }
+      }
       case DeliveryRule.ProducerGap gap ->
           producerWaiters.register(queue, gap.producer(), gap.sequence());
       case DeliveryRule.NoSecondCopy _, DeliveryRule.Paced _ -> retried.add(queue);
     }
   }
 
-  /** Examines {@code queue} again at a later tick. */
-  void retry(HeldQueue queue) {
+  /** Examines a queue whose next batch is being read or is damaged again at a later tick. */
+  void addUnread(HeldQueue queue) {
     retried.add(queue);
+    unread.add(queue);
+  }
+
+  List<StreamState> listUnread() {
+    return unread.stream().map(HeldQueue::getStream).toList();
+  }
+
+  /** Visits a bounded number of the awaited dependencies that exist, all of them in turn. */
+  void visitRealDependencies(Frontier.EntryConsumer visitor) {
+    for (int remaining = Math.min(requesting.size(), MAX_VISITS_PER_TICK);
+        remaining > 0;
+        remaining--) {
+      HeldQueue queue = requesting.removeNext();
+      requesting.add(queue);
+      if (queue.getObstacle() instanceof DeliveryRule.MissingDependency missing) {
+        visitor.accept(missing.stream(), missing.sequence());
+      }
+    }
   }
 
   void cancel(HeldQueue queue) {
     due.remove(queue);
     retried.remove(queue);
+    requesting.remove(queue);
+    unread.remove(queue);
     dependencyWaiters.cancel(queue);
     producerWaiters.cancel(queue);
   }
@@ -86,7 +123,7 @@ final class DeliveryScheduler {
   }
 
   void tick() {
-    for (int remaining = Math.min(retried.size(), MAX_RETRIES_PER_TICK);
+    for (int remaining = Math.min(retried.size(), MAX_VISITS_PER_TICK);
         remaining > 0;
         remaining--) {
       wake(retried.removeNext());

@@ -7,7 +7,6 @@ import io.meridel.core.runtime.Context;
 import io.meridel.core.stream.StreamState;
 import io.meridel.core.stream.StreamTable;
 import io.meridel.core.subscription.Subscriptions;
-import io.meridel.wire.Frontier;
 import io.meridel.wire.WorkCounter;
 import java.util.ArrayList;
 import java.util.Comparator;
@@ -46,12 +45,6 @@ public final class GrantPolicy {
     this.streams = streams;
     this.subscriptions = subscriptions;
     this.view = view;
-  }
-
-  /** Returns the granted entries above the delivered frontier. */
-  public Frontier getGrant() {
-    return streams.collectUndelivered(
-        stream -> stream.getGranted() > stream.getDelivered() ? stream.getGranted() : 0);
   }
 
   /** Notes the batch that ends the received prefix of {@code stream}. */

@@ -4,7 +4,6 @@ import static io.meridel.core.runtime.Context.MILLISECOND;
 import static io.meridel.core.runtime.Context.SECOND;
 
 import io.meridel.core.Rule;
-import io.meridel.core.delivery.Deliverer;
 import io.meridel.core.journal.Journal;
 import io.meridel.core.log.BatchLocation;
 import io.meridel.core.log.Log;
@@ -113,11 +112,10 @@ public final class DamageRepair {
       return;
     }
     repairedAt = context.getNow();
-    for (Deliverer.HeldStream held : parts.deliverer.listHeld()) {
-      if (held.obstacle() == null) {
-        reportIfMissing(held.stream().getId(), held.stream().getLogged() + 1);
-      }
-    }
+    parts
+        .deliverer
+        .listUnread()
+        .forEach(stream -> reportIfMissing(stream.getId(), stream.getLogged() + 1));
     // The active ranges rotate, so that those with no reachable copy do not block the others.
     List<StreamRange> ranges = damaged.listRanges().stream().flatMap(this::splitRange).toList();
     attemptCounts.keySet().retainAll(Set.copyOf(ranges));

@@ -47,6 +47,9 @@ final class InventorySender {
     long received;
     long durable;
 
+    /** The upstream server that the last report named. */
+    @Nullable Upstream upstream;
+
     Change(StreamState stream) {
       this.stream = stream;
     }
@@ -86,7 +89,23 @@ final class InventorySender {
     this.inventoryId = context.generateId();
   }
 
+  /**
+   * Reports {@code stream} again, unless the last report named an upstream server that is as good.
+   */
   void markChanged(StreamState stream) {
+    Change change = changesByStream.get(stream.getId());
+    Upstream reported = change == null ? null : change.upstream;
+    Upstream best = upstreams.findUpstream(stream);
+    Peer peer = reported == null ? null : links.find(reported.server());
+    if (reported == null
+        || peer == null
+        || peer.hasMissedPing()
+        || (best != null && best.received() > reported.received())) {
+      assignVersion(stream);
+    }
+  }
+
+  private void assignVersion(StreamState stream) {
     Change change = changesByStream.computeIfAbsent(stream.getId(), _ -> new Change(stream));
     changesByVersion.remove(change.version);
     change.version = ++version;
@@ -97,7 +116,7 @@ final class InventorySender {
 
   /** Reports {@code stream} promptly to this site, to the other sites, or to both. */
   void announce(StreamState stream, boolean local, boolean remote) {
-    markChanged(stream);
+    assignVersion(stream);
     localAnnouncedVersion = local ? version : localAnnouncedVersion;
     remoteAnnouncedVersion = remote ? version : remoteAnnouncedVersion;
     announcementDue = true;
@@ -179,7 +198,7 @@ final class InventorySender {
         toVersion = change.version - 1;
         break;
       }
-      streams.add(describe(change.stream, change.stream.getSequencer()));
+      streams.add(describe(change, change.stream.getSequencer()));
     }
     peer.send(
         new ReplicationFrame.Inventory(inventoryId, neighbour.sentVersion, toVersion, streams));
@@ -198,7 +217,7 @@ final class InventorySender {
       Change change = changesByStream.get(stream);
       if (change != null
           && change.version > Math.max(neighbour.sentVersion, neighbour.watchedVersion)) {
-        streams.add(describe(change.stream, Ids.NONE));
+        streams.add(describe(change, Ids.NONE));
       }
     }
     neighbour.watchedVersion = version;
@@ -208,8 +227,10 @@ final class InventorySender {
     }
   }
 
-  private StreamProgress describe(StreamState stream, long sequencer) {
+  private StreamProgress describe(Change change, long sequencer) {
+    StreamState stream = change.stream;
     Upstream upstream = upstreams.findUpstream(stream);
+    change.upstream = upstream;
     return new StreamProgress(
         stream.getId(),
         sequencer,
@@ -229,7 +250,7 @@ final class InventorySender {
     } else if (change == null
         ? stream.getReceived() > stream.getStable()
         : stream.getReceived() != change.received || stream.getDurable() != change.durable) {
-      markChanged(stream);
+      assignVersion(stream);
     }
   }
 }

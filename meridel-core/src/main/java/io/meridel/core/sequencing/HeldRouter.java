@@ -115,6 +115,7 @@ final class HeldRouter {
   }
 
   void onConnectionLost(Peer peer) {
+    sequencer.rejectHeldRoute(peer);
     if (peer.equals(remote)) {
       connect(target);
     }

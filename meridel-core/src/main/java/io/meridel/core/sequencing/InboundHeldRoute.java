@@ -1,5 +1,6 @@
 package io.meridel.core.sequencing;
 
+import io.meridel.core.link.Peer;
 import io.meridel.wire.peer.SequencingFrame;
 import java.util.ArrayList;
 import java.util.List;
@@ -9,13 +10,18 @@ import org.jspecify.annotations.Nullable;
 /** The held runs that one accepting server, possibly this one, forwards in one epoch. */
 final class InboundHeldRoute {
   private final long epoch;
+  private final @Nullable Peer sender;
+  private final long senderEpoch;
   private final Consumer<SequencingFrame> replyChannel;
   private final List<Submission> incomplete = new ArrayList<>();
   private long nextIndex;
   private boolean closed;
 
-  InboundHeldRoute(long epoch, Consumer<SequencingFrame> replyChannel) {
+  /** {@code sender} is null for this server. */
+  InboundHeldRoute(long epoch, @Nullable Peer sender, Consumer<SequencingFrame> replyChannel) {
     this.epoch = epoch;
+    this.sender = sender;
+    this.senderEpoch = sender == null ? 0 : sender.getEpoch();
     this.replyChannel = replyChannel;
   }
 
@@ -45,6 +51,14 @@ final class InboundHeldRoute {
             forward.producerGap());
     incomplete.clear();
     return runs;
+  }
+
+  /** Returns false once the route is closed. */
+  boolean tick() {
+    if (sender != null && sender.getEpoch() != senderEpoch) {
+      reject();
+    }
+    return !closed;
   }
 
   /** Makes the accepting server send its unacknowledged runs again. */

@@ -26,7 +26,7 @@ import java.util.stream.IntStream;
 
 /** The accepting side of a server: its producers' sessions and their route to a sequencer. */
 public final class Publishing {
-  private static final SharedBuffer NO_BLOCK = SharedBuffer.wrap(ByteBuffer.allocate(0));
+  static final SharedBuffer NO_BLOCK = SharedBuffer.wrap(ByteBuffer.allocate(0));
   private static final long RATE_INTERVAL = SECOND / 2;
 
   /**
@@ -42,6 +42,7 @@ public final class Publishing {
   private final List<Router> routers;
   private final HeldRouter heldRouter;
   private final PredecessorProbe probe;
+  private final LocalControlWriter localControlWriter;
   private final Set<PublishSession> busySessions = new LinkedHashSet<>();
   private final LinkedHashSet<PublishSession> dueSessions = new LinkedHashSet<>();
   private final NamedProducers namedProducers;
@@ -60,6 +61,7 @@ public final class Publishing {
     this.context = services.context();
     this.links = services.links();
     this.admission = admission;
+    this.localControlWriter = new LocalControlWriter(context.getRandom(), admission, sequencer);
     this.probe =
         new PredecessorProbe(context, links, services.streams(), admission.getAvailability());
     this.heldRouter =
@@ -118,6 +120,10 @@ public final class Publishing {
    * and waits for a second server. {@code onStored} gets its token.
    */
   public void publishControl(ControlRecord record, Consumer<Frontier> onStored) {
+    if (record instanceof ControlRecord.LostStreamRange) {
+      localControlWriter.write(record, onStored);
+      return;
+    }
     controlCallbacks.add(onStored);
     controlSession.enqueue(
         new ProducerRun(controlProducer, ++controlSequence, 1),
@@ -180,6 +186,7 @@ public final class Publishing {
     routers.forEach(router -> router.tick(selected, stripeCount));
     heldRouter.tick(selected);
     probe.tick();
+    localControlWriter.resubmitIfClosed();
     if (selected == context.getSelfId()) {
       requestRoll();
     }

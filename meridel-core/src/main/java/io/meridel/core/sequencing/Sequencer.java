@@ -105,7 +105,9 @@ public final class Sequencer {
       long sender, SequencingFrame.ForwardHeld forward, Consumer<SequencingFrame> replyChannel) {
     if (forward.index() == 0) {
       InboundHeldRoute replaced =
-          heldRoutesBySender.put(sender, new InboundHeldRoute(forward.epoch(), replyChannel));
+          heldRoutesBySender.put(
+              sender,
+              new InboundHeldRoute(forward.epoch(), services.links().find(sender), replyChannel));
       if (replaced != null) {
         replaced.close();
       }
@@ -150,7 +152,16 @@ public final class Sequencer {
   public void tick() {
     sharedWriters.forEach(StreamWriter::tick);
     sideStreams.tick();
+    heldRoutesBySender.values().removeIf(route -> !route.tick());
     routes.values().removeIf(route -> !route.tick());
+  }
+
+  /** Ends the held route from {@code sender}, whose frames may be lost. */
+  void rejectHeldRoute(Peer sender) {
+    InboundHeldRoute route = heldRoutesBySender.remove(sender.getId());
+    if (route != null) {
+      route.reject();
+    }
   }
 
   StreamWriter getSharedWriter(int stripeIndex) {

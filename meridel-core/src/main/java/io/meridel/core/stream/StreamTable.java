@@ -126,14 +126,16 @@ public final class StreamTable {
         });
   }
 
-  /** Returns the literal frontier of {@code position} over the unstable streams. */
-  public Frontier collect(ToLongFunction<StreamState> position) {
-    return collectFrom(getUnstable(), position);
-  }
-
   /** Returns the literal frontier of {@code position} over the undelivered streams. */
   public Frontier collectUndelivered(ToLongFunction<StreamState> position) {
-    return collectFrom(getUndelivered(), position);
+    Map<Long, Long> entries = new HashMap<>();
+    for (StreamState stream : getUndelivered()) {
+      long sequence = position.applyAsLong(stream);
+      if (sequence > 0) {
+        entries.put(stream.getId(), sequence);
+      }
+    }
+    return Frontier.copyOf(entries);
   }
 
   /** Removes the implied entries of a causally closed frontier. */
@@ -288,18 +290,6 @@ public final class StreamTable {
             .min()
             .orElse(Long.MAX_VALUE);
     return expand(closed, stream -> stream.getGeneration() > 0 && stream.getGeneration() <= lowest);
-  }
-
-  private static Frontier collectFrom(
-      Set<StreamState> source, ToLongFunction<StreamState> position) {
-    Map<Long, Long> entries = new HashMap<>();
-    for (StreamState stream : source) {
-      long sequence = position.applyAsLong(stream);
-      if (sequence > 0) {
-        entries.put(stream.getId(), sequence);
-      }
-    }
-    return Frontier.copyOf(entries);
   }
 
   private long getGeneration(long id) {
