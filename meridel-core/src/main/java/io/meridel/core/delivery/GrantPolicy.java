@@ -5,7 +5,6 @@ import static io.meridel.core.runtime.Context.SECOND;
 import io.meridel.core.membership.CurrentView;
 import io.meridel.core.runtime.Context;
 import io.meridel.core.stream.StreamState;
-import io.meridel.core.stream.StreamTable;
 import io.meridel.core.subscription.Subscriptions;
 import io.meridel.wire.WorkCounter;
 import java.util.ArrayList;
@@ -28,7 +27,7 @@ public final class GrantPolicy {
   private static final long MERGE_END_TIMEOUT = 10 * SECOND;
 
   private final Context context;
-  private final StreamTable streams;
+
   private final Subscriptions subscriptions;
   private final CurrentView view;
   private final GrantRate rate = new GrantRate();
@@ -39,10 +38,9 @@ public final class GrantPolicy {
   private long limitedAt;
   private long mergeStartedAt;
 
-  public GrantPolicy(
-      Context context, StreamTable streams, Subscriptions subscriptions, CurrentView view) {
+  public GrantPolicy(Context context, Subscriptions subscriptions, CurrentView view) {
     this.context = context;
-    this.streams = streams;
+
     this.subscriptions = subscriptions;
     this.view = view;
   }

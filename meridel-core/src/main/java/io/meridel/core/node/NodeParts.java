@@ -93,7 +93,7 @@ public final class NodeParts {
     groups = new Groups(context, roster, view);
     subscriptions = new Subscriptions(context, journal, streams, roster, view, this::readBatch);
     deliveryState = new DeliveryState(context, streams, counts, this::deliverControlRecord);
-    grantPolicy = new GrantPolicy(context, streams, subscriptions, view);
+    grantPolicy = new GrantPolicy(context, subscriptions, view);
     DeliveryRule deliveryRule = new DeliveryRule(context, streams, links, view, budget, losses);
 
     deliverer =

@@ -4,7 +4,6 @@ import static io.meridel.core.runtime.Context.SECOND;
 
 import io.meridel.core.Rule;
 import io.meridel.core.delivery.Deliverer;
-import io.meridel.core.delivery.DeliveryRule;
 import io.meridel.core.link.Links;
 import io.meridel.core.link.Peer;
 import io.meridel.core.membership.CurrentView;
@@ -176,14 +175,7 @@ public final class Replicator {
     disconnectedPeers.forEach(forwarder::closeAll);
     disconnectedPeers.forEach(fetcher::restartAll);
     disconnectedPeers.clear();
-    for (Deliverer.HeldStream held : deliverer.listHeld()) {
-      if (held.obstacle() instanceof DeliveryRule.MissingDependency missing) {
-        StreamState stream = held.stream();
-        if (!stream.isSideStream() || stream.hasRealDependencies(stream.getLogged() + 1)) {
-          requestAwaited(missing.stream(), missing.sequence());
-        }
-      }
-    }
+    deliverer.visitRealDependencies(this::requestAwaited);
     gate.forEachWaiting(
         header -> {
           if (!header.sideStream()

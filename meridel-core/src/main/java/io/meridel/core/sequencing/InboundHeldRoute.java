@@ -1,5 +1,7 @@
 package io.meridel.core.sequencing;
 
+import static io.meridel.core.runtime.Context.SECOND;
+
 import io.meridel.core.link.Peer;
 import io.meridel.wire.peer.SequencingFrame;
 import java.util.ArrayList;
@@ -9,12 +11,16 @@ import org.jspecify.annotations.Nullable;
 
 /** The held runs that one accepting server, possibly this one, forwards in one epoch. */
 final class InboundHeldRoute {
+  /** The frames of a group are sent together, so a longer pause means that its end is lost. */
+  private static final long GROUP_TIMEOUT_MICROS = 2 * SECOND;
+
   private final long epoch;
   private final @Nullable Peer sender;
   private final long senderEpoch;
   private final Consumer<SequencingFrame> replyChannel;
   private final List<Submission> incomplete = new ArrayList<>();
   private long nextIndex;
+  private long acceptedAt;
   private boolean closed;
 
   /** {@code sender} is null for this server. */
@@ -34,7 +40,8 @@ final class InboundHeldRoute {
   }
 
   /** Takes the next run and retains its block. Returns its group if it is the last one of that. */
-  @Nullable HeldRuns accept(SequencingFrame.ForwardHeld forward) {
+  @Nullable HeldRuns accept(SequencingFrame.ForwardHeld forward, long now) {
+    acceptedAt = now;
     long index = nextIndex++;
     forward.block().retain();
     incomplete.add(
@@ -54,8 +61,9 @@ final class InboundHeldRoute {
   }
 
   /** Returns false once the route is closed. */
-  boolean tick() {
-    if (sender != null && sender.getEpoch() != senderEpoch) {
+  boolean tick(long now) {
+    if ((sender != null && sender.getEpoch() != senderEpoch)
+        || (!incomplete.isEmpty() && now - acceptedAt > GROUP_TIMEOUT_MICROS)) {
       reject();
     }
     return !closed;

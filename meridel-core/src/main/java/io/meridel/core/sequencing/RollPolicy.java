@@ -42,7 +42,7 @@ final class RollPolicy {
                       return stream.isSideStream() && sequence >= stream.getKnown() ? sequence : 0;
                     })
                 .size()
-            >= MAX_OBSOLETE_ENTRIES;
+            >= Math.max(MAX_OBSOLETE_ENTRIES, frontier.size() / 4);
   }
 
   /**

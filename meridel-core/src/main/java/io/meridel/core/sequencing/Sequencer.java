@@ -117,7 +117,7 @@ public final class Sequencer {
       replyChannel.accept(new SequencingFrame.ForwardRejected(forward.epoch()));
       return;
     }
-    HeldRuns runs = route.accept(forward);
+    HeldRuns runs = route.accept(forward, services.context().getNow());
     if (runs != null) {
       sideStreams.add(runs, route);
     }
@@ -152,7 +152,7 @@ public final class Sequencer {
   public void tick() {
     sharedWriters.forEach(StreamWriter::tick);
     sideStreams.tick();
-    heldRoutesBySender.values().removeIf(route -> !route.tick());
+    heldRoutesBySender.values().removeIf(route -> !route.tick(services.context().getNow()));
     routes.values().removeIf(route -> !route.tick());
   }
 

@@ -46,6 +46,9 @@ public final class StreamState {
   /** One bit for each {@link StreamChanges} that has this stream queued. */
   long queuedFeedMask;
 
+  /** No delivered opening frontier names a higher sequence number of this stream. */
+  long maxImpliedSequence;
+
   boolean listedAsUnstable;
   boolean listedAsUndelivered;
 
@@ -361,6 +364,7 @@ public final class StreamState {
     }
     advanceLogged(snapshot.logged());
     advanceAcknowledged(snapshot.logged());
+    maxImpliedSequence = logged;
   }
 
   void restore(Snapshot snapshot) {
@@ -374,6 +378,7 @@ public final class StreamState {
     logged = snapshot.logged();
     durable = logged;
     delivered = logged;
+    maxImpliedSequence = logged;
     stable = snapshot.stable();
     baseline = snapshot.baseline();
     trimmed = snapshot.trimmed();

@@ -57,6 +57,10 @@ public final class StreamTable {
     return Collections.unmodifiableSet(unstable);
   }
 
+  public boolean hasUnstable() {
+    return !unstable.isEmpty();
+  }
+
   /** Returns the streams that have known messages above their delivered prefix. */
   public Set<StreamState> getUndelivered() {
     WorkCounter.addVisits(undelivered.size());
@@ -101,7 +105,12 @@ public final class StreamTable {
   public void markFirstDelivery(StreamState stream, Frontier opening, long journalIndex) {
     long openingGeneration = 0;
     for (int index = 0; index < opening.size(); index++) {
-      openingGeneration = Math.max(openingGeneration, getGeneration(opening.getStreamAt(index)));
+      StreamState implied = streams.peek(opening.getStreamAt(index));
+      if (implied != null) {
+        openingGeneration = Math.max(openingGeneration, implied.getGeneration());
+        implied.maxImpliedSequence =
+            Math.max(implied.maxImpliedSequence, opening.getSequenceAt(index));
+      }
     }
     stream.markFirstDelivery(opening, openingGeneration, journalIndex);
   }
@@ -173,12 +182,10 @@ public final class StreamTable {
 
   /** Also removes the entries that only a chain of opening frontiers implies. */
   public Frontier compactFully(Frontier closed) {
-    Map<Long, Long> openings = new HashMap<>();
-    closed.forEach(
-        (id, _) ->
-            getOpening(id)
-                .forEach((other, sequence) -> openings.merge(other, sequence, Math::max)));
-    return closed.subtract(expandDownTo(Frontier.copyOf(openings), closed));
+    Frontier compact = compact(closed);
+    Frontier candidates =
+        compact.subtract(selectAbove(stream -> stream.maxImpliedSequence, compact));
+    return candidates.isEmpty() ? compact : compact.subtract(findImplied(closed, candidates));
   }
 
   /** Extends a compact frontier by one batch whose dependencies it covers. */
@@ -205,30 +212,13 @@ public final class StreamTable {
    * takes time linear in the entries of those that it follows.
    */
   public Frontier expand(Frontier closed, Predicate<StreamState> pruned) {
-    Map<Long, Long> implied = new HashMap<>();
-    ArrayDeque<Long> unvisited = new ArrayDeque<>();
-    closed.forEach((id, _) -> unvisited.add(id));
-    while (!unvisited.isEmpty()) {
-      StreamState stream = streams.peek(unvisited.remove());
-      if (stream != null && stream.getOpening() != null && !pruned.test(stream)) {
-        stream
-            .getOpening()
-            .forEach(
-                (id, sequence) -> {
-                  if (!implied.containsKey(id) && closed.get(id) == 0) {
-                    unvisited.add(id);
-                  }
-                  implied.merge(id, sequence, Math::max);
-                });
-      }
-    }
-    return closed.join(Frontier.copyOf(implied));
+    return closed.join(collectImplied(closed, pruned, (_, _) -> {}));
   }
 
   /** Returns whether a causally closed frontier covers {@code other} with its implied entries. */
   public boolean implies(Frontier closed, Frontier other) {
     Frontier uncovered = other.subtract(closed);
-    return uncovered.isEmpty() || expandDownTo(closed, uncovered).covers(uncovered);
+    return uncovered.isEmpty() || findImplied(closed, uncovered).covers(uncovered);
   }
 
   /** Returns the order of two tokens, or null while an opening frontier is unknown. */
@@ -279,17 +269,52 @@ public final class StreamTable {
   }
 
   /**
-   * Restores the implied entries for the streams of {@code target}, in time linear in the number of
-   * streams that were opened between the oldest of them and {@code closed}.
+   * Returns the implied entries for the streams of {@code target}, in time at most linear in the
+   * number of streams that were opened between the oldest of them and {@code closed}.
    */
-  private Frontier expandDownTo(Frontier closed, Frontier target) {
+  private Frontier findImplied(Frontier closed, Frontier target) {
     long lowest =
         IntStream.range(0, target.size())
             .mapToLong(index -> getGeneration(target.getStreamAt(index)))
             .filter(generation -> generation > 0)
             .min()
             .orElse(Long.MAX_VALUE);
-    return expand(closed, stream -> stream.getGeneration() > 0 && stream.getGeneration() <= lowest);
+    Set<Long> covered = new HashSet<>();
+    return collectImplied(
+        closed,
+        stream ->
+            covered.size() == target.size()
+                || (stream.getGeneration() > 0 && stream.getGeneration() <= lowest),
+        (id, sequence) -> {
+          long required = target.get(id);
+          if (required > 0 && required <= sequence) {
+            covered.add(id);
+          }
+        });
+  }
+
+  /** Joins the opening frontiers that {@code closed} leads to. {@code visitor} gets each entry. */
+  private Frontier collectImplied(
+      Frontier closed, Predicate<StreamState> pruned, Frontier.EntryConsumer visitor) {
+    Map<Long, Long> implied = new HashMap<>();
+    ArrayDeque<Long> unvisited = new ArrayDeque<>();
+    closed.forEach((id, _) -> unvisited.add(id));
+    while (!unvisited.isEmpty()) {
+      StreamState stream = streams.peek(unvisited.remove());
+      if (stream != null && stream.getOpening() != null && !pruned.test(stream)) {
+        stream
+            .getOpening()
+            .forEach(
+                (id, sequence) -> {
+                  if (!implied.containsKey(id) && closed.get(id) == 0) {
+                    unvisited.add(id);
+                  }
+                  implied.merge(id, sequence, Math::max);
+                  visitor.accept(id, sequence);
+                });
+      }
+    }
+    return Frontier.copyOf(implied);
   }
 
   private long getGeneration(long id) {
