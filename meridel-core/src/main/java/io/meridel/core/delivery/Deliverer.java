@@ -47,6 +47,7 @@ public final class Deliverer {
   private final StreamChanges changes;
   private long tickedAt;
   private boolean paused;
+  private boolean waitingForSpace;
 
   public Deliverer(
       Context context,
@@ -90,6 +91,14 @@ public final class Deliverer {
       scheduler.wakeProducerGaps();
     }
     this.paused = paused;
+  }
+
+  /** Stops delivery while the log has no space for its records. */
+  public void setWaitingForSpace(boolean waitingForSpace) {
+    if (this.waitingForSpace && !waitingForSpace) {
+      context.wakeAt(context.getNow());
+    }
+    this.waitingForSpace = waitingForSpace;
   }
 
   /** Drops the cached headers of a stream whose received prefix has shrunk. */
@@ -159,7 +168,7 @@ public final class Deliverer {
       tickedAt = context.getNow();
       scheduler.tick();
     }
-    if (paused) {
+    if (paused || waitingForSpace) {
       return;
     }
     List<DeliveredBatch> batches = new ArrayList<>();

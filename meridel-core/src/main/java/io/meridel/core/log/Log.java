@@ -119,8 +119,11 @@ public interface Log extends StreamArchive {
   /** Returns the usual size of a segment under the current budget. */
   long getNominalSegmentBytes();
 
-  /** Deletes the segment files that wait for reuse. Returns whether any deletion is pending. */
-  boolean deleteFreeFiles();
+  /**
+   * Deletes {@code byteCount} of the files that wait for reuse. Returns whether any deletion is
+   * pending.
+   */
+  boolean deleteFreeFiles(long byteCount);
 
   /** Changes the budget until the next start. Lowering it frees nothing by itself. */
   void setBudgetBytes(long budgetBytes);

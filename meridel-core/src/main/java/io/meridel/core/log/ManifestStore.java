@@ -35,7 +35,7 @@ final class ManifestStore {
    * @param checkpointedBytes the size of its files, without the segment in which replay starts
    * @param metadataBytes the part of that outside segments and their indexes
    */
-  record Totals(long checkpointedBytes, long metadataBytes, boolean hasCompactedSegment) {}
+  record Totals(long checkpointedBytes, long metadataBytes) {}
 
   private record Written(Manifest manifest, Change change, Totals totals) {}
 
@@ -146,9 +146,7 @@ final class ManifestStore {
             .mapToLong(segment -> segment.fileBytes() + segment.index().fileBytes())
             .sum();
     return new Totals(
-        totalBytes - files.getOrDefault(replaySegment, 0L),
-        totalBytes - segmentBytes,
-        manifest.segments().stream().anyMatch(segment -> segment.compactionId() != 0));
+        totalBytes - files.getOrDefault(replaySegment, 0L), totalBytes - segmentBytes);
   }
 
   private void requireOwner(Manifest.Owner expected) {

@@ -13,11 +13,8 @@ import org.jspecify.annotations.Nullable;
  * only when it is allocated and synced, so an append never fails for lack of space.
  */
 final class SegmentAllocator {
-  /** A compaction's output cannot use a free file, so few are kept while one copies. */
-  private static final int MAX_FREE_FILES_WHILE_COPYING = 4;
-
-  /** Deletion takes time, so it starts before the next compactions need the space. */
-  private static final int DELETION_LEAD_FILES = 6;
+  /** A deletion takes time, so it also makes space for the next copies. */
+  private static final int DELETION_LEAD_FILES = 1;
 
   private static final int MAX_DOUBLINGS = 5;
 
@@ -127,18 +124,14 @@ final class SegmentAllocator {
   }
 
   /**
-   * Deletes the free files that do not fit into {@code unreservedBytes}, or that a compaction that
-   * is {@code copying} must replace. A busy log deletes no others, because discards and new
-   * allocations take much of a disk's time (journal/overload.md).
+   * Deletes the free files that do not fit into {@code unreservedBytes}. A busy log deletes no
+   * others, because discards and new allocations take much of a disk's time (journal/overload.md).
    */
-  void limitFreeFiles(long unreservedBytes, boolean copying) {
+  void limitFreeFiles(long unreservedBytes) {
     // A queued deletion counts as done, or each one would cause the next.
     long fileCount = (unreservedBytes + deletingBytes) / segmentBytes;
-    long keptFileCount =
-        copying
-            ? Math.min(MAX_FREE_FILES_WHILE_COPYING, fileCount - DELETION_LEAD_FILES)
-            : fileCount - 1;
-    deleteFreeFiles(Math.max(0, keptFileCount) + countSegmentsAwaitingFile());
+
+    deleteFreeFiles(Math.max(0, fileCount - 1) + countSegmentsAwaitingFile());
   }
 
   /** Returns the size of the free files that no segment is about to reuse. */
@@ -146,8 +139,14 @@ final class SegmentAllocator {
     return Math.max(0, freeFiles.size() - countSegmentsAwaitingFile()) * segmentBytes;
   }
 
-  void deleteIdleFreeFiles() {
-    deleteFreeFiles(countSegmentsAwaitingFile());
+  /** Deletes free files for a copy of {@code byteCount}, which cannot reuse one. */
+  void deleteIdleFreeFiles(long byteCount) {
+    long fileCount = Math.ceilDiv(byteCount - deletingBytes, segmentBytes);
+    if (fileCount > 0) {
+      deleteFreeFiles(
+          Math.max(
+              countSegmentsAwaitingFile(), freeFiles.size() - fileCount - DELETION_LEAD_FILES));
+    }
   }
 
   /** Their space is reserved, and a new file for one could precede the deletion of a free file. */

@@ -18,7 +18,7 @@ import org.jspecify.annotations.Nullable;
 final class SegmentRewriter {
   private final LogParts parts;
   private final Map<Long, Deque<Job>> jobsBySegment = new HashMap<>();
-  private int copyCount;
+
   private SegmentObserver observer = SegmentObserver.NONE;
 
   /** {@code keep} is null for a job that only rewrites a damaged index. */
@@ -33,11 +33,6 @@ final class SegmentRewriter {
 
   void setObserver(SegmentObserver observer) {
     this.observer = observer;
-  }
-
-  /** Returns whether a compaction writes a new segment file, or the log still has such a file. */
-  boolean isCopying() {
-    return copyCount > 0 || parts.manifests().getTotals().hasCompactedSegment();
   }
 
   void compact(long segment, Predicate<BatchLocation> keep, Runnable callback) {
@@ -93,7 +88,7 @@ final class SegmentRewriter {
       commitCompaction(job, summary, null);
     } else {
       long fileId = parts.manifests().allocateFileId();
-      copyCount++;
+
       parts
           .tasks()
           .submit(
@@ -133,11 +128,7 @@ final class SegmentRewriter {
 
   private void commitCompaction(Job job, SegmentSummary old, @Nullable Copied copied) {
     SegmentSummary compacted = copied == null ? null : copied.summary();
-    Runnable onDeleted =
-        () -> {
-          copyCount -= copied == null ? 0 : 1;
-          finish(job);
-        };
+
     parts
         .manifests()
         .update(
@@ -151,7 +142,7 @@ final class SegmentRewriter {
                     SegmentInfo.describe(copied.summary()), copied.batches());
               }
               // The queue runs in order, so the callback finds the old files deleted.
-              parts.disk().execute(Disk.Queue.DELETE, () -> {}, onDeleted);
+              parts.disk().execute(Disk.Queue.DELETE, () -> {}, () -> finish(job));
             });
   }
 

@@ -293,8 +293,8 @@ public final class SegmentedLog implements Log {
   }
 
   @Override
-  public boolean deleteFreeFiles() {
-    allocator.deleteIdleFreeFiles();
+  public boolean deleteFreeFiles(long byteCount) {
+    allocator.deleteIdleFreeFiles(byteCount);
     return allocator.getDeletingBytes() > 0;
   }
 
@@ -461,7 +461,7 @@ public final class SegmentedLog implements Log {
   }
 
   private void limitFreeFiles() {
-    allocator.limitFreeFiles(computeUnreservedBytes(), rewriter.isCopying());
+    allocator.limitFreeFiles(computeUnreservedBytes());
   }
 
   /** Deletes what an interrupted job left, and counts the files that are not the log's. */

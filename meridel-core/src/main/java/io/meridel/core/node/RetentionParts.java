@@ -147,9 +147,10 @@ public final class RetentionParts {
   public void runCycle() {
     parts.ledger.runCycle();
     reclaimer.runCycle(pins::getLimitIndex, getStagingIndex());
+    parts.deliverer.setWaitingForSpace(reclaimer.mustDeliveryWait());
     parts.budget.update(parts.view.getDigest() == parts.roster.getDigest());
     if (reclaimer.getMissingBytes() > 0
-        || parts.budget.needsBaseline(parts.streams.getUnstable().isEmpty())) {
+        || parts.budget.needsBaseline(!parts.streams.hasUnstable())) {
       baselines.requestCheckpoint(false);
     }
     baselines.runCycle();

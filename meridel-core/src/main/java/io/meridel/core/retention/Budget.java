@@ -252,9 +252,13 @@ public final class Budget {
     return Math.min(log.getBudgetBytes() / 64, 2 * getUnitBytes());
   }
 
-  /** Returns the free bytes below which backlog waits. */
+  /** Returns the free bytes that backlog leaves to live traffic and to concurrent copies. */
   long getLiveMarginBytes() {
-    return Math.max(getUnitBytes() / 2, (getHeadroomBytes() - 6 * getUnitBytes()) / 3);
+    long headroomBytes = getHeadroomBytes();
+    return Math.clamp(
+        (headroomBytes - MIN_HEADROOM_UNITS * getUnitBytes()) * 2 / 3,
+        getUnitBytes() / 2,
+        Math.max(3 * getUnitBytes(), headroomBytes / 4));
   }
 
   /** Returns the free bytes at or below which a batch may have to wait. */

@@ -10,9 +10,14 @@ final class ByteCounts {
   private final long[] bytesByNeed = new long[NEED_COUNT];
   private long totalBytes;
   private long readableBytes;
+  private long batchCount;
 
   long get(Need need) {
     return bytesByNeed[need.ordinal()];
+  }
+
+  long getBatchCount() {
+    return batchCount;
   }
 
   long getTotalBytes() {
@@ -34,9 +39,11 @@ final class ByteCounts {
     return getPinnedBytes() + get(Need.HISTORY);
   }
 
+  /** Adds one batch, or removes one if {@code byteCount} is negative. */
   void add(Need need, boolean readable, long byteCount) {
     bytesByNeed[need.ordinal()] += byteCount;
     totalBytes += byteCount;
+    batchCount += Long.signum(byteCount);
     readableBytes += readable ? byteCount : 0;
   }
 
@@ -45,6 +52,7 @@ final class ByteCounts {
       bytesByNeed[index] -= other.bytesByNeed[index];
     }
     totalBytes -= other.totalBytes;
+    batchCount -= other.batchCount;
     readableBytes -= other.readableBytes;
   }
 }

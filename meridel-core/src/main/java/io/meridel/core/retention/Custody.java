@@ -104,6 +104,10 @@ public final class Custody {
       StreamRange range = request.range();
       long nextSequence = request.nextSequence();
       if (canPin(range)) {
+        if (!isPinned(range) && !budget.canPin(sumUnpinnedBytes(range), List.of())) {
+          // The requester asks again, or asks another server.
+          continue;
+        }
         // The range is pinned first, so that no batch is released after it was found.
         ranges.add(range);
         nextSequence =
@@ -212,13 +216,27 @@ public final class Custody {
     snapshot.accepted().forEach(this::restoreAccepted);
   }
 
-  /** An unacknowledged batch is pinned already, unless it was declined. */
   private boolean canPin(StreamRange range) {
+    return streams.get(range.stream()).getReceived() >= range.lastSequence()
+        && (budget.canPin(0, List.of()) || isPinned(range));
+  }
+
+  /** An unacknowledged batch is pinned already, unless it was declined. */
+  private boolean isPinned(StreamRange range) {
     StreamState stream = streams.get(range.stream());
-    return stream.getReceived() >= range.lastSequence()
-        && (budget.canPin(0, List.of())
-            || ranges.contains(range)
-            || range.firstSequence() > Math.max(stream.getAcknowledged(), stream.getDeclined()));
+    return ranges.contains(range)
+        || range.firstSequence() > Math.max(stream.getAcknowledged(), stream.getDeclined());
+  }
+
+  /** Returns the stored bytes that custody of {@code range} would add. */
+  private long sumUnpinnedBytes(StreamRange range) {
+    long[] byteCount = {0};
+    context
+        .getLog()
+        .forEachBatch(
+            range,
+            location -> byteCount[0] += isCustodian(location) ? 0 : location.getRecordBytes());
+    return byteCount[0];
   }
 
   private void grant(Request request) {

@@ -69,7 +69,10 @@ public final class CustodyTransfer {
       this.copyCount = copyCount;
     }
 
-    boolean tryExtend(Transfer next) {
+    /**
+     * A receiver takes a range whole or not at all, so {@code maxBytes} is a small part of a log.
+     */
+    boolean tryExtend(Transfer next, long maxBytes) {
       boolean continues =
           next.range.stream() == range.stream()
               && next.range.firstSequence() == range.lastSequence() + 1
@@ -77,7 +80,7 @@ public final class CustodyTransfer {
               && next.namedCustodians.equals(namedCustodians)
               && next.copyCount == copyCount
               && requestedAt == 0
-              && byteCount < MAX_TRANSFER_BYTES;
+              && byteCount < maxBytes;
       if (continues) {
         range = range.extend(next.range);
         byteCount += next.byteCount;
@@ -197,7 +200,11 @@ public final class CustodyTransfer {
         readCount++;
         Transfer transfer = createTransfer(location);
         if (transfer.copyCount > 0
-            && (transfers.isEmpty() || !transfers.getLast().tryExtend(transfer))) {
+            && (transfers.isEmpty()
+                || !transfers
+                    .getLast()
+                    .tryExtend(
+                        transfer, Math.min(MAX_TRANSFER_BYTES, log.getBudgetBytes() / 16)))) {
           transfers.add(transfer);
         }
       }

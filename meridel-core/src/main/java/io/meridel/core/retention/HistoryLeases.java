@@ -22,8 +22,8 @@ import org.jspecify.annotations.Nullable;
  * Keeps backlog from pushing a subscriber of this site out of the history that is always kept.
  *
  * <p>Each server tells its site peers the cursor of its slowest subscriber, since that subscriber
- * fails over to them. Backlog waits while any such cursor, or the server's own, lags by half of
- * {@link Budget#getMinHistoryBytes}. It waits at most {@link #LEASE_MICROS} for one to catch up.
+ * fails over to them. Backlog waits while any such cursor, or the server's own, lags by a quarter
+ * of the unpinned budget. It waits at most {@link #LEASE_MICROS} for one to catch up.
  *
  * <p>A batch that a peer's cursor covers never waits for peers, so servers that deliver concurrent
  * streams in different orders do not wait for each other.
@@ -43,7 +43,7 @@ public final class HistoryLeases {
     @Nullable Frontier expandedCursor;
     long renewedAt;
 
-    /** Since when the lag has exceeded a quarter of the minimum history, or 0. */
+    /** Since when the lag has exceeded an eighth of the unpinned budget, or 0. */
     long laggingSince;
   }
 
@@ -221,7 +221,7 @@ public final class HistoryLeases {
    */
   private boolean updateLag(Lease lease, @Nullable Sample reader) {
     long lagBytes = reader == null ? 0 : computeLagBytes(reader);
-    long maxLagBytes = Math.max(budget.getUnitBytes(), budget.getMinHistoryBytes() / 2);
+    long maxLagBytes = Math.max(budget.getUnitBytes(), budget.getUnpinnedBytes() / 4);
     if (lagBytes <= maxLagBytes / 2) {
       lease.laggingSince = 0;
     } else if (lease.laggingSince == 0) {

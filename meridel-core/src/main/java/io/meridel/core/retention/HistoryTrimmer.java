@@ -42,27 +42,43 @@ public final class HistoryTrimmer {
     if (trimming || !ledger.isCurrent()) {
       return true;
     }
-    boolean neededForLiveTraffic =
-        expectedFreeBytes < budget.getLiveMarginBytes() / 2
-            && segments.getHistoryBytes() > budget.getUnpinnedBytes() / 2;
-    long maxIndex =
-        neededForLiveTraffic ? limitIndex : Math.min(limitIndex, leases.getAwaitedIndex());
-    long excessBytes = segments.getHistoryBytes() - budget.getMinHistoryBytes();
-    // Each step appends a journal record, so a step must be much larger than one.
     HistoryFloor.Point point =
-        excessBytes < budget.getUnitBytes() / 2
-            ? null
-            : findPoint(
-                Math.min(requestedBytes, excessBytes),
-                Math.clamp(maxIndex, journal.getFirstIndex(), journal.getDurableEnd()));
-    if (point == null
-        || (sumPassedBytes(point, excessBytes) > excessBytes
-            && expectedFreeBytes > budget.getMinFreeBytes())) {
+        findStep(
+            requestedBytes,
+            budget.getMinHistoryBytes(),
+            Math.min(limitIndex, leases.getAwaitedIndex()),
+            expectedFreeBytes);
+    if (point == null && expectedFreeBytes < budget.getLiveMarginBytes() / 2) {
+      point =
+          findStep(requestedBytes, budget.getUnpinnedBytes() / 2, limitIndex, expectedFreeBytes);
+    }
+    if (point == null) {
       return false;
     }
     trimming = true;
     floor.advance(point, () -> trimming = false);
     return true;
+  }
+
+  boolean isTrimming() {
+    return trimming;
+  }
+
+  private HistoryFloor.@Nullable Point findStep(
+      long requestedBytes, long minHistoryBytes, long limitIndex, long expectedFreeBytes) {
+    long excessBytes = segments.getHistoryBytes() - minHistoryBytes;
+    // Each step appends a journal record, so a step must be much larger than one.
+    if (excessBytes < budget.getUnitBytes() / 2) {
+      return null;
+    }
+    HistoryFloor.Point point =
+        findPoint(
+            Math.min(requestedBytes, excessBytes),
+            Math.clamp(limitIndex, journal.getFirstIndex(), journal.getDurableEnd()));
+    boolean appendsWait = expectedFreeBytes <= budget.getMinFreeBytes();
+    return point != null && (appendsWait || sumPassedBytes(point, excessBytes) <= excessBytes)
+        ? point
+        : null;
   }
 
   /**

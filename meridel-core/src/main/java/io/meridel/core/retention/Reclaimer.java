@@ -15,6 +15,8 @@ public final class Reclaimer {
   /** Bounds the bytes of a compacted segment and its index that belong to no batch. */
   private static final int SEGMENT_FRAMING_BYTES = 256;
 
+  private static final int MAX_INDEX_BYTES_PER_BATCH = 80;
+
   private final Log log;
   private final SegmentTable segments;
   private final SpaceLedger ledger;
@@ -75,10 +77,9 @@ public final class Reclaimer {
       if (!cheap) {
         long requestedBytes = getMissingBytes() + budget.getUnitBytes();
         if (trimmer.trim(
-                requestedBytes,
-                Math.min(limitIndex.getAsLong(), stagingIndex),
-                budget.getFreeBytes() + pendingBytes)
-            && segments.getHistoryBytes() > budget.getMinHistoryBytes() + requestedBytes) {
+            requestedBytes,
+            Math.min(limitIndex.getAsLong(), stagingIndex),
+            budget.getFreeBytes() + pendingBytes)) {
           return;
         }
         segment = segments.findCostlyCandidate();
@@ -87,6 +88,12 @@ public final class Reclaimer {
         return;
       }
     }
+  }
+
+  /** Returns whether delivery records must wait for the space that cleaning is about to free. */
+  public boolean mustDeliveryWait() {
+    return budget.getFreeBytes() < -budget.getUnitBytes() / 2
+        && (compactionCount > 0 || trimmer.isTrimming());
   }
 
   /** Returns by how much the free bytes will miss the headroom after the pending compactions. */
@@ -99,8 +106,9 @@ public final class Reclaimer {
     boolean lastResort =
         segment.batches.get(Need.HISTORY) > 0
             || (segment.getThirdCopyBytes() > 0 && isWithinThirdCopyQuota());
-    return budget.getFreeBytes() + pendingBytes
-        <= (lastResort ? budget.getMinFreeBytes() : budget.getLowWatermarkBytes());
+    return lastResort
+        ? compactionCount == 0 && budget.getFreeBytes() <= budget.getMinFreeBytes()
+        : budget.getFreeBytes() + pendingBytes <= budget.getLowWatermarkBytes();
   }
 
   private boolean isWithinThirdCopyQuota() {
@@ -108,13 +116,19 @@ public final class Reclaimer {
   }
 
   private boolean tryStart(SegmentUsage segment, boolean cheap) {
-    boolean keepsThirdCopies = cheap && isWithinThirdCopyQuota();
+    boolean keepsThirdCopies =
+        cheap
+            && isWithinThirdCopyQuota()
+            && (segment.compacted || budget.getFreeBytes() > budget.getMinFreeBytes());
     long keptBytes =
         segment.batches.getRequiredBytes()
             + (keepsThirdCopies ? segment.batches.get(Need.SPARE) : 0);
-    // An index entry is smaller than the record that it locates.
+    long indexBytes =
+        Math.min(keptBytes, MAX_INDEX_BYTES_PER_BATCH * segment.batches.getBatchCount());
     long copiedBytes =
-        keptBytes == 0 ? 0 : Math.min(segment.sizeBytes, 2 * keptBytes + SEGMENT_FRAMING_BYTES);
+        keptBytes == 0
+            ? 0
+            : Math.min(segment.sizeBytes, keptBytes + indexBytes + SEGMENT_FRAMING_BYTES);
     if (copiedBytes > 0 && !canCopy(copiedBytes)) {
       return false;
     }
@@ -138,13 +152,15 @@ public final class Reclaimer {
     return true;
   }
 
-  /** The log keeps back the space of one copy. Further ones must leave that of live traffic. */
+  /** The log keeps back the space of one copy. Further ones take free bytes. */
   private boolean canCopy(long byteCount) {
-    if (budget.getCopiedBytes() + byteCount + budget.getUnitBytes() / 2 > log.getCopyableBytes()) {
+    long missingBytes =
+        budget.getCopiedBytes() + byteCount + budget.getUnitBytes() / 2 - log.getCopyableBytes();
+    if (missingBytes > 0) {
       // With nothing left to delete, only a copy can make space.
-      return !log.deleteFreeFiles() && compactionCount == 0;
+      return !log.deleteFreeFiles(missingBytes) && compactionCount == 0;
     }
     return budget.getCopiedBytes() == 0
-        || budget.getFreeBytes() > byteCount + budget.getLiveMarginBytes();
+        || budget.getFreeBytes() > byteCount + budget.getUnitBytes() / 2;
   }
 }

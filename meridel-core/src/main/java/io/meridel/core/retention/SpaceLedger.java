@@ -13,6 +13,7 @@ import io.meridel.core.stream.StreamRange;
 import io.meridel.core.stream.StreamState;
 import io.meridel.core.stream.StreamTable;
 import io.meridel.wire.Frontier;
+import io.meridel.wire.WorkCounter;
 import java.util.ArrayDeque;
 import java.util.Comparator;
 import java.util.LinkedHashMap;
@@ -298,6 +299,7 @@ public final class SpaceLedger implements SegmentObserver, RangeSet.Observer {
 
   private void addBytes(
       SegmentUsage segment, BatchLocation location, StreamPrefixes prefixes, long sign) {
+    WorkCounter.addVisits(1);
     segments.addBytes(
         segment,
         keepRule.findNeed(location, prefixes),

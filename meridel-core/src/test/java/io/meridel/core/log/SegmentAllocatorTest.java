@@ -24,7 +24,7 @@ final class SegmentAllocatorTest {
       allocator.takeSpare();
     }
 
-    allocator.limitFreeFiles(0, false);
+    allocator.limitFreeFiles(0);
 
     assertThat(allocator.getDeletingBytes()).isEqualTo(SEGMENT_BYTES);
     fixture.runFor(1_000_000);

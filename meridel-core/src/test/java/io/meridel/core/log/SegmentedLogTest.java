@@ -84,7 +84,7 @@ final class SegmentedLogTest {
   }
 
   @Test
-  void keepsFreedFilesForReuseUntilACompactionCopies() {
+  void keepsFreedFilesForReuseUntilACopyNeedsTheirSpace() {
     fixture.start();
     while (fixture.log.getAppendableBytes() > 3 * LogFixture.SEGMENT_BYTES) {
       appendAndCheckpoint();
@@ -99,11 +99,12 @@ final class SegmentedLogTest {
     fixture.drainEvents();
     assertThat(fixture.listFiles(".segment")).hasSize(fileCount);
 
-    long oldestSegment = fixture.log.listSegments().getFirst().id();
-    fixture.log.compactSegment(
-        oldestSegment, fixture.log.listBatches(oldestSegment).getFirst()::equals, () -> {});
+    long copyableBytes = fixture.log.getCopyableBytes();
+    assertThat(fixture.log.deleteFreeFiles(2 * LogFixture.SEGMENT_BYTES)).isTrue();
     fixture.drainEvents();
-    assertThat(fixture.listFiles(".segment")).hasSize(fileCount - 8);
+    assertThat(fixture.listFiles(".segment")).hasSize(fileCount - 3);
+    assertThat(fixture.log.getCopyableBytes())
+        .isEqualTo(copyableBytes + 3 * LogFixture.SEGMENT_BYTES);
   }
 
   @Test

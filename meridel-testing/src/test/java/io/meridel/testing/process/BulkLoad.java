@@ -179,7 +179,8 @@ final class BulkLoad {
       subscription.complete(
           harness
               .connectClient(harness.createClientOptions(server))
-              .subscribe(durable ? options.setDurableName("bulk-" + server) : options, this));
+              .subscribe(
+                  durable ? options.setDurableName("bulk-" + readers.size()) : options, this));
     }
 
     @Override

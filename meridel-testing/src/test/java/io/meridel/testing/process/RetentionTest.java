@@ -7,6 +7,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import io.meridel.client.MeridelClient;
 import io.meridel.client.PublishOutcome;
 import io.meridel.client.SubscriptionOptions;
+import io.meridel.command.Polling;
 import io.meridel.devcluster.ClusterSpec;
 import io.meridel.devcluster.LocalCluster;
 import io.meridel.devcluster.proxy.LinkSettings;
@@ -75,6 +76,54 @@ class RetentionTest {
           recoveryMillis.stream().mapToLong(Long::longValue).summaryStatistics());
       assertThat(refusalMillis).allMatch(millis -> millis < 100);
     }
+  }
+
+  @Test
+  void subscribersOfPausedServerFailOverDuringMergeLargerThanBudget() throws IOException {
+    LocalCluster cluster = startCluster(2, 4);
+    BulkLoad load = new BulkLoad(harness, List.of("site1-1"), 2048);
+    load.addReader("site2-1,site2-2", false);
+    load.addReader("site2-1,site2-3", true);
+    load.publishBytes(1);
+    load.checkHistory();
+    cluster.changeNetwork(network -> network.cut("site1", "site2"));
+    load.publishBytes(BUDGET_BYTES * 11 / 8);
+
+    cluster.pauseServers("site2-1");
+    cluster.changeNetwork(network -> network.heal("site1", "site2"));
+    Polling.sleep(Duration.ofSeconds(5));
+    cluster.resumeServers("site2-1");
+
+    load.checkHistory();
+  }
+
+  @Test
+  void budgetFallsToMinimumWhileSendsGoOn() throws IOException {
+    LocalCluster cluster =
+        harness.start(createSpec(1, 2).withSettings(Map.of("logBudget", "4GiB")));
+    BulkLoad load = new BulkLoad(harness, List.of("site1-1"), 2048);
+    load.addReader("site1-1", true);
+    load.publishBytes(2 * BUDGET_BYTES);
+    load.checkHistory();
+    Operator operator = new Operator(cluster);
+    operator.waitForStatus(
+        "site1-1",
+        "little is pinned",
+        status -> status.at("/log/pinnedBytes").asLong() < BUDGET_BYTES / 2);
+
+    operator.run("site1-1", "log set-budget 64MiB");
+    waitUntil(
+        "the log is within its budget",
+        () -> {
+          load.publishBytes(64 << 10);
+          return cluster.fetchStatus("site1-1").at("/log/usedBytes").asLong() <= BUDGET_BYTES;
+        });
+
+    operator.restart("site1-1");
+    load.publishBytes(BUDGET_BYTES / 2);
+    waitUntilStable(cluster, load.getStoredCount());
+    load.checkHistory();
+    checkDirectorySizes(cluster, List.of("site1-1"));
   }
 
   @Test

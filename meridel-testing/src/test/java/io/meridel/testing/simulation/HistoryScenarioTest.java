@@ -7,7 +7,10 @@ import static io.meridel.testing.simulation.RetentionScenarioTest.publishUntilFu
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.meridel.core.NodeStatus;
+import io.meridel.core.ProtocolNode;
 import io.meridel.core.Subscription;
+import io.meridel.core.node.NodeParts;
+import io.meridel.wire.Frontier;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -96,7 +99,7 @@ class HistoryScenarioTest {
     scenario.finish();
   }
 
-  /** Resumes from the oldest cursor that the rule protects. */
+  /** Checks the oldest cursor that the rule protects. */
   private void checkHistory(Scenario scenario, SimulatedServer server) {
     NodeStatus status = server.getStatus();
     List<SimulatedSubscriber.Delivery> deliveries = scenario.getSubscriber(server).getDeliveries();
@@ -105,12 +108,11 @@ class HistoryScenarioTest {
     // A subscriber that has once exceeded the lag is not protected when the pinned bytes fall.
     index = protectedIndexes.merge(server, index, Math::max);
     if (index >= 0 && index < deliveries.size()) {
-      Subscription.Start start = new Subscription.Start.After(deliveries.get((int) index).cursor());
-      Subscription subscription = server.getNode().openSubscription(start, false);
-      assertThat(subscription.poll())
-          .as("%s after message %d of %d", server, index, status.deliveredCount())
-          .isNotInstanceOf(Subscription.Trimmed.class);
-      subscription.close();
+      NodeParts parts = ((ProtocolNode) server.getNode()).getParts();
+      Frontier cursor = deliveries.get((int) index).cursor();
+      assertThat(parts.streams.implies(cursor, parts.retention.floor.getFrontier()))
+          .as("%s can resume after message %d of %d", server, index, status.deliveredCount())
+          .isTrue();
     }
   }
 }

@@ -403,7 +403,7 @@ class RetentionScenarioTest {
     settings.streamPerServer = true;
     settings.disabledRules = disabledRules;
     Scenario scenario = new Scenario(settings);
-    SimulatedServer sequencer = scenario.getServer("site1-1");
+    SimulatedServer origin = scenario.getServer("site1-1");
     SimulatedServer absent = scenario.getServer("site2-2");
     absent.kill();
     Set<Long> closedStreams = new HashSet<>();
@@ -412,15 +412,20 @@ class RetentionScenarioTest {
           if (frame instanceof ReplicationFrame.Transfer transfer
               && closedStreams.size() < 70
               && closedStreams.add(transfer.batch().header().stream())) {
+            long sequencer = transfer.batch().header().sequencer();
             scenario.simulation.schedule(
                 0,
                 () -> {
-                  sequencer.kill();
-                  sequencer.start();
+                  for (SimulatedServer server : scenario.simulation.getServers()) {
+                    if (server.equals(origin) || server.getInfo().computeId() == sequencer) {
+                      server.kill();
+                      server.start();
+                    }
+                  }
                 });
           }
         });
-    SimulatedClient client = scenario.simulation.addClient(sequencer);
+    SimulatedClient client = scenario.simulation.addClient(origin);
     client.publish(1, 30_000);
     scenario.simulation.waitUntil(
         "the message is stored", 120 * SECOND, client.getMessages().getFirst()::isStored);

@@ -1,0 +1,142 @@
+package io.meridel.core.retention;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.withinPercentage;
+
+import io.meridel.core.NodeConfig;
+import io.meridel.core.NodeListener;
+import io.meridel.core.journal.DeliveredBatch;
+import io.meridel.core.journal.JournalRecord;
+import io.meridel.core.log.Log;
+import io.meridel.core.log.LogFixture;
+import io.meridel.core.node.NodeParts;
+import io.meridel.core.runtime.Context;
+import io.meridel.core.stream.StreamState;
+import io.meridel.wire.Batch;
+import io.meridel.wire.Frontier;
+import io.meridel.wire.ServerInfo;
+import io.meridel.wire.WorkCounter;
+import java.lang.reflect.Proxy;
+import java.util.Collection;
+import java.util.List;
+import java.util.Set;
+import java.util.SplittableRandom;
+import org.junit.jupiter.api.Tag;
+import org.junit.jupiter.api.Test;
+
+/** Cleaning and refusal in one log on a simulated disk, whose segments stand for large ones. */
+final class ReclaimerTest {
+  private static final int SEGMENT_BYTES = 16 << 10;
+
+  /** 2 GB are 128 segments, and 2 TB are 9,000. */
+  @Test
+  @Tag("long")
+  void cleaningWorkDoesNotDependOnSegmentCount() {
+    assertThat(measureCleaningWork(9000)).isCloseTo(measureCleaningWork(128), withinPercentage(15));
+  }
+
+  @Test
+  void sendsAreRefusedAtLimitAndResumeWhenCustodyIsStable() {
+    TestNode node = new TestNode(128);
+    Budget budget = node.parts.budget;
+    node.stable = false;
+
+    while (budget.getPinnedBytes() < budget.getLimitBytes()) {
+      assertThat(budget.isFull()).isFalse();
+      node.appendSegments(1);
+    }
+
+    // The clock stands still throughout.
+    assertThat(budget.isFull()).isTrue();
+    assertThat(budget.getPinnedBytes()).isGreaterThan(128L * SEGMENT_BYTES * 85 / 100);
+    assertThat(budget.hasBacklogSpace(budget.getMaxBatchBytes())).isTrue();
+    node.stable = true;
+    node.appendSegments(1);
+    assertThat(budget.isFull()).isFalse();
+    assertThat(budget.getFreeBytes()).isGreaterThanOrEqualTo(budget.getHeadroomBytes());
+  }
+
+  /** Counts the calls to the log, the elements that they return, and the batches visited. */
+  private static long measureCleaningWork(int segmentCount) {
+    WorkCounter.enable();
+    TestNode node = new TestNode(segmentCount);
+    while (node.parts.retention.floor.getIndex() == 0) {
+      node.appendSegments(
+          Math.max(2, -node.parts.retention.reclaimer.getMissingBytes() / SEGMENT_BYTES / 2));
+    }
+    long startCount = WorkCounter.getVisitCount();
+    for (int count = 0; count < 32; count++) {
+      node.appendSegments(2);
+    }
+    long visitCount = WorkCounter.getVisitCount() - startCount;
+    assertThat(node.parts.retention.reclaimer.getMissingBytes()).isNotPositive();
+    assertThat(node.fixture.log.listSegments()).hasSizeGreaterThan(segmentCount * 2 / 3);
+    return visitCount;
+  }
+
+  /** Delivers one stream of unconfirmed batches, four to a segment. */
+  private static final class TestNode {
+    final LogFixture fixture = new LogFixture(1);
+    final NodeParts parts;
+    boolean stable = true;
+
+    TestNode(int segmentCount) {
+      fixture.start();
+      fixture.log.setBudgetBytes((long) segmentCount * SEGMENT_BYTES);
+      ServerInfo server = new ServerInfo("site1-1", "site1", "site1-1:7400");
+      NodeConfig config =
+          new NodeConfig(server.name(), List.of(server), true, false, 2, true, Set.of());
+      Context context =
+          new Context(
+              config, createCountingLog(), new SplittableRandom(1), new NodeListener() {}, 0);
+      parts = new NodeParts(context, null, null);
+      parts.ledger.completeRecovery(0);
+    }
+
+    void appendSegments(long segmentCount) {
+      StreamState stream = parts.streams.get(7);
+      for (int count = 0; count < 4 * segmentCount; count++) {
+        long sequence = stream.getLogged() + 1;
+        Batch batch = LogFixture.createBatch(stream.getId(), sequence, 1, 3700);
+        fixture.log.appendBatch(batch);
+        parts.streams.advanceLogged(stream, sequence);
+        DeliveredBatch delivery =
+            new DeliveredBatch(
+                stream.getId(),
+                sequence,
+                sequence,
+                Frontier.EMPTY,
+                batch.header().runs(),
+                List.of(),
+                List.of());
+        parts.journal.append(new JournalRecord.Delivered(List.of(delivery)));
+      }
+      stream.advanceBaseline(stable ? stream.getLogged() : 0);
+      boolean[] checkpointed = {false};
+      fixture.log.writeCheckpoint(new byte[0], _ -> checkpointed[0] = true);
+      for (int cycle = 0; cycle < 32 || !checkpointed[0] || !parts.ledger.isExact(); cycle++) {
+        fixture.drainEvents();
+        parts.syncQueue.runDue();
+        parts.ledger.runCycle();
+        parts.retention.reclaimer.runCycle(() -> Long.MAX_VALUE, Long.MAX_VALUE);
+        parts.budget.update(false);
+      }
+    }
+
+    private Log createCountingLog() {
+      return (Log)
+          Proxy.newProxyInstance(
+              Log.class.getClassLoader(),
+              new Class<?>[] {Log.class},
+              (_, method, arguments) -> {
+                Object result =
+                    method.getName().equals("getNominalSegmentBytes")
+                        ? (Object) (long) SEGMENT_BYTES
+                        : method.invoke(fixture.log, arguments);
+                WorkCounter.addVisits(
+                    result instanceof Collection<?> elements ? elements.size() : 1);
+                return result;
+              });
+    }
+  }
+}
