@@ -25,6 +25,7 @@ final class BatchCatalog {
     ByteBuffer copy = ByteBuffer.wrap(bytes.clone());
     entries.put(copy.getLong(KEY_OFFSET), new Entry(header, copy));
     counters.increment("batches");
+    counters.add("batch bytes", bytes.length);
     if (header.firstSequence() == 1) {
       counters.increment(header.sideStream() ? "side streams" : "shared streams");
     }

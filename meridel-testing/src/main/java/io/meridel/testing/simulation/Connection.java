@@ -90,11 +90,15 @@ final class Connection {
     requestLink();
   }
 
-  /** Puts up to {@code maxBytes} of one frame on the link. Returns whether there is more. */
+  /**
+   * Puts up to {@code maxBytes} of the queued frames on the link. Returns whether there is more.
+   */
   boolean transmit(int maxBytes) {
-    if (!stalled && !queuedFrames.isEmpty()) {
+    for (int remainingBytes = maxBytes;
+        remainingBytes > 0 && !stalled && !queuedFrames.isEmpty(); ) {
       byte[] frame = queuedFrames.element();
-      int length = Math.min(maxBytes, frame.length - transmittedOffset);
+      int length = Math.min(remainingBytes, frame.length - transmittedOffset);
+      remainingBytes -= length;
       long departureMicros = link.reserve(length);
       transmittedOffset += length;
       if (transmittedOffset == frame.length) {

@@ -15,6 +15,7 @@ import org.jspecify.annotations.Nullable;
  */
 final class OverloadFaults {
   private static final int CROWD_SIZE = 40;
+  private static final int PAYLOAD_BYTES = 300;
   private static final long RECOVERY_TIMEOUT_MICROS = 10 * SECOND;
 
   private enum Kind {
@@ -56,13 +57,24 @@ final class OverloadFaults {
   /** Waits for a second with one view, one leader in each site, no refusal and no late message. */
   void checkRecovery() {
     long startMicros = simulation.getNowMicros();
+    long timeoutMicros = RECOVERY_TIMEOUT_MICROS + computeTransferMicros();
     for (String problem = observeSecond(); problem != null; problem = observeSecond()) {
-      if (simulation.getNowMicros() - startMicros > RECOVERY_TIMEOUT_MICROS) {
-        throw new AssertionError(
-            "no recovery in " + RECOVERY_TIMEOUT_MICROS / SECOND + " s: " + problem);
+      if (simulation.getNowMicros() - startMicros > timeoutMicros) {
+        throw new AssertionError("no recovery in " + timeoutMicros / SECOND + " s: " + problem);
       }
     }
     environment.counters().increment("recoveries from overload");
+  }
+
+  /** Returns the time in which a link carries, and a disk reads, all that has been sent. */
+  private long computeTransferMicros() {
+    Settings settings = simulation.getSettings();
+    long pendingCount =
+        simulation.getClients().stream().mapToLong(SimulatedClient::getPendingCount).sum();
+    long byteCount = environment.counters().get("batch bytes") + pendingCount * PAYLOAD_BYTES;
+    long readCount = byteCount > settings.cacheBytes ? environment.counters().get("batches") : 0;
+    return byteCount * SECOND / settings.bytesPerSecond
+        + readCount * settings.maxDiskLatencyMicros / 2;
   }
 
   private @Nullable String observeSecond() {
@@ -100,7 +112,7 @@ final class OverloadFaults {
       case SEND_FLOOD -> {
         long intervalMicros = Settings.choose(environment.random(), 500, 2000);
         yield simulation.repeat(
-            () -> intervalMicros, () -> environment.drawElement(crowd).publish(1, 300));
+            () -> intervalMicros, () -> environment.drawElement(crowd).publish(1, PAYLOAD_BYTES));
       }
       case FAILOVER_CROWD -> simulation.repeat(() -> 400 * MILLISECOND, this::moveCrowd);
     };
