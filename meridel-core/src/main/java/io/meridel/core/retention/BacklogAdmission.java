@@ -25,6 +25,7 @@ public final class BacklogAdmission {
 
   private final StreamTable streams;
   private final Budget budget;
+  private final Watermarks watermarks;
   private final HistoryLeases leases;
   private final ToLongFunction<StreamState> heldBytes;
   private final LongPredicate viewMembership;
@@ -43,6 +44,7 @@ public final class BacklogAdmission {
       LongPredicate viewMembership) {
     this.streams = streams;
     this.budget = budget;
+    this.watermarks = new Watermarks(budget);
     this.leases = leases;
     this.heldBytes = heldBytes;
     this.viewMembership = viewMembership;
@@ -51,7 +53,7 @@ public final class BacklogAdmission {
 
   /** Returns whether {@code batch}, the next one of {@code stream}, fits the space for backlog. */
   public boolean hasSpace(StreamState stream, Batch batch) {
-    return budget.hasBacklogSpace(batch.bytes().size())
+    return watermarks.hasBacklogSpace(batch.bytes().size())
         && ((batch.header().sideStream() && budget.canHoldBatch())
             || heldBytes.applyAsLong(stream) < computeShareBytes());
   }

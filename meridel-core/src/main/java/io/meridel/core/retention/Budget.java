@@ -32,8 +32,6 @@ public final class Budget {
   /** The free units that only journal records and checkpoints may take. */
   private static final double JOURNAL_UNITS = 1.5;
 
-  private static final int MIN_HEADROOM_UNITS = 4;
-  private static final int MAX_HEADROOM_UNITS = 32;
   private static final int MIN_BACKLOG_UNITS = 4;
 
   /** Other servers admit sends into the same free bytes at the same time. */
@@ -137,11 +135,6 @@ public final class Budget {
         : getFreeBytes() > batchBytes;
   }
 
-  /** Returns whether a batch of backlog leaves a part of the headroom to live traffic. */
-  public boolean hasBacklogSpace(long batchBytes) {
-    return getFreeBytes() > batchBytes + getLiveMarginBytes();
-  }
-
   /**
    * Returns whether the log may take a batch that cannot be delivered yet. Such batches leave as
    * much to custody as they take.
@@ -203,12 +196,6 @@ public final class Budget {
     return log.getBudgetBytes() / 32;
   }
 
-  /** Returns the history that is always kept: half of the unpinned budget. */
-  public long getMinHistoryBytes() {
-    long unpinnedBytes = getUnpinnedBytes();
-    return Math.max(0, Math.min(unpinnedBytes / 2, unpinnedBytes - getWorkingBytes()));
-  }
-
   boolean isRosterInView() {
     return rosterInView;
   }
@@ -216,6 +203,10 @@ public final class Budget {
   /** Returns the bytes of the messages that durable subscriptions pin. */
   long getSubscriptionBytes() {
     return segments.getBytes(Need.SUBSCRIPTION) + log.getSpillFiles().getTotalBytes();
+  }
+
+  long getThirdCopyBytes() {
+    return segments.getThirdCopyBytes();
   }
 
   long getUnpinnedBytes() {
@@ -239,41 +230,9 @@ public final class Budget {
         - (long) (JOURNAL_UNITS * getUnitBytes());
   }
 
-  /** Returns the free bytes that cleaning maintains, so that appends do not wait for it. */
-  long getHeadroomBytes() {
-    return Math.clamp(
-        (getUnpinnedBytes() - segments.getThirdCopyBytes()) * 3 / 10,
-        MIN_HEADROOM_UNITS * getUnitBytes(),
-        MAX_HEADROOM_UNITS * getUnitBytes());
-  }
-
   /** Returns the size of a batch with the largest payload that the settings permit. */
   long getMaxBatchBytes() {
     return Math.min(log.getBudgetBytes() / 64, 2 * getUnitBytes());
-  }
-
-  /** Returns the free bytes that backlog leaves to live traffic and to concurrent copies. */
-  long getLiveMarginBytes() {
-    long headroomBytes = getHeadroomBytes();
-    return Math.clamp(
-        (headroomBytes - MIN_HEADROOM_UNITS * getUnitBytes()) * 2 / 3,
-        getUnitBytes() / 2,
-        Math.max(3 * getUnitBytes(), headroomBytes / 4));
-  }
-
-  /** Returns the free bytes at or below which a batch may have to wait. */
-  long getMinFreeBytes() {
-    return getLiveMarginBytes() + getMaxBatchBytes() * 9 / 8;
-  }
-
-  /** Returns the free bytes at or below which cleaning may copy more than it frees. */
-  long getLowWatermarkBytes() {
-    return Math.max(MIN_HEADROOM_UNITS * getUnitBytes(), getHeadroomBytes() * 2 / 5);
-  }
-
-  /** Third copies guard against losing both custodians while some server lacks the batch. */
-  long getThirdCopyQuotaBytes() {
-    return rosterInView ? 0 : getPinnableBytes() / 2;
   }
 
   long getCopiedBytes() {
@@ -311,12 +270,12 @@ public final class Budget {
         : getLastingPinnedBytes() >= getLimitBytes();
   }
 
-  private long getWorkingBytes() {
+  long getWorkingBytes() {
     return WORKING_UNITS * getUnitBytes() + getMaxBatchBytes();
   }
 
   /** Returns the distance to the limit, which is negative while the reserve holds pinned bytes. */
-  private long getPinnableBytes() {
+  long getPinnableBytes() {
     return getLimitBytes() - getPinnedBytes();
   }
 

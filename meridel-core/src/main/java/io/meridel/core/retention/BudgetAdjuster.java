@@ -21,6 +21,7 @@ public final class BudgetAdjuster {
   private final Context context;
   private final Log log;
   private final Budget budget;
+  private final Watermarks watermarks;
   private final SpaceLedger ledger;
   private long targetBytes;
   private long steppedAt;
@@ -29,6 +30,7 @@ public final class BudgetAdjuster {
     this.context = context;
     this.log = context.getLog();
     this.budget = budget;
+    this.watermarks = new Watermarks(budget);
     this.ledger = ledger;
     this.targetBytes = log.getBudgetBytes();
   }
@@ -55,7 +57,7 @@ public final class BudgetAdjuster {
     if (currentBytes == targetBytes
         || context.getAge(steppedAt) < STEP_INTERVAL_MICROS
         || !ledger.hasCountedAllSegments()
-        || budget.getFreeBytes() < budget.getHeadroomBytes() / 3) {
+        || budget.getFreeBytes() < watermarks.getHeadroomBytes() / 3) {
       return;
     }
     steppedAt = context.getNow();

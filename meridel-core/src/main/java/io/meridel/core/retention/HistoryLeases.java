@@ -52,6 +52,7 @@ public final class HistoryLeases {
   private final StreamTable streams;
   private final Links links;
   private final Budget budget;
+  private final Watermarks watermarks;
   private final SpaceLedger ledger;
   private final LongUnaryOperator lowestReaderIndex;
   private final Lease ownLease = new Lease();
@@ -88,6 +89,7 @@ public final class HistoryLeases {
     this.streams = streams;
     this.links = links;
     this.budget = budget;
+    this.watermarks = new Watermarks(budget);
     this.ledger = ledger;
     this.lowestReaderIndex = lowestReaderIndex;
   }
@@ -115,7 +117,7 @@ public final class HistoryLeases {
     }
     boolean blocksPeer =
         context.getAge(followedPeerAt) < RENEWAL_INTERVAL_MICROS
-            && !budget.hasBacklogSpace(budget.getMaxBatchBytes());
+            && !watermarks.hasBacklogSpace(budget.getMaxBatchBytes());
     return blocksPeer ? firmIndex : awaitedIndex;
   }
 
@@ -153,7 +155,7 @@ public final class HistoryLeases {
     evaluatedInTick = false;
     Sample last = timeline.getLast();
     if (journal.getDurableEnd() > last.index()
-        && (computeLagBytes(last) > budget.getMinHistoryBytes() / SAMPLE_COUNT
+        && (computeLagBytes(last) > watermarks.getMinHistoryBytes() / SAMPLE_COUNT
             || context.getAge(last.sampledAtMicros()) > RENEWAL_INTERVAL_MICROS)) {
       timeline.add(sampleHead());
     }

@@ -7,7 +7,7 @@ import org.jspecify.annotations.Nullable;
  * Raises the history floor in delivery order, by about the bytes that cleaning asks for.
  *
  * <p>Invariant: the floor passes a delivery record only if the history from that record on exceeds
- * {@link Budget#getMinHistoryBytes}. While backlog arrives, it passes a subscriber of this site
+ * {@link Watermarks#getMinHistoryBytes}. While backlog arrives, it passes a subscriber of this site
  * only if live traffic needs the space.
  */
 public final class HistoryTrimmer {
@@ -16,6 +16,7 @@ public final class HistoryTrimmer {
   private final SegmentTable segments;
   private final SpaceLedger ledger;
   private final Budget budget;
+  private final Watermarks watermarks;
   private final HistoryLeases leases;
   private boolean trimming;
 
@@ -32,6 +33,7 @@ public final class HistoryTrimmer {
     this.segments = segments;
     this.ledger = ledger;
     this.budget = budget;
+    this.watermarks = new Watermarks(budget);
   }
 
   /**
@@ -45,10 +47,10 @@ public final class HistoryTrimmer {
     HistoryFloor.Point point =
         findStep(
             requestedBytes,
-            budget.getMinHistoryBytes(),
+            watermarks.getMinHistoryBytes(),
             Math.min(limitIndex, leases.getAwaitedIndex()),
             expectedFreeBytes);
-    if (point == null && expectedFreeBytes < budget.getLiveMarginBytes() / 2) {
+    if (point == null && expectedFreeBytes < watermarks.getLiveMarginBytes() / 2) {
       point =
           findStep(requestedBytes, budget.getUnpinnedBytes() / 2, limitIndex, expectedFreeBytes);
     }
@@ -75,7 +77,7 @@ public final class HistoryTrimmer {
         findPoint(
             Math.min(requestedBytes, excessBytes),
             Math.clamp(limitIndex, journal.getFirstIndex(), journal.getDurableEnd()));
-    boolean appendsWait = expectedFreeBytes <= budget.getMinFreeBytes();
+    boolean appendsWait = expectedFreeBytes <= watermarks.getMinFreeBytes();
     return point != null && (appendsWait || sumPassedBytes(point, excessBytes) <= excessBytes)
         ? point
         : null;

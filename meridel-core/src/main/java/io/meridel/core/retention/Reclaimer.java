@@ -21,6 +21,7 @@ public final class Reclaimer {
   private final SegmentTable segments;
   private final SpaceLedger ledger;
   private final Budget budget;
+  private final Watermarks watermarks;
   private final KeepRule keepRule;
   private final HistoryFloor floor;
   private final HistoryTrimmer trimmer;
@@ -42,6 +43,7 @@ public final class Reclaimer {
     this.segments = segments;
     this.ledger = ledger;
     this.budget = budget;
+    this.watermarks = new Watermarks(budget);
     this.keepRule = keepRule;
     this.floor = floor;
     this.trimmer = trimmer;
@@ -98,7 +100,7 @@ public final class Reclaimer {
 
   /** Returns by how much the free bytes will miss the headroom after the pending compactions. */
   public long getMissingBytes() {
-    return budget.getHeadroomBytes() - budget.getFreeBytes() - pendingBytes;
+    return watermarks.getHeadroomBytes() - budget.getFreeBytes() - pendingBytes;
   }
 
   /** History is copied, and third copies within their quota are dropped, only if appends wait. */
@@ -107,19 +109,19 @@ public final class Reclaimer {
         segment.batches.get(Need.HISTORY) > 0
             || (segment.getThirdCopyBytes() > 0 && isWithinThirdCopyQuota());
     return lastResort
-        ? compactionCount == 0 && budget.getFreeBytes() <= budget.getMinFreeBytes()
-        : budget.getFreeBytes() + pendingBytes <= budget.getLowWatermarkBytes();
+        ? compactionCount == 0 && budget.getFreeBytes() <= watermarks.getMinFreeBytes()
+        : budget.getFreeBytes() + pendingBytes <= watermarks.getLowWatermarkBytes();
   }
 
   private boolean isWithinThirdCopyQuota() {
-    return segments.getThirdCopyBytes() < budget.getThirdCopyQuotaBytes();
+    return segments.getThirdCopyBytes() < watermarks.getThirdCopyQuotaBytes();
   }
 
   private boolean tryStart(SegmentUsage segment, boolean cheap) {
     boolean keepsThirdCopies =
         cheap
             && isWithinThirdCopyQuota()
-            && (segment.compacted || budget.getFreeBytes() > budget.getMinFreeBytes());
+            && (segment.compacted || budget.getFreeBytes() > watermarks.getMinFreeBytes());
     long keptBytes =
         segment.batches.getRequiredBytes()
             + (keepsThirdCopies ? segment.batches.get(Need.SPARE) : 0);

@@ -49,11 +49,12 @@ final class ReclaimerTest {
     // The clock stands still throughout.
     assertThat(budget.isFull()).isTrue();
     assertThat(budget.getPinnedBytes()).isGreaterThan(128L * SEGMENT_BYTES * 85 / 100);
-    assertThat(budget.hasBacklogSpace(budget.getMaxBatchBytes())).isTrue();
+    assertThat(new Watermarks(budget).hasBacklogSpace(budget.getMaxBatchBytes())).isTrue();
     node.stable = true;
     node.appendSegments(1);
     assertThat(budget.isFull()).isFalse();
-    assertThat(budget.getFreeBytes()).isGreaterThanOrEqualTo(budget.getHeadroomBytes());
+    assertThat(budget.getFreeBytes())
+        .isGreaterThanOrEqualTo(new Watermarks(budget).getHeadroomBytes());
   }
 
   /** Counts the calls to the log, the elements that they return, and the batches visited. */

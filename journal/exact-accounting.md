@@ -1,0 +1,87 @@
+# Exact accounting of log space
+
+**Problem.** The pinned bytes were an estimate: a plan read 8 indexes, and an unread segment counted whole. Three timers decided refusal
+from it, and [each patch](reclaiming-on-slow-disks.md) exposed another failure. `HistoryScenarioTest` and `BudgetChangeScenarioTest`
+reproduce three more faults on 0.1.0, where all six of their cases fail:
+
+- Freeing a segment needed a floor above all of its batches. One long-held batch lifted the floor over most of the history.
+- No server knew of its peers' subscribers, so a merge ran on during a failover.
+- After a change from 4 GiB to 64 MiB, the open segment and the spare alone exceeded the budget, and nothing could seal them.
+
+## Counting
+
+| Option | Verdict |
+|---|---|
+| An entry for each batch in memory | 8 bytes for each of up to 2 billion batches |
+| Recount a segment's part of a stream when one of its prefixes moves | No drift, but the open segment is recounted in each cycle |
+| Store the counters in the manifest | A new format, and a batch's need changes without any write |
+| **Counters for each segment, and each stream's *counted* prefixes** | Chosen. A moved prefix looks up only the batches that it passes. Nothing is stored, so old directories open unchanged. |
+
+A restart reads the indexes in the background. The simulator's `SpaceOracle` recounts one server every 110 ms.
+
+Reserving space when credit is given was not built. The gate already checks each batch against exact free bytes and keeps the rest in
+memory, and credit for dozens of streams would reserve more than a small log has.
+
+## Refusal without a timer
+
+A healthy cluster with 64 MiB logs can pin its whole limit within one stability round. The timers existed to tell that from a split.
+The view does so exactly: with the whole roster in it, custody does not count towards refusal, and sends wait.
+
+| Choice | Result |
+|---|---|
+| A reserve of 18 segments | 72% of the smallest budget. Scenarios that 0.1.0 stored were refused. |
+| 14 to 16 segments, and segments of 1/128 of the budget | Chosen: 78% at 64 MiB, 87.5% from 128 MiB |
+| Resume 1 segment below the limit | In a merge, held backlog filled the log again, and 4 of 200 sends missed 1 s |
+| Resume 4 segments below, which is what held backlog may take | Chosen. None missed it. |
+
+A server still reached its limit while its site had a quarter left, since a chunk of custody was never cut short. It now is, below half of
+the site's mean free space.
+
+## History
+
+The floor now moves by bytes in delivery order. It bisects the journal for a point that passes the requested bytes, and what it leaves
+readable in an old segment is copied. It keeps half of the unpinned budget whether or not anybody reads, so the rule needs no list of
+subscribers. Keeping 3 segments less in a full log would shorten the slow merges below by 6%, and was not taken.
+
+Leases pause backlog for the slowest subscriber of each site peer.
+
+| Finding | Change |
+|---|---|
+| By reasoning: two servers that lead in different streams wait for each other | A batch that a peer's cursor covers never waits for peers |
+| One tick of backlog carried a subscriber from under the threshold to beyond a full log's history | The floor also stops at each leased cursor, unless live traffic needs the space |
+| Four servers of a site, all catching up, then filled their logs with history for each other | A live peer's cursor stops the floor only while backlog still fits |
+| When live traffic needed the space, the floor passed a subscriber at the head | It then passes only what exceeds half of the unpinned budget |
+
+Time limits the wait, not bytes: a subscriber slower than the live rate would otherwise stop its site's merge for ever.
+
+## Cleaning in a full log
+
+Seeds with `--full-logs`, syncs of up to 20 ms and at least 6 servers; a failure counts as 30 s. Each row adds to the one above. Other
+parts of the code changed between the groups of rows.
+
+| Change | Seeds | Mean, s | Worst, s |
+|---|---|---|---|
+| First version | 29 | 15.7 | 2 failures |
+| No new third copies while appends wait; copies may use the live margin | 29 | 15.2 | 2 failures |
+| History is copied only when no other cleaning is in progress | 29 | 14.6 | 28.0 |
+| A wider live margin, and a tighter bound on a copy's index | 56 | 14.3 | 25.9 |
+| Freed files are deleted only when a copy needs their space | 52 | 13.2 | 27.7 |
+
+| Failure | Cause | Change |
+|---|---|---|
+| 1% of the seeds with disk faults exceeded the budget by up to 0.8% | Batches that were sealed and not yet appended took no space. The first guess, the deletion of free files, was a smaller cause. | They count twice, for the unused end of a segment |
+| Logs stopped at 57 of 64 segments pinned | Accepting custody of a range checked for 0 bytes, and then pinned all of its stored batches | The check counts them |
+| A returning server could not catch up inside its site | A quota of a quarter for third copies, and then their early drop | Half, and they are dropped last |
+
+A full log used to deliver ahead of its view's grant, within a bound of its own. Now each stream has a share of the held backlog, so it can
+wait like any other.
+
+## Lowering the budget
+
+Sealing the oversized segments at once would stop appends until gigabytes are freed, and the floor would have to pass the newest deliveries.
+So the budget falls in steps that take only free space. Segments shrink with it, and a large one is seconds old before it must go.
+
+## The forecast
+
+Custody reaches a server in chunks, minutes apart in a large site, so the window of the rate is an amount of growth. A window in time would
+alternate between "never" and "in minutes". With all servers in the view only durable subscriptions count, and only above their recent peak.
