@@ -27,7 +27,7 @@ class HeldCrowdScenarioTest {
   record Round(long convergenceMicros, long sideStreamCount, int maxCursorSize, long visitCount) {}
 
   @Test
-  void producersShareSideStreamsWhileAServerIsAbsent() {
+  void producersShareSideStreamsAndRepeatsCostNoMoreWhileAServerIsAbsent() {
     Scenario scenario = createScenario(new Settings(List.of(3, 2, 2)), 4 * 100);
     SimulatedServer absent = scenario.getServer("site1-3");
     absent.kill();
@@ -39,6 +39,7 @@ class HeldCrowdScenarioTest {
     assertThat(rounds)
         .allSatisfy(round -> assertThat(round.sideStreamCount()).isLessThanOrEqualTo(3 * 8));
 
+    assertThat(rounds.getLast().visitCount()).isLessThan(rounds.getFirst().visitCount() * 3 / 2);
     absent.start();
     scenario.finish();
   }
@@ -65,6 +66,22 @@ class HeldCrowdScenarioTest {
     scenario.finish();
   }
 
+  @Test
+  void idleHeldStreamsCostNoWork() {
+    Scenario scenario = createScenario(Settings.createUniform(2, 2), 200);
+    Simulation simulation = scenario.simulation;
+    Runnable heal = scenario.isolate(simulation.getSite(1));
+    scenario.runFor(2 * SECOND);
+    long visitsWithoutHeld = countVisitsInOneSecond(simulation);
+    publishHeld(simulation, Cause.FAILOVER, 200);
+    scenario.runFor(12 * SECOND);
+
+    assertThat(countVisitsInOneSecond(simulation)).isLessThan(2 * visitsWithoutHeld);
+    heal.run();
+    scenario.finish();
+  }
+
+  /** It takes minutes and 12 GB of heap. */
   @ParameterizedTest
   @EnabledIfSystemProperty(named = "meridel.scale", matches = "true")
   @CsvSource({"10, 2, PASSED_TOKENS", "10, 2, FAILOVER", "14, 23, PASSED_TOKENS"})
@@ -74,6 +91,8 @@ class HeldCrowdScenarioTest {
     settings.minRoundTripMicros = 20 * MILLISECOND;
     settings.maxRoundTripMicros = 80 * MILLISECOND;
     settings.cacheBytes = 64 << 20;
+    settings.maxSegmentBytes = 1 << 20;
+    settings.checkpointRecordCount = 1 << 16;
     Scenario scenario = createScenario(settings, producersPerSite);
     runRound(scenario, cause, producersPerSite);
     scenario.finish();
@@ -84,7 +103,7 @@ class HeldCrowdScenarioTest {
     int siteCount = settings.siteSizes.size();
     settings.cpuModel = CpuModel.CALIBRATED;
     settings.maxClientCount += siteCount * producersPerSite;
-    Scenario scenario = new Scenario(settings);
+    Scenario scenario = new Scenario(settings, server -> server.getName().endsWith("-1"));
     listSites(scenario.simulation)
         .forEach(site -> scenario.startTraffic(site.getFirst(), 20, 1, 0));
     return scenario;
@@ -103,7 +122,16 @@ class HeldCrowdScenarioTest {
     long healMicros = simulation.getNowMicros();
     long visitCount = countVisits(simulation);
     heals.forEach(Runnable::run);
-    held.forEach(message -> scenario.waitForDelivery(message, servers, 60 * SECOND));
+    List<SimulatedServer> subscribed = sites.stream().map(List::getFirst).toList();
+    for (SentMessage message : held) {
+      scenario.waitForDelivery(message, subscribed, 60 * SECOND);
+      simulation.waitUntil(
+          "all servers deliver " + message,
+          60 * SECOND,
+          () ->
+              servers.stream()
+                  .allMatch(server -> server.getNode().hasDelivered(message.getToken())));
+    }
     long convergenceMicros = simulation.getNowMicros() - healMicros;
     Scenario.Interval interval =
         new Scenario.Interval(startMicros, scenario.runFor(SECOND).endMicros());
@@ -123,7 +151,7 @@ class HeldCrowdScenarioTest {
                 index ->
                     scenario.computeLatencyMillis(
                         List.of(simulation.getClients().get(index)),
-                        scenario.getSubscribers(sites.get(index)),
+                        List.of(scenario.getSubscriber(subscribed.get(index))),
                         interval,
                         0.99))
             .max()
@@ -195,5 +223,11 @@ class HeldCrowdScenarioTest {
     return simulation.getServers().stream()
         .mapToLong(server -> server.getCpu().getVisitCount())
         .sum();
+  }
+
+  private static long countVisitsInOneSecond(Simulation simulation) {
+    long visitCount = countVisits(simulation);
+    simulation.runFor(SECOND);
+    return countVisits(simulation) - visitCount;
   }
 }

@@ -13,6 +13,7 @@ import java.util.List;
 import java.util.Locale;
 import java.util.Map;
 import java.util.Objects;
+import java.util.function.Predicate;
 
 /**
  * A running cluster with a subscriber at every server, for scripted tests. The system property
@@ -31,13 +32,17 @@ final class Scenario {
   }
 
   Scenario(Settings settings) {
+    this(settings, _ -> true);
+  }
+
+  Scenario(Settings settings, Predicate<SimulatedServer> hasSubscriber) {
     settings.traceLevel =
         Trace.Level.valueOf(System.getProperty("meridel.trace", "off").toUpperCase(Locale.ROOT));
     simulation = new Simulation(Long.getLong("meridel.seed", 1), settings);
     network = simulation.getNetwork();
     simulation.startCluster();
-    simulation
-        .getServers()
+    simulation.getServers().stream()
+        .filter(hasSubscriber)
         .forEach(server -> subscribers.put(server, simulation.addSubscriber(server, false)));
   }
 
