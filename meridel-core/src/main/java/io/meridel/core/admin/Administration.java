@@ -172,9 +172,10 @@ public final class Administration {
       budget = new JournalRecord.BudgetChanged(configuredBudgetBytes, configuredBudgetBytes);
       parts.journal.append(budget);
     } else if (budget.budgetBytes() != configuredBudgetBytes) {
-      parts.retention.budgetAdjuster.setTargetBytes(budget.budgetBytes());
+
       context.logInfo(
           "the log budget is " + budget.budgetBytes() + " bytes, as an operator set it");
+      parts.retention.budgetAdjuster.restoreTargetBytes(budget.budgetBytes());
     }
     durableSubscriptions.completeRecovery();
     drain.tick();

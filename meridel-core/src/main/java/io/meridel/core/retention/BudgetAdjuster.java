@@ -45,11 +45,16 @@ public final class BudgetAdjuster {
     log.setBudgetBytes(Math.max(budgetBytes, log.getBudgetBytes()));
   }
 
-  /** Starts from the size of a data directory that was written with a larger budget. */
   public void completeRecovery() {
-    if (log.getUsedBytes() > log.getBudgetBytes()) {
-      log.setBudgetBytes(log.getUsedBytes() + log.getUsedBytes() / MAX_STEP_DIVISOR);
-    }
+    restoreTargetBytes(targetBytes);
+  }
+
+  /** Sets the target at a start. The steps begin at the size of the data directory. */
+  public void restoreTargetBytes(long budgetBytes) {
+    targetBytes = budgetBytes;
+    long usedBytes = log.getUsedBytes();
+    log.setBudgetBytes(
+        usedBytes > budgetBytes ? usedBytes + usedBytes / MAX_STEP_DIVISOR : budgetBytes);
   }
 
   public void tick() {

@@ -31,6 +31,11 @@ class BudgetChangeScenarioTest {
     assertThat(server.getUsedBytes()).isLessThanOrEqualTo(64 * MIB);
     server.losePower();
     server.start();
+    scenario.startTraffic(server, 100, 1, 300_000);
+    for (int count = 0; count < 10; count++) {
+      scenario.runFor(SECOND / 20);
+      assertThat(server.getUsedBytes()).isLessThanOrEqualTo(64 * MIB);
+    }
     scenario.finish();
     assertThat(server.getStatus().log().budgetBytes()).isEqualTo(64 * MIB);
     assertThat(scenario.getSubscriber(server).getTrimCount()).isZero();
