@@ -22,7 +22,7 @@ public final class ClientOptions {
   Duration connectTimeout = Duration.ofSeconds(10);
   Duration publishTimeout = Duration.ofSeconds(30);
   Duration failoverTimeout = Duration.ofMillis(400);
-  Duration overloadTimeout = Duration.ofSeconds(3);
+  Duration overloadTimeout = Duration.ofSeconds(2);
   long maxBufferedBytes = 64 << 20;
   boolean compressRuns;
   boolean orderedFailover;
@@ -135,7 +135,7 @@ public final class ClientOptions {
   /**
    * Sets how far an app that keeps publishing may fall behind an overloaded cluster. Its queued
    * messages are then refused as {@code overloaded}. An app that has stopped publishing, or that
-   * {@code publish} blocks, waits for the publish timeout instead. Default 3 s.
+   * {@code publish} blocks, waits for the publish timeout instead. Default 2 s.
    */
   public ClientOptions setOverloadTimeout(Duration timeout) {
     overloadTimeout = requirePositive("overloadTimeout", timeout);

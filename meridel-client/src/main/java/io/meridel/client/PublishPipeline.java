@@ -386,6 +386,7 @@ final class PublishPipeline {
       }
       try {
         remainingNanos = bufferReleased.awaitNanos(remainingNanos);
+        blockedAtNanos = System.nanoTime();
       } catch (InterruptedException e) {
         Thread.currentThread().interrupt();
         return refuseNext(new Refusal("interrupted", "interrupted while waiting for buffer space"));

@@ -27,10 +27,19 @@ public final class AdmissionControl {
   /** After this long without an outcome, another server may serve the client better. */
   private static final long MAX_REPORTED_STALL_MICROS = 10 * SECOND;
 
+  /** The longest wait of a run for its batch to be sealed, which is no sign of load. */
+  private static final long SEAL_DELAY_MICROS = 40 * MILLISECOND;
+
   /** What all servers together admit before they have any measurement. */
-  private static final int INITIAL_CLUSTER_BYTES_PER_SECOND = 16 << 20;
+  private static final int INITIAL_CLUSTER_BYTES_PER_SECOND = 32 << 20;
 
   private static final int MIN_INITIAL_BYTES_PER_SECOND = 256 << 10;
+
+  /** A delivery passes about this many times the queues of an acknowledgement. */
+  private static final int LAG_PER_DELAY = 2;
+
+  /** A producer is light if the view's heaviest send this many times as much. */
+  private static final int LIGHT_PRODUCER_RATIO = 16;
 
   private final Context context;
   private final Links links;
@@ -38,6 +47,10 @@ public final class AdmissionControl {
   private final BooleanSupplier canAcknowledge;
   private final RateController controller = new RateController();
   private final FairQueue queue = new FairQueue();
+
+  /** Light producers cannot relieve a congestion, so only the limit's slow term applies to them. */
+  private final FairQueue lightQueue = new FairQueue();
+
   private final ProducerRates rates = new ProducerRates();
   private final Set<QueuedPublisher> busyPublishers = new LinkedHashSet<>();
   private long windowBytes = Long.MAX_VALUE;
@@ -72,7 +85,7 @@ public final class AdmissionControl {
 
   public void runCycle() {
     admitRuns();
-    if (queue.countFlows() > 0) {
+    if (countWaiting() > 0) {
       context.wakeAt(context.getNow() + Links.TICK_INTERVAL / 4);
     }
   }
@@ -80,11 +93,13 @@ public final class AdmissionControl {
   public void tick() {
     long elapsedMicros = context.getAge(tickedAt);
     tickedAt = context.getNow();
-    rates.advanceTime(elapsedMicros);
+    rates.advanceTime(elapsedMicros, queue.countFlows() > 0);
     context.getLoad().setOwnProducerRate((int) (rates.getProducerRate() / 1024));
     long fixedDelayMicros = computeFixedDelayMicros();
-    long sequencingMicros = sequencingDelayMicros.getAsLong() - fixedDelayMicros;
+    long sequencingMicros =
+        sequencingDelayMicros.getAsLong() - fixedDelayMicros - SEAL_DELAY_MICROS;
     boolean acknowledging = canAcknowledge.getAsBoolean();
+    context.getLoad().setSequencingLagMicros(acknowledging ? LAG_PER_DELAY * sequencingMicros : 0);
     controller.update(
         new RateController.Sample(
             acknowledging ? computeDelayMicros(sequencingMicros, fixedDelayMicros) : 0,
@@ -114,14 +129,25 @@ public final class AdmissionControl {
         (long) controller.getLimit(),
         context.getLoad().getMedianLagMicros() / MILLISECOND,
         sequencingDelayMicros.getAsLong() / MILLISECOND,
-        queue.countFlows(),
+        countWaiting(),
         refusalCount);
   }
 
   void onQueued(QueuedPublisher publisher) {
     busyPublishers.add(publisher);
-    queue.addFlow(publisher);
+    queueNextRun(publisher);
     admitRuns();
+  }
+
+  void queueNextRun(QueuedPublisher publisher) {
+    long recentBytes = rates.getRecentBytes(publisher) + publisher.peekCostBytes();
+    boolean light =
+        recentBytes * LIGHT_PRODUCER_RATIO < 1024L * context.getLoad().getMaxProducerRate();
+    (light ? lightQueue : queue).addFlow(publisher);
+  }
+
+  private int countWaiting() {
+    return queue.countFlows() + lightQueue.countFlows();
   }
 
   void onAdmitted(QueuedPublisher publisher, int costBytes) {
@@ -143,7 +169,9 @@ public final class AdmissionControl {
 
   private void admitRuns() {
     queue.addTokens(controller.getLimit(), context.getAge(refilledAt));
+    lightQueue.addTokens(controller.getIntegratedLimit(), context.getAge(refilledAt));
     refilledAt = context.getNow();
+    lightQueue.admitItems(() -> true);
     queue.admitItems(this::isWindowOpen);
   }
 
@@ -165,17 +193,20 @@ public final class AdmissionControl {
     }
     busyPublishers.removeIf(QueuedPublisher::isIdle);
     queue.removeEmptyFlows();
+    lightQueue.removeEmptyFlows();
   }
 
   private long computeDelayMicros(long sequencingMicros, long fixedDelayMicros) {
     LoadSignals load = context.getLoad();
-    long delayMicros =
-        Math.max(
-            Math.max(sequencingMicros, load.getQueueDelayMicros()),
-            load.getMedianLagMicros() - fixedDelayMicros);
+    // One other site can limit excess load, but never the rate that was flowing before it.
+    long busyLagMicros =
+        Math.max(load.getBusyLagMicros(), rates.hasExcessLoad() ? load.getSiteLagMicros() : 0);
+    long lagMicros =
+        (Math.max(load.getMedianLagMicros(), busyLagMicros) - fixedDelayMicros) / LAG_PER_DELAY;
+    long delayMicros = Math.max(Math.max(sequencingMicros, load.getQueueDelayMicros()), lagMicros);
     // Fairness lets a limit grow, but never by slow start.
     return Math.max(
-        delayMicros - computeFairnessMicros(),
+        (long) ((double) delayMicros / computeToleranceFactor()),
         Math.min(delayMicros, RateController.TARGET_DELAY_MICROS * 2 / 3));
   }
 
@@ -190,19 +221,17 @@ public final class AdmissionControl {
             .toArray();
     long slowSyncMicros =
         Math.max(0, syncMicros[syncMicros.length / 2] - RateController.TARGET_DELAY_MICROS / 3);
-    return 2 * slowSyncMicros
-        + (links.getServingSiteMembers().size() < 2 ? links.getMaxRoundTrip() : 0);
+    return 2 * slowSyncMicros + (links.getLiveSitePeers().isEmpty() ? links.getMaxRoundTrip() : 0);
   }
 
   /**
    * Servers tolerate more delay the lighter their producers are than the view's heaviest. So the
-   * heaviest yield first, and all that wait converge to one rate within a factor of 2.
+   * heaviest yield first, and all that wait converge to one rate within a small factor.
    */
-  private long computeFairnessMicros() {
+  private double computeToleranceFactor() {
     LoadSignals load = context.getLoad();
     double ratio = (load.getMaxProducerRate() + 1.0) / (load.getOwnProducerRate() + 1.0);
-    return (long)
-        (Math.max(0, Math.log(ratio / 2) / Math.log(2)) * RateController.TARGET_DELAY_MICROS / 3);
+    return Math.max(1, Math.sqrt(ratio / 1.5));
   }
 
   /** The clients of any site peer may fail over to this server. */

@@ -20,7 +20,7 @@ final class FairQueue {
     /** Returns the cost of the oldest item, or 0 if there is none. */
     int peekCostBytes();
 
-    /** Removes the oldest item and lets it pass. */
+    /** Removes the oldest item and lets it pass. The flow must queue again for its next. */
     void admitOldest();
   }
 
@@ -67,9 +67,6 @@ final class FairQueue {
         virtualBytes = turn.finishBytes();
         tokenBytes -= costBytes;
         turn.flow().admitOldest();
-        if (turn.flow().peekCostBytes() > 0) {
-          addFlow(turn.flow());
-        }
       }
     }
   }

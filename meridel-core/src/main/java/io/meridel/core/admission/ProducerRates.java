@@ -7,18 +7,22 @@ import java.util.Map;
 
 /** Measures the bytes that a server admits: in all, and for its typical producer. */
 final class ProducerRates {
+  private static final int MIN_EXCESS_BYTES_PER_SECOND = 512 << 10;
+
   private final Map<FairQueue.Flow, long[]> bytesByProducer = new LinkedHashMap<>();
   private long intervalMicros;
   private long stepBytes;
   private double totalRate;
   private double producerRate;
+  private double waitingShare;
+  private double unthrottledRate;
 
   void addBytes(FairQueue.Flow producer, int byteCount) {
     bytesByProducer.computeIfAbsent(producer, _ -> new long[1])[0] += byteCount;
     stepBytes += byteCount;
   }
 
-  /** Returns the bytes a second of all producers, averaged over about the target delay. */
+  /** Returns the bytes a second of all producers, averaged over about two target delays. */
   double getTotalRate() {
     return totalRate;
   }
@@ -28,10 +32,38 @@ final class ProducerRates {
     return producerRate;
   }
 
-  void advanceTime(long elapsedMicros) {
+  /** Returns what {@code producer} was admitted in the current interval, of up to a second. */
+  long getRecentBytes(FairQueue.Flow producer) {
+    long[] byteCount = bytesByProducer.get(producer);
+    return byteCount == null ? 0 : byteCount[0];
+  }
+
+  /**
+   * Returns whether producers keep waiting, at a rate well above the last one that needed no wait.
+   */
+  boolean hasExcessLoad() {
+    return waitingShare > 0.5 && totalRate > 1.25 * unthrottledRate + MIN_EXCESS_BYTES_PER_SECOND;
+  }
+
+  private static double computeAverage(
+      double average, double sample, long elapsedMicros, long timeConstantMicros) {
+    return average
+        + (sample - average)
+            * (double) elapsedMicros
+            / (double) (timeConstantMicros + elapsedMicros);
+  }
+
+  void advanceTime(long elapsedMicros, boolean hasWaitingProducer) {
     totalRate =
-        (totalRate * RateController.TARGET_DELAY_MICROS + (double) stepBytes * SECOND)
-            / (double) (RateController.TARGET_DELAY_MICROS + elapsedMicros);
+        computeAverage(
+            totalRate,
+            (double) stepBytes * SECOND / (double) Math.max(1, elapsedMicros),
+            elapsedMicros,
+            2 * RateController.TARGET_DELAY_MICROS);
+    waitingShare = computeAverage(waitingShare, hasWaitingProducer ? 1 : 0, elapsedMicros, SECOND);
+    if (!hasWaitingProducer && waitingShare < 0.5) {
+      unthrottledRate = computeAverage(unthrottledRate, totalRate, elapsedMicros, 3 * SECOND);
+    }
     stepBytes = 0;
     intervalMicros += elapsedMicros;
     if (intervalMicros >= SECOND) {

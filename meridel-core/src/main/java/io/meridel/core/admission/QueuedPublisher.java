@@ -92,6 +92,9 @@ final class QueuedPublisher implements Publisher, Publisher.Listener, FairQueue.
     control.onAdmitted(this, run.costBytes());
     run.submission().run();
     run.block().release();
+    if (!queued.isEmpty()) {
+      control.queueNextRun(this);
+    }
   }
 
   boolean isIdle() {

@@ -12,12 +12,15 @@ import static io.meridel.core.runtime.Context.SECOND;
  * journal/admission.md.
  */
 final class RateController {
-  static final long TARGET_DELAY_MICROS = 300 * MILLISECOND;
+  static final long TARGET_DELAY_MICROS = 150 * MILLISECOND;
 
   /** The time constant with which a limit that is not used shrinks. */
   private static final long UNUSED_DECAY_MICROS = 10 * SECOND;
 
   private static final double MIN_BYTES_PER_SECOND = 64 << 10;
+
+  /** A congestion removes the unused part of a limit at once, down to this rate. */
+  private static final double MIN_CUT_BYTES_PER_SECOND = 1 << 20;
 
   /** The highest delay that counts, in multiples of the target. */
   private static final int MAX_DELAY_RATIO = 4;
@@ -30,6 +33,7 @@ final class RateController {
 
   private double limit;
   private long delayMicros;
+  private long microsSinceCongestion = Integer.MAX_VALUE;
 
   /**
    * The inputs of one step.
@@ -50,32 +54,40 @@ final class RateController {
   }
 
   void update(Sample sample, long elapsedMicros) {
-    // No queue drains faster than time passes, so a steeper fall is an effect of sampling.
+    // A steep response to late feedback would oscillate, so its scale grows with that lateness.
+    long scaleMicros =
+        TARGET_DELAY_MICROS + Math.max(0, sample.propagationMicros() - TARGET_DELAY_MICROS) / 4;
+    // The age of the oldest message falls to 0 with each acknowledgement, so its fall is smoothed.
     delayMicros =
         Math.clamp(
-            Math.max(sample.delayMicros(), delayMicros - elapsedMicros),
+            Math.max(sample.delayMicros(), delayMicros - 2 * elapsedMicros),
             0,
-            MAX_DELAY_RATIO * TARGET_DELAY_MICROS);
+            MAX_DELAY_RATIO * scaleMicros);
     double feedbackMicros = (double) (TARGET_DELAY_MICROS + sample.propagationMicros());
     double error = (double) (TARGET_DELAY_MICROS - delayMicros) / feedbackMicros;
     // Far above the target admission all but stops, well before the lag would split the view.
-    double excess = Math.max(0, (double) delayMicros / TARGET_DELAY_MICROS - 1.5);
+    double excess = Math.max(0, (double) delayMicros / (double) scaleMicros - 1.5);
     double proportional = Math.pow(2, (double) -delayMicros / feedbackMicros - excess * excess);
-    double ceiling =
-        Math.max(sample.initialRate(), HEADROOM_RATIO * sample.usedRate() / proportional);
+    double usedLimit = HEADROOM_RATIO * sample.usedRate() / proportional;
+    double ceiling = Math.max(sample.initialRate(), usedLimit);
     if (integratedLimit == 0) {
       integratedLimit = ceiling;
     }
     // A pause of this process is one sample, however long it was.
     double step = Math.min(1, (double) elapsedMicros / feedbackMicros);
+    microsSinceCongestion = error < 0 ? 0 : microsSinceCongestion + elapsedMicros;
     if (error < 0) {
       integratedLimit =
           Math.max(
               MIN_BYTES_PER_SECOND,
-              Math.min(integratedLimit, ceiling) * Math.pow(2, step * error / 3));
+              Math.min(integratedLimit, Math.max(MIN_CUT_BYTES_PER_SECOND, usedLimit))
+                  * Math.pow(2, step * error / 3));
     } else if (integratedLimit < ceiling) {
       // Slow start: the second term dominates while there is almost no queue.
-      double slowStartGain = 1 + 2 * Math.pow(TARGET_DELAY_MICROS / feedbackMicros, 2);
+      // After a congestion the limit is near the capacity, so slow start returns gradually.
+      double quietShare = Math.min(1, (double) microsSinceCongestion / (6 * feedbackMicros));
+      double slowStartGain =
+          quietShare * quietShare * (1 + 2 * Math.pow(TARGET_DELAY_MICROS / feedbackMicros, 2));
       double idleShare = 1 - (double) delayMicros / TARGET_DELAY_MICROS;
       integratedLimit =
           Math.min(

@@ -117,12 +117,14 @@ final class LeaderReporter {
     election
         .getInSyncFollowers()
         .forEach(follower -> loads.add(reports.getSummary(follower).load()));
-    overlay.announceProgress(LoadReport.aggregate(loads));
+    LoadReport siteLoad = LoadReport.aggregateServers(loads);
+    overlay.announceProgress(siteLoad);
     LoadReport viewLoad =
-        LoadReport.aggregate(
+        LoadReport.aggregateSites(
             overlay.findAll(overlay.getInSyncGroups(), Announcement.Progress.class).stream()
                 .map(Announcement.Progress::load)
-                .toList());
+                .toList(),
+            siteLoad);
     for (Peer peer : links.getLiveSitePeers()) {
       sender.sendReport(
           peer,

@@ -128,7 +128,13 @@ public final class ProgressExchange {
     if (context.getAge(reportedAt) >= reports.getIntervalMicros()) {
       reportedAt = context.getNow();
       sendReports(
-          new LoadReport(toCoarseMillis(lagMicros), context.getLoad().getOwnProducerRate()));
+          new LoadReport(
+              toCoarseMillis(lagMicros),
+              toCoarseMillis(
+                  links.getState(context.getSelfId()).ejected()
+                      ? 0
+                      : context.getLoad().computeOwnBusyLagMicros(lagMicros)),
+              context.getLoad().getOwnProducerRate()));
     }
     if (context.getAge(refreshedAt) >= ReportSender.REFRESH_INTERVAL_MICROS) {
       refreshedAt = context.getNow();
@@ -215,12 +221,7 @@ public final class ProgressExchange {
   }
 
   private void recordViewLoad(LoadReport load) {
-    context
-        .getLoad()
-        .recordViewLoad(
-            load.lagMillis() * MILLISECOND,
-            load.producerRate(),
-            reports.computePropagationDelayMicros());
+    context.getLoad().recordViewLoad(load, reports.computePropagationDelayMicros());
   }
 
   /** Rounds down to whole ticks, so that the noise of an idle server changes no report. */

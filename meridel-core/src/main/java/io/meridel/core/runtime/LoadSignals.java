@@ -1,15 +1,20 @@
 package io.meridel.core.runtime;
 
+import io.meridel.wire.peer.LoadReport;
+
 /** The latest measurements of the load on this server and on its view. */
 public final class LoadSignals {
+  /** A delivery takes about this many cycles, each of which may wait in the queue. */
+  private static final int CYCLES_PER_DELIVERY = 8;
+
   private final WindowedMaximum recentQueueDelayMicros = new WindowedMaximum();
   private final WindowedMaximum recentSyncMicros = new WindowedMaximum();
   private long queueDelayMicros;
   private long syncMicros;
-  private long medianLagMicros;
+  private LoadReport viewLoad = LoadReport.IDLE;
+  private long sequencingLagMicros;
   private long propagationDelayMicros;
   private int ownProducerRate;
-  private int viewProducerRate;
 
   /** The highest sample of the last one to two seconds. */
   private static final class WindowedMaximum {
@@ -40,9 +45,8 @@ public final class LoadSignals {
   }
 
   /** Takes the values that the leaders have aggregated over the view. */
-  public void recordViewLoad(long medianLagMicros, int producerRate, long propagationDelayMicros) {
-    this.medianLagMicros = medianLagMicros;
-    this.viewProducerRate = producerRate;
+  public void recordViewLoad(LoadReport viewLoad, long propagationDelayMicros) {
+    this.viewLoad = viewLoad;
     this.propagationDelayMicros = propagationDelayMicros;
   }
 
@@ -75,7 +79,32 @@ public final class LoadSignals {
    * messages.
    */
   public long getMedianLagMicros() {
-    return medianLagMicros;
+    return viewLoad.lagMillis() * Context.MILLISECOND;
+  }
+
+  /** Sets the lag that corresponds to the queueing at this server's sequencer. */
+  public void setSequencingLagMicros(long micros) {
+    sequencingLagMicros = micros;
+  }
+
+  /** Returns the part of {@code lagMicros} that the queue delay explains, or the sequencing lag. */
+  public long computeOwnBusyLagMicros(long lagMicros) {
+    return Math.max(
+        sequencingLagMicros,
+        Math.min(lagMicros, CYCLES_PER_DELIVERY * getRecentQueueDelayMicros()));
+  }
+
+  /**
+   * Returns the lag of the busiest servers, if those of many sites lag. Roles load servers
+   * unevenly, so these saturate long before the median one.
+   */
+  public long getBusyLagMicros() {
+    return viewLoad.busyLagMillis() * Context.MILLISECOND;
+  }
+
+  /** Returns the lag of the site that a busy CPU or sequencer delays most. */
+  public long getSiteLagMicros() {
+    return viewLoad.siteLagMillis() * Context.MILLISECOND;
   }
 
   /** Returns the longest time that a member's report takes to reach all other members. */
@@ -94,6 +123,6 @@ public final class LoadSignals {
 
   /** Returns the kibibytes a second of the view's busiest producer. */
   public int getMaxProducerRate() {
-    return Math.max(ownProducerRate, viewProducerRate);
+    return Math.max(ownProducerRate, viewLoad.producerRate());
   }
 }

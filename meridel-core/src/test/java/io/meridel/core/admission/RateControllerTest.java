@@ -29,13 +29,13 @@ class RateControllerTest {
     Response onset = runLoad(15, 100e6, 10e6, propagationMillis);
     assertThat(onset.maxDelayMicros)
         .isLessThan(
-            400 * MILLISECOND
-                + 3 * propagationMillis * MILLISECOND
+            200 * MILLISECOND
+                + 2 * propagationMillis * MILLISECOND
                 + RateController.TARGET_DELAY_MICROS);
     assertThat(onset.utilization).isGreaterThan(0.9);
 
     Response steady = runLoad(10, 100e6, 10e6, propagationMillis);
-    assertThat(steady.maxDelayMicros).isBetween(200 * MILLISECOND, 450 * MILLISECOND);
+    assertThat(steady.maxDelayMicros).isBetween(100 * MILLISECOND, 225 * MILLISECOND);
     assertThat(steady.utilization).isGreaterThan(0.99);
   }
 
@@ -43,7 +43,7 @@ class RateControllerTest {
   void limitFollowsTheCapacityDownAndUp() {
     runLoad(10, 100e6, 10e6, 150);
     runLoad(20, 100e6, 2e6, 150);
-    assertThat(runLoad(5, 100e6, 2e6, 150).maxDelayMicros).isLessThan(450 * MILLISECOND);
+    assertThat(runLoad(5, 100e6, 2e6, 150).maxDelayMicros).isLessThan(225 * MILLISECOND);
     runLoad(2, 100e6, 20e6, 150);
     assertThat(runLoad(10, 100e6, 20e6, 150).utilization).isGreaterThan(0.9);
   }
