@@ -133,7 +133,7 @@ public final class StatusReporter {
                 parts.context.getAge(entry.getValue().since()) > MISSING_AFTER
                     && entry.getKey().getReceived() == entry.getValue().received())
         .map(Map.Entry::getKey)
-        .filter(parts.replicator::isOffered)
+        .filter(stream -> parts.replicator.isOffered(stream) || parts.replicator.isReleased(stream))
         .map(
             stream ->
                 createHeldStatus(

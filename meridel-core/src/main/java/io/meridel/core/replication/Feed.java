@@ -21,8 +21,10 @@ final class Feed {
   static final long CREDIT_TIMEOUT_MICROS =
       StreamFetch.IDLE_TIMEOUT_MICROS + FetchRequest.KEEPALIVE_MICROS;
 
-  /** A new feed starts small, since the frames of one that it replaces may still be queued. */
-  private static final int INITIAL_WINDOW_BYTES = 2 << 20;
+  /** What a feed has sent cannot be recalled if the child moves on, so it starts small. */
+  private static final int INITIAL_WINDOW_BYTES = 256 << 10;
+
+  private static final int MAX_UNPACED_BYTES = 2 << 20;
 
   private static final int MAX_PARALLEL_READS = 32;
   private static final int MAX_READ_BYTES = 8 << 20;
@@ -120,7 +122,7 @@ final class Feed {
     if (backlog
         && (!appendedBacklog || child.isLocal())
         && leadMillis < ReadAhead.LONG_LEAD_MILLIS / 2) {
-      unpacedBytes = Math.min(unpacedBytes + length * 9L / 8, INITIAL_WINDOW_BYTES);
+      unpacedBytes = Math.min(unpacedBytes + length * 9L / 8, MAX_UNPACED_BYTES);
     }
   }
 
@@ -177,7 +179,7 @@ final class Feed {
   boolean sendBatches(long backlogSequence, boolean hasTurn) {
     while (!closed
         && nextSequence <= Math.min(stream.getReceived(), unreadableSequence - 1)
-        && inFlightBytes < Math.min(windowBytes, INITIAL_WINDOW_BYTES + 3 * creditedBytes)
+        && inFlightBytes < Math.min(windowBytes, computePathWindow())
         && readCount < MAX_PARALLEL_READS
         && readBytes < MAX_READ_BYTES) {
       backlog = !isAwaitedByView() && (backlog || nextSequence <= backlogSequence);
@@ -236,6 +238,16 @@ final class Feed {
    */
   private boolean isAwaitedByView() {
     return view.contains(requester) && view.contains(stream.getSequencer());
+  }
+
+  /** Grows with each credit, until the path to another site holds a second of batches. */
+  private long computePathWindow() {
+    boolean congested =
+        !child.isLocal()
+            && !backlog
+            && !inFlight.isEmpty()
+            && context.getAge(inFlight.element().sentAt()) > SECOND;
+    return INITIAL_WINDOW_BYTES + (congested ? INITIAL_WINDOW_BYTES : 3 * creditedBytes);
   }
 
   /** The child cancels the request when it has the batches before {@code sequence}. */

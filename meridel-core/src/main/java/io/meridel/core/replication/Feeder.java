@@ -19,7 +19,7 @@ import org.jspecify.annotations.Nullable;
 
 /** The sending side of replication: one feed for each requester of each stream. */
 final class Feeder {
-  /** A batch counts as backlog after one to two of these. */
+  /** A batch counts as backlog after two to three of these, when it is too late for P6. */
   private static final long TIMER_INTERVAL_MICROS = 500 * MILLISECOND;
 
   /** The feeds of one stream, and the prefix of it that counts as backlog for a new request. */
@@ -28,6 +28,7 @@ final class Feeder {
     final Map<Long, Feed> feedsByRequester = new LinkedHashMap<>();
     long backlogSequence;
     long sampledSequence;
+    long olderSampledSequence;
 
     StreamFeeds(StreamState stream, long backlogSequence) {
       this.stream = stream;
@@ -153,7 +154,8 @@ final class Feeder {
       WorkCounter.addVisits(1);
       Route route = routes.apply(entry.stream);
       entry.feedsByRequester.values().removeIf(feed -> !feed.runTimers(route));
-      entry.backlogSequence = Math.max(entry.backlogSequence, entry.sampledSequence);
+      entry.backlogSequence = Math.max(entry.backlogSequence, entry.olderSampledSequence);
+      entry.olderSampledSequence = entry.sampledSequence;
       entry.sampledSequence = entry.stream.getReceived();
       if (entry.feedsByRequester.isEmpty() && entry.backlogSequence >= entry.sampledSequence) {
         feedsByStream.remove(entry.stream.getId());

@@ -42,6 +42,9 @@ final class FetchRequest {
   private int maxWindowBytes;
   private long windowClosedUntil;
   private long windowClosedAt;
+  private long staleTransferAt;
+  private long resentAt;
+  private int resendCount;
   private long appendedAt;
   private int retryCount;
 
@@ -53,9 +56,11 @@ final class FetchRequest {
     final long startedAt;
     @Nullable Route parentRoute;
     boolean parentSlow;
+    long forwardedRoundTrip;
     long offered;
     long creditedDurable;
     long creditedWaiting;
+    long startBytes;
     long creditedBytes;
     long creditSentAt;
     int creditedLeadMillis;
@@ -103,7 +108,9 @@ final class FetchRequest {
   }
 
   long getParentRoundTrip() {
-    return session == null ? 0 : session.source.peer().getRoundTrip();
+    return session == null
+        ? 0
+        : Math.max(session.forwardedRoundTrip, session.source.peer().getRoundTrip());
   }
 
   /** Returns null until the parent has answered the request. */
@@ -139,9 +146,13 @@ final class FetchRequest {
     return session == null ? 0 : session.startedAt;
   }
 
-  /** Returns for how long the parent has had both the request and credit. */
+  /**
+   * Returns for how long the parent has had the request and credit, with no earlier one draining.
+   */
   long getOpenDuration() {
-    return windowBytes == 0 ? 0 : context.getAge(Math.max(getStartedAt(), windowClosedAt));
+    return windowBytes == 0
+        ? 0
+        : context.getAge(Math.max(getStartedAt(), Math.max(windowClosedAt, staleTransferAt)));
   }
 
   /** Returns the time since the stream's last append. */
@@ -173,12 +184,15 @@ final class FetchRequest {
         session.pacedSequence = Math.max(session.pacedSequence, lastSequence);
       }
       backlog = transfer.backlog();
-      if (backlog
-          || !session.source.isRemote()
-          || context.getAge(session.startedAt) > RETRY_TIMEOUT_MICROS) {
+      if (backlog || !session.source.isRemote()) {
         cancelPreviousSession();
       }
-    } else if (transfer.backlog()) {
+      return;
+    }
+    if (transfer.requestId() != 0) {
+      staleTransferAt = context.getNow();
+    }
+    if (transfer.backlog()) {
       // A previous parent gets no credit, so its backlog would occupy the link's window.
       cancelPreviousSession();
       if (context.getNow() < windowClosedUntil) {
@@ -189,6 +203,9 @@ final class FetchRequest {
 
   void onOffer(ReplicationFrame.Offer offer) {
     Session current = Objects.requireNonNull(session);
+    if (current.parentRoute == null && current.source.isForwarded()) {
+      current.forwardedRoundTrip = context.getAge(current.startedAt);
+    }
     current.offered = offer.received();
     current.parentRoute = offer.route();
     current.parentSlow = offer.slow();
@@ -235,7 +252,8 @@ final class FetchRequest {
       awaitPreviousParent();
     }
     session.offered = knownPrefix;
-    session.creditedBytes = readAhead.getAppendedBytes();
+    session.startBytes = readAhead.getAppendedBytes();
+    session.creditedBytes = session.startBytes;
     source.peer().requireFastPings();
     source
         .peer()
@@ -313,7 +331,9 @@ final class FetchRequest {
             || keepaliveDue
             || session.pacedSequence > session.creditedDurable
             || readAhead.getAppendedBytes() - session.creditedBytes
-                >= Math.min(MAX_UNCREDITED_BYTES, windowBytes / 4);
+                >= Math.min(
+                    Math.min(MAX_UNCREDITED_BYTES, windowBytes / 4),
+                    session.creditedBytes - session.startBytes);
     if ((syncDue && stream.getDurable() > session.creditedDurable)
         || (keepaliveDue && stream.getKnown() > stream.getReceived())
         || (backlog && waiting > session.creditedWaiting)
@@ -343,8 +363,11 @@ final class FetchRequest {
     }
   }
 
-  /** Drops a parent whose link has failed since the request. */
+  /** Drops a parent whose link has failed since the request, and a previous one in time. */
   void cancelIfParentFailed() {
+    if (context.getAge(getStartedAt()) > RETRY_TIMEOUT_MICROS) {
+      cancelPreviousSession();
+    }
     if (session != null
         && (!session.source.peer().isUsable()
             || session.source.peer().getEpoch() != session.epoch)) {
@@ -359,17 +382,21 @@ final class FetchRequest {
     cancelPreviousSession();
   }
 
-  /** Asks once for each live gap that has outlasted a retransmission by TCP. */
+  /** Asks once for each live gap that has outlasted a retransmission by TCP, with backoff. */
   private void requestOvertakenBatches(Session current) {
     long next = stream.getReceived() + 1;
     if (reorderBuffer.isEmpty() || windowBytes == 0 || backlog || next <= current.pacedSequence) {
       return;
     }
     if (current.gapSequence != next) {
+      resendCount = context.getAge(resentAt) < ParentSelector.HOLD_DOWN_MICROS ? resendCount : 0;
       current.gapSequence = next;
       current.gapSince = context.getNow();
     } else if (context.getAge(current.gapSince)
-        > 2 * getParentRoundTrip() + ParentSelector.LIVE_LEAD_MICROS + computeLocalDelay()) {
+        > ((2 * getParentRoundTrip() + ParentSelector.LIVE_LEAD_MICROS) << resendCount)
+            + computeLocalDelay()) {
+      resendCount++;
+      resentAt = context.getNow();
       current.gapSince = Long.MAX_VALUE;
       current
           .source

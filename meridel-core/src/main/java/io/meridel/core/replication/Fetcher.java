@@ -19,6 +19,7 @@ import java.util.Objects;
 import java.util.SequencedSet;
 import java.util.Set;
 import java.util.function.Consumer;
+import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -237,14 +238,10 @@ final class Fetcher implements InventorySender.Upstreams {
     return fetch == null ? Route.TREE : fetch.getRoute();
   }
 
-  boolean isOffered(StreamState stream) {
+  /** Returns whether {@code stream} has a fetch that meets {@code condition}. */
+  boolean hasFetch(StreamState stream, Predicate<StreamFetch> condition) {
     StreamFetch fetch = fetches.get(stream.getId());
-    return fetch != null && fetch.isOffered();
-  }
-
-  boolean hasSupplier(StreamState stream) {
-    StreamFetch fetch = fetches.get(stream.getId());
-    return fetch != null && fetch.hasSupplier();
+    return fetch != null && condition.test(fetch);
   }
 
   boolean isGateway() {

@@ -32,6 +32,9 @@ final class InventorySender {
   private static final long PROMPT_INTERVAL_MICROS = 2 * Links.TICK_INTERVAL;
   private static final int MAX_STREAMS_PER_FRAME = 512;
 
+  /** Nothing becomes stable while a server is absent. It searches for the streams beyond these. */
+  private static final int MAX_IDLE_DELIVERED_STREAMS = 512;
+
   /** Finds a server of another site that is ahead of this one in a stream. */
   interface Upstreams {
     /** Returns null if there is none. */
@@ -74,6 +77,7 @@ final class InventorySender {
   private final long inventoryId;
   private final Map<Long, Change> changesByStream = new HashMap<>();
   private final NavigableMap<Long, Change> changesByVersion = new TreeMap<>();
+  private final LinkedHashMap<Change, Long> deliveredAtByChange = new LinkedHashMap<>();
   private final Map<Peer, Neighbour> neighbours = new LinkedHashMap<>();
   private long version;
   private long localAnnouncedVersion;
@@ -105,10 +109,12 @@ final class InventorySender {
     }
   }
 
-  private void assignVersion(StreamState stream) {
+  /** Has the position in {@code stream} reported. */
+  void assignVersion(StreamState stream) {
     Change change = changesByStream.computeIfAbsent(stream.getId(), _ -> new Change(stream));
     changesByVersion.remove(change.version);
     change.version = ++version;
+    deliveredAtByChange.remove(change);
     change.received = stream.getReceived();
     change.durable = stream.getDurable();
     changesByVersion.put(version, change);
@@ -164,6 +170,11 @@ final class InventorySender {
           }
         });
     streamChanges.drain(this::onStreamChanged);
+    while (deliveredAtByChange.size() > MAX_IDLE_DELIVERED_STREAMS
+        && context.getAge(deliveredAtByChange.firstEntry().getValue())
+            > StreamFetch.IDLE_TIMEOUT_MICROS) {
+      removeChange(deliveredAtByChange.firstEntry().getKey());
+    }
     links.getLivePeers().forEach(this::sendDue);
   }
 
@@ -182,12 +193,19 @@ final class InventorySender {
       sendChanges(peer, neighbour);
     } else if (context.getAge(neighbour.sentAt)
         >= (neighbour.sentVersion < version
-            ? FULL_INTERVAL_MICROS
-            : FetchRequest.KEEPALIVE_MICROS)) {
+            ? computeFullInterval(peer)
+            : 4 * computeFullInterval(peer))) {
       sendChanges(peer, neighbour);
     } else if (promptAge >= (relaxed ? 2 : 1) * PROMPT_INTERVAL_MICROS) {
       sendWatched(peer, neighbour);
     }
+  }
+
+  /** In a large site, the reports to all peers together keep the rate of one prompt link. */
+  private long computeFullInterval(Peer peer) {
+    return Math.max(
+        FULL_INTERVAL_MICROS,
+        peer.isLocal() ? links.getLiveSitePeers().size() * 2L * PROMPT_INTERVAL_MICROS : 0);
   }
 
   private void sendChanges(Peer peer, Neighbour neighbour) {
@@ -242,15 +260,25 @@ final class InventorySender {
 
   private void onStreamChanged(StreamState stream) {
     Change change = changesByStream.get(stream.getId());
-    if (stream.getKnown() <= stream.getStable()) {
-      if (change != null) {
-        changesByVersion.remove(change.version);
-        changesByStream.remove(stream.getId());
+    if (change == null) {
+      if (stream.getReceived() > stream.getDelivered()) {
+        assignVersion(stream);
       }
-    } else if (change == null
-        ? stream.getReceived() > stream.getStable()
-        : stream.getReceived() != change.received || stream.getDurable() != change.durable) {
-      assignVersion(stream);
+    } else if (stream.getKnown() <= stream.getStable()) {
+      removeChange(change);
+    } else {
+      if (stream.getReceived() != change.received || stream.getDurable() != change.durable) {
+        assignVersion(stream);
+      }
+      if (stream.getKnown() <= stream.getDelivered()) {
+        deliveredAtByChange.putIfAbsent(change, context.getNow());
+      }
     }
+  }
+
+  private void removeChange(Change change) {
+    changesByVersion.remove(change.version);
+    changesByStream.remove(change.stream.getId());
+    deliveredAtByChange.remove(change);
   }
 }

@@ -1,40 +1,44 @@
 package io.meridel.core.replication;
 
+import java.util.ArrayDeque;
+
 /** Measures for how long a standby has had a batch that has not arrived here. */
 final class Lead {
-  private long sequence;
-  private long reportedAt;
-  private long awaitedSequence;
-  private long awaitedSince;
+  private static final int MAX_REPORTS = 32;
+
+  private record Report(long sequence, long reportedAt) {}
+
+  /** The oldest reports of batches that have not arrived, and the latest report. */
+  private final ArrayDeque<Report> reports = new ArrayDeque<>(1);
 
   /**
-   * Notes that the standby has the prefix {@code reported} while this server has {@code received}.
+   * Notes that the standby has the prefix {@code sequence} while this server has {@code received}.
    */
-  void recordReport(long reported, long received, long now) {
+  void recordReport(long sequence, long received, long now) {
     skipArrived(received);
-    sequence = reported;
-    reportedAt = now;
-    skipArrived(received);
+    while (!reports.isEmpty() && (reports.size() >= MAX_REPORTS || getSequence() > sequence)) {
+      reports.removeLast();
+    }
+    reports.add(new Report(sequence, now));
   }
 
   long getSequence() {
-    return sequence;
+    return reports.getLast().sequence();
   }
 
   long getReportedAt() {
-    return reportedAt;
+    return reports.getLast().reportedAt();
   }
 
   /** Returns a lower bound of the lead in microseconds, which is 0 unless the standby is ahead. */
   long measureDuration(long received, long now) {
     skipArrived(received);
-    return sequence > received ? now - awaitedSince : 0;
+    return getSequence() > received ? now - reports.getFirst().reportedAt() : 0;
   }
 
   private void skipArrived(long received) {
-    if (awaitedSequence <= received) {
-      awaitedSequence = sequence;
-      awaitedSince = reportedAt;
+    while (reports.size() > 1 && reports.getFirst().sequence() <= received) {
+      reports.removeFirst();
     }
   }
 }

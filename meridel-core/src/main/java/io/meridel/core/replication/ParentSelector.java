@@ -118,8 +118,7 @@ final class ParentSelector {
     boolean unreachable =
         current == null
             || isUnreachable(current.peer())
-            || (live && current.peer().hasMissedPing())
-            || (isGateway() && request.getParentRoute() == Route.NONE && !request.isParentAhead());
+            || (!request.isParentAhead() && isLikelyCutOff(current, live));
     Source standby =
         standbys.findBest(
             source ->
@@ -167,7 +166,11 @@ final class ParentSelector {
   /** Returns null while a new request awaits its answer. */
   @Nullable Route computeRoute() {
     Source current = request.getSource();
-    if (current == null || isUnreachable(current.peer()) || parentSilent) {
+    if (current == null
+        || isUnreachable(current.peer())
+        || parentSilent
+        || (moveCount > 0
+            && request.getIdleDuration() > BACKLOG_STALL_MICROS + request.computeLocalDelay())) {
       return Route.NONE;
     }
     Route parentRoute = request.getParentRoute();
@@ -190,6 +193,16 @@ final class ParentSelector {
   private @Nullable Source findPreferred() {
     Peer parent = tree.findParent(links);
     return parent != null && parent.isResponsive() ? Source.createDirect(parent) : null;
+  }
+
+  /**
+   * Weak signs suffice for a parent that has nothing in flight, since a move then repeats nothing.
+   */
+  private boolean isLikelyCutOff(Source current, boolean live) {
+    return (live && current.peer().hasMissedPing())
+        || (isGateway()
+            && request.getParentRoute() == Route.NONE
+            && request.getOpenDuration() > LIVE_LEAD_MICROS);
   }
 
   /** A link that was pinged slowly seems responsive long after a cut, but answers no request. */
@@ -227,6 +240,10 @@ final class ParentSelector {
                 standby.peer().getRoundTrip(),
                 request.getParentRoute() == null ? request.getParentRoundTrip() : 0)
             + request.computeLocalDelay();
+    if (standby.isForwarded() && request.isParentAhead() && !standby.equals(request.getSource())) {
+      // That path probably shares the slow link.
+      return false;
+    }
     if (request.isParentSlow()) {
       return duration > BACKLOG_STALL_MICROS << Math.min(moveCount, MAX_BACKOFF_EXPONENT);
     }

@@ -226,14 +226,21 @@ public final class Replicator {
 
   /** Returns whether a reachable server has lately offered missing data of {@code stream}. */
   public boolean isOffered(StreamState stream) {
-    return fetcher.isOffered(stream);
+    return fetcher.hasFetch(stream, StreamFetch::isOffered);
   }
 
   /**
    * Returns false if the next batch of {@code stream} needs a search, and so is not merely late.
    */
   public boolean hasSupplier(StreamState stream) {
-    return fetcher.hasSupplier(stream);
+    return fetcher.hasFetch(stream, StreamFetch::hasSupplier);
+  }
+
+  /**
+   * Returns whether a parent has released the next batch of {@code stream}, and no holder is found.
+   */
+  public boolean isReleased(StreamState stream) {
+    return fetcher.hasFetch(stream, StreamFetch::isReleased);
   }
 
   public boolean isRelay() {
@@ -318,6 +325,7 @@ public final class Replicator {
     StreamFetch fetch = fetcher.activate(stream);
     deliverer.add(stream, batch, backlog && !fetch.wasLiveRecently());
     feeder.onAppended(stream, batch, backlog);
+    inventorySender.assignVersion(stream);
     // Backlog follows a heal, after which this server may be another site's only source.
     if (fetcher.isIdle(stream) || (backlog && fetch.getRequest().getIdleDuration() > SECOND)) {
       inventorySender.announce(

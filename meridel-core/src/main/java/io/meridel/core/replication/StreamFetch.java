@@ -266,7 +266,7 @@ final class StreamFetch {
     }
   }
 
-  private boolean isReleased() {
+  boolean isReleased() {
     return releasedSequence == stream.getReceived() + 1 && isIncomplete();
   }
 

@@ -20,13 +20,13 @@ import java.util.TreeSet;
 
 /**
  * Chooses the standbys of the live streams among the existing links. Each server watches its two
- * neighbours in the order of its site, and a gateway also two third sites. A gateway without a
+ * neighbours in the order of its site, and a gateway also three other sites. A gateway without a
  * route watches all its links, and those servers watch the stream's site for it.
  */
 final class Watches {
   static final ReplicationFrame.Watch EMPTY = new ReplicationFrame.Watch(List.of(), List.of());
 
-  private static final int REMOTE_STANDBY_COUNT = 2;
+  private static final int REMOTE_STANDBY_COUNT = 3;
 
   private record SentWatch(ReplicationFrame.Watch watch, long epoch, long sentAt) {}
 

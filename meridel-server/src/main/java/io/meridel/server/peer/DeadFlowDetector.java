@@ -9,19 +9,13 @@ import java.util.ArrayDeque;
  */
 final class DeadFlowDetector {
   /** Linux's minimum of the retransmission timeout's margin over the round trip. */
-  private static final long MIN_RETRANSMISSION_MARGIN_MILLIS = 200;
+  static final long MIN_RETRANSMISSION_MARGIN_MILLIS = 200;
 
   /** Covers a delayed acknowledgement, and the granularity of the kernel's timers. */
   private static final long TOLERANCE_MILLIS = 60;
 
   /** The times of the writes that no acknowledgement is known to follow. */
   private final ArrayDeque<Long> writeTimes = new ArrayDeque<>();
-
-  static long computeTimeoutMillis(long roundTripMillis, long deviationMillis) {
-    return 2 * roundTripMillis
-        + Math.max(4 * deviationMillis, MIN_RETRANSMISSION_MARGIN_MILLIS)
-        + TOLERANCE_MILLIS;
-  }
 
   void recordWrite(long now) {
     if (writeTimes.isEmpty() || now - writeTimes.getLast() >= TOLERANCE_MILLIS / 4) {
@@ -38,6 +32,17 @@ final class DeadFlowDetector {
       writeTimes.removeFirst();
     }
     return writeTimes.isEmpty() ? acknowledgedAt : writeTimes.getFirst();
+  }
+
+  /**
+   * Returns when the silence that {@link #findSilenceStart} has found means a dead flow. Random
+   * loss rarely hits three separate writes, so those need not wait for a retransmission.
+   */
+  long computeDeadline(long silenceStart, long roundTrip, long deviation) {
+    long timeout = roundTrip + Math.max(4 * deviation, MIN_RETRANSMISSION_MARGIN_MILLIS);
+    long retransmitted = silenceStart + roundTrip + TOLERANCE_MILLIS;
+    return timeout
+        + Math.min(retransmitted, writeTimes.stream().skip(2).findFirst().orElse(retransmitted));
   }
 
   /** Notes that nothing is in flight. */

@@ -66,7 +66,7 @@ final class WideAreaSocket {
   void recordWrite() {
     detector.recordWrite(getNowMillis());
     if (!checkScheduled) {
-      scheduleCheck(DeadFlowDetector.computeTimeoutMillis(0, 0));
+      scheduleCheck(DeadFlowDetector.MIN_RETRANSMISSION_MARGIN_MILLIS);
     }
   }
 
@@ -89,9 +89,7 @@ final class WideAreaSocket {
       return;
     }
     long silenceStart = detector.findSilenceStart(acknowledgedAtMillis);
-    long deadline =
-        silenceStart
-            + DeadFlowDetector.computeTimeoutMillis(info.rtt() / 1000, info.rttvar() / 1000);
+    long deadline = detector.computeDeadline(silenceStart, info.rtt() / 1000, info.rttvar() / 1000);
     if (now < deadline) {
       scheduleCheck(deadline - now);
     } else {

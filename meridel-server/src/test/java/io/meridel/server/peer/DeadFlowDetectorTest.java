@@ -20,11 +20,13 @@ class DeadFlowDetectorTest {
       detector.recordWrite(now);
     }
     assertThat(detector.findSilenceStart(500)).isEqualTo(520);
+    assertThat(detector.computeDeadline(520, 80, 1)).isEqualTo(600 + 80 + 200);
   }
 
   /** A lone segment is retransmitted after a round trip and 200 ms, and its ACK may wait 40 ms. */
   @Test
   void timeoutOutlastsOneRetransmission() {
-    assertThat(DeadFlowDetector.computeTimeoutMillis(80, 1)).isBetween(80 + 200 + 80 + 40L, 500L);
+    detector.recordWrite(0);
+    assertThat(detector.computeDeadline(0, 80, 1)).isBetween(80 + 200 + 80 + 40L, 500L);
   }
 }

@@ -144,6 +144,28 @@ class ReroutingScenarioTest {
         clients, scenario.getSubscribers(scenario.simulation.getSite(2)), interval, 1000);
   }
 
+  /** As behind a path that drops only large packets. Its site must fetch through another server. */
+  @Test
+  void gatewayThatGetsNoBatchesIsReplaced() {
+    Scenario scenario = createScenario(Settings.createUniform(2, 3), 16 << 20);
+    Simulation simulation = scenario.simulation;
+    List<SimulatedClient> clients = scenario.startTraffic(simulation.getSite(1), 25);
+    scenario.runFor(12 * SECOND);
+    SimulatedServer gateway = findGateways(simulation.getSite(2)).getFirst();
+    Runnable resume =
+        scenario.network.dropFrames(
+            (server, frame) ->
+                server.equals(gateway) && frame instanceof ReplicationFrame.Transfer);
+    scenario.runFor(3 * SECOND);
+    Scenario.Interval interval = scenario.runFor(8 * SECOND);
+    resume.run();
+    scenario.finish();
+
+    List<SimulatedServer> others = new ArrayList<>(simulation.getSite(2));
+    others.remove(gateway);
+    scenario.checkLatency(clients, scenario.getSubscribers(others), interval, 1000);
+  }
+
   /** For a moment both fetch from the other site, and each needs the other's copy to deliver. */
   @ParameterizedTest
   @ValueSource(strings = {"site2-1", "site2-2"})
