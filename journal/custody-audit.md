@@ -40,3 +40,15 @@ nobody confirms, which also gives the exact byte count. In 200 seeds of `--opera
 - `--wipes` first failed 14 of 60 seeds. Most waited for a server that could not become ready before the absent one returned, and two had no
   space anywhere. One lost messages because the absent server had itself been wiped just before it left, which no server can know.
 - The first scan took every indexed batch. Batches after a damaged, unacknowledged one exist nowhere else, and counted for ever (seed 46).
+- "What fitted before the wipe fits again" was false. With full logs on real processes, 2 of 8 runs kept 246 and 870 KB at one copy.
+  The wiped server had also taken back the batches of which substitutes had relieved it. It now releases those when two other servers
+  have custody records, and full servers give their reserve for a certain loss. After both changes 4 of 4 runs passed; the second alone gave 2 of 3.
+- Reading the indexes in the background lost messages in seed 74. A compaction deleted a segment's files during the read, the scan took the
+  empty result, and the only custodian of those batches reported zero. The log now repeats a read whose segment has changed.
+- Seed 55 lost a batch to a wipe and a flipped bit that no read had found. Confirmations come from the index, so only the scrub finds that.
+
+## Open
+
+In 1 of 120 seeds, the two servers with the highest baseline were wiped in turn while another was absent. The first had adopted that baseline
+after delivering an unstable batch, so its own checkpoint was not stable and it could offer none. The second then stopped at messages
+that every server had delivered and released. An adopter that stores the adopted checkpoint unchanged could offer it.

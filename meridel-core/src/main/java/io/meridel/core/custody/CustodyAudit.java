@@ -50,6 +50,7 @@ public final class CustodyAudit {
   private final LongSupplier baselineIdSource;
   private final CustodyInventory inventory;
   private final CustodyRestorer restorer;
+  private final Substitutions substitutions;
   private final Map<Long, Partner> partners = new TreeMap<>();
 
   /** New custody, until it is acknowledged or its sequencer has had its time. */
@@ -83,12 +84,15 @@ public final class CustodyAudit {
     this.custody = custody;
     this.baselineIdSource = baselineIdSource;
     restorer = new CustodyRestorer(context, links, streams, custody, this::addPresumedPartner);
+    substitutions = new Substitutions(streams, custody);
     inventory = new CustodyInventory(context, streams, custody, new InventoryChanges());
     custody.setListener(inventory);
   }
 
   public void completeRecovery() {
     inventory.completeRecovery();
+    // The first round waits one interval, in which the links come up.
+    queriedAt = context.getNow();
   }
 
   /** Returns the bytes of which this server is the only known custodian. */
@@ -111,15 +115,14 @@ public final class CustodyAudit {
   }
 
   public CustodyFrame.CustodyAnswer answerQuery(CustodyFrame.CustodyQuery received) {
-    List<StreamRange> kept =
-        decodeRanges(received.ranges())
-            .flatMap(range -> inventory.reportKept(range).stream())
-            .toList();
+    RangeSet kept = new RangeSet();
+    decodeRanges(received.ranges())
+        .forEach(range -> inventory.reportKept(range).forEach(kept::add));
     return new CustodyFrame.CustodyAnswer(
         received.queryId(),
         inventory.getGeneration(),
-        encodeRanges(kept.stream()),
-        encodeRanges(kept.stream().flatMap(range -> custody.listRecorded(range).stream())),
+        encodeRanges(kept.streamRanges()),
+        encodeRanges(kept.streamRanges().flatMap(range -> custody.listRecorded(range).stream())),
         countUnderReplicatedBytes(),
         isAudited());
   }
@@ -143,11 +146,9 @@ public final class CustodyAudit {
     if (!confirmed.isEmpty()) {
       restorer.recordProgress(sender.getId());
     }
-    // After a restart, a record is the only sign that the header may name the wrong partner.
-    decodeRanges(answer.recorded())
-        .flatMap(range -> partner.ranges.listOverlaps(range).stream())
-        .filter(range -> !custody.listRecorded(range).equals(List.of(range)))
-        .forEach(range -> custody.accept(range, true, () -> {}));
+    if (!links.isLeaving(sender.getId())) {
+      decodeRanges(answer.recorded()).forEach(substitutions::addRemoteRecord);
+    }
   }
 
   public void tick() {
@@ -175,6 +176,7 @@ public final class CustodyAudit {
       partners.values().forEach(partner -> partner.ranges.removePrefixes(baseline));
       inventory.removePrefixes(baseline);
       restorer.removePrefixes(baseline);
+      substitutions.removePrefixes(baseline);
     }
     partners.values().removeIf(partner -> partner.ranges.isEmpty());
     for (long server : List.copyOf(partners.keySet())) {
@@ -206,6 +208,7 @@ public final class CustodyAudit {
       suspect.remove(queried);
     }
     queriedRanges = List.of();
+    substitutions.finishRound();
   }
 
   private void promoteRecent() {
@@ -278,6 +281,9 @@ public final class CustodyAudit {
         addSuspect(range);
       } else {
         recent.add(range);
+        if (!links.getState(context.getSelfId()).ready()) {
+          substitutions.addRefetched(range);
+        }
       }
     }
 

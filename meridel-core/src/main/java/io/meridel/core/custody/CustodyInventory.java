@@ -41,6 +41,7 @@ final class CustodyInventory implements Custody.Listener {
 
   private final RangeSet unscannedRanges = new RangeSet();
   private final ArrayDeque<SegmentInfo> unscannedSegments = new ArrayDeque<>();
+  private final RangeSet endedDuringScan = new RangeSet();
   private long generation;
   private boolean scanning;
 
@@ -84,7 +85,11 @@ final class CustodyInventory implements Custody.Listener {
     parts.forEach(reported::add);
     StreamState stream = streams.find(range.stream());
     if (stream != null && stream.getBaseline() >= range.firstSequence()) {
-      parts.add(new StreamRange(range.stream(), range.firstSequence(), stream.getBaseline()));
+      parts.add(
+          new StreamRange(
+              range.stream(),
+              range.firstSequence(),
+              Math.min(range.lastSequence(), stream.getBaseline())));
     }
     return parts;
   }
@@ -98,6 +103,9 @@ final class CustodyInventory implements Custody.Listener {
   public void onEnded(StreamRange range) {
     if (reported.intersects(range)) {
       generation = context.generateId();
+    }
+    if (!unscannedSegments.isEmpty()) {
+      endedDuringScan.add(range);
     }
     reported.remove(range);
     kept.remove(range);
@@ -141,7 +149,7 @@ final class CustodyInventory implements Custody.Listener {
       // The index also lists damaged batches, and those after a gap.
       if (custody.isCustodian(location)
           && location.lastSequence() <= queuedPrefixes.getOrDefault(location.stream(), 0L)
-          && log.findBatch(location.stream(), location.firstSequence()) != null) {
+          && !endedDuringScan.intersects(location.getRange())) {
         add(location.getRange(), true);
       }
     }

@@ -26,7 +26,7 @@ import org.jspecify.annotations.Nullable;
 
 /** Counts the batches of which this server is the only known custodian, and finds a second one. */
 final class CustodyRestorer {
-  private static final int MAX_HEADER_READS_PER_TICK = 64;
+  private static final int MAX_HEADER_READS_PER_TICK = 16;
   private static final int MAX_ACTIVE_CHUNKS = 16;
   private static final long MAX_CHUNK_BYTES = 8 << 20;
   private static final int MIN_CHUNKS_PER_BUDGET = 128;
@@ -224,9 +224,11 @@ final class CustodyRestorer {
   }
 
   /**
-   * Tries the candidates in turn, the named ones first. Only those are asked when they are full.
+   * Tries the candidates in turn, those with space and the named ones first. Other full servers
+   * give their reserve only for a certain loss: one that no unreachable named server may cover.
    */
   private @Nullable Peer selectTarget(Chunk chunk) {
+    boolean certain = chunk.namedServers.stream().allMatch(this::isLive);
     String site = streams.get(chunk.range.stream()).getSite();
     long chunkKey = Ids.mix(chunk.range.stream(), chunk.range.firstSequence());
     List<Peer> candidates =
@@ -234,7 +236,9 @@ final class CustodyRestorer {
             .filter(peer -> roster.contains(peer.getId()) && !links.isLeaving(peer.getId()))
             .filter(
                 peer ->
-                    peer.getState().freePermille() > 0 || chunk.namedServers.contains(peer.getId()))
+                    certain
+                        || peer.getState().freePermille() > 0
+                        || chunk.namedServers.contains(peer.getId()))
             .sorted(
                 Comparator.comparing((Peer peer) -> peer.getState().freePermille() == 0)
                     .thenComparing(peer -> !peer.getState().ready())

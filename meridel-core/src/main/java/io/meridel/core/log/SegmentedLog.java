@@ -10,6 +10,7 @@ import java.util.ArrayList;
 import java.util.Iterator;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.Set;
 import java.util.function.Consumer;
 import java.util.function.LongConsumer;
@@ -349,7 +350,14 @@ public final class SegmentedLog implements Log {
     disk.submit(
         Disk.Queue.READ,
         () -> summary == null ? List.of() : parts.indexFiles().loadBatches(summary),
-        callback);
+        (List<BatchLocation> locations) -> {
+          // A compaction deletes the files that the read may have needed.
+          if (Objects.equals(summary, parts.getCheckpointedSummary(segment))) {
+            callback.accept(locations);
+          } else {
+            readBatchLocations(segment, callback);
+          }
+        });
   }
 
   @Override

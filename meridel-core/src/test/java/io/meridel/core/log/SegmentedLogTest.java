@@ -55,6 +55,23 @@ final class SegmentedLogTest {
   }
 
   @Test
+  void readsAllLocationsOfSegmentThatIsCompactedMeanwhile() {
+    fixture.start();
+    while (!fixture.log.listSegments().getFirst().checkpointed()) {
+      appendAndCheckpoint();
+    }
+    long segment = fixture.log.listSegments().getFirst().id();
+    List<BatchLocation> locations = new ArrayList<>();
+
+    fixture.disk.delayNextRead(500_000);
+    fixture.log.readBatchLocations(segment, locations::addAll);
+    fixture.log.compactSegment(segment, _ -> true, () -> {});
+    fixture.drainEvents();
+
+    assertThat(locations).isNotEmpty().hasSameElementsAs(fixture.log.listBatches(segment));
+  }
+
+  @Test
   void occupiesLittleOfALargeBudgetAtFirst() {
     fixture.config = LogConfig.createDefault(7, LogFixture.SERVER_NAME, 1L << 40);
     fixture.start();

@@ -103,6 +103,23 @@ class CustodyScenarioTest {
   }
 
   @Test
+  void wipedServerReleasesBatchThatItsSubstituteKeeps() {
+    SimulatedServer wiped = scenario.getServer("site1-5");
+    absent.kill();
+    scenario.runFor(2 * SECOND);
+    SentMessage message = publishPastStalledDisk(wiped);
+    wiped.wipeDisk();
+    wiped.start();
+    scenario.runFor(10 * SECOND);
+
+    assertThat(scenario.hasReceived(scenario.getSubscriber(wiped), message)).isTrue();
+    assertThat(present)
+        .filteredOn(server -> server.getStatus().log().pinnedBytes() >= PAYLOAD_BYTES)
+        .extracting(SimulatedServer::getName)
+        .containsExactlyInAnyOrderElementsOf(message.getStoredOn());
+  }
+
+  @Test
   void staggeredRestartWithIntactDisksCopiesNothing() {
     absent.kill();
     scenario.runFor(2 * SECOND);
@@ -125,17 +142,22 @@ class CustodyScenarioTest {
    * copies. Returns the named custodian and the substitute of one such batch.
    */
   private List<SimulatedServer> storeWithSubstitute() {
+    return releaseSpareCopies(publishPastStalledDisk(absent));
+  }
+
+  /** Returns a message whose header names {@code stalled}, which has lost power without it. */
+  private SentMessage publishPastStalledDisk(SimulatedServer stalled) {
     SimulatedClient client = simulation.addClient(present.getFirst());
     while (true) {
-      Runnable resumeDisk = absent.stallDisk();
+      Runnable resumeDisk = stalled.stallDisk();
       SentMessage message = client.publish(1, PAYLOAD_BYTES).getFirst();
       simulation.waitUntil(message + " is stored", 5 * SECOND, message::isStored);
-      if (isNamed(absent, message)) {
+      if (isNamed(stalled, message)) {
         // Every server keeps the batch until it learns of the acknowledgement.
         scenario.runFor(SECOND);
-        absent.losePower();
+        stalled.losePower();
         resumeDisk.run();
-        return releaseSpareCopies(message);
+        return message;
       }
       resumeDisk.run();
       scenario.runFor(SECOND / 20);
