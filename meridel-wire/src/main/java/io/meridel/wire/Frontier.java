@@ -80,7 +80,10 @@ public final class Frontier {
     }
     int index = Arrays.binarySearch(streams, stream);
     if (index < 0) {
-      return join(new Frontier(new long[] {stream}, new long[] {sequence}));
+      // A block copy costs a fraction of a visit for each entry.
+      WorkCounter.addVisits(size() / 4);
+      return new Frontier(
+          insertAt(streams, -index - 1, stream), insertAt(sequences, -index - 1, sequence));
     }
     long[] advanced = sequences.clone();
     advanced[index] = sequence;
@@ -136,6 +139,10 @@ public final class Frontier {
 
   /** Returns the entries that are above {@code other}. */
   public Frontier subtract(Frontier other) {
+    if (other.size() < size()
+        && other.allMatch((stream, sequence) -> get(stream) == 0 || get(stream) > sequence)) {
+      return this;
+    }
     return map((stream, sequence) -> sequence > other.get(stream) ? sequence : 0);
   }
 
@@ -197,6 +204,13 @@ public final class Frontier {
       }
     }
     return new Frontier(streams, sequences);
+  }
+
+  private static long[] insertAt(long[] values, int index, long value) {
+    long[] extended = Arrays.copyOf(values, values.length + 1);
+    System.arraycopy(values, index, extended, index + 1, values.length - index);
+    extended[index] = value;
+    return extended;
   }
 
   private static Frontier truncate(long[] streams, long[] sequences, int count) {

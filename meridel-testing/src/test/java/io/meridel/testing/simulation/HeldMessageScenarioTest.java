@@ -175,6 +175,33 @@ class HeldMessageScenarioTest {
     scenario.finish();
   }
 
+  /** Interleaved runs of two tokens cannot share a stream, and must not keep opening new ones. */
+  @Test
+  void producersThatKeepPublishingNeedOneSideStreamForEachToken() {
+    Scenario scenario = new Scenario(2, 3);
+    Simulation simulation = scenario.simulation;
+    List<SimulatedServer> site = simulation.getSite(2);
+    Runnable heal = scenario.isolate(site);
+    scenario.startTraffic(site, 50);
+    SimulatedClient holder = simulation.addClient(simulation.getSite(1));
+    List<SentMessage> holds =
+        Stream.generate(() -> scenario.publishAndWait(holder)).limit(4).toList();
+    scenario.runFor(SECOND);
+    for (int index = 0; index < 24; index++) {
+      SentMessage hold = holds.get(index % holds.size());
+      scenario.startTraffic(site.get(index % site.size()), 15, 1, 0).observe(hold, hold.getToken());
+      scenario.runFor(10 * MILLISECOND);
+    }
+
+    scenario.runFor(3 * SECOND);
+    heal.run();
+    scenario.runFor(3 * SECOND);
+
+    assertThat(simulation.getCounters().get("side streams")).isEqualTo(holds.size());
+    scenario.checkLatency(
+        simulation.getClients(), scenario.getSubscribers(site), runAndDrain(scenario), 100);
+  }
+
   /** No two tokens of different unknown streams can share a side stream. */
   @Test
   void heldSideStreamsAreLimited() {
@@ -313,5 +340,11 @@ class HeldMessageScenarioTest {
     scenario.runFor(2 * SECOND);
 
     assertThat(searchedStreams.size()).isLessThan(10);
+  }
+
+  private static Scenario.Interval runAndDrain(Scenario scenario) {
+    Scenario.Interval interval = scenario.runFor(SECOND / 2);
+    scenario.finish();
+    return interval;
   }
 }
