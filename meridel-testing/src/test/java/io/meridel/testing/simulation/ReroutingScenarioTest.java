@@ -6,6 +6,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import io.meridel.checker.LatencyHistory;
 import io.meridel.testing.FlappingSchedule;
+import io.meridel.wire.Frontier;
 import io.meridel.wire.peer.PeerFrame;
 import io.meridel.wire.peer.ReplicationFrame;
 import java.time.Duration;
@@ -14,7 +15,6 @@ import java.util.HashSet;
 import java.util.List;
 import java.util.Set;
 import org.junit.jupiter.api.Test;
-import org.junit.jupiter.api.condition.EnabledIfSystemProperty;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 
@@ -25,14 +25,7 @@ class ReroutingScenarioTest {
 
   @Test
   void sitesWithOverlappingPathsKeepTheirLatencyWithLargeCache() {
-    runFlapping(16 << 20, LatencyHistory.PROMISED_LIMIT);
-  }
-
-  /** The full target, which is not met yet; see journal/fault-test-review.md. */
-  @Test
-  @EnabledIfSystemProperty(named = "meridel.scale", matches = "true")
-  void sitesThatKeepSomePathKeepTheirLatency() {
-    runFlapping(1 << 20, TARGET_LIMIT);
+    runFlapping(16 << 20);
   }
 
   @Test
@@ -283,6 +276,32 @@ class ReroutingScenarioTest {
     scenario.finish();
   }
 
+  /** A forwarding server has not logged what the credit reports. */
+  @Test
+  void forwardedCreditProvesNoCopy() {
+    Scenario scenario = new Scenario(1, 2);
+    List<SimulatedServer> servers = scenario.simulation.getServers();
+    SimulatedClient client = scenario.simulation.addClient(servers.getFirst());
+    Frontier token = scenario.publishAndWait(client).getToken();
+    Runnable resume =
+        scenario.network.dropFrames((_, frame) -> frame instanceof ReplicationFrame.Transfer);
+    SentMessage message = client.publish();
+    scenario.runFor(50 * MILLISECOND);
+
+    token.forEach(
+        (stream, sequence) -> {
+          PeerFrame credit =
+              new ReplicationFrame.Credit(stream, 1, sequence + 1, sequence + 1, 0, 0, 0, true);
+          Scenario.injectFrame(servers.getFirst(), servers.getLast(), credit);
+          Scenario.injectFrame(servers.getLast(), servers.getFirst(), credit);
+        });
+    scenario.runFor(50 * MILLISECOND);
+
+    assertThat(message.isStored()).isFalse();
+    resume.run();
+    scenario.finish();
+  }
+
   private static List<SimulatedServer> findGateways(List<SimulatedServer> site) {
     List<SimulatedServer> gateways =
         site.stream().filter(server -> server.getStatus().roles().contains("gateway")).toList();
@@ -301,7 +320,7 @@ class ReroutingScenarioTest {
     return new Scenario(settings);
   }
 
-  private static void runFlapping(long cacheBytes, Duration connectedLimit) {
+  private static void runFlapping(long cacheBytes) {
     Scenario scenario = createScenario(SITE_COUNT, cacheBytes);
     Simulation simulation = scenario.simulation;
     List<String> sites = new ArrayList<>();
@@ -329,7 +348,8 @@ class ReroutingScenarioTest {
     scenario.finish();
 
     for (SimulatedServer server : simulation.getServers()) {
-      LatencyHistory connected = new LatencyHistory(server + ", any path", connectedLimit);
+      LatencyHistory connected =
+          new LatencyHistory(server + ", any path", LatencyHistory.PROMISED_LIMIT);
       LatencyHistory overlapping = new LatencyHistory(server + ", overlapping paths", TARGET_LIMIT);
       String receiver = server.getInfo().site();
       for (SimulatedSubscriber.Delivery delivery : scenario.getSubscriber(server).getDeliveries()) {

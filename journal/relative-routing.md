@@ -1,0 +1,71 @@
+# One relative rule for the parent
+
+## Problem
+
+Five detectors with absolute timeouts chose a stream's parent. Under uniform overload all of them fired, each stalled fetch broadcast a
+search, and each remote holder opened a link to answer it. Three more faults were reproduced in the simulator:
+
+| Case | 0.1.0 | Now |
+|---|---|---|
+| The only path leads through a site that needs 3 s for its own backlog: slowest message | 3,621 ms | 560 to 800 ms |
+| A link carries two thirds of a live stream's rate, and every ping | 206 of 250 messages over 1 s | none |
+| Two sites of 23 and twelve of 2, six hot streams: highest ratio of sent to received bytes | 4.31 | 1.42 |
+| `Offer` and `Credit` frames for each `Transfer`, 3 sites of 12 | 2.01 | under 1.3 |
+
+## How a server learns who is ahead
+
+| Option | Verdict |
+|---|---|
+| Ask the neighbours when a stream stalls | Not built. Lateness would still create work, and a slow stream looks stalled after each batch. |
+| Every stream on every link, every 100 ms | Not built: 690 KB/s out of each site of 23, at idle rates (computed). |
+| Standbys at the grandparent and the root of each tree | Not built. With 14 or more streams that is every server of the site, 220 frames a second (computed). |
+| Deltas to all once a second, and promptly to a few that watch | Chosen. Two ring neighbours cover all streams of a site in two frames. |
+
+The slow deltas also replaced the announcements after a heal, the searches for second copies, and those for what a client's token names.
+
+A bitmap of the sites that each server hears was planned for replacing a gateway. It was not built: idle links ping once a second, so
+after a cut the role would pass through 22 servers that still believe in their links. Forwarding solves that case with the tree unchanged.
+
+We expected to delete the `rooted` flag. A move to a server that is ahead forms no cycle, but the return to the tree can, so a route with
+three values remains. `BacklogRoute` and `LinkRates` remain too: of two sites that both have a whole backlog, neither is ahead.
+
+## A relay that is behind
+
+A larger first window helps only after a short split, so the relay forwards instead. Forwarding for everybody would carry a backlog over one
+link once for each site behind it. A server therefore uses a remote relay only if it is nearer to the source than to the relay.
+
+## Sending to the custodians
+
+| Rule | Result |
+|---|---|
+| Always | One more copy of every batch in a site of four. A catch-up on a full site network took 10.1 s, against a limit of 7. |
+| After 40 ms plus twice the sequencer's sync | 9.1 s. The queue on the network made every batch late, so lateness created work. |
+| After 40 ms plus three times the delay of the first copy (chosen) | Under 7 s |
+
+## Wrong guesses
+
+| Guess | What happened | Change |
+|---|---|---|
+| The timeout includes the parent's round trip | A growing queue raised the timeout as fast as the lag, and the path was never left | The standby's round trip, which is the cost of the move |
+| A parent that has the batch and does not send is at fault | A server with a stalled disk went from parent to parent, and took 2 MiB from each | Its own sync and queue delays extend the timeout |
+| A move is cheap | On a full link of 500 KB/s each move queued another 2 MiB, and 2% of the overload seeds did not recover | A feed starts with 256 KiB, and no timeout runs while an abandoned request drains. The six known seeds then passed; the changes were not measured apart. |
+| Any standby will do | A forwarded path has a local round trip, so it timed out first, and shared the narrow link | It replaces only a parent that has nothing in flight, or is silent |
+| One sample of a standby's lead suffices | It restarts whenever the awaited batch arrives, so a growing lag can show twice as late | Up to 32 reports are kept |
+| A lead that began before a cut still counts after it | All servers of a site fetched the backlog at the heal: 1.56 times its size | A lead is no older than its link |
+| A site always has a standby | In a site of two, a silent parent cost 1.5 s or more | A server whose parent is silent may use another site |
+| The first link that heals is a good parent | The move to the tree's link 300 ms later restarted the backlog's window | Backlog waits 100 ms for a remote standby |
+
+## What it costs
+
+The [hedge](hedged-rerouting.md) moved on silence alone, and the rule needs evidence. Simulated flapping of 14 sites, 20 schedules of 30 s,
+with two remote standbys; p99 of the worst server in each 10 s:
+
+| | Median interval | Over 250 ms | Worst |
+|---|---|---|---|
+| 0.1.0 | 124 ms | 8 of 60 | 506 ms |
+| The rule | 215 ms | 13 of 60 | 538 ms |
+
+With 5 sites, the worst of 300 intervals had 664 ms, and the slowest message 787 ms. A third remote standby was added afterwards, and not measured alone.
+
+A binary tree cannot keep the ratio of 1.5 with one or two hot streams: an interior server sends such a stream twice, which with its
+share of the rest is already 1.48. Those rates are below 50 MB/s for the hot site.
