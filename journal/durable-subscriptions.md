@@ -54,7 +54,10 @@ These were compared by reasoning, not measured. Three first ideas were dropped w
 - Reading a whole 4 MiB file for each subscriber would read 240 GB for 1,000 subscribers with 60 messages of 16 KB each (computed). Files
   now consist of 64 KiB excerpts, and the index lists them by filter.
 - Acknowledging progress from the client would add a journal record and a control record each second for each idle subscriber. One record
-  for each eighth of the budget now advances all idle copies of a server.
+  for each 32nd of the budget now advances all idle copies of a server.
+
+The scan first waited until half of the budget was pinned, and published after each eighth. An idle copy's cursor could then be 5/8 of a budget old,
+while other servers are sure to keep only about half, and a move sometimes got `cursor_trimmed`. The limits are now a quarter and a 32nd.
 
 A cursor from another server can cover a message by its duplicate. The index therefore lists the duplicates that match.
 

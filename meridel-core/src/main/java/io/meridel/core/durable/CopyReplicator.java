@@ -40,6 +40,12 @@ public final class CopyReplicator {
   private long nextCursorsAtMicros;
   private long progressLogPosition;
 
+  /**
+   * Whether the progress must be published again when the scan rests, even if the log does not
+   * grow.
+   */
+  private boolean progressProvisional = true;
+
   public CopyReplicator(
       Context context,
       Roster roster,
@@ -91,9 +97,11 @@ public final class CopyReplicator {
   /** Keeps the cursors of idle filtered copies above the other servers' history floors. */
   private void publishProgress() {
     long position = context.getLog().getAppendedPosition();
-    if (position - progressLogPosition < context.getLog().getBudgetBytes() / 8) {
+    if (position - progressLogPosition < context.getLog().getBudgetBytes() / 32
+        && (!progressProvisional || pins.isScanning())) {
       return;
     }
+    progressProvisional = pins.isScanning();
     progressLogPosition = position;
     ControlRecord.DurableProgress progress = pins.describeProgress();
     for (int start = 0;

@@ -112,6 +112,11 @@ public final class DurablePins implements HistoryPins {
         && scanner.hasSpace();
   }
 
+  /** Returns whether the scan is behind its distance from the head, and waits for no copy. */
+  boolean isScanning() {
+    return getFilteredIndex() < dueIndex && scanner.getBlockingMember() == null;
+  }
+
   public Frontier getFloor() {
     return floor.get();
   }

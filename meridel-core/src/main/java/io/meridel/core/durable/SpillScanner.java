@@ -25,9 +25,9 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * Advances the scan index of a {@link SpillStore}. It passes what no filtered copy needs. At a
- * needed message it waits, since most subscribers return soon, until half of the log is pinned or
- * the copy has a limit to enforce. Then it spills. Subjects and payloads are touched only on disk
- * threads.
+ * needed message it waits, since most subscribers return soon, until a quarter of the log is pinned
+ * or the copy has a limit to enforce. Then it spills. Subjects and payloads are touched only on
+ * disk threads.
  */
 final class SpillScanner {
   private static final int MAX_CHUNK_BYTES = 4 << 20;
@@ -119,9 +119,13 @@ final class SpillScanner {
     }
   }
 
+  /**
+   * Idle copies publish the scan index, which must stay within the half of its budget that each
+   * server keeps as history.
+   */
   private boolean canSpill(Member member) {
     return (member.getCopy().limitBytes() > 0
-            || space.getPinnedBytes() > context.getLog().getBudgetBytes() / 2
+            || space.getPinnedBytes() > context.getLog().getBudgetBytes() / 4
             || !space.hasRoom())
         && hasSpace();
   }

@@ -7,6 +7,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import io.meridel.core.Subscription;
 import io.meridel.core.admin.AdminException;
 import io.meridel.core.admin.DurableSubscriptions;
+import io.meridel.wire.CausalOrder;
 import io.meridel.wire.Frontier;
 import io.meridel.wire.message.MessageBlock;
 import io.meridel.wire.message.MessageId;
@@ -17,6 +18,7 @@ import java.util.List;
 import java.util.Random;
 import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.concurrent.atomic.AtomicReference;
+import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
@@ -106,6 +108,31 @@ class SpillScenarioTest {
   }
 
   @Test
+  void idleCopyCanMoveAtAnyTimeWhileAnotherCopyDelaysTheScan() {
+    startCluster(1, 1, 3);
+    App absent = new App("absent", "track/release");
+    List<App> idleApps =
+        IntStream.range(0, 40).mapToObj(index -> new App("idle" + index, "crew/#")).toList();
+    simulation.repeat(() -> 100 * MILLISECOND, () -> publishRelease(0));
+    simulation.addClient(server).startTraffic(60, 1, 20_000);
+    simulation.runFor(5 * SECOND);
+    assertThat(getSpilledBytes()).as(absent.name).isPositive();
+
+    server = simulation.getServer("site1-2");
+    for (App app : idleApps) {
+      simulation.runFor(50 * MILLISECOND);
+      Frontier cursor = app.attach();
+      Subscription earliest =
+          server.getNode().openSubscription(new Subscription.Start.Earliest(), false);
+      assertThat(server.getNode().compareTokens(earliest.getCursor(), cursor))
+          .as(app.name)
+          .isEqualTo(CausalOrder.BEFORE);
+      earliest.close();
+      getSubscriptions().delete(app.name, SimulatedDurable.CALLER, () -> {});
+    }
+  }
+
+  @Test
   void cursorThatCoversADuplicateCoversTheSpilledMessage() {
     startCluster(1, 2, 2);
     App app = new App("moved", "track/release");
@@ -176,6 +203,10 @@ class SpillScenarioTest {
     stop.run();
     simulation.runFor(SECOND);
     assertThat(getSpilledBytes()).isPositive();
+  }
+
+  private DurableSubscriptions getSubscriptions() {
+    return server.getNode().getAdministration().durableSubscriptions;
   }
 
   private long getSpilledBytes() {
@@ -273,10 +304,6 @@ class SpillScenarioTest {
               });
       simulation.waitUntil(name + " is attached", SECOND, () -> start.get() != null);
       return start.get();
-    }
-
-    private DurableSubscriptions getSubscriptions() {
-      return server.getNode().getAdministration().durableSubscriptions;
     }
   }
 }
