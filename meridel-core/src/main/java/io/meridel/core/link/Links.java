@@ -213,6 +213,22 @@ public final class Links {
     return servingSiteMembers;
   }
 
+  /**
+   * Returns the servers of this site that may be parents in this server's relay trees. For a server
+   * whose links are all unreliable, any that is in sync is better than a second wide-area copy.
+   */
+  public List<Long> listRelays() {
+    if (!ownState.singleton() || !servingSiteMembers.equals(List.of(context.getSelfId()))) {
+      return servingSiteMembers;
+    }
+    List<Long> inSync =
+        liveSitePeers.stream()
+            .filter(peer -> !peer.getState().singleton())
+            .map(Peer::getId)
+            .toList();
+    return inSync.isEmpty() ? servingSiteMembers : inSync;
+  }
+
   /** Returns the state of this server or of a neighbour. */
   public ServerState getState(long server) {
     Peer peer = peers.get(server);

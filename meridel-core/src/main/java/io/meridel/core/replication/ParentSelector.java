@@ -85,7 +85,7 @@ final class ParentSelector {
     boolean inTree = request.hasLocalParent() && request.hasParent(tree.findParent(links));
     Peer sequencer = links.find(stream.getSequencer());
     long inputs =
-        2 * (links.getServingSiteMembers().hashCode() + links.getRoster().getSiteDigest())
+        2 * (links.listRelays().hashCode() + links.getRoster().getSiteDigest())
             + (sequencer != null && sequencer.isLocal() && sequencer.isResponsive() ? 1 : 0);
     if (inputs != treeInputs) {
       treeInputs = inputs;

@@ -46,7 +46,7 @@ record RelayTree(long parent, String originSite, long root, int index, int depth
     String site = context.getSelf().site();
     int fanout = context.getConfig().relayFanout();
     List<Long> order = new ArrayList<>(roster.getSiteMembers(site));
-    Set<Long> relays = new HashSet<>(links.getServingSiteMembers());
+    Set<Long> relays = new HashSet<>(links.listRelays());
     if (!order.contains(self)) {
       order.add(self);
     }

@@ -1,5 +1,6 @@
 package io.meridel.testing.simulation;
 
+import static io.meridel.testing.simulation.EventQueue.MILLISECOND;
 import static io.meridel.testing.simulation.EventQueue.SECOND;
 import static io.meridel.testing.simulation.RetentionScenarioTest.publishBudgets;
 import static org.assertj.core.api.Assertions.assertThat;
@@ -160,12 +161,19 @@ class BadDiskScenarioTest {
     SimulatedServer server = scenario.getServer("site1-1");
     SimulatedClient client = scenario.simulation.addClient(server);
     Runnable freeDisk = server.fillDisk();
+    // All runs arrive in one cycle, before an allocation can fail.
+    scenario.simulation.schedule(10 * MILLISECOND, server.pause());
 
     for (int count = 0; count < 64; count++) {
       client.publish(1, 32 << 10);
     }
 
-    scenario.waitForDelivery(client.getMessages().getLast(), List.of(server), 2 * SECOND);
+    scenario.runFor(2 * SECOND);
+
+    long acceptedCount = scenario.simulation.getCounters().get("message copies encoded");
+    assertThat(acceptedCount).as("accepted sends, of which a segment holds 31").isGreaterThan(31);
+
+    assertThat(scenario.getSubscriber(server).getDeliveries()).hasSize((int) acceptedCount);
     assertThat(server.getStatus().refusalReason()).isEqualTo("disk_full");
     freeDisk.run();
     scenario.finish();
