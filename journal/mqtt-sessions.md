@@ -83,3 +83,18 @@ chunks of 8 KiB while it takes them. An exchange holds no payload, because MQTT 
 
 A default Mosquitto bridge failed for three reasons in turn: protocol level 0x84, a retained will on a `$SYS` topic, and a
 retained notification on the same topic at each connect.
+
+## Measurements and wrong guesses
+
+- A batch holds either control records or messages, and each change of kind cost a seal interval. With 8 simulated servers writing
+  sessions continuously, the median message latency rose from 3 to 32 ms. Runs now pass those of the other kind, which gives at most 6 ms.
+  Reordering freely would have been wrong: a route matches receipts to runs by their order.
+- The cursor report could pass a QoS 2 message whose release was not yet stored. A session now reports only while no write is pending.
+- With 10,000 apps on 8 cores, both kinds of session passed 90,000 msg/s at QoS 1, with CPU times within 3%. That is one pair of runs,
+  and neither reached its limit. Earlier series that began at 35,000 and 44,000 msg/s had a p99 of 908 and 1,117 ms with persistent
+  sessions, against 714 and 755 ms; 0.1.0 had 1,383 ms at 44,000 with clean sessions. Later, higher rates of the clean series had a lower
+  p99, so compilation is the likely cause. A clean series with steps of 6 s failed at 60,000.
+- QoS 2 misses the target of 10%. Clean sessions passed 30,000 msg/s, and persistent ones failed at 20,000, with 19% more CPU time.
+  Each message takes up to four writes of a whole session, which every server decodes. Deltas, and records inside data batches, are not tried.
+- Killing one of three servers under 10,000 sessions at 10,000 msg/s lost and misordered nothing. On overloaded shared cores the p99 was
+  16.7 s at QoS 1 and 6.8 s at QoS 2. Each resumed session reads the log by itself until it reaches the head.
