@@ -1,0 +1,77 @@
+# Held producers share side streams
+
+## Problem
+
+Release 0.1.0 gave each held producer a stream. `bin/fault-runs held --rate 500`, built against that release, on 8 cores:
+storing the 10,000 held messages took 178 s, and the first server had delivered none of them 90 s after the heal. Each stream
+costs every server a fetch and an entry in every frontier, and delivery, grants and reports polled all of them.
+
+## Options
+
+Simulated with CPU costs, one seed: `HeldCrowdScenarioTest#tenThousandProducersConverge`, 10 sites of 2 servers. Each producer
+has the token of another message, and they publish in random order within a second. All variants have the changes of the
+next section.
+
+| Design | Side streams | Longest cursor | Converges in | Live p99 | P5 |
+|---|---|---|---|---|---|
+| One for each producer: tag `alternative/side-stream-per-producer` | 10,000 | 2,645 or more | Not finished | Not finished | Holds |
+| One for each server and blocking site: tag `alternative/side-stream-per-blocking-site` | 20 | 30 | 0.96 s | 50 ms | **Fails** |
+| Shared in ascending order of blockers | 64 | 75 | 1.88 s | 223 ms | Holds |
+| The same with 322 servers at 14 sites | 57 | 61 | 3.08 s | 286 ms | Holds |
+
+**One stream for each producer** kept the observed server over 90% busy in the two seconds after the heal, with 10,000 `Fetch`
+frames in the first. The simulation took minutes for each second and was stopped there. The chosen design behaves the same when
+all 10,000 producers have failed over from another site, and that run was stopped too.
+
+**One stream for each server and blocking site** is the cheapest, and wrong. A run behind a higher or invented sequence number
+waits for it: `heldMessageWaitsForNoOtherProducersPredecessor` fails. A server cannot tell an invented token from a real one
+during a split, and does not know the site of a stream that opened behind the cut, so the variant groups by stream.
+By reasoning, a run also inherits its neighbours' dependencies. It then compares as *after* a conflicting message of the other
+side, and the app misses the conflict.
+
+**Keeping held runs at two custodians and sequencing them after the heal** was not built. The late copy follows all that its
+sequencer has delivered, so it hides every such conflict. The acknowledgement's token would name no position in a stream, and
+the message could not travel by relay before its predecessor (P11).
+
+**Parking runs inside a shared stream**, and delivering each when the frontier covers its token, was not built either. It is
+exact and needs no stream. But one batch would release thousands of runs, and no frontier can be a cursor between them.
+
+**Chosen: share a stream only in ascending order of blockers.** It is exact, and changes no stored format. The number of
+streams is that of an online partition into chains. Sorting each 200 ms of arrivals gives one chain for them, and slow
+random arrivals give about 2√n, as in patience sorting: 42 for each site in the run on real processes.
+
+- **The site's sequencer writes them.** At the accepting servers there would be at least 320.
+- **A producer gap needs its own stream.** A client that fails over has a token that presumably covers its previous message,
+  but one that skipped numbers looks the same, and would block the others for ever. The stripe bits of the id say which kind
+  a stream is, and those of 0.1.0 read as having one producer.
+- **A session has one group of held runs in flight.** Otherwise a run could depend on an unacknowledged batch of another
+  stream, which may be lost.
+- **A producer stays in its stream only while the blockers are equal.** If it raised them, each producer would in turn take
+  the stream from the others.
+
+## Other changes
+
+| Change | Effect by itself |
+|---|---|
+| A query to the neighbours replaces the timeouts of 400 ms and 10 s | A server that lags by 12 s opens no side stream. Release 0.1.0 opened one at 5 s. |
+| Blocked streams are registered under their dependency, and parts read a feed of changed streams | With 400 idle held streams, a cluster visited 46 times as many entries as without while timers still listed them; now under 2 times |
+| Expansion uses a work list; a header compacts only against new streams | Linear in place of quadratic; not measured apart |
+| Headers beyond the cache are read in the background | Not measured apart |
+| A roll as soon as side streams are complete, and none for a silent site | Cursors are short within 3 s, also with no traffic |
+| Compacting a token skips entries that no opening frontier names | It took 17% of a server's samples in a real run, since a live stream made it walk all later ones |
+| An inventory is repeated only for a better upstream server | From 43% of a server's samples to 3% |
+
+## Wrong guesses
+
+- The first full simulation took 19.6 s. The protocol was not the cause: the simulator's cache of 1 MiB made its subscribers
+  read each small batch from disk.
+- On real processes a round took 20 s with 12 cores, and the profile was flat. The cores were saturated, and the merge ran at
+  about the grant's minimum of 1 MiB/s, most likely because all subscribers lagged. Three rounds took 19 to 24 s, and two had a
+  live p99 of 2.9 and 5.7 s, which misses both limits. That was before the change to compaction, and was not repeated.
+
+## Limits
+
+- Runs with different blockers cannot share a batch, so 10,000 tokens cost 10,000 batches.
+- A producer mark or an index block that is not cached is still read on the protocol thread.
+- A delivered stream stays in memory until it is stable.
+- A producer's range cannot be declared lost while over 4,096 batches of streams with several producers are held.
