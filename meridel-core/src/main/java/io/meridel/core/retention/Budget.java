@@ -205,6 +205,10 @@ public final class Budget {
     return segments.getBytes(Need.SUBSCRIPTION) + log.getSpillFiles().getTotalBytes();
   }
 
+  boolean isCompacting(long segment) {
+    return segments.isCompacting(segment);
+  }
+
   long getThirdCopyBytes() {
     return segments.getThirdCopyBytes();
   }

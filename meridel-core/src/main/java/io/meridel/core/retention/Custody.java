@@ -103,7 +103,7 @@ public final class Custody {
       Request request = waiting.remove();
       StreamRange range = request.range();
       long nextSequence = request.nextSequence();
-      if (canPin(range)) {
+      if (canPin(range) && (isPinned(range) || !isCompacting(range))) {
         if (!isPinned(range) && !budget.canPin(sumUnpinnedBytes(range), List.of())) {
           // The requester asks again, or asks another server.
           continue;
@@ -226,6 +226,15 @@ public final class Custody {
     StreamState stream = streams.get(range.stream());
     return ranges.contains(range)
         || range.firstSequence() > Math.max(stream.getAcknowledged(), stream.getDeclined());
+  }
+
+  /** A compaction has space only for the batches that were pinned when it started. */
+  private boolean isCompacting(StreamRange range) {
+    boolean[] compacting = {false};
+    context
+        .getLog()
+        .forEachBatch(range, location -> compacting[0] |= budget.isCompacting(location.segment()));
+    return compacting[0];
   }
 
   /** Returns the stored bytes that custody of {@code range} would add. */

@@ -51,8 +51,7 @@ public final class Reclaimer {
 
   /** Returns whether batches of {@code segment} may vanish although they are readable now. */
   public boolean isCompacting(long segment) {
-    SegmentUsage usage = segments.find(segment);
-    return usage != null && usage.compacting;
+    return segments.isCompacting(segment);
   }
 
   /** Counts all that is delivered from {@code index} on as pinned. The maximum stands for none. */

@@ -120,6 +120,11 @@ public final class SegmentTable {
     }
   }
 
+  boolean isCompacting(long segment) {
+    SegmentUsage usage = segmentsById.get(segment);
+    return usage != null && usage.compacting;
+  }
+
   void setCompacting(SegmentUsage segment, boolean compacting) {
     exclude(segment);
     segment.compacting = compacting;

@@ -274,6 +274,7 @@ final class StreamWriter {
     boolean control = pending.element().submission().isControl();
     int requiredBytes = firstLength + (int) tracker.getUnacknowledgedBytes();
     if (custodians.isEmpty()
+        || !services.budget().hasReserve((int) Math.min(pendingBytes, getMaxBatchBytes()))
         || !services
             .budget()
             .canPin(requiredBytes, pending.element().submission().controlRecords())) {
