@@ -263,7 +263,11 @@ public final class DurableSubscriptions {
       case DurableCopy copy -> applyCopy(copy);
       case ControlRecord.DurableProgress progress -> shared.applyProgress(progress);
       case ControlRecord.DurableCopyRemoved(String name, long id) -> {
-        findLocalCopy(name, List.of(id)).ifPresent(_ -> removeLocalCopy(name));
+        // A successor removes a retired server's copy from the list, while a client may still use
+        // it.
+        if (!roster.isRetired(context.getSelfId())) {
+          findLocalCopy(name, List.of(id)).ifPresent(_ -> removeLocalCopy(name));
+        }
         shared.removeCopy(name, id);
       }
       case ControlRecord.DeleteDurableCopies(String name, List<Long> ids) -> {

@@ -133,6 +133,25 @@ class SpillScenarioTest {
   }
 
   @Test
+  void retiredServerKeepsItsCursorWhenASuccessorTakesOver() {
+    startCluster(1, 1, 3);
+    App app = new App("billing", "track/release");
+    long copyId = getSubscriptions().listCopies().getFirst().copy().id();
+    simulation.runFor(SECOND);
+    SimulatedCommand.retireServers(
+            simulation, simulation.getServer("site1-2"), List.of(server), false)
+        .await();
+    Frontier cursor = server.getNode().getDelivered();
+    app.acknowledge(cursor);
+    simulation.runFor(2 * SECOND);
+
+    assertThat(getSubscriptions().listCopies())
+        .hasSize(2)
+        .anyMatch(listing -> listing.copy().id() == copyId);
+    assertThat(app.attach()).isEqualTo(cursor);
+  }
+
+  @Test
   void cursorThatCoversADuplicateCoversTheSpilledMessage() {
     startCluster(1, 2, 2);
     App app = new App("moved", "track/release");
