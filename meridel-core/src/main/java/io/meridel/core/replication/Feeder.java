@@ -22,10 +22,13 @@ final class Feeder {
   /** A batch counts as backlog after two to three of these, when it is too late for P6. */
   private static final long TIMER_INTERVAL_MICROS = 500 * MILLISECOND;
 
+  /** A requester, and the child through which it is served. */
+  private record Recipient(long requester, long child) {}
+
   /** The feeds of one stream, and the prefix of it that counts as backlog for a new request. */
   private static final class StreamFeeds {
     final StreamState stream;
-    final Map<Long, Feed> feedsByRequester = new LinkedHashMap<>();
+    final Map<Recipient, Feed> feeds = new LinkedHashMap<>();
     long backlogSequence;
     long sampledSequence;
     long olderSampledSequence;
@@ -62,12 +65,12 @@ final class Feeder {
   }
 
   boolean isFeeding() {
-    return feedsByStream.values().stream().anyMatch(entry -> !entry.feedsByRequester.isEmpty());
+    return feedsByStream.values().stream().anyMatch(entry -> !entry.feeds.isEmpty());
   }
 
   boolean isFeeding(StreamState stream, long requester) {
     StreamFeeds entry = feedsByStream.get(stream.getId());
-    Feed feed = entry == null ? null : entry.feedsByRequester.get(requester);
+    Feed feed = entry == null ? null : entry.feeds.get(new Recipient(requester, requester));
     return feed != null && !feed.isClosed();
   }
 
@@ -79,12 +82,9 @@ final class Feeder {
     child.requireFastPings();
     Feed feed =
         new Feed(context, view, child, stream, fetch, window, readLatency, resumedFeeds::add);
-    Feed previous = entry.feedsByRequester.put(fetch.requester(), feed);
-    if (previous != null && previous.getChild().equals(child)) {
+    Feed previous = entry.feeds.put(new Recipient(fetch.requester(), child.getId()), feed);
+    if (previous != null) {
       previous.close();
-    } else if (previous != null) {
-      // Requests on different paths can arrive in either order.
-      previous.end();
     }
     feed.sendOffer(routes.apply(stream));
     advance(feed);
@@ -95,7 +95,7 @@ final class Feeder {
     if (backlog) {
       entry.backlogSequence = stream.getReceived();
     }
-    for (Feed feed : entry.feedsByRequester.values()) {
+    for (Feed feed : entry.feeds.values()) {
       feed.onAppended(batch.bytes().size(), backlog);
       advance(feed);
     }
@@ -128,7 +128,7 @@ final class Feeder {
   /** Ends the feeds whose frames to {@code child} may be lost. */
   void closeAll(Peer child) {
     feedsByStream.values().stream()
-        .flatMap(entry -> entry.feedsByRequester.values().stream())
+        .flatMap(entry -> entry.feeds.values().stream())
         .filter(feed -> feed.getChild().equals(child))
         .forEach(Feed::end);
   }
@@ -137,7 +137,7 @@ final class Feeder {
     StreamFeeds entry = feedsByStream.get(stream.getId());
     if (entry != null) {
       Route route = routes.apply(stream);
-      entry.feedsByRequester.values().forEach(feed -> feed.sendOffer(route));
+      entry.feeds.values().forEach(feed -> feed.sendOffer(route));
     }
   }
 
@@ -153,11 +153,11 @@ final class Feeder {
     for (StreamFeeds entry : timers.pollDue(context.getNow())) {
       WorkCounter.addVisits(1);
       Route route = routes.apply(entry.stream);
-      entry.feedsByRequester.values().removeIf(feed -> !feed.runTimers(route));
+      entry.feeds.values().removeIf(feed -> !feed.runTimers(route));
       entry.backlogSequence = Math.max(entry.backlogSequence, entry.olderSampledSequence);
       entry.olderSampledSequence = entry.sampledSequence;
       entry.sampledSequence = entry.stream.getReceived();
-      if (entry.feedsByRequester.isEmpty() && entry.backlogSequence >= entry.sampledSequence) {
+      if (entry.feeds.isEmpty() && entry.backlogSequence >= entry.sampledSequence) {
         feedsByStream.remove(entry.stream.getId());
       } else {
         timers.schedule(entry, context.getNow() + TIMER_INTERVAL_MICROS);
@@ -179,7 +179,7 @@ final class Feeder {
   private @Nullable Feed findFeed(Peer child, ReplicationFrame.RequestFrame frame) {
     StreamFeeds entry = feedsByStream.get(frame.stream());
     if (entry != null) {
-      for (Feed feed : entry.feedsByRequester.values()) {
+      for (Feed feed : entry.feeds.values()) {
         if (feed.isServing(child, frame.requestId())) {
           return feed;
         }

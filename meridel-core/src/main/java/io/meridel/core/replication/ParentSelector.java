@@ -46,7 +46,10 @@ final class ParentSelector {
   /** The moves since this server last had all that its parent and standbys had. */
   private int moveCount;
 
-  /** Whether the parent has had a live batch for a whole timeout, in which none has arrived. */
+  /**
+   * Whether the parent has had a live batch for a whole timeout, in which none has arrived. Between
+   * sites, the transport first gets time to replace a dead flow, and TCP to start again.
+   */
   private boolean parentSilent;
 
   private long nextProbeAt;
@@ -114,7 +117,8 @@ final class ParentSelector {
             && request.isParentAhead()
             && request.getReorderBuffer().isEmpty()
             && request.getIdleDuration() >= standbys.measureLeadDuration(current)
-            && isLeadExcessive(current, true);
+            && isLeadExcessive(current, true)
+            && (!current.isRemote() || request.getIdleDuration() > BACKLOG_STALL_MICROS);
     boolean unreachable =
         current == null
             || isUnreachable(current.peer())

@@ -282,6 +282,7 @@ class ReroutingScenarioTest {
     Scenario scenario = new Scenario(1, 2);
     List<SimulatedServer> servers = scenario.simulation.getServers();
     SimulatedClient client = scenario.simulation.addClient(servers.getFirst());
+    scenario.runFor(SECOND);
     Frontier token = scenario.publishAndWait(client).getToken();
     Runnable resume =
         scenario.network.dropFrames((_, frame) -> frame instanceof ReplicationFrame.Transfer);
