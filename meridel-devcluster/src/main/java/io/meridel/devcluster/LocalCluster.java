@@ -113,6 +113,19 @@ public final class LocalCluster {
         directory.root().resolve(server.dataDir()).toString());
   }
 
+  /** Returns the latest process id of each server and proxy, by name. */
+  public Map<String, Long> listProcessIds() {
+    Map<String, Long> ids = new TreeMap<>();
+    processes
+        .listNames()
+        .forEach(
+            name ->
+                processes
+                    .findProcess(name)
+                    .ifPresent(process -> ids.put(name, (long) process.pid())));
+    return ids;
+  }
+
   public boolean isRunning(String server) {
     return processes.isRunning(server);
   }

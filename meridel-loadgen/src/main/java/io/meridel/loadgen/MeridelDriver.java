@@ -9,10 +9,13 @@ import io.meridel.client.Message;
 import io.meridel.client.OutgoingMessage;
 import io.meridel.client.PublishOutcome;
 import io.meridel.client.SubscriptionOptions;
+import io.meridel.core.Publisher;
 import io.meridel.loadgen.load.Driver;
 import io.meridel.loadgen.load.LoadPlan;
 import io.meridel.loadgen.load.ServerCounters;
+import io.meridel.server.session.Delivery;
 import io.meridel.wire.client.Token;
+import io.meridel.wire.message.MessageId;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.nio.ByteBuffer;
@@ -193,6 +196,11 @@ public final class MeridelDriver implements Driver, AutoCloseable {
     @Override
     public long getAcceptedAtMillis() {
       return message.getAcceptedAtMillis();
+    }
+
+    @Override
+    public MessageId getMessageId() {
+      return message.getId();
     }
 
     @Override

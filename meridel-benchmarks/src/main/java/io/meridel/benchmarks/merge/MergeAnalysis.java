@@ -4,24 +4,23 @@ import io.meridel.devcluster.proxy.NetworkFaults;
 import io.meridel.loadgen.load.AgentRecord;
 import io.meridel.loadgen.load.LoadPlan;
 import io.meridel.loadgen.report.Analysis;
+import io.meridel.loadgen.report.Timeline;
 import java.util.List;
 import java.util.Map;
 import java.util.function.Predicate;
 import java.util.function.ToLongFunction;
 import java.util.stream.Stream;
 
-/**
- * Sets a merge's records against the limits of its links.
- *
- * @param storedBytesPerMessage the measured growth of a log for each backlog message
- */
+/** Sets a merge's records against the limits of its links. */
 record MergeAnalysis(
     LoadPlan plan,
     MergeScenario scenario,
     List<AgentRecord> records,
-    double storedBytesPerMessage) {
+    MergeResult.BacklogSize size,
+    BacklogProgress progress) {
   /** {@code carriedBytes} has the bytes of the live phase by directed pair of sites. */
-  MergeResult createResult(boolean hasConverged, Map<String, Long> carriedBytes) {
+  MergeResult createResult(
+      boolean hasConverged, Map<String, Long> carriedBytes, Map<String, String> coresByProcess) {
     Analysis analysis = new Analysis(plan, records, scenario.getSlowMembers());
     List<AgentRecord.Received> received =
         records.stream()
@@ -30,8 +29,7 @@ record MergeAnalysis(
                     !plan.servers().get(record.serverIndex()).isNamedIn(scenario.getSlowMembers()))
             .map(AgentRecord::received)
             .toList();
-    double backlogSeconds =
-        computeSecondsAfterHeal(received, AgentRecord.Received::lastBacklogMicros);
+    double backlogSeconds = progress.computeSeconds();
     // The slow member's own messages stay held for as long as it is slow.
     double catchUpSeconds =
         scenario.slowMember() != null
@@ -45,17 +43,34 @@ record MergeAnalysis(
             .toList();
     return new MergeResult(
         hasConverged,
-        scenario.countBacklog(),
-        scenario.emptyMessagesPerSide(),
-        storedBytesPerMessage,
-        backlogSeconds,
-        scenario.countBacklog() / backlogSeconds,
+        size,
+        progress,
+        size.messageCount() / backlogSeconds,
         catchUpSeconds,
         Math.max(computeIdealSeconds(true), computeIdealSeconds(false)),
         records.stream().mapToLong(record -> record.counters().peakHeapBytes()).max().orElseThrow(),
         sites,
         analysis.createReport(),
-        analysis.createTimeline());
+        new Timeline(analysis.createTimeline().points().stream().map(this::addBacklog).toList()),
+        coresByProcess);
+  }
+
+  private Timeline.Point addBacklog(Timeline.Point point) {
+    int startIndex = (point.second() - MergeRun.HEAL_SECOND) * BacklogProgress.SAMPLES_PER_SECOND;
+    long remainingCount =
+        progress.getRemainingCount(startIndex + BacklogProgress.SAMPLES_PER_SECOND);
+    return new Timeline.Point(
+        point.second(),
+        point.scheduledCount(),
+        point.deliveredCount() + progress.getRemainingCount(startIndex) - remainingCount,
+        point.liveP99Ms(),
+        point.backlogCount() + remainingCount,
+        point.liveMaxMs(),
+        point.acceptedP99Ms());
+  }
+
+  private long countBacklog(boolean isFirstSide) {
+    return isFirstSide || !scenario.oneWay() ? size.messageCount() : 0;
   }
 
   /** Computes backlog / (capacity - live rate) for what one side sends across the cut. */
@@ -66,25 +81,24 @@ record MergeAnalysis(
             .mapToLong(Long::longValue)
             .sum();
     double spareRate =
-        scenario.computeCutCapacity() / storedBytesPerMessage
+        scenario.computeCutCapacity() / size.storedBytesPerMessage()
             - liveCountBeforeHeal / MergeRun.HEAL_SECOND;
     return spareRate <= 0
         ? Double.POSITIVE_INFINITY
-        : (scenario.countBacklog() + liveCountBeforeHeal) / spareRate;
+        : (countBacklog(isFirstSide) + liveCountBeforeHeal) / spareRate;
   }
 
   private MergeResult.SiteTraffic computeSiteTraffic(String site, Map<String, Long> carriedBytes) {
     long liveCount =
-        selectSent(source -> !source.equals(site))
-            .mapToLong(sent -> sent.messageCount() - sent.backlogCount())
-            .sum();
+        selectSent(source -> !source.equals(site)).mapToLong(AgentRecord.Sent::messageCount).sum();
     long receivedBytes =
         Stream.concat(scenario.firstSide().stream(), scenario.secondSide().stream())
             .filter(source -> !source.equals(site))
             .mapToLong(
                 source -> carriedBytes.getOrDefault(NetworkFaults.formatSitePair(source, site), 0L))
             .sum();
-    return new MergeResult.SiteTraffic(site, receivedBytes, scenario.countBacklog() + liveCount);
+    return new MergeResult.SiteTraffic(
+        site, receivedBytes, countBacklog(!scenario.isOnFirstSide(site)) + liveCount);
   }
 
   private Stream<AgentRecord.Sent> selectSent(Predicate<String> isSelectedSite) {

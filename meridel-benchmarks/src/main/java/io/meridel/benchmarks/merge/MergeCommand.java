@@ -37,6 +37,7 @@ import picocli.CommandLine.Spec;
     description = "Split a cluster, build a backlog on each side, and heal it under live traffic.")
 public final class MergeCommand implements Callable<Integer> {
   private static final int DRAIN_SECONDS = 60;
+  private static final int MAX_BATCH_KIB = 512;
 
   @Spec CommandSpec command;
   @Mixin CommonOptions common;
@@ -49,10 +50,32 @@ public final class MergeCommand implements Callable<Integer> {
   long messagesPerSide = 200_000;
 
   @Option(
-      names = "--empty-messages",
+      names = "--producers",
       paramLabel = "N",
-      description = "Further backlog of each side with no payload, 9 bytes each. Default: 0.")
-  long emptyMessagesPerSide;
+      description = "Producers of each backlog. Default: ${DEFAULT-VALUE}.")
+  int producerCount = 10_000;
+
+  @Option(
+      names = "--streams",
+      paramLabel = "N",
+      description = "Streams of each backlog. Default: ${DEFAULT-VALUE}.")
+  int streamCount = 7;
+
+  @Option(
+      names = "--batch-kib",
+      paramLabel = "N",
+      description = "Size of a backlog's batches before compression. Default: ${DEFAULT-VALUE}.")
+  int batchKib = 500;
+
+  @Option(names = "--one-way", description = "Give only the first side a backlog.")
+  boolean oneWay;
+
+  @Option(
+      names = "--source-set",
+      paramLabel = "KEY=VALUE",
+      description =
+          "A setting of only the servers that have a backlog, such as logBudget. Repeatable.")
+  Map<String, String> sourceSettings = new LinkedHashMap<>();
 
   @Option(
       names = "--rate",
@@ -113,7 +136,7 @@ public final class MergeCommand implements Callable<Integer> {
   @Option(
       names = "--publishers",
       paramLabel = "N",
-      description = "Publishers at each server. Default: ${DEFAULT-VALUE}.")
+      description = "Live publishers at each server. Default: ${DEFAULT-VALUE}.")
   int publishersPerServer = 2;
 
   @Option(
@@ -182,6 +205,15 @@ public final class MergeCommand implements Callable<Integer> {
           "--sites %d, --first-side %d, --servers-per-site %d and --messages %d must give each side a site, each site 2 servers, and a backlog"
               .formatted(siteCount, firstCount, serversPerSite, messagesPerSide));
     }
+    if (streamCount < 1
+        || streamCount > Math.min(producerCount, Backlog.MAX_STREAM_COUNT)
+        || batchKib < 1
+        || batchKib > MAX_BATCH_KIB) {
+      throw new CommandException(
+          "--streams %d must be in 1..%d and at most --producers %d, and --batch-kib %d in 1..%d"
+              .formatted(
+                  streamCount, Backlog.MAX_STREAM_COUNT, producerCount, batchKib, MAX_BATCH_KIB));
+    }
     List<String> sites =
         IntStream.rangeClosed(1, siteCount).mapToObj(number -> "site" + number).toList();
     Map<String, String> unusedLinks = new HashMap<>(linkBandwidths);
@@ -209,8 +241,9 @@ public final class MergeCommand implements Callable<Integer> {
     return new MergeScenario(
         sites.subList(0, firstCount),
         sites.subList(firstCount, siteCount),
-        messagesPerSide,
-        Math.max(0, emptyMessagesPerSide),
+        new MergeScenario.BacklogShape(messagesPerSide, producerCount, streamCount, batchKib << 10),
+        oneWay,
+        Map.copyOf(sourceSettings),
         rtt.toMillis(),
         links,
         slowMember,

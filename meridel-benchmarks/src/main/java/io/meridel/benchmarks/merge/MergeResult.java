@@ -5,12 +5,13 @@ import io.meridel.loadgen.report.Timeline;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Locale;
+import java.util.Map;
+import java.util.stream.Collectors;
 
 /**
  * The figures of a merge, at the worst server. Times run from the heal.
  *
- * @param backlogSeconds until the last message of the prepared backlog
- * @param mergeRatePerSecond the other side's prepared backlog divided by {@code backlogSeconds}
+ * @param mergeRatePerSecond the other side's backlog divided by the time to its last delivery
  * @param catchUpSeconds until the live messages that queued behind it had arrived too
  * @param idealSeconds backlog / (capacity - live rate) for the links across the cut; 0 without a
  *     cap
@@ -18,28 +19,27 @@ import java.util.Locale;
  */
 record MergeResult(
     boolean hasConverged,
-    long messagesPerSide,
-    long emptyMessagesPerSide,
-    double storedBytesPerMessage,
-    double backlogSeconds,
+    BacklogSize backlog,
+    BacklogProgress progress,
     double mergeRatePerSecond,
     double catchUpSeconds,
     double idealSeconds,
     long peakHeapBytes,
     List<SiteTraffic> sites,
     Report live,
-    Timeline timeline) {
+    Timeline timeline,
+    Map<String, String> coresByProcess) {
   String formatText() {
     List<String> lines = new ArrayList<>();
     lines.add("live traffic: " + live.formatText());
     lines.add(
         String.format(
             Locale.ROOT,
-            "backlog: %,d messages a side, %,d empty and the others with %.0f payload bytes; %.1f stored bytes each",
-            messagesPerSide,
-            emptyMessagesPerSide,
+            "backlog: %,d messages, mean run length %.2f, %.0f payload and %.1f stored bytes each",
+            backlog.messageCount,
+            backlog.meanRunLength,
             live.meanPayloadBytes(),
-            storedBytesPerMessage));
+            backlog.storedBytesPerMessage));
     for (SiteTraffic site : sites) {
       lines.add(
           String.format(
@@ -47,10 +47,21 @@ record MergeResult(
               "wide-area bytes into %s: %,d, %.3f times the stored size of what it lacked, %.3f times the payloads",
               site.site,
               site.receivedBytes,
-              site.receivedBytes / (site.lackedCount * storedBytesPerMessage),
-              site.receivedBytes
-                  / ((site.lackedCount - emptyMessagesPerSide) * live.meanPayloadBytes())));
+              site.receivedBytes / (site.lackedCount * backlog.storedBytesPerMessage),
+              site.receivedBytes / (site.lackedCount * live.meanPayloadBytes())));
     }
+    coresByProcess.forEach((name, cores) -> lines.add("cores of " + name + ": " + cores));
+    lines.add(
+        "thousands of messages in each second: "
+            + progress.listRates().stream()
+                .map(rate -> String.valueOf(rate / 1000))
+                .collect(Collectors.joining(" ")));
+    lines.add(
+        String.format(
+            Locale.ROOT,
+            "median second: %,d msg/s; 80%% of that from %.1f s after the heal",
+            progress.computeMedianRate(),
+            progress.computeRampSeconds()));
     lines.add(
         String.format(
             Locale.ROOT,
@@ -72,6 +83,9 @@ record MergeResult(
     lines.add(String.format(Locale.ROOT, "merge rate: %.0f msg/s", mergeRatePerSecond));
     return String.join("\n", lines);
   }
+
+  /** One side's backlog. The stored bytes include the headers of batches and log records. */
+  record BacklogSize(long messageCount, double storedBytesPerMessage, double meanRunLength) {}
 
   /** What entered a site over wide-area links in the live phase, and the messages that had to. */
   record SiteTraffic(String site, long receivedBytes, long lackedCount) {}

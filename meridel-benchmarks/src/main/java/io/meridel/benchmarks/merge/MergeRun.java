@@ -10,16 +10,22 @@ import io.meridel.loadgen.load.AgentRecord;
 import io.meridel.loadgen.load.Driver;
 import io.meridel.loadgen.load.LoadPlan;
 import io.meridel.loadgen.load.LoadRun;
+import io.meridel.loadgen.load.RunClock;
+import io.meridel.loadgen.workload.PayloadReader;
+import io.meridel.server.config.Settings;
+import io.meridel.wire.BatchHeader;
+import io.meridel.wire.message.Compression;
+import java.io.IOException;
 import java.io.PrintWriter;
-import java.nio.file.Path;
 import java.time.Duration;
 import java.time.Instant;
 import java.util.ArrayList;
-import java.util.Collections;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Locale;
 import java.util.Map;
+import java.util.SplittableRandom;
+import java.util.TreeMap;
 import java.util.concurrent.ExecutionException;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
@@ -36,7 +42,6 @@ final class MergeRun {
   /** Live traffic continues this long after convergence, to include the merge of the views. */
   private static final int TAIL_SECONDS = 5;
 
-  private static final Duration BACKLOG_DELIVERY_TIMEOUT = Duration.ofMinutes(10);
   private static final Duration SUSPENDED_TIME = Duration.ofMillis(80);
   private static final Duration RUNNING_TIME = Duration.ofMillis(20);
   private static final int PROGRESS_PERIOD_SECONDS = 5;
@@ -48,6 +53,9 @@ final class MergeRun {
   private final MergeScenario scenario;
   private final PrintWriter progress;
   private final List<Driver.Resource> slowSubscriptions = new ArrayList<>();
+  private final Map<Integer, BacklogChecker> checkers = new HashMap<>();
+  private final List<Long> remainingCounts = new ArrayList<>();
+  private final Map<String, String> coresByProcess = new TreeMap<>();
   private volatile boolean isMemberSlow;
 
   MergeRun(RunningCluster running, LoadPlan plan, MergeScenario scenario, PrintWriter progress) {
@@ -59,7 +67,7 @@ final class MergeRun {
     cluster = running.getCluster();
   }
 
-  MergeResult runMerge() throws InterruptedException, ExecutionException {
+  MergeResult runMerge() throws InterruptedException, ExecutionException, IOException {
     List<String> ids = plan.servers().stream().map(LoadPlan.Server::id).toList();
     if (!ids.containsAll(scenario.slowSubscriberRates().keySet())) {
       throw new CommandException(
@@ -69,12 +77,10 @@ final class MergeRun {
               + ids);
     }
     cluster.changeNetwork(this::splitNetwork);
+    MergeResult.BacklogSize size = installBacklogs();
     try (MeridelDriver driver = running.createDriver(plan);
-        LoadRun run = LoadRun.createComplete(plan, driver);
-        EmptyBacklog emptyBacklog =
-            new EmptyBacklog(plan.servers(), divideBacklog(scenario.emptyMessagesPerSide()))) {
+        LoadRun run = LoadRun.createComplete(plan, new BacklogCheckingDriver(driver, checkers))) {
       run.openConnections();
-      double storedBytesPerMessage = buildBacklog(run, emptyBacklog);
       scenario
           .slowSubscriberRates()
           .forEach(
@@ -89,13 +95,17 @@ final class MergeRun {
       boolean hasConverged = waitWithSlowMember(run);
       cluster.changeNetwork(NetworkFaults::healAll);
       List<AgentRecord> records = run.waitForRecords();
-      if (hasConverged && !Polling.waitUntil(Duration.ofMinutes(1), emptyBacklog::isComplete)) {
-        throw new CommandException("a subscriber did not get each empty message once, in order");
-      }
+      checkers.forEach(
+          (index, checker) -> {
+            if (checker.getFirstViolation() != null) {
+              throw new CommandException(
+                  ids.get(index) + " delivered " + checker.getFirstViolation());
+            }
+          });
       Map<String, Long> carriedBytes = new HashMap<>(cluster.fetchByteCounts());
       carriedBytes.replaceAll((pair, bytes) -> bytes - bytesBefore.getOrDefault(pair, 0L));
-      return new MergeAnalysis(plan, scenario, records, storedBytesPerMessage)
-          .createResult(hasConverged, carriedBytes);
+      return new MergeAnalysis(plan, scenario, records, size, new BacklogProgress(remainingCounts))
+          .createResult(hasConverged, carriedBytes, coresByProcess);
     } finally {
       slowSubscriptions.forEach(Driver.Resource::close);
     }
@@ -109,58 +119,47 @@ final class MergeRun {
     network.cut(String.join(",", scenario.firstSide()), String.join(",", scenario.secondSide()));
   }
 
-  /** Returns the growth of a log for each message, once each side has delivered its own backlog. */
-  private double buildBacklog(LoadRun run, EmptyBacklog emptyBacklog)
-      throws InterruptedException, ExecutionException {
-    double usedBytesBefore = readMeanLogBytes();
+  /** Gives each side its backlog, and the other side's subscribers their checkers. */
+  private MergeResult.BacklogSize installBacklogs()
+      throws InterruptedException, ExecutionException, IOException {
     long startNanos = System.nanoTime();
-    emptyBacklog.publishMessages();
-    run.publishBacklog(divideBacklog(scenario.messagesPerSide()));
-    long refusedCount =
-        run.getRecords().stream().mapToLong(record -> record.sent().refusedCount()).sum();
-    if (refusedCount > 0) {
-      throw new CommandException(
-          refusedCount
-              + " messages of the backlog were refused; check the free space and --set logBudget");
-    }
-    if (!Polling.waitUntil(
-        BACKLOG_DELIVERY_TIMEOUT,
-        () -> Collections.min(run.getReceivedCounts()) >= scenario.messagesPerSide())) {
-      throw new CommandException(
-          "the sides did not deliver their own backlogs; counts are " + run.getReceivedCounts());
+    long seed = ~plan.seed();
+    String compression = Settings.DEFAULTS.override(cluster.getSpec().settings()).compression();
+    BatchBodies bodies =
+        new BatchBodies(
+            plan.workload(),
+            seed,
+            scenario.backlog().batchBytes(),
+            Compression.valueOf(compression.toUpperCase(Locale.ROOT)));
+    SplittableRandom random = new SplittableRandom(seed);
+    List<MergeResult.BacklogSize> sizes = new ArrayList<>();
+    for (boolean isFirstSide : scenario.oneWay() ? List.of(true) : List.of(true, false)) {
+      List<LoadPlan.Server> side =
+          plan.servers().stream()
+              .filter(server -> scenario.isOnFirstSide(server.site()) == isFirstSide)
+              .toList();
+      Backlog backlog = new Backlog(bodies, side, scenario.backlog(), random);
+      long byteCount = BacklogInstaller.installBacklog(cluster, backlog, scenario.sourceSettings());
+      BatchHeader header = backlog.createHeader(0, 0);
+      sizes.add(
+          new MergeResult.BacklogSize(
+              backlog.countMessages(),
+              (double) byteCount / backlog.countMessages(),
+              (double) header.countMessages() / header.runs().size()));
+      for (int index = 0; index < plan.servers().size(); index++) {
+        if (!side.contains(plan.servers().get(index))) {
+          checkers.put(
+              index, new BacklogChecker(backlog, new PayloadReader(plan.workload(), seed)));
+        }
+      }
     }
     progress.printf(
-        Locale.ROOT,
-        "backlog of %,d messages a side built in %.1f s%n",
-        scenario.countBacklog(),
-        (System.nanoTime() - startNanos) / 1e9);
-    return (readMeanLogBytes() - usedBytesBefore) / scenario.countBacklog();
+        Locale.ROOT, "backlog built in %.1f s%n", (System.nanoTime() - startNanos) / 1e9);
+    return sizes.getFirst();
   }
 
-  /** Returns the share of each server. */
-  private List<Long> divideBacklog(long countPerSide) {
-    long firstSideCount =
-        plan.servers().stream().filter(server -> scenario.isOnFirstSide(server.site())).count();
-    // The servers of a side are consecutive, so adding the index spreads the remainder evenly.
-    List<Long> counts = new ArrayList<>();
-    for (int index = 0; index < plan.servers().size(); index++) {
-      boolean isFirst = index < firstSideCount;
-      counts.add(
-          isFirst
-              ? (countPerSide + index) / firstSideCount
-              : (countPerSide + index - firstSideCount) / (plan.servers().size() - firstSideCount));
-    }
-    return counts;
-  }
-
-  private double readMeanLogBytes() {
-    return cluster.listServers().stream()
-        .mapToLong(server -> WrittenBytes.measureDirectory(Path.of(server.dataDir())))
-        .average()
-        .orElseThrow();
-  }
-
-  private boolean waitWithSlowMember(LoadRun run) throws InterruptedException, ExecutionException {
+  private boolean waitWithSlowMember(LoadRun run)
+      throws InterruptedException, ExecutionException, IOException {
     isMemberSlow = true;
     try (ExecutorService thread = Executors.newSingleThreadExecutor()) {
       Future<?> throttle =
@@ -175,19 +174,26 @@ final class MergeRun {
   }
 
   /** Waits until every server but the slow member lacks less than a second of live traffic. */
-  private boolean waitForConvergence(LoadRun run) throws InterruptedException {
+  private boolean waitForConvergence(LoadRun run) throws InterruptedException, IOException {
+    Map<String, ThreadCpuSample> cpuSamples = new HashMap<>();
+    cpuSamples.put("clients", ThreadCpuSample.read(ProcessHandle.current().pid()));
+    for (Map.Entry<String, Long> process : cluster.listProcessIds().entrySet()) {
+      cpuSamples.put(process.getKey(), ThreadCpuSample.read(process.getValue()));
+    }
+    remainingCounts.add(countRemainingBacklog());
     for (int second = HEAL_SECOND + 1; second <= plan.computeEndSecond(); second++) {
+      sampleBacklogUntil(second, run.getClock(), cpuSamples);
       run.getClock().sleepUntil(second * 1_000_000L);
       List<Long> counts = run.getReceivedCounts();
       long receivedCount =
           IntStream.range(0, counts.size())
-              .filter(index -> !plan.servers().get(index).isNamedIn(scenario.getSlowMembers()))
+              .filter(this::isMeasured)
               .mapToLong(counts::get)
               .min()
               .orElseThrow();
       double backlogCount =
-          2 * scenario.messagesPerSide() + plan.ratePerSecond() * second - receivedCount;
-      if (backlogCount < plan.ratePerSecond()) {
+          remainingCounts.getLast() + plan.ratePerSecond() * second - receivedCount;
+      if (remainingCounts.getLast() <= 0 && backlogCount < plan.ratePerSecond()) {
         run.shortenRun(second + TAIL_SECONDS);
         return true;
       }
@@ -204,6 +210,36 @@ final class MergeRun {
       }
     }
     return false;
+  }
+
+  private void sampleBacklogUntil(
+      int second, RunClock clock, Map<String, ThreadCpuSample> cpuSamples)
+      throws InterruptedException, IOException {
+    while (remainingCounts.getLast() > 0
+        && remainingCounts.size() <= (second - HEAL_SECOND) * BacklogProgress.SAMPLES_PER_SECOND) {
+      clock.sleepUntil(
+          HEAL_SECOND * 1_000_000L
+              + remainingCounts.size() * 1_000_000L / BacklogProgress.SAMPLES_PER_SECOND);
+      remainingCounts.add(countRemainingBacklog());
+    }
+    if (coresByProcess.isEmpty()
+        && (remainingCounts.getLast() <= 0 || second == plan.computeEndSecond())) {
+      for (Map.Entry<String, ThreadCpuSample> process : cpuSamples.entrySet()) {
+        coresByProcess.put(process.getKey(), process.getValue().formatUsageSince());
+      }
+    }
+  }
+
+  private long countRemainingBacklog() {
+    return checkers.entrySet().stream()
+        .filter(entry -> isMeasured(entry.getKey()))
+        .mapToLong(entry -> entry.getValue().getRemainingCount())
+        .max()
+        .orElseThrow();
+  }
+
+  private boolean isMeasured(int serverIndex) {
+    return !plan.servers().get(serverIndex).isNamedIn(scenario.getSlowMembers());
   }
 
   private void throttleServer(String server) {

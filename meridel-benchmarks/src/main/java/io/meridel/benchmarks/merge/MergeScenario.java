@@ -10,15 +10,17 @@ import org.jspecify.annotations.Nullable;
 /**
  * The conditions of a merge.
  *
- * @param emptyMessagesPerSide the {@link EmptyBacklog}, which precedes {@code messagesPerSide}
+ * @param oneWay whether only the first side has a backlog
+ * @param sourceSettings further settings of the servers that have one
  * @param links one for each pair of sites
  * @param slowSubscriberRates messages a second, by server
  */
 record MergeScenario(
     List<String> firstSide,
     List<String> secondSide,
-    long messagesPerSide,
-    long emptyMessagesPerSide,
+    BacklogShape backlog,
+    boolean oneWay,
+    Map<String, Object> sourceSettings,
     long rttMillis,
     List<Link> links,
     @Nullable String slowMember,
@@ -41,10 +43,6 @@ record MergeScenario(
     return splits;
   }
 
-  long countBacklog() {
-    return messagesPerSide + emptyMessagesPerSide;
-  }
-
   Set<String> getSlowMembers() {
     return slowMember == null ? Set.of() : Set.of(slowMember);
   }
@@ -65,6 +63,9 @@ record MergeScenario(
                 link -> link.bytesPerSecond == 0 ? Double.POSITIVE_INFINITY : link.bytesPerSecond)
             .sum();
   }
+
+  /** What a side wrote during the split. {@code batchBytes} is the size before compression. */
+  record BacklogShape(long messageCount, int producerCount, int streamCount, int batchBytes) {}
 
   /** The cap in each direction between two sites; 0 is unlimited. */
   record Link(String first, String second, long bytesPerSecond) {}

@@ -1,5 +1,6 @@
 package io.meridel.loadgen.load;
 
+import io.meridel.wire.message.MessageId;
 import java.nio.ByteBuffer;
 import java.util.List;
 import java.util.function.Supplier;
@@ -81,6 +82,10 @@ public interface Driver {
     /** Returns the wall-clock time at which the system accepted the message, or 0. */
     default long getAcceptedAtMillis() {
       return 0;
+    }
+
+    default @Nullable MessageId getMessageId() {
+      return null;
     }
 
     default @Nullable Object getToken() {
