@@ -12,6 +12,8 @@ import io.meridel.wire.Ids;
 import io.meridel.wire.peer.MembershipFrame;
 import java.util.Comparator;
 import java.util.List;
+import java.util.NavigableMap;
+import java.util.TreeMap;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -41,6 +43,7 @@ public final class Election {
   private List<Long> reachableGroups = List.of();
   private long successor;
   private long leaderlessSince;
+  private long unbridgedGroup;
   private long unbridgedSince;
   private long leadUntil;
   private long inSyncAt;
@@ -243,7 +246,7 @@ public final class Election {
   }
 
   private boolean isBridgeNeeded(Peer currentLeader) {
-    long lastPingAt = 0;
+    NavigableMap<Long, Long> pingTimesByGroup = new TreeMap<>();
     for (Peer peer : links.getLivePeers()) {
       long peerGroup = peer.getState().group();
       if (peerGroup != Ids.NONE
@@ -251,8 +254,13 @@ public final class Election {
           && !reachableGroups.contains(peerGroup)
           && context.getAge(Math.max(peer.getLiveSince(), peer.getGroupSince()))
               > BRIDGE_DELAY_MICROS) {
-        lastPingAt = Math.max(lastPingAt, peer.getPingReceivedAt());
+        pingTimesByGroup.merge(peerGroup, peer.getPingReceivedAt(), Math::max);
       }
+    }
+    // One group must stay unreachable, since each dissolved one is so until its members have moved.
+    long lastPingAt = pingTimesByGroup.getOrDefault(unbridgedGroup, 0L);
+    if (lastPingAt == 0 && !pingTimesByGroup.isEmpty()) {
+      unbridgedGroup = pingTimesByGroup.firstKey();
     }
     // A slow leader reports a new group late, and a slow follower reads that report late.
     if (lastPingAt == 0
@@ -282,7 +290,8 @@ public final class Election {
 
   private void lead(long minTenureMicros) {
     leader = null;
-    group = context.generateId();
+    // Each ping carries the id, and it need only differ from those of recent groups.
+    group = 1 + (context.generateId() >>> Integer.SIZE);
     leadUntil = context.getNow() + minTenureMicros;
     overlay.setOwnGroup(group);
     context.logDebug("leading group " + Ids.format(group));

@@ -159,6 +159,7 @@ public final class ProgressExchange {
     if (election.isLeader()) {
       recordViewLoad(leaderReporter.sendProgress(load));
       reachability = leaderReporter.sendReachability();
+      election.setReachableGroups(reachability.groups());
     }
     boolean leaderReportDue = isReportToLeaderDue(load);
     for (Peer peer : links.getLivePeers()) {
