@@ -97,7 +97,9 @@ final class SequencerSelector {
 
   /** Returns whether this server is next in line after the site's sequencers. */
   boolean isStandby() {
-    return rankCandidates().indexOf(context.getSelfId()) == streamCount;
+    // The rest of the site does not rank a server that is in sync with none of it.
+    return !links.getState(context.getSelfId()).singleton()
+        && rankCandidates().indexOf(context.getSelfId()) == streamCount;
   }
 
   /**
