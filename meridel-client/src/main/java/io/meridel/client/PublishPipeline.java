@@ -160,7 +160,7 @@ final class PublishPipeline {
             if (connection != null
                 && !state.isSessionOpen()
                 && !(retryPending && retryAtSameServer)) {
-              startSession();
+              scheduleRetry(true, 0);
             }
           }
         });
@@ -264,12 +264,10 @@ final class PublishPipeline {
             unknownReason = refused.reason().getCode();
           }
           if (retry == ProducerState.Retry.AT_NEXT_SERVER) {
-            leaveServer();
+            scheduleRetry(false, 0);
           } else if (retry != ProducerState.Retry.NONE) {
-            retryAtSameServer = retry == ProducerState.Retry.AT_SAME_SERVER;
+            scheduleRetry(retry == ProducerState.Retry.AT_SAME_SERVER, retryDelayNanos);
             throttledAtNanos = retryAtSameServer ? System.nanoTime() : throttledAtNanos;
-            retryPending = true;
-            retryAtNanos = System.nanoTime() + retryDelayNanos;
             retryDelayNanos = Math.min(MAX_RETRY_NANOS, 2 * retryDelayNanos);
           }
         });
@@ -495,10 +493,23 @@ final class PublishPipeline {
     }
   }
 
+  private void scheduleRetry(boolean atSameServer, long delayNanos) {
+    retryPending = true;
+    retryAtSameServer = atSameServer;
+    retryAtNanos = System.nanoTime() + delayNanos;
+    if (delayNanos == 0) {
+      retry();
+    }
+  }
+
+  /** Waits for the outcomes of the runs before the refused one, which a new session would lose. */
   private void retry() {
+    if (state.getInFlightRunCount() > 0) {
+      return;
+    }
     if (options.servers.size() > 1 && !retryAtSameServer) {
       leaveServer();
-    } else if (!retryAtSameServer || state.getInFlightRunCount() == 0) {
+    } else {
       startSession();
     }
   }

@@ -77,6 +77,21 @@ class PublishingTest {
   }
 
   @Test
+  void keepsTheSessionForOutcomesThatARefusalOvertakes() throws Exception {
+    try (MeridelClient client = MeridelClient.connect(server.getAddress())) {
+      CompletableFuture<PublishOutcome> earlier = client.publish("earlier", PAYLOAD);
+      ClientFrame.Publish run = server.takeFrame(ClientFrame.Publish.class);
+      CompletableFuture<PublishOutcome> later = client.publish("later", PAYLOAD);
+      server.takeFrame(ClientFrame.Publish.class);
+      server.sendFrame(new ServerFrame.Refused(run.session(), 2, RefusalReason.BUDGET_FULL));
+      assertRefused(later, "budget_full");
+      client.resumePublishing();
+      server.sendStored(run);
+      assertThat(earlier.get()).isInstanceOf(PublishOutcome.Stored.class);
+    }
+  }
+
+  @Test
   void reportsUnknownAndLaterTheFinalOutcome() throws Exception {
     try (MeridelClient client =
         MeridelClient.connect(

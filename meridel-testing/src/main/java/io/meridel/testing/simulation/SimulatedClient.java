@@ -260,6 +260,13 @@ public final class SimulatedClient {
       return;
     }
     PublishSession current = session;
+    if (current != null
+        && current.isProcessAlive()
+        && !state.isSessionOpen()
+        && state.getInFlightRunCount() > 0) {
+      // The runs before a refused one still get their outcomes in this session.
+      return;
+    }
     if (current == null || !state.isSessionOpen() || !current.isProcessAlive()) {
       closeSession();
       trace(() -> "opens a session at " + server);
