@@ -51,4 +51,5 @@ nobody confirms, which also gives the exact byte count. In 200 seeds of `--opera
 
 In 1 of 120 seeds, the two servers with the highest baseline were wiped in turn while another was absent. The first had adopted that baseline
 after delivering an unstable batch, so its own checkpoint was not stable and it could offer none. The second then stopped at messages
-that every server had delivered and released. An adopter that stores the adopted checkpoint unchanged could offer it.
+that every server had delivered and released. An adopter now stores the pages unchanged and offers them, which `BaselineScenarioTest` shows.
+Offering its own checkpoint instead would let a server claim unstable messages that it never logged, against P8.

@@ -52,6 +52,9 @@ Leases pause backlog for the slowest subscriber of each site peer.
 | Four servers of a site, all catching up, then filled their logs with history for each other | A live peer's cursor stops the floor only while backlog still fits |
 | When live traffic needed the space, the floor passed a subscriber at the head | It then passes only what exceeds half of the unpinned budget |
 
+With that rule alone, 80,000 msg/s of 2 KB through logs of 64 MiB trimmed a reading subscriber, where 0.1.0 had slowed the sends. Such a log
+holds a quarter of a second. So no unread delivery is trimmed in its first 0.5 s. The 5 s of 0.1.0 would let one subscriber break P6 for all.
+
 Time limits the wait, not bytes: a subscriber slower than the live rate would otherwise stop its site's merge for ever.
 
 ## Cleaning in a full log
@@ -70,6 +73,7 @@ parts of the code changed between the groups of rows.
 | Failure | Cause | Change |
 |---|---|---|
 | 1% of the seeds with disk faults exceeded the budget by up to 0.8% | Batches that were sealed and not yet appended took no space. The first guess, the deletion of free files, was a smaller cause. | They count twice, for the unused end of a segment |
+| 1 of 1,000 seeds with full logs, and 2 of 120 with wipes, still exceeded it | Free files were deleted for a copy, and an append then created a new one before the deletion ended. Custody that was accepted during a compaction also enlarged its copy. | A new file waits for such deletions, and custody for the compaction |
 | Logs stopped at 57 of 64 segments pinned | Accepting custody of a range checked for 0 bytes, and then pinned all of its stored batches | The check counts them |
 | A returning server could not catch up inside its site | A quota of a quarter for third copies, and then their early drop | Half, and they are dropped last |
 

@@ -5,6 +5,7 @@ import static io.meridel.core.runtime.Context.SECOND;
 import io.meridel.core.Rule;
 import io.meridel.core.journal.JournalRecord;
 import io.meridel.core.link.Peer;
+import io.meridel.core.log.Log;
 import io.meridel.core.node.NodeParts;
 import io.meridel.core.node.NodeSnapshot;
 import io.meridel.core.runtime.Context;
@@ -44,6 +45,12 @@ public final class BaselineDownload {
     final Peer source;
     final long checkpoint;
     final long firstIndex;
+
+    /** The pages so far, or null once they exceed the space for a copy. */
+    @Nullable List<AdoptedBaselines.Exchange> exchanges = new ArrayList<>();
+
+    long receivedBytes;
+    boolean complete;
     byte[] state = new byte[0];
     long afterStream;
     List<ProducerId> afterProducer = List.of();
@@ -55,6 +62,11 @@ public final class BaselineDownload {
       this.source = source;
       this.checkpoint = checkpoint;
       this.firstIndex = firstIndex;
+    }
+
+    RepairFrame.BaselineRequest createRequest() {
+      return new RepairFrame.BaselineRequest(
+          requestId, checkpoint, state.length, afterStream, afterProducer);
     }
   }
 
@@ -88,13 +100,12 @@ public final class BaselineDownload {
   public void onPage(RepairFrame.BaselinePage page) {
     Download current = download;
     if (current == null
+        || current.complete
         || page.requestId() != current.requestId
-        || !parts.budget.hasReserve(
-            current.state.length
-                + page.streams().stream().mapToInt(state -> state.length).sum()
-                + page.marks().size() * STAGED_BYTES_PER_MARK)) {
+        || !parts.budget.hasReserve(current.state.length + computeStagedBytes(page))) {
       return;
     }
+    recordExchange(current, page);
     if (page.statePart().length > 0) {
       int offset = current.state.length;
       current.state = Arrays.copyOf(current.state, offset + page.statePart().length);
@@ -108,11 +119,7 @@ public final class BaselineDownload {
       parts.journal.append(new JournalRecord.MarksStaged(page.marks()));
       current.afterProducer = List.of(page.marks().getLast().producer());
     } else {
-      download = null;
-      adoption.adopt(NodeSnapshot.CODEC.decode(current.state), current.firstIndex);
-      context.logWarning(
-          "messages that this server lacks are trimmed; its history now begins after the baseline of "
-              + current.source.getInfo().name());
+      completeDownload(current);
       return;
     }
     current.attemptCount = 0;
@@ -120,6 +127,9 @@ public final class BaselineDownload {
   }
 
   public void tick() {
+    if (download != null && download.complete) {
+      return;
+    }
     if (download != null) {
       download.source.require();
       if (context.getAge(download.requestedAt) > PAGE_TIMEOUT) {
@@ -135,6 +145,42 @@ public final class BaselineDownload {
       queriedAt = context.getNow();
       queryPersistentGaps();
     }
+  }
+
+  private void recordExchange(Download current, RepairFrame.BaselinePage page) {
+    current.receivedBytes += page.statePart().length + computeStagedBytes(page);
+    if (current.receivedBytes > parts.retention.baselines.adopted.getAvailableBytes()) {
+      current.exchanges = null;
+    } else if (current.exchanges != null) {
+      current.exchanges.add(new AdoptedBaselines.Exchange(current.createRequest(), page));
+    }
+  }
+
+  /** The copy is durable before the adoption, so that a server that is ready can pass it on. */
+  private void completeDownload(Download current) {
+    current.complete = true;
+    NodeSnapshot baseline = NodeSnapshot.CODEC.decode(current.state);
+    Runnable adopt =
+        () -> {
+          download = null;
+          adoption.adopt(baseline, current.firstIndex);
+          context.logWarning(
+              "messages that this server lacks are trimmed; its history now begins after the baseline of "
+                  + current.source.getInfo().name());
+        };
+    if (current.exchanges == null || !parts.budget.canPin(current.receivedBytes, List.of())) {
+      adopt.run();
+      return;
+    }
+    Log log = context.getLog();
+    log.deleteFreeFiles(current.receivedBytes - log.getCopyableBytes());
+    parts.retention.baselines.adopted.storeCopy(
+        new AdoptedBaselines.Copy(baseline.position().delivered(), current.exchanges), adopt);
+  }
+
+  private static int computeStagedBytes(RepairFrame.BaselinePage page) {
+    return page.streams().stream().mapToInt(state -> state.length).sum()
+        + page.marks().size() * STAGED_BYTES_PER_MARK;
   }
 
   private void queryPersistentGaps() {
@@ -188,12 +234,6 @@ public final class BaselineDownload {
     current.requestId = context.generateId();
     current.requestedAt = context.getNow();
     current.attemptCount++;
-    current.source.send(
-        new RepairFrame.BaselineRequest(
-            current.requestId,
-            current.checkpoint,
-            current.state.length,
-            current.afterStream,
-            current.afterProducer));
+    current.source.send(current.createRequest());
   }
 }

@@ -35,19 +35,23 @@ public final class BaselineServer {
           new RepairFrame.BaselineQuery(query.stream(), query.sequence(), query.requester(), false);
       links.getLiveSitePeers().forEach(peer -> peer.send(relayed));
     }
-    if (log.findBatch(query.stream(), query.sequence()) == null
-        && baselines.canOffer(query.stream(), query.sequence())) {
-      Peer requester = links.require(query.requester());
-      if (requester != null && baselines.lease(baselines.getId())) {
-        requester.send(
-            new RepairFrame.BaselineOffer(query.stream(), query.sequence(), baselines.getId()));
-      }
+    if (log.findBatch(query.stream(), query.sequence()) != null) {
+      return;
+    }
+    long id =
+        baselines.canOffer(query.stream(), query.sequence()) && baselines.lease(baselines.getId())
+            ? baselines.getId()
+            : baselines.adopted.findCopy(query.stream(), query.sequence());
+    Peer requester = id == Baselines.NONE ? null : links.require(query.requester());
+    if (requester != null) {
+      requester.send(new RepairFrame.BaselineOffer(query.stream(), query.sequence(), id));
     }
   }
 
   public void onRequest(Peer requester, RepairFrame.BaselineRequest request) {
     long id = request.checkpoint();
     if (!baselines.lease(id)) {
+      baselines.adopted.readPage(request, page -> requester.send(Lane.BACKLOG, page));
       return;
     }
     byte[] state =

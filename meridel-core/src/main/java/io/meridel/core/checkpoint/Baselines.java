@@ -35,6 +35,8 @@ public final class Baselines {
 
   private record Candidate(long id, Frontier delivered, long capturedAt, long messageCount) {}
 
+  final AdoptedBaselines adopted;
+
   private final NodeParts parts;
   private final Context context;
   private final Log log;
@@ -56,6 +58,7 @@ public final class Baselines {
     this.parts = parts;
     this.context = parts.context;
     this.log = context.getLog();
+    this.adopted = new AdoptedBaselines(context, parts.streams);
   }
 
   /** Returns the checkpoint that the last appended journal record names as the baseline. */
@@ -83,6 +86,7 @@ public final class Baselines {
       }
     }
     appendedId = durableId;
+    adopted.completeRecovery();
   }
 
   /** Returns the prefix of {@code stream} that the baseline covers. */
@@ -233,6 +237,7 @@ public final class Baselines {
   private void setBaseline(long id, Frontier delivered) {
     durableId = id;
     baselineDelivered = delivered;
+    adopted.deleteIf(frontier -> parts.streams.implies(delivered, frontier));
     parts
         .streams
         .expand(delivered, stream -> stream.getBaseline() > 0)

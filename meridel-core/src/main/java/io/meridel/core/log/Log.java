@@ -133,6 +133,9 @@ public interface Log extends StreamArchive {
 
   SpillFiles getSpillFiles();
 
+  /** Returns the files with the copies of adopted baselines. */
+  SpillFiles getBaselineFiles();
+
   /** Returns all segments, oldest first, in time linear in their number. */
   List<SegmentInfo> listSegments();
 

@@ -174,7 +174,13 @@ final class SegmentAllocator {
 
   private void deleteLater(String name, long size) {
     deletingBytes += size;
-    disk.execute(Disk.Queue.DELETE, () -> disk.delete(name), () -> deletingBytes -= size);
+    disk.execute(
+        Disk.Queue.DELETE,
+        () -> disk.delete(name),
+        () -> {
+          deletingBytes -= size;
+          prepareNext();
+        });
   }
 
   private void addSpares() {
@@ -209,6 +215,12 @@ final class SegmentAllocator {
       return;
     }
     OpenSegment segment = unprepared.firstEntry().getValue();
+    if (freeFiles.isEmpty()
+        && deletingBytes > 0
+        && disk.getUsedBytes() + segment.capacity + segmentBytes > budgetBytes) {
+      // A new file would take the space that is kept back for a copy.
+      return;
+    }
     preparing = segment;
     int capacity = segment.capacity;
     Disk.Output existing = segment.output;

@@ -44,6 +44,7 @@ public final class SegmentedLog implements Log {
   private final SegmentRewriter rewriter;
   private final Scrubber scrubber;
   private final SpillFiles spillFiles;
+  private final SpillFiles baselineFiles;
   private Runnable durableListener = () -> {};
   private SegmentObserver observer = SegmentObserver.NONE;
   private long budgetBytes;
@@ -89,7 +90,8 @@ public final class SegmentedLog implements Log {
     checkpointer = new Checkpointer(parts, List.of(marks, archivedStreams), committer);
     rewriter = new SegmentRewriter(parts);
     scrubber = new Scrubber(parts, rewriter);
-    spillFiles = new SpillFiles(disk, blocks, tasks);
+    spillFiles = new SpillFiles(".spill", disk, blocks, tasks);
+    baselineFiles = new SpillFiles(".baseline", disk, blocks, tasks);
   }
 
   @Override
@@ -280,6 +282,7 @@ public final class SegmentedLog implements Log {
   public long getMetadataBytes() {
     return foreignBytes
         + spillFiles.getTotalBytes()
+        + baselineFiles.getTotalBytes()
         + parts.manifests().getTotals().metadataBytes();
   }
 
@@ -321,6 +324,11 @@ public final class SegmentedLog implements Log {
   @Override
   public SpillFiles getSpillFiles() {
     return spillFiles;
+  }
+
+  @Override
+  public SpillFiles getBaselineFiles() {
+    return baselineFiles;
   }
 
   @Override
@@ -460,6 +468,7 @@ public final class SegmentedLog implements Log {
     return budgetBytes
         - foreignBytes
         - spillFiles.getTotalBytes()
+        - baselineFiles.getTotalBytes()
         - parts.manifests().getTotals().checkpointedBytes()
         - tail.computeReservedBytes()
         - MarkRun.computeFileBytes(marks.getDirtyCount())
@@ -478,7 +487,9 @@ public final class SegmentedLog implements Log {
     Map<String, Long> files = disk.listFiles();
     files.keySet().removeAll(manifest.listFiles().keySet());
     files.remove(FileNames.MANIFEST);
-    files.keySet().removeIf(SpillFiles::isSpillFile);
+    files
+        .keySet()
+        .removeIf(name -> spillFiles.isSpillFile(name) || baselineFiles.isSpillFile(name));
     long firstReplayed = Math.max(1, manifest.replayStart().segment());
     files.forEach(
         (name, size) -> {

@@ -12,12 +12,12 @@ import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Immutable files beside the segments, for messages that must outlive the history floor. They count
+ * Immutable files beside the segments, for data that must outlive the history floor. They count
  * against the budget. A file is a sequence of blocks, each a 32-bit length and a checksummed
  * payload. The caller records which files are in use.
  */
 public final class SpillFiles {
-  private static final String SUFFIX = ".spill";
+
   private static final int MAX_BLOCK_BYTES = 256 << 20;
 
   /** Appends blocks to a new file. */
@@ -28,13 +28,15 @@ public final class SpillFiles {
 
   private record Written<T>(long sizeBytes, T result) {}
 
+  private final String suffix;
   private final Disk disk;
   private final BlockFiles blocks;
   private final BackgroundTasks tasks;
   private final Map<Long, Long> sizesById = new TreeMap<>();
   private long totalBytes;
 
-  SpillFiles(Disk disk, BlockFiles blocks, BackgroundTasks tasks) {
+  SpillFiles(String suffix, Disk disk, BlockFiles blocks, BackgroundTasks tasks) {
+    this.suffix = suffix;
     this.disk = disk;
     this.blocks = blocks;
     this.tasks = tasks;
@@ -47,8 +49,8 @@ public final class SpillFiles {
             });
   }
 
-  static boolean isSpillFile(String name) {
-    return name.endsWith(SUFFIX) && name.matches("[0-9a-f]{16}\\" + SUFFIX);
+  boolean isSpillFile(String name) {
+    return name.endsWith(suffix) && name.matches("[0-9a-f]{16}\\" + suffix);
   }
 
   public long getTotalBytes() {
@@ -122,7 +124,7 @@ public final class SpillFiles {
     totalBytes += sizeBytes;
   }
 
-  private static String formatName(long id) {
-    return Ids.format(id) + SUFFIX;
+  private String formatName(long id) {
+    return Ids.format(id) + suffix;
   }
 }

@@ -44,6 +44,16 @@ final class DeliveryTimeline {
     }
   }
 
+  /** Returns the last sample before {@code timeMicros}, or else the first one. */
+  Sample findByTime(long timeMicros) {
+    for (Sample sample : samplesByIndex.descendingMap().values()) {
+      if (sample.sampledAtMicros() < timeMicros) {
+        return sample;
+      }
+    }
+    return getFirst();
+  }
+
   /** Returns the last sample at or before {@code index}. */
   @Nullable Sample findByIndex(long index) {
     Map.Entry<Long, Sample> entry = samplesByIndex.floorEntry(index);

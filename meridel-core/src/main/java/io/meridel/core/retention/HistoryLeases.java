@@ -32,7 +32,13 @@ public final class HistoryLeases {
   /** The time that a subscriber has to fail over, or to catch up. */
   private static final long LEASE_MICROS = 30 * SECOND;
 
+  /** Half of the time in which live traffic must be delivered. */
+  private static final long GRACE_MICROS = SECOND / 2;
+
   private static final long RENEWAL_INTERVAL_MICROS = SECOND;
+
+  /** Bounds the leases that a server sends in each renewal interval, on average. */
+  private static final int MAX_RENEWALS_PER_INTERVAL = 10;
 
   /** The timeline has about this many samples in the history that is always kept. */
   private static final int SAMPLE_COUNT = 64;
@@ -69,6 +75,9 @@ public final class HistoryLeases {
   private long firmIndex = Long.MAX_VALUE;
 
   private long followedPeerAt;
+
+  /** The result of {@link #findGraceIndex} in this tick, or -1. */
+  private long graceIndex = -1;
 
   /**
    * Creates the leases.
@@ -138,6 +147,18 @@ public final class HistoryLeases {
     return true;
   }
 
+  /**
+   * Returns the first unread record that is younger than {@link #GRACE_MICROS}, or the maximum.
+   * Even live traffic waits for it, which matters only if the log turns over within that time.
+   */
+  long findGraceIndex() {
+    if (graceIndex < 0) {
+      long index = timeline.findByTime(context.getNow() - GRACE_MICROS).index();
+      graceIndex = lowestReaderIndex.applyAsLong(Math.max(index, journal.getFirstIndex()));
+    }
+    return graceIndex;
+  }
+
   public void onFrame(Peer sender, RetentionFrame frame) {
     switch (frame) {
       case RetentionFrame.HistoryLeaseQuery _ -> queryingPeers.add(sender);
@@ -153,6 +174,7 @@ public final class HistoryLeases {
 
   public void tick() {
     evaluatedInTick = false;
+    graceIndex = -1;
     Sample last = timeline.getLast();
     if (journal.getDurableEnd() > last.index()
         && (computeLagBytes(last) > watermarks.getMinHistoryBytes() / SAMPLE_COUNT
@@ -164,12 +186,14 @@ public final class HistoryLeases {
     if (!budget.hasRoom()) {
       evaluate();
     }
-    if (context.getAge(ownLease.renewedAt) >= RENEWAL_INTERVAL_MICROS) {
+    long intervalMicros =
+        RENEWAL_INTERVAL_MICROS
+            * Math.max(1, links.getLiveSitePeers().size() / MAX_RENEWALS_PER_INTERVAL);
+    if (context.getAge(ownLease.renewedAt) >= intervalMicros) {
       ownLease.renewedAt = context.getNow();
       leasesByPeer
           .values()
-          .removeIf(
-              lease -> context.getAge(lease.renewedAt) > LEASE_MICROS + RENEWAL_INTERVAL_MICROS);
+          .removeIf(lease -> context.getAge(lease.renewedAt) > LEASE_MICROS + intervalMicros);
       // A peer that a stale lease delays asks for a new one, so no subscriber means no frame.
       if (findOwnReader() != null) {
         queryingPeers.addAll(links.getLiveSitePeers());

@@ -37,13 +37,14 @@ public final class HistoryTrimmer {
   }
 
   /**
-   * Passes up to {@code requestedBytes} of history, and no record from {@code limitIndex} on.
-   * Returns whether a step of the floor is in progress, after which the counters change.
+   * Passes up to {@code requestedBytes} of history, and no record from {@code pinIndex} on. Returns
+   * whether a step of the floor is in progress, after which the counters change.
    */
-  boolean trim(long requestedBytes, long limitIndex, long expectedFreeBytes) {
+  boolean trim(long requestedBytes, long pinIndex, long expectedFreeBytes) {
     if (trimming || !ledger.isCurrent()) {
       return true;
     }
+    long limitIndex = Math.min(pinIndex, leases.findGraceIndex());
     HistoryFloor.Point point =
         findStep(
             requestedBytes,

@@ -157,11 +157,13 @@ public final class Reclaimer {
   private boolean canCopy(long byteCount) {
     long missingBytes =
         budget.getCopiedBytes() + byteCount + budget.getUnitBytes() / 2 - log.getCopyableBytes();
-    if (missingBytes > 0) {
-      // With nothing left to delete, only a copy can make space.
-      return !log.deleteFreeFiles(missingBytes) && compactionCount == 0;
+    // A file that is being deleted is not free until the deletion ends.
+    long deletedBytes = missingBytes > 0 ? missingBytes + 2 * budget.getUnitBytes() : 0;
+    if (budget.getCopiedBytes() > 0
+        && budget.getFreeBytes() <= Math.max(byteCount, deletedBytes) + budget.getUnitBytes() / 2) {
+      return false;
     }
-    return budget.getCopiedBytes() == 0
-        || budget.getFreeBytes() > byteCount + budget.getUnitBytes() / 2;
+    // With nothing left to delete, only a copy can make space.
+    return missingBytes <= 0 || (!log.deleteFreeFiles(missingBytes) && compactionCount == 0);
   }
 }

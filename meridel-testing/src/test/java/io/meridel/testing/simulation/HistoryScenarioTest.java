@@ -82,6 +82,24 @@ class HistoryScenarioTest {
   }
 
   @Test
+  void shortPauseIsSafeEvenIfLiveTrafficTurnsLogOver() {
+    Scenario scenario = new Scenario(Settings.createUniform(1, 3).limitBudget(BUDGET_BYTES));
+    SimulatedServer server = scenario.getServer("site1-1");
+    NodeParts parts = ((ProtocolNode) server.getNode()).getParts();
+    Subscription paused = server.getNode().openSubscription(new Subscription.Start.Latest(), false);
+    scenario.startTraffic(server, 2000, 1, PAYLOAD_BYTES);
+
+    scenario.runFor(450 * MILLISECOND);
+    assertThat(parts.segments.getHistoryBytes()).isGreaterThan(BUDGET_BYTES * 7 / 10);
+    assertThat(server.getStatus().log().historyStartsAfter()).isEmpty();
+    scenario.runFor(200 * MILLISECOND);
+    assertThat(server.getStatus().log().historyStartsAfter()).isNotEmpty();
+
+    paused.close();
+    scenario.finish();
+  }
+
+  @Test
   void stalledSubscriberDelaysMergeOnlyForOneLease() {
     Scenario scenario = new Scenario(new Settings(List.of(4, 1)).limitBudget(BUDGET_BYTES));
     SimulatedServer server = scenario.getServer("site2-1");
