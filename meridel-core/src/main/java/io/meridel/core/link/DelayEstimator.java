@@ -6,7 +6,7 @@ import static io.meridel.core.runtime.Context.SECOND;
  * Separates queueing from the fixed part of a delay. The fixed part, which may include the offset
  * between two clocks, is the lowest sample of the last 30 to 60 s.
  */
-final class DelayEstimator {
+public final class DelayEstimator {
   private static final long WINDOW = 30 * SECOND;
 
   private long previousSample = Long.MAX_VALUE;
@@ -15,7 +15,7 @@ final class DelayEstimator {
   private long nextMinDelay = Long.MAX_VALUE;
   private long windowStart;
 
-  void record(long sample, long now) {
+  public void record(long sample, long now) {
     delay = Math.min(sample, previousSample);
     previousSample = sample;
     if (now - windowStart > WINDOW) {
@@ -32,7 +32,7 @@ final class DelayEstimator {
     return delay;
   }
 
-  long getQueueingDelay() {
+  public long getQueueingDelay() {
     return delay > minDelay ? delay - minDelay : 0;
   }
 }

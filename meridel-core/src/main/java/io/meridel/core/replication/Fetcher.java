@@ -34,6 +34,7 @@ final class Fetcher implements InventorySender.Upstreams {
   private final ReceiveWindows windows;
   private final Consumer<StreamState> routeListener;
   private final Searches searches;
+  private final SiteQueues siteQueues;
   private final LinkRates linkRates;
 
   private final Map<Long, StreamFetch> fetches = new LinkedHashMap<>();
@@ -63,6 +64,7 @@ final class Fetcher implements InventorySender.Upstreams {
     this.gate = gate;
     this.windows = windows;
     this.routeListener = routeListener;
+    this.siteQueues = new SiteQueues(context, links);
     this.searches = new Searches(context, links);
     this.linkRates = new LinkRates(context, backlogFetches);
   }
@@ -72,7 +74,13 @@ final class Fetcher implements InventorySender.Upstreams {
     if (fetch == null) {
       fetch =
           new StreamFetch(
-              context, links, stream, searches, linkRates, windows.computeLiveBytes(stream));
+              context,
+              links,
+              stream,
+              searches,
+              siteQueues,
+              linkRates,
+              windows.computeLiveBytes(stream));
       fetches.put(stream.getId(), fetch);
       changedFetches.add(fetch);
     }
@@ -256,6 +264,7 @@ final class Fetcher implements InventorySender.Upstreams {
    * With {@code allPresent}, the view is the whole roster, so what nobody offers does not exist.
    */
   void tick(boolean allPresent) {
+    siteQueues.tick();
     liveFetches.removeIf(fetch -> !fetch.isLive());
     backlogFetches.removeIf(
         fetch -> !fetch.isMissingBacklog() || fetch.getRequest().getSource() == null);

@@ -196,16 +196,19 @@ final class InventorySender {
             ? computeFullInterval(peer)
             : 4 * computeFullInterval(peer))) {
       sendChanges(peer, neighbour);
-    } else if (promptAge >= (relaxed ? 2 : 1) * PROMPT_INTERVAL_MICROS) {
+    } else if (promptAge >= (relaxed ? 3 : 1) * PROMPT_INTERVAL_MICROS) {
       sendWatched(peer, neighbour);
     }
   }
 
-  /** In a large site, the reports to all peers together keep the rate of one prompt link. */
+  /**
+   * In a large site, the reports to all peers together are a quarter as frequent as those of a
+   * prompt link.
+   */
   private long computeFullInterval(Peer peer) {
     return Math.max(
         FULL_INTERVAL_MICROS,
-        peer.isLocal() ? links.getLiveSitePeers().size() * 2L * PROMPT_INTERVAL_MICROS : 0);
+        peer.isLocal() ? links.getLiveSitePeers().size() * 4L * PROMPT_INTERVAL_MICROS : 0);
   }
 
   private void sendChanges(Peer peer, Neighbour neighbour) {

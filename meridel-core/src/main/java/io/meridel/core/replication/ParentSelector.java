@@ -38,6 +38,7 @@ final class ParentSelector {
   private final StreamState stream;
   private final FetchRequest request;
   private final Standbys standbys;
+  private final SiteQueues siteQueues;
   private final BacklogRoute backlogRoute;
 
   private RelayTree tree = RelayTree.NONE;
@@ -62,11 +63,13 @@ final class ParentSelector {
       StreamState stream,
       FetchRequest request,
       Standbys standbys,
+      SiteQueues siteQueues,
       LinkRates linkRates) {
     this.context = context;
     this.links = links;
     this.stream = stream;
     this.request = request;
+    this.siteQueues = siteQueues;
     this.standbys = standbys;
     this.backlogRoute = new BacklogRoute(context, stream, request, standbys, linkRates);
   }
@@ -78,6 +81,14 @@ final class ParentSelector {
   /** Returns whether no other server of this site is expected to bring the stream in. */
   boolean isGateway() {
     return tree.index() == 0;
+  }
+
+  /**
+   * Returns whether the parent's batches are probably waiting on a full link, and so are not lost.
+   */
+  boolean isQueued() {
+    Source current = request.getSource();
+    return current != null && request.isParentAhead() && isBehindFullLink(current);
   }
 
   /** Recomputes the tree. A server that was in it follows a change inside the site at once. */
@@ -117,6 +128,7 @@ final class ParentSelector {
             && request.isParentAhead()
             && request.getReorderBuffer().isEmpty()
             && request.getIdleDuration() >= standbys.measureLeadDuration(current)
+            && !isQueued()
             && isLeadExcessive(current, true)
             && (!current.isRemote() || request.getIdleDuration() > BACKLOG_STALL_MICROS);
     boolean unreachable =
@@ -130,7 +142,8 @@ final class ParentSelector {
                     && isEligible(source)
                     && (unreachable
                         ? live || hasLastingLead(source)
-                        : parentSilent || isLeadExcessive(source, live)));
+                        : !isBehindFullLink(source)
+                            && (parentSilent || isLeadExcessive(source, live))));
     if (standby == null) {
       moveCount = request.isParentAhead() || standbys.isAnyAhead() ? moveCount : 0;
       backlogRoute.selectLink();
@@ -174,6 +187,7 @@ final class ParentSelector {
         || isUnreachable(current.peer())
         || parentSilent
         || (moveCount > 0
+            && !isQueued()
             && request.getIdleDuration() > BACKLOG_STALL_MICROS + request.computeLocalDelay())) {
       return Route.NONE;
     }
@@ -194,6 +208,15 @@ final class ParentSelector {
     parentSilent = false;
   }
 
+  /**
+   * Another request would only add to that link's queue, unless the stream has stopped for long.
+   */
+  private boolean isBehindFullLink(Source source) {
+    return siteQueues.isFull(source)
+        && Math.min(request.getIdleDuration(), context.getAge(request.getStartedAt()))
+            < 2 * HOLD_DOWN_MICROS;
+  }
+
   private @Nullable Source findPreferred() {
     Peer parent = tree.findParent(links);
     return parent != null && parent.isResponsive() ? Source.createDirect(parent) : null;
@@ -211,6 +234,9 @@ final class ParentSelector {
 
   /** A link that was pinged slowly seems responsive long after a cut, but answers no request. */
   private boolean isUnreachable(Peer parent) {
+    if (isQueued()) {
+      return false;
+    }
     return (parent.isLive() && !parent.isResponsive())
         || (request.getParentRoute() == null
             && parent.getRoundTrip() > 0
@@ -226,6 +252,7 @@ final class ParentSelector {
     // The servers replace a failed gateway in turn, so that the others can follow the first.
     long timeout = computeRoute() == Route.NONE ? BACKLOG_STALL_MICROS : HOLD_DOWN_MICROS;
     return !source.isForwarded()
+        && !isBehindFullLink(source)
         && Math.min(standbys.measureLeadDuration(source), request.getIdleDuration())
             > timeout + tree.index() * LIVE_LEAD_MICROS;
   }

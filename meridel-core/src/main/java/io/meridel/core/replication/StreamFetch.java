@@ -48,6 +48,7 @@ final class StreamFetch {
       Links links,
       StreamState stream,
       Searches searches,
+      SiteQueues siteQueues,
       LinkRates linkRates,
       int windowBytes) {
     this.context = context;
@@ -55,7 +56,8 @@ final class StreamFetch {
     this.searches = searches;
     this.request = new FetchRequest(context, stream, windowBytes);
     this.standbys = new Standbys(context, stream);
-    this.selector = new ParentSelector(context, links, stream, request, standbys, linkRates);
+    this.selector =
+        new ParentSelector(context, links, stream, request, standbys, siteQueues, linkRates);
     this.activeAt = context.getNow();
   }
 
@@ -241,7 +243,9 @@ final class StreamFetch {
       }
       if (!isReleased()) {
         selector.selectParent(isLive() && !request.isBacklog());
-        request.retryIfStalled();
+        if (!selector.isQueued()) {
+          request.retryIfStalled();
+        }
       }
       route = Objects.requireNonNullElse(selector.computeRoute(), route);
     } else {

@@ -1,0 +1,51 @@
+package io.meridel.core.replication;
+
+import static io.meridel.core.runtime.Context.SECOND;
+
+import io.meridel.core.link.DelayEstimator;
+import io.meridel.core.link.Links;
+import io.meridel.core.link.Peer;
+import io.meridel.core.runtime.Context;
+import io.meridel.wire.ServerInfo;
+import java.util.HashMap;
+import java.util.Map;
+
+/** Finds the sites whose links are full, which shows as a standing queue in their round trips. */
+final class SiteQueues {
+  private final Context context;
+  private final Links links;
+  private final Map<String, DelayEstimator> roundTripsBySite = new HashMap<>();
+  private final Map<String, Long> queuedAtBySite = new HashMap<>();
+
+  SiteQueues(Context context, Links links) {
+    this.context = context;
+    this.links = links;
+  }
+
+  void tick() {
+    for (Peer link : links.getSiteLinks()) {
+      if (link.getRoundTrip() > 0) {
+        String site = link.getInfo().site();
+        DelayEstimator roundTrips =
+            roundTripsBySite.computeIfAbsent(site, _ -> new DelayEstimator());
+        roundTrips.record(link.getRoundTrip(), context.getNow());
+        if (roundTrips.getQueueingDelay() > 2 * Links.TICK_INTERVAL) {
+          queuedAtBySite.put(site, context.getNow());
+        }
+      }
+    }
+  }
+
+  /**
+   * Returns whether the link over which {@code source} enters this site was full in the last
+   * second.
+   */
+  boolean isFull(Source source) {
+    ServerInfo sender =
+        source.peer().isLocal()
+            ? links.getRoster().find(source.upstream())
+            : source.peer().getInfo();
+    return sender != null
+        && context.getAge(queuedAtBySite.getOrDefault(sender.site(), 0L)) < SECOND;
+  }
+}
