@@ -28,7 +28,9 @@ The delivered set is the set of ids, in any order. An unnamed producer's run cos
 
 ## Cost
 
-A named message is a run and a new mark.
+A named message is a run and a new mark. That matters for a bulk publisher, whose runs were long: `publish --jsonl --producer`
+with a million lines of 200 bytes took 13.7 s, and its resend 24.8 s, against 2.1 s each in 0.1.0. Unnamed, it took 2.3 s against 2.0 s
+(three servers and the client on 8 cores, one run each).
 
 Digests are on disk, and a file of them has at most 4 MiB of filter and one key in 170 in memory. They stay while their
 messages are unstable, and count against the log budget.

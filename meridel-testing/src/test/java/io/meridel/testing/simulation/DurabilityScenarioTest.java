@@ -4,9 +4,11 @@ import static io.meridel.testing.simulation.EventQueue.MILLISECOND;
 import static io.meridel.testing.simulation.EventQueue.SECOND;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.meridel.wire.BatchHeader;
 import io.meridel.wire.peer.CustodyFrame;
 import io.meridel.wire.peer.ReplicationFrame;
 import io.meridel.wire.peer.SequencingFrame;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
@@ -36,28 +38,27 @@ class DurabilityScenarioTest {
   /** No batch leaves the sequencer, so the only evidence of a second copy is the grant. */
   @Test
   void custodyGrantCountsOnlyForItsRange() {
-    SimulatedClient client = simulation.addClient(servers.getFirst());
-    SentMessage stored = scenario.publishAndWait(client);
+    List<BatchHeader> headers = new ArrayList<>();
     Runnable endLoss =
         scenario.network.dropFrames(
-            (_, frame) -> frame.getAttachment() != null && !(frame instanceof SequencingFrame));
-    SentMessage message = client.publish();
-    scenario.runFor(50 * MILLISECOND);
-    long laterSequence = stored.streamSequence + 2;
-    for (SimulatedServer server : simulation.getSite(1)) {
-      SimulatedServer custodian =
-          simulation.getSite(1).stream()
-              .filter(other -> !other.equals(server))
-              .findFirst()
-              .orElseThrow();
+            (_, frame) ->
+                frame instanceof ReplicationFrame.Transfer transfer
+                    ? headers.add(transfer.batch().header())
+                    : frame.getAttachment() != null && !(frame instanceof SequencingFrame));
+    SentMessage message = simulation.addClient(servers.getFirst()).publish();
+    simulation.waitUntil("the batch is sent", SECOND, () -> !headers.isEmpty());
+    BatchHeader header = headers.getFirst();
+    SimulatedServer sequencer =
+        servers.stream()
+            .filter(server -> server.getInfo().computeId() == header.sequencer())
+            .findFirst()
+            .orElseThrow();
+    long laterSequence = header.computeLastSequence() + 1;
+    for (SimulatedServer custodian : simulation.getServersExcept(List.of(sequencer))) {
       Scenario.injectFrame(
           custodian,
-          server,
-          new CustodyFrame.CustodyGrant(stored.stream, laterSequence, laterSequence));
-      Scenario.injectFrame(
-          servers.getLast(),
-          server,
-          new CustodyFrame.CustodyGrant(stored.stream, laterSequence, laterSequence));
+          sequencer,
+          new CustodyFrame.CustodyGrant(header.stream(), laterSequence, laterSequence));
     }
     scenario.runFor(30 * MILLISECOND);
     assertThat(message.isStored()).isFalse();
