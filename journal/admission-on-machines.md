@@ -1,0 +1,46 @@
+# Overload and merges on 88 machines
+
+## Why one scheduled run
+
+A large cluster costs its cores for every minute that it waits, and each new recorder needs about 40 s to compile its code.
+So `bin/railway-run` makes one recording of all trials, with rate steps and cuts that each host applies by its own clock. The
+price is that a phase inherits the backlog of the one before it, as the flapping below did.
+
+## A first rehearsal, before admission control (012af85)
+
+8 hosts of 6 cores in 4 sites, TLS on, 800 apps, 60,000 msg/s. The two hosts of the hot site had 100 apps and 15,000 msg/s each.
+They saturated at second 33, with 41% of their time stolen, and delivered under 15,000 msg/s in most seconds until the run was
+stopped 140 s later. The guess that a small copy of the railway could keep its total rate was wrong: the hot site needs its full 23
+servers, or its clients take the cores.
+
+## Set-up
+
+88 virtual machines of 6 cores: a hot site of 23 and 13 sites of 5, in five groups that are 20 to 80 ms apart, with no delay
+inside a group. TLS on, `logBudget=6GiB`, otherwise default settings. 2,816 apps, JSON that compresses 3.7 times. Recorders had
+`-Xms1g -Xmx4g -XX:+UseParallelGC`. The median server's figures come from its status, read every 3 s. Each row is one run.
+
+```
+bin/railway-run --apps 2800 --rate 150000 --warmup 40 steady:40 split:30 steady:70 flap:20 steady:20
+bin/railway-run --apps 2800 --rate 100000 --warmup 0 rate:30:300000 steady:30
+```
+
+## c3e79c6
+
+The hosts' limits had a tenth percentile of 179,000 and 213,000 msg/s in the two runs. Four or five hosts were below 150,000.
+One recorder had not finished when the first run was stopped, and is left out of it. No checked delivery was lost, repeated or misordered.
+
+| Phase | Median server | Worst server |
+|---|---|---|
+| 150,000 offered | 106,000 to 119,000 msg/s; hosts 55 to 66% busy; lag 20 to 90 ms | p99 from acceptance 1.3 to 11.8 s |
+| Even split of 30 s, backlog 2.8 million | 120,000 to 161,000 msg/s afterwards; the views had not merged after 70 s | up to 32 s |
+| Flapping, on top of that backlog | One view 20 s after the load ended | up to 39 s |
+| 300,000 offered to cold JVMs | 40,000 msg/s at second 6, 62,000 at 18, 98,000 at 30; views of 82 to 86 | 763, 12,643 and 17,028 msg/s in the three intervals; up to 21 s |
+| 100,000 after that | All admitted after about 18 s | still 8 s behind after 30 s |
+
+The busiest relay sent 1.54 times what it received, where 0.1.0 had 4 with unequal sites.
+
+- The cluster as a whole did not collapse: slow servers left the view, and the others kept delivering.
+- **Admission was too strict.** It refused 4.5 million of 30.5 million messages with a third of the processor time idle. A hot
+  server's sequencing delay varied from 17 to 203 ms between samples, and each excursion above the target cut its limit and restarted
+  slow start. The controller had been tuned on 16 servers of one machine, whose delays vary far less.
+- The merge ran at about the difference between 145,000 and the live rate, although the hosts had room for more.
