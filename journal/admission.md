@@ -48,6 +48,14 @@ sustained rate, and found 26,245 msg/s. The others had `--rate 15000`. Figures a
 
 Beside a bulk publisher of 10,400 to 23,100 msg/s, 496 or 800 apps of 15 msg/s had no refusal and a p99 of 676 to 930 ms.
 
+## On 88 machines
+
+With 14 sites there was no collapse, but too little was admitted: 110,000 of 150,000 msg/s, with hosts 63% busy, a median lag of 20 to 50 ms
+and sequencing delays of 50 to 100 ms. Two causes were inferred, since the status does not show the busy lags. The slowest of 88 servers
+set the signal for excess load, and a load that starts with a ramp counts as excess for ever. That signal now needs just under half of the
+sites. And a standing delay of half the target all but stops slow start, so the tolerated delay now grows by 30 ms for each doubling above 16 servers.
+Neither change affects the runs above.
+
 ## What remains
 
 - Only one of the four runs passed every check. At 10 times, the view changed and returned to all 16 servers; in the one log that was read, one server

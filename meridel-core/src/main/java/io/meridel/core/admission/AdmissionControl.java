@@ -30,6 +30,9 @@ public final class AdmissionControl {
   /** The longest wait of a run for its batch to be sealed, which is no sign of load. */
   private static final long SEAL_DELAY_MICROS = 40 * MILLISECOND;
 
+  /** Each doubling of the servers above this count tolerates a fifth more delay. */
+  private static final int SMALL_CLUSTER_SIZE = 16;
+
   /** What all servers together admit before they have any measurement. */
   private static final int INITIAL_CLUSTER_BYTES_PER_SECOND = 32 << 20;
 
@@ -198,16 +201,25 @@ public final class AdmissionControl {
 
   private long computeDelayMicros(long sequencingMicros, long fixedDelayMicros) {
     LoadSignals load = context.getLoad();
-    // One other site can limit excess load, but never the rate that was flowing before it.
+    // A minority of sites can limit excess load, but never the rate that was flowing before it.
     long busyLagMicros =
         Math.max(load.getBusyLagMicros(), rates.hasExcessLoad() ? load.getSiteLagMicros() : 0);
     long lagMicros =
         (Math.max(load.getMedianLagMicros(), busyLagMicros) - fixedDelayMicros) / LAG_PER_DELAY;
-    long delayMicros = Math.max(Math.max(sequencingMicros, load.getQueueDelayMicros()), lagMicros);
+    long delayMicros =
+        Math.max(Math.max(sequencingMicros, load.getQueueDelayMicros()), lagMicros)
+            - computeRelayDelayMicros();
     // Fairness lets a limit grow, but never by slow start.
     return Math.max(
         (long) ((double) delayMicros / computeToleranceFactor()),
         Math.min(delayMicros, RateController.TARGET_DELAY_MICROS * 2 / 3));
+  }
+
+  /** Returns the delay that the deeper relay trees of a large cluster add at any load. */
+  private long computeRelayDelayMicros() {
+    double sizeRatio =
+        Math.max(1, (double) links.getRoster().getMembers().size() / SMALL_CLUSTER_SIZE);
+    return (long) (Math.log(sizeRatio) / Math.log(2) * RateController.TARGET_DELAY_MICROS / 5);
   }
 
   /** Returns the delay that less load would not remove: distant custodians, and slow disks. */

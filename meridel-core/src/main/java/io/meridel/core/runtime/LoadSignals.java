@@ -102,7 +102,7 @@ public final class LoadSignals {
     return viewLoad.busyLagMillis() * Context.MILLISECOND;
   }
 
-  /** Returns the lag of the site that a busy CPU or sequencer delays most. */
+  /** Returns the lag of the minority of sites that busy CPUs or sequencers delay most. */
   public long getSiteLagMicros() {
     return viewLoad.siteLagMillis() * Context.MILLISECOND;
   }

@@ -9,8 +9,8 @@ import java.util.function.ToIntFunction;
  * @param lagMillis the delivery lag of live traffic; aggregated by the lower median
  * @param busyLagMillis the lag that a busy CPU or sequencer explains, and a narrow link does not. A
  *     site has that of its highest tenth, and a view the one that half of its sites reach.
- * @param siteLagMillis of a site, the busy lag that delays half of it; of a view, the highest of
- *     these two lags at any site
+ * @param siteLagMillis of a site, the busy lag that delays half of it; of a view, the higher of
+ *     these two lags that just under half of its sites reach, and at least one
  * @param producerRate kibibytes a second of the heaviest producers; aggregated by the maximum
  */
 public record LoadReport(int lagMillis, int busyLagMillis, int siteLagMillis, int producerRate) {
@@ -38,7 +38,10 @@ public record LoadReport(int lagMillis, int busyLagMillis, int siteLagMillis, in
     return new LoadReport(
         selectMedianLag(sites),
         Math.max(selectCommonBusyLag(sites), ownSite.siteLagMillis),
-        selectHighest(sites, site -> Math.max(site.siteLagMillis, site.busyLagMillis), 1),
+        selectHighest(
+            sites,
+            site -> Math.max(site.siteLagMillis, site.busyLagMillis),
+            Math.max(1, sites.size() / 2 - 1)),
         selectHighest(sites, LoadReport::producerRate, 1));
   }
 
