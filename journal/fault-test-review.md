@@ -351,3 +351,48 @@ A log that has no space for an offered batch still gives it up after 10 s, as it
 
 One suspicion was not confirmed: that extending files for oversized batches could precede the deletion of free files. Bursts of three batch sizes,
 up to a whole segment, used at most 96% of the budget in 20 seeds each, with either allocator.
+
+## The changes since 0.1.0
+
+This review read the changes to the existing tests, the simulator and the load generator. The history checker's code is unchanged. Four scenarios
+were also run with their earlier workload or control; the other verdicts come from reading.
+
+### Less strict
+
+| Change | Verdict | State |
+|---|---|---|
+| `FlappingRun` asserts 1 s in place of 250 ms | Accepted, since the target is withdrawn. All four windows assert P6, and each prints its p99 and its intervals over 250 ms. But the reason, a reroute's round trips, does not apply to direct links that stayed up, which also lost the lower limit. | Only the simulator asserts 250 ms for overlapping paths |
+| `sitesThatKeepSomePathKeepTheirLatency` was deleted | It was the only flapping scenario with a 1 MiB cache, and so with reads from disk. | Restored with P6's limit, and 250 ms for overlapping paths. It passes. |
+| `fullServerStaysNearSlowerMemberOfItsView` disabled pacing in place of `BACKLOG_YIELDS_SCARCE_ROOM` | No test showed any longer that this rule is needed. | Both controls run, and pass |
+| `clientThatMovesToLaggingServerOpensNoSideStream` | Stricter in counting side streams and in its lag of 12 s, but it lost the acknowledgement's timeout and its `held` flag. | Both are asserted again, and pass |
+| `fullFileSystemStillDeliversAcceptedSends` pauses the server, and expects over 31 deliveries in place of 64 | Accepted: admission may refuse later sends, and the accepted ones must still exceed a segment. | Without the pause, every accepted send is delivered too |
+| `SuccessiveWipes` first waits until earlier messages are stable | Accepted: an undetected flipped bit and a wipe destroy both copies. **So 0 under-replicated bytes does not prove that both copies are readable.** The wipes no longer meet custody from the random faults. | Not tested |
+| `SuccessiveWipes` does not count a server with a `missing` batch as a possible custodian | **Wider than its reason:** a gap in any stream exempts the server for all streams, and nothing checks that only the absent server has the batch. It can hide a slow restoration but no loss: the wipes stop, and replication and the final checks are required once all servers run. | Open |
+| `SubscriptionsTest` lost its two cases of timeouts for trimming | They tested `Tolerance`, which is deleted. Both slow-read scenarios are unchanged. | |
+| `sendsResumeDuringMergeAsSoonAsTheirSpaceIsFree` replaces the test of 7/16 pinned | That rule is deleted. The 20 s stay and P6 is new, but nothing asserts that sends are not refused again. | |
+| `ownPropertiesOfAnAppAreHeadersUnlessItAsksForTheirMeaning`; `PeerTransportTest` checks order on the control lane | The behaviour changed: a lone `sequence` property is a header, and live batches may be reordered. Their completeness is checked. | |
+
+### As strict, or stricter
+
+| Change | Reason |
+|---|---|
+| `MqttPublishTest`: a resend after a takeover stores two copies in place of one | Both must have the acknowledged id. This fake node does not show that delivery removes one. |
+| `MqttPublishTest`: a refused QoS 2 message keeps id 2; two messages change their QoS | The id is still exact, and the disconnection and the token are still asserted. The single run is now shown only for QoS 0 and 1. |
+| `heldSideStreamsOfClosedSessionsCountAgainstTheLimit` became two tests | Reconnections no longer open streams. The limit of 1,024, the refusal and the live send's 1 s remain. The new test of the limit cannot heal, so it has no merge of 1,024 streams. |
+| `quickSeedsWithBadDisksPass` continues to seed 32 until each fault has occurred | Seeds 1 to 8 still run, every seed must pass, and all 11 counters are required. |
+| `SimulatedDurable` starts after the history floor in place of `Earliest` | The same cursor, used only to create a copy. Its three checks are unchanged, and still run at servers that are catching up. |
+| `reserveStaysFreeForMissingPredecessor` has 32 MiB and more streams | The earlier workload passes with the rule, but no longer fails without it. |
+| `sendToContendedLogHasOutcomeWithinOneSecond` | The 1 s applies to every send for 10 s, not only to the first refusal. It no longer requires a refusal. |
+| `unacknowledgedEndsOfManyStreamsAreReleased` also restarts the actual sequencer; `custodyGrantCountsOnlyForItsRange` reads it from the batch | The assertions are unchanged. |
+| `DataDirectoryFixtureTest` resends the original payload | Other content is now a conflict. The fixture is unchanged. |
+| `ScaleScenarioTest`, `DamagedHistoryScenarioTest`, `ReloadingAuthenticatorTest`, `ClientFailoverTest`, `SessionFixture` | They add CPU costs, cases or assertions. |
+| `SegmentedLogTest`, `JsonLinesInputTest`, `BulkLoad`, the audit's `startAtEarliest` | They follow changed interfaces, with exact expectations. |
+| The simulator: CPU costs, control tasks first, links shared by bytes | CPU costs are off by default, and the scheduler is the real one. Small frames get a larger share of a full link than before. |
+| The oracles compare a named message's numbering key in place of its id | Payload and sequence number are still compared. `SpaceOracle` is new. |
+| The load generator reports latency from acceptance, and skips messages that are 1 s late in runs with rate steps | Latency from the schedule is unchanged, and skipped messages count as missing. The new figure counts only arrivals, so it needs the throughput beside it. |
+
+### Upgrades
+
+Four servers of 0.1.0 were killed under load in a split, once with trimmed logs, and started with 0.2.0. Each kept its history in order,
+and resends of five named producers were delivered once. One fault is open: numbers 21 to 25 of a name, first sent by the new client
+and then resent by that of 0.1.0, were delivered twice. The old client does not say that its producer is named, so its ids have no digest.
