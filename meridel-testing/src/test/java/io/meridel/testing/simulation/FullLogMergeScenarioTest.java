@@ -5,6 +5,7 @@ import static io.meridel.testing.simulation.EventQueue.SECOND;
 import static io.meridel.testing.simulation.RetentionScenarioTest.publishUntilFull;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.meridel.core.Rule;
 import io.meridel.wire.peer.ReplicationFrame;
 import java.util.ArrayList;
 import java.util.Collections;
@@ -75,15 +76,18 @@ class FullLogMergeScenarioTest {
 
   @Test
   void fullServerStaysNearSlowerMemberOfItsView() {
-    long leadCount = measureMaxLeadCount(true);
+    long leadCount = measureMaxLeadCount(true, Set.of());
 
     assertThat(leadCount).isLessThan(100);
-    assertThat(measureMaxLeadCount(false)).isGreaterThan(leadCount * 3 / 2);
+    assertThat(measureMaxLeadCount(false, Set.of())).isGreaterThan(leadCount * 3 / 2);
+    assertThat(measureMaxLeadCount(true, Set.of(Rule.BACKLOG_YIELDS_SCARCE_ROOM)))
+        .isGreaterThan(leadCount * 3 / 2);
   }
 
-  private static long measureMaxLeadCount(boolean pacedMerges) {
+  private static long measureMaxLeadCount(boolean pacedMerges, Set<Rule> disabledRules) {
     Settings settings = new Settings(List.of(4, 1, 1)).limitBudget(BUDGET_BYTES);
     settings.pacedMerges = pacedMerges;
+    settings.disabledRules = disabledRules;
     Scenario scenario = new Scenario(settings);
     SimulatedServer fast = scenario.getServer("site2-1");
     SimulatedServer slow = scenario.getServer("site3-1");

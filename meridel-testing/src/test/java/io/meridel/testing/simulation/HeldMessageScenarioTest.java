@@ -121,9 +121,11 @@ class HeldMessageScenarioTest {
     scenario.publishAndWait(client);
 
     client.moveTo(lagging);
-    client.publish();
+    SentMessage message = client.publish();
     scenario.runFor(lagSeconds * SECOND);
     resume.run();
+    simulation.waitUntil("the message is stored", 4 * SECOND, message::isStored);
+    assertThat(message.isHeld()).isFalse();
     scenario.finish();
 
     assertThat(simulation.getCounters().get("side streams")).isZero();

@@ -15,6 +15,7 @@ import java.util.HashSet;
 import java.util.List;
 import java.util.Set;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.condition.EnabledIfSystemProperty;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 
@@ -26,6 +27,13 @@ class ReroutingScenarioTest {
   @Test
   void sitesWithOverlappingPathsKeepTheirLatencyWithLargeCache() {
     runFlapping(16 << 20);
+  }
+
+  /** With this cache, the backlog of a cut is read from disk. */
+  @Test
+  @EnabledIfSystemProperty(named = "meridel.scale", matches = "true")
+  void sitesThatKeepSomePathKeepTheirLatency() {
+    runFlapping(1 << 20);
   }
 
   @Test
