@@ -49,6 +49,7 @@ link once for each site behind it. A server therefore uses a remote relay only i
 | The timeout includes the parent's round trip | A growing queue raised the timeout as fast as the lag, and the path was never left | The standby's round trip, which is the cost of the move |
 | A parent that has the batch and does not send is at fault | A server with a stalled disk went from parent to parent, and took 2 MiB from each | Its own sync and queue delays extend the timeout |
 | A move is cheap | On a full link of 500 KB/s each move queued another 2 MiB, and 2% of the overload seeds did not recover | A feed starts with 256 KiB, and no timeout runs while an abandoned request drains. The six known seeds then passed; the changes were not measured apart. |
+| A parent that sends nothing for a second is cut off | A batch of 512 KiB takes longer on a full link, so all servers of a site fetched it | A standing queue in the round trip marks the link as full, and lateness adds no request to it |
 | Any standby will do | A forwarded path has a local round trip, so it timed out first, and shared the narrow link | It replaces only a parent that has nothing in flight, or is silent |
 | One sample of a standby's lead suffices | It restarts whenever the awaited batch arrives, so a growing lag can show twice as late | Up to 32 reports are kept |
 | A lead that began before a cut still counts after it | All servers of a site fetched the backlog at the heal: 1.56 times its size | A lead is no older than its link |
@@ -69,3 +70,21 @@ With 5 sites, the worst of 300 intervals had 664 ms, and the slowest message 787
 
 A binary tree cannot keep the ratio of 1.5 with one or two hot streams: an interior server sends such a stream twice, which with its
 share of the rest is already 1.48. Those rates are below 50 MB/s for the hot site.
+
+## Flapping with real processes is worse on saturated processors
+
+`bin/fault-runs flapping` with 28 servers on 16 cores, about 92% busy, on a disk that other work shared. Seed 7, 50 s, one run each:
+
+| Code | Median interval | Worst interval |
+|---|---|---|
+| 0.1.0 | 352 ms | 438 ms |
+| The rule, with the new membership and admission | 2,523 ms | 3,964 ms |
+| The same for 35 s, with tracing | 880 ms | 1,728 ms |
+| Also: a link is full only beyond the server's own queue delay, and a backlog does not return to the tree in its first 2 s | 983 ms | 1,540 ms |
+
+A server used as much processor time as before. The worst intervals of three runs were near 4 s, so we suspected a frame that only the
+4 s keepalive repeats. The trace showed no such stall. It showed busy processors marking nearly every link as full, and backlog changing
+parents soon after each heal, which pauses it each time. The last row addresses both, but its gain is within the noise. The delay of the return was
+removed again: it raised the peak of held messages by a third, and limited to third sites it failed the simulated flapping test. The cause is not isolated, and may not be routing alone.
+
+An earlier build on a 32-core virtual machine, from which the host took up to 23% of the time, had 2 of 10 intervals over 1 s, with a median of 309 ms.

@@ -29,7 +29,9 @@ final class SiteQueues {
         DelayEstimator roundTrips =
             roundTripsBySite.computeIfAbsent(site, _ -> new DelayEstimator());
         roundTrips.record(link.getRoundTrip(), context.getNow());
-        if (roundTrips.getQueueingDelay() > 2 * Links.TICK_INTERVAL) {
+        // Busy processors lengthen a round trip too.
+        if (roundTrips.getQueueingDelay()
+            > 2 * (Links.TICK_INTERVAL + context.getLoad().getRecentQueueDelayMicros())) {
           queuedAtBySite.put(site, context.getNow());
         }
       }
