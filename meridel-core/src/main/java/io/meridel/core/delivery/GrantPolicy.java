@@ -8,7 +8,6 @@ import io.meridel.core.stream.StreamState;
 import io.meridel.core.subscription.Subscriptions;
 import io.meridel.wire.WorkCounter;
 import java.util.ArrayList;
-import java.util.Comparator;
 import java.util.HashMap;
 import java.util.LinkedHashSet;
 import java.util.List;
@@ -17,25 +16,27 @@ import java.util.Set;
 
 /**
  * Computes this server's grant: how much backlog it has durably and its live subscribers can take.
- * The streams share the {@link GrantRate}, and each gets at least the rate at which the backlog is
- * delivered in time. A side stream takes part only once a batch of it waits for a grant, so held
+ * The streams share the {@link GrantWindow}, and each gets at least the rate at which the backlog
+ * is delivered in time. A side stream takes part only once a batch of it waits for a grant, so held
  * ones cost nothing.
  */
 public final class GrantPolicy {
   private static final long MERGE_DEADLINE = 8 * 60 * SECOND;
   private static final long MIN_REMAINING_TIME = 10 * SECOND;
   private static final long MERGE_END_TIMEOUT = 10 * SECOND;
+  private static final double EQUAL_SHARE_WEIGHT = 0.25;
 
   private final Context context;
 
   private final Subscriptions subscriptions;
   private final CurrentView view;
-  private final GrantRate rate = new GrantRate();
+  private final GrantWindow window = new GrantWindow();
   private final Map<StreamState, StreamGrant> streamGrants = new HashMap<>();
   private final Set<StreamGrant> activeGrants = new LinkedHashSet<>();
   private long sampledAt;
   private long updatedAt;
   private long limitedAt;
+  private long awaitedAt;
   private long mergeStartedAt;
 
   public GrantPolicy(Context context, Subscriptions subscriptions, CurrentView view) {
@@ -56,6 +57,7 @@ public final class GrantPolicy {
 
   /** Notes whether only a grant blocks the next batch of {@code stream}. */
   void setAwaitingGrant(StreamState stream, boolean awaiting) {
+    awaitedAt = awaiting ? context.getNow() : awaitedAt;
     if (awaiting || !stream.isSideStream()) {
       activeGrants.add(getStreamGrant(stream));
     } else {
@@ -82,16 +84,10 @@ public final class GrantPolicy {
     boolean merging = context.getAge(limitedAt) <= MERGE_END_TIMEOUT;
     mergeStartedAt = merging ? mergeStartedAt : context.getNow();
     long lag = subscriptions.measureLiveLag(mergeStartedAt);
-    double usedRate = sampleUsedRate(seconds, merging);
-    double feedbackSeconds = (double) feedbackDelay / SECOND;
-    int sharedStreamCount =
-        (int) activeGrants.stream().filter(grant -> !grant.getStream().isSideStream()).count();
-    rate.recordSample(usedRate, sharedStreamCount, lag, feedbackDelay, seconds);
-    if (merging) {
-      rate.adaptRate(seconds, feedbackSeconds);
-    } else {
-      rate.trackLiveTraffic(lag, seconds);
+    if (!merging) {
+      window.recordBaseline(lag, seconds);
     }
+    updateWindow(lag, feedbackDelay, seconds);
     sampleGrowth();
     List<StreamGrant> paced = new ArrayList<>();
     WorkCounter.addVisits(activeGrants.size());
@@ -105,7 +101,7 @@ public final class GrantPolicy {
         stream.setGranted(stream.getDurable());
       }
     }
-    advanceGrants(paced, seconds, feedbackSeconds);
+    advanceGrants(paced, seconds, (double) feedbackDelay / SECOND);
     if (paced.stream()
         .map(StreamGrant::getStream)
         .anyMatch(stream -> stream.getGranted() < stream.getDurable())) {
@@ -113,30 +109,39 @@ public final class GrantPolicy {
     }
   }
 
-  /** Divides the rate equally, and gives what one stream cannot use to the others. */
+  /**
+   * Divides the window mostly by recent use. Every stream gets a part, since the view's grant is
+   * the minimum of its members' and the streams depend on each other.
+   */
   private void advanceGrants(List<StreamGrant> foreign, double seconds, double feedbackSeconds) {
     double minimumRate = computeMinimumRate(foreign);
-    foreign.forEach(
-        streamGrant ->
-            streamGrant.updateBounds(rate, foreign.size(), minimumRate, feedbackSeconds));
-    foreign.sort(Comparator.comparingDouble(StreamGrant::computeDemand));
-    double remainingWork = rate.computeRate() * seconds;
-    for (int index = 0; index < foreign.size(); index++) {
-      remainingWork -=
-          foreign.get(index).advanceGrant(remainingWork / (foreign.size() - index), seconds);
+    double usedRate = foreign.stream().mapToDouble(StreamGrant::getUsedRate).sum();
+    double equalWeight = 1 + EQUAL_SHARE_WEIGHT * usedRate;
+    for (StreamGrant streamGrant : foreign) {
+      double fraction =
+          (streamGrant.getUsedRate() + equalWeight / foreign.size()) / (usedRate + equalWeight);
+      streamGrant.updateGrant(
+          fraction * window.computeLeadWork(), minimumRate, seconds, feedbackSeconds);
     }
-    foreign.forEach(
-        streamGrant -> streamGrant.getStream().setGranted(streamGrant.computeGrantedSequence()));
   }
 
-  /** Returns the used rate of the foreign streams, or before a merge that of all streams. */
-  private double sampleUsedRate(double seconds, boolean merging) {
-    double totalRate = 0;
+  private void updateWindow(long lag, long feedbackDelay, double seconds) {
+    double deliveredWork = 0;
+    double usedRate = 0;
     for (StreamGrant streamGrant : activeGrants) {
-      double usedRate = streamGrant.sampleUsedRate(seconds, rate.computeWorkPerBatch());
-      totalRate += merging && !isForeign(streamGrant.getStream()) ? 0 : usedRate;
+      double work = streamGrant.sampleDeliveredWork(seconds);
+      if (isForeign(streamGrant.getStream())) {
+        deliveredWork += work;
+        usedRate += streamGrant.getUsedRate();
+      }
     }
-    return totalRate;
+    window.update(
+        context.getNow(),
+        deliveredWork,
+        usedRate,
+        lag,
+        feedbackDelay,
+        context.getAge(Math.min(limitedAt, awaitedAt)) < feedbackDelay);
   }
 
   private void sampleGrowth() {

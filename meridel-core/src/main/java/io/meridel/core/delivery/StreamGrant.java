@@ -4,14 +4,6 @@ import io.meridel.core.stream.StreamState;
 
 /** This server's grant of one stream, as a position in the stream's {@link WorkIndex}. */
 final class StreamGrant {
-  /**
-   * The grant runs ahead by these multiples of the allowed and the used work of one feedback delay.
-   * A stream that waits for a dependency thus has a short lead, and resumes without a burst.
-   */
-  private static final double ALLOWED_LEAD = 0.4;
-
-  private static final double USED_LEAD = 1.25;
-
   /** The minimum rate must hold even when busy members take longer than the feedback delay. */
   private static final double REQUIRED_LEAD = 3;
 
@@ -24,13 +16,12 @@ final class StreamGrant {
   private final WorkIndex index;
   private double deliveredWork;
 
-  /**
-   * The granted work that is not delivered. It is negative after a batch that exceeded the grant.
-   */
-  private double leadWork;
+  /** Advances at the minimum rate, and stays near the delivered prefix. */
+  private double requiredSequence;
 
-  private double maxLeadWork;
-  private double requiredRate;
+  /** Other members may have acted on it, so it is never withdrawn. */
+  private long grantedSequence;
+
   private long sampledDelivered;
   private double usedRate;
   private long sampledKnown;
@@ -42,6 +33,7 @@ final class StreamGrant {
     this.index = new WorkIndex(stream.getDelivered());
     this.sampledKnown = stream.getKnown();
     this.sampledDelivered = stream.getDelivered();
+    this.requiredSequence = (double) sampledDelivered;
   }
 
   StreamState getStream() {
@@ -52,15 +44,18 @@ final class StreamGrant {
     return index;
   }
 
-  /** Returns the recently delivered work a second, {@code seconds} after the previous call. */
-  double sampleUsedRate(double seconds, double workPerBatch) {
-    index.setWorkPerBatch(workPerBatch);
+  /** Returns the work delivered in the {@code seconds} since the previous call. */
+  double sampleDeliveredWork(double seconds) {
     double previousWork = index.computeWork((double) sampledDelivered);
     sampledDelivered = stream.getDelivered();
     index.trimTo(sampledDelivered);
     deliveredWork = index.computeWork((double) sampledDelivered);
-    leadWork -= deliveredWork - previousWork;
     usedRate += (deliveredWork - previousWork - usedRate * seconds) / USED_RATE_SECONDS;
+    return deliveredWork - previousWork;
+  }
+
+  /** Returns the recently delivered work a second. */
+  double getUsedRate() {
     return usedRate;
   }
 
@@ -87,46 +82,21 @@ final class StreamGrant {
   }
 
   /**
-   * Sets the bounds for {@link #advanceGrant}, for one of {@code streamCount} streams that needs
-   * {@code minimumRate} messages a second. A grant that reaches into a batch releases all of it;
-   * busy subscribers get up to a second to process that excess.
+   * Grants {@code leadWork} beyond the delivered prefix, or what {@code minimumRate} messages a
+   * second require if that is more. A grant that reaches into a batch releases all of it.
    */
-  void updateBounds(
-      GrantRate grantRate, int streamCount, double minimumRate, double feedbackSeconds) {
-    double requiredWork =
-        index.computeWork(stream.getDelivered() + Math.max(1, minimumRate * feedbackSeconds))
-            - deliveredWork;
-    requiredRate = requiredWork / feedbackSeconds;
-    double shareRate = Math.max(grantRate.computeRate() / streamCount, requiredRate);
-
-    double leadRate =
-        Math.min(
-            ALLOWED_LEAD * shareRate + USED_LEAD * usedRate,
-            (grantRate.isLagging() ? 1 : 2) * grantRate.computeRate());
-    maxLeadWork =
-        Math.min(
-            Math.max(REQUIRED_LEAD * requiredWork, leadRate * feedbackSeconds),
-            index.computeWork((double) stream.getDurable()) - deliveredWork);
-    leadWork =
-        Math.min(Math.max(leadWork, grantRate.isUnderestimated() ? 0 : -shareRate), maxLeadWork);
-  }
-
-  /** Returns the most work that {@link #advanceGrant} would take. */
-  double computeDemand() {
-    return maxLeadWork - leadWork;
-  }
-
-  /** Grants up to {@code offeredWork}, or what {@code seconds} require, and returns the amount. */
-  double advanceGrant(double offeredWork, double seconds) {
-    double work = Math.min(computeDemand(), Math.max(offeredWork, requiredRate * seconds));
-    leadWork += work;
-    return work;
-  }
-
-  long computeGrantedSequence() {
-    return leadWork <= 0
-        ? 0
-        : Math.min(
-            stream.getDurable(), (long) Math.ceil(index.computeSequence(deliveredWork + leadWork)));
+  void updateGrant(double leadWork, double minimumRate, double seconds, double feedbackSeconds) {
+    requiredSequence =
+        Math.clamp(
+            requiredSequence + minimumRate * seconds,
+            sampledDelivered - minimumRate,
+            sampledDelivered + REQUIRED_LEAD * minimumRate * feedbackSeconds);
+    double windowSequence =
+        leadWork > 0
+            ? Math.max(sampledDelivered + 1.0, index.computeSequence(deliveredWork + leadWork))
+            : 0;
+    long sequence = (long) Math.ceil(Math.max(requiredSequence, windowSequence));
+    grantedSequence = Math.min(stream.getDurable(), Math.max(grantedSequence, sequence));
+    stream.setGranted(grantedSequence);
   }
 }

@@ -10,6 +10,7 @@ import java.util.function.ToDoubleFunction;
  */
 final class WorkIndex {
   private static final double WORK_PER_MESSAGE = 100;
+  private static final double WORK_PER_BATCH = 8 << 10;
 
   /** The estimate for messages that arrived before a restart, or have not arrived. */
   private static final int DEFAULT_MESSAGE_WORK = 2048;
@@ -19,29 +20,25 @@ final class WorkIndex {
   /** The spacing grows with the indexed work, so the point count is logarithmic in it. */
   private static final int SPACING_DIVISOR = 1024;
 
-  /** {@code work} leaves out the cost of the batches, which changes with the grant rate. */
-  private record Point(double sequence, double work, long batchCount) {}
+  private record Point(double sequence, double work) {}
 
   /** The points between {@code first} and {@code last}. */
   private final ArrayDeque<Point> points = new ArrayDeque<>();
 
   private Point first;
   private Point last;
-  private double workPerBatch;
 
   /** Starts with a work of 0 at {@code sequence}. */
   WorkIndex(long sequence) {
-    first = new Point(sequence, 0, 0);
+    first = new Point(sequence, 0);
     last = first;
-  }
-
-  void setWorkPerBatch(double work) {
-    workPerBatch = work;
   }
 
   void addBatch(long firstSequence, long lastSequence, int length) {
     extendTo(firstSequence - 1, (firstSequence - 1 - last.sequence()) * DEFAULT_MESSAGE_WORK);
-    extendTo(lastSequence, length + (lastSequence - firstSequence + 1) * WORK_PER_MESSAGE);
+    extendTo(
+        lastSequence,
+        WORK_PER_BATCH + length + (lastSequence - firstSequence + 1) * WORK_PER_MESSAGE);
   }
 
   /** Drops the points that no lookup at or above {@code sequence} needs. */
@@ -53,18 +50,14 @@ final class WorkIndex {
 
   double computeWork(double sequence) {
     return sequence >= last.sequence()
-        ? sumWork(last) + (sequence - last.sequence()) * DEFAULT_MESSAGE_WORK
-        : interpolate(sequence, Point::sequence, this::sumWork);
+        ? last.work() + (sequence - last.sequence()) * DEFAULT_MESSAGE_WORK
+        : interpolate(sequence, Point::sequence, Point::work);
   }
 
   double computeSequence(double work) {
-    return work >= sumWork(last)
-        ? last.sequence() + (work - sumWork(last)) / DEFAULT_MESSAGE_WORK
-        : interpolate(work, this::sumWork, Point::sequence);
-  }
-
-  private double sumWork(Point point) {
-    return point.work() + point.batchCount() * workPerBatch;
+    return work >= last.work()
+        ? last.sequence() + (work - last.work()) / DEFAULT_MESSAGE_WORK
+        : interpolate(work, Point::work, Point::sequence);
   }
 
   private void extendTo(long sequence, double work) {
@@ -74,7 +67,7 @@ final class WorkIndex {
           >= Math.max(MIN_POINT_SPACING, (last.work() - first.work()) / SPACING_DIVISOR)) {
         points.add(last);
       }
-      last = new Point(sequence, last.work() + work, last.batchCount() + 1);
+      last = new Point(sequence, last.work() + work);
     }
   }
 

@@ -37,6 +37,8 @@ public final class Peer {
   private long replyDeadline = Long.MAX_VALUE;
   private long pingReceivedAt;
   private long peerSentMicros;
+  private long ownQueueDelayMicros;
+  private long peerQueueDelayMicros;
   private long peerPingInterval = 100 * MILLISECOND;
   private long pingSentAt;
   private long announcedInterval;
@@ -161,11 +163,12 @@ public final class Peer {
   }
 
   /**
-   * Returns the time that frames to the peer spend in queues. The round trip's queueing delay
-   * bounds the error that clock drift adds.
+   * Returns the time that frames to the peer spend in the network's queues, without that in the two
+   * servers' task queues. The round trip's queueing delay bounds the error that clock drift adds.
    */
   public long getQueueingDelay() {
-    return Math.min(outboundDelay.getQueueingDelay(), roundTrip.getQueueingDelay());
+    long measuredMicros = Math.min(outboundDelay.getQueueingDelay(), roundTrip.getQueueingDelay());
+    return Math.max(0, measuredMicros - ownQueueDelayMicros - peerQueueDelayMicros);
   }
 
   public void send(PeerFrame frame) {
@@ -232,6 +235,8 @@ public final class Peer {
     }
     pingReceivedAt = now;
     peerSentMicros = ping.sentMicros();
+    ownQueueDelayMicros = context.getLoad().getQueueDelayMicros();
+    peerQueueDelayMicros = ping.queueDelayMillis() * MILLISECOND;
     peerPingInterval = ping.intervalMillis() * MILLISECOND;
     heardByPeer = ping.hearing();
     listedByPeer = ping.listed();
@@ -289,6 +294,7 @@ public final class Peer {
               now,
               echo,
               (int) (interval / MILLISECOND),
+              (int) (ownQueueDelayMicros / MILLISECOND),
               now < requiredUntil,
               isHeartbeatCurrent(),
               listed,

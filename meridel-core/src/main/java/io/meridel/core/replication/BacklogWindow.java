@@ -15,12 +15,13 @@ import io.meridel.core.runtime.SyncDelay;
 final class BacklogWindow {
   private static final long TARGET_DELAY = 30 * MILLISECOND;
   private static final long BUSY_DELAY = 12 * MILLISECOND;
-  private static final double MAX_YIELD = 0.1;
+  private static final double YIELD_PER_LONG_LEAD = 0.1;
+  private static final double MAX_YIELD = 0.3;
   private static final double GAIN = 0.12;
   private static final double RECOVERY_GAIN = 0.15;
   private static final double MAX_DECREASE = 0.5;
   private static final double MIN_BYTES = 16 << 10;
-  private static final double INITIAL_BYTES = 256 << 10;
+  private static final double INITIAL_BYTES = 128 << 10;
   private static final double MAX_BYTES = 256 << 20;
   private static final long MAX_BURST = 2 * MILLISECOND;
 
@@ -43,10 +44,10 @@ final class BacklogWindow {
   private final Context context;
   private final Peer peer;
   private final SyncDelay syncDelay;
-  private final DelayTolerance tolerance = new DelayTolerance();
+
   private double windowBytes = INITIAL_BYTES;
   private double peakBytes = INITIAL_BYTES;
-  private long drainIndex;
+
   private long inFlightBytes;
   private long nextSendAt;
   private long limitedAt;
@@ -101,10 +102,10 @@ final class BacklogWindow {
   void onAcknowledged(int length, long latency, int leadMillis) {
 
     inFlightBytes -= length;
-    long delay = measureOwnDelay();
+    peakBytes = Math.max(peakBytes, windowBytes);
+    long delay = peer.getQueueingDelay() + syncDelay.computeExcess();
     long roundTrip = computeRoundTrip();
     long feedbackDelay = peer.isLocal() ? SITE_FEEDBACK_DELAY : WIDE_AREA_FEEDBACK_DELAY;
-
     double change = GAIN * Math.clamp((double) (TARGET_DELAY - delay) / (roundTrip + 1), -1, 1);
     if (delay > TARGET_DELAY + BUSY_DELAY) {
       // A full buffer hides how large the excess is. The rest of it waits in this server's socket.
@@ -114,16 +115,17 @@ final class BacklogWindow {
     if (delay > BUSY_DELAY) {
       congestedAt = context.getNow();
       if (windowBytes > peakBytes / 16) {
-        change -= MAX_YIELD * Math.clamp((double) leadMillis / ReadAhead.LONG_LEAD_MILLIS, 0, 1);
+        change -=
+            Math.min(MAX_YIELD, YIELD_PER_LONG_LEAD * leadMillis / ReadAhead.LONG_LEAD_MILLIS);
       }
-    } else if (context.getAge(congestedAt)
-        > 4 * (Math.max(roundTrip, feedbackDelay) + TARGET_DELAY)) {
+    } else if (leadMillis < ReadAhead.LONG_LEAD_MILLIS
+        && context.getAge(congestedAt) > 4 * (Math.max(roundTrip, feedbackDelay) + TARGET_DELAY)) {
       change = Math.max(change, 1 - (double) delay / BUSY_DELAY);
     }
     if (delay < TARGET_DELAY
         && leadMillis < ReadAhead.LONG_LEAD_MILLIS / 4
-        && windowBytes < peakBytes / 4) {
-      // Delivery waits for a window that has yielded its share.
+        && (delay < BUSY_DELAY || windowBytes < peakBytes / 4)) {
+      // Delivery waits for this stream, so it takes what the others yield.
       change += RECOVERY_GAIN;
     }
     // On a short link, many windows pass before the next sample of the delay.
@@ -138,18 +140,5 @@ final class BacklogWindow {
 
   private long computeRoundTrip() {
     return peer.getRoundTrip() + syncDelay.computeExcess();
-  }
-
-  private long measureOwnDelay() {
-    long index = context.getWallMillis() / DRAIN_PERIOD_MILLIS;
-    if (index != drainIndex) {
-      drainIndex = index;
-      tolerance.halve();
-    }
-    peakBytes = Math.max(peakBytes, windowBytes);
-    long delay = peer.getQueueingDelay() + syncDelay.computeExcess();
-    tolerance.record(
-        delay, TARGET_DELAY + BUSY_DELAY, windowBytes < peakBytes / 4, context.getNow());
-    return Math.max(0, delay - tolerance.getTolerance());
   }
 }

@@ -22,7 +22,7 @@ final class ReceiveWindows {
   private final Deliverer deliverer;
   private final ReserveGate gate;
 
-  private final DiskWindow diskWindow;
+  private final BacklogCreditPool creditPool;
   private int fetchCount;
   private int backlogFetchCount;
   private long tickedAt;
@@ -34,19 +34,19 @@ final class ReceiveWindows {
     this.deliverer = deliverer;
     this.gate = gate;
 
-    this.diskWindow = new DiskWindow(syncDelay);
+    this.creditPool = new BacklogCreditPool(syncDelay);
   }
 
   /** {@code backlogFetches} are those of the {@code openCount} fetches that lack backlog. */
   void tick(Collection<StreamFetch> backlogFetches, int openCount) {
-    diskWindow.tick(backlogFetchCount > 0, context.getLog().getAppendedPosition());
+    creditPool.tick(backlogFetchCount > 0, context.getLog().getAppendedPosition());
     long horizonMillis =
         backlogFetches.stream()
             .filter(StreamFetch::isReceivingBacklog)
             .mapToLong(fetch -> fetch.getRequest().getReadAhead().getTimestampMillis())
             .min()
             .orElse(Long.MAX_VALUE);
-    Map<Long, DiskWindow.Progress> backlogProgress = new HashMap<>();
+    Map<Long, BacklogCreditPool.Progress> backlogProgress = new HashMap<>();
     for (StreamFetch fetch : backlogFetches) {
       StreamState stream = fetch.getStream();
       fetch
@@ -55,12 +55,13 @@ final class ReceiveWindows {
           .update(horizonMillis, deliverer.getHeldBytes(stream), context.getAge(tickedAt));
       if (fetch.isReceivingBacklog()) {
         backlogProgress.put(
-            stream.getId(), new DiskWindow.Progress(stream.getKnown(), stream.getReceived()));
+            stream.getId(),
+            new BacklogCreditPool.Progress(stream.getKnown(), stream.getReceived()));
       }
     }
     fetchCount = openCount;
     backlogFetchCount = backlogProgress.size();
-    diskWindow.sampleProgress(context.getNow(), backlogProgress);
+    creditPool.sampleProgress(context.getNow(), backlogProgress);
     tickedAt = context.getNow();
   }
 
@@ -91,14 +92,14 @@ final class ReceiveWindows {
   /** Held backlog cannot be freed, so it must leave most of the log's room to live traffic. */
   private long computeBacklogBytes(StreamFetch fetch) {
 
-    if (diskWindow.isCongested()
+    if (creditPool.isCongested()
         && fetch.getRequest().getReadAhead().getLeadMillis() > ReadAhead.LONG_LEAD_MILLIS
         && !fetch.getStream().isSideStream()) {
       // Any credit admits a whole batch, which is an equal share of a small window.
       return 0;
     }
     int count = Math.max(1, backlogFetchCount);
-    long diskBytes = diskWindow.computeBytes(fetch.getRequest().getParentRoundTrip()) / count;
+    long diskBytes = creditPool.computeBytes(fetch.getRequest().getParentRoundTrip()) / count;
     return Math.min(diskBytes, gate.computeBacklogCreditBytes(fetch.getStream()));
   }
 }

@@ -2,6 +2,8 @@ package io.meridel.core.runtime;
 
 import static io.meridel.core.runtime.Context.MILLISECOND;
 
+import java.util.Arrays;
+
 /**
  * Measures how much longer appends wait for their sync since this server began to receive, send or
  * replay backlog. A live message waits for several syncs in a row, and a busy disk and busy
@@ -10,12 +12,15 @@ import static io.meridel.core.runtime.Context.MILLISECOND;
 public final class SyncDelay {
   private static final long MIN_MARGIN = 15 * MILLISECOND;
   private static final long MAX_MARGIN = 40 * MILLISECOND;
-  private static final double RECENT_WEIGHT = 0.25;
+
   private static final double BASELINE_WEIGHT = 0.02;
   private static final int QUIET_TICK_COUNT = 50;
 
+  /** A pause of the process lengthens one or two samples, and a queue all of them. */
+  private final long[] recentDelays = new long[4];
+
+  private int nextSampleIndex;
   private long latestDelay;
-  private double recentDelay;
   private double baselineDelay = (double) MAX_MARGIN;
   private long ticksSinceBacklog = QUIET_TICK_COUNT;
 
@@ -28,7 +33,8 @@ public final class SyncDelay {
   public void recordSample(long delay) {
     ticksSinceBacklog++;
     latestDelay = delay;
-    recentDelay += RECENT_WEIGHT * (delay - recentDelay);
+    recentDelays[nextSampleIndex] = delay;
+    nextSampleIndex = (nextSampleIndex + 1) % recentDelays.length;
     if (delay > 0 && ticksSinceBacklog > QUIET_TICK_COUNT) {
       // A stall must not raise the baseline by its whole length.
       baselineDelay += BASELINE_WEIGHT * (Math.min(delay, 2 * computeTarget()) - baselineDelay);
@@ -48,8 +54,8 @@ public final class SyncDelay {
     return latestDelay;
   }
 
-  /** Returns by how much the mean of the last few samples exceeds the target. */
+  /** Returns by how much the lowest of the last few samples exceeds the target. */
   public long computeExcess() {
-    return Math.max(0, (long) recentDelay - computeTarget());
+    return Math.max(0, Arrays.stream(recentDelays).min().orElseThrow() - computeTarget());
   }
 }

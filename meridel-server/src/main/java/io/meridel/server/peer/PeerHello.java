@@ -30,7 +30,7 @@ public record PeerHello(
     int index) {
   static final int VERSION = 2;
   static final int MAX_BYTES = 1024;
-  static final int MAX_CONNECTIONS_PER_LANE = 16;
+  static final int MAX_CONNECTIONS_PER_LANE = 32;
   static final Codec<PeerHello> CODEC = Codec.derive(PeerHello.class);
 
   public PeerHello {

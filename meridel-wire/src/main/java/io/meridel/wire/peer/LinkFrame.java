@@ -8,6 +8,7 @@ public sealed interface LinkFrame extends PeerFrame {
    * A heartbeat.
    *
    * @param echoMicros the receiver's last {@code sentMicros} plus the time since it arrived, or 0
+   * @param queueDelayMillis the delay of the sender's task queue when the echoed ping arrived
    * @param required whether the sender needs this link, so that the receiver must keep answering
    * @param hearing whether the sender gets the receiver's pings
    * @param listed whether the sender's roster has or has had the receiver
@@ -17,6 +18,7 @@ public sealed interface LinkFrame extends PeerFrame {
       long sentMicros,
       long echoMicros,
       int intervalMillis,
+      int queueDelayMillis,
       boolean required,
       boolean hearing,
       boolean listed,

@@ -11,12 +11,12 @@ import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 
 /** One backlog stream of 1 KiB messages, on a disk whose syncs always take 100 ms. */
-final class DiskWindowTest {
+final class BacklogCreditPoolTest {
   private static final long SYNC_DELAY = 100 * MILLISECOND;
   private static final long INITIAL_BACKLOG_COUNT = 2_000_000;
 
   private final SyncDelay syncDelay = new SyncDelay();
-  private final DiskWindow window = new DiskWindow(syncDelay);
+  private final BacklogCreditPool window = new BacklogCreditPool(syncDelay);
 
   @Test
   void gainsOnAStreamThatOutgrowsTheMinimumWindow() {
@@ -62,7 +62,7 @@ final class DiskWindowTest {
       window.tick(true, 0);
       known += growthPerSecond * SYNC_DELAY / SECOND;
       received += window.computeBytes(0) >> 10;
-      window.sampleProgress(now, Map.of(1L, new DiskWindow.Progress(known, received)));
+      window.sampleProgress(now, Map.of(1L, new BacklogCreditPool.Progress(known, received)));
     }
     return known - received;
   }

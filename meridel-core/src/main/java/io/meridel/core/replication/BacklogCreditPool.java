@@ -8,20 +8,22 @@ import io.meridel.core.runtime.SyncDelay;
 import java.util.Map;
 
 /**
- * Paces backlog by the time that syncs take, so that it fills the disk's spare bandwidth and live
- * batches do not wait behind it. A disk that is slow whatever its load still gets the minimum.
+ * The credit that all backlog streams of a receiver share. Its one signal is the standing wait for
+ * a sync, which a busy disk and a busy protocol thread both lengthen.
  *
  * <p>The minimum rises while backlog does not gain on its streams. On a disk that live traffic
  * keeps busy, a server that once fell behind would otherwise never catch up (journal/overload.md).
  */
-final class DiskWindow {
+final class BacklogCreditPool {
 
   private static final long STALL_DELAY = 500 * MILLISECOND;
   private static final double MIN_BYTES = 1 << 20;
   private static final double INITIAL_BYTES = 4 << 20;
   private static final double MAX_BYTES = 64 << 20;
-  private static final double GROWTH_PER_TICK = 1.1;
-  private static final double DECAY_PER_TICK = 0.8;
+  private static final double GROWTH_PER_TICK = 1.05;
+  private static final double SLOW_START_GROWTH_PER_TICK = 1.2;
+  private static final int TICKS_BEFORE_SLOW_START = 25;
+  private static final double DECAY_PER_TICK = 0.85;
 
   private static final double RATE_WEIGHT_PER_TICK = 0.2;
 
@@ -34,6 +36,7 @@ final class DiskWindow {
   record Progress(long known, long received) {}
 
   private final SyncDelay syncDelay;
+  private long uncongestedTickCount;
   private long tickPosition;
   private double bytesPerTick;
   private Map<Long, Progress> sampledProgress = Map.of();
@@ -43,7 +46,7 @@ final class DiskWindow {
   private boolean stalled;
   private boolean congested;
 
-  DiskWindow(SyncDelay syncDelay) {
+  BacklogCreditPool(SyncDelay syncDelay) {
     this.syncDelay = syncDelay;
   }
 
@@ -59,7 +62,12 @@ final class DiskWindow {
         Math.max(
             INITIAL_BYTES,
             bytesPerTick * (syncDelay.computeTarget() + TRANSFER_DELAY) / Links.TICK_INTERVAL);
-    double factor = syncDelay.isAboveTarget() ? DECAY_PER_TICK : GROWTH_PER_TICK;
+    uncongestedTickCount = syncDelay.computeExcess() > 0 ? 0 : uncongestedTickCount + 1;
+    double growth =
+        uncongestedTickCount > TICKS_BEFORE_SLOW_START
+            ? SLOW_START_GROWTH_PER_TICK
+            : GROWTH_PER_TICK;
+    double factor = uncongestedTickCount == 0 ? DECAY_PER_TICK : growth;
     windowBytes = Math.clamp(Math.min(windowBytes * factor, provenBytes), minBytes, MAX_BYTES);
     congested = windowBytes < Math.min(provenBytes, MAX_BYTES);
   }

@@ -1,0 +1,125 @@
+package io.meridel.core.delivery;
+
+import static io.meridel.core.runtime.Context.MILLISECOND;
+import static io.meridel.core.runtime.Context.SECOND;
+
+import io.meridel.core.link.Links;
+import java.util.ArrayDeque;
+
+/**
+ * Limits the backlog's work that is granted and that the slowest live subscriber has not processed.
+ * Its one signal is that subscriber's lag. A subscriber that stops therefore stops the grant at
+ * once, and a window that is too large causes a bounded lag. See journal/merge-speed.md.
+ */
+final class GrantWindow {
+  private static final long MIN_TARGET_LAG_MICROS = 40 * MILLISECOND;
+  private static final long MAX_BASELINE_LAG_MICROS = 300 * MILLISECOND;
+
+  /** The view's grant moves in steps that grow with the feedback delay, and each step queues. */
+  private static final double TARGET_LAG_PER_FEEDBACK_DELAY = 1.0 / 6;
+
+  /** The baseline rises faster than it falls, and so settles near the peaks of the lag. */
+  private static final double BASELINE_RISE_SECONDS = 0.3;
+
+  private static final double BASELINE_FALL_SECONDS = 2;
+  private static final double INITIAL_WORK = 768 << 10;
+  private static final double MIN_WORK = 64 << 10;
+  private static final int FEEDBACK_DELAYS_BEFORE_SLOW_START = 2;
+  private static final double MAX_WINDOWS_PER_FEEDBACK_DELAY = 2;
+
+  /** After a lag the gain returns gradually, since doubling near the limit would oscillate. */
+  private static final double FEEDBACK_DELAYS_TO_FULL_GAIN = 8;
+
+  private static final long LONG_AGO = Long.MIN_VALUE / 2;
+
+  private record Delivery(long timeMicros, double work) {}
+
+  /** The deliveries that the slowest subscriber has not reached. */
+  private final ArrayDeque<Delivery> queuedDeliveries = new ArrayDeque<>();
+
+  private double queuedWork;
+
+  /** The granted work that is not delivered. It is negative after a batch that exceeded it. */
+  private double leadWork;
+
+  private double windowWork = INITIAL_WORK;
+  private double baselineLagMicros;
+  private long slowStartAt = LONG_AGO;
+  private long updatedAt;
+
+  /**
+   * Takes a sample outside a merge. Its lag is the baseline, which no slower merge could remove.
+   */
+  void recordBaseline(long lagMicros, double seconds) {
+    slowStartAt = LONG_AGO;
+    double change = Math.clamp(lagMicros, 0, MAX_BASELINE_LAG_MICROS) - baselineLagMicros;
+    baselineLagMicros +=
+        change * seconds / (change > 0 ? BASELINE_RISE_SECONDS : BASELINE_FALL_SECONDS);
+  }
+
+  /**
+   * Takes the work delivered since the previous call, and its recent mean for each second. While
+   * one window is processed, the window doubles if the subscribers are mostly idle, and otherwise
+   * moves to the size that gives the target lag. It grows only while it is {@code limiting}
+   * delivery.
+   */
+  void update(
+      long now,
+      double deliveredWork,
+      double workPerSecond,
+      long lagMicros,
+      long feedbackMicros,
+      boolean limiting) {
+    double processedWork = updateQueue(now, deliveredWork, lagMicros);
+    double targetMicros =
+        Math.max(MIN_TARGET_LAG_MICROS, TARGET_LAG_PER_FEEDBACK_DELAY * feedbackMicros);
+    double addedLagMicros = lagMicros - baselineLagMicros;
+    if (addedLagMicros > targetMicros / 2) {
+      slowStartAt = now + FEEDBACK_DELAYS_BEFORE_SLOW_START * feedbackMicros;
+    }
+    double gain = (targetMicros - addedLagMicros) / (feedbackMicros + lagMicros);
+    if (now >= slowStartAt) {
+      gain =
+          Math.max(
+              gain,
+              Math.min(1, (now - slowStartAt) / (FEEDBACK_DELAYS_TO_FULL_GAIN * feedbackMicros)));
+    }
+    // An unused window is unproven, and would cause a burst when another limit is lifted.
+    double provenWork = Math.max(INITIAL_WORK, 2 * workPerSecond * feedbackMicros / SECOND);
+    windowWork =
+        Math.clamp(
+            windowWork + (limiting ? gain : Math.min(0, gain)) * processedWork,
+            MIN_WORK,
+            provenWork);
+    // A window that is granted at once would return as one burst in every round.
+    double stepWork =
+        MAX_WINDOWS_PER_FEEDBACK_DELAY * windowWork * (now - updatedAt) / feedbackMicros;
+    updatedAt = now;
+    leadWork =
+        Math.min(
+            Math.max(0, windowWork - queuedWork),
+            Math.max(-windowWork, leadWork - deliveredWork) + stepWork);
+  }
+
+  /** Returns how far the grant may run ahead of delivery. */
+  double computeLeadWork() {
+    return Math.max(0, leadWork);
+  }
+
+  /** Returns the work that has left the queue. */
+  private double updateQueue(long now, double deliveredWork, long lagMicros) {
+    if (deliveredWork > 0) {
+      queuedDeliveries.add(new Delivery(now, deliveredWork));
+      queuedWork += deliveredWork;
+    }
+    // A lag shows up to two ticks after the delivery that causes it.
+    long processedUntil = now - Math.max(0, lagMicros) - 3 * Links.TICK_INTERVAL / 2;
+    double processedWork = 0;
+    while (!queuedDeliveries.isEmpty()
+        && queuedDeliveries.element().timeMicros() < processedUntil) {
+      processedWork += queuedDeliveries.remove().work();
+    }
+    queuedWork -= processedWork;
+    return processedWork;
+  }
+}

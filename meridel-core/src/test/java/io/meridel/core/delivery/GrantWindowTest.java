@@ -1,0 +1,79 @@
+package io.meridel.core.delivery;
+
+import static io.meridel.core.link.Links.TICK_INTERVAL;
+import static io.meridel.core.runtime.Context.MILLISECOND;
+import static io.meridel.core.runtime.Context.SECOND;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.util.ArrayList;
+import java.util.List;
+import org.junit.jupiter.api.Test;
+
+/** The step response with one subscriber, an endless backlog, and grants that take 100 ms. */
+final class GrantWindowTest {
+  private static final int GRANT_DELAY_TICKS = 5;
+  private static final long FEEDBACK_MICROS = 200 * MILLISECOND;
+  private static final int TICKS_PER_SECOND = (int) (SECOND / TICK_INTERVAL);
+  private static final double CAPACITY = 1.5e9;
+
+  private final GrantWindow window = new GrantWindow();
+  private final List<Double> grantedByTick = new ArrayList<>();
+  private final List<Double> deliveredByTick = new ArrayList<>();
+  private double deliveredWork;
+  private double processedWork;
+  private double usedRate;
+  private int processedTickCount;
+
+  private record Response(double utilization, long maxLagMillis) {}
+
+  @Test
+  void reachesFullSpeedWithinTwoSeconds() {
+    assertThat(runSeconds(2, CAPACITY).maxLagMillis()).isLessThan(200);
+    assertThat(runSeconds(1, CAPACITY).utilization()).isGreaterThan(0.95);
+    Response steady = runSeconds(10, CAPACITY);
+    assertThat(steady.utilization()).isGreaterThan(0.95);
+    assertThat(steady.maxLagMillis()).isLessThan(200);
+  }
+
+  @Test
+  void followsSubscriberThatSlowsAndRecovers() {
+    runSeconds(4, CAPACITY);
+    assertThat(runSeconds(3, CAPACITY / 2).maxLagMillis()).isLessThan(350);
+    assertThat(runSeconds(2, CAPACITY / 2).maxLagMillis()).isLessThan(200);
+    runSeconds(1, CAPACITY);
+    assertThat(runSeconds(2, CAPACITY).utilization()).isGreaterThan(0.95);
+  }
+
+  @Test
+  void stoppedSubscriberStopsTheGrant() {
+    runSeconds(4, CAPACITY);
+    runSeconds(2, 0);
+    assertThat(deliveredWork - processedWork).isLessThan(CAPACITY / 4);
+  }
+
+  private Response runSeconds(int seconds, double capacity) {
+    double startWork = processedWork;
+    long maxLagMicros = 0;
+    for (int step = 0; step < seconds * TICKS_PER_SECOND; step++) {
+      int tick = grantedByTick.size();
+      double work =
+          tick < GRANT_DELAY_TICKS
+              ? 0
+              : Math.max(0, grantedByTick.get(tick - GRANT_DELAY_TICKS) - deliveredWork);
+      deliveredWork += work;
+      deliveredByTick.add(deliveredWork);
+      usedRate += (work * TICKS_PER_SECOND - usedRate) / 15;
+      processedWork = Math.min(deliveredWork, processedWork + capacity / TICKS_PER_SECOND);
+      while (processedTickCount <= tick
+          && deliveredByTick.get(processedTickCount) <= processedWork) {
+        processedTickCount++;
+      }
+      long lagMicros = (tick + 1 - processedTickCount) * TICK_INTERVAL;
+      window.update(tick * TICK_INTERVAL, work, usedRate, lagMicros, FEEDBACK_MICROS, true);
+      grantedByTick.add(deliveredWork + window.computeLeadWork());
+      maxLagMicros = Math.max(maxLagMicros, lagMicros);
+    }
+    return new Response(
+        (processedWork - startWork) / capacity / seconds, maxLagMicros / MILLISECOND);
+  }
+}
