@@ -2,6 +2,7 @@ package io.meridel.audit;
 
 import io.meridel.audit.check.CheckCommand;
 import io.meridel.audit.recorder.RecordCommand;
+import io.meridel.audit.recorder.RetirementCommand;
 import java.time.Duration;
 import picocli.CommandLine;
 import picocli.CommandLine.Command;
@@ -14,7 +15,7 @@ import picocli.CommandLine.TypeConversionException;
     name = "audit",
     description = "Record what clients send and receive, and check it against the promises.",
     footer = "%n'audit bundle DIRECTORY' writes a copy of this command that needs only Java.",
-    subcommands = {RecordCommand.class, CheckCommand.class})
+    subcommands = {RecordCommand.class, RetirementCommand.class, CheckCommand.class})
 public final class AuditCommand {
   @Option(
       names = {"-h", "--help"},

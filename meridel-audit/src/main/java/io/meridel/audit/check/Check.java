@@ -25,7 +25,14 @@ enum Check {
   GROUPS("a group lists the apps of the component", "samples"),
   TOKENS("token comparisons agree with causal order", "comparisons"),
   SESSIONS("a subscription ends only for a documented cause", "subscriptions"),
-  CONTENT("subjects and payloads arrive as they were sent", "deliveries");
+  CONTENT("subjects and payloads arrive as they were sent", "deliveries"),
+  PRODUCERS("a reused number has a new id, and a resend the same", "conditions"),
+  FILTERS("a durable subscription refuses other filters", "attachments"),
+  RETIREMENT("a durable subscription outlasts its retired server", "subscriptions"),
+  QUIET("a filtered cursor advances without matches", "conditions"),
+  MQTT_RESUME("a persistent session resumes at any server", "connections"),
+  TAKEOVER("a move ends the client's previous connection", "moves"),
+  WILLS("a client that has moved has no will published", "moves");
 
   final String description;
   final String unit;

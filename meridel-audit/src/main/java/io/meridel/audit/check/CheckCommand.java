@@ -141,6 +141,9 @@ public final class CheckCommand implements Callable<Integer> {
         topology.withExemptions(new FullLogExemptions(history, topology, report).findExemptions());
     new StatusChecker(history, topology, report).checkServers();
     new MembershipChecker(history, topology, exemptTopology, report).checkSamples();
+    new ProducerChecker(history, topology, report).checkReusedNames();
+    new CursorChecker(history, topology, report).checkCursors();
+    new MqttSessionChecker(history, topology, exemptTopology, report).checkSessions();
     new LivenessChecker(history, exemptTopology, report).checkTimeLimits();
   }
 }

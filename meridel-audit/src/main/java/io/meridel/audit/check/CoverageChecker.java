@@ -1,8 +1,11 @@
 package io.meridel.audit.check;
 
+import io.meridel.audit.record.Event.IdleResumed;
+import io.meridel.audit.record.Event.QuietPeriod;
 import io.meridel.audit.record.Event.Result;
 import io.meridel.audit.record.Event.Stable;
 import io.meridel.audit.record.Event.Status;
+import io.meridel.audit.record.Event.WillDelivered;
 import io.meridel.audit.record.PublisherKind;
 import io.meridel.audit.record.SubscriberKind;
 import java.util.BitSet;
@@ -31,11 +34,28 @@ record CoverageChecker(History history, Topology topology, Report report) {
             "delivery to the subscriber " + kind);
       }
       checkStatusGaps(server);
+      checkQuietSubscribers(server);
     }
+    report.addCase(
+        Check.COVERAGE,
+        !history.getEvents(WillDelivered.class).isEmpty(),
+        () -> "no will was delivered");
     report.addCase(
         Check.COVERAGE,
         !history.getEvents(Stable.class).isEmpty(),
         () -> "no awaitStable completed");
+  }
+
+  private void checkQuietSubscribers(int server) {
+    requireEvent(
+        history.getEvents(QuietPeriod.class).stream()
+            .anyMatch(period -> period.server() == server && period.advanced()),
+        server,
+        "progress of a filtered cursor");
+    requireEvent(
+        history.getEvents(IdleResumed.class).stream().anyMatch(idle -> idle.server() == server),
+        server,
+        "attachment to the idle durable subscription");
   }
 
   private boolean hasDelivery(int server, SubscriberKind kind) {

@@ -52,7 +52,7 @@ record OutcomeChecker(History history, Topology topology, Report report) {
 
   private boolean isAcknowledgementPossible(History.Burst burst, Outcome outcome) {
     PublisherKind kind = PublisherKind.getKind(burst.getPublisher());
-    boolean namesServers = kind != PublisherKind.MQTT3 && kind != PublisherKind.MQTT5;
+    boolean namesServers = !kind.usesMqtt();
     Topology.Graph graph = topology.getPossibleGraph(burst.sent().time(), outcome.time());
     IntStream origins =
         kind.isPinned()

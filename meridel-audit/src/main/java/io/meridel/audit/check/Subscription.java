@@ -19,7 +19,11 @@ import org.jspecify.annotations.Nullable;
 /** What one subscription received. Messages are indexes into {@link History}. */
 final class Subscription {
   private static final Set<SubscriberKind> TIMED_KINDS =
-      Set.of(SubscriberKind.PINNED, SubscriberKind.VIEWS, SubscriberKind.DURABLE);
+      Set.of(
+          SubscriberKind.PINNED,
+          SubscriberKind.VIEWS,
+          SubscriberKind.DURABLE,
+          SubscriberKind.DETACHED);
 
   /** An event of the subscription, and the number of deliveries before it. */
   record Entry(int offset, Event event) {}
@@ -34,6 +38,7 @@ final class Subscription {
   private final Map<Integer, Integer> lastSerials = new HashMap<>();
   private int[] messages = new int[16];
   private int count;
+  private int lastTime;
 
   Subscription(Opened opened) {
     this.opened = opened;
@@ -42,6 +47,7 @@ final class Subscription {
   /** Decodes {@code event}. {@code resolver} returns -1 for a key that was never sent. */
   void addDeliveries(Delivered event, Function<MessageKey, Integer> resolver) {
     addEntry(new Delivered(event.time(), getName(), event.viewId().intern(), List.of()));
+    lastTime = event.time();
     for (int index = 0; index < event.runs().size(); index += 3) {
       int publisher = event.runs().get(index);
       int serial = lastSerials.getOrDefault(publisher, 0) + event.runs().get(index + 1);
@@ -70,6 +76,11 @@ final class Subscription {
 
   int getCount() {
     return count;
+  }
+
+  /** Returns the time of the last delivery, or 0. */
+  int getLastTime() {
+    return lastTime;
   }
 
   int getMessage(int offset) {

@@ -16,7 +16,8 @@ record SubscriptionChecker(History history, Topology topology, Report report) {
       int[] positions = subscription.computePositions(history.getMessageCount());
       int server = subscription.opened.server();
       Optional<Fault> wipe = topology.findLastWipe(server, 0, History.NEVER);
-      if (subscription.opened.kind() == SubscriberKind.DURABLE) {
+      if (subscription.opened.kind() == SubscriberKind.DURABLE
+          || subscription.opened.kind() == SubscriberKind.DETACHED) {
         checkDurableDuplicates(subscription);
       } else {
         checkDuplicates(subscription, positions);
@@ -69,23 +70,28 @@ record SubscriptionChecker(History history, Topology topology, Report report) {
     }
   }
 
-  /**
-   * A wiped server loses its copy of a durable subscription, so a message may repeat across a wipe.
-   */
   private void checkDurableDuplicates(Subscription subscription) {
     Map<Integer, Integer> lastTimes = new HashMap<>();
     subscription.forEachDelivery(
         (message, time) -> {
           Integer lastTime = lastTimes.put(message, time);
           requireFirstDelivery(
-              lastTime == null
-                  || topology
-                      .findLastWipe(
-                          subscription.opened.server(), lastTime - topology.recoveryMillis, time)
-                      .isPresent(),
+              lastTime == null || mayRepeat(subscription.opened, lastTime, time),
               subscription,
               message);
         });
+  }
+
+  /**
+   * A wiped server continues from the last published cursor. So does any other server, which only
+   * the detached subscriber uses; that one also abandons an acknowledgement after a timeout.
+   */
+  private boolean mayRepeat(Opened opened, int lastTime, int time) {
+    return opened.kind() == SubscriberKind.DETACHED
+        ? !topology.isHealthy(opened.server(), lastTime, time)
+        : topology
+            .findLastWipe(opened.server(), lastTime - topology.recoveryMillis, time)
+            .isPresent();
   }
 
   private void requireFirstDelivery(boolean passed, Subscription subscription, int message) {
@@ -117,18 +123,18 @@ record SubscriptionChecker(History history, Topology topology, Report report) {
           !topology.isHealthy(
               server, closed.time() - LivenessChecker.TIMEOUT_MILLIS, Math.max(0, closed.time()));
       case Closed.SESSION_LOST ->
-          subscription.subscribedTime == History.NEVER
-              || history.hasTrimmed(server)
-              || topology
-                  .findFaults(server, subscription.subscribedTime, closed.time())
-                  .anyMatch(fault -> fault.kind().restartsServer());
+          opened.kind() == SubscriberKind.MOVING_SESSION
+              ? history.hasAnyTrimmed()
+              : history.hasTrimmed(server);
       case Closed.CURSOR_TRIMMED ->
           switch (opened.kind()) {
             case DURABLE ->
                 history.hasTrimmed(server)
                     && topology.findLastWipe(server, 0, closed.time()).isPresent();
-            case FAILOVER, ROAMING, MQTT5 ->
-                IntStream.range(0, history.getServerCount()).anyMatch(history::hasTrimmed);
+            case DETACHED ->
+                history.hasAnyTrimmed()
+                    && !topology.isHealthy(server, subscription.getLastTime(), closed.time());
+            case FAILOVER, ROAMING, MQTT5 -> history.hasAnyTrimmed();
             default -> history.hasTrimmed(server);
           };
       default -> false;

@@ -121,6 +121,64 @@ public sealed interface Event {
    */
   record Compared(MessageKey message, boolean dependent, String order) implements Event {}
 
+  /**
+   * A message that was stored under a {@code producer} name that other publishers use too.
+   *
+   * @param lastSequence the answer of {@code getLastSequence} between {@code start} and {@code
+   *     end}; null without an answer, or if the message was held
+   * @param resendAnswer the id or the refusal reason of an identical resend; null without one
+   */
+  record NameReused(
+      int start,
+      int end,
+      MessageKey message,
+      String producer,
+      int sequence,
+      String id,
+      @Nullable Long lastSequence,
+      @Nullable String resendAnswer)
+      implements Event {}
+
+  /** The answer to an attachment to the durable subscription {@code name} with other filters. */
+  record FilterChanged(int time, String name, boolean accepted) implements Event {}
+
+  /**
+   * The {@code serials} that a durable subscription got after its only server was retired. It had
+   * acknowledged the first {@code acknowledgedCount} of {@code storedCount} messages.
+   */
+  record Reattached(
+      String name, int acknowledgedCount, int storedCount, List<Integer> serials, String error)
+      implements Event {}
+
+  /**
+   * One connection of a subscriber whose filter matches nothing.
+   *
+   * @param cursorTime the start of the connection that reported the cursor from which it resumed
+   */
+  record QuietPeriod(int server, int cursorTime, int start, int end, boolean advanced, String error)
+      implements Event {}
+
+  /**
+   * What a durable subscription to the end markers got after it was detached for the whole load.
+   */
+  record IdleResumed(int server, String name, int endMarkerCount, String error) implements Event {}
+
+  enum ConnectResult {
+    SESSION_PRESENT,
+    SESSION_ABSENT,
+    FAILED
+  }
+
+  /** A CONNECT for the persistent session of {@code client}. */
+  record MqttConnect(
+      int requestTime, int time, String client, String connection, int server, ConnectResult result)
+      implements Event {}
+
+  /** Either side has closed {@code connection}. */
+  record MqttClosed(int time, String connection) implements Event {}
+
+  record WillDelivered(int time, String connection) implements Event {}
+
   /** Content that no publisher sent, or a notice of lost messages. */
   record Anomaly(int time, String subscription, String detail) implements Event {}
 

@@ -13,7 +13,11 @@ public enum PublisherKind {
   /** A named producer that closes abruptly and resends its outbox at a random server. */
   ROAMING,
   /** The same as {@link #ROAMING} over MQTT 5. */
-  MQTT5;
+  MQTT5,
+  /** A persistent MQTT 3.1.1 session at QoS 2 that moves to a random server every few seconds. */
+  MOVING_SESSION,
+  /** Sends its own content under a producer name and numbers that all recorders use. */
+  REUSED_NAME;
 
   private static final List<PublisherKind> KINDS = List.of(values());
 
@@ -27,6 +31,10 @@ public enum PublisherKind {
 
   public int getPublisherIndex(int serverIndex) {
     return serverIndex * KINDS.size() + KINDS.indexOf(this);
+  }
+
+  public boolean usesMqtt() {
+    return this == MQTT3 || this == MQTT5 || this == MOVING_SESSION;
   }
 
   /** Returns whether the accepting server is always the publisher's own. */

@@ -17,7 +17,11 @@ public enum SubscriberKind {
   /** The same as {@link #ROAMING} over MQTT 5. */
   MQTT5(0b0100),
   /** A persistent MQTT 3.1.1 session at QoS 2, at its own server. */
-  MQTT3(0b1000);
+  MQTT3(0b1000),
+  /** A persistent MQTT 3.1.1 session at QoS 2 that moves to a random server every few seconds. */
+  MOVING_SESSION(0b1000),
+  /** Mostly detached. It resumes by its durable name alone, elsewhere if its server is down. */
+  DETACHED(0b0001);
 
   public static final int CHANNEL_COUNT = 4;
 

@@ -15,6 +15,8 @@ import io.meridel.audit.record.ServerName;
 import io.meridel.client.ClientOptions;
 import java.io.ByteArrayInputStream;
 import java.io.IOException;
+import java.net.InetSocketAddress;
+import java.net.Socket;
 import java.net.URI;
 import java.net.http.HttpClient;
 import java.net.http.HttpRequest;
@@ -31,6 +33,8 @@ import java.util.Collections;
 import java.util.List;
 import java.util.concurrent.TimeUnit;
 import javax.net.ssl.SSLContext;
+import javax.net.ssl.SSLParameters;
+import javax.net.ssl.SSLSocket;
 import javax.net.ssl.TrustManagerFactory;
 import org.jspecify.annotations.Nullable;
 
@@ -156,8 +160,29 @@ final class Cluster {
     return builder.buildAsync();
   }
 
+  Socket openMqttSocket(int server) throws IOException {
+    URI address = getMqttAddress(server);
+    Socket socket =
+        credentials == null
+            ? new Socket()
+            : credentials.sslContext().getSocketFactory().createSocket();
+    if (socket instanceof SSLSocket sslSocket) {
+      SSLParameters parameters = sslSocket.getSSLParameters();
+      parameters.setEndpointIdentificationAlgorithm("HTTPS");
+      sslSocket.setSSLParameters(parameters);
+    }
+    socket.setTcpNoDelay(true);
+    socket.connect(
+        new InetSocketAddress(address.getHost(), address.getPort()), TIMEOUT_SECONDS * 1000);
+    return socket;
+  }
+
+  private URI getMqttAddress(int server) {
+    return URI.create("mqtt://" + servers.get(server).mqtt());
+  }
+
   private MqttClientBuilder createMqttBuilder(int server) {
-    URI address = URI.create("mqtt://" + servers.get(server).mqtt());
+    URI address = getMqttAddress(server);
     MqttClientSslConfig ssl =
         credentials == null
             ? null

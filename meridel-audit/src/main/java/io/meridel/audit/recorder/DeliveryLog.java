@@ -5,9 +5,11 @@ import io.meridel.audit.record.Event.Context;
 import io.meridel.audit.record.Event.Opened;
 import io.meridel.audit.record.Event.Subscribed;
 import io.meridel.audit.record.Event.ViewChanged;
+import io.meridel.audit.record.Event.WillDelivered;
 import io.meridel.audit.record.MessageKey;
 import io.meridel.audit.record.SubscriberKind;
 import io.meridel.client.View;
+import java.nio.charset.StandardCharsets;
 import org.jspecify.annotations.Nullable;
 
 /** Records one subscriber's consecutive subscriptions. Thread-safe. */
@@ -31,7 +33,10 @@ final class DeliveryLog {
   private DeliveryEncoder openSubscription() {
     String name = recording.getServerId() + "/" + kind + "/" + subscriptionCount;
     // MQTT 3.1.1 cannot subscribe from the earliest message.
-    boolean complete = subscriptionCount == 0 && kind != SubscriberKind.MQTT3;
+    boolean complete =
+        subscriptionCount == 0
+            && kind != SubscriberKind.MQTT3
+            && kind != SubscriberKind.MOVING_SESSION;
     recording.writeEvent(new Opened(name, recording.server, kind, complete));
     subscriptionCount++;
     lastTime = recording.getTime();
@@ -67,6 +72,9 @@ final class DeliveryLog {
       target.appendKey(lastTime, key, messageViewId);
     } else if (subject.equals(recording.getEndSubject())) {
       endMarkerCount++;
+    } else if (subject.equals(recording.getWillSubject())) {
+      recording.writeEvent(
+          new WillDelivered(recording.getTime(), new String(payload, StandardCharsets.UTF_8)));
     } else {
       addAnomaly("checksum mismatch in " + payload.length + " bytes on " + subject);
     }

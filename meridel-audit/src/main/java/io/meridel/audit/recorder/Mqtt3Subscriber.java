@@ -4,7 +4,10 @@ import com.hivemq.client.mqtt.MqttGlobalPublishFilter;
 import com.hivemq.client.mqtt.datatypes.MqttQos;
 import com.hivemq.client.mqtt.exceptions.ConnectionFailedException;
 import com.hivemq.client.mqtt.mqtt3.Mqtt3AsyncClient;
+import com.hivemq.client.mqtt.mqtt3.exceptions.Mqtt3ConnAckException;
 import io.meridel.audit.record.Event.Closed;
+import io.meridel.audit.record.Event.ConnectResult;
+import io.meridel.audit.record.Event.MqttConnect;
 import io.meridel.audit.record.SubscriberKind;
 import java.util.SplittableRandom;
 import java.util.concurrent.ExecutionException;
@@ -50,6 +53,7 @@ final class Mqtt3Subscriber {
     boolean subscribed = false;
     while (!recording.isStopped()) {
       if (!client.getState().isConnected()) {
+        int requestTime = recording.getTime();
         try {
           boolean present =
               client
@@ -64,9 +68,21 @@ final class Mqtt3Subscriber {
           }
           connectedBefore = true;
         } catch (ExecutionException error) {
+          boolean refused = error.getCause() instanceof Mqtt3ConnAckException;
+          if (refused) {
+            String name = log.getEncoder().subscription;
+            recording.writeEvent(
+                new MqttConnect(
+                    requestTime,
+                    recording.getTime(),
+                    name,
+                    name,
+                    recording.server,
+                    ConnectResult.FAILED));
+          }
           recording.delayRetry("MQTT 3 subscriber", error);
           // A CONNECT without its CONNACK may have created an empty session in place of a lost one.
-          if (!(error.getCause() instanceof ConnectionFailedException)) {
+          if (!refused && !(error.getCause() instanceof ConnectionFailedException)) {
             return Closed.CONNACK_MISSING;
           }
           continue;

@@ -17,8 +17,8 @@ import java.util.concurrent.ExecutionException;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
 import java.util.concurrent.Future;
-import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
+import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Option;
 
 /** {@code audit record}. */
@@ -30,19 +30,7 @@ import picocli.CommandLine.Option;
 public final class RecordCommand implements Callable<Integer> {
   private static final Duration MAX_DURATION = Duration.ofDays(7);
 
-  @Option(
-      names = "--config",
-      required = true,
-      paramLabel = "FILE",
-      description = "The cluster file. Each server needs client, mqtt and http addresses.")
-  Path clusterFile;
-
-  @Option(
-      names = "--credentials",
-      paramLabel = "FILE",
-      defaultValue = "${env:MERIDEL_CREDENTIALS}",
-      description = "For a secured cluster: a user who may publish and subscribe on all subjects.")
-  @Nullable Path credentialsFile;
+  @Mixin ClusterOptions clusterOptions;
 
   @Option(
       names = "--servers",
@@ -70,7 +58,7 @@ public final class RecordCommand implements Callable<Integer> {
       defaultValue = "100",
       paramLabel = "N",
       description =
-          "Messages a second for each server, of 2 KiB on average. Default: ${DEFAULT-VALUE}.")
+          "Messages a second for each server, of 2 KiB on average. Moving sessions and reused names add about a fifth. Default: ${DEFAULT-VALUE}.")
   int rate;
 
   @Option(
@@ -111,7 +99,7 @@ public final class RecordCommand implements Callable<Integer> {
     if (rate <= 0) {
       throw new IllegalArgumentException("--rate must be positive, but is " + rate);
     }
-    Cluster cluster = new Cluster(clusterFile, credentialsFile);
+    Cluster cluster = clusterOptions.readCluster();
     BitSet servers =
         ServerName.selectServers(
             cluster.getServerNames(), targets.isEmpty() ? List.of("*") : targets);

@@ -70,6 +70,16 @@ final class Recording {
     return subjectPrefix + "end";
   }
 
+  /** Returns the subject of MQTT wills, whose payload is the name of their connection. */
+  String getWillSubject() {
+    return subjectPrefix + "will";
+  }
+
+  /** Returns the time at which a request that is made now is abandoned. */
+  int getRequestDeadline() {
+    return getTime() + Cluster.TIMEOUT_SECONDS * 1000;
+  }
+
   List<String> getFilters(SubscriberKind kind) {
     return IntStream.range(0, SubscriberKind.CHANNEL_COUNT)
         .filter(channel -> kind.isFiltered() && kind.matchesChannel(channel))

@@ -9,9 +9,11 @@ import io.meridel.client.PublishOutcome;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ExecutionException;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Future;
+import java.util.stream.Stream;
 
 /** Runs all clients of one server through the phases of a run: load, convergence and replay. */
 final class ServerRecorder {
@@ -19,6 +21,9 @@ final class ServerRecorder {
 
   /** Ends a wait for end markers, which a subscriber misses if they are trimmed. */
   private static final int END_MARKER_TIMEOUT_MILLIS = 120_000;
+
+  /** Each publisher sends at most this fraction of {@code --rate}. */
+  private static final int RATE_DIVISOR = 5;
 
   private interface Task {
     void run() throws InterruptedException;
@@ -55,6 +60,9 @@ final class ServerRecorder {
       NativeSubscriber failover = startSubscriber(SubscriberKind.FAILOVER, failoverClient);
       startSubscriber(SubscriberKind.VIEWS, viewClient);
       startReconnectingSubscribers();
+      QuietSubscriber quiet = new QuietSubscriber(recording);
+      quiet.createIdleSubscription(subscribingClient);
+      subscriberTasks.add(startTask(quiet::runReconnectLoop));
       StatusSampler sampler = new StatusSampler(recording);
       subscriberTasks.add(startTask(() -> sampler.runSampling(subscribingClient, pinned)));
 
@@ -66,15 +74,15 @@ final class ServerRecorder {
                   recording, PublisherKind.FAILOVER, failoverClient, failover.log, pinned),
               new Mqtt3Publisher(recording, pinned.log),
               new RoamingPublisher(recording, pinned),
-              new Mqtt5Publisher(recording, pinned));
+              new Mqtt5Publisher(recording, pinned),
+              new MovingSessionPublisher(recording),
+              new ReusedNamePublisher(recording));
       awaitTasks(
           publishers.stream()
               .map(
                   publisher ->
                       startTask(
-                          () ->
-                              publisher.runSchedule(
-                                  messagesPerSecond / publishers.size(), deadline)))
+                          () -> publisher.runSchedule(messagesPerSecond / RATE_DIVISOR, deadline)))
               .toList());
 
       publishEndMarker(publishingClient, deadline);
@@ -88,12 +96,18 @@ final class ServerRecorder {
       new NativeSubscriber(recording, replayLog)
           .followClient(publishingClient, () -> hasEnded(replayLog));
 
+      quiet.resumeIdleSubscription(subscribingClient);
+
       recording.stopClients();
       awaitTasks(subscriberTasks);
       logs.forEach(DeliveryLog::flushRuns);
       recording.writeEvent(new Finished(recording.server));
       Future<?> deletion =
-          publishingClient.deleteDurableSubscription(recording.createName(SubscriberKind.DURABLE));
+          CompletableFuture.allOf(
+              Stream.of(SubscriberKind.DURABLE, SubscriberKind.DETACHED, QuietSubscriber.IDLE_NAME)
+                  .map(recording::createName)
+                  .map(publishingClient::deleteDurableSubscription)
+                  .toArray(CompletableFuture<?>[]::new));
       recording.waitUntil(recording.getTime() + IDLE_MILLIS, deletion::isDone);
     }
   }
@@ -130,6 +144,13 @@ final class ServerRecorder {
             new Mqtt5Subscriber(recording, createLog(SubscriberKind.MQTT5))::runReconnectLoop));
     DeliveryLog sessionLog = createLog(SubscriberKind.MQTT3);
     subscriberTasks.add(startTask(() -> Mqtt3Subscriber.runSessions(recording, sessionLog)));
+    subscriberTasks.add(
+        startTask(
+            new MovingSessionSubscriber(recording, createLog(SubscriberKind.MOVING_SESSION))
+                ::runSession));
+    subscriberTasks.add(
+        startTask(
+            new DetachedSubscriber(recording, createLog(SubscriberKind.DETACHED))::runAttachLoop));
   }
 
   private DeliveryLog createLog(SubscriberKind kind) {
