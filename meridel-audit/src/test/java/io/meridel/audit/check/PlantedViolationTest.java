@@ -524,13 +524,13 @@ class PlantedViolationTest {
   }
 
   @Test
-  void detectsSessionLostWithoutRestart() {
+  void detectsSessionLostWithOrWithoutRestart() {
     run.addSubscription(SubscriberKind.MQTT3, true);
     run.extraEvents.add(new Subscribed(0, "a/MQTT3"));
     run.extraEvents.add(new Closed(60_000, "a/MQTT3", Closed.SESSION_LOST));
     assertFailedChecks(Check.SESSIONS);
     run.faultLog.add("1800000050 1800000058 kill site-a");
-    assertFailedChecks();
+    assertFailedChecks(Check.SESSIONS);
   }
 
   @Test
