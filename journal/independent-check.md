@@ -92,3 +92,39 @@ and passed, with 544,538 messages and a worst p99 of 354 ms. The previous run ha
 P1 to P12, views, groups, tokens, sessions and content each still have a check, and the 66 cases of `PlantedViolationTest` pass. The checker's only
 change since the previous run computes the half-pinned times once. This run fills no log and damages no batch. It therefore does not exercise
 the changes to trimming, file reuse, repair or released backlog, which rest on the simulator and the other tests.
+
+## Runs that the manual of 0.1.0 reported
+
+The results are from one run of 32 minutes with 1,743,877 messages. Nine servers at three sites, 40 to 80 ms apart, each had a virtual
+machine of 2 cores, and three more machines recorded. The cluster came from `meridel init`, with TLS and default settings. No log was trimmed.
+The run predates the present rules for full logs, backlog routes and substitute gateways, and its allowance for views was 3 s.
+
+The faults spanned 30 minutes, with pauses between them: 14 cuts, 5 flapping or one-way links, 11 kills, 11 power losses (9 at once), 4 pauses,
+2 wipes, 2 full and 3 slow disks, and 2 clock jumps. A starting server is exempt from time limits until it is ready, which took up to 42 s.
+
+P6 covered 79% of the deliveries from publishers that use one server, and its median interval had a p99 of 110 ms. **It failed in one
+interval at four servers**, with up to 1,117 ms. A split had put one server with another site, 13 s after its own site's restart.
+
+**With the present routing rules, all checks passed** in one run of `bin/audit-local --minutes 10` (seed 1469496945, fsync on, TLS off):
+544,538 messages under 7 cuts, 3 flapping or one-way links, 8 kills, 2 pauses and 4 wipes or restored backups. P6 covered 62% of the deliveries,
+with a p99 of 80 ms in the median interval and 354 ms in the worst. The machine had 32 cores and no other load. No log reached its budget.
+
+**With full logs, all checks passed,** except that `P11` had no cases. The same 12 machines ran 536,806 messages with `logBudget=64MiB`,
+`--rate 200 --prompt-acknowledgements` and a split of 120 s. The worst p99 was 913 ms, and the merge took 31 s. Sends were refused until
+17 to 27 s after the heal. That run was checked with [wider exemptions](fault-test-review.md), which needed only some log to be half full.
+
+## Checks for the client interfaces
+
+Reused producer names, detached durable subscribers and moving MQTT sessions became ordinary publishers and subscribers, so the existing checks of loss,
+duplicates and order apply to them. Seven new checks cover the rest. Durable subscribers reattach with `startAtLatest`, since with `earliest` a forgotten
+subscription looks like a permitted repeat. Moving sessions use a minimal client, which keeps its session state while the old connection stays open.
+Retirement runs after the load, because the other checks assume a fixed roster. A restart no longer excuses a lost MQTT session. A refused CONNECT is now
+retried and judged by `MQTT_RESUME`, since a lone server now refuses persistent sessions.
+
+Each run took 4 minutes on shared cores, without TLS, disk faults or clock jumps. All predate the last changes to admission and membership of 0.2.0.
+
+| Seed | Clients | Result |
+|---|---|---|
+| 943929825 | Old | `SESSIONS` failed on refused CONNECTs, whose code was 0x05 instead of the documented 0x03. `P7` failed on a last status with `heldCount` 1, 22 s after the last message. We suspect a control record, and did not trace it. |
+| 1039024128 | New; `--faults process split wipe` | Passed, with 263,453 messages and a worst p99 of 715 ms. `P11` had no cases. |
+| 1783086593 | New; `--log-budget 128MiB` | Passed; `docs/verification.md` has the table. |

@@ -14,6 +14,7 @@ import com.hivemq.client.mqtt.mqtt5.Mqtt5ClientBuilder;
 import io.meridel.audit.record.ServerName;
 import io.meridel.client.ClientOptions;
 import java.io.ByteArrayInputStream;
+import java.io.ByteArrayOutputStream;
 import java.io.IOException;
 import java.net.InetSocketAddress;
 import java.net.Socket;
@@ -175,6 +176,16 @@ final class Cluster {
     socket.connect(
         new InetSocketAddress(address.getHost(), address.getPort()), TIMEOUT_SECONDS * 1000);
     return socket;
+  }
+
+  /** Returns the user name and password fields of a CONNECT, or no bytes without credentials. */
+  byte[] encodeMqttLogin() {
+    ByteArrayOutputStream fields = new ByteArrayOutputStream();
+    if (credentials != null) {
+      fields.writeBytes(MqttConnection.encodeString(credentials.user()));
+      fields.writeBytes(MqttConnection.encodeString(credentials.password()));
+    }
+    return fields.toByteArray();
   }
 
   private URI getMqttAddress(int server) {

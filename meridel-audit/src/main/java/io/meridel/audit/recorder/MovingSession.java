@@ -65,7 +65,9 @@ final class MovingSession {
     try {
       MqttConnection connection =
           new MqttConnection(name, recording.cluster.openMqttSocket(server));
-      boolean present = connection.connectSession(clientId, false, recording.getWillSubject());
+      boolean present =
+          connection.connectSession(
+              clientId, false, recording.getWillSubject(), recording.cluster.encodeMqttLogin());
       recordConnect(
           requestTime,
           name,
@@ -116,7 +118,8 @@ final class MovingSession {
     try {
       MqttConnection connection =
           new MqttConnection(clientId, recording.cluster.openMqttSocket(recording.server));
-      connection.connectSession(clientId, true, recording.getWillSubject());
+      connection.connectSession(
+          clientId, true, recording.getWillSubject(), recording.cluster.encodeMqttLogin());
       connection.disconnectSession();
     } catch (IOException error) {
       System.err.println("cannot delete the session of " + clientId + ": " + error);

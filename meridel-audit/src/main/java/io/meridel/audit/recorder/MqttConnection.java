@@ -33,6 +33,7 @@ final class MqttConnection {
   private static final byte PROTOCOL_LEVEL = 4;
   private static final int CLEAN_SESSION_FLAG = 0x02;
   private static final int QOS_1_WILL_FLAGS = 0x0C;
+  private static final int LOGIN_FLAGS = 0xC0;
 
   /** Longer than the 5 s after which a server refuses a session as unreachable. */
   private static final int CONNACK_TIMEOUT_MILLIS = 7000;
@@ -64,15 +65,23 @@ final class MqttConnection {
   }
 
   /** Connects with no Keep Alive and with {@link #name} as the will. Returns Session Present. */
-  boolean connectSession(String clientId, boolean clean, String willSubject) throws IOException {
+  boolean connectSession(String clientId, boolean clean, String willSubject, byte[] login)
+      throws IOException {
     writePacket(
         CONNECT,
         encodeString("MQTT"),
-        new byte[] {PROTOCOL_LEVEL, (byte) (QOS_1_WILL_FLAGS | (clean ? CLEAN_SESSION_FLAG : 0))},
+        new byte[] {
+          PROTOCOL_LEVEL,
+          (byte)
+              (QOS_1_WILL_FLAGS
+                  | (login.length > 0 ? LOGIN_FLAGS : 0)
+                  | (clean ? CLEAN_SESSION_FLAG : 0))
+        },
         encodeShort(0),
         encodeString(clientId),
         encodeString(willSubject),
-        encodeString(name));
+        encodeString(name),
+        login);
     try {
       socket.setSoTimeout(CONNACK_TIMEOUT_MILLIS);
       Packet reply = readPacket();

@@ -33,9 +33,12 @@ import org.junit.jupiter.params.provider.ValueSource;
 
 /** Plants violations of the promises for producer names, cursors and persistent MQTT sessions. */
 class PlantedClientViolationTest {
-  private static final MessageKey FIRST_USE = new MessageKey(PublisherKind.REUSED_NAME.getPublisherIndex(0), 1);
-  private static final MessageKey SECOND_USE = new MessageKey(PublisherKind.REUSED_NAME.getPublisherIndex(2), 1);
-  private static final MessageKey MQTT_HOLD = new MessageKey(PublisherKind.MOVING_SESSION.getPublisherIndex(0), 1);
+  private static final MessageKey FIRST_USE =
+      new MessageKey(PublisherKind.REUSED_NAME.getPublisherIndex(0), 1);
+  private static final MessageKey SECOND_USE =
+      new MessageKey(PublisherKind.REUSED_NAME.getPublisherIndex(2), 1);
+  private static final MessageKey MQTT_HOLD =
+      new MessageKey(PublisherKind.MOVING_SESSION.getPublisherIndex(0), 1);
   private static final MessageKey MQTT_RELEASE = new MessageKey(MQTT_HOLD.publisher(), 2);
 
   private final SampleRun run = new SampleRun();
@@ -53,7 +56,8 @@ class PlantedClientViolationTest {
     run.addSend(SECOND_USE, 0, null, null);
     addEvents(
         new NameReused(SEND_TIME, SEND_TIME, FIRST_USE, "yard", 1, "x:1", 1L, "x:1"),
-        new NameReused(SEND_TIME, SEND_TIME, SECOND_USE, "yard", 1, id, lastSequence, resendAnswer));
+        new NameReused(
+            SEND_TIME, SEND_TIME, SECOND_USE, "yard", 1, id, lastSequence, resendAnswer));
   }
 
   private void subscribeSession(MessageKey... order) {
@@ -131,7 +135,8 @@ class PlantedClientViolationTest {
   void detectsWrongSerialsAfterRetirement(String digits) {
     addEvents(new Reattached("first", 1, 3, List.of(2, 3), ""));
     assertFailedChecks();
-    addEvents(new Reattached("second", 1, 3, digits.chars().mapToObj(digit -> digit - '0').toList(), ""));
+    addEvents(
+        new Reattached("second", 1, 3, digits.chars().mapToObj(digit -> digit - '0').toList(), ""));
     assertFailedChecks(Check.RETIREMENT);
   }
 
