@@ -44,3 +44,10 @@ The busiest relay sent 1.54 times what it received, where 0.1.0 had 4 with unequ
   server's sequencing delay varied from 17 to 203 ms between samples, and each excursion above the target cut its limit and restarted
   slow start. The controller had been tuned on 16 servers of one machine, whose delays vary far less.
 - The merge ran at about the difference between 145,000 and the live rate, although the hosts had room for more.
+
+## 6c25189
+
+The first command, without flapping, after changes to admission and to the pacing of merges. The median server now carried
+143,000 to 150,000 msg/s, at a p99 of 1.3 to 1.5 s. The merge had not ended 70 s after the heal, and 34 recorders had not finished
+when the run was stopped. The other 54 gave 3,458 violations. Only two were read: acknowledged messages that never reached the
+subscriber of a server that was up to 87 s behind. The rest are not classified.
