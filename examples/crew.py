@@ -2,7 +2,7 @@
 """A crew app over MQTT 5 with the Paho client (Debian: python3-paho-mqtt).
 
     crew.py --servers HOST:PORT,... assign --desk NAME --sequence N TRAIN DRIVER
-    crew.py --servers HOST:PORT,... board --state FILE [--count N]
+    crew.py --servers HOST:PORT,... board --state FILE [--count N] [--from earliest|latest]
 
 `assign` names its message by desk and sequence, so repeating it after a failure, at any server, is
 delivered once. `board` saves its cursor together with the assignments, so it applies each message
@@ -26,6 +26,7 @@ from paho.mqtt.packettypes import PacketTypes
 from paho.mqtt.properties import Properties
 
 SUBJECT_PREFIX = "crew/assignment/"
+CURSOR_TOPIC = "$meridel/cursor"
 KEEP_ALIVE_SECONDS = 5
 RETRY_DELAY_SECONDS = 0.2
 
@@ -39,6 +40,8 @@ def create_properties(packet_type: int, values: dict[str, str]) -> Any:
 def print_reason(_client: Any, _data: Any, _code: Any, properties: Any = None) -> None:
     if hasattr(properties, "ReasonString"):
         print(f"refused: {properties.ReasonString}", file=sys.stderr)
+        if properties.ReasonString.startswith("cursor_trimmed"):
+            sys.exit("the saved cursor is trimmed; use another server or a new --state file")
 
 
 def create_client(credentials_file: Path | None) -> Any:
@@ -109,7 +112,7 @@ def save_state(path: Path, state: dict[str, Any]) -> None:
 
 
 def show_board(arguments: argparse.Namespace) -> None:
-    state: dict[str, Any] = {"cursor": "earliest", "count": 0, "drivers": {}}
+    state: dict[str, Any] = {"cursor": arguments.start or "earliest", "count": 0, "drivers": {}}
     if arguments.state.exists():
         state = json.loads(arguments.state.read_text(encoding="utf-8-sig"))
 
@@ -117,19 +120,26 @@ def show_board(arguments: argparse.Namespace) -> None:
         return arguments.count is not None and state["count"] >= arguments.count
 
     def subscribe(client: Any, *_: Any) -> None:
-        properties = create_properties(PacketTypes.SUBSCRIBE, {"from": state["cursor"]})
+        # Without progress messages, the log could be trimmed past the cursor of a quiet board.
+        values = {"from": state["cursor"], "progress": CURSOR_TOPIC}
+        properties = create_properties(PacketTypes.SUBSCRIBE, values)
         client.subscribe(SUBJECT_PREFIX + "#", qos=1, properties=properties)
 
     def apply_assignment(_client: Any, _data: Any, message: Any) -> None:
         if is_done():
             return
+        losses = [value for key, value in message.properties.UserProperty if key == "lost"]
+        if "trimmed history" in losses and arguments.start is None:
+            sys.exit("older messages are trimmed; pass --from earliest or --from latest")
+        for loss in losses:
+            print(f"the board may be incomplete: lost {loss}", file=sys.stderr)
+        state["cursor"] = dict(message.properties.UserProperty)["cursor"]
+        if message.topic == CURSOR_TOPIC:
+            save_state(arguments.state, state)
+            return
         train = message.topic.removeprefix(SUBJECT_PREFIX)
         state["drivers"][train] = message.payload.decode(errors="replace")
         state["count"] += 1
-        values = dict(message.properties.UserProperty)
-        if "lost" in values:
-            print(f"the board may be incomplete: lost {values['lost']}", file=sys.stderr)
-        state["cursor"] = values["cursor"]
         save_state(arguments.state, state)
         print(train, state["drivers"][train], flush=True)
 
@@ -155,6 +165,12 @@ def main() -> None:
     board = commands.add_parser("board", help="print each assignment once")
     board.add_argument("--state", required=True, type=Path, help="the file of saved state")
     board.add_argument("--count", type=int, help="exit when the state has this many messages")
+    board.add_argument(
+        "--from",
+        dest="start",
+        choices=["earliest", "latest"],
+        help="where a new board starts (default: the first message; fails if that is trimmed)",
+    )
     board.set_defaults(action=show_board)
     arguments = parser.parse_args()
     arguments.action(arguments)

@@ -125,6 +125,9 @@ final class MqttSession
         Subscription.Start from = properties.parseFrom(clusterId);
         addDependencies(properties.parseAfter(clusterId, request.contractRequested()), from);
         client.recordRequest();
+        if (CursorPackets.isRequested(properties)) {
+          reader.enableProgress();
+        }
         subscriptionRequests.subscribe(subscribe, from);
       }
       case UNSUBSCRIBE -> subscriptionRequests.unsubscribe((MqttUnsubscribeMessage) packet);

@@ -3,6 +3,7 @@ package io.meridel.server.mqtt;
 import io.meridel.server.mqtt.ExchangeWindow.Exchange;
 import io.meridel.server.mqtt.StoredSession.Stage;
 import io.meridel.wire.message.MessageId;
+import io.netty.handler.codec.mqtt.MqttMessage;
 import io.netty.handler.codec.mqtt.MqttMessageType;
 import io.netty.handler.codec.mqtt.MqttProperties;
 import io.netty.handler.codec.mqtt.MqttPublishMessage;
@@ -121,6 +122,15 @@ final class OutboundFlow {
   boolean isReady() {
     return canWrite()
         && (interrupted.isEmpty() ? unsent.isEmpty() : unread.containsKey(interrupted.peek().id));
+  }
+
+  /** Sends a QoS 0 {@code packet}, unless it could reach the app before an earlier message. */
+  boolean trySendInOrder(MqttMessage packet) {
+    boolean idle = canWrite() && interrupted.isEmpty() && unsent.isEmpty() && unreleasedCount == 0;
+    if (idle) {
+      writer.write(packet);
+    }
+    return idle;
   }
 
   /** Sends until the socket, the client's Receive Maximum or an unreleased message stops it. */

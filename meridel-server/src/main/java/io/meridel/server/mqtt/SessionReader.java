@@ -11,6 +11,7 @@ import io.meridel.server.session.Subscriber;
 import io.meridel.wire.Frontier;
 import io.meridel.wire.ProducerId;
 import io.meridel.wire.client.ErrorCode;
+import io.meridel.wire.client.Token;
 import io.meridel.wire.message.SubjectFilter;
 import io.netty.channel.EventLoop;
 import io.netty.handler.codec.mqtt.MqttMessageType;
@@ -58,6 +59,7 @@ final class SessionReader implements Subscriber.Sink {
 
   private @Nullable Subscriber subscriber;
   private boolean rereading;
+  private boolean progressEnabled;
 
   /** Whether the subscriber was closed to save memory, and opens when the client takes more. */
   private boolean suspended;
@@ -170,6 +172,11 @@ final class SessionReader implements Subscriber.Sink {
     notifyPositionWaiters();
   }
 
+  /** Sends {@link CursorPackets} for the rest of the connection. */
+  void enableProgress() {
+    progressEnabled = true;
+  }
+
   /** Stops or continues sending. */
   void setPaused(boolean paused) {
     flow.setPaused(paused);
@@ -236,6 +243,8 @@ final class SessionReader implements Subscriber.Sink {
       } else {
         addLoss(loss.range().toString());
       }
+    } else if (delivery instanceof Delivery.Progress progress) {
+      sendProgress(progress.cursor());
     } else if (delivery instanceof Delivery.Failure(SessionException cause)) {
       listener.onReadFailure(cause);
     }
@@ -253,6 +262,16 @@ final class SessionReader implements Subscriber.Sink {
     } else if (match != null && !rereading) {
       flow.add(
           new OutboundMessage(clusterId, selection, message, match, List.copyOf(unreportedLosses)));
+      unreportedLosses.clear();
+    }
+  }
+
+  private void sendProgress(Frontier cursor) {
+    if (progressEnabled
+        && !rereading
+        && flow.trySendInOrder(
+            CursorPackets.createPacket(
+                new Token(services.getConfig().clusterId(), cursor), unreportedLosses))) {
       unreportedLosses.clear();
     }
   }

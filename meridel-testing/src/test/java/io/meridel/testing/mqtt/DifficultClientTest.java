@@ -11,6 +11,7 @@ import io.meridel.devcluster.PortReservations;
 import io.meridel.server.config.Address;
 import io.meridel.testing.mqtt.StockClients.Program;
 import io.meridel.testing.process.ProcessCluster;
+import io.meridel.wire.client.Token;
 import java.io.IOException;
 import java.net.HttpURLConnection;
 import java.net.InetSocketAddress;
@@ -52,6 +53,7 @@ class DifficultClientTest {
     return List.of(
         DynamicTest.dynamicTest("Paho Python after a retained message", this::checkPahoPython),
         DynamicTest.dynamicTest("an app's own properties", this::checkOwnProperties),
+        DynamicTest.dynamicTest("cursor of a quiet filter", this::checkQuietCursor),
         DynamicTest.dynamicTest("default Mosquitto bridge", () -> checkBridge(directory)),
         DynamicTest.dynamicTest("subscribers that stop reading", this::checkStalledSubscribers),
         DynamicTest.dynamicTest("draining server", this::checkDrain));
@@ -94,6 +96,39 @@ class DifficultClientTest {
     }
     waitUntil("the last message is delivered", () -> payloads.contains(expected.getLast()));
     assertThat(payloads).isEqualTo(expected);
+  }
+
+  private void checkQuietCursor() throws IOException {
+    try (StockClients clients = new StockClients(cluster)) {
+      Program quiet = startSubscriber(clients, "quiet", "progress", "$meridel/cursor", "> %t %P");
+      Program busy = startSubscriber(clients, "busy", "from", "latest", "> %P");
+      clients.startMosquittoPub("site1-1", "5", 1, "busy", "before").waitForSuccess();
+      busy.waitForLines(">", 1);
+      Token published = parseLastCursor(busy);
+      quiet.waitForLines("> $meridel/cursor", 1);
+      waitUntil(
+          "the cursor has passed the unmatched message",
+          () -> parseLastCursor(quiet).frontier().covers(published.frontier()));
+
+      Program resumed =
+          startSubscriber(clients, "busy", "from", parseLastCursor(quiet).toString(), "> %p");
+      clients.startMosquittoPub("site1-1", "5", 1, "busy", "after").waitForSuccess();
+      resumed.waitForLines(">", 1);
+      assertThat(resumed.listLines(">")).containsExactly("> after");
+    }
+  }
+
+  private static Token parseLastCursor(Program subscriber) {
+    return Token.parse(subscriber.listLines(">").getLast().replaceAll(".*cursor:(\\S+).*", "$1"));
+  }
+
+  private static Program startSubscriber(
+      StockClients clients, String topic, String key, String value, String format)
+      throws IOException {
+    Object[] options = {"-d", "-F", format, "-D", "subscribe", "user-property", key, value};
+    Program subscriber = clients.startMosquitto("mosquitto_sub", "site1-1", "5", 1, topic, options);
+    subscriber.waitForLines("Subscribed", 1);
+    return subscriber;
   }
 
   private void checkBridge(Path directory) throws IOException {

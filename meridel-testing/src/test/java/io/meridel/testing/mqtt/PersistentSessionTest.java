@@ -177,6 +177,10 @@ class PersistentSessionTest {
     Program release = clients.startMosquittoPub("site2-1", "5", 2, "track/1", "release 3");
     assertThat(release.waitForExit()).isNotZero();
     assertThat(release.lines()).contains("Connection error: Server busy");
+
+    Program release311 = clients.startMosquittoPub("site2-1", "311", 2, "track/1", "release 3");
+    assertThat(release311.waitForExit()).isNotZero();
+    assertThat(release311.lines()).anyMatch(line -> line.contains("broker unavailable"));
   }
 
   private static Mqtt5BlockingClient connectWithWill(

@@ -1,0 +1,35 @@
+package io.meridel.server.mqtt;
+
+import io.meridel.wire.client.Token;
+import io.netty.buffer.Unpooled;
+import io.netty.handler.codec.mqtt.MqttMessage;
+import io.netty.handler.codec.mqtt.MqttMessageBuilders;
+import io.netty.handler.codec.mqtt.MqttProperties;
+import io.netty.handler.codec.mqtt.MqttProperties.UserProperty;
+import io.netty.handler.codec.mqtt.MqttQoS;
+import java.util.List;
+
+/** The empty messages that give an app its cursor while no message matches its filters. */
+final class CursorPackets {
+  private static final String TOPIC = "$meridel/cursor";
+
+  private CursorPackets() {}
+
+  /** Returns whether the {@code properties} of a SUBSCRIBE request these messages. */
+  static boolean isRequested(PacketProperties properties) {
+    return properties.getUserProperties().stream()
+        .anyMatch(pair -> pair.key.equals("progress") && pair.value.equals(TOPIC));
+  }
+
+  static MqttMessage createPacket(Token cursor, List<String> losses) {
+    MqttProperties properties = new MqttProperties();
+    properties.add(new UserProperty(HeaderMapping.CURSOR, cursor.toString()));
+    losses.forEach(loss -> properties.add(new UserProperty(HeaderMapping.LOST, loss)));
+    return MqttMessageBuilders.publish()
+        .topicName(TOPIC)
+        .qos(MqttQoS.AT_MOST_ONCE)
+        .properties(properties)
+        .payload(Unpooled.EMPTY_BUFFER)
+        .build();
+  }
+}
