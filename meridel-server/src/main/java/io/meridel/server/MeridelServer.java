@@ -17,6 +17,7 @@ import io.meridel.server.mqtt.MqttServer;
 import io.meridel.server.net.IoThreads;
 import io.meridel.server.peer.PeerTransport;
 import io.meridel.server.security.Authenticator;
+import io.meridel.server.security.CertificateReloader;
 import io.meridel.server.security.ReloadingAuthenticator;
 import io.meridel.server.security.SecurityDirectory;
 import io.meridel.server.security.Tls;
@@ -114,6 +115,9 @@ public final class MeridelServer implements AutoCloseable {
   private void open(boolean bootstrap, Consumer<Throwable> failureHandler) throws IOException {
     ServerConfig addresses = config.server();
     Authenticator authenticator = openAuthenticator();
+    if (tls != null) {
+      resourceClosers.push(new CertificateReloader(tls)::close);
+    }
     FileDisk disk =
         new FileDisk(
             config.getDataDirectory(),

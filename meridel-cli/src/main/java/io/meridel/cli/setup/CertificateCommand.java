@@ -39,7 +39,7 @@ public final class CertificateCommand {
     spec.commandLine()
         .getOut()
         .printf(
-            "Wrote %s and %s. The server reads them when it starts.%n",
+            "Wrote %s and %s. A running server loads them within 2 s.%n",
             security.getServerCertificate(serverId), security.getServerKey(serverId));
   }
 }

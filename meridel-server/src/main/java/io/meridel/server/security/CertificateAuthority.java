@@ -25,6 +25,7 @@ import java.util.Collection;
 import java.util.Date;
 import java.util.stream.Stream;
 import javax.security.auth.x500.X500Principal;
+import org.bouncycastle.asn1.x509.AuthorityKeyIdentifier;
 import org.bouncycastle.asn1.x509.BasicConstraints;
 import org.bouncycastle.asn1.x509.ExtendedKeyUsage;
 import org.bouncycastle.asn1.x509.Extension;
@@ -32,7 +33,9 @@ import org.bouncycastle.asn1.x509.GeneralName;
 import org.bouncycastle.asn1.x509.GeneralNames;
 import org.bouncycastle.asn1.x509.KeyPurposeId;
 import org.bouncycastle.asn1.x509.KeyUsage;
+import org.bouncycastle.asn1.x509.SubjectKeyIdentifier;
 import org.bouncycastle.cert.X509v3CertificateBuilder;
+import org.bouncycastle.cert.jcajce.JcaX509CertificateHolder;
 import org.bouncycastle.cert.jcajce.JcaX509ExtensionUtils;
 import org.bouncycastle.cert.jcajce.JcaX509v3CertificateBuilder;
 import org.bouncycastle.openssl.jcajce.JcaPEMWriter;
@@ -74,7 +77,7 @@ public final class CertificateAuthority {
         createBuilder(name, name, keys, CA_VALIDITY)
             .addExtension(Extension.basicConstraints, true, new BasicConstraints(0))
             .addExtension(Extension.keyUsage, true, new KeyUsage(KeyUsage.keyCertSign));
-    write(builder, keys.getPrivate(), keys, directory.getCaCertificate(), directory.getCaKey());
+    write(builder, keys.getPrivate(), keys, "", directory.getCaCertificate(), directory.getCaKey());
     return new CertificateAuthority(directory);
   }
 
@@ -99,15 +102,12 @@ public final class CertificateAuthority {
             .addExtension(Extension.keyUsage, true, new KeyUsage(KeyUsage.digitalSignature))
             .addExtension(Extension.extendedKeyUsage, false, new ExtendedKeyUsage(purposes))
             .addExtension(Extension.subjectAlternativeName, false, new GeneralNames(names))
-            .addExtension(
-                Extension.authorityKeyIdentifier,
-                false,
-                new JcaX509ExtensionUtils()
-                    .createAuthorityKeyIdentifier(certificate.getPublicKey()));
+            .addExtension(Extension.authorityKeyIdentifier, false, createAuthorityKeyIdentifier());
     write(
         builder,
         key,
         keys,
+        isIntermediate() ? formatPem(certificate) : "",
         directory.getServerCertificate(serverId),
         directory.getServerKey(serverId));
   }
@@ -119,6 +119,20 @@ public final class CertificateAuthority {
         server.getListeners().stream().filter(address -> !address.isWildcard()).map(Address::host);
     issue(
         server.id(), Stream.concat(hosts, Stream.of("localhost", "127.0.0.1")).toList(), validity);
+  }
+
+  private boolean isIntermediate() {
+    return !certificate.getIssuerX500Principal().equals(certificate.getSubjectX500Principal());
+  }
+
+  /** It must equal the CA's subject key identifier, by whatever method that was computed. */
+  private AuthorityKeyIdentifier createAuthorityKeyIdentifier() throws GeneralSecurityException {
+    SubjectKeyIdentifier identifier =
+        SubjectKeyIdentifier.fromExtensions(
+            new JcaX509CertificateHolder(certificate).getExtensions());
+    return identifier == null
+        ? new JcaX509ExtensionUtils().createAuthorityKeyIdentifier(certificate.getPublicKey())
+        : new AuthorityKeyIdentifier(identifier.getKeyIdentifier());
   }
 
   private static GeneralName toGeneralName(String host) {
@@ -153,6 +167,7 @@ public final class CertificateAuthority {
       X509v3CertificateBuilder builder,
       PrivateKey signingKey,
       KeyPair keys,
+      String issuerPem,
       Path certificateFile,
       Path keyFile)
       throws IOException, GeneralSecurityException {
@@ -160,17 +175,19 @@ public final class CertificateAuthority {
       String certificateText =
           formatPem(
               builder.build(
-                  new JcaContentSignerBuilder(PemFiles.SIGNATURE_ALGORITHM).build(signingKey)));
+                  new JcaContentSignerBuilder(PemFiles.selectSignatureAlgorithm(signingKey))
+                      .build(signingKey)));
       SecretFiles.write(keyFile, formatPem(new JcaPKCS8Generator(keys.getPrivate(), null)));
       Files.writeString(
           certificateFile,
-          certificateText,
+          certificateText + issuerPem,
           StandardOpenOption.CREATE,
           StandardOpenOption.TRUNCATE_EXISTING,
           StandardOpenOption.SYNC);
       FileDisk.syncEntries(certificateFile.toAbsolutePath().resolveSibling(""));
     } catch (OperatorCreationException e) {
-      throw new GeneralSecurityException("the CA key must be an ECDSA key: " + e.getMessage(), e);
+      throw new GeneralSecurityException(
+          "the CA key must be an RSA or ECDSA key: " + e.getMessage(), e);
     }
   }
 

@@ -18,7 +18,7 @@ import org.slf4j.LoggerFactory;
  */
 public final class ReloadingAuthenticator implements Authenticator, AutoCloseable {
   private static final Logger LOG = LoggerFactory.getLogger("security");
-  private static final long RELOAD_INTERVAL_SECONDS = 1;
+  static final long RELOAD_INTERVAL_SECONDS = 1;
 
   private final SecurityDirectory directory;
   private final ThrottledLog refusals = new ThrottledLog("security");

@@ -15,6 +15,7 @@ import java.time.Instant;
 import java.util.Collections;
 import java.util.List;
 import java.util.stream.Collectors;
+import java.util.stream.Stream;
 import javax.naming.InvalidNameException;
 import javax.naming.ldap.LdapName;
 import javax.net.ssl.SSLException;
@@ -27,10 +28,17 @@ import javax.net.ssl.SSLPeerUnverifiedException;
 public final class Tls {
   private static final String PEER_PROTOCOL = "TLSv1.3";
 
-  private final SslContext peerAcceptor;
-  private final SslContext peerConnector;
-  private final SslContext clientAcceptor;
-  private final Instant expiry;
+  private record Contexts(
+      SslContext peerAcceptor,
+      SslContext peerConnector,
+      SslContext clientAcceptor,
+      Instant expiry) {}
+
+  private final SecurityDirectory directory;
+  private final String serverId;
+  private final SslProvider provider;
+  private List<X509Certificate> loadedCertificates;
+  private volatile Contexts contexts;
 
   /** Loads a server's files, or throws a {@link ConfigException} that names the unusable one. */
   public Tls(SecurityDirectory directory, String serverId) {
@@ -39,9 +47,40 @@ public final class Tls {
 
   /** The benchmark in journal/tls.md compares the providers through this constructor. */
   public Tls(SecurityDirectory directory, String serverId, SslProvider provider) {
+    this.directory = directory;
+    this.serverId = serverId;
+    this.provider = provider;
+    loadedCertificates = readCertificates(directory, serverId);
+    contexts = loadContexts(directory, serverId, provider);
+  }
+
+  /**
+   * Uses changed certificates for later handshakes, and returns whether there were any. Throws a
+   * {@link ConfigException} and keeps the previous ones if a file is unusable.
+   */
+  synchronized boolean reloadCertificates() {
+    List<X509Certificate> certificates = readCertificates(directory, serverId);
+    if (certificates.equals(loadedCertificates)) {
+      return false;
+    }
+    contexts = loadContexts(directory, serverId, provider);
+    loadedCertificates = certificates;
+    return true;
+  }
+
+  private static List<X509Certificate> readCertificates(
+      SecurityDirectory directory, String serverId) {
+    return Stream.of(directory.getCaCertificate(), directory.getServerCertificate(serverId))
+        .flatMap(file -> Stream.of(PemFiles.readChain(file)))
+        .toList();
+  }
+
+  private static Contexts loadContexts(
+      SecurityDirectory directory, String serverId, SslProvider provider) {
     X509Certificate authority = PemFiles.readCertificate(directory.getCaCertificate());
     Path certificateFile = directory.getServerCertificate(serverId);
-    X509Certificate certificate = PemFiles.readCertificate(certificateFile);
+    X509Certificate[] chain = PemFiles.readChain(certificateFile);
+    X509Certificate certificate = chain[0];
     try {
       certificate.verify(authority.getPublicKey());
       certificate.checkValidity();
@@ -62,32 +101,33 @@ public final class Tls {
               + serverId);
     }
     PrivateKey key = PemFiles.readKey(directory.getServerKey(serverId), certificate);
-    expiry =
+    Instant expiry =
         Collections.min(
             List.of(certificate.getNotAfter().toInstant(), authority.getNotAfter().toInstant()));
     try {
-      peerAcceptor =
-          SslContextBuilder.forServer(key, certificate)
+      SslContext peerAcceptor =
+          SslContextBuilder.forServer(key, chain)
               .sslProvider(provider)
               .protocols(PEER_PROTOCOL)
               .trustManager(authority)
               .clientAuth(ClientAuth.REQUIRE)
               .build();
       // The hello is checked against the common name instead of the host, which may be a proxy.
-      peerConnector =
+      SslContext peerConnector =
           SslContextBuilder.forClient()
-              .keyManager(key, certificate)
+              .keyManager(key, chain)
               .sslProvider(provider)
               .protocols(PEER_PROTOCOL)
               .trustManager(authority)
               .endpointIdentificationAlgorithm(null)
               .build();
-      clientAcceptor =
-          SslContextBuilder.forServer(key, certificate)
+      SslContext clientAcceptor =
+          SslContextBuilder.forServer(key, chain)
               .sslProvider(provider)
               .protocols("TLSv1.3", "TLSv1.2")
               .trustManager(authority)
               .build();
+      return new Contexts(peerAcceptor, peerConnector, clientAcceptor, expiry);
     } catch (SSLException e) {
       throw new ConfigException(
           "cannot set up TLS with " + certificateFile + ": " + e.getMessage());
@@ -106,20 +146,20 @@ public final class Tls {
 
   /** Returns when the server's certificate or the CA's expires. */
   public Instant getExpiry() {
-    return expiry;
+    return contexts.expiry();
   }
 
   public SslHandler createPeerAcceptorHandler(ByteBufAllocator allocator) {
-    return peerAcceptor.newHandler(allocator);
+    return contexts.peerAcceptor().newHandler(allocator);
   }
 
   public SslHandler createPeerConnectorHandler(ByteBufAllocator allocator) {
-    return peerConnector.newHandler(allocator);
+    return contexts.peerConnector().newHandler(allocator);
   }
 
   /** Returns the handler for a native, MQTT or HTTP client, which authenticates by password. */
   public SslHandler createClientAcceptorHandler(ByteBufAllocator allocator) {
-    return clientAcceptor.newHandler(allocator);
+    return contexts.clientAcceptor().newHandler(allocator);
   }
 
   private static String getCommonName(X509Certificate certificate) {

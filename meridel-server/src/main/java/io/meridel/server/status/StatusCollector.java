@@ -33,7 +33,7 @@ public final class StatusCollector {
   private final IoThreads io;
   private final TrafficCounters traffic;
   private final Supplier<SessionServices.Usage> clientUsage;
-  private final @Nullable Long certificateExpirySeconds;
+  private final @Nullable Tls tls;
   private final Map<String, String> clientAddresses = new LinkedHashMap<>();
 
   public StatusCollector(
@@ -48,7 +48,7 @@ public final class StatusCollector {
     this.io = io;
     this.traffic = traffic;
     this.clientUsage = clientUsage;
-    certificateExpirySeconds = tls == null ? null : tls.getExpiry().getEpochSecond();
+    this.tls = tls;
     config
         .cluster()
         .getServers()
@@ -93,7 +93,7 @@ public final class StatusCollector {
         io.getAllocator().metric().usedDirectMemory(),
         loop.getCycleCount(),
         loop.getQueuedTaskCount(),
-        certificateExpirySeconds);
+        tls == null ? null : tls.getExpiry().getEpochSecond());
   }
 
   private TrafficStatus collectTraffic() {
