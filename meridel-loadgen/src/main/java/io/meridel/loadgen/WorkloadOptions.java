@@ -14,8 +14,9 @@ import picocli.CommandLine.Option;
 public final class WorkloadOptions {
   @Option(
       names = "--payload",
-      paramLabel = "random|json",
-      description = "Incompressible bytes (default) or dispatch JSON.")
+      paramLabel = "random|json|feed",
+      description =
+          "Incompressible bytes (default), dispatch JSON, or JSON like a public rail feed.")
   Workload.PayloadKind payload = Workload.PayloadKind.RANDOM;
 
   @Option(

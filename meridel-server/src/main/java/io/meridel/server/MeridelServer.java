@@ -126,7 +126,11 @@ public final class MeridelServer implements AutoCloseable {
             failureHandler);
     resourceClosers.push(disk::close);
     PooledBatchEncoder encoder =
-        new PooledBatchEncoder(config.settings(), loop::executeControl, io.getAllocator());
+        new PooledBatchEncoder(
+            config.settings(),
+            config.cluster().sites().stream().mapToInt(site -> site.servers().size()).sum(),
+            loop::executeControl,
+            io.getAllocator());
     resourceClosers.push(encoder::close);
 
     PeerTransport transport = new PeerTransport(config, loop, peerIo, tls);

@@ -2,28 +2,21 @@ package io.meridel.loadgen.workload;
 
 import java.io.ByteArrayOutputStream;
 import java.nio.charset.StandardCharsets;
-import java.util.List;
-import java.util.SplittableRandom;
-import java.util.UUID;
 import java.util.concurrent.atomic.AtomicInteger;
+import java.util.function.IntFunction;
 import java.util.random.RandomGenerator;
 import java.util.stream.IntStream;
 
 /**
- * JSON bodies cut from a corpus of dispatch events that is generated once. All threads consume the
- * corpus through one cursor, so an event recurs only after the whole corpus, which is 4 times the
- * largest window of zstd's standard levels.
+ * JSON bodies cut from a corpus of events that is generated once. All threads consume the corpus
+ * through one cursor, so an event recurs only after the whole corpus, which is 4 times the largest
+ * window of zstd's standard levels.
  */
 final class JsonBodies implements PayloadBodies {
   private static final int CORPUS_BYTES = 32 << 20;
   private static final byte[] EVENTS_START = encodeText("\",\"events\":[");
   private static final byte[] NOTE_START = encodeText("],\"note\":\"");
   private static final byte[] DOCUMENT_END = encodeText("\"}");
-  private static final List<String> EVENT_TYPES =
-      List.of("hold_requested", "hold_granted", "hold_released", "crew_change", "position_report");
-  private static final List<String> REASONS =
-      List.of(
-          "through movement", "track inspection", "meet at siding", "switching", "signal fault");
 
   /** The events, each followed by a comma. */
   private final byte[] corpus;
@@ -34,12 +27,12 @@ final class JsonBodies implements PayloadBodies {
   private final int[] eventOffsets;
   private final AtomicInteger nextEventIndex = new AtomicInteger();
 
-  JsonBodies(long seed) {
-    SplittableRandom random = new SplittableRandom(seed);
+  /** {@code eventFormatter} returns the JSON object of the event at each index, from 0 on. */
+  JsonBodies(IntFunction<String> eventFormatter) {
     ByteArrayOutputStream events = new ByteArrayOutputStream();
     IntStream.Builder offsets = IntStream.builder().add(0);
     for (int index = 0; events.size() < CORPUS_BYTES + 2 * Workload.MAX_PAYLOAD_BYTES; index++) {
-      events.writeBytes(encodeText(formatEvent(index, random)));
+      events.writeBytes(encodeText(eventFormatter.apply(index) + ","));
       offsets.add(events.size());
     }
     corpus = events.toByteArray();
@@ -68,36 +61,6 @@ final class JsonBodies implements PayloadBodies {
     position =
         copyBytes(noteCorpus, eventOffsets[noteIndex], textLength - eventsLength, target, position);
     return copyBytes(DOCUMENT_END, 0, DOCUMENT_END.length, target, position);
-  }
-
-  private static String formatEvent(int index, RandomGenerator random) {
-    return "{\"eventId\":\""
-        + new UUID(random.nextLong(), random.nextLong())
-        + "\",\"type\":\""
-        + EVENT_TYPES.get(random.nextInt(EVENT_TYPES.size()))
-        + "\",\"timeMillis\":"
-        + (1_800_000_000_000L + index * 40L + random.nextInt(40))
-        + ",\"authorityId\":\""
-        + new UUID(random.nextLong(), random.nextLong())
-        + "\",\"crewId\":\""
-        + new UUID(random.nextLong(), random.nextLong())
-        + "\",\"correlationId\":\""
-        + new UUID(random.nextLong(), random.nextLong())
-        + "\",\"train\":\"F"
-        + random.nextInt(1000, 4000)
-        + "\",\"track\":{\"subdivision\":"
-        + random.nextInt(140)
-        + ",\"fromMeters\":"
-        + random.nextInt(400_000)
-        + ",\"lengthMeters\":"
-        + 50 * random.nextInt(10, 200)
-        + "},\"speedLimitKph\":"
-        + 10 * random.nextInt(2, 12)
-        + ",\"dispatcher\":\"D"
-        + random.nextInt(100, 700)
-        + "\",\"reason\":\""
-        + REASONS.get(random.nextInt(REASONS.size()))
-        + "\"},";
   }
 
   private static int copyBytes(byte[] source, int offset, int length, byte[] target, int position) {

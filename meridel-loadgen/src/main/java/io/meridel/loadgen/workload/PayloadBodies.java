@@ -7,7 +7,11 @@ public interface PayloadBodies {
   int SLACK_BYTES = 32;
 
   static PayloadBodies create(Workload.PayloadKind kind, long seed) {
-    return kind == Workload.PayloadKind.JSON ? new JsonBodies(seed) : new RandomBodies(seed);
+    return switch (kind) {
+      case RANDOM -> new RandomBodies(seed);
+      case JSON -> new JsonBodies(new DispatchEvents(seed)::formatEvent);
+      case FEED -> new JsonBodies(new MovementEvents(seed)::formatEvent);
+    };
   }
 
   /**

@@ -12,7 +12,7 @@ import java.util.zip.CRC32C;
 record PayloadLayout(String prefix) {
   static PayloadLayout create(Workload workload, long seed) {
     StringBuilder prefix =
-        new StringBuilder(workload.payload() == Workload.PayloadKind.JSON ? "{\"trace\":\"" : "");
+        new StringBuilder(workload.payload() != Workload.PayloadKind.RANDOM ? "{\"trace\":\"" : "");
     new SplittableRandom(seed).ints(Integer.BYTES, 'A', 'Z' + 1).forEach(prefix::appendCodePoint);
     return new PayloadLayout(prefix.toString());
   }

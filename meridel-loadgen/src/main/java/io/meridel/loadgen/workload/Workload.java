@@ -35,7 +35,9 @@ public record Workload(
   public enum PayloadKind {
     /** Incompressible bytes. */
     RANDOM,
-    /** One JSON document of dispatch events. */
-    JSON
+    /** One JSON document of dispatch events, which compresses under 4 times. */
+    JSON,
+    /** One JSON document of train movements, which compresses about 7 times. */
+    FEED
   }
 }

@@ -60,6 +60,15 @@ class WorkloadTest {
   }
 
   @Test
+  void feedPayloadsAreValidJsonAndCompressSevenTimes() throws IOException {
+    Workload.PayloadKind kind = Workload.PayloadKind.FEED;
+    byte[] payload = generatePayload(createWorkload(kind, 2048), PayloadBodies.create(kind, SEED));
+    assertThat(new ObjectMapper().readTree(payload).required("events")).isNotEmpty();
+    assertThat(PayloadWriter.measureCompressionRatio(createWorkload(kind, 0), SEED))
+        .isBetween(6.5, 7.5);
+  }
+
+  @Test
   void jsonPayloadsAreValidDocumentsOfTheRequestedSize() throws IOException {
     PayloadBodies bodies = PayloadBodies.create(Workload.PayloadKind.JSON, SEED);
     Set<String> eventIds = new HashSet<>();

@@ -10,6 +10,7 @@ import io.meridel.wire.Ids;
 import io.meridel.wire.SharedBuffer;
 import io.meridel.wire.message.BatchAssembler;
 import io.meridel.wire.message.Compression;
+import io.meridel.wire.message.CompressionEffort;
 import io.netty.buffer.ByteBufAllocator;
 import io.netty.util.concurrent.DefaultThreadFactory;
 import java.util.List;
@@ -18,6 +19,7 @@ import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.concurrent.Executor;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
+import java.util.concurrent.Semaphore;
 import java.util.function.Consumer;
 
 /**
@@ -30,14 +32,26 @@ public final class PooledBatchEncoder implements BatchEncoder, AutoCloseable {
   /** The same time when payloads do not compress, and are only copied and checksummed. */
   private static final int MAX_INLINE_INCOMPRESSIBLE_BYTES = 128 << 10;
 
+  /** From this size on, thorough compression saves the receivers more CPU time than it takes. */
+  private static final int MIN_THOROUGH_SERVER_COUNT = 32;
+
+  /** Thorough compression takes up to one core. */
+  private static final int MIN_THOROUGH_CORE_COUNT = 4;
+
   private final Executor nodeLoop;
   private final ByteBufAllocator allocator;
   private final ExecutorService workers;
   private final List<BatchAssembler> assemblers = new CopyOnWriteArrayList<>();
   private final ThreadLocal<BatchAssembler> assembler;
+  private final BatchAssembler thoroughAssembler;
+
+  /** Guards {@link #thoroughAssembler}. No batch waits for it, so it does not limit the rate. */
+  private final Semaphore thoroughPermit;
+
   private int maxInlineBytes = MAX_INLINE_BYTES;
 
-  public PooledBatchEncoder(Settings settings, Executor nodeLoop, ByteBufAllocator allocator) {
+  public PooledBatchEncoder(
+      Settings settings, int serverCount, Executor nodeLoop, ByteBufAllocator allocator) {
     // zstd-jni otherwise unpacks itself into java.io.tmpdir at first use, when that may be full.
     // Every server needs it, because other servers may compress with zstd.
     Native.load();
@@ -51,6 +65,11 @@ public final class PooledBatchEncoder implements BatchEncoder, AutoCloseable {
               assemblers.add(created);
               return created;
             });
+    thoroughAssembler = new BatchAssembler(compression, CompressionEffort.THOROUGH);
+    assemblers.add(thoroughAssembler);
+    boolean isThoroughEnabled =
+        serverCount >= MIN_THOROUGH_SERVER_COUNT && settings.cores() >= MIN_THOROUGH_CORE_COUNT;
+    thoroughPermit = new Semaphore(isThoroughEnabled ? 1 : 0);
     workers =
         Executors.newFixedThreadPool(
             Math.max(1, settings.cores() * 3 / 4), new DefaultThreadFactory("encoder", true));
@@ -70,15 +89,16 @@ public final class PooledBatchEncoder implements BatchEncoder, AutoCloseable {
           consumer.accept(batch);
         };
     if (inputBytes <= maxInlineBytes) {
-      assemble(header, blocks, callback);
+      assemble(assembler.get(), header, blocks, callback);
       return;
     }
     List<SharedBuffer> retained = List.copyOf(blocks);
     retained.forEach(SharedBuffer::retain);
     workers.execute(
         () -> {
+          boolean isThorough = thoroughPermit.tryAcquire();
           try {
-            assemble(header, retained, callback);
+            assemble(isThorough ? thoroughAssembler : assembler.get(), header, retained, callback);
           } catch (RuntimeException | Error error) {
             // The stream cannot continue past a missing batch, so the node's loop must fail.
             nodeLoop.execute(
@@ -87,6 +107,9 @@ public final class PooledBatchEncoder implements BatchEncoder, AutoCloseable {
                       "cannot encode a batch of stream " + Ids.format(header.stream()), error);
                 });
           } finally {
+            if (isThorough) {
+              thoroughPermit.release();
+            }
             retained.forEach(SharedBuffer::release);
           }
         });
@@ -99,18 +122,19 @@ public final class PooledBatchEncoder implements BatchEncoder, AutoCloseable {
     assemblers.forEach(BatchAssembler::close);
   }
 
-  private void assemble(BatchHeader header, List<SharedBuffer> blocks, Consumer<Batch> callback) {
+  private void assemble(
+      BatchAssembler batchAssembler,
+      BatchHeader header,
+      List<SharedBuffer> blocks,
+      Consumer<Batch> callback) {
     SharedBuffer[] bytes = new SharedBuffer[1];
-    assembler
-        .get()
-        .assemble(
-            header,
-            blocks,
-            length -> {
-              bytes[0] =
-                  NettyBuffer.wrap(allocator.directBuffer(length, length).writerIndex(length));
-              return bytes[0].getView();
-            });
+    batchAssembler.assemble(
+        header,
+        blocks,
+        length -> {
+          bytes[0] = NettyBuffer.wrap(allocator.directBuffer(length, length).writerIndex(length));
+          return bytes[0].getView();
+        });
     nodeLoop.execute(
         () -> {
           callback.accept(new Batch(header, bytes[0]));

@@ -19,11 +19,16 @@ import java.util.function.IntFunction;
 public final class BatchAssembler implements AutoCloseable {
   private final Compression compression;
   private final SectionCompressor compressor;
-  private final SectionCompressor frameCompressor = new SectionCompressor(Compression.ZSTD);
+  private final SectionCompressor frameCompressor;
 
   public BatchAssembler(Compression compression) {
+    this(compression, CompressionEffort.FAST);
+  }
+
+  public BatchAssembler(Compression compression, CompressionEffort effort) {
     this.compression = compression;
-    this.compressor = new SectionCompressor(compression);
+    this.compressor = new SectionCompressor(compression, effort);
+    this.frameCompressor = new SectionCompressor(Compression.ZSTD, effort);
   }
 
   /** Builds a batch on the heap. */

@@ -5,7 +5,8 @@ import java.util.List;
 
 /** Compresses a publisher's blocks with zstd, on one thread. */
 public final class BlockCompressor implements AutoCloseable {
-  private final SectionCompressor compressor = new SectionCompressor(Compression.ZSTD);
+  private final SectionCompressor compressor =
+      new SectionCompressor(Compression.ZSTD, CompressionEffort.FAST);
 
   /**
    * Takes the result of {@link MessageBlockBuilder#getSections}, and returns it unchanged or the

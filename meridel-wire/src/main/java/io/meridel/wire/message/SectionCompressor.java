@@ -17,15 +17,16 @@ import org.jspecify.annotations.Nullable;
 final class SectionCompressor implements AutoCloseable {
   private static final int MIN_COMPRESSED_SECTION_BYTES = 512;
   private static final int MAX_SKIPPED_SECTIONS = 64;
-  private static final int ZSTD_LEVEL = 1;
 
   private final Compression compression;
+  private final CompressionEffort effort;
   private @Nullable ZstdCompressCtx zstdContext;
   private ByteBuffer scratch = ByteBuffer.allocate(0);
   private int skipInterval;
   private int remainingSkipCount;
 
-  SectionCompressor(Compression compression) {
+  SectionCompressor(Compression compression, CompressionEffort effort) {
+    this.effort = effort;
     this.compression = compression;
   }
 
@@ -77,7 +78,7 @@ final class SectionCompressor implements AutoCloseable {
 
   private ZstdCompressCtx getZstdContext() {
     if (zstdContext == null) {
-      zstdContext = new ZstdCompressCtx().setLevel(ZSTD_LEVEL);
+      zstdContext = effort.createContext();
     }
     return zstdContext;
   }
