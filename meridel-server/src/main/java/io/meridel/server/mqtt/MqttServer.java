@@ -33,6 +33,7 @@ public final class MqttServer {
 
   /** Adds the protocol's handlers to an accepted channel, after its TLS handler if it has one. */
   public void initializeChannel(Channel channel) {
+    channel.pipeline().addLast(new WebSocketUpgrade());
     MqttConnection.initializeChannel(this, channel);
   }
 
