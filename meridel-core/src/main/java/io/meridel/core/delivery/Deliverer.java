@@ -131,6 +131,14 @@ public final class Deliverer {
     scheduler.visitRealDependencies(visitor);
   }
 
+  /** Counts the received application messages that wait behind an obstacle. */
+  public long countHeldMessages() {
+    return queues.values().stream()
+        .filter(queue -> queue.getObstacle() != null)
+        .mapToLong(HeldQueue::countMessages)
+        .sum();
+  }
+
   /** Returns the streams that have batches without a delivery record. */
   public List<HeldStream> listHeld() {
     WorkCounter.addVisits(queues.size());

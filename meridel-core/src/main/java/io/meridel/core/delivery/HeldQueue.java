@@ -76,6 +76,16 @@ final class HeldQueue {
     return null;
   }
 
+  /** Counts the application messages. A batch whose header is not in memory counts in full. */
+  long countMessages() {
+    return stream.getReceived()
+        - stream.getLogged()
+        - entries.stream()
+            .filter(entry -> entry.lastSequence() > stream.getLogged())
+            .mapToLong(entry -> entry.header().controlRecords().size())
+            .sum();
+  }
+
   long getByteCount() {
     return byteCount;
   }

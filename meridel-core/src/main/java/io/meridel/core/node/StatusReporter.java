@@ -89,7 +89,7 @@ public final class StatusReporter {
         new NodeStatus.ViewStatus(
             Ids.format(parts.view.getId()), roster.getSortedNames(parts.view.getMembers())),
         parts.counts.getDeliveredCount(),
-        held.stream().mapToLong(NodeStatus.HeldStatus::count).sum(),
+        parts.deliverer.countHeldMessages(),
         parts.counts.getStableCount(),
         parts.subscriptions.countLagging(),
         parts.readiness.isReady(),

@@ -245,6 +245,22 @@ class ClientSessionScenarioTest {
         .isLessThanOrEqualTo(2 * scenario.computeLatencyMillis(clients, subscribers, quiet, 0.5));
   }
 
+  @Test
+  void heldCountOmitsSessionRecords() {
+    Scenario scenario = new Scenario(2, 3);
+    Connection connection = new Connection(scenario, "site1-1", KEY);
+    connection.execute(connection::writeContinuously);
+    int waitingStreamCount = 0;
+    for (int sample = 0; sample < 200; sample++) {
+      scenario.runFor(SECOND / 1000);
+      for (SimulatedServer server : scenario.simulation.getServers()) {
+        waitingStreamCount += server.getStatus().held().size();
+        assertThat(server.getStatus().heldCount()).isZero();
+      }
+    }
+    assertThat(waitingStreamCount).isPositive();
+  }
+
   private static Scenario createSmallLogs() {
     return new Scenario(Settings.createUniform(1, 3).limitBudget(4 << 20));
   }
