@@ -5,6 +5,7 @@ import io.meridel.wire.message.InvalidMessageException;
 import io.netty.handler.codec.mqtt.MqttFixedHeader;
 import io.netty.handler.codec.mqtt.MqttPublishMessage;
 import io.netty.handler.codec.mqtt.MqttPublishVariableHeader;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Handles one connection's PUBLISH packets.
@@ -12,6 +13,9 @@ import io.netty.handler.codec.mqtt.MqttPublishVariableHeader;
  * <p>A message that no server can ever accept ends the connection, which tells the app why. A stock
  * client then sends it again at every reconnect, and reports any acknowledgement as success. So a
  * retransmission gets no answer at all, and the connection goes on.
+ *
+ * <p>A retransmission behind it was pipelined and may depend on it, and any later message may
+ * depend on that one. So the connection stores none of them.
  */
 final class PublishRequests {
   private final MqttServer server;
@@ -19,6 +23,11 @@ final class PublishRequests {
   private final PacketWriter writer;
   private final InboundFlow inbound;
   private final TopicAliases topicAliases = new TopicAliases();
+
+  /** Why the first unanswered retransmission cannot be accepted. */
+  private @Nullable MqttException unansweredCause;
+
+  private boolean blocked;
 
   PublishRequests(
       MqttServer server, ConnectRequest connect, PacketWriter writer, InboundFlow inbound) {
@@ -36,6 +45,11 @@ final class PublishRequests {
       return;
     }
     int qos = flags.qosLevel().value();
+    if (unansweredCause != null && (blocked || flags.isDup())) {
+      blocked = true;
+      refuseSuccessor(qos, unansweredCause);
+      return;
+    }
     try {
       Publication message =
           Publication.parse(
@@ -78,6 +92,21 @@ final class PublishRequests {
     if (cause.isProtocolError() || !(flags.isDup() || connect.bridge())) {
       throw cause;
     }
+    if (unansweredCause == null && !connect.bridge()) {
+      unansweredCause = cause;
+    }
     server.logWarning("leaving a message unacknowledged on", writer, cause);
+  }
+
+  /** At QoS 0, only the end of the connection differs from success. */
+  private void refuseSuccessor(int qos, MqttException predecessorCause) {
+    MqttException cause =
+        MqttException.createRejection(
+            predecessorCause.getMessage()
+                + "; no later message is stored until the client discards that one");
+    if (qos == 0) {
+      throw cause;
+    }
+    server.logWarning("leaving all messages unacknowledged on", writer, cause);
   }
 }

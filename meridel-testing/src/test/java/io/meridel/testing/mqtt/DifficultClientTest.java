@@ -72,9 +72,20 @@ class DifficultClientTest {
                 topic,
                 topic + "=retained",
                 topic + "=valid");
-        paho.waitForLines("published", 1);
-        assertThat(paho.listLines("published")).containsExactly("published valid");
-        assertThat(paho.listLines("disconnected")).isNotEmpty();
+        paho.waitForLines("disconnected", 1);
+        // The first marker shows that Paho has resent both, and the second follows their outcomes.
+        for (String marker : List.of("first", "second")) {
+          clients.startMosquittoPub("site1-1", "5", 1, topic, marker).waitForSuccess();
+          paho.waitForLines("> " + marker, 1);
+        }
+        assertThat(paho.listLines(">")).containsExactly("> first", "> second");
+        assertThat(paho.listLines("published")).isEmpty();
+        assertThat(paho.listLines("disconnected")).hasSize(1);
+
+        paho.process().destroyForcibly().onExit().join();
+        clients
+            .startPahoSession(List.of("site1-1"), version, 1, topic, topic, topic + "=valid")
+            .waitForLines("published valid", 1);
       }
     }
   }
