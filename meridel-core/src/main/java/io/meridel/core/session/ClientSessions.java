@@ -12,6 +12,7 @@ import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -35,9 +36,10 @@ public final class ClientSessions implements SessionStore {
   /** The claims of other servers that wait for this server's last write. */
   private final Map<SessionKey, Claim> pendingHandovers = new LinkedHashMap<>();
 
-  /** Sessions that are stored as attached to this server, and that no lease may be serving. */
+  /** This server's sessions that may be attached without a lease, or have a removed user. */
   private final Set<SessionKey> orphanCandidates = new LinkedHashSet<>();
 
+  private Predicate<String> isUserRemoved = _ -> false;
   private long highestEpoch;
   private long rosterDigest;
   private byte @Nullable [] unwrittenReport;
@@ -67,6 +69,12 @@ public final class ClientSessions implements SessionStore {
   @Override
   public void reportCursors(byte[] report) {
     unwrittenReport = report;
+  }
+
+  @Override
+  public void endSessionsOfRemovedUsers(Predicate<String> isRemoved) {
+    isUserRemoved = isRemoved;
+    table.listStates(this::mustEndHere).forEach(state -> orphanCandidates.add(state.key()));
   }
 
   /** Applies a delivered record. Records of other kinds have no effect. */
@@ -100,7 +108,8 @@ public final class ClientSessions implements SessionStore {
       // A retired server writes no more, so each server lets its sessions expire.
       rosterDigest = roster.getDigest();
       table
-          .listAttached(roster::isRetired)
+          .listStates(
+              state -> state.status() == SessionStatus.ATTACHED && roster.isRetired(state.owner()))
           .forEach(state -> table.apply(table.interrupt(state, context.getWallMillis())));
     }
     table.removeExpired(context.getWallMillis());
@@ -110,7 +119,7 @@ public final class ClientSessions implements SessionStore {
       return;
     }
     // An orphan's cursor is in the previous report, so it is written before the next one.
-    orphanCandidates.forEach(this::interruptIfOrphaned);
+    orphanCandidates.forEach(this::closeIfOrphaned);
     orphanCandidates.clear();
     pendingHandovers.values().removeIf(this::tryHandOver);
     if (unwrittenReport != null && !reportInFlight) {
@@ -138,7 +147,7 @@ public final class ClientSessions implements SessionStore {
   private void applyState(State state) {
     observeEpoch(state.key(), state.epoch());
     table.apply(state);
-    if (isAttachedHere(state) && !leases.isWriting(state.key())) {
+    if ((isAttachedHere(state) || mustEndHere(state)) && !leases.isWriting(state.key())) {
       orphanCandidates.add(state.key());
     }
   }
@@ -152,9 +161,20 @@ public final class ClientSessions implements SessionStore {
     return state.owner() == context.getSelfId() && state.status() == SessionStatus.ATTACHED;
   }
 
-  private void interruptIfOrphaned(SessionKey key) {
+  private boolean mustEndHere(State state) {
+    return state.owner() == context.getSelfId()
+        && state.status() != SessionStatus.ENDED
+        && isUserRemoved.test(state.key().user());
+  }
+
+  private void closeIfOrphaned(SessionKey key) {
     State state = table.find(key);
-    if (state != null && isAttachedHere(state) && !leases.isWriting(key)) {
+    if (state == null || leases.isWriting(key)) {
+      return;
+    }
+    if (mustEndHere(state)) {
+      writer.add(SessionWriter.SERVER_ACCOUNT, state.markEnded(context.getWallMillis()), _ -> {});
+    } else if (isAttachedHere(state)) {
       writer.add(
           SessionWriter.SERVER_ACCOUNT, table.interrupt(state, context.getWallMillis()), _ -> {});
     }

@@ -10,8 +10,8 @@ import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
 import java.util.TreeSet;
-import java.util.function.LongPredicate;
 import java.util.function.LongSupplier;
+import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 
 /** The replicated state: the greatest delivered state of each session, and the cursor reports. */
@@ -90,12 +90,9 @@ final class SessionTable {
                 .getOrDefault(state.version(), Frontier.EMPTY));
   }
 
-  /** Lists the attached sessions of {@code owners}, in time linear in the size of the table. */
-  List<State> listAttached(LongPredicate owners) {
-    return entries.values().stream()
-        .map(entry -> entry.state)
-        .filter(state -> state.status() == SessionStatus.ATTACHED && owners.test(state.owner()))
-        .toList();
+  /** Lists the states that {@code filter} accepts, in time linear in the size of the table. */
+  List<State> listStates(Predicate<State> filter) {
+    return entries.values().stream().map(entry -> entry.state).filter(filter).toList();
   }
 
   /** A new session needs more free space than a growing one, so that existing ones can work. */

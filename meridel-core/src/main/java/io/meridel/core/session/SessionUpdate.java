@@ -58,6 +58,12 @@ sealed interface SessionUpdate {
           key, epoch, version, owner, SessionStatus.INTERRUPTED, wallMillis, content, cursor);
     }
 
+    State markEnded(long wallMillis) {
+      SessionContent empty = SessionContent.createEmpty(content.expirySeconds());
+      return new State(
+          key, epoch, version, owner, SessionStatus.ENDED, wallMillis, empty, Frontier.EMPTY);
+    }
+
     State transferTo(Claim claim) {
       return new State(
           key, claim.epoch(), 0, claim.server(), status, writtenAtMillis, content, acknowledged);

@@ -63,8 +63,8 @@ public final class OperatorCommands {
   }
 
   /**
-   * Deletes this server's copies of the subscriptions of removed users, now and after each change
-   * of the users.
+   * Deletes this server's MQTT sessions and subscription copies of removed users, now and after
+   * each change of the users.
    */
   public void watchUsers(Authenticator authenticator) {
     // The owner is empty if the subscription was created without security.
@@ -72,11 +72,13 @@ public final class OperatorCommands {
     Runnable deletion =
         () ->
             loop.execute(
-                () ->
-                    loop.getNode()
-                        .getAdministration()
-                        .durableSubscriptions
-                        .deleteRemovedOwners(isRemoved));
+                () -> {
+                  loop.getNode()
+                      .getAdministration()
+                      .durableSubscriptions
+                      .deleteRemovedOwners(isRemoved);
+                  loop.getNode().getSessions().endSessionsOfRemovedUsers(isRemoved);
+                });
     authenticator.addListener(deletion);
     deletion.run();
   }

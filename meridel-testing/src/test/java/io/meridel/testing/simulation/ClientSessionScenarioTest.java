@@ -261,6 +261,27 @@ class ClientSessionScenarioTest {
     assertThat(waitingStreamCount).isPositive();
   }
 
+  @Test
+  void onlyTheOwnerEndsTheSessionOfARemovedUser() {
+    Scenario scenario = new Scenario(1, 3);
+    SessionKey otherUser = new SessionKey("desk", "board");
+    SessionKey otherOwner = new SessionKey(KEY.user(), "cab");
+    for (SessionKey key : List.of(KEY, otherUser, otherOwner)) {
+      Connection connection =
+          new Connection(scenario, key.equals(otherOwner) ? "site1-2" : "site1-1", key);
+      connection.write("stored");
+      connection.execute(() -> connection.getLease().close());
+    }
+    SimulatedServer owner = scenario.getServer("site1-1");
+    Objects.requireNonNull(owner.getProcess())
+        .execute(() -> owner.getNode().getSessions().endSessionsOfRemovedUsers(KEY.user()::equals));
+    scenario.runFor(SECOND);
+
+    assertThat(new Connection(scenario, "site1-3", KEY).outcome).isEqualTo("new");
+    assertThat(new Connection(scenario, "site1-3", otherUser).outcome).isEqualTo("stored");
+    assertThat(new Connection(scenario, "site1-3", otherOwner).outcome).isEqualTo("stored");
+  }
+
   private static Scenario createSmallLogs() {
     return new Scenario(Settings.createUniform(1, 3).limitBudget(4 << 20));
   }
