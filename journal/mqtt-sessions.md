@@ -65,6 +65,14 @@ A refusal costs time and nothing else, and Clean Start or a short expiry give an
   The timeout now passes if no reachable server has the rest.
 - A merge lasts minutes. A new session must wait, since it may follow a message in the backlog. A resumed one need not.
 
+Three ways to admit new sessions during a long merge were judged by reasoning, and none was built:
+
+| Option | Why not |
+|---|---|
+| Treat a site as cut off until its backlog is delivered | A hold there, a heal and a release here is the fault that the barrier prevents. |
+| Accept, and make the barrier's target a dependency | Subscribers connect, but no message of a publisher is delivered before the merge ends. |
+| Ask each site for the last token of the client identifier | Exact for stable identifiers. It needs a record for each clean connection, and generated identifiers must still wait. |
+
 ## Memory
 
 Netty's MQTT encoder copies each payload, and a connection took 256 KiB before it counted as unwritable: 750 MiB for 3,000
@@ -79,7 +87,8 @@ chunks of 8 KiB while it takes them. An exchange holds no payload, because MQTT 
 | Negative PUBACK | Paho Python 1.6 calls `on_publish` and ignores the code. MQTT 3.1.1 has none. |
 | End the session | Paho resends whatever Session Present says. |
 | Leave it and its followers unacknowledged | Followers that were still queued look new and pass, so the hole only grows. |
-| **Close once, then leave only that message unacknowledged** | It stays pending, and later messages flow. |
+| Close once, then leave only that message unacknowledged | It stays pending and later messages flow, but so does a release that was pipelined behind it. |
+| **The same, but a second resend behind it blocks the connection's publishing** | No message passes a valid one that is not stored. A pipelining app must discard its client state, as a native one must resume. |
 
 A default Mosquitto bridge failed for three reasons in turn: protocol level 0x84, a retained will on a `$SYS` topic, and a
 retained notification on the same topic at each connect.
