@@ -50,4 +50,6 @@ The busiest relay sent 1.54 times what it received, where 0.1.0 had 4 with unequ
 The first command, without flapping, after changes to admission and to the pacing of merges. The median server now carried
 143,000 to 150,000 msg/s, at a p99 of 1.3 to 1.5 s. The merge had not ended 70 s after the heal, and 34 recorders had not finished
 when the run was stopped. The other 54 gave 3,458 violations. Only two were read: acknowledged messages that never reached the
-subscriber of a server that was up to 87 s behind. The rest are not classified.
+subscriber of a server that was up to 87 s behind. Each recorder checks order, repeats and checksums as messages arrive, and all 88
+records, the unfinished ones too, have a count of 0 for those. So all 3,458 come from the final comparison of the delivered sets, in a run
+that was stopped before it converged. That shows no loss, and does not exclude one.

@@ -33,16 +33,14 @@ final class CycleModerator {
   }
 
   /**
-   * The cycles of many sites' streams can use up a small server. Their batches already wait several
-   * times this long to be sealed, so longer intervals add little latency.
+   * Each site's streams cause cycles of their own. Their batches already wait several times this
+   * long to be sealed, so longer intervals add little latency.
    */
   static long computeMinIntervalMicros(int cores, int siteCount) {
-    return cores > 2
-        ? MIN_INTERVAL_MICROS
-        : Math.clamp(
-            (siteCount - 1) * INTERVAL_PER_REMOTE_SITE_MICROS,
-            MIN_INTERVAL_MICROS,
-            MAX_INTERVAL_MICROS);
+    return Math.clamp(
+        (siteCount - 1) * INTERVAL_PER_REMOTE_SITE_MICROS,
+        MIN_INTERVAL_MICROS,
+        cores > 2 ? MAX_TRAFFIC_INTERVAL_MICROS : MAX_INTERVAL_MICROS);
   }
 
   /** Notes the end of a cycle and the log's total bytes. Returns the delay of the next cycle. */

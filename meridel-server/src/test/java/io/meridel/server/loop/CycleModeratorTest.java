@@ -10,6 +10,14 @@ final class CycleModeratorTest {
   private long appendedBytes;
 
   @Test
+  void minimumIntervalGrowsWithTheSiteCountOnServersOfAnySize() {
+    assertThat(CycleModerator.computeMinIntervalMicros(6, 1)).isEqualTo(500);
+    assertThat(CycleModerator.computeMinIntervalMicros(6, 4)).isEqualTo(1050);
+    assertThat(CycleModerator.computeMinIntervalMicros(6, 14)).isEqualTo(2000);
+    assertThat(CycleModerator.computeMinIntervalMicros(2, 14)).isEqualTo(3000);
+  }
+
+  @Test
   void intervalFollowsTheByteRateInBothDirections() {
     assertThat(runCyclesForOneSecond(100)).isEqualTo(500);
     assertThat(runCyclesForOneSecond(300)).isEqualTo(1000);
