@@ -55,6 +55,18 @@ Leases pause backlog for the slowest subscriber of each site peer.
 With that rule alone, 80,000 msg/s of 2 KB through logs of 64 MiB trimmed a reading subscriber, where 0.1.0 had slowed the sends. Such a log
 holds a quarter of a second. So no unread delivery is trimmed in its first 0.5 s. The 5 s of 0.1.0 would let one subscriber break P6 for all.
 
+That was a regression: at 600,000 offered msg/s, reading subscribers fell 2 s behind in logs of 2 GiB and were trimmed. Lag does not tell a
+subscriber in an overloaded cluster from a stalled one, but its rate does.
+
+| Option | Verdict |
+|---|---|
+| Wait for a subscriber that has moved recently and lags by under 5 s | A new threshold with the same failure at 5 s. One message in each 0.5 s can stop appends for seconds. |
+| Wait for any subscriber that moves, within the lease | It can stop appends for up to 30 s. |
+| **Wait while it reads at least the unpinned budget for each lease, checked in each 0.5 s** | Chosen. It needs no new constant, and bounds the harm to other traffic. |
+
+A subscriber still lost its history in a failover with some seeds. A round trip that was measured across a process pause included the pause,
+and a change of parent closed the fetch window for that long. The closure now lasts at most 1 s.
+
 Time limits the wait, not bytes: a subscriber slower than the live rate would otherwise stop its site's merge for ever.
 
 ## Cleaning in a full log

@@ -410,7 +410,9 @@ final class FetchRequest {
   /** Gives the new parent no credit while it would repeat the backlog that is still in flight. */
   private void awaitPreviousParent() {
     windowBytes = 0;
-    windowClosedUntil = context.getNow() + getParentRoundTrip() + Links.TICK_INTERVAL;
+    // A round trip that was measured across a process pause includes the pause.
+    windowClosedUntil =
+        context.getNow() + Math.min(getParentRoundTrip(), Context.SECOND) + Links.TICK_INTERVAL;
   }
 
   private void cancelPreviousSession() {

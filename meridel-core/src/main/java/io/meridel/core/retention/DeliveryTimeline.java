@@ -3,6 +3,7 @@ package io.meridel.core.retention;
 import io.meridel.wire.Frontier;
 import java.util.Map;
 import java.util.NavigableMap;
+import java.util.Objects;
 import java.util.TreeMap;
 import org.jspecify.annotations.Nullable;
 
@@ -58,6 +59,19 @@ final class DeliveryTimeline {
   @Nullable Sample findByIndex(long index) {
     Map.Entry<Long, Sample> entry = samplesByIndex.floorEntry(index);
     return entry == null ? null : entry.getValue();
+  }
+
+  /**
+   * Returns the first sampled index about {@code byteCount} after {@code index}, or the maximum.
+   */
+  long findIndexAfter(long index, long byteCount) {
+    long startBytes = Objects.requireNonNullElse(findByIndex(index), getFirst()).deliveredBytes();
+    for (Sample sample : samplesByIndex.tailMap(index, false).values()) {
+      if (sample.deliveredBytes() - startBytes >= byteCount) {
+        return sample.index();
+      }
+    }
+    return Long.MAX_VALUE;
   }
 
   /** Returns the last sample before which {@code expandedCursor} covers every delivery. */

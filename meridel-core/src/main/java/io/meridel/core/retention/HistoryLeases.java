@@ -76,8 +76,16 @@ public final class HistoryLeases {
 
   private long followedPeerAt;
 
-  /** The result of {@link #findGraceIndex} in this tick, or -1. */
-  private long graceIndex = -1;
+  /** The result of {@link #findProtectedIndex} in this tick, or -1. */
+  private long protectedIndex = -1;
+
+  /** The index that a subscriber at the floor must reach, and the time at which it was set. */
+  private long requiredIndex;
+
+  private long requiredAtMicros;
+
+  /** The last {@link #requiredIndex} that was not reached within {@link #GRACE_MICROS}. */
+  private long minProtectedIndex;
 
   /**
    * Creates the leases.
@@ -147,16 +155,32 @@ public final class HistoryLeases {
     return true;
   }
 
-  /**
-   * Returns the first unread record that is younger than {@link #GRACE_MICROS}, or the maximum.
-   * Even live traffic waits for it, which matters only if the log turns over within that time.
-   */
-  long findGraceIndex() {
-    if (graceIndex < 0) {
-      long index = timeline.findByTime(context.getNow() - GRACE_MICROS).index();
-      graceIndex = lowestReaderIndex.applyAsLong(Math.max(index, journal.getFirstIndex()));
+  /** Returns the first unread record that even live traffic must not trim, or the maximum. */
+  long findProtectedIndex() {
+    if (protectedIndex < 0) {
+      long index = timeline.findByTime(context.getNow() - LEASE_MICROS).index();
+      protectedIndex =
+          lowestReaderIndex.applyAsLong(
+              Math.max(Math.max(index, minProtectedIndex), journal.getFirstIndex()));
     }
-    return graceIndex;
+    return protectedIndex;
+  }
+
+  /**
+   * Notes that the floor has stopped at {@link #findProtectedIndex}. A subscriber stays protected
+   * while it reads, in each {@link #GRACE_MICROS}, at a rate of the unpinned budget for each lease.
+   * So subscribers never slow traffic below that rate, whatever their number and their lag.
+   */
+  void recordBlockedFloor() {
+    long index = findProtectedIndex();
+    if (index >= requiredIndex) {
+      long stepBytes = budget.getUnpinnedBytes() / (LEASE_MICROS / GRACE_MICROS);
+      requiredIndex = Math.min(timeline.findIndexAfter(index, stepBytes), journal.getDurableEnd());
+      requiredAtMicros = context.getNow();
+    } else if (context.getAge(requiredAtMicros) >= GRACE_MICROS) {
+      minProtectedIndex = requiredIndex;
+      protectedIndex = -1;
+    }
   }
 
   public void onFrame(Peer sender, RetentionFrame frame) {
@@ -174,7 +198,7 @@ public final class HistoryLeases {
 
   public void tick() {
     evaluatedInTick = false;
-    graceIndex = -1;
+    protectedIndex = -1;
     Sample last = timeline.getLast();
     if (journal.getDurableEnd() > last.index()
         && (computeLagBytes(last) > watermarks.getMinHistoryBytes() / SAMPLE_COUNT

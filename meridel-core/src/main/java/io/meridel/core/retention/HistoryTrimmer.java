@@ -44,7 +44,8 @@ public final class HistoryTrimmer {
     if (trimming || !ledger.isCurrent()) {
       return true;
     }
-    long limitIndex = Math.min(pinIndex, leases.findGraceIndex());
+    long protectedIndex = leases.findProtectedIndex();
+    long limitIndex = Math.min(pinIndex, protectedIndex);
     HistoryFloor.Point point =
         findStep(
             requestedBytes,
@@ -54,6 +55,9 @@ public final class HistoryTrimmer {
     if (point == null && expectedFreeBytes < watermarks.getLiveMarginBytes() / 2) {
       point =
           findStep(requestedBytes, budget.getUnpinnedBytes() / 2, limitIndex, expectedFreeBytes);
+    }
+    if ((point == null ? journal.getFirstIndex() : point.index()) >= protectedIndex) {
+      leases.recordBlockedFloor();
     }
     if (point == null) {
       return false;

@@ -188,7 +188,7 @@ final class StreamWriter {
     closed = true;
     pending.forEach(entry -> entry.submission().block().release());
     pending.clear();
-    encoded.values().forEach(batch -> batch.bytes().release());
+    encoded.values().forEach(this::releaseEncoded);
     encoded.clear();
     tracker.clear();
     recordAcknowledged();
@@ -364,13 +364,19 @@ final class StreamWriter {
       return;
     }
     batch.bytes().retain();
+    services.budget().addEncodingBytes(batch.bytes().size());
     encoded.put(batch.header().firstSequence(), batch);
     StreamState stream = services.streams().get(batch.header().stream());
     for (Batch next = encoded.remove(stream.getReceived() + 1);
         next != null;
         next = encoded.remove(stream.getReceived() + 1)) {
       services.replicator().appendOwn(next);
-      next.bytes().release();
+      releaseEncoded(next);
     }
+  }
+
+  private void releaseEncoded(Batch batch) {
+    services.budget().addEncodingBytes(-batch.bytes().size());
+    batch.bytes().release();
   }
 }

@@ -17,6 +17,7 @@ import java.util.Map;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** A subscriber that lags by less than half of the unpinned budget is never trimmed. */
 class HistoryScenarioTest {
@@ -97,6 +98,40 @@ class HistoryScenarioTest {
 
     paused.close();
     scenario.finish();
+  }
+
+  /** The log holds about 400 messages, so the slower subscriber lags by more than 5 s. */
+  @ParameterizedTest
+  @ValueSource(ints = {50, 200})
+  void overloadSlowsSendsAndTrimsNoReadingSubscriber(int readMessagesPerSecond) {
+    Scenario scenario = new Scenario(Settings.createUniform(1, 3).limitBudget(BUDGET_BYTES));
+    SimulatedServer server = scenario.getServer("site1-1");
+    SimulatedSubscriber subscriber = scenario.getSubscriber(server);
+    subscriber.setMessagesPerSecond(readMessagesPerSecond);
+    scenario.startTraffic(server, 400, 1, PAYLOAD_BYTES);
+
+    scenario.runFor(8 * SECOND);
+
+    assertThat(server.getStatus().log().historyStartsAfter()).isNotEmpty();
+    assertThat(subscriber.getTrimCount()).isZero();
+    subscriber.setMessagesPerSecond(100_000);
+    scenario.finish();
+  }
+
+  @Test
+  void subscriberBelowMinimumRateIsTrimmedAndDelaysNoOther() {
+    Scenario scenario = new Scenario(Settings.createUniform(1, 3).limitBudget(BUDGET_BYTES));
+    SimulatedServer server = scenario.getServer("site1-1");
+    SimulatedSubscriber slow = scenario.simulation.addSubscriber(server, false);
+    slow.setMessagesPerSecond(5);
+    SimulatedClient client = scenario.startTraffic(server, 200, 1, PAYLOAD_BYTES);
+
+    Scenario.Interval interval = scenario.runFor(6 * SECOND);
+    slow.setMessagesPerSecond(100_000);
+    scenario.finish();
+
+    assertThat(slow.getTrimCount()).isPositive();
+    scenario.checkLatency(List.of(client), List.of(scenario.getSubscriber(server)), interval, 1000);
   }
 
   @Test
