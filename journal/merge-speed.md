@@ -65,6 +65,23 @@ The final version, with the link window inside a site and the last grant window,
 |---|---|---|---|---|
 | 52 | 24.61 s | 332,000 | 3.4 s | 465 |
 
+## A merge under load on uneven processors
+
+On 88 machines a split of 30 s had not merged after 70 s. We guessed that the slowest host paces its view, and that CPU delay
+closes the windows. Simulated, one seed: 4 sites of 5 servers with a stream each, 500 msg/s of 8 KiB, CPU costs in the ratio 3:4:5, pauses
+of 5 to 70 ms every 80 to 400 ms, and an even split of 10 s. Live p99 was 250 ms before the split. Each row changes one thing.
+
+| Variant | Caught up after | Live p99 on the worse side, ms |
+|---|---|---|
+| Unchanged | 7.5 s | 973 |
+| Two hosts of cost 9, without clients and not measured | 7.25 s | 810 |
+| Chosen: no link window towards a site peer in the view | 6.5 s | 942 |
+| No link window at all | 6.5 s | 1,516 |
+| No grant window | 4.75 s | 1,209 |
+
+So this size does not reproduce the failure. The grant window costs most: the last two seconds delivered held backlog with the
+processors under half busy. The chosen rule keeps the window for a restarted server, which is outside the view.
+
 ## Not done
 
 Runs of 30 s on idle cores, incompressible payloads, unequal and flapping links, starved hosts, and a returning server. Each

@@ -183,7 +183,7 @@ final class Feed {
         && readCount < MAX_PARALLEL_READS
         && readBytes < MAX_READ_BYTES) {
       backlog = !isAwaitedByView() && (backlog || nextSequence <= backlogSequence);
-      if (backlog && unpacedBytes <= 0 && !(hasTurn && backlogWindow.isOpen())) {
+      if (needsLinkWindow() && !(hasTurn && backlogWindow.isOpen())) {
         return true;
       }
       BatchLocation location = context.getLog().findBatch(stream.getId(), nextSequence);
@@ -240,6 +240,17 @@ final class Feed {
     return view.contains(requester) && view.contains(stream.getSequencer());
   }
 
+  /**
+   * A site peer in this server's view gets backlog that was paced as it entered the site, so only
+   * its credit limits it. One that is catching up reads stored history, which could fill the
+   * network.
+   */
+  private boolean needsLinkWindow() {
+    return backlog
+        && unpacedBytes <= 0
+        && !(child.isLocal() && child.getId() == requester && view.contains(requester));
+  }
+
   /** Grows with each credit, until the path to another site holds a second of batches. */
   private long computePathWindow() {
     boolean congested =
@@ -261,7 +272,7 @@ final class Feed {
   private void startRead(BatchLocation location) {
     nextSequence = location.lastSequence() + 1;
 
-    boolean paced = backlog && unpacedBytes <= 0;
+    boolean paced = needsLinkWindow();
     inFlight.add(new InFlight(location, context.getNow()));
     inFlightBytes += location.length();
     unpacedBytes -= unpacedBytes > 0 ? location.length() : 0;
