@@ -82,6 +82,9 @@ of 5 to 70 ms every 80 to 400 ms, and an even split of 10 s. Live p99 was 250 ms
 So this size does not reproduce the failure. The grant window costs most: the last two seconds delivered held backlog with the
 processors under half busy. The chosen rule keeps the window for a restarted server, which is outside the view.
 
+A slow host does pace its view. With the chosen rule and two hosts of cost 14, the others took 10.75 s in place of 6.5 s. From the fifth second
+they were about 30 to 45% busy and held backlog, while the traced slow host was 82 to 95% busy and stayed in the view. That is not fixed.
+
 ## Not done
 
 Runs of 30 s on idle cores, incompressible payloads, unequal and flapping links, starved hosts, and a returning server. Each
