@@ -41,15 +41,12 @@ public record BatchHeader(
       throw new IllegalArgumentException(
           "firstSequence " + firstSequence + " must be in 1..2^61 and runs must not be empty");
     }
+    runs = ProducerRuns.copyOf(runs);
   }
 
-  /** Counts the messages, in time linear in the number of runs. */
+  /** Counts the messages, in constant time. */
   public int countMessages() {
-    int count = 0;
-    for (ProducerRun run : runs) {
-      count += run.count();
-    }
-    return count;
+    return ProducerRuns.copyOf(runs).getMessageCount();
   }
 
   /** Computes the stream sequence number of the last message. */

@@ -50,7 +50,10 @@ final class DerivedCodecs {
       return basic;
     }
     if (type instanceof ParameterizedType generic && generic.getRawType().equals(List.class)) {
-      return deriveList(derive(generic.getActualTypeArguments()[0]));
+      Type elementType = generic.getActualTypeArguments()[0];
+      return elementType.equals(ProducerRun.class)
+          ? createRunsCodec()
+          : deriveList(derive(elementType));
     }
     if (type instanceof Class<?> plain) {
       if (plain.isEnum()) {
@@ -64,6 +67,14 @@ final class DerivedCodecs {
       }
     }
     throw new IllegalArgumentException("no codec for type " + type);
+  }
+
+  @SuppressWarnings("unchecked")
+  private static Codec<Object> createRunsCodec() {
+    return create(
+        Object.class,
+        (writer, runs) -> ProducerRuns.copyOf((List<ProducerRun>) runs).write(writer),
+        ProducerRuns::read);
   }
 
   private static Codec<Object> deriveList(Codec<Object> elementCodec) {

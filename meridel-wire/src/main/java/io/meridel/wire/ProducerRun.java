@@ -3,10 +3,17 @@ package io.meridel.wire;
 /** Consecutive messages of one producer. */
 public record ProducerRun(ProducerId producer, long firstSequence, int count) {
   public ProducerRun {
-    if (firstSequence < 1 || firstSequence > Frontier.MAX_SEQUENCE || count < 1) {
-      throw new IllegalArgumentException(
-          "firstSequence " + firstSequence + " and count " + count + " must be in 1..2^61");
+    if (!isValid(firstSequence, count)) {
+      throw new IllegalArgumentException(describeInvalid(firstSequence, count));
     }
+  }
+
+  static boolean isValid(long firstSequence, int count) {
+    return firstSequence >= 1 && firstSequence <= Frontier.MAX_SEQUENCE && count >= 1;
+  }
+
+  static String describeInvalid(long firstSequence, int count) {
+    return "firstSequence " + firstSequence + " and count " + count + " must be in 1..2^61";
   }
 
   public long getLastSequence() {

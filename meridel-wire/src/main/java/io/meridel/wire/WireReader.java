@@ -68,6 +68,17 @@ public final class WireReader {
     return attachment;
   }
 
+  int getPosition() {
+    return buffer.position();
+  }
+
+  /** Copies what was read since {@link #getPosition} returned {@code startPosition}. */
+  byte[] copyBytesSince(int startPosition) {
+    byte[] bytes = new byte[buffer.position() - startPosition];
+    buffer.get(startPosition, bytes);
+    return bytes;
+  }
+
   public boolean hasRemaining() {
     return buffer.hasRemaining();
   }

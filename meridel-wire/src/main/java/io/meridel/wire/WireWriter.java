@@ -31,6 +31,11 @@ public final class WireWriter {
   /** Writes a length and then {@code bytes}. */
   public void writeBytes(byte[] bytes) {
     writeVarint(bytes.length);
+    writeEncoded(bytes);
+  }
+
+  /** Writes {@code bytes} with no length. */
+  void writeEncoded(byte[] bytes) {
     ensureCapacity(bytes.length);
     buffer.put(bytes);
   }

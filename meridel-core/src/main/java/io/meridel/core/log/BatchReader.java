@@ -2,6 +2,7 @@ package io.meridel.core.log;
 
 import io.meridel.wire.Batch;
 import io.meridel.wire.BatchHeader;
+import io.meridel.wire.ProducerRuns;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.LinkedHashMap;
@@ -19,7 +20,6 @@ import org.jspecify.annotations.Nullable;
  */
 final class BatchReader {
   private static final int HEADER_HEAP_BYTES = 512;
-  private static final int RUN_HEAP_BYTES = 80;
 
   private static final int MAX_READ_AHEAD_BYTES = 128 << 10;
   private static final int MAX_READ_AHEAD_BATCHES = 64;
@@ -219,6 +219,7 @@ final class BatchReader {
   }
 
   private static long estimateHeapBytes(Batch batch) {
-    return HEADER_HEAP_BYTES + (long) RUN_HEAP_BYTES * batch.header().runs().size();
+    return HEADER_HEAP_BYTES
+        + (long) ProducerRuns.HEAP_BYTES_PER_RUN * batch.header().runs().size();
   }
 }
