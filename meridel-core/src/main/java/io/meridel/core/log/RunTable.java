@@ -10,6 +10,7 @@ import java.util.Map;
 import java.util.Objects;
 import java.util.Set;
 import java.util.function.BiFunction;
+import java.util.function.IntFunction;
 import java.util.function.UnaryOperator;
 import org.jspecify.annotations.Nullable;
 
@@ -53,7 +54,10 @@ final class RunTable<K extends Comparable<K>, V> {
   /** What the runs hold, including the absent value for keys that they lack. */
   private final LruCache<K, V> cache;
 
-  private Map<K, V> dirty = new HashMap<>();
+  /** Creates the map of changed entries for an expected size. */
+  private final IntFunction<Map<K, V>> mapFactory;
+
+  private Map<K, V> dirty;
   private boolean merging;
 
   /** About how many entries are obsolete by changes that no capture has, and by the newest runs. */
@@ -99,11 +103,17 @@ final class RunTable<K extends Comparable<K>, V> {
     }
   }
 
-  RunTable(LogParts parts, Format<K, V> format, LruCache<K, V> cache) {
+  RunTable(
+      LogParts parts,
+      Format<K, V> format,
+      LruCache<K, V> cache,
+      IntFunction<Map<K, V>> mapFactory) {
     this.parts = parts;
     this.manifests = parts.manifests();
     this.format = format;
     this.cache = cache;
+    this.mapFactory = mapFactory;
+    this.dirty = mapFactory.apply(0);
     for (Manifest.Checkpoint checkpoint : manifests.get().checkpoints()) {
       for (Manifest.Run run : selectOwn(checkpoint.runs())) {
         openRuns.computeIfAbsent(run, _ -> format.loader().apply(parts.getBlocks(), run));
@@ -136,7 +146,7 @@ final class RunTable<K extends Comparable<K>, V> {
   /** Freezes the changed entries for a checkpoint. */
   Capture capture() {
     captured.add(dirty);
-    dirty = HashMap.newHashMap(dirty.size());
+    dirty = mapFactory.apply(dirty.size());
     Capture capture = new Capture(captured.getLast());
     dirtyObsoleteCount = 0;
     return capture;

@@ -7,6 +7,7 @@ import io.meridel.wire.Ids;
 import io.meridel.wire.NamedIds;
 import io.meridel.wire.ProducerId;
 import java.util.ArrayList;
+import java.util.HashMap;
 import java.util.Iterator;
 import java.util.List;
 import java.util.Map;
@@ -80,13 +81,16 @@ public final class SegmentedLog implements Log {
     reader = new BatchReader(disk, catalog, config);
     marks =
         new RunTable<>(
-            parts, MarkRun.FORMAT, new LruCache<>(config.checkpointRecordCount(), _ -> 1));
+            parts,
+            MarkRun.FORMAT,
+            new LruCache<>(config.checkpointRecordCount(), _ -> 1),
+            size -> new MarkMap(size, blocks.diskId()));
     archivedStreams =
         new RunTable<>(
             parts,
             StreamRun.FORMAT,
-            new LruCache<>(
-                ARCHIVE_CACHE_BYTES, state -> CACHE_ENTRY_OVERHEAD_BYTES + state.length));
+            new LruCache<>(ARCHIVE_CACHE_BYTES, state -> CACHE_ENTRY_OVERHEAD_BYTES + state.length),
+            HashMap::newHashMap);
     checkpointer = new Checkpointer(parts, List.of(marks, archivedStreams), committer);
     rewriter = new SegmentRewriter(parts);
     scrubber = new Scrubber(parts, rewriter);
