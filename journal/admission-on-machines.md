@@ -53,3 +53,29 @@ when the run was stopped. The other 54 gave 3,458 violations. Only two were read
 subscriber of a server that was up to 87 s behind. Each recorder checks order, repeats and checksums as messages arrive, and all 88
 records, the unfinished ones too, have a count of 0 for those. So all 3,458 come from the final comparison of the delivered sets, in a run
 that was stopped before it converged. That shows no loss, and does not exclude one.
+
+## 9973cac
+
+Four groups of hosts, 20 to 80 ms apart, with cycles 2 ms apart. A last phase at a low rate was to let the run converge. One run:
+
+```
+bin/railway-run --apps 2800 --rate 150000 --warmup 40 steady:30 split:20 steady:50 rate:50:5000
+```
+
+| Phase | Median server's p99, by interval | Servers over 1 s |
+|---|---|---|
+| 150,000 msg/s | 2,146; 1,950; 455 ms | 88; 88; 4 |
+| Even split of 20 s | 249; 328 ms | 4; 4 |
+| Merge of 2.2 million under that load | 676; 582; 1,688; 545; 872 ms | 38; 37; 88; 8; 8 |
+
+- 87 subscribers ended with the same 18,938,855 messages, which is all that were not refused (61,212 were). The hypervisor took about 3.5 of
+  the last host's 6 cores from second 55 to 190. Its server rejoined the view at second 224, as the run was stopped, and its recorder's last checkpoint
+  lacked 359,102 messages. So the verdict failed, with 2,817 violations.
+- **The merge took 71 s**, and ended only after the load fell. It is not limited by the median host: that was about 70% busy under load, and for
+  6 s afterwards it delivered 9,000 msg/s while 25% busy. The guess is that starved hosts set the pace, as members of the view or as
+  the only source of a stream. The simulator shows the first kind ([merge speed](merge-speed.md)); this run does not tell them apart.
+- The first two intervals were late at every server. The likely cause is the publishers on starved hosts, since one host sends 0.8 to 2.2% of all
+  messages. The records have no latency by publisher, which a verdict that sets such hosts apart will need.
+- A server used 1.5 to 1.7 cores, more than the 1.3 to 1.5 of the previous run, although it ran 400 to 470 cycles a second. Some hosts had older
+  processors, and sequencers now compress more thoroughly, so the run neither confirms nor refutes the gain of [longer cycles](cpu-on-machines.md).
+- The busiest relay sent 1.64 times what it received.
