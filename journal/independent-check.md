@@ -126,5 +126,6 @@ Each run took 4 minutes on shared cores, without TLS, disk faults or clock jumps
 | Seed | Clients | Result |
 |---|---|---|
 | 943929825 | Old | `SESSIONS` failed on refused CONNECTs, whose code was 0x05 instead of the documented 0x03. `P7` failed on a last status with `heldCount` 1, 22 s after the last message. We suspect a control record, and did not trace it. |
+| 1783086593, with `heldCount` counting only application messages | New | All 31 checks passed, on 270,302 messages. A simulation showed that session records wait in the held queues, which the count had included. |
 | 1039024128 | New; `--faults process split wipe` | Passed, with 263,453 messages and a worst p99 of 715 ms. `P11` had no cases. |
 | 1783086593 | New; `--log-budget 128MiB` | Passed; `docs/verification.md` has the table. |
