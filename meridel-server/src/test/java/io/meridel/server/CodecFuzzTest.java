@@ -3,8 +3,8 @@ package io.meridel.server;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.sun.management.ThreadMXBean;
+import io.meridel.core.checkpoint.NodeSnapshot;
 import io.meridel.core.journal.JournalRecord;
-import io.meridel.core.node.NodeSnapshot;
 import io.meridel.wire.BatchHeader;
 import io.meridel.wire.Codec;
 import io.meridel.wire.ControlRecord;

@@ -2,11 +2,13 @@ package io.meridel.core.admin;
 
 import static io.meridel.core.runtime.Context.SECOND;
 
+import io.meridel.core.durable.DurablePins;
+import io.meridel.core.journal.Journal;
 import io.meridel.core.journal.JournalRecord;
 import io.meridel.core.link.Peer;
-import io.meridel.core.node.NodeParts;
+import io.meridel.core.retention.Budget;
+import io.meridel.core.retention.BudgetAdjuster;
 import io.meridel.core.runtime.Context;
-import io.meridel.core.subscription.CursorLocator;
 import io.meridel.wire.ControlRecord;
 import io.meridel.wire.Ids;
 import io.meridel.wire.client.ErrorCode;
@@ -16,6 +18,7 @@ import io.meridel.wire.peer.SubscriptionFrame;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.function.Function;
 
 /** The operator's commands, and the state that they keep in the log. */
 public final class Administration {
@@ -40,34 +43,49 @@ public final class Administration {
 
   public final DurableSubscriptions durableSubscriptions;
   public final Drain drain;
-  private final NodeParts parts;
+  private final Journal journal;
+  private final Budget logBudget;
+  private final DurablePins pins;
+  private final BudgetAdjuster budgetAdjuster;
+  private final LossResponder lossResponder;
+  private final Function<RosterChange.Request, Operation> rosterChangeFactory;
+  private final Function<LossDeclaration.Request, Operation> lossDeclarationFactory;
   private final Context context;
   private final RetirementRisk risk;
   private final long configuredBudgetBytes;
   private final Map<Long, Lease> leasesById = new LinkedHashMap<>();
   private JournalRecord.BudgetChanged budget;
 
-  public Administration(NodeParts parts) {
-    this.parts = parts;
-    this.context = parts.context;
-    durableSubscriptions =
-        new DurableSubscriptions(
-            context,
-            parts.roster,
-            new CursorLocator(parts.journal, parts.streams),
-            parts.syncQueue,
-            parts.retention.pins,
-            parts.retention.space,
-            new DurablePeers());
-    drain = new Drain(parts);
-    risk = new RetirementRisk(parts);
+  public Administration(
+      Context context,
+      Journal journal,
+      Budget logBudget,
+      DurablePins pins,
+      BudgetAdjuster budgetAdjuster,
+      DurableSubscriptions durableSubscriptions,
+      Drain drain,
+      RetirementRisk risk,
+      LossResponder lossResponder,
+      Function<RosterChange.Request, Operation> rosterChangeFactory,
+      Function<LossDeclaration.Request, Operation> lossDeclarationFactory) {
+    this.context = context;
+    this.journal = journal;
+    this.logBudget = logBudget;
+    this.pins = pins;
+    this.budgetAdjuster = budgetAdjuster;
+    this.lossResponder = lossResponder;
+    this.rosterChangeFactory = rosterChangeFactory;
+    this.lossDeclarationFactory = lossDeclarationFactory;
+    this.durableSubscriptions = durableSubscriptions;
+    this.drain = drain;
+    this.risk = risk;
     configuredBudgetBytes = context.getLog().getBudgetBytes();
     budget = new JournalRecord.BudgetChanged(configuredBudgetBytes, configuredBudgetBytes);
   }
 
   /** Starts a roster change, and returns the id for {@link #pollOperation}. */
   public long startRosterChange(RosterChange.Request request) {
-    return start(new RosterChange(parts, drain, risk, request));
+    return start(rosterChangeFactory.apply(request));
   }
 
   public long startDrain() {
@@ -75,7 +93,7 @@ public final class Administration {
   }
 
   public long startLossDeclaration(LossDeclaration.Request request) {
-    return start(new LossDeclaration(parts, request));
+    return start(lossDeclarationFactory.apply(request));
   }
 
   /** Returns an operation's progress and renews its lease. A final result is returned once. */
@@ -97,7 +115,7 @@ public final class Administration {
 
   /** Changes the budget, also for later starts until the configured budget is changed. */
   public void changeBudget(long budgetBytes, Runnable onDurable) {
-    long pinnedBytes = parts.budget.getPinnedBytes();
+    long pinnedBytes = logBudget.getPinnedBytes();
     if (budgetBytes < context.getLog().getBudgetBytes() && pinnedBytes > budgetBytes / 4 * 3) {
       throw AdminException.createConflict(
           pinnedBytes
@@ -106,8 +124,8 @@ public final class Administration {
               + " bytes; see log.pinnedBy in the status");
     }
     budget = new JournalRecord.BudgetChanged(budgetBytes, configuredBudgetBytes);
-    parts.retention.budgetAdjuster.setTargetBytes(budgetBytes);
-    parts.journal.append(budget, onDurable);
+    budgetAdjuster.setTargetBytes(budgetBytes);
+    journal.append(budget, onDurable);
     context.logInfo("the log budget is now " + budgetBytes + " bytes");
   }
 
@@ -117,7 +135,7 @@ public final class Administration {
       case SubscriptionFrame.CursorQuery query ->
           sender.send(durableSubscriptions.answerQuery(query));
       case SubscriptionFrame.CursorAnswer answer -> durableSubscriptions.onAnswer(answer);
-      case AdminFrame.LossQuery query -> sender.send(LossDeclaration.answer(parts, query));
+      case AdminFrame.LossQuery query -> sender.send(lossResponder.answerQuery(query));
       default ->
           leasesById.values().forEach(lease -> lease.operation().onAnswer(sender.getId(), frame));
     }
@@ -152,7 +170,7 @@ public final class Administration {
 
   /** Returns the events from which {@link #replay} restores the state outside the snapshot. */
   public List<JournalRecord.Event> listLocalEvents() {
-    return parts.retention.pins.listEvents();
+    return pins.listEvents();
   }
 
   public Snapshot createSnapshot() {
@@ -170,12 +188,12 @@ public final class Administration {
   public void completeRecovery() {
     if (budget.configuredBytes() != configuredBudgetBytes) {
       budget = new JournalRecord.BudgetChanged(configuredBudgetBytes, configuredBudgetBytes);
-      parts.journal.append(budget);
+      journal.append(budget);
     } else if (budget.budgetBytes() != configuredBudgetBytes) {
 
       context.logInfo(
           "the log budget is " + budget.budgetBytes() + " bytes, as an operator set it");
-      parts.retention.budgetAdjuster.restoreTargetBytes(budget.budgetBytes());
+      budgetAdjuster.restoreTargetBytes(budget.budgetBytes());
     }
     durableSubscriptions.completeRecovery();
     drain.tick();
@@ -190,22 +208,5 @@ public final class Administration {
     long id = context.generateId();
     leasesById.put(id, new Lease(operation, context.getNow()));
     return id;
-  }
-
-  private final class DurablePeers implements DurableSubscriptions.Peers {
-    @Override
-    public boolean isReady() {
-      return parts.readiness.isReady();
-    }
-
-    @Override
-    public void sendToNeighbours(PeerFrame frame) {
-      parts.links.getLivePeers().forEach(peer -> peer.send(frame));
-    }
-
-    @Override
-    public void publishRecord(ControlRecord record, Runnable onStored) {
-      parts.publishing.publishControl(record, _ -> onStored.run());
-    }
   }
 }

@@ -1,9 +1,16 @@
 package io.meridel.core.admin;
 
+import io.meridel.core.journal.Journal;
 import io.meridel.core.journal.JournalRecord;
-import io.meridel.core.node.NodeParts;
+import io.meridel.core.link.Links;
+import io.meridel.core.membership.CurrentView;
+import io.meridel.core.membership.ViewInstaller;
 import io.meridel.core.retention.CustodyTransfer;
+import io.meridel.core.roster.Roster;
 import io.meridel.core.runtime.Context;
+import io.meridel.core.runtime.SyncQueue;
+import io.meridel.core.sequencing.Admission;
+import io.meridel.core.sequencing.Publishing;
 import io.meridel.wire.Ids;
 import io.meridel.wire.peer.AdminFrame;
 import java.util.List;
@@ -15,7 +22,15 @@ import java.util.stream.Stream;
  * custody. A drain lasts, across restarts, until it is cancelled. A retired server always drains.
  */
 public final class Drain {
-  private final NodeParts parts;
+  private final Roster roster;
+  private final Links links;
+  private final CurrentView view;
+  private final SyncQueue syncQueue;
+  private final Journal journal;
+  private final Admission admission;
+  private final Publishing publishing;
+  private final ViewInstaller installer;
+  private final CustodyTransfer custodyTransfer;
   private final Context context;
 
   /** The servers whose copies do not count, with this one, or none without a drain. */
@@ -23,31 +38,49 @@ public final class Drain {
 
   private List<Long> appliedServers = List.of();
 
-  Drain(NodeParts parts) {
-    this.parts = parts;
-    this.context = parts.context;
+  public Drain(
+      Context context,
+      Roster roster,
+      Links links,
+      CurrentView view,
+      SyncQueue syncQueue,
+      Journal journal,
+      Admission admission,
+      Publishing publishing,
+      ViewInstaller installer,
+      CustodyTransfer custodyTransfer) {
+    this.context = context;
+    this.roster = roster;
+    this.links = links;
+    this.view = view;
+    this.syncQueue = syncQueue;
+    this.journal = journal;
+    this.admission = admission;
+    this.publishing = publishing;
+    this.installer = installer;
+    this.custodyTransfer = custodyTransfer;
   }
 
   /** Returns whether this server is draining or retired. */
   public boolean isLeaving() {
-    return !leavingServers.isEmpty() || parts.roster.isRetired(context.getSelfId());
+    return !leavingServers.isEmpty() || roster.isRetired(context.getSelfId());
   }
 
   /** Ends the drain, if there is one. */
   public void cancel(Runnable onDurable) {
-    if (parts.roster.isRetired(context.getSelfId())) {
+    if (roster.isRetired(context.getSelfId())) {
       throw AdminException.createConflict(
           context.getSelf().name() + " is retired, which is permanent");
     }
 
     setLeavingServers(List.of());
-    parts.syncQueue.runWhenDurable(onDurable);
+    syncQueue.runWhenDurable(onDurable);
   }
 
   /** Creates the operation that drains this server. */
   Operation createOperation() {
     List<Long> self = List.of(context.getSelfId());
-    return new Operation(parts) {
+    return new Operation(context, roster, links, publishing) {
       private boolean started;
 
       @Override
@@ -82,7 +115,7 @@ public final class Drain {
               .distinct()
               .toList());
     }
-    CustodyTransfer.Progress progress = parts.retention.custodyTransfer.getProgress();
+    CustodyTransfer.Progress progress = custodyTransfer.getProgress();
     return new AdminFrame.DrainProgress(
         query.queryId(),
         included && progress.done(),
@@ -111,28 +144,28 @@ public final class Drain {
   }
 
   void tick() {
-    boolean retired = parts.roster.isRetired(context.getSelfId());
+    boolean retired = roster.isRetired(context.getSelfId());
     List<Long> servers =
         retired && leavingServers.isEmpty() ? List.of(context.getSelfId()) : leavingServers;
     if (!servers.equals(appliedServers)) {
       appliedServers = servers;
-      parts.admission.setDraining(!servers.isEmpty());
+      admission.setDraining(!servers.isEmpty());
       if (servers.isEmpty()) {
-        parts.retention.custodyTransfer.cancelHandOver();
+        custodyTransfer.cancelHandOver();
       } else {
-        parts.retention.custodyTransfer.startHandOver(Set.copyOf(servers));
+        custodyTransfer.startHandOver(Set.copyOf(servers));
       }
     }
-    if (retired && parts.view.getMembers().size() > 1) {
+    if (retired && view.getMembers().size() > 1) {
       context.logWarning("this server is retired; it serves its data and takes no sends");
-      parts.installer.start();
+      installer.start();
     }
   }
 
   private void setLeavingServers(List<Long> servers) {
     if (!servers.equals(leavingServers)) {
       leavingServers = servers;
-      parts.journal.append(new JournalRecord.DrainChanged(servers));
+      journal.append(new JournalRecord.DrainChanged(servers));
       context.logInfo(servers.isEmpty() ? "the drain is cancelled" : "draining");
       tick();
     }

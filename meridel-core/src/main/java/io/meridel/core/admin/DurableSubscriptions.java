@@ -97,7 +97,7 @@ public final class DurableSubscriptions {
   public record Listing(DurableCopy copy, String server, boolean deleting) {}
 
   /** What durable subscriptions need of the other servers. */
-  interface Peers extends CopyReplicator.RecordPublisher {
+  public interface Peers extends CopyReplicator.RecordPublisher {
     /** Returns whether this server has caught up since its start. */
     boolean isReady();
 
@@ -127,7 +127,7 @@ public final class DurableSubscriptions {
   private Predicate<String> isOwnerRemoved = _ -> false;
   private long queriedAtMicros;
 
-  DurableSubscriptions(
+  public DurableSubscriptions(
       Context context,
       Roster roster,
       CursorLocator locator,

@@ -5,14 +5,12 @@ import static io.meridel.core.runtime.Context.SECOND;
 
 import io.meridel.core.delivery.Deliverer;
 import io.meridel.core.delivery.DeliveryRule;
-import io.meridel.core.log.BatchLocation;
-import io.meridel.core.log.Log;
-import io.meridel.core.log.SegmentInfo;
-import io.meridel.core.node.NodeParts;
+import io.meridel.core.link.Links;
 import io.meridel.core.roster.Roster;
+import io.meridel.core.runtime.Context;
+import io.meridel.core.sequencing.Publishing;
 import io.meridel.core.stream.StreamState;
-import io.meridel.core.stream.Stripes;
-import io.meridel.wire.BatchHeader;
+import io.meridel.core.stream.StreamTable;
 import io.meridel.wire.ControlRecord;
 import io.meridel.wire.Frontier;
 import io.meridel.wire.Ids;
@@ -38,7 +36,6 @@ import java.util.stream.Stream;
 public final class LossDeclaration extends Operation {
   private static final long ANSWER_TIMEOUT = 5 * SECOND;
   private static final long QUERY_INTERVAL = 500 * MILLISECOND;
-  private static final int MAX_HEADER_READS = 4096;
   private static final int PRODUCER_ID_DIGITS = 32;
 
   /**
@@ -48,23 +45,37 @@ public final class LossDeclaration extends Operation {
    */
   public record Request(String id, List<ServerInfo> servers, boolean dryRun) {}
 
+  private final StreamTable streams;
+  private final Deliverer deliverer;
+  private final LossResponder responder;
   private final Request request;
   private final AdminFrame.LossQuery query;
   private final long awaitedSequence;
   private final Map<Long, AdminFrame.LossAnswer> answersByServer = new TreeMap<>();
 
   /** This server's roster with the request's servers and the changes in the answers. */
-  private final Roster roster;
+  private final Roster mergedRoster;
 
   private long queriedAt;
 
-  LossDeclaration(NodeParts parts, Request request) {
-    super(parts);
+  public LossDeclaration(
+      Context context,
+      Roster roster,
+      Links links,
+      StreamTable streams,
+      Deliverer deliverer,
+      Publishing publishing,
+      LossResponder responder,
+      Request request) {
+    super(context, roster, links, publishing);
+    this.streams = streams;
+    this.deliverer = deliverer;
+    this.responder = responder;
     this.request = request;
-    this.roster = parts.roster.copy();
+    this.mergedRoster = roster.copy();
     request.servers().stream()
-        .filter(server -> roster.find(server.computeId()) == null)
-        .forEach(server -> roster.apply(new ControlRecord.AddServer(server)));
+        .filter(server -> mergedRoster.find(server.computeId()) == null)
+        .forEach(server -> mergedRoster.apply(new ControlRecord.AddServer(server)));
     String id = request.id();
     if (!id.matches("[0-9a-f]{16}|[0-9a-f]{32}")) {
       throw new AdminException(
@@ -83,7 +94,7 @@ public final class LossDeclaration extends Operation {
               producer,
               context.getLog().getProducerMark(producer) + 1);
     } else {
-      StreamState stream = parts.streams.find(high);
+      StreamState stream = streams.find(high);
       query =
           new AdminFrame.LossQuery(
               context.generateId(),
@@ -102,44 +113,18 @@ public final class LossDeclaration extends Operation {
     }
   }
 
-  /**
-   * Describes what this server has of the stream or producer, from the queried sequence number on.
-   */
-  static AdminFrame.LossAnswer answer(NodeParts parts, AdminFrame.LossQuery query) {
-    if (query.stream() == Ids.NONE) {
-      long mark = parts.context.getLog().getProducerMark(query.producer());
-      return new AdminFrame.LossAnswer(
-          query.queryId(),
-          mark >= query.firstSequence() ? query.firstSequence() : findHeldSequence(parts, query),
-          mark,
-          false,
-          Frontier.EMPTY,
-          parts.roster.listChanges());
-    }
-    StreamState stream = parts.streams.get(query.stream());
-    boolean inBaseline =
-        parts.retention.baselines.getSequence(query.stream()) >= query.firstSequence();
-    return new AdminFrame.LossAnswer(
-        query.queryId(),
-        inBaseline ? query.firstSequence() : findStoredSequence(parts.context.getLog(), query),
-        stream.getReceived(),
-        parts.sequencer.isWriting(query.stream()),
-        Objects.requireNonNullElse(stream.getOpening(), Frontier.EMPTY),
-        parts.roster.listChanges());
-  }
-
   @Override
   void onAnswer(long server, PeerFrame answer) {
     if (answer instanceof AdminFrame.LossAnswer lossAnswer
         && lossAnswer.queryId() == query.queryId()) {
       answersByServer.put(server, lossAnswer);
-      lossAnswer.rosterChanges().forEach(roster::apply);
+      lossAnswer.rosterChanges().forEach(mergedRoster::apply);
     }
   }
 
   @Override
   void advance() {
-    answersByServer.computeIfAbsent(context.getSelfId(), _ -> answer(parts, query));
+    answersByServer.computeIfAbsent(context.getSelfId(), _ -> responder.answerQuery(query));
     List<Long> holders =
         answersByServer.entrySet().stream()
             .filter(entry -> entry.getValue().storedSequence() == query.firstSequence())
@@ -155,24 +140,24 @@ public final class LossDeclaration extends Operation {
               + " can provide it");
     }
     List<Long> silent =
-        Stream.concat(roster.getMembers().stream(), roster.listUndrained().stream())
+        Stream.concat(mergedRoster.getMembers().stream(), mergedRoster.listUndrained().stream())
             .filter(server -> !answersByServer.containsKey(server))
             .toList();
     if (!silent.isEmpty() && context.getAge(startedAt) < ANSWER_TIMEOUT) {
       if (context.getAge(queriedAt) >= QUERY_INTERVAL) {
         queriedAt = context.getNow();
         silent.stream()
-            .map(roster::find)
+            .map(mergedRoster::find)
             .filter(Objects::nonNull)
-            .forEach(server -> parts.links.require(server).send(query));
+            .forEach(server -> links.require(server).send(query));
       }
       report("asking " + silent.size() + " servers for a copy");
       return;
     }
-    List<Long> absent = silent.stream().filter(roster::contains).toList();
+    List<Long> absent = silent.stream().filter(mergedRoster::contains).toList();
     if (!absent.isEmpty()) {
       throw AdminException.createConflict(
-          String.join(", ", roster.getSortedNames(absent))
+          String.join(", ", mergedRoster.getSortedNames(absent))
               + " did not answer and may have the messages; reconnect them, or retire those that are destroyed");
     }
     declare();
@@ -220,9 +205,9 @@ public final class LossDeclaration extends Operation {
 
   /** Returns the highest sequence number that this server knows of or holds a message for, or 0. */
   private long findAwaitedSequence() {
-    StreamState stream = parts.streams.find(query.stream());
+    StreamState stream = streams.find(query.stream());
     long awaited = stream == null ? 0 : stream.getKnown();
-    for (Deliverer.HeldStream held : parts.deliverer.listHeld()) {
+    for (Deliverer.HeldStream held : deliverer.listHeld()) {
       if (held.obstacle() instanceof DeliveryRule.MissingDependency missing
           && missing.stream() == query.stream()) {
         awaited = Math.max(awaited, missing.sequence());
@@ -233,64 +218,5 @@ public final class LossDeclaration extends Operation {
       }
     }
     return awaited;
-  }
-
-  /** Returns the start of the stream's first readable batch that starts in the queried range. */
-  private static long findStoredSequence(Log log, AdminFrame.LossQuery query) {
-    long lowest = AdminFrame.LossAnswer.NOT_STORED;
-    for (SegmentInfo segment : log.listSegments()) {
-      long limit = lowest;
-      if (segment.streams().stream()
-          .anyMatch(
-              range ->
-                  range.stream() == query.stream()
-                      && range.lastSequence() >= query.firstSequence()
-                      && range.firstSequence() < limit)) {
-        lowest =
-            log.listBatches(segment.id()).stream()
-                .filter(
-                    batch ->
-                        batch.stream() == query.stream()
-                            && batch.firstSequence() >= query.firstSequence()
-                            && log.findBatch(batch.stream(), batch.firstSequence()) != null)
-                .mapToLong(BatchLocation::firstSequence)
-                .reduce(lowest, Math::min);
-      }
-    }
-    return lowest;
-  }
-
-  /**
-   * Returns the producer's lowest queried sequence number that a held batch contains or may
-   * contain.
-   */
-  private static long findHeldSequence(NodeParts parts, AdminFrame.LossQuery query) {
-    Log log = parts.context.getLog();
-    long lowest = AdminFrame.LossAnswer.NOT_STORED;
-    int readCount = 0;
-    for (StreamState stream : parts.streams.getUnstable()) {
-      for (long next = stream.getLogged() + 1; next <= stream.getReceived(); ) {
-        BatchLocation location = log.findBatch(stream.getId(), next);
-        BatchHeader header = location == null ? null : log.readHeader(location);
-        if (header == null || ++readCount > MAX_HEADER_READS) {
-          return query.firstSequence();
-        }
-        lowest =
-            header.runs().stream()
-                .filter(
-                    run ->
-                        run.producer().getNumberingKey().equals(query.producer())
-                            && run.getLastSequence() >= query.firstSequence())
-                .mapToLong(run -> Math.max(run.firstSequence(), query.firstSequence()))
-                .reduce(lowest, Math::min);
-        // The side stream of one producer has its numbers in ascending order.
-        boolean decided =
-            Stripes.hasSingleProducer(header)
-                && (!header.runs().getFirst().producer().getNumberingKey().equals(query.producer())
-                    || header.runs().getLast().getLastSequence() >= query.firstSequence());
-        next = decided ? Long.MAX_VALUE : header.computeLastSequence() + 1;
-      }
-    }
-    return lowest;
   }
 }

@@ -1,8 +1,10 @@
 package io.meridel.core.admin;
 
+import io.meridel.core.link.Links;
 import io.meridel.core.link.Peer;
-import io.meridel.core.node.NodeParts;
+import io.meridel.core.roster.Roster;
 import io.meridel.core.runtime.Context;
+import io.meridel.core.sequencing.Publishing;
 import io.meridel.wire.ControlRecord;
 import io.meridel.wire.peer.PeerFrame;
 import java.util.Collection;
@@ -21,15 +23,19 @@ public abstract class Operation {
   /** The state with a sentence for the operator. */
   public record Progress(State state, String message) {}
 
-  final NodeParts parts;
   final Context context;
+  final Roster roster;
+  final Links links;
   final long startedAt;
+  private final Publishing publisher;
   private Progress progress = new Progress(State.RUNNING, "starting");
   private boolean publishing;
 
-  Operation(NodeParts parts) {
-    this.parts = parts;
-    this.context = parts.context;
+  Operation(Context context, Roster roster, Links links, Publishing publisher) {
+    this.context = context;
+    this.roster = roster;
+    this.links = links;
+    this.publisher = publisher;
     this.startedAt = context.getNow();
   }
 
@@ -67,8 +73,8 @@ public abstract class Operation {
     report("waiting for two servers to store the change, which can no longer be withdrawn");
     records
         .subList(0, records.size() - 1)
-        .forEach(record -> parts.publishing.publishControl(record, _ -> {}));
-    parts.publishing.publishControl(records.getLast(), _ -> finish(result));
+        .forEach(record -> publisher.publishControl(record, _ -> {}));
+    publisher.publishControl(records.getLast(), _ -> finish(result));
   }
 
   /** Refuses unless this server reaches two servers, itself included, that can be custodians. */
@@ -76,10 +82,8 @@ public abstract class Operation {
     long count =
         Stream.concat(
                 Stream.of(context.getSelfId()),
-                parts.links.getLivePeers().stream()
-                    .filter(parts.links::isSecondServer)
-                    .map(Peer::getId))
-            .filter(server -> !excluded.contains(server) && !parts.links.isLeaving(server))
+                links.getLivePeers().stream().filter(links::isSecondServer).map(Peer::getId))
+            .filter(server -> !excluded.contains(server) && !links.isLeaving(server))
             .count();
     if (count < 2) {
       throw AdminException.createConflict(
@@ -91,6 +95,6 @@ public abstract class Operation {
   }
 
   final String formatNames(Collection<Long> servers) {
-    return String.join(", ", parts.roster.getSortedNames(servers));
+    return String.join(", ", roster.getSortedNames(servers));
   }
 }

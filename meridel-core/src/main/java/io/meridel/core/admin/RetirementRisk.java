@@ -2,10 +2,17 @@ package io.meridel.core.admin;
 
 import static io.meridel.core.runtime.Context.SECOND;
 
+import io.meridel.core.journal.Journal;
+import io.meridel.core.link.Links;
 import io.meridel.core.link.Peer;
-import io.meridel.core.node.NodeParts;
+import io.meridel.core.membership.CurrentView;
+import io.meridel.core.membership.Readiness;
+import io.meridel.core.replication.Replicator;
+import io.meridel.core.roster.Roster;
 import io.meridel.core.runtime.Context;
+import io.meridel.core.sequencing.Publishing;
 import io.meridel.core.stream.StreamState;
+import io.meridel.core.stream.StreamTable;
 import io.meridel.wire.ControlRecord;
 import io.meridel.wire.Frontier;
 import io.meridel.wire.Ids;
@@ -20,8 +27,16 @@ import java.util.TreeMap;
 /**
  * Finds the servers that may hold the other copy of what an unreachable server has acknowledged.
  */
-final class RetirementRisk {
-  private final NodeParts parts;
+public final class RetirementRisk {
+  private final Context context;
+  private final Roster roster;
+  private final Links links;
+  private final StreamTable streams;
+  private final CurrentView view;
+  private final Journal journal;
+  private final Replicator replicator;
+  private final Readiness readiness;
+  private final Publishing publishing;
 
   /** For each retired server that was not drained, a frontier that includes its retirement. */
   private final Map<Long, Frontier> retirementByServer = new TreeMap<>();
@@ -29,8 +44,25 @@ final class RetirementRisk {
   private final Set<Long> publishedServers = new HashSet<>();
   private long checkedAt;
 
-  RetirementRisk(NodeParts parts) {
-    this.parts = parts;
+  public RetirementRisk(
+      Context context,
+      Roster roster,
+      Links links,
+      StreamTable streams,
+      CurrentView view,
+      Journal journal,
+      Replicator replicator,
+      Readiness readiness,
+      Publishing publishing) {
+    this.context = context;
+    this.roster = roster;
+    this.links = links;
+    this.streams = streams;
+    this.view = view;
+    this.journal = journal;
+    this.replicator = replicator;
+    this.readiness = readiness;
+    this.publishing = publishing;
   }
 
   /**
@@ -38,8 +70,8 @@ final class RetirementRisk {
    * to those outside the view, so a result is final only after some seconds of calls.
    */
   List<Long> probeOtherHolders(Collection<Long> excluded) {
-    List<Long> holders = new ArrayList<>(parts.roster.listUndrained());
-    for (long server : parts.roster.getMembers()) {
+    List<Long> holders = new ArrayList<>(roster.listUndrained());
+    for (long server : roster.getMembers()) {
       if (!excluded.contains(server) && !isAvailable(server)) {
         holders.add(server);
       }
@@ -52,37 +84,34 @@ final class RetirementRisk {
    * what it holds. If none of that is missing here, the retired server shares no exclusive message.
    */
   void tick() {
-    Context context = parts.context;
     if (context.getAge(checkedAt) < SECOND) {
       return;
     }
     checkedAt = context.getNow();
-    List<Long> undrained = parts.roster.listUndrained();
+    List<Long> undrained = roster.listUndrained();
     retirementByServer.keySet().retainAll(undrained);
     for (long server : undrained) {
       Frontier retirement =
-          retirementByServer.computeIfAbsent(server, _ -> parts.journal.getHead().delivered());
-      if (parts.roster.getMembers().stream().findFirst().orElse(Ids.NONE) == context.getSelfId()
-          && parts.view.getDigest() == parts.roster.getDigest()
-          && parts.streams.covers(StreamState::getStable, retirement)
-          && parts.streams.getUnstable().stream()
+          retirementByServer.computeIfAbsent(server, _ -> journal.getHead().delivered());
+      if (roster.getMembers().stream().findFirst().orElse(Ids.NONE) == context.getSelfId()
+          && view.getDigest() == roster.getDigest()
+          && streams.covers(StreamState::getStable, retirement)
+          && streams.getUnstable().stream()
               .allMatch(
                   stream ->
-                      stream.getKnown() == stream.getReceived()
-                          || parts.replicator.isOffered(stream))
+                      stream.getKnown() == stream.getReceived() || replicator.isOffered(stream))
           && publishedServers.add(server)) {
-        parts.publishing.publishControl(
-            new ControlRecord.CustodyReplaced(parts.roster.getName(server)), _ -> {});
+        publishing.publishControl(
+            new ControlRecord.CustodyReplaced(roster.getName(server)), _ -> {});
       }
     }
   }
 
   private boolean isAvailable(long server) {
-    if (server == parts.context.getSelfId()) {
-      return parts.readiness.isReady();
+    if (server == context.getSelfId()) {
+      return readiness.isReady();
     }
-    Peer peer =
-        parts.view.contains(server) ? parts.links.find(server) : parts.links.require(server);
-    return (peer != null && peer.isLive()) ? peer.getState().ready() : parts.view.contains(server);
+    Peer peer = view.contains(server) ? links.find(server) : links.require(server);
+    return (peer != null && peer.isLive()) ? peer.getState().ready() : view.contains(server);
   }
 }

@@ -3,9 +3,13 @@ package io.meridel.core.admin;
 import static io.meridel.core.runtime.Context.MILLISECOND;
 import static io.meridel.core.runtime.Context.SECOND;
 
+import io.meridel.core.custody.CustodyAudit;
+import io.meridel.core.link.Links;
 import io.meridel.core.link.Peer;
-import io.meridel.core.node.NodeParts;
+import io.meridel.core.membership.Readiness;
 import io.meridel.core.roster.Roster;
+import io.meridel.core.runtime.Context;
+import io.meridel.core.sequencing.Publishing;
 import io.meridel.wire.ControlRecord;
 import io.meridel.wire.Ids;
 import io.meridel.wire.ServerInfo;
@@ -38,6 +42,7 @@ public final class RosterChange extends Operation {
 
   private record Answer(AdminFrame.DrainProgress progress, long receivedAt) {}
 
+  private final Readiness readiness;
   private final Request request;
   private final Drain drain;
   private final RetirementRisk risk;
@@ -48,18 +53,28 @@ public final class RosterChange extends Operation {
   private boolean draining;
   private long queriedAt;
 
-  RosterChange(NodeParts parts, Drain drain, RetirementRisk risk, Request request) {
-    super(parts);
+  public RosterChange(
+      Context context,
+      Roster roster,
+      Links links,
+      Readiness readiness,
+      Publishing publishing,
+      CustodyAudit custodyAudit,
+      Drain drain,
+      RetirementRisk risk,
+      Request request) {
+    super(context, roster, links, publishing);
+    this.readiness = readiness;
     this.request = request;
     this.drain = drain;
     this.risk = risk;
     this.queryId = context.generateId();
-    this.survey = new ReplicationSurvey(parts.links, parts.retention.custodyAudit, queryId);
+    this.survey = new ReplicationSurvey(links, custodyAudit, queryId);
     this.retiring =
         request.retired().stream()
             .map(Ids::hashName)
             .distinct()
-            .filter(server -> !parts.roster.isRetired(server))
+            .filter(server -> !roster.isRetired(server))
             .toList();
     validate();
   }
@@ -110,7 +125,7 @@ public final class RosterChange extends Operation {
     answersByServer.forEach(
         (server, answer) -> {
           if (!answer.progress().done()) {
-            unfinished.add(Drain.describe(parts.roster.getName(server), answer.progress()));
+            unfinished.add(Drain.describe(roster.getName(server), answer.progress()));
           }
         });
     if (!unfinished.isEmpty()) {
@@ -120,7 +135,7 @@ public final class RosterChange extends Operation {
     List<ControlRecord> records = new ArrayList<>();
     request.added().forEach(server -> records.add(new ControlRecord.AddServer(server)));
     for (long server : retiring) {
-      String name = parts.roster.getName(server);
+      String name = roster.getName(server);
       // In this order, so that an interruption cannot leave a member marked as drained.
       records.add(new ControlRecord.RetireServer(name));
       if (!silent.contains(server)) {
@@ -142,13 +157,12 @@ public final class RosterChange extends Operation {
         || retiring.isEmpty()) {
       return List.of();
     }
-    return survey.pollServers(
-        parts.roster.getMembers(), context.getAge(startedAt) < ANSWER_TIMEOUT);
+    return survey.pollServers(roster.getMembers(), context.getAge(startedAt) < ANSWER_TIMEOUT);
   }
 
   private void query(long server) {
     AdminFrame.DrainQuery query = new AdminFrame.DrainQuery(queryId, retiring, draining);
-    Peer peer = parts.links.require(server);
+    Peer peer = links.require(server);
     if (peer != null) {
       peer.send(query);
     } else {
@@ -169,8 +183,7 @@ public final class RosterChange extends Operation {
   }
 
   private void validate() {
-    Roster roster = parts.roster;
-    if (!parts.readiness.isEstablished() || !roster.contains(context.getSelfId())) {
+    if (!readiness.isEstablished() || !roster.contains(context.getSelfId())) {
       throw AdminException.createConflict(
           context.getSelf().name()
               + " is retired or has not joined the cluster; use another server");
@@ -192,11 +205,11 @@ public final class RosterChange extends Operation {
 
   private void validateAddition(ServerInfo added) {
     long id = added.computeId();
-    if (parts.roster.isRetired(id) || retiring.contains(id)) {
+    if (roster.isRetired(id) || retiring.contains(id)) {
       throw AdminException.createConflict("a retired name cannot be used again: " + added.name());
     }
-    for (long member : parts.roster.getMembers()) {
-      ServerInfo other = Objects.requireNonNull(parts.roster.find(member));
+    for (long member : roster.getMembers()) {
+      ServerInfo other = Objects.requireNonNull(roster.find(member));
       if (member == id
           ? !other.equals(added)
           : other.address().equals(added.address()) && !retiring.contains(member)) {
@@ -231,7 +244,7 @@ public final class RosterChange extends Operation {
             steps.add(
                 retireVerb
                     + " "
-                    + parts.roster.getName(server)
+                    + roster.getName(server)
                     + (silent.contains(server)
                         ? " without a drain, since it is unreachable"
                         : " after a drain")));

@@ -1,15 +1,19 @@
 package io.meridel.core.checkpoint;
 
 import io.meridel.core.Rule;
+import io.meridel.core.delivery.Deliverer;
 import io.meridel.core.group.Groups;
+import io.meridel.core.journal.Journal;
 import io.meridel.core.journal.JournalRecord;
 import io.meridel.core.log.DiskException;
-import io.meridel.core.node.NodeParts;
-import io.meridel.core.node.NodeSnapshot;
-import io.meridel.core.node.RetentionParts;
+import io.meridel.core.membership.Readiness;
+import io.meridel.core.retention.HistoryFloor;
 import io.meridel.core.runtime.Context;
+import io.meridel.core.stability.StableFrontier;
+import io.meridel.core.stream.MessageCounts;
 import io.meridel.core.stream.StreamRange;
 import io.meridel.core.stream.StreamState;
+import io.meridel.core.stream.StreamTable;
 import io.meridel.wire.ControlRecord;
 import io.meridel.wire.Frontier;
 import io.meridel.wire.peer.RepairFrame;
@@ -30,9 +34,17 @@ import java.util.stream.Collectors;
 public final class BaselineAdoption {
   private static final int MAX_RECORDS_PER_TICK = 256;
 
-  private final NodeParts parts;
+  private final StreamTable streamTable;
+  private final MessageCounts counts;
+  private final Journal journal;
+  private final Groups groups;
+  private final Deliverer deliverer;
+  private final Readiness readiness;
+  private final StableFrontier stable;
+  private final Baselines baselines;
+  private final HistoryFloor floor;
+  private final ReplicatedState replicatedState;
   private final Context context;
-  private final RetentionParts retention;
 
   /** The staged pages that are not applied lie in {@code nextIndex..endIndex - 1}. */
   private long nextIndex;
@@ -40,10 +52,29 @@ public final class BaselineAdoption {
   private long endIndex;
   private long pinnedIndex = Long.MAX_VALUE;
 
-  public BaselineAdoption(NodeParts parts, RetentionParts retention) {
-    this.parts = parts;
-    this.context = parts.context;
-    this.retention = retention;
+  public BaselineAdoption(
+      Context context,
+      StreamTable streamTable,
+      MessageCounts counts,
+      Journal journal,
+      Groups groups,
+      Deliverer deliverer,
+      Readiness readiness,
+      StableFrontier stable,
+      Baselines baselines,
+      HistoryFloor floor,
+      ReplicatedState replicatedState) {
+    this.context = context;
+    this.streamTable = streamTable;
+    this.counts = counts;
+    this.journal = journal;
+    this.groups = groups;
+    this.deliverer = deliverer;
+    this.readiness = readiness;
+    this.stable = stable;
+    this.baselines = baselines;
+    this.floor = floor;
+    this.replicatedState = replicatedState;
   }
 
   /** Returns whether the frontier has moved and no checkpoint has all of its marks yet. */
@@ -70,7 +101,7 @@ public final class BaselineAdoption {
       nextIndex = next;
       endIndex = end;
       setPinnedIndex(next);
-      parts.journal.advanceStart(end);
+      journal.advanceStart(end);
     }
   }
 
@@ -79,19 +110,18 @@ public final class BaselineAdoption {
     record.streams().forEach(snapshot -> adoptStream(snapshot, journalIndex));
     for (ControlRecord.LostProducerRange gap : record.producerGaps()) {
       long next = context.getLog().getProducerMark(gap.producer()) + 1;
-      parts.counts.addGap(gap.producer(), Math.max(next, gap.firstSequence()), gap.lastSequence());
+      counts.addGap(gap.producer(), Math.max(next, gap.firstSequence()), gap.lastSequence());
     }
     if (record.coversOwn()) {
-      parts.sessions.clear();
-      parts.administration.durableSubscriptions.clearShared();
+      replicatedState.clearSuperseded();
     }
-    record.controlRecords().forEach(parts::applyControlRecord);
-    record.joinPositions().forEach(parts.groups::addPosition);
+    record.controlRecords().forEach(replicatedState::applyControlRecord);
+    record.joinPositions().forEach(groups::addPosition);
     resume(record.firstStagedIndex(), journalIndex + 1);
   }
 
   public void tick() {
-    if (nextIndex == endIndex || parts.journal.getDurableEnd() < endIndex) {
+    if (nextIndex == endIndex || journal.getDurableEnd() < endIndex) {
       return;
     }
     for (int count = 0; count < MAX_RECORDS_PER_TICK && nextIndex < endIndex; count++) {
@@ -107,7 +137,7 @@ public final class BaselineAdoption {
       }
     }
     if (nextIndex == endIndex) {
-      retention.baselines.runAfterCheckpoint(() -> setPinnedIndex(Long.MAX_VALUE));
+      baselines.runAfterCheckpoint(() -> setPinnedIndex(Long.MAX_VALUE));
     }
   }
 
@@ -121,30 +151,30 @@ public final class BaselineAdoption {
         new JournalRecord.BaselineAdopted(
             firstStagedIndex,
             delivered,
-            logged.covers(parts.journal.getHead().delivered()),
+            logged.covers(journal.getHead().delivered()),
             streams,
             mergeControlRecords(baseline, logged),
             baseline.joinPositions(),
             baseline.counts().gaps());
     long index = context.getLog().getJournalEnd();
     apply(record, index);
-    parts.journal.append(
+    journal.append(
         record,
         () -> {
           for (StreamState.Snapshot snapshot : streams) {
-            parts.streams.get(snapshot.id()).advanceDurable(snapshot.logged());
-            parts.streams.get(snapshot.id()).advanceDelivered(snapshot.logged());
+            streamTable.get(snapshot.id()).advanceDurable(snapshot.logged());
+            streamTable.get(snapshot.id()).advanceDelivered(snapshot.logged());
           }
-          parts.stable.advance(delivered);
-          retention.floor.advanceTo(index + 1);
+          stable.advance(delivered);
+          floor.advanceTo(index + 1);
         });
   }
 
   /** Returns the baseline's prefixes of the streams in this server's frontier and group joins. */
   private Frontier findLoggedPrefixes(List<StreamState.Snapshot> streams, long firstStagedIndex) {
     Map<Long, Long> prefixes = new HashMap<>();
-    parts.journal.getHead().delivered().forEach((stream, _) -> prefixes.put(stream, 0L));
-    parts.groups.listPositions().forEach(join -> prefixes.put(join.stream(), 0L));
+    journal.getHead().delivered().forEach((stream, _) -> prefixes.put(stream, 0L));
+    groups.listPositions().forEach(join -> prefixes.put(join.stream(), 0L));
     Consumer<StreamState.Snapshot> collector =
         stream ->
             prefixes.computeIfPresent(
@@ -161,7 +191,7 @@ public final class BaselineAdoption {
   }
 
   private JournalRecord.Event readStaged(long index) {
-    JournalRecord record = parts.journal.read(index);
+    JournalRecord record = journal.read(index);
     if (record == null) {
       throw new DiskException(
           "journal record "
@@ -172,11 +202,11 @@ public final class BaselineAdoption {
   }
 
   private void adoptStream(StreamState.Snapshot snapshot, long journalIndex) {
-    long logged = parts.streams.get(snapshot.id()).getLogged();
+    long logged = streamTable.get(snapshot.id()).getLogged();
     if (snapshot.logged() > logged) {
       // The marks count these messages, since only they tell which are duplicates.
-      parts.counts.skipRange(new StreamRange(snapshot.id(), logged + 1, snapshot.logged()));
-      parts.streams.adopt(snapshot, journalIndex);
+      counts.skipRange(new StreamRange(snapshot.id(), logged + 1, snapshot.logged()));
+      streamTable.adopt(snapshot, journalIndex);
     }
   }
 
@@ -186,23 +216,23 @@ public final class BaselineAdoption {
    */
   private void settleStream(StreamState.Snapshot snapshot) {
     adoptStream(snapshot, endIndex - 1);
-    StreamState stream = parts.streams.get(snapshot.id());
+    StreamState stream = streamTable.get(snapshot.id());
     stream.advanceDurable(snapshot.logged());
     stream.advanceDelivered(snapshot.logged());
     stream.advanceTrimmed(snapshot.logged());
     stream.advanceBaseline(snapshot.baseline());
-    parts.stable.advanceStream(snapshot.id(), snapshot.logged());
+    stable.advanceStream(snapshot.id(), snapshot.logged());
   }
 
   /** A member that only one side has, and whose join the other has delivered, has left. */
   private List<ControlRecord> mergeControlRecords(NodeSnapshot baseline, Frontier logged) {
     List<ControlRecord> records = new ArrayList<>(baseline.controlRecords());
-    addLeaves(records, parts.groups.listPositions(), baseline.joinPositions(), logged::get);
+    addLeaves(records, groups.listPositions(), baseline.joinPositions(), logged::get);
     addLeaves(
         records,
         baseline.joinPositions(),
-        parts.groups.listPositions(),
-        stream -> parts.streams.get(stream).getLogged());
+        groups.listPositions(),
+        stream -> streamTable.get(stream).getLogged());
     return records;
   }
 
@@ -227,13 +257,13 @@ public final class BaselineAdoption {
       context.getLog().setProducerMark(mark.producer(), mark.sequence());
     }
     if (mark.sequence() > previous && mark.producer().countsMessages()) {
-      parts.counts.addAdopted(mark.producer(), previous, mark.sequence());
+      counts.addAdopted(mark.producer(), previous, mark.sequence());
     }
   }
 
   private void setPinnedIndex(long index) {
     pinnedIndex = index;
-    parts.deliverer.setPaused(isPending());
-    parts.readiness.setAdopting(isPending());
+    deliverer.setPaused(isPending());
+    readiness.setAdopting(isPending());
   }
 }

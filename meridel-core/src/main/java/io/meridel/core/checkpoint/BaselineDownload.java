@@ -3,13 +3,17 @@ package io.meridel.core.checkpoint;
 import static io.meridel.core.runtime.Context.SECOND;
 
 import io.meridel.core.Rule;
+import io.meridel.core.journal.Journal;
 import io.meridel.core.journal.JournalRecord;
+import io.meridel.core.link.Links;
 import io.meridel.core.link.Peer;
 import io.meridel.core.log.Log;
-import io.meridel.core.node.NodeParts;
-import io.meridel.core.node.NodeSnapshot;
+import io.meridel.core.replication.Replicator;
+import io.meridel.core.replication.ReserveGate;
+import io.meridel.core.retention.Budget;
 import io.meridel.core.runtime.Context;
 import io.meridel.core.stream.StreamState;
+import io.meridel.core.stream.StreamTable;
 import io.meridel.wire.ProducerId;
 import io.meridel.wire.peer.PeerFrame;
 import io.meridel.wire.peer.RepairFrame;
@@ -70,16 +74,37 @@ public final class BaselineDownload {
     }
   }
 
-  private final NodeParts parts;
+  private final Links links;
+  private final StreamTable streams;
+  private final Journal journal;
+  private final Budget budget;
+  private final ReserveGate gate;
+  private final Replicator replicator;
+  private final Baselines baselines;
   private final Context context;
   private final BaselineAdoption adoption;
   private Map<Long, Gap> gapsByStream = Map.of();
   private @Nullable Download download;
   private long queriedAt;
 
-  public BaselineDownload(NodeParts parts, BaselineAdoption adoption) {
-    this.parts = parts;
-    this.context = parts.context;
+  public BaselineDownload(
+      Context context,
+      Links links,
+      StreamTable streams,
+      Journal journal,
+      Budget budget,
+      ReserveGate gate,
+      Replicator replicator,
+      Baselines baselines,
+      BaselineAdoption adoption) {
+    this.context = context;
+    this.links = links;
+    this.streams = streams;
+    this.journal = journal;
+    this.budget = budget;
+    this.gate = gate;
+    this.replicator = replicator;
+    this.baselines = baselines;
     this.adoption = adoption;
   }
 
@@ -91,7 +116,7 @@ public final class BaselineDownload {
   public void onOffer(Peer source, RepairFrame.BaselineOffer offer) {
     if (download == null
         && !adoption.isPending()
-        && findFirstMissing(parts.streams.get(offer.stream())) == offer.sequence()) {
+        && findFirstMissing(streams.get(offer.stream())) == offer.sequence()) {
       download = new Download(source, offer.checkpoint(), context.getLog().getJournalEnd());
       requestPage(download);
     }
@@ -102,7 +127,7 @@ public final class BaselineDownload {
     if (current == null
         || current.complete
         || page.requestId() != current.requestId
-        || !parts.budget.hasReserve(current.state.length + computeStagedBytes(page))) {
+        || !budget.hasReserve(current.state.length + computeStagedBytes(page))) {
       return;
     }
     recordExchange(current, page);
@@ -113,10 +138,10 @@ public final class BaselineDownload {
     } else if (!page.streams().isEmpty()) {
       List<StreamState.Snapshot> streams =
           page.streams().stream().map(StreamState.Snapshot.CODEC::decode).toList();
-      parts.journal.append(new JournalRecord.StreamsStaged(streams));
+      journal.append(new JournalRecord.StreamsStaged(streams));
       current.afterStream = streams.getLast().id();
     } else if (!page.marks().isEmpty()) {
-      parts.journal.append(new JournalRecord.MarksStaged(page.marks()));
+      journal.append(new JournalRecord.MarksStaged(page.marks()));
       current.afterProducer = List.of(page.marks().getLast().producer());
     } else {
       completeDownload(current);
@@ -149,7 +174,7 @@ public final class BaselineDownload {
 
   private void recordExchange(Download current, RepairFrame.BaselinePage page) {
     current.receivedBytes += page.statePart().length + computeStagedBytes(page);
-    if (current.receivedBytes > parts.retention.baselines.adopted.getAvailableBytes()) {
+    if (current.receivedBytes > baselines.adopted.getAvailableBytes()) {
       current.exchanges = null;
     } else if (current.exchanges != null) {
       current.exchanges.add(new AdoptedBaselines.Exchange(current.createRequest(), page));
@@ -168,13 +193,13 @@ public final class BaselineDownload {
               "messages that this server lacks are trimmed; its history now begins after the baseline of "
                   + current.source.getInfo().name());
         };
-    if (current.exchanges == null || !parts.budget.canPin(current.receivedBytes, List.of())) {
+    if (current.exchanges == null || !budget.canPin(current.receivedBytes, List.of())) {
       adopt.run();
       return;
     }
     Log log = context.getLog();
     log.deleteFreeFiles(current.receivedBytes - log.getCopyableBytes());
-    parts.retention.baselines.adopted.storeCopy(
+    baselines.adopted.storeCopy(
         new AdoptedBaselines.Copy(baseline.position().delivered(), current.exchanges), adopt);
   }
 
@@ -185,7 +210,7 @@ public final class BaselineDownload {
 
   private void queryPersistentGaps() {
     Map<Long, Gap> gaps = new LinkedHashMap<>();
-    for (StreamState stream : parts.streams.getUndelivered()) {
+    for (StreamState stream : streams.getUndelivered()) {
       long sequence = findFirstMissing(stream);
       if (sequence <= stream.getReceived() || mayBeTrimmed(stream, sequence)) {
         Gap previous = gapsByStream.get(stream.getId());
@@ -207,19 +232,19 @@ public final class BaselineDownload {
   /** No server offers a trimmed batch, so it suffices that one has delivered it. */
   private boolean mayBeTrimmed(StreamState stream, long sequence) {
     return sequence <= stream.getKnown()
-        && !parts.gate.hasWaiting(stream)
-        && !parts.replicator.hasSupplier(stream)
-        && (sequence <= stream.getSecured() || parts.replicator.isOffered(stream));
+        && !gate.hasWaiting(stream)
+        && !replicator.hasSupplier(stream)
+        && (sequence <= stream.getSecured() || replicator.isOffered(stream));
   }
 
   private void query(long stream, Gap gap) {
     long self = context.getSelfId();
     PeerFrame local = new RepairFrame.BaselineQuery(stream, gap.sequence(), self, false);
-    parts.links.getLiveSitePeers().forEach(peer -> peer.send(local));
+    links.getLiveSitePeers().forEach(peer -> peer.send(local));
     PeerFrame remote =
         new RepairFrame.BaselineQuery(
             stream, gap.sequence(), self, gap.intervalCount() % QUERIES_PER_RELAY == 0);
-    parts.links.getSiteLinks().forEach(peer -> peer.send(remote));
+    links.getSiteLinks().forEach(peer -> peer.send(remote));
   }
 
   /** The next batch to deliver can be missing because of damage. */

@@ -2,14 +2,17 @@ package io.meridel.core.checkpoint;
 
 import static io.meridel.core.runtime.Context.SECOND;
 
+import io.meridel.core.journal.Journal;
 import io.meridel.core.journal.JournalRecord;
 import io.meridel.core.log.Log;
 import io.meridel.core.log.SegmentInfo;
-import io.meridel.core.node.NodeParts;
-import io.meridel.core.node.NodeSnapshot;
+import io.meridel.core.retention.BaselineCoverage;
+import io.meridel.core.retention.Budget;
 import io.meridel.core.runtime.Context;
+import io.meridel.core.stability.StableFrontier;
 import io.meridel.core.stream.StreamRange;
 import io.meridel.core.stream.StreamState;
+import io.meridel.core.stream.StreamTable;
 import io.meridel.wire.Frontier;
 import java.util.ArrayList;
 import java.util.Comparator;
@@ -18,6 +21,7 @@ import java.util.Map;
 import java.util.Set;
 import java.util.TreeMap;
 import java.util.TreeSet;
+import java.util.function.Supplier;
 import java.util.stream.IntStream;
 
 /**
@@ -25,7 +29,7 @@ import java.util.stream.IntStream;
  * frontier is stable. Custodians trim only what their baseline covers, so whoever has trimmed a
  * batch can give a server with an empty or old disk a checkpoint in its place.
  */
-public final class Baselines {
+public final class Baselines implements BaselineCoverage {
   /** The id of no checkpoint. */
   public static final long NONE = 0;
 
@@ -37,7 +41,11 @@ public final class Baselines {
 
   final AdoptedBaselines adopted;
 
-  private final NodeParts parts;
+  private final StreamTable streams;
+  private final Journal journal;
+  private final Budget budget;
+  private final StableFrontier stable;
+  private final Supplier<NodeSnapshot> snapshotSupplier;
   private final Context context;
   private final Log log;
   private final List<Candidate> candidates = new ArrayList<>();
@@ -54,11 +62,21 @@ public final class Baselines {
   private boolean retainedIdsOutdated = true;
   private boolean busy;
 
-  public Baselines(NodeParts parts) {
-    this.parts = parts;
-    this.context = parts.context;
+  public Baselines(
+      Context context,
+      StreamTable streams,
+      Journal journal,
+      Budget budget,
+      StableFrontier stable,
+      Supplier<NodeSnapshot> snapshotSupplier) {
+    this.context = context;
+    this.streams = streams;
+    this.journal = journal;
+    this.budget = budget;
+    this.stable = stable;
+    this.snapshotSupplier = snapshotSupplier;
     this.log = context.getLog();
-    this.adopted = new AdoptedBaselines(context, parts.streams);
+    this.adopted = new AdoptedBaselines(context, streams);
   }
 
   /** Returns the checkpoint that the last appended journal record names as the baseline. */
@@ -71,7 +89,7 @@ public final class Baselines {
   }
 
   public void completeRecovery() {
-    capturedPosition = log.getAppendedPosition() - parts.budget.getShareBytes() / 2;
+    capturedPosition = log.getAppendedPosition() - budget.getShareBytes() / 2;
     for (long id : log.listCheckpoints()) {
       if (id < appendedId) {
         continue;
@@ -80,7 +98,7 @@ public final class Baselines {
       captured = snapshot.position().delivered();
       if (id == appendedId) {
         setBaseline(id, captured);
-        parts.stable.advance(captured);
+        stable.advance(captured);
       } else if (snapshot.retention().hasAllMarks()) {
         addCandidate(new Candidate(id, captured, 0, snapshot.counts().loggedCount()));
       }
@@ -89,12 +107,12 @@ public final class Baselines {
     adopted.completeRecovery();
   }
 
-  /** Returns the prefix of {@code stream} that the baseline covers. */
+  @Override
   public long getSequence(long stream) {
-    return parts.streams.get(stream).getBaseline();
+    return streams.get(stream).getBaseline();
   }
 
-  /** Returns whether the baseline covers every batch of {@code segment}. */
+  @Override
   public boolean covers(SegmentInfo segment) {
     for (StreamRange range : segment.streams()) {
       if (range.lastSequence() > getSequence(range.stream())) {
@@ -138,7 +156,7 @@ public final class Baselines {
     if (requested
         || !checkpointWaiters.isEmpty()
         || log.isCheckpointDue()
-        || log.getAppendedPosition() - capturedPosition > parts.budget.getShareBytes()) {
+        || log.getAppendedPosition() - capturedPosition > budget.getShareBytes()) {
       writeCheckpoint();
     }
   }
@@ -149,7 +167,7 @@ public final class Baselines {
    */
   boolean canOffer(long stream, long sequence) {
     return sequence <= getSequence(stream)
-        && parts.streams.implies(baselineDelivered, Frontier.of(stream, sequence));
+        && streams.implies(baselineDelivered, Frontier.of(stream, sequence));
   }
 
   /** Returns the baseline's checkpoint, or {@link #NONE}. */
@@ -169,7 +187,7 @@ public final class Baselines {
   /** Starts a checkpoint now. None may be in progress. */
   public void writeCheckpoint() {
     retainCheckpoints();
-    NodeSnapshot snapshot = NodeSnapshot.capture(parts);
+    NodeSnapshot snapshot = snapshotSupplier.get();
     List<Runnable> waiters = List.copyOf(checkpointWaiters);
     checkpointWaiters.clear();
     requested = false;
@@ -212,8 +230,8 @@ public final class Baselines {
    * Each checkpoint extends the open segment's index, so a trickle of appends does not justify one.
    */
   private boolean isWorthCapturing() {
-    return !captured.equals(parts.journal.getHead().delivered())
-        && log.getAppendedPosition() - capturedPosition > parts.budget.getShareBytes() / 8;
+    return !captured.equals(journal.getHead().delivered())
+        && log.getAppendedPosition() - capturedPosition > budget.getShareBytes() / 8;
   }
 
   private void promoteStableCandidate() {
@@ -222,13 +240,13 @@ public final class Baselines {
     }
     Candidate newest = null;
     while (!candidates.isEmpty()
-        && parts.streams.covers(StreamState::getStable, candidates.getFirst().delivered())) {
+        && streams.covers(StreamState::getStable, candidates.getFirst().delivered())) {
       newest = candidates.removeFirst();
     }
     if (newest != null) {
       Candidate promoted = newest;
       appendedId = promoted.id();
-      parts.journal.append(
+      journal.append(
           new JournalRecord.BaselineAdvanced(promoted.id()),
           () -> setBaseline(promoted.id(), promoted.delivered()));
     }
@@ -237,11 +255,10 @@ public final class Baselines {
   private void setBaseline(long id, Frontier delivered) {
     durableId = id;
     baselineDelivered = delivered;
-    adopted.deleteIf(frontier -> parts.streams.implies(delivered, frontier));
-    parts
-        .streams
+    adopted.deleteIf(frontier -> streams.implies(delivered, frontier));
+    streams
         .expand(delivered, stream -> stream.getBaseline() > 0)
-        .forEach((stream, sequence) -> parts.streams.get(stream).advanceBaseline(sequence));
+        .forEach((stream, sequence) -> streams.get(stream).advanceBaseline(sequence));
     retainedIdsOutdated = true;
   }
 

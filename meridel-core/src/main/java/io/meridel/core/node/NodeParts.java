@@ -3,6 +3,8 @@ package io.meridel.core.node;
 import io.meridel.core.BatchEncoder;
 import io.meridel.core.Network;
 import io.meridel.core.admin.Administration;
+import io.meridel.core.checkpoint.NodeSnapshot;
+import io.meridel.core.checkpoint.ReplicatedState;
 import io.meridel.core.delivery.ComponentBarrier;
 import io.meridel.core.delivery.DeclaredLosses;
 import io.meridel.core.delivery.Deliverer;
@@ -11,6 +13,7 @@ import io.meridel.core.delivery.DeliveryState;
 import io.meridel.core.delivery.GrantPolicy;
 import io.meridel.core.group.Groups;
 import io.meridel.core.journal.Journal;
+import io.meridel.core.journal.JournalRecord;
 import io.meridel.core.link.Links;
 import io.meridel.core.membership.CurrentView;
 import io.meridel.core.membership.Readiness;
@@ -40,11 +43,13 @@ import io.meridel.core.subscription.Subscriptions;
 import io.meridel.wire.Batch;
 import io.meridel.wire.ControlRecord;
 import io.meridel.wire.Frontier;
+import java.util.ArrayList;
+import java.util.List;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
 /** Constructs the parts of a node and connects them. Each part has one concern. */
-public final class NodeParts {
+public final class NodeParts implements ReplicatedState {
   public final Context context;
   public final Roster roster;
   public final Links links;
@@ -143,9 +148,40 @@ public final class NodeParts {
     barrier = new ComponentBarrier(context, streams, deliverer, new SessionWiring(this));
     sessions = new ClientSessions(context, roster, new SessionWiring(this));
     retention = new RetentionParts(this);
-    administration = new Administration(this);
+    administration = AdminWiring.createAdministration(this);
   }
 
+  /** Captures the state as of the log's appended position. */
+  NodeSnapshot captureSnapshot() {
+    List<ControlRecord> controlRecords = new ArrayList<>(roster.listChanges());
+    controlRecords.addAll(groups.listMemberships());
+    controlRecords.addAll(sessions.listRecords());
+    controlRecords.addAll(losses.listRecords());
+    controlRecords.addAll(administration.listRecords());
+    List<JournalRecord.Event> localEvents = new ArrayList<>(journal.listLocalEvents());
+    localEvents.addAll(administration.listLocalEvents());
+    return new NodeSnapshot(
+        readiness.isEstablished(),
+        journal.getHead(),
+        journal.getStart(),
+        view.getInstalled(),
+        streams.createSnapshot(),
+        counts.createSnapshot(),
+        controlRecords,
+        groups.listPositions(),
+        custody.createSnapshot(),
+        retention.createSnapshot(),
+        administration.createSnapshot(),
+        localEvents);
+  }
+
+  @Override
+  public void clearSuperseded() {
+    sessions.clear();
+    administration.durableSubscriptions.clearShared();
+  }
+
+  @Override
   public void applyControlRecord(ControlRecord record) {
     roster.apply(record);
     groups.apply(record);

@@ -1,6 +1,7 @@
 package io.meridel.core.node;
 
 import io.meridel.core.Rule;
+import io.meridel.core.checkpoint.NodeSnapshot;
 import io.meridel.core.journal.DeliveredBatch;
 import io.meridel.core.journal.JournalRecord;
 import io.meridel.core.log.Log;
@@ -45,8 +46,25 @@ public final class Recovery implements Log.Replay {
   @Override
   public void onCheckpoint(byte[] state) {
     NodeSnapshot snapshot = NodeSnapshot.CODEC.decode(state);
-    snapshot.restore(parts);
+    restoreSnapshot(snapshot);
     snapshot.retention().damaged().forEach(missingBatches::add);
+  }
+
+  private void restoreSnapshot(NodeSnapshot snapshot) {
+    if (snapshot.established()) {
+      parts.readiness.restoreEstablished();
+    }
+    parts.journal.restore(snapshot.position(), snapshot.historyStart());
+    snapshot.localEvents().forEach(parts.journal::restoreLocalEvent);
+    parts.view.set(snapshot.view());
+    parts.streams.restore(snapshot.streams());
+    parts.counts.restore(snapshot.counts());
+    snapshot.controlRecords().forEach(parts::applyControlRecord);
+    snapshot.joinPositions().forEach(parts.groups::addPosition);
+    parts.custody.restore(snapshot.custody());
+    parts.retention.restore(snapshot.retention());
+    parts.administration.restore(snapshot.administration());
+    snapshot.localEvents().forEach(parts.administration::replay);
   }
 
   @Override

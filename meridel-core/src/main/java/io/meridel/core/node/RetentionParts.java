@@ -5,6 +5,7 @@ import io.meridel.core.checkpoint.BaselineAdoption;
 import io.meridel.core.checkpoint.BaselineDownload;
 import io.meridel.core.checkpoint.BaselineServer;
 import io.meridel.core.checkpoint.Baselines;
+import io.meridel.core.checkpoint.NodeSnapshot;
 import io.meridel.core.custody.CustodyAudit;
 import io.meridel.core.durable.DurablePins;
 import io.meridel.core.durable.LogSpace;
@@ -18,9 +19,7 @@ import io.meridel.core.retention.HistoryFloor;
 import io.meridel.core.retention.HistoryTrimmer;
 import io.meridel.core.retention.Reclaimer;
 import io.meridel.core.runtime.Context;
-import io.meridel.core.stream.StreamRange;
 import io.meridel.core.subscription.CursorLocator;
-import java.util.List;
 
 /** The parts that bound the log and repair it, with their state in checkpoints. */
 public final class RetentionParts {
@@ -45,26 +44,17 @@ public final class RetentionParts {
   private final NodeParts parts;
   private long archivedAt;
 
-  /**
-   * The state in a checkpoint.
-   *
-   * @param baseline the id of the baseline's checkpoint
-   * @param nextStagedIndex the first journal index with adopted marks that the checkpoint lacks
-   * @param stagedEndIndex the index after the last such record
-   * @param damaged the ranges that wait for repair
-   */
-  public record Snapshot(
-      long baseline, long nextStagedIndex, long stagedEndIndex, List<StreamRange> damaged) {
-    /** Returns whether the checkpoint's producer marks are those of its frontier. */
-    public boolean hasAllMarks() {
-      return nextStagedIndex == stagedEndIndex;
-    }
-  }
-
   RetentionParts(NodeParts parts) {
     this.parts = parts;
     Context context = parts.context;
-    baselines = new Baselines(parts);
+    baselines =
+        new Baselines(
+            context,
+            parts.streams,
+            parts.journal,
+            parts.budget,
+            parts.stable,
+            parts::captureSnapshot);
 
     floor = new HistoryFloor(parts.journal, parts.streams);
     HistoryTrimmer trimmer =
@@ -80,13 +70,37 @@ public final class RetentionParts {
             floor,
             trimmer);
     budgetAdjuster = new BudgetAdjuster(context, parts.budget, parts.ledger);
-    custodyTransfer = new CustodyTransfer(parts, this);
-    custodyConfirmation = new CustodyConfirmation(parts);
+    custodyTransfer =
+        new CustodyTransfer(
+            context,
+            parts.roster,
+            parts.links,
+            parts.streams,
+            parts.budget,
+            parts.custody,
+            baselines);
+    custodyConfirmation =
+        new CustodyConfirmation(context, parts.roster, parts.links, parts.streams, parts.budget);
     custodyAudit =
         new CustodyAudit(context, parts.links, parts.streams, parts.custody, baselines::getId);
-    rangeFetcher = new RangeFetcher(parts, this);
-    rangeServer = new RangeServer(parts, this);
-    repair = new DamageRepair(parts, this);
+    rangeFetcher =
+        new RangeFetcher(
+            context, parts.links, parts.budget, parts.custody, baselines, floor, reclaimer);
+    rangeServer = new RangeServer(context, parts.streams, baselines, rangeFetcher);
+    repair =
+        new DamageRepair(
+            context,
+            parts.roster,
+            parts.streams,
+            parts.journal,
+            parts.view,
+            parts.syncQueue,
+            parts.deliverer,
+            parts.sequencer,
+            baselines,
+            floor,
+            custodyAudit,
+            rangeFetcher);
     space =
         new LogSpace() {
           @Override
@@ -112,8 +126,30 @@ public final class RetentionParts {
             repair::readBatch,
             space);
     baselineServer = new BaselineServer(context.getLog(), parts.links, baselines);
-    adoption = new BaselineAdoption(parts, this);
-    download = new BaselineDownload(parts, adoption);
+    adoption =
+        new BaselineAdoption(
+            context,
+            parts.streams,
+            parts.counts,
+            parts.journal,
+            parts.groups,
+            parts.deliverer,
+            parts.readiness,
+            parts.stable,
+            baselines,
+            floor,
+            parts);
+    download =
+        new BaselineDownload(
+            context,
+            parts.links,
+            parts.streams,
+            parts.journal,
+            parts.budget,
+            parts.gate,
+            parts.replicator,
+            baselines,
+            adoption);
   }
 
   /** Returns the first journal index that a baseline's adoption needs, or the maximum. */
@@ -156,15 +192,15 @@ public final class RetentionParts {
     baselines.runCycle();
   }
 
-  Snapshot createSnapshot() {
-    return new Snapshot(
+  NodeSnapshot.Retention createSnapshot() {
+    return new NodeSnapshot.Retention(
         baselines.getAppendedId(),
         adoption.getNextIndex(),
         adoption.getEndIndex(),
         repair.listRanges());
   }
 
-  void restore(Snapshot snapshot) {
+  void restore(NodeSnapshot.Retention snapshot) {
     baselines.restore(snapshot.baseline());
     adoption.resume(snapshot.nextStagedIndex(), snapshot.stagedEndIndex());
   }

@@ -4,15 +4,22 @@ import static io.meridel.core.runtime.Context.MILLISECOND;
 import static io.meridel.core.runtime.Context.SECOND;
 
 import io.meridel.core.Rule;
+import io.meridel.core.custody.CustodyAudit;
+import io.meridel.core.delivery.Deliverer;
 import io.meridel.core.journal.Journal;
 import io.meridel.core.log.BatchLocation;
 import io.meridel.core.log.Log;
-import io.meridel.core.node.NodeParts;
-import io.meridel.core.node.RetentionParts;
+import io.meridel.core.membership.CurrentView;
+import io.meridel.core.retention.BaselineCoverage;
+import io.meridel.core.retention.HistoryFloor;
+import io.meridel.core.roster.Roster;
 import io.meridel.core.runtime.Context;
+import io.meridel.core.runtime.SyncQueue;
+import io.meridel.core.sequencing.Sequencer;
 import io.meridel.core.stream.RangeSet;
 import io.meridel.core.stream.StreamRange;
 import io.meridel.core.stream.StreamState;
+import io.meridel.core.stream.StreamTable;
 import io.meridel.wire.Batch;
 import io.meridel.wire.Frontier;
 import io.meridel.wire.Ids;
@@ -47,10 +54,19 @@ public final class DamageRepair {
   private record WaitingRead(
       long stream, long sequence, long startedAt, Consumer<@Nullable Batch> callback) {}
 
-  private final NodeParts parts;
+  private final Roster roster;
+  private final StreamTable streams;
+  private final Journal journal;
+  private final CurrentView view;
+  private final SyncQueue syncQueue;
+  private final Deliverer deliverer;
+  private final Sequencer sequencer;
+  private final BaselineCoverage baselines;
+  private final HistoryFloor floor;
+  private final CustodyAudit custodyAudit;
+  private final RangeFetcher rangeFetcher;
   private final Context context;
   private final Log log;
-  private final RetentionParts retention;
   private final RangeSet damaged = new RangeSet();
   private final Set<StreamState> limitedStreams = new LinkedHashSet<>();
   private final ArrayDeque<WaitingRead> waitingReads = new ArrayDeque<>();
@@ -62,11 +78,32 @@ public final class DamageRepair {
   private long nextScrubAt;
   private long repairedCount;
 
-  public DamageRepair(NodeParts parts, RetentionParts retention) {
-    this.parts = parts;
-    this.context = parts.context;
+  public DamageRepair(
+      Context context,
+      Roster roster,
+      StreamTable streams,
+      Journal journal,
+      CurrentView view,
+      SyncQueue syncQueue,
+      Deliverer deliverer,
+      Sequencer sequencer,
+      BaselineCoverage baselines,
+      HistoryFloor floor,
+      CustodyAudit custodyAudit,
+      RangeFetcher rangeFetcher) {
+    this.context = context;
+    this.roster = roster;
+    this.streams = streams;
+    this.journal = journal;
+    this.view = view;
+    this.syncQueue = syncQueue;
+    this.deliverer = deliverer;
+    this.sequencer = sequencer;
+    this.baselines = baselines;
+    this.floor = floor;
+    this.custodyAudit = custodyAudit;
+    this.rangeFetcher = rangeFetcher;
     this.log = context.getLog();
-    this.retention = retention;
     this.nextScrubAt = context.getNow() + SCRUB_INTERVAL;
   }
 
@@ -75,7 +112,7 @@ public final class DamageRepair {
       context.logWarning("messages " + formatRange(range) + " are damaged: " + description);
     }
     damaged.add(range);
-    retention.custodyAudit.onDamage(range);
+    custodyAudit.onDamage(range);
     limitClaims();
   }
 
@@ -112,8 +149,7 @@ public final class DamageRepair {
       return;
     }
     repairedAt = context.getNow();
-    parts
-        .deliverer
+    deliverer
         .listUnread()
         .forEach(stream -> reportIfMissing(stream.getId(), stream.getLogged() + 1));
     // The active ranges rotate, so that those with no reachable copy do not block the others.
@@ -149,11 +185,9 @@ public final class DamageRepair {
 
   /** The log reports damage once, so a gap that it rebuilt an index around is found on demand. */
   private boolean reportIfMissing(long stream, long sequence) {
-    StreamState state = parts.streams.find(stream);
+    StreamState state = streams.find(stream);
     boolean expected =
-        state != null
-            && sequence <= state.getReceived()
-            && !retention.floor.covers(stream, sequence);
+        state != null && sequence <= state.getReceived() && !floor.covers(stream, sequence);
     if (expected && log.findBatch(stream, sequence) == null) {
       onDamage(new StreamRange(stream, sequence, sequence), "their batch is missing from the log");
     }
@@ -162,7 +196,7 @@ public final class DamageRepair {
 
   /** The stable part of a range may be trimmed everywhere, and must not delay the other parts. */
   private Stream<StreamRange> splitRange(StreamRange range) {
-    StreamState stream = parts.streams.get(range.stream());
+    StreamState stream = streams.get(range.stream());
     long first = range.firstSequence();
     long last = range.lastSequence();
     long stable = Math.clamp(stream.getStable(), first - 1, last);
@@ -178,24 +212,24 @@ public final class DamageRepair {
     long stream = range.stream();
     long first = range.firstSequence();
     // The sequencer's copy may have been the only one, and it must not count as one any more.
-    parts.sequencer.closeIfUnacknowledged(stream, range.lastSequence());
+    sequencer.closeIfUnacknowledged(stream, range.lastSequence());
     // Replication fetches whatever lies above the received prefix.
-    long last = Math.min(range.lastSequence(), parts.streams.get(stream).getReceived());
+    long last = Math.min(range.lastSequence(), streams.get(stream).getReceived());
     damaged.remove(new StreamRange(stream, last + 1, range.lastSequence()));
-    long baseline = retention.baselines.getSequence(stream);
-    long unneeded = Math.min(baseline, retention.floor.getSequence(stream));
+    long baseline = baselines.getSequence(stream);
+    long unneeded = Math.min(baseline, floor.getSequence(stream));
     long start = Math.max(first, unneeded + 1);
-    long next = retention.rangeFetcher.fetchMissing(new StreamRange(stream, start, last));
+    long next = rangeFetcher.fetchMissing(new StreamRange(stream, start, last));
     damaged.remove(new StreamRange(stream, first, next - 1));
     if (next > first || last < range.lastSequence()) {
       repairedCount += Math.max(0, Math.min(next, last + 1) - start);
-      parts.syncQueue.runWhenDurable(this::limitClaims);
-    } else if (parts.view.getDigest() != parts.roster.getDigest()) {
+      syncQueue.runWhenDurable(this::limitClaims);
+    } else if (view.getDigest() != roster.getDigest()) {
       attemptCounts.clear();
-    } else if (retention.rangeFetcher.isObtainable(range)) {
+    } else if (rangeFetcher.isObtainable(range)) {
       attemptCounts.remove(range);
     } else if (attemptCounts.merge(range, 1, Integer::sum) > SEARCH_TIMEOUT / REPAIR_INTERVAL) {
-      StreamState state = parts.streams.get(stream);
+      StreamState state = streams.get(stream);
       if (first <= state.getStable()) {
         abandonHistory(new StreamRange(stream, first, Math.min(last, state.getStable())));
       } else if (first > Math.max(state.getLogged(), state.getAcknowledged())
@@ -211,8 +245,8 @@ public final class DamageRepair {
         "no server has the damaged, undelivered messages "
             + formatRange(range)
             + "; they are forgotten");
-    parts.streams.rewindReceived(stream, range.firstSequence() - 1);
-    parts.deliverer.resetQueue(stream);
+    streams.rewindReceived(stream, range.firstSequence() - 1);
+    deliverer.resetQueue(stream);
     damaged.remove(range);
     limitClaims();
   }
@@ -222,14 +256,13 @@ public final class DamageRepair {
         "no server has the damaged, stable messages "
             + formatRange(range)
             + " any more; the history of this server now begins after them");
-    Journal journal = parts.journal;
     long lastIndex =
         journal.findLastIndex(
             journal.getFirstIndex(),
             position ->
-                !parts.streams.implies(
+                !streams.implies(
                     position.delivered(), Frontier.of(range.stream(), range.lastSequence())));
-    retention.floor.advanceTo(Math.min(lastIndex + 1, journal.getDurableEnd()));
+    floor.advanceTo(Math.min(lastIndex + 1, journal.getDurableEnd()));
     damaged.remove(range);
   }
 
@@ -237,7 +270,7 @@ public final class DamageRepair {
     limitedStreams.forEach(stream -> stream.setClaimLimit(Long.MAX_VALUE));
     limitedStreams.clear();
     for (StreamRange range : damaged.listRanges()) {
-      StreamState stream = parts.streams.get(range.stream());
+      StreamState stream = streams.get(range.stream());
       if (range.lastSequence() > stream.getLogged()
           && context.isEnabled(Rule.DAMAGED_BATCH_IS_NO_COPY)
           && limitedStreams.add(stream)) {

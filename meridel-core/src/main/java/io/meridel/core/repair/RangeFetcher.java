@@ -3,12 +3,15 @@ package io.meridel.core.repair;
 import static io.meridel.core.runtime.Context.MILLISECOND;
 import static io.meridel.core.runtime.Context.SECOND;
 
+import io.meridel.core.link.Links;
 import io.meridel.core.link.Peer;
 import io.meridel.core.log.BatchLocation;
 import io.meridel.core.log.Log;
-import io.meridel.core.node.NodeParts;
-import io.meridel.core.node.RetentionParts;
+import io.meridel.core.retention.BaselineCoverage;
+import io.meridel.core.retention.Budget;
 import io.meridel.core.retention.Custody;
+import io.meridel.core.retention.HistoryFloor;
+import io.meridel.core.retention.Reclaimer;
 import io.meridel.core.runtime.Context;
 import io.meridel.core.stream.StreamRange;
 import io.meridel.wire.Batch;
@@ -45,23 +48,37 @@ public final class RangeFetcher implements Custody.Collector {
     @Nullable Peer holder;
   }
 
-  private final NodeParts parts;
+  private final Links links;
+  private final Budget budget;
+  private final Custody custody;
+  private final BaselineCoverage baselines;
+  private final HistoryFloor floor;
+  private final Reclaimer reclaimer;
   private final Context context;
   private final Log log;
-  private final RetentionParts retention;
   private final Map<Key, Job> jobs = new LinkedHashMap<>();
 
-  public RangeFetcher(NodeParts parts, RetentionParts retention) {
-    this.parts = parts;
-    this.context = parts.context;
+  public RangeFetcher(
+      Context context,
+      Links links,
+      Budget budget,
+      Custody custody,
+      BaselineCoverage baselines,
+      HistoryFloor floor,
+      Reclaimer reclaimer) {
+    this.context = context;
+    this.links = links;
+    this.budget = budget;
+    this.custody = custody;
+    this.baselines = baselines;
+    this.floor = floor;
+    this.reclaimer = reclaimer;
     this.log = context.getLog();
-    this.retention = retention;
   }
 
   @Override
   public long collect(StreamRange range) {
-    long first =
-        Math.max(range.firstSequence(), retention.baselines.getSequence(range.stream()) + 1);
+    long first = Math.max(range.firstSequence(), baselines.getSequence(range.stream()) + 1);
     return fetchMissing(new StreamRange(range.stream(), first, range.lastSequence()));
   }
 
@@ -77,7 +94,7 @@ public final class RangeFetcher implements Custody.Collector {
         lease(new Key(range.stream(), range.lastSequence()), sequence);
         break;
       }
-      if (retention.reclaimer.isCompacting(location.segment())) {
+      if (reclaimer.isCompacting(location.segment())) {
         break;
       }
       sequence = location.lastSequence() + 1;
@@ -114,12 +131,11 @@ public final class RangeFetcher implements Custody.Collector {
     // What only other servers need must not take the reserve from what this one has to deliver.
     int length = batch.bytes().size();
     boolean fits =
-        parts.custody.isAwaited(header.stream(), header.firstSequence())
-            ? parts.budget.canPin(length, List.of())
-            : parts.budget.hasRoom();
+        custody.isAwaited(header.stream(), header.firstSequence())
+            ? budget.canPin(length, List.of())
+            : budget.hasRoom();
     boolean declined =
-        !parts.budget.hasReserve(length)
-            || (!fits && retention.floor.covers(header.stream(), lastSequence));
+        !budget.hasReserve(length) || (!fits && floor.covers(header.stream(), lastSequence));
     jobs.forEach(
         (key, job) -> {
           if (key.stream() != header.stream()
@@ -177,10 +193,10 @@ public final class RangeFetcher implements Custody.Collector {
   private void search(Key key, Job job) {
     long self = context.getSelfId();
     PeerFrame local = new ReplicationFrame.Locate(key.stream(), job.nextSequence, self, false);
-    parts.links.getLiveSitePeers().forEach(peer -> peer.send(local));
+    links.getLiveSitePeers().forEach(peer -> peer.send(local));
     if (job.searchInterval > 0) {
       PeerFrame relayed = new ReplicationFrame.Locate(key.stream(), job.nextSequence, self, true);
-      parts.links.getSiteLinks().forEach(peer -> peer.send(relayed));
+      links.getSiteLinks().forEach(peer -> peer.send(relayed));
     }
     job.holder = null;
     job.searchInterval =

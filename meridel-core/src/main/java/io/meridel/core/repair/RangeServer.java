@@ -5,11 +5,11 @@ import static io.meridel.core.runtime.Context.SECOND;
 import io.meridel.core.link.Peer;
 import io.meridel.core.log.BatchLocation;
 import io.meridel.core.log.Log;
-import io.meridel.core.node.NodeParts;
-import io.meridel.core.node.RetentionParts;
+import io.meridel.core.retention.BaselineCoverage;
 import io.meridel.core.runtime.Context;
 import io.meridel.core.stream.StreamRange;
 import io.meridel.core.stream.StreamState;
+import io.meridel.core.stream.StreamTable;
 import io.meridel.wire.peer.Lane;
 import io.meridel.wire.peer.RepairFrame;
 import io.meridel.wire.peer.ReplicationFrame;
@@ -35,17 +35,20 @@ public final class RangeServer {
   /** Another server's search for a batch that this one has released. */
   private record Search(long sequence, long startedAt, long repeatedAt) {}
 
-  private final NodeParts parts;
+  private final StreamTable streams;
+  private final BaselineCoverage baselines;
+  private final RangeFetcher rangeFetcher;
   private final Context context;
   private final Log log;
-  private final RetentionParts retention;
   private final Map<Long, Search> searchesByStream = new TreeMap<>();
 
-  public RangeServer(NodeParts parts, RetentionParts retention) {
-    this.parts = parts;
-    this.context = parts.context;
+  public RangeServer(
+      Context context, StreamTable streams, BaselineCoverage baselines, RangeFetcher rangeFetcher) {
+    this.context = context;
+    this.streams = streams;
+    this.baselines = baselines;
+    this.rangeFetcher = rangeFetcher;
     this.log = context.getLog();
-    this.retention = retention;
   }
 
   public void onRangeRequest(Peer requester, RepairFrame.RangeRequest request) {
@@ -53,12 +56,12 @@ public final class RangeServer {
   }
 
   public void onLocate(ReplicationFrame.Locate locate) {
-    StreamState stream = parts.streams.find(locate.stream());
+    StreamState stream = streams.find(locate.stream());
     long sequence = locate.sequence();
     if (!locate.relay()
         || stream == null
         || sequence > stream.getLogged()
-        || sequence <= retention.baselines.getSequence(locate.stream())
+        || sequence <= baselines.getSequence(locate.stream())
         || log.findBatch(locate.stream(), sequence) != null) {
       return;
     }
@@ -75,7 +78,7 @@ public final class RangeServer {
     }
     if (context.getAge(search.startedAt()) > RELAY_DELAY) {
       long lastSequence = Math.min(stream.getLogged(), sequence + RELAYED_MESSAGE_COUNT);
-      retention.rangeFetcher.fetchMissing(new StreamRange(locate.stream(), sequence, lastSequence));
+      rangeFetcher.fetchMissing(new StreamRange(locate.stream(), sequence, lastSequence));
     }
   }
 

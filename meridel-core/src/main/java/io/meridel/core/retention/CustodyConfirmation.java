@@ -2,12 +2,14 @@ package io.meridel.core.retention;
 
 import static io.meridel.core.runtime.Context.SECOND;
 
+import io.meridel.core.link.Links;
 import io.meridel.core.link.Peer;
 import io.meridel.core.log.BatchLocation;
-import io.meridel.core.node.NodeParts;
+import io.meridel.core.roster.Roster;
 import io.meridel.core.runtime.Context;
 import io.meridel.core.stream.StreamChanges;
 import io.meridel.core.stream.StreamState;
+import io.meridel.core.stream.StreamTable;
 import io.meridel.wire.BatchHeader;
 import io.meridel.wire.peer.ReplicationFrame;
 import java.util.ArrayList;
@@ -29,7 +31,10 @@ public final class CustodyConfirmation {
   private static final int MAX_STREAMS_PER_ROUND = 32;
   private static final int MAX_BATCHES_PER_ANSWER = 256;
 
-  private final NodeParts parts;
+  private final Roster roster;
+  private final Links links;
+  private final StreamTable streams;
+  private final Budget budget;
   private final Context context;
 
   /** For each stream of this round, the kept prefix of each server that has answered. */
@@ -41,10 +46,14 @@ public final class CustodyConfirmation {
   private final StreamChanges changes;
   private long queriedAt;
 
-  public CustodyConfirmation(NodeParts parts) {
-    this.parts = parts;
-    this.context = parts.context;
-    this.changes = parts.streams.openChangeFeed();
+  public CustodyConfirmation(
+      Context context, Roster roster, Links links, StreamTable streams, Budget budget) {
+    this.context = context;
+    this.roster = roster;
+    this.links = links;
+    this.streams = streams;
+    this.budget = budget;
+    this.changes = streams.openChangeFeed();
   }
 
   /** The queries need links to other sites, so they start when a quarter of the log is pinned. */
@@ -55,12 +64,12 @@ public final class CustodyConfirmation {
     queriedAt = context.getNow();
     answersByStream.clear();
     changes.drain(this::updateStream);
-    if (parts.budget.getPinnedBytes() < parts.budget.getLimitBytes() / 4) {
+    if (budget.getPinnedBytes() < budget.getLimitBytes() / 4) {
       return;
     }
     List<StreamState> stalled = new ArrayList<>();
     for (long id : List.copyOf(sampledByStream.keySet())) {
-      StreamState stream = parts.streams.get(id);
+      StreamState stream = streams.get(id);
       long sequence = getFirstUnconfirmed(stream);
       if (Objects.equals(sampledByStream.put(id, sequence), sequence)) {
         stalled.add(stream);
@@ -76,7 +85,7 @@ public final class CustodyConfirmation {
     if (answers == null || !holding.available()) {
       return;
     }
-    StreamState stream = parts.streams.get(holding.stream());
+    StreamState stream = streams.get(holding.stream());
     answers.put(holder.getId(), holding.kept());
     answers.put(context.getSelfId(), stream.getKept());
     for (int count = 0; count < MAX_BATCHES_PER_ANSWER; count++) {
@@ -101,8 +110,8 @@ public final class CustodyConfirmation {
         .allMatch(
             server ->
                 answers.getOrDefault(server, 0L) >= header.computeLastSequence()
-                    && parts.roster.contains(server)
-                    && !parts.links.isLeaving(server));
+                    && roster.contains(server)
+                    && !links.isLeaving(server));
   }
 
   private void queryCustodians(StreamState stream) {
@@ -113,7 +122,7 @@ public final class CustodyConfirmation {
     answersByStream.put(stream.getId(), new HashMap<>());
     long self = context.getSelfId();
     for (long server : header.custodians()) {
-      Peer custodian = server == self ? null : parts.links.require(server);
+      Peer custodian = server == self ? null : links.require(server);
       if (custodian != null) {
         custodian.send(
             new ReplicationFrame.Locate(stream.getId(), header.firstSequence(), self, false));

@@ -2,14 +2,15 @@ package io.meridel.core.retention;
 
 import static io.meridel.core.runtime.Context.SECOND;
 
+import io.meridel.core.link.Links;
 import io.meridel.core.link.Peer;
 import io.meridel.core.log.BatchLocation;
 import io.meridel.core.log.Log;
 import io.meridel.core.log.SegmentInfo;
-import io.meridel.core.node.NodeParts;
-import io.meridel.core.node.RetentionParts;
+import io.meridel.core.roster.Roster;
 import io.meridel.core.runtime.Context;
 import io.meridel.core.stream.StreamRange;
+import io.meridel.core.stream.StreamTable;
 import io.meridel.wire.BatchHeader;
 import io.meridel.wire.Ids;
 import io.meridel.wire.peer.CustodyFrame;
@@ -89,10 +90,14 @@ public final class CustodyTransfer {
     }
   }
 
-  private final NodeParts parts;
+  private final Roster roster;
+  private final Links links;
+  private final StreamTable streams;
+  private final Budget budget;
+  private final Custody custody;
+  private final BaselineCoverage baselines;
   private final Context context;
   private final Log log;
-  private final RetentionParts retention;
   private final List<Transfer> transfers = new ArrayList<>();
   private final ArrayDeque<SegmentInfo> unscannedSegments = new ArrayDeque<>();
   private final ArrayDeque<BatchLocation> unscannedBatches = new ArrayDeque<>();
@@ -103,11 +108,22 @@ public final class CustodyTransfer {
   private boolean scanStarted;
   private String obstacle = "";
 
-  public CustodyTransfer(NodeParts parts, RetentionParts retention) {
-    this.parts = parts;
-    this.context = parts.context;
+  public CustodyTransfer(
+      Context context,
+      Roster roster,
+      Links links,
+      StreamTable streams,
+      Budget budget,
+      Custody custody,
+      BaselineCoverage baselines) {
+    this.context = context;
+    this.roster = roster;
+    this.links = links;
+    this.streams = streams;
+    this.budget = budget;
+    this.custody = custody;
+    this.baselines = baselines;
     this.log = context.getLog();
-    this.retention = retention;
   }
 
   /** Hands over all custody. The copies on {@code servers}, this one among them, do not count. */
@@ -134,7 +150,7 @@ public final class CustodyTransfer {
     return new Progress(
         scanStarted && isIdle(),
         transferredBytes,
-        scanStarted ? remainingBytes : parts.budget.getPinnedBytes(),
+        scanStarted ? remainingBytes : budget.getPinnedBytes(),
         obstacle);
   }
 
@@ -149,8 +165,8 @@ public final class CustodyTransfer {
   }
 
   public void tick() {
-    if (parts.roster.getDigest() != rosterDigest) {
-      rosterDigest = parts.roster.getDigest();
+    if (roster.getDigest() != rosterDigest) {
+      rosterDigest = roster.getDigest();
       restartScan();
     }
     if (!scanStarted && !leavingServers.isEmpty() && context.getNow() >= nextScanAt) {
@@ -166,7 +182,7 @@ public final class CustodyTransfer {
   }
 
   private void restartScan() {
-    parts.budget.setLeaving(!leavingServers.isEmpty());
+    budget.setLeaving(!leavingServers.isEmpty());
     transfers.clear();
     unscannedBatches.clear();
     unscannedSegments.clear();
@@ -177,7 +193,7 @@ public final class CustodyTransfer {
   private void startScan() {
     scanStarted = true;
     log.listSegments().stream()
-        .filter(segment -> !retention.baselines.covers(segment))
+        .filter(segment -> !baselines.covers(segment))
         .forEach(unscannedSegments::add);
   }
 
@@ -194,8 +210,8 @@ public final class CustodyTransfer {
         && transfers.size() < MAX_TRANSFERS
         && !unscannedBatches.isEmpty()) {
       BatchLocation location = unscannedBatches.remove();
-      boolean custodian = parts.custody.isCustodian(location);
-      if (location.lastSequence() > retention.baselines.getSequence(location.stream())
+      boolean custodian = custody.isCustodian(location);
+      if (location.lastSequence() > baselines.getSequence(location.stream())
           && (custodian || !isAcknowledged(location))) {
         readCount++;
         Transfer transfer = createTransfer(location);
@@ -212,7 +228,7 @@ public final class CustodyTransfer {
   }
 
   private boolean isAcknowledged(BatchLocation location) {
-    return location.lastSequence() <= parts.streams.get(location.stream()).getAcknowledged();
+    return location.lastSequence() <= streams.get(location.stream()).getAcknowledged();
   }
 
   /**
@@ -223,14 +239,14 @@ public final class CustodyTransfer {
     BatchHeader header = log.readHeader(location);
     Set<Long> keepers = new HashSet<>();
     List<Long> namedCustodians = header == null ? List.of() : header.custodians();
-    if (!parts.custody.hasRecord(location) && isAcknowledged(location)) {
+    if (!custody.hasRecord(location) && isAcknowledged(location)) {
       keepers.addAll(namedCustodians);
     }
-    keepers.removeIf(server -> !parts.roster.contains(server) || leavingServers.contains(server));
+    keepers.removeIf(server -> !roster.contains(server) || leavingServers.contains(server));
     Set<Long> excluded = new HashSet<>(keepers);
     excluded.addAll(leavingServers);
     long eligibleCount =
-        parts.roster.getMembers().stream().filter(server -> !excluded.contains(server)).count();
+        roster.getMembers().stream().filter(server -> !excluded.contains(server)).count();
     return new Transfer(
         location, namedCustodians, excluded, (int) Math.min(eligibleCount, 2 - keepers.size()));
   }
@@ -239,7 +255,7 @@ public final class CustodyTransfer {
   private boolean advance(Transfer transfer) {
     StreamRange range = transfer.range;
     if (transfer.granted.size() >= transfer.copyCount
-        || range.lastSequence() <= retention.baselines.getSequence(range.stream())) {
+        || range.lastSequence() <= baselines.getSequence(range.stream())) {
       transferredBytes += transfer.byteCount;
       return true;
     }
@@ -269,12 +285,12 @@ public final class CustodyTransfer {
   }
 
   private List<Peer> selectTargets(Transfer transfer, int count) {
-    String site = parts.streams.get(transfer.range.stream()).getSite();
-    return parts.links.getLivePeers().stream()
+    String site = streams.get(transfer.range.stream()).getSite();
+    return links.getLivePeers().stream()
         .filter(
             peer ->
                 peer.getState().freePermille() > 0
-                    && parts.roster.contains(peer.getId())
+                    && roster.contains(peer.getId())
                     && !transfer.excluded.contains(peer.getId())
                     && !transfer.granted.contains(peer.getId()))
         .sorted(

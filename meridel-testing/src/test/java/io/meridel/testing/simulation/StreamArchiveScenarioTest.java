@@ -4,8 +4,8 @@ import static io.meridel.testing.simulation.EventQueue.SECOND;
 import static io.meridel.testing.simulation.RetentionScenarioTest.publishBudgets;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.meridel.core.checkpoint.NodeSnapshot;
 import io.meridel.core.log.Log;
-import io.meridel.core.node.NodeSnapshot;
 import io.meridel.wire.CausalOrder;
 import io.meridel.wire.Frontier;
 import java.util.List;

@@ -1,4 +1,4 @@
-package io.meridel.core.node;
+package io.meridel.core.checkpoint;
 
 import io.meridel.core.admin.Administration;
 import io.meridel.core.group.Groups;
@@ -6,6 +6,7 @@ import io.meridel.core.journal.JournalPosition;
 import io.meridel.core.journal.JournalRecord;
 import io.meridel.core.retention.Custody;
 import io.meridel.core.stream.MessageCounts;
+import io.meridel.core.stream.StreamRange;
 import io.meridel.core.stream.StreamState;
 import io.meridel.wire.Codec;
 import io.meridel.wire.ControlRecord;
@@ -13,7 +14,6 @@ import io.meridel.wire.SharedBuffer;
 import io.meridel.wire.WireReader;
 import io.meridel.wire.WireWriter;
 import java.nio.ByteBuffer;
-import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
 
@@ -34,7 +34,7 @@ public record NodeSnapshot(
     List<ControlRecord> controlRecords,
     List<Groups.JoinPosition> joinPositions,
     Custody.Snapshot custody,
-    RetentionParts.Snapshot retention,
+    Retention retention,
     Administration.Snapshot administration,
     List<JournalRecord.Event> localEvents) {
   private static final Codec<NodeSnapshot> DERIVED_CODEC = Codec.derive(NodeSnapshot.class);
@@ -60,44 +60,19 @@ public record NodeSnapshot(
         }
       };
 
-  /** Captures the state as of the log's appended position. */
-  public static NodeSnapshot capture(NodeParts parts) {
-    List<ControlRecord> controlRecords = new ArrayList<>(parts.roster.listChanges());
-    controlRecords.addAll(parts.groups.listMemberships());
-    controlRecords.addAll(parts.sessions.listRecords());
-    controlRecords.addAll(parts.losses.listRecords());
-    controlRecords.addAll(parts.administration.listRecords());
-    List<JournalRecord.Event> localEvents = new ArrayList<>(parts.journal.listLocalEvents());
-    localEvents.addAll(parts.administration.listLocalEvents());
-    return new NodeSnapshot(
-        parts.readiness.isEstablished(),
-        parts.journal.getHead(),
-        parts.journal.getStart(),
-        parts.view.getInstalled(),
-        parts.streams.createSnapshot(),
-        parts.counts.createSnapshot(),
-        controlRecords,
-        parts.groups.listPositions(),
-        parts.custody.createSnapshot(),
-        parts.retention.createSnapshot(),
-        parts.administration.createSnapshot(),
-        localEvents);
-  }
-
-  void restore(NodeParts parts) {
-    if (established) {
-      parts.readiness.restoreEstablished();
+  /**
+   * The state of baselines and repair.
+   *
+   * @param baseline the id of the baseline's checkpoint
+   * @param nextStagedIndex the first journal index with adopted marks that the checkpoint lacks
+   * @param stagedEndIndex the index after the last such record
+   * @param damaged the ranges that wait for repair
+   */
+  public record Retention(
+      long baseline, long nextStagedIndex, long stagedEndIndex, List<StreamRange> damaged) {
+    /** Returns whether the checkpoint's producer marks are those of its frontier. */
+    public boolean hasAllMarks() {
+      return nextStagedIndex == stagedEndIndex;
     }
-    parts.journal.restore(position, historyStart);
-    localEvents.forEach(parts.journal::restoreLocalEvent);
-    parts.view.set(view);
-    parts.streams.restore(streams);
-    parts.counts.restore(counts);
-    controlRecords.forEach(parts::applyControlRecord);
-    joinPositions.forEach(parts.groups::addPosition);
-    parts.custody.restore(custody);
-    parts.retention.restore(retention);
-    parts.administration.restore(administration);
-    localEvents.forEach(parts.administration::replay);
   }
 }

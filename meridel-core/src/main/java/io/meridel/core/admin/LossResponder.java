@@ -1,0 +1,125 @@
+package io.meridel.core.admin;
+
+import io.meridel.core.log.BatchLocation;
+import io.meridel.core.log.Log;
+import io.meridel.core.log.SegmentInfo;
+import io.meridel.core.retention.BaselineCoverage;
+import io.meridel.core.roster.Roster;
+import io.meridel.core.runtime.Context;
+import io.meridel.core.sequencing.Sequencer;
+import io.meridel.core.stream.StreamState;
+import io.meridel.core.stream.StreamTable;
+import io.meridel.core.stream.Stripes;
+import io.meridel.wire.BatchHeader;
+import io.meridel.wire.Frontier;
+import io.meridel.wire.Ids;
+import io.meridel.wire.peer.AdminFrame;
+import java.util.Objects;
+
+/** Answers the queries of a {@link LossDeclaration}. */
+public final class LossResponder {
+  private static final int MAX_HEADER_READS = 4096;
+
+  private final Context context;
+  private final Roster roster;
+  private final StreamTable streams;
+  private final Sequencer sequencer;
+  private final BaselineCoverage baselines;
+
+  public LossResponder(
+      Context context,
+      Roster roster,
+      StreamTable streams,
+      Sequencer sequencer,
+      BaselineCoverage baselines) {
+    this.context = context;
+    this.roster = roster;
+    this.streams = streams;
+    this.sequencer = sequencer;
+    this.baselines = baselines;
+  }
+
+  /**
+   * Describes what this server has of the stream or producer, from the queried sequence number on.
+   */
+  AdminFrame.LossAnswer answerQuery(AdminFrame.LossQuery query) {
+    if (query.stream() == Ids.NONE) {
+      long mark = context.getLog().getProducerMark(query.producer());
+      return new AdminFrame.LossAnswer(
+          query.queryId(),
+          mark >= query.firstSequence() ? query.firstSequence() : findHeldSequence(query),
+          mark,
+          false,
+          Frontier.EMPTY,
+          roster.listChanges());
+    }
+    StreamState stream = streams.get(query.stream());
+    boolean inBaseline = baselines.getSequence(query.stream()) >= query.firstSequence();
+    return new AdminFrame.LossAnswer(
+        query.queryId(),
+        inBaseline ? query.firstSequence() : findStoredSequence(context.getLog(), query),
+        stream.getReceived(),
+        sequencer.isWriting(query.stream()),
+        Objects.requireNonNullElse(stream.getOpening(), Frontier.EMPTY),
+        roster.listChanges());
+  }
+
+  /** Returns the start of the stream's first readable batch that starts in the queried range. */
+  private static long findStoredSequence(Log log, AdminFrame.LossQuery query) {
+    long lowest = AdminFrame.LossAnswer.NOT_STORED;
+    for (SegmentInfo segment : log.listSegments()) {
+      long limit = lowest;
+      if (segment.streams().stream()
+          .anyMatch(
+              range ->
+                  range.stream() == query.stream()
+                      && range.lastSequence() >= query.firstSequence()
+                      && range.firstSequence() < limit)) {
+        lowest =
+            log.listBatches(segment.id()).stream()
+                .filter(
+                    batch ->
+                        batch.stream() == query.stream()
+                            && batch.firstSequence() >= query.firstSequence()
+                            && log.findBatch(batch.stream(), batch.firstSequence()) != null)
+                .mapToLong(BatchLocation::firstSequence)
+                .reduce(lowest, Math::min);
+      }
+    }
+    return lowest;
+  }
+
+  /**
+   * Returns the producer's lowest queried sequence number that a held batch contains or may
+   * contain.
+   */
+  private long findHeldSequence(AdminFrame.LossQuery query) {
+    Log log = context.getLog();
+    long lowest = AdminFrame.LossAnswer.NOT_STORED;
+    int readCount = 0;
+    for (StreamState stream : streams.getUnstable()) {
+      for (long next = stream.getLogged() + 1; next <= stream.getReceived(); ) {
+        BatchLocation location = log.findBatch(stream.getId(), next);
+        BatchHeader header = location == null ? null : log.readHeader(location);
+        if (header == null || ++readCount > MAX_HEADER_READS) {
+          return query.firstSequence();
+        }
+        lowest =
+            header.runs().stream()
+                .filter(
+                    run ->
+                        run.producer().getNumberingKey().equals(query.producer())
+                            && run.getLastSequence() >= query.firstSequence())
+                .mapToLong(run -> Math.max(run.firstSequence(), query.firstSequence()))
+                .reduce(lowest, Math::min);
+        // The side stream of one producer has its numbers in ascending order.
+        boolean decided =
+            Stripes.hasSingleProducer(header)
+                && (!header.runs().getFirst().producer().getNumberingKey().equals(query.producer())
+                    || header.runs().getLast().getLastSequence() >= query.firstSequence());
+        next = decided ? Long.MAX_VALUE : header.computeLastSequence() + 1;
+      }
+    }
+    return lowest;
+  }
+}

@@ -1,0 +1,103 @@
+package io.meridel.core.node;
+
+import io.meridel.core.admin.Administration;
+import io.meridel.core.admin.Drain;
+import io.meridel.core.admin.DurableSubscriptions;
+import io.meridel.core.admin.LossDeclaration;
+import io.meridel.core.admin.LossResponder;
+import io.meridel.core.admin.RetirementRisk;
+import io.meridel.core.admin.RosterChange;
+import io.meridel.core.link.Links;
+import io.meridel.core.membership.Readiness;
+import io.meridel.core.sequencing.Publishing;
+import io.meridel.core.subscription.CursorLocator;
+import io.meridel.wire.ControlRecord;
+import io.meridel.wire.peer.PeerFrame;
+
+/** Constructs the operator's commands, and connects durable subscriptions to the other servers. */
+record AdminWiring(Readiness readiness, Links links, Publishing publishing)
+    implements DurableSubscriptions.Peers {
+  static Administration createAdministration(NodeParts parts) {
+    DurableSubscriptions durableSubscriptions =
+        new DurableSubscriptions(
+            parts.context,
+            parts.roster,
+            new CursorLocator(parts.journal, parts.streams),
+            parts.syncQueue,
+            parts.retention.pins,
+            parts.retention.space,
+            new AdminWiring(parts.readiness, parts.links, parts.publishing));
+    Drain drain =
+        new Drain(
+            parts.context,
+            parts.roster,
+            parts.links,
+            parts.view,
+            parts.syncQueue,
+            parts.journal,
+            parts.admission,
+            parts.publishing,
+            parts.installer,
+            parts.retention.custodyTransfer);
+    RetirementRisk risk =
+        new RetirementRisk(
+            parts.context,
+            parts.roster,
+            parts.links,
+            parts.streams,
+            parts.view,
+            parts.journal,
+            parts.replicator,
+            parts.readiness,
+            parts.publishing);
+    LossResponder responder =
+        new LossResponder(
+            parts.context, parts.roster, parts.streams, parts.sequencer, parts.retention.baselines);
+    return new Administration(
+        parts.context,
+        parts.journal,
+        parts.budget,
+        parts.retention.pins,
+        parts.retention.budgetAdjuster,
+        durableSubscriptions,
+        drain,
+        risk,
+        responder,
+        request ->
+            new RosterChange(
+                parts.context,
+                parts.roster,
+                parts.links,
+                parts.readiness,
+                parts.publishing,
+                parts.retention.custodyAudit,
+                drain,
+                risk,
+                request),
+        request ->
+            new LossDeclaration(
+                parts.context,
+                parts.roster,
+                parts.links,
+                parts.streams,
+                parts.deliverer,
+                parts.publishing,
+                responder,
+                request));
+  }
+
+  @Override
+  public boolean isReady() {
+    return readiness.isReady();
+  }
+
+  @Override
+  public void sendToNeighbours(PeerFrame frame) {
+    links.getLivePeers().forEach(peer -> peer.send(frame));
+  }
+
+  @Override
+  public void publishRecord(ControlRecord record, Runnable onStored) {
+    publishing.publishControl(record, _ -> onStored.run());
+  }
+}
