@@ -4,6 +4,7 @@ import static com.tngtech.archunit.base.DescribedPredicate.describe;
 import static com.tngtech.archunit.core.domain.JavaClass.Predicates.belongToAnyOf;
 import static com.tngtech.archunit.core.domain.JavaClass.Predicates.resideInAnyPackage;
 import static com.tngtech.archunit.lang.syntax.ArchRuleDefinition.noClasses;
+import static com.tngtech.archunit.library.dependencies.SlicesRuleDefinition.slices;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.tngtech.archunit.core.domain.JavaAccess;
@@ -50,6 +51,11 @@ class ArchitectureTest {
           "java.util.SplittableRandom.<init>()",
           "java.util.Collections.shuffle(java.util.List)");
 
+  private static final JavaClasses CORE_CLASSES =
+      new ClassFileImporter()
+          .withImportOption(new ImportOption.DoNotIncludeTests())
+          .importPackages("io.meridel.core");
+
   private static final ArchRule CORE_IS_DETERMINISTIC =
       noClasses()
           .should()
@@ -78,11 +84,15 @@ class ArchitectureTest {
 
   @Test
   void coreHasNoIoThreadsClocksOrUnseededRandomness() {
-    JavaClasses coreClasses =
-        new ClassFileImporter()
-            .withImportOption(new ImportOption.DoNotIncludeTests())
-            .importPackages("io.meridel.core");
-    CORE_IS_DETERMINISTIC.check(coreClasses);
+    CORE_IS_DETERMINISTIC.check(CORE_CLASSES);
+  }
+
+  /**
+   * The package {@code node} uses all others, so this also keeps parts from using their assembly.
+   */
+  @Test
+  void packagesHaveNoCycle() {
+    slices().matching("io.meridel.(**)").should().beFreeOfCycles().check(CORE_CLASSES);
   }
 
   @ParameterizedTest

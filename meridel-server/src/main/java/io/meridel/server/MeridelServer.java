@@ -1,8 +1,8 @@
 package io.meridel.server;
 
-import io.meridel.core.ProtocolNode;
 import io.meridel.core.log.LogConfig;
 import io.meridel.core.log.SegmentedLog;
+import io.meridel.core.node.ProtocolNode;
 import io.meridel.server.admin.OperatorCommands;
 import io.meridel.server.config.Address;
 import io.meridel.server.config.LocalConfig;

@@ -3,6 +3,7 @@ package io.meridel.core.checkpoint;
 import io.meridel.core.Rule;
 import io.meridel.core.delivery.Deliverer;
 import io.meridel.core.group.Groups;
+import io.meridel.core.journal.JoinPosition;
 import io.meridel.core.journal.Journal;
 import io.meridel.core.journal.JournalRecord;
 import io.meridel.core.log.DiskException;
@@ -238,12 +239,12 @@ public final class BaselineAdoption {
 
   private static void addLeaves(
       List<ControlRecord> records,
-      List<Groups.JoinPosition> joins,
-      List<Groups.JoinPosition> otherJoins,
+      List<JoinPosition> joins,
+      List<JoinPosition> otherJoins,
       LongUnaryOperator otherLogged) {
     Set<Long> otherIds =
-        otherJoins.stream().map(Groups.JoinPosition::membershipId).collect(Collectors.toSet());
-    for (Groups.JoinPosition join : joins) {
+        otherJoins.stream().map(JoinPosition::membershipId).collect(Collectors.toSet());
+    for (JoinPosition join : joins) {
       if (!otherIds.contains(join.membershipId())
           && join.sequence() <= otherLogged.applyAsLong(join.stream())) {
         records.add(new ControlRecord.LeaveGroup(join.membershipId()));

@@ -1,7 +1,7 @@
 package io.meridel.core.checkpoint;
 
 import io.meridel.core.admin.Administration;
-import io.meridel.core.group.Groups;
+import io.meridel.core.journal.JoinPosition;
 import io.meridel.core.journal.JournalPosition;
 import io.meridel.core.journal.JournalRecord;
 import io.meridel.core.retention.Custody;
@@ -32,7 +32,7 @@ public record NodeSnapshot(
     List<StreamState.Snapshot> streams,
     MessageCounts.Snapshot counts,
     List<ControlRecord> controlRecords,
-    List<Groups.JoinPosition> joinPositions,
+    List<JoinPosition> joinPositions,
     Custody.Snapshot custody,
     Retention retention,
     Administration.Snapshot administration,

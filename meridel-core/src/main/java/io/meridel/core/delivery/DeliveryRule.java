@@ -4,11 +4,11 @@ import static io.meridel.core.runtime.Context.MILLISECOND;
 
 import io.meridel.core.Rule;
 import io.meridel.core.link.Links;
-import io.meridel.core.membership.CurrentView;
 import io.meridel.core.retention.Budget;
 import io.meridel.core.runtime.Context;
 import io.meridel.core.stream.StreamState;
 import io.meridel.core.stream.StreamTable;
+import io.meridel.core.view.CurrentView;
 import io.meridel.wire.BatchHeader;
 import io.meridel.wire.ControlRecord;
 import io.meridel.wire.ProducerId;

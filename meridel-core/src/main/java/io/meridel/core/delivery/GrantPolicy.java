@@ -2,10 +2,10 @@ package io.meridel.core.delivery;
 
 import static io.meridel.core.runtime.Context.SECOND;
 
-import io.meridel.core.membership.CurrentView;
 import io.meridel.core.runtime.Context;
 import io.meridel.core.stream.StreamState;
 import io.meridel.core.subscription.Subscriptions;
+import io.meridel.core.view.CurrentView;
 import io.meridel.wire.WorkCounter;
 import java.util.ArrayList;
 import java.util.HashMap;

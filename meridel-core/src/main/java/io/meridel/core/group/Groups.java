@@ -1,10 +1,10 @@
 package io.meridel.core.group;
 
-import io.meridel.core.Node;
-import io.meridel.core.membership.CurrentView;
+import io.meridel.core.journal.JoinPosition;
 import io.meridel.core.roster.Roster;
 import io.meridel.core.runtime.Context;
 import io.meridel.core.sequencing.Publishing;
+import io.meridel.core.view.CurrentView;
 import io.meridel.wire.ControlRecord;
 import java.util.ArrayList;
 import java.util.Comparator;
@@ -22,18 +22,15 @@ import org.jspecify.annotations.Nullable;
  * order with messages, and an app is visible wherever its server is in the view.
  */
 public final class Groups {
-  /**
-   * The position of a join, which tells whether a baseline without the member precedes the join or
-   * follows the leave.
-   */
-  public record JoinPosition(long membershipId, long stream, long sequence) {}
+  /** An app in a group, and the name of its server. */
+  public record Member(String name, String server) {}
 
   private static final class LocalMember {
     final ControlRecord.JoinGroup join;
-    final Consumer<List<Node.GroupMember>> listener;
-    @Nullable List<Node.GroupMember> reported;
+    final Consumer<List<Member>> listener;
+    @Nullable List<Member> reported;
 
-    LocalMember(ControlRecord.JoinGroup join, Consumer<List<Node.GroupMember>> listener) {
+    LocalMember(ControlRecord.JoinGroup join, Consumer<List<Member>> listener) {
       this.join = join;
       this.listener = listener;
     }
@@ -57,7 +54,7 @@ public final class Groups {
   }
 
   /** Adds an app of this server. Running the result removes it. */
-  public Runnable join(String group, String name, Consumer<List<Node.GroupMember>> listener) {
+  public Runnable join(String group, String name, Consumer<List<Member>> listener) {
     long id = context.generateId();
     local.put(
         id,
@@ -114,7 +111,7 @@ public final class Groups {
       return;
     }
     reportedViewId = view.getId();
-    Map<String, List<Node.GroupMember>> members = new HashMap<>();
+    Map<String, List<Member>> members = new HashMap<>();
     local.forEach(
         (id, member) -> {
           if (!delivered.containsKey(id) && publishedJoins.add(id)) {
@@ -128,7 +125,7 @@ public final class Groups {
         });
     delivered.forEach(
         (id, join) -> {
-          List<Node.GroupMember> group = members.get(join.group());
+          List<Member> group = members.get(join.group());
           if (join.server() != context.getSelfId()) {
             if (group != null && view.contains(join.server())) {
               group.add(describe(join));
@@ -141,12 +138,10 @@ public final class Groups {
     members.replaceAll(
         (group, list) ->
             list.stream()
-                .sorted(
-                    Comparator.comparing(Node.GroupMember::name)
-                        .thenComparing(Node.GroupMember::server))
+                .sorted(Comparator.comparing(Member::name).thenComparing(Member::server))
                 .toList());
     for (LocalMember member : local.values()) {
-      List<Node.GroupMember> current = members.get(member.join.group());
+      List<Member> current = members.get(member.join.group());
       if (current != null && !current.equals(member.reported)) {
         member.reported = current;
         member.listener.accept(current);
@@ -154,7 +149,7 @@ public final class Groups {
     }
   }
 
-  private Node.GroupMember describe(ControlRecord.JoinGroup join) {
-    return new Node.GroupMember(join.name(), roster.getName(join.server()));
+  private Member describe(ControlRecord.JoinGroup join) {
+    return new Member(join.name(), roster.getName(join.server()));
   }
 }

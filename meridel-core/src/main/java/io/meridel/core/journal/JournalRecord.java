@@ -1,6 +1,5 @@
 package io.meridel.core.journal;
 
-import io.meridel.core.group.Groups;
 import io.meridel.core.stream.StreamRange;
 import io.meridel.core.stream.StreamState;
 import io.meridel.wire.Codec;
@@ -87,7 +86,7 @@ public record JournalRecord(JournalPosition before, Event event) {
       boolean coversOwn,
       List<StreamState.Snapshot> streams,
       List<ControlRecord> controlRecords,
-      List<Groups.JoinPosition> joinPositions,
+      List<JoinPosition> joinPositions,
       List<ControlRecord.LostProducerRange> producerGaps)
       implements Event {}
 

@@ -8,6 +8,7 @@ import io.meridel.core.progress.ProgressTable;
 import io.meridel.core.progress.ReportSender;
 import io.meridel.core.roster.Roster;
 import io.meridel.core.runtime.Context;
+import io.meridel.core.view.CurrentView;
 import io.meridel.wire.Ids;
 import io.meridel.wire.ServerInfo;
 import io.meridel.wire.peer.Announcement;

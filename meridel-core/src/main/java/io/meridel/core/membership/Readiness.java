@@ -9,6 +9,7 @@ import io.meridel.core.link.Peer;
 import io.meridel.core.progress.PeerReports;
 import io.meridel.core.roster.Roster;
 import io.meridel.core.runtime.Context;
+import io.meridel.core.view.CurrentView;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.List;

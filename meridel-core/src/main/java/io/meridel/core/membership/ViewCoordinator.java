@@ -7,6 +7,7 @@ import io.meridel.core.link.Links;
 import io.meridel.core.progress.PeerReports;
 import io.meridel.core.roster.Roster;
 import io.meridel.core.runtime.Context;
+import io.meridel.core.view.CurrentView;
 import io.meridel.wire.Ids;
 import io.meridel.wire.peer.Announcement;
 import io.meridel.wire.peer.FlushResult;

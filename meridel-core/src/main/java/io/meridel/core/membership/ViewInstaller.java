@@ -9,6 +9,7 @@ import io.meridel.core.roster.Roster;
 import io.meridel.core.runtime.Context;
 import io.meridel.core.stream.StreamState;
 import io.meridel.core.stream.StreamTable;
+import io.meridel.core.view.CurrentView;
 import io.meridel.wire.Frontier;
 import io.meridel.wire.Ids;
 import io.meridel.wire.peer.FlushResult;

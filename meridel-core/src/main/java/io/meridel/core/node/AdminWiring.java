@@ -17,7 +17,7 @@ import io.meridel.wire.peer.PeerFrame;
 /** Constructs the operator's commands, and connects durable subscriptions to the other servers. */
 record AdminWiring(Readiness readiness, Links links, Publishing publishing)
     implements DurableSubscriptions.Peers {
-  static Administration createAdministration(NodeParts parts) {
+  static Administration createAdministration(NodeAssembly parts) {
     DurableSubscriptions durableSubscriptions =
         new DurableSubscriptions(
             parts.context,

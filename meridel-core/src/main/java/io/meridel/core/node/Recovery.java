@@ -15,16 +15,16 @@ import org.jspecify.annotations.Nullable;
 
 /** Rebuilds a node's state from its log. */
 public final class Recovery implements Log.Replay {
-  private final NodeParts parts;
+  private final NodeAssembly parts;
   private final RangeSet missingBatches = new RangeSet();
   private long lastRolledBackIndex = -1;
 
-  private Recovery(NodeParts parts) {
+  private Recovery(NodeAssembly parts) {
     this.parts = parts;
   }
 
   /** Replays the log into {@code parts}, and starts the node in a view of its own. */
-  public static void recover(NodeParts parts, Log.Listener listener) {
+  public static void recover(NodeAssembly parts, Log.Listener listener) {
     Recovery recovery = new Recovery(parts);
     Log log = parts.context.getLog();
     log.recover(recovery, listener);

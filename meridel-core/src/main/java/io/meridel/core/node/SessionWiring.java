@@ -12,7 +12,7 @@ import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 
 /** Connects client sessions and their barrier to the other parts of the node. */
-record SessionWiring(NodeParts parts) implements SessionEnvironment, ComponentBarrier.Component {
+record SessionWiring(NodeAssembly parts) implements SessionEnvironment, ComponentBarrier.Component {
   @Override
   public void publish(ControlRecord.SessionUpdates record, Consumer<Frontier> onStored) {
     parts.publishing.publishControl(record, onStored);

@@ -28,7 +28,7 @@ public final class StatusReporter {
 
   private static final long MISSING_AFTER = 10 * SECOND;
 
-  private final NodeParts parts;
+  private final NodeAssembly parts;
   private final Map<String, Trend> backlogTrends = new HashMap<>();
   private final FillForecast forecast;
   private Map<StreamState, Stall> stallsByStream = Map.of();
@@ -48,7 +48,7 @@ public final class StatusReporter {
     }
   }
 
-  public StatusReporter(NodeParts parts) {
+  public StatusReporter(NodeAssembly parts) {
     this.parts = parts;
     this.forecast = new FillForecast(parts.context, parts.links, parts.budget);
   }

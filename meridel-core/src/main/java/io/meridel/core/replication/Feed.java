@@ -4,9 +4,9 @@ import static io.meridel.core.runtime.Context.SECOND;
 
 import io.meridel.core.link.Peer;
 import io.meridel.core.log.BatchLocation;
-import io.meridel.core.membership.CurrentView;
 import io.meridel.core.runtime.Context;
 import io.meridel.core.stream.StreamState;
+import io.meridel.core.view.CurrentView;
 import io.meridel.wire.Batch;
 import io.meridel.wire.peer.Lane;
 import io.meridel.wire.peer.ReplicationFrame;

@@ -3,10 +3,10 @@ package io.meridel.core.replication;
 import static io.meridel.core.runtime.Context.MILLISECOND;
 
 import io.meridel.core.link.Peer;
-import io.meridel.core.membership.CurrentView;
 import io.meridel.core.runtime.Context;
 import io.meridel.core.runtime.SyncDelay;
 import io.meridel.core.stream.StreamState;
+import io.meridel.core.view.CurrentView;
 import io.meridel.wire.Batch;
 import io.meridel.wire.WorkCounter;
 import io.meridel.wire.peer.ReplicationFrame;

@@ -7,13 +7,13 @@ import io.meridel.core.delivery.DeclaredLosses;
 import io.meridel.core.journal.Journal;
 import io.meridel.core.link.Links;
 import io.meridel.core.link.Peer;
-import io.meridel.core.membership.CurrentView;
 import io.meridel.core.membership.Readiness;
 import io.meridel.core.retention.Budget;
 import io.meridel.core.roster.Roster;
 import io.meridel.core.runtime.Context;
 import io.meridel.core.stream.StreamState;
 import io.meridel.core.stream.StreamTable;
+import io.meridel.core.view.CurrentView;
 import io.meridel.wire.Frontier;
 import io.meridel.wire.ProducerRun;
 import io.meridel.wire.RefusalReason;
@@ -45,19 +45,24 @@ public final class Admission {
   private @Nullable Frontier dependenciesBase;
 
   public Admission(
-      Sequencer.Services services,
+      Context context,
+      Roster roster,
+      Links links,
+      StreamTable streams,
+      CurrentView view,
+      Budget budget,
       Journal journal,
       Readiness readiness,
       DeclaredLosses losses,
       PredecessorAvailability availability) {
     this.availability = availability;
     this.losses = losses;
-    this.context = services.context();
-    this.roster = services.roster();
-    this.links = services.links();
-    this.streams = services.streams();
-    this.view = services.view();
-    this.budget = services.budget();
+    this.context = context;
+    this.roster = roster;
+    this.links = links;
+    this.streams = streams;
+    this.view = view;
+    this.budget = budget;
     this.journal = journal;
     this.readiness = readiness;
   }

@@ -8,6 +8,7 @@ import io.meridel.core.admission.AdmissionControl;
 import io.meridel.core.link.Links;
 import io.meridel.core.link.Peer;
 import io.meridel.core.runtime.Context;
+import io.meridel.core.stream.StreamTable;
 import io.meridel.core.stream.Stripes;
 import io.meridel.wire.ControlRecord;
 import io.meridel.wire.Frontier;
@@ -35,7 +36,6 @@ public final class Publishing {
   private static final long MAX_OUTSTANDING_BYTES = 64 << 20;
 
   private final Context context;
-  private final Links links;
   private final Admission admission;
 
   private final SequencerSelector selector;
@@ -57,13 +57,12 @@ public final class Publishing {
   private long frontierCheckedAt;
   private int publishRate;
 
-  public Publishing(Sequencer.Services services, Admission admission, Sequencer sequencer) {
-    this.context = services.context();
-    this.links = services.links();
+  public Publishing(
+      Context context, Links links, StreamTable streams, Admission admission, Sequencer sequencer) {
+    this.context = context;
     this.admission = admission;
     this.localControlWriter = new LocalControlWriter(context.getRandom(), admission, sequencer);
-    this.probe =
-        new PredecessorProbe(context, links, services.streams(), admission.getAvailability());
+    this.probe = new PredecessorProbe(context, links, streams, admission.getAvailability());
     this.heldRouter =
         new HeldRouter(
             context,

@@ -3,7 +3,6 @@ package io.meridel.core.sequencing;
 import io.meridel.core.BatchEncoder;
 import io.meridel.core.link.Links;
 import io.meridel.core.link.Peer;
-import io.meridel.core.membership.CurrentView;
 import io.meridel.core.replication.Replicator;
 import io.meridel.core.retention.Budget;
 import io.meridel.core.retention.Custody;
@@ -12,6 +11,7 @@ import io.meridel.core.runtime.Context;
 import io.meridel.core.stream.StreamRange;
 import io.meridel.core.stream.StreamTable;
 import io.meridel.core.stream.Stripes;
+import io.meridel.core.view.CurrentView;
 import io.meridel.wire.Frontier;
 import io.meridel.wire.peer.CustodyFrame;
 import io.meridel.wire.peer.SequencingFrame;
@@ -26,8 +26,24 @@ import org.jspecify.annotations.Nullable;
 /** Owns this server's stream writers, and admits the runs that other servers forward to it. */
 public final class Sequencer {
 
-  /** The parts of a node that sequencing uses. */
-  public record Services(
+  private interface WriterFactory {
+    StreamWriter createWriter(boolean sideStream, int stripeIndex);
+  }
+
+  private record RouteKey(Peer sender, int routerIndex) {}
+
+  private final Context context;
+  private final Links links;
+  private final StreamTable streams;
+  private final Custody custody;
+  private final Replicator replicator;
+  private final WriterFactory writerFactory;
+  private final SideStreams sideStreams;
+  private final Map<Long, InboundHeldRoute> heldRoutesBySender = new HashMap<>();
+  private final Map<RouteKey, InboundRoute> routes = new LinkedHashMap<>();
+  private final List<StreamWriter> sharedWriters = new ArrayList<>();
+
+  public Sequencer(
       Context context,
       Roster roster,
       Links links,
@@ -36,32 +52,35 @@ public final class Sequencer {
       Budget budget,
       Custody custody,
       Replicator replicator,
-      BatchEncoder encoder) {}
-
-  private record RouteKey(Peer sender, int routerIndex) {}
-
-  private final Services services;
-  private final SideStreams sideStreams;
-  private final Map<Long, InboundHeldRoute> heldRoutesBySender = new HashMap<>();
-  private final Map<RouteKey, InboundRoute> routes = new LinkedHashMap<>();
-  private final List<StreamWriter> sharedWriters = new ArrayList<>();
-
-  public Sequencer(Services services) {
-    this.services = services;
+      BatchEncoder encoder) {
+    this.context = context;
+    this.links = links;
+    this.streams = streams;
+    this.custody = custody;
+    this.replicator = replicator;
+    this.writerFactory =
+        (sideStream, stripeIndex) ->
+            new StreamWriter(
+                context,
+                roster,
+                links,
+                streams,
+                view,
+                budget,
+                custody,
+                replicator,
+                encoder,
+                sideStream,
+                stripeIndex);
     this.sideStreams =
-        new SideStreams(
-            services.context(),
-            services.streams(),
-            index -> new StreamWriter(services, true, index));
+        new SideStreams(context, streams, index -> writerFactory.createWriter(true, index));
     for (int index = 0; index < Stripes.MAX_COUNT; index++) {
-      sharedWriters.add(new StreamWriter(services, false, index));
+      sharedWriters.add(writerFactory.createWriter(false, index));
     }
 
-    services
-        .replicator()
-        .setCopyListener(
-            (server, stream, durable) ->
-                withTracker(stream, tracker -> tracker.onCopy(server, durable)));
+    replicator.setCopyListener(
+        (server, stream, durable) ->
+            withTracker(stream, tracker -> tracker.onCopy(server, durable)));
   }
 
   /** Returns whether this server has sealed a batch of its shared stream lately. */
@@ -92,7 +111,7 @@ public final class Sequencer {
       if (route != null) {
         route.close();
       }
-      route = new InboundRoute(services.streams(), sender, forward.epoch(), getSharedWriter(0));
+      route = new InboundRoute(streams, sender, forward.epoch(), getSharedWriter(0));
       routes.put(key, route);
     }
     if (route == null || !route.offer(forward)) {
@@ -106,8 +125,7 @@ public final class Sequencer {
     if (forward.index() == 0) {
       InboundHeldRoute replaced =
           heldRoutesBySender.put(
-              sender,
-              new InboundHeldRoute(forward.epoch(), services.links().find(sender), replyChannel));
+              sender, new InboundHeldRoute(forward.epoch(), links.find(sender), replyChannel));
       if (replaced != null) {
         replaced.close();
       }
@@ -117,27 +135,25 @@ public final class Sequencer {
       replyChannel.accept(new SequencingFrame.ForwardRejected(forward.epoch()));
       return;
     }
-    HeldRuns runs = route.accept(forward, services.context().getNow());
+    HeldRuns runs = route.accept(forward, context.getNow());
     if (runs != null) {
       sideStreams.add(runs, route);
     }
   }
 
   public void onCustodyRequest(Peer sequencer, CustodyFrame.CustodyRequest request) {
-    services.replicator().onAvailable(Frontier.of(request.stream(), request.lastSequence()));
-    services
-        .custody()
-        .accept(
-            new StreamRange(request.stream(), request.firstSequence(), request.lastSequence()),
-            request.withdrawable(),
-            () ->
-                sequencer.send(
-                    new CustodyFrame.CustodyGrant(
-                        request.stream(), request.firstSequence(), request.lastSequence())));
+    replicator.onAvailable(Frontier.of(request.stream(), request.lastSequence()));
+    custody.accept(
+        new StreamRange(request.stream(), request.firstSequence(), request.lastSequence()),
+        request.withdrawable(),
+        () ->
+            sequencer.send(
+                new CustodyFrame.CustodyGrant(
+                    request.stream(), request.firstSequence(), request.lastSequence())));
   }
 
   public void onCustodyGrant(Peer custodian, CustodyFrame.CustodyGrant grant) {
-    services.replicator().recordSecondCopy(custodian, grant.stream(), grant.lastSequence());
+    replicator.recordSecondCopy(custodian, grant.stream(), grant.lastSequence());
     withTracker(
         grant.stream(),
         tracker -> tracker.onGrant(custodian.getId(), grant.firstSequence(), grant.lastSequence()));
@@ -152,7 +168,7 @@ public final class Sequencer {
   public void tick() {
     sharedWriters.forEach(StreamWriter::tick);
     sideStreams.tick();
-    heldRoutesBySender.values().removeIf(route -> !route.tick(services.context().getNow()));
+    heldRoutesBySender.values().removeIf(route -> !route.tick(context.getNow()));
     routes.values().removeIf(route -> !route.tick());
   }
 
@@ -166,7 +182,7 @@ public final class Sequencer {
 
   StreamWriter getSharedWriter(int stripeIndex) {
     if (sharedWriters.get(stripeIndex).isClosed()) {
-      sharedWriters.set(stripeIndex, new StreamWriter(services, false, stripeIndex));
+      sharedWriters.set(stripeIndex, writerFactory.createWriter(false, stripeIndex));
     }
     return sharedWriters.get(stripeIndex);
   }

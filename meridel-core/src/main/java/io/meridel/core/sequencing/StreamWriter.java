@@ -3,11 +3,18 @@ package io.meridel.core.sequencing;
 import static io.meridel.core.runtime.Context.MILLISECOND;
 import static io.meridel.core.runtime.Context.SECOND;
 
+import io.meridel.core.BatchEncoder;
+import io.meridel.core.link.Links;
 import io.meridel.core.log.Log;
-import io.meridel.core.membership.CurrentView;
+import io.meridel.core.replication.Replicator;
+import io.meridel.core.retention.Budget;
+import io.meridel.core.retention.Custody;
+import io.meridel.core.roster.Roster;
 import io.meridel.core.runtime.Context;
 import io.meridel.core.stream.StreamState;
+import io.meridel.core.stream.StreamTable;
 import io.meridel.core.stream.Stripes;
+import io.meridel.core.view.CurrentView;
 import io.meridel.wire.Batch;
 import io.meridel.wire.BatchHeader;
 import io.meridel.wire.Frontier;
@@ -47,7 +54,14 @@ final class StreamWriter {
   private record Pending(
       Submission submission, Frontier dependencies, long routeEpoch, long batchGroup) {}
 
-  private final Sequencer.Services services;
+  private final Roster roster;
+  private final Links links;
+  private final StreamTable streams;
+  private final CurrentView view;
+  private final Budget budget;
+  private final Custody custody;
+  private final Replicator replicator;
+  private final BatchEncoder encoder;
   private final Context context;
   private final boolean sideStream;
   private final int stripeIndex;
@@ -75,13 +89,31 @@ final class StreamWriter {
   private long reachableSince;
   private boolean closed;
 
-  StreamWriter(Sequencer.Services services, boolean sideStream, int stripeIndex) {
+  StreamWriter(
+      Context context,
+      Roster roster,
+      Links links,
+      StreamTable streams,
+      CurrentView view,
+      Budget budget,
+      Custody custody,
+      Replicator replicator,
+      BatchEncoder encoder,
+      boolean sideStream,
+      int stripeIndex) {
     this.stripeIndex = stripeIndex;
-    this.services = services;
-    this.context = services.context();
+    this.roster = roster;
+    this.links = links;
+    this.streams = streams;
+    this.view = view;
+    this.budget = budget;
+    this.custody = custody;
+    this.replicator = replicator;
+    this.encoder = encoder;
+    this.context = context;
     this.sideStream = sideStream;
-    this.selector = new CustodianSelector(context, services.links());
-    this.rollPolicy = new RollPolicy(services.streams(), context.getRandom());
+    this.selector = new CustodianSelector(context, links);
+    this.rollPolicy = new RollPolicy(streams, context.getRandom());
     this.tracker = createTracker();
   }
 
@@ -134,8 +166,7 @@ final class StreamWriter {
     Log log = context.getLog();
     // No server can release an unacknowledged batch, so the last ones of a dead stream must fit a
     // reserve.
-    long maxUnacknowledgedBytes =
-        Math.min(MAX_UNACKNOWLEDGED_BYTES, services.budget().getShareBytes());
+    long maxUnacknowledgedBytes = Math.min(MAX_UNACKNOWLEDGED_BYTES, budget.getShareBytes());
     int batchCount = 0;
     while (!pending.isEmpty()
         && tracker.getUnacknowledgedBytes() < maxUnacknowledgedBytes
@@ -160,7 +191,7 @@ final class StreamWriter {
   void tick() {
     tracker.tick();
     recordAcknowledged();
-    if (services.links().getLivePeers().isEmpty()) {
+    if (links.getLivePeers().isEmpty()) {
       reachableSince = context.getNow();
     }
     // Neighbours that are far behind in this stream can store a new stream at once. If one is level
@@ -196,16 +227,13 @@ final class StreamWriter {
 
   private void recordAcknowledged() {
     if (tracker.getAcknowledgedSequence() > 0) {
-      services
-          .streams()
-          .get(tracker.getStream())
-          .advanceAcknowledged(tracker.getAcknowledgedSequence());
+      streams.get(tracker.getStream()).advanceAcknowledged(tracker.getAcknowledgedSequence());
     }
   }
 
   /** A batch must fit into the replication reserve with space to spare. */
   private long getMaxBatchBytes() {
-    return Math.min(MAX_BATCH_BYTES, services.budget().getShareBytes() / 4);
+    return Math.min(MAX_BATCH_BYTES, budget.getShareBytes() / 4);
   }
 
   /**
@@ -215,7 +243,7 @@ final class StreamWriter {
   private long computeSealInterval() {
     return Math.clamp(
         Math.max(
-            services.roster().getMembers().size() * SEAL_INTERVAL_PER_SERVER,
+            roster.getMembers().size() * SEAL_INTERVAL_PER_SERVER,
             activeRemoteStreamCount * SEAL_INTERVAL_PER_REMOTE_STREAM
                 + Math.max(0, activeLocalStreamCount - FREE_LOCAL_STREAMS)
                     * SEAL_INTERVAL_PER_LOCAL_STREAM),
@@ -229,7 +257,7 @@ final class StreamWriter {
     Frontier advanced = dependencies.subtract(activitySample);
     activeRemoteStreamCount =
         advanced
-            .map((id, sequence) -> services.streams().get(id).getSite().equals(site) ? 0 : sequence)
+            .map((id, sequence) -> streams.get(id).getSite().equals(site) ? 0 : sequence)
             .size();
     activeLocalStreamCount = advanced.size() - activeRemoteStreamCount;
     activitySample = dependencies;
@@ -237,11 +265,11 @@ final class StreamWriter {
   }
 
   private boolean isOwnDiskResponsive() {
-    return !services.links().getState(context.getSelfId()).hasStalledDisk();
+    return !links.getState(context.getSelfId()).hasStalledDisk();
   }
 
   private boolean hasIdleCandidate() {
-    return services.links().getLivePeers().stream()
+    return links.getLivePeers().stream()
         .anyMatch(peer -> !peer.getState().hasStalledDisk() && peer.getState().freePermille() > 0);
   }
 
@@ -250,7 +278,7 @@ final class StreamWriter {
     if (!tracker.isEmpty()) {
       return false;
     }
-    services.streams().get(tracker.getStream()).advanceAcknowledged(nextSequence - 1);
+    streams.get(tracker.getStream()).advanceAcknowledged(nextSequence - 1);
     dependencies = dependencies.advance(tracker.getStream(), nextSequence - 1);
     tracker = createTracker();
     nextSequence = 1;
@@ -261,11 +289,7 @@ final class StreamWriter {
 
   private AcknowledgementTracker createTracker() {
     return new AcknowledgementTracker(
-        context,
-        services.links(),
-        services.custody(),
-        selector,
-        Stripes.encodeIndex(context.generateId(), stripeIndex));
+        context, links, custody, selector, Stripes.encodeIndex(context.generateId(), stripeIndex));
   }
 
   private boolean trySeal() {
@@ -274,10 +298,8 @@ final class StreamWriter {
     boolean control = pending.element().submission().isControl();
     int requiredBytes = firstLength + (int) tracker.getUnacknowledgedBytes();
     if (custodians.isEmpty()
-        || !services.budget().hasReserve((int) Math.min(pendingBytes, getMaxBatchBytes()))
-        || !services
-            .budget()
-            .canPin(requiredBytes, pending.element().submission().controlRecords())) {
+        || !budget.hasReserve((int) Math.min(pendingBytes, getMaxBatchBytes()))
+        || !budget.canPin(requiredBytes, pending.element().submission().controlRecords())) {
       return false;
     }
     List<Submission> submissions = new ArrayList<>();
@@ -311,36 +333,31 @@ final class StreamWriter {
     passed.forEach(pending::push);
     pendingBytes -= length;
     BatchHeader header = createHeader(submissions, custodians);
-    services.streams().get(header.stream()).describe(header);
+    streams.get(header.stream()).describe(header);
     nextSequence = header.computeLastSequence() + 1;
     // The passed runs were due too, so they do not wait for another interval.
     sealedAt = passed.isEmpty() ? context.getNow() : sealedAt;
     tracker.add(header, length, submissions.stream().map(Submission::onStored).toList());
     List<SharedBuffer> blocks = submissions.stream().map(Submission::block).toList();
     int encodingBytes = length;
-    services.budget().addEncodingBytes(encodingBytes);
-    services
-        .encoder()
-        .encode(
-            header,
-            control ? List.of() : blocks,
-            batch -> {
-              blocks.forEach(SharedBuffer::release);
-              services.budget().addEncodingBytes(-encodingBytes);
-              appendInOrder(batch);
-            });
+    budget.addEncodingBytes(encodingBytes);
+    encoder.encode(
+        header,
+        control ? List.of() : blocks,
+        batch -> {
+          blocks.forEach(SharedBuffer::release);
+          budget.addEncodingBytes(-encodingBytes);
+          appendInOrder(batch);
+        });
     return true;
   }
 
   private BatchHeader createHeader(List<Submission> submissions, List<Long> custodians) {
     long stream = tracker.getStream();
     compactDependencies =
-        services
-            .streams()
-            .compact(dependencies.advance(stream, nextSequence - 1), compactDependencies);
+        streams.compact(dependencies.advance(stream, nextSequence - 1), compactDependencies);
     dependencies = compactDependencies.map((id, sequence) -> id == stream ? 0 : sequence);
     timestampMillis = Math.max(timestampMillis, context.getWallMillis());
-    CurrentView view = services.view();
     List<Long> viewMembers = viewId == view.getId() ? List.of() : view.getMembers();
     viewId = view.getId();
     return new BatchHeader(
@@ -364,19 +381,19 @@ final class StreamWriter {
       return;
     }
     batch.bytes().retain();
-    services.budget().addEncodingBytes(batch.bytes().size());
+    budget.addEncodingBytes(batch.bytes().size());
     encoded.put(batch.header().firstSequence(), batch);
-    StreamState stream = services.streams().get(batch.header().stream());
+    StreamState stream = streams.get(batch.header().stream());
     for (Batch next = encoded.remove(stream.getReceived() + 1);
         next != null;
         next = encoded.remove(stream.getReceived() + 1)) {
-      services.replicator().appendOwn(next);
+      replicator.appendOwn(next);
       releaseEncoded(next);
     }
   }
 
   private void releaseEncoded(Batch batch) {
-    services.budget().addEncodingBytes(-batch.bytes().size());
+    budget.addEncodingBytes(-batch.bytes().size());
     batch.bytes().release();
   }
 }

@@ -9,7 +9,7 @@ import io.meridel.core.journal.DeliveredBatch;
 import io.meridel.core.journal.JournalRecord;
 import io.meridel.core.log.Log;
 import io.meridel.core.log.LogFixture;
-import io.meridel.core.node.NodeParts;
+import io.meridel.core.node.NodeAssembly;
 import io.meridel.core.runtime.Context;
 import io.meridel.core.stream.StreamState;
 import io.meridel.wire.Batch;
@@ -78,7 +78,7 @@ final class ReclaimerTest {
   /** Delivers one stream of unconfirmed batches, four to a segment. */
   private static final class TestNode {
     final LogFixture fixture = new LogFixture(1);
-    final NodeParts parts;
+    final NodeAssembly parts;
     boolean stable = true;
 
     TestNode(int segmentCount) {
@@ -90,7 +90,7 @@ final class ReclaimerTest {
       Context context =
           new Context(
               config, createCountingLog(), new SplittableRandom(1), new NodeListener() {}, 0);
-      parts = new NodeParts(context, null, null);
+      parts = new NodeAssembly(context, null, null);
       parts.ledger.completeRecovery(0);
     }
 

@@ -9,7 +9,7 @@ import io.meridel.core.NodeListener;
 import io.meridel.core.Subscription;
 import io.meridel.core.journal.JournalRecord;
 import io.meridel.core.log.LogFixture;
-import io.meridel.core.node.NodeParts;
+import io.meridel.core.node.NodeAssembly;
 import io.meridel.core.runtime.Context;
 import io.meridel.wire.Batch;
 import io.meridel.wire.Frontier;
@@ -26,7 +26,7 @@ import org.junit.jupiter.params.provider.ValueSource;
 /** Which subscriptions pace a merge and hold back trimming, on a simulated disk. */
 final class SubscriptionsTest {
   private final LogFixture fixture = new LogFixture(1);
-  private final NodeParts parts;
+  private final NodeAssembly parts;
   private final Subscriptions subscriptions;
   private final List<Consumer<Batch>> readCallbacks = new ArrayList<>();
   private long nowMicros;
@@ -39,7 +39,7 @@ final class SubscriptionsTest {
         new NodeConfig(server.name(), List.of(server), true, false, 2, true, Set.of());
     Context context =
         new Context(config, fixture.log, new SplittableRandom(1), new NodeListener() {}, 0);
-    parts = new NodeParts(context, null, null);
+    parts = new NodeAssembly(context, null, null);
     BatchSource stalledSource = (_, _, callback) -> readCallbacks.add(callback);
     subscriptions =
         new Subscriptions(

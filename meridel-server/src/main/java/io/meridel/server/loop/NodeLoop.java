@@ -1,7 +1,7 @@
 package io.meridel.server.loop;
 
-import io.meridel.core.Node;
 import io.meridel.core.NodeListener;
+import io.meridel.core.node.Node;
 import io.meridel.server.config.LocalConfig;
 import io.netty.channel.EventLoop;
 import io.netty.channel.ManualIoEventLoop;

@@ -1,6 +1,6 @@
 package io.meridel.server.session;
 
-import io.meridel.core.Node;
+import io.meridel.core.group.Groups;
 import io.meridel.server.loop.NodeLoop;
 import io.meridel.server.security.Permissions;
 import io.meridel.wire.client.ClientFrame;
@@ -51,7 +51,7 @@ record GroupRequests(NodeLoop loop, String user, Permissions permissions) {
                     listener.accept(members.stream().map(GroupRequests::parseMember).toList())));
   }
 
-  private static GroupMember parseMember(Node.GroupMember member) {
+  private static GroupMember parseMember(Groups.Member member) {
     String[] nameAndUser = member.name().split(USER_SEPARATOR, 2);
     return new GroupMember(nameAndUser[0], nameAndUser[1], member.server());
   }

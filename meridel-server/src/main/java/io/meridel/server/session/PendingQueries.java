@@ -1,9 +1,9 @@
 package io.meridel.server.session;
 
-import io.meridel.core.Node;
 import io.meridel.core.NodeListener;
 import io.meridel.core.NodeStatus;
 import io.meridel.core.Subscription;
+import io.meridel.core.node.Node;
 import io.meridel.server.loop.NodeLoop;
 import io.meridel.wire.CausalOrder;
 import io.meridel.wire.Frontier;

@@ -2,7 +2,7 @@ package io.meridel.server.status;
 
 import com.fasterxml.jackson.core.JsonProcessingException;
 import com.fasterxml.jackson.databind.ObjectMapper;
-import io.meridel.core.Node;
+import io.meridel.core.node.Node;
 import io.meridel.server.config.LocalConfig;
 import io.meridel.server.loop.NodeLoop;
 import io.meridel.server.net.IoThreads;

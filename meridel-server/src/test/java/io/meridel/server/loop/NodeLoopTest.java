@@ -2,7 +2,7 @@ package io.meridel.server.loop;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import io.meridel.core.Node;
+import io.meridel.core.node.Node;
 import java.lang.reflect.Proxy;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;

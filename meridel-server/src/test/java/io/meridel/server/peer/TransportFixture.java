@@ -1,6 +1,6 @@
 package io.meridel.server.peer;
 
-import io.meridel.core.Node;
+import io.meridel.core.node.Node;
 import io.meridel.server.config.Address;
 import io.meridel.server.config.ClusterConfig;
 import io.meridel.server.config.LocalConfig;

@@ -1,10 +1,11 @@
 package io.meridel.server.session;
 
-import io.meridel.core.Node;
 import io.meridel.core.NodeListener;
 import io.meridel.core.Publisher;
 import io.meridel.core.Subscription;
 import io.meridel.core.admin.AdminException;
+import io.meridel.core.group.Groups;
+import io.meridel.core.node.Node;
 import io.meridel.server.loop.NodeLoop;
 import io.meridel.server.net.NettyBuffer;
 import io.meridel.wire.Batch;
@@ -141,8 +142,8 @@ public final class FakeNode {
                       arguments[0].equals(arguments[1]) ? CausalOrder.EQUAL : null;
                   case "compactToken" -> arguments[0];
                   case "joinGroup" -> {
-                    ((Consumer<List<Node.GroupMember>>) arguments[2])
-                        .accept(List.of(new Node.GroupMember((String) arguments[1], "a")));
+                    ((Consumer<List<Groups.Member>>) arguments[2])
+                        .accept(List.of(new Groups.Member((String) arguments[1], "a")));
                     yield (Runnable) () -> {};
                   }
                   case "awaitComponent" -> {

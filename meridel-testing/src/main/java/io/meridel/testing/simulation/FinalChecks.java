@@ -8,8 +8,9 @@ import static io.meridel.testing.simulation.EventQueue.SECOND;
 import io.meridel.checker.HistoryRecord;
 import io.meridel.checker.Promise;
 import io.meridel.checker.Violation;
-import io.meridel.core.Node;
 import io.meridel.core.NodeStatus;
+import io.meridel.core.group.Groups;
+import io.meridel.core.node.Node;
 import io.meridel.wire.CausalOrder;
 import io.meridel.wire.Frontier;
 import java.util.ArrayList;
@@ -150,11 +151,11 @@ final class FinalChecks {
       }
     }
     for (SimulatedMember member : simulation.getMembers()) {
-      List<Node.GroupMember> expected =
+      List<Groups.Member> expected =
           simulation.getMembers().stream()
               .filter(other -> other.getGroup().equals(member.getGroup()))
               .map(SimulatedMember::getIdentity)
-              .sorted(Comparator.comparing(Node.GroupMember::name))
+              .sorted(Comparator.comparing(Groups.Member::name))
               .toList();
       if (!member.getVisibleMembers().equals(expected)) {
         return member.getIdentity()

@@ -1,13 +1,13 @@
 package io.meridel.testing.simulation;
 
-import io.meridel.core.Node;
 import io.meridel.core.NodeConfig;
 import io.meridel.core.NodeListener;
-import io.meridel.core.ProtocolNode;
 import io.meridel.core.journal.JournalRecord;
 import io.meridel.core.log.Log;
 import io.meridel.core.log.LogConfig;
 import io.meridel.core.log.SegmentedLog;
+import io.meridel.core.node.Node;
+import io.meridel.core.node.ProtocolNode;
 import io.meridel.server.loop.TaskScheduler;
 import io.meridel.wire.Batch;
 import io.meridel.wire.BatchHeader;

@@ -4,11 +4,11 @@ import static io.meridel.testing.simulation.EventQueue.SECOND;
 
 import io.meridel.checker.Promise;
 import io.meridel.checker.Violation;
-import io.meridel.core.Node;
 import io.meridel.core.Subscription;
 import io.meridel.core.admin.AdminException;
 import io.meridel.core.admin.DurableSubscriptions;
 import io.meridel.core.log.Log;
+import io.meridel.core.node.Node;
 import io.meridel.wire.CausalOrder;
 import io.meridel.wire.Frontier;
 import java.nio.charset.StandardCharsets;

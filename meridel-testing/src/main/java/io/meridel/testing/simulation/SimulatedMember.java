@@ -1,6 +1,6 @@
 package io.meridel.testing.simulation;
 
-import io.meridel.core.Node;
+import io.meridel.core.group.Groups;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 
@@ -28,7 +28,7 @@ public final class SimulatedMember {
   }
 
   /** Returns the members that the current server last reported. */
-  public List<Node.GroupMember> getVisibleMembers() {
+  public List<Groups.Member> getVisibleMembers() {
     return membership == null ? List.of() : membership.members;
   }
 
@@ -36,8 +36,8 @@ public final class SimulatedMember {
     return group;
   }
 
-  Node.GroupMember getIdentity() {
-    return new Node.GroupMember(name, server.getName());
+  Groups.Member getIdentity() {
+    return new Groups.Member(name, server.getName());
   }
 
   void reconnect() {
@@ -55,7 +55,7 @@ public final class SimulatedMember {
   private static final class Membership {
     final ServerProcess process;
     Runnable leave = () -> {};
-    List<Node.GroupMember> members = List.of();
+    List<Groups.Member> members = List.of();
 
     Membership(ServerProcess process) {
       this.process = process;

@@ -1,9 +1,9 @@
 package io.meridel.testing.simulation;
 
-import io.meridel.core.Node;
 import io.meridel.core.NodeStatus;
 import io.meridel.core.log.DiskException;
 import io.meridel.core.log.simulated.SimulatedDisk;
+import io.meridel.core.node.Node;
 import io.meridel.wire.ServerInfo;
 import java.nio.charset.StandardCharsets;
 import java.util.ArrayList;

@@ -3,11 +3,11 @@ package io.meridel.testing.simulation;
 import static io.meridel.testing.simulation.Environment.require;
 import static io.meridel.testing.simulation.EventQueue.MILLISECOND;
 
-import io.meridel.core.ProtocolNode;
 import io.meridel.core.log.BatchLocation;
 import io.meridel.core.log.Log;
 import io.meridel.core.log.SegmentInfo;
-import io.meridel.core.node.NodeParts;
+import io.meridel.core.node.NodeAssembly;
+import io.meridel.core.node.ProtocolNode;
 import io.meridel.core.retention.KeepRule.Need;
 import io.meridel.core.stream.StreamState;
 import java.util.EnumMap;
@@ -49,7 +49,7 @@ final class SpaceOracle {
     }
   }
 
-  private static void checkCounters(SimulatedServer server, NodeParts parts) {
+  private static void checkCounters(SimulatedServer server, NodeAssembly parts) {
     Log log = parts.context.getLog();
     Map<Need, Long> totalBytes = new EnumMap<>(Need.class);
     long readableBytes = 0;
@@ -76,7 +76,7 @@ final class SpaceOracle {
     requireEqual(server, "readable", parts.segments.getReadableBytes(), readableBytes);
   }
 
-  private static void checkRefusal(SimulatedServer server, NodeParts parts) {
+  private static void checkRefusal(SimulatedServer server, NodeAssembly parts) {
     Log log = parts.context.getLog();
     double minShare =
         log.getBudgetBytes() <= 64 * log.getNominalSegmentBytes()

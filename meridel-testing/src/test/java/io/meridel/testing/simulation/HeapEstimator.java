@@ -1,6 +1,6 @@
 package io.meridel.testing.simulation;
 
-import io.meridel.core.Node;
+import io.meridel.core.node.Node;
 import java.lang.reflect.Array;
 import java.lang.reflect.Field;
 import java.lang.reflect.Modifier;

@@ -7,9 +7,9 @@ import static io.meridel.testing.simulation.RetentionScenarioTest.publishUntilFu
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.meridel.core.NodeStatus;
-import io.meridel.core.ProtocolNode;
 import io.meridel.core.Subscription;
-import io.meridel.core.node.NodeParts;
+import io.meridel.core.node.NodeAssembly;
+import io.meridel.core.node.ProtocolNode;
 import io.meridel.wire.Frontier;
 import java.util.HashMap;
 import java.util.List;
@@ -86,7 +86,7 @@ class HistoryScenarioTest {
   void shortPauseIsSafeEvenIfLiveTrafficTurnsLogOver() {
     Scenario scenario = new Scenario(Settings.createUniform(1, 3).limitBudget(BUDGET_BYTES));
     SimulatedServer server = scenario.getServer("site1-1");
-    NodeParts parts = ((ProtocolNode) server.getNode()).getParts();
+    NodeAssembly parts = ((ProtocolNode) server.getNode()).getParts();
     Subscription paused = server.getNode().openSubscription(new Subscription.Start.Latest(), false);
     scenario.startTraffic(server, 2000, 1, PAYLOAD_BYTES);
 
@@ -161,7 +161,7 @@ class HistoryScenarioTest {
     // A subscriber that has once exceeded the lag is not protected when the pinned bytes fall.
     index = protectedIndexes.merge(server, index, Math::max);
     if (index >= 0 && index < deliveries.size()) {
-      NodeParts parts = ((ProtocolNode) server.getNode()).getParts();
+      NodeAssembly parts = ((ProtocolNode) server.getNode()).getParts();
       Frontier cursor = deliveries.get((int) index).cursor();
       assertThat(parts.streams.implies(cursor, parts.retention.floor.getFrontier()))
           .as("%s can resume after message %d of %d", server, index, status.deliveredCount())

@@ -1,6 +1,10 @@
-package io.meridel.core;
+package io.meridel.core.node;
 
+import io.meridel.core.NodeStatus;
+import io.meridel.core.Publisher;
+import io.meridel.core.Subscription;
 import io.meridel.core.admin.Administration;
+import io.meridel.core.group.Groups;
 import io.meridel.core.session.SessionStore;
 import io.meridel.wire.CausalOrder;
 import io.meridel.wire.Frontier;
@@ -73,7 +77,7 @@ public interface Node {
    * Joins {@code group} under {@code name}. {@code listener} gets the group's members in this
    * server's view, sorted, at first and after each change. Running the result leaves the group.
    */
-  Runnable joinGroup(String group, String name, Consumer<List<GroupMember>> listener);
+  Runnable joinGroup(String group, String name, Consumer<List<Groups.Member>> listener);
 
   /**
    * Passes true to {@code action} once this server has delivered what its component has
@@ -88,7 +92,4 @@ public interface Node {
 
   /** Returns the operator's commands and the durable subscriptions. */
   Administration getAdministration();
-
-  /** An app in a group, and the name of its server. */
-  record GroupMember(String name, String server) {}
 }

@@ -12,10 +12,10 @@ import io.meridel.core.delivery.DeliveryRule;
 import io.meridel.core.delivery.DeliveryState;
 import io.meridel.core.delivery.GrantPolicy;
 import io.meridel.core.group.Groups;
+import io.meridel.core.journal.JoinPosition;
 import io.meridel.core.journal.Journal;
 import io.meridel.core.journal.JournalRecord;
 import io.meridel.core.link.Links;
-import io.meridel.core.membership.CurrentView;
 import io.meridel.core.membership.Readiness;
 import io.meridel.core.membership.ViewInstaller;
 import io.meridel.core.replication.Replicator;
@@ -40,6 +40,7 @@ import io.meridel.core.stability.StableFrontier;
 import io.meridel.core.stream.MessageCounts;
 import io.meridel.core.stream.StreamTable;
 import io.meridel.core.subscription.Subscriptions;
+import io.meridel.core.view.CurrentView;
 import io.meridel.wire.Batch;
 import io.meridel.wire.ControlRecord;
 import io.meridel.wire.Frontier;
@@ -48,8 +49,11 @@ import java.util.List;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
-/** Constructs the parts of a node and connects them. Each part has one concern. */
-public final class NodeParts implements ReplicatedState {
+/**
+ * The composition root: it constructs the parts of a node and passes each its collaborators. No
+ * part refers to it.
+ */
+public final class NodeAssembly implements ReplicatedState {
   public final Context context;
   public final Roster roster;
   public final Links links;
@@ -82,11 +86,11 @@ public final class NodeParts implements ReplicatedState {
   public final StableFrontier stable;
   public final ComponentBarrier barrier;
   public final ClientSessions sessions;
-  public final RetentionParts retention;
+  public final RetentionAssembly retention;
   public final DeclaredLosses losses = new DeclaredLosses();
   public final Administration administration;
 
-  public NodeParts(Context context, Network network, BatchEncoder encoder) {
+  public NodeAssembly(Context context, Network network, BatchEncoder encoder) {
     this.context = context;
     streams = new StreamTable(context.getLog());
     roster = new Roster(context.getConfig().servers());
@@ -113,9 +117,6 @@ public final class NodeParts implements ReplicatedState {
         new BacklogAdmission(streams, budget, leases, deliverer::getHeldBytes, view::contains);
     gate = new ReserveGate(context, streams, budget, custody, losses, backlogAdmission);
     replicator = new Replicator(context, streams, links, syncQueue, deliverer, gate, view);
-    Sequencer.Services services =
-        new Sequencer.Services(
-            context, roster, links, streams, view, budget, custody, replicator, encoder);
     installer = new ViewInstaller(context, roster, streams, journal, view, replicator, deliverer);
     stable = new StableFrontier(streams, counts, context.getListener()::onStable);
     control =
@@ -136,18 +137,24 @@ public final class NodeParts implements ReplicatedState {
 
     admission =
         new Admission(
-            services,
+            context,
+            roster,
+            links,
+            streams,
+            view,
+            budget,
             journal,
             readiness,
             losses,
             new PredecessorAvailability(
                 context.getLog(), streams, deliverer, replicator::isOffered));
-    sequencer = new Sequencer(services);
-    publishing = new Publishing(services, admission, sequencer);
+    sequencer =
+        new Sequencer(context, roster, links, streams, view, budget, custody, replicator, encoder);
+    publishing = new Publishing(context, links, streams, admission, sequencer);
 
     barrier = new ComponentBarrier(context, streams, deliverer, new SessionWiring(this));
     sessions = new ClientSessions(context, roster, new SessionWiring(this));
-    retention = new RetentionParts(this);
+    retention = new RetentionAssembly(this);
     administration = AdminWiring.createAdministration(this);
   }
 
@@ -200,7 +207,7 @@ public final class NodeParts implements ReplicatedState {
             ? loss.withDeclaration(Frontier.of(stream, sequence))
             : record);
     if (record instanceof ControlRecord.JoinGroup join) {
-      groups.addPosition(new Groups.JoinPosition(join.membershipId(), stream, sequence));
+      groups.addPosition(new JoinPosition(join.membershipId(), stream, sequence));
     }
   }
 }

@@ -22,7 +22,7 @@ import io.meridel.core.runtime.Context;
 import io.meridel.core.subscription.CursorLocator;
 
 /** The parts that bound the log and repair it, with their state in checkpoints. */
-public final class RetentionParts {
+public final class RetentionAssembly {
   private static final long ARCHIVE_INTERVAL = 2 * Context.SECOND;
 
   public final Baselines baselines;
@@ -41,10 +41,10 @@ public final class RetentionParts {
   public final BaselineServer baselineServer;
   public final BaselineAdoption adoption;
   public final BaselineDownload download;
-  private final NodeParts parts;
+  private final NodeAssembly parts;
   private long archivedAt;
 
-  RetentionParts(NodeParts parts) {
+  RetentionAssembly(NodeAssembly parts) {
     this.parts = parts;
     Context context = parts.context;
     baselines =

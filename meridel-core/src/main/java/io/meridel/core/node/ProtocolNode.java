@@ -1,12 +1,17 @@
-package io.meridel.core;
+package io.meridel.core.node;
 
+import io.meridel.core.BatchEncoder;
+import io.meridel.core.Network;
+import io.meridel.core.NodeConfig;
+import io.meridel.core.NodeListener;
+import io.meridel.core.NodeStatus;
+import io.meridel.core.Publisher;
+import io.meridel.core.Subscription;
 import io.meridel.core.admin.Administration;
+import io.meridel.core.group.Groups;
 import io.meridel.core.link.Links;
 import io.meridel.core.link.Peer;
 import io.meridel.core.log.Log;
-import io.meridel.core.node.NodeParts;
-import io.meridel.core.node.Recovery;
-import io.meridel.core.node.StatusReporter;
 import io.meridel.core.runtime.Context;
 import io.meridel.core.session.SessionStore;
 import io.meridel.core.stream.StreamRange;
@@ -34,7 +39,7 @@ import org.jspecify.annotations.Nullable;
 /** The node: it dispatches events to its parts and runs them in the order that they depend on. */
 public final class ProtocolNode implements Node {
   private final Context context;
-  private final NodeParts parts;
+  private final NodeAssembly parts;
   private final StatusReporter statusReporter;
   private final long incarnation;
   private long nextTickAt;
@@ -50,7 +55,7 @@ public final class ProtocolNode implements Node {
       long monotonicMicros) {
     context = new Context(config, log, random, listener, monotonicMicros);
     incarnation = context.generateId();
-    parts = new NodeParts(context, network, encoder);
+    parts = new NodeAssembly(context, network, encoder);
     statusReporter = new StatusReporter(parts);
     Recovery.recover(parts, new LogEvents());
   }
@@ -274,7 +279,7 @@ public final class ProtocolNode implements Node {
   }
 
   @Override
-  public Runnable joinGroup(String group, String name, Consumer<List<GroupMember>> listener) {
+  public Runnable joinGroup(String group, String name, Consumer<List<Groups.Member>> listener) {
     return parts.groups.join(group, name, listener);
   }
 
@@ -289,7 +294,7 @@ public final class ProtocolNode implements Node {
   }
 
   /** Returns the parts, for the oracles of the simulator. */
-  public NodeParts getParts() {
+  public NodeAssembly getParts() {
     return parts;
   }
 

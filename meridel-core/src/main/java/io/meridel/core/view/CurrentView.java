@@ -1,4 +1,4 @@
-package io.meridel.core.membership;
+package io.meridel.core.view;
 
 import io.meridel.core.journal.JournalRecord;
 import io.meridel.core.roster.Roster;
