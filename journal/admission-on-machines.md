@@ -70,9 +70,10 @@ bin/railway-run --apps 2800 --rate 150000 --warmup 40 steady:30 split:20 steady:
 
 - 87 subscribers ended with the same 18,938,855 messages, which is all that were not refused (61,212 were). The hypervisor took about 3.5 of
   the last host's 6 cores from second 55 to 190. Its server rejoined the view at second 224, as the run was stopped, and its recorder's last checkpoint
-  lacked 359,102 messages. So the verdict failed, with 2,817 violations.
+  lacked 359,102 messages. So the verdict failed, with 2,817 violations. All 88 servers' own counters ended at 18,938,855.
 - **The merge took 71 s**, and ended only after the load fell. It is not limited by the median host: that was about 70% busy under load, and for
-  6 s afterwards it delivered 9,000 msg/s while 25% busy. The guess is that starved hosts set the pace, as members of the view or as
+  6 s afterwards it delivered 9,000 msg/s while 25% busy. On the larger side it had received
+  about 570,000 messages that it could not yet deliver, throughout. The guess is that starved hosts set the pace, as members of the view or as
   the only source of a stream. The simulator shows the first kind ([merge speed](merge-speed.md)); this run does not tell them apart.
 - The first two intervals were late at every server. The likely cause is the publishers on starved hosts, since one host sends 0.8 to 2.2% of all
   messages. The records have no latency by publisher, which a verdict that sets such hosts apart will need.
