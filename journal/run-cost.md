@@ -48,6 +48,20 @@ The clients spend about half of their time in zstd, mostly on prefetch threads a
 - `MarkMap` keeps the marks that changed since the last checkpoint in one array. The first lookup of a producer after each
   checkpoint still uses the boxed cache.
 
+## Result
+
+The same command without the profiler, alternating, on shared cores at load averages of 7 to 28. Tests ran beside the first pair.
+The two changes were measured only together.
+
+| | Before | After |
+|---|---|---|
+| Merge rate, thousand msg/s | 500, 531, 682 | 408, 513, 714 |
+| Receivers' protocol thread, ns for each backlog message, all its work included | 1,080, 990, 910 | 1,070, 910, 880 |
+| Live p99, ms | 395, 328, 373 | 363, 350, 371 |
+
+The merge rate did not improve. The thread's time fell by 1 to 8% in each pair, which is less than the spread between runs. It
+was at most 63% busy, so windows or grants probably set the rate.
+
 ## Not built
 
 - **Journal records without runs.** They would save 19 bytes a message in the log and in the index. But recovery and cursors
