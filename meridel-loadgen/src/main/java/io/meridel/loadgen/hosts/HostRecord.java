@@ -15,8 +15,14 @@ import java.util.List;
  *
  * @param startEpochSecond the wall-clock start of the run
  * @param isFinal false for a checkpoint, from which the recorder continues after a restart
+ * @param peakStolenShare the highest share of the host's CPU time that its hypervisor took in 10 s
  */
-record HostRecord(LoadPlan plan, long startEpochSecond, boolean isFinal, List<AgentRecord> agents) {
+record HostRecord(
+    LoadPlan plan,
+    long startEpochSecond,
+    boolean isFinal,
+    double peakStolenShare,
+    List<AgentRecord> agents) {
   static final String FILE_SUFFIX = ".record.json";
 
   static HostRecord read(Path file) {

@@ -26,6 +26,7 @@ import java.util.concurrent.TimeoutException;
  */
 final class HostRecorder {
   private static final Duration CHECKPOINT_PERIOD = Duration.ofSeconds(2);
+  private static final int STEAL_WINDOW_CHECKPOINTS = 5;
 
   private HostRecorder() {}
 
@@ -54,20 +55,23 @@ final class HostRecorder {
       throws IOException, InterruptedException, ExecutionException {
     LoadPlan plan = earlier.plan();
     long start = earlier.startEpochSecond();
+    StealMeter steal = new StealMeter(STEAL_WINDOW_CHECKPOINTS, earlier.peakStolenShare());
     try (LoadRun run = new LoadRun(plan, driver, earlier.agents());
         ExecutorService waiter = Executors.newSingleThreadExecutor()) {
       // A subscription may deliver as soon as it is open, and those messages need a valid time.
       run.setStart(Instant.ofEpochSecond(start));
       run.openConnections();
       // This process's client indexes must be durably taken before it publishes with them.
-      new HostRecord(plan, start, false, run.takeCheckpoints()).writeDurably(file);
+      new HostRecord(plan, start, false, steal.samplePeakShare(), run.takeCheckpoints())
+          .writeDurably(file);
       run.startPublishing();
       Future<List<AgentRecord>> result = waiter.submit(run::waitForRecords);
       try {
         while (!waitForResult(result)) {
-          new HostRecord(plan, start, false, run.takeCheckpoints()).writeDurably(file);
+          new HostRecord(plan, start, false, steal.samplePeakShare(), run.takeCheckpoints())
+              .writeDurably(file);
         }
-        new HostRecord(plan, start, true, result.get()).writeDurably(file);
+        new HostRecord(plan, start, true, steal.samplePeakShare(), result.get()).writeDurably(file);
       } finally {
         waiter.shutdownNow();
       }

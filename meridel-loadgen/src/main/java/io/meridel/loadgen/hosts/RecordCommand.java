@@ -153,7 +153,8 @@ final class RecordCommand implements Callable<Integer> {
                 credentials.applyTo(new ClientOptions(addresses).setConnectTimeout(connectTimeout)),
             MeridelDriver.Mode.FAULT_TOLERANT,
             this::createSubscriptionOptions)) {
-      HostRecorder.recordRun(new HostRecord(plan, startEpochSecond, false, agents), driver, file);
+      HostRecorder.recordRun(
+          new HostRecord(plan, startEpochSecond, false, 0, agents), driver, file);
     }
     return 0;
   }

@@ -7,6 +7,7 @@ import io.meridel.loadgen.load.AgentRecord;
 import io.meridel.loadgen.load.LoadPlan;
 import io.meridel.loadgen.load.ServerCounters;
 import io.meridel.loadgen.report.Analysis;
+import io.meridel.loadgen.report.LateShares;
 import io.meridel.loadgen.report.Report;
 import io.meridel.loadgen.workload.PayloadWriter;
 import java.io.IOException;
@@ -14,7 +15,6 @@ import java.io.PrintWriter;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
-import java.util.Comparator;
 import java.util.List;
 import java.util.Locale;
 import java.util.Map;
@@ -81,22 +81,45 @@ final class VerdictCommand implements Callable<Integer> {
     HostRecord first = HostRecord.read(files.getFirst());
     LoadPlan plan = first.plan();
     excludedNames.addAll(lostNames);
-    Analysis analysis = new Analysis(plan, readAgents(files, first), excludedNames);
+    List<HostRecord> hosts =
+        files.stream().map(file -> readFinalRecord(file, files.getFirst(), first)).toList();
+    List<AgentRecord> agents = collectAgents(plan, hosts);
+    Analysis analysis = new Analysis(plan, agents, excludedNames);
     Report report = analysis.createReport();
     boolean hasPassed = report.violationCount() == 0 && report.isSustained();
     double compressionRatio = PayloadWriter.measureCompressionRatio(plan.workload(), plan.seed());
+    HostHealth health =
+        new HostHealth(
+            plan,
+            hosts,
+            findFiles(HostLimit.FILE_SUFFIX).stream()
+                .map(file -> StateFiles.read(file, HostLimit.class))
+                .toList(),
+            report.meanPayloadBytes() / compressionRatio);
+    Set<String> omittedIds = health.findUnfitServerIds();
+    plan.servers().stream()
+        .filter(server -> server.isNamedIn(excludedNames))
+        .forEach(server -> omittedIds.add(server.id()));
+    List<LateShares> lateShares = LateShares.computeIntervals(plan, agents, omittedIds);
     PrintWriter output = command.commandLine().getOut();
     if (isJson) {
       ObjectNode json = StateFiles.MAPPER.valueToTree(report);
       json.put("passed", hasPassed)
           .put("compressionRatio", compressionRatio)
           .putPOJO("excluded", excludedNames)
+          .putPOJO("omittedFromLateShares", omittedIds)
+          .putPOJO("lateShares", lateShares)
           .putPOJO("workload", plan.workload());
       output.println(StateFiles.MAPPER.writeValueAsString(json));
     } else {
       printServers(output, report);
-      printHostLimits(output, report.meanPayloadBytes() / compressionRatio, plan.ratePerSecond());
       output.println(report.formatText());
+      health.printSummary(output);
+      output.println(
+          "late or missing messages, without the publishers and subscribers at "
+              + omittedIds
+              + ":");
+      lateShares.forEach(interval -> output.println("  " + interval.formatText()));
       output.printf(
           Locale.ROOT,
           "payload compression ratio %.2f; excluded %s%nverdict: %s%n",
@@ -121,26 +144,28 @@ final class VerdictCommand implements Callable<Integer> {
     return files;
   }
 
-  /** A verdict on part of the servers could hide a loss, so every server needs a final record. */
-  private List<AgentRecord> readAgents(List<Path> files, HostRecord first) {
-    Map<Integer, AgentRecord> agents = new TreeMap<>();
-    for (Path file : files) {
-      HostRecord record = HostRecord.read(file);
-      if (!record.isSameRun(first)) {
-        throw new CommandException(
-            file + " and " + files.getFirst() + " are from runs with different arguments");
-      }
-      if (!record.isFinal()) {
-        throw new CommandException(
-            file
-                + " is a checkpoint; let 'meridel hosts record' finish on that host, or run it again");
-      }
-      record.agents().forEach(agent -> agents.put(agent.serverIndex(), agent));
+  private static HostRecord readFinalRecord(Path file, Path firstFile, HostRecord first) {
+    HostRecord record = HostRecord.read(file);
+    if (!record.isSameRun(first)) {
+      throw new CommandException(
+          file + " and " + firstFile + " are from runs with different arguments");
     }
-    List<LoadPlan.Server> servers = first.plan().servers();
+    if (!record.isFinal()) {
+      throw new CommandException(
+          file
+              + " is a checkpoint; let 'meridel hosts record' finish on that host, or run it again");
+    }
+    return record;
+  }
+
+  /** A verdict on part of the servers could hide a loss, so every server needs a final record. */
+  private List<AgentRecord> collectAgents(LoadPlan plan, List<HostRecord> hosts) {
+    Map<Integer, AgentRecord> agents = new TreeMap<>();
+    hosts.forEach(host -> host.agents().forEach(agent -> agents.put(agent.serverIndex(), agent)));
+    List<LoadPlan.Server> servers = plan.servers();
     for (int index = 0; index < servers.size(); index++) {
       if (servers.get(index).isNamedIn(lostNames)) {
-        agents.putIfAbsent(index, AgentRecord.createInitial(first.plan().seed(), index));
+        agents.putIfAbsent(index, AgentRecord.createInitial(plan.seed(), index));
       }
     }
     List<String> missingIds =
@@ -155,28 +180,6 @@ final class VerdictCommand implements Callable<Integer> {
               + missingIds.stream().limit(MAX_LISTED_SERVERS).toList());
     }
     return List.copyOf(agents.values());
-  }
-
-  private void printHostLimits(PrintWriter output, double storedBytesPerMessage, double rate)
-      throws IOException {
-    List<HostLimit> limits =
-        findFiles(HostLimit.FILE_SUFFIX).stream()
-            .map(file -> StateFiles.read(file, HostLimit.class))
-            .sorted(Comparator.comparingLong(HostLimit::computeBytesPerSecond))
-            .toList();
-    if (limits.isEmpty()) {
-      return;
-    }
-    output.printf(
-        Locale.ROOT,
-        "host limits in msg/s: slowest %,.0f, tenth percentile %,.0f, median %,.0f; below the offered rate: %s%n",
-        limits.getFirst().computeBytesPerSecond() / storedBytesPerMessage,
-        limits.get(limits.size() / 10).computeBytesPerSecond() / storedBytesPerMessage,
-        limits.get(limits.size() / 2).computeBytesPerSecond() / storedBytesPerMessage,
-        limits.stream()
-            .filter(limit -> limit.computeBytesPerSecond() < rate * storedBytesPerMessage)
-            .map(HostLimit::host)
-            .toList());
   }
 
   private static void printServers(PrintWriter output, Report report) {

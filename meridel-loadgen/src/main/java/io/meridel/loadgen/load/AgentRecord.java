@@ -88,6 +88,7 @@ public record AgentRecord(
    * @param cursor in a checkpoint, the cursor of the last message that this part counts
    * @param liveHistograms the latency of messages that were not held, by scheduled second
    * @param acceptedHistograms their latency from acceptance, by second of arrival
+   * @param timelyCounts the state of {@link TimelyCounts}
    * @param heldCounts the held messages, by scheduled second
    * @param arrivalCounts all messages, by second of arrival. Second 0 includes earlier ones.
    * @param lastBacklogMicros the arrival of the last unscheduled message
@@ -98,6 +99,7 @@ public record AgentRecord(
       HistoryRecord history,
       List<String> liveHistograms,
       List<String> acceptedHistograms,
+      List<List<Long>> timelyCounts,
       List<Long> heldCounts,
       String heldHistogram,
       List<Long> arrivalCounts,
@@ -109,6 +111,7 @@ public record AgentRecord(
         new Received(
             null,
             HistoryRecord.EMPTY,
+            List.of(),
             List.of(),
             List.of(),
             List.of(),

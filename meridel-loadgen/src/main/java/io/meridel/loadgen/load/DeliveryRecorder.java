@@ -34,6 +34,7 @@ final class DeliveryRecorder {
   private final List<SecondLatency> acceptedLatencies = new ArrayList<>();
   private final SecondCounts heldCounts = new SecondCounts();
   private final SecondCounts arrivalCounts = new SecondCounts();
+  private final TimelyCounts timelyCounts;
   private final Histogram heldLatency;
   private long lastArrivalMicros;
   private long lastBacklogMicros;
@@ -55,6 +56,7 @@ final class DeliveryRecorder {
     heldClassifier = new HeldClassifier(plan, serverIndex);
     earlier.liveHistograms().forEach(text -> liveLatencies.add(new SecondLatency(text)));
     earlier.acceptedHistograms().forEach(text -> acceptedLatencies.add(new SecondLatency(text)));
+    timelyCounts = new TimelyCounts(plan, earlier.timelyCounts());
     heldCounts.addAll(earlier.heldCounts());
     arrivalCounts.addAll(earlier.arrivalCounts());
     heldLatency = Histograms.decodeHistogram(earlier.heldHistogram());
@@ -113,6 +115,7 @@ final class DeliveryRecorder {
         history.toRecord(),
         liveLatencies.stream().map(SecondLatency::encodeLatencies).toList(),
         acceptedLatencies.stream().map(SecondLatency::encodeLatencies).toList(),
+        timelyCounts.toList(),
         heldCounts.toList(),
         Histograms.encodeHistogram(heldLatency),
         arrivalCounts.toList(),
@@ -151,7 +154,9 @@ final class DeliveryRecorder {
     // The difference is negative only if the clocks of two hosts disagree.
     long latencyMicros = Math.max(0, nowMicros - scheduledMicros);
     int second = (int) (scheduledMicros / 1_000_000);
-    if (heldClassifier.isHeld(clientIndex, scheduledMicros, latencyMicros)) {
+    boolean isHeld = heldClassifier.isHeld(clientIndex, scheduledMicros, latencyMicros);
+    timelyCounts.addMessage(clientIndex, second, latencyMicros, isHeld);
+    if (isHeld) {
       heldCounts.addCount(second, 1);
       heldLatency.recordValue(latencyMicros);
       // A planned split that does not take place delays nothing.

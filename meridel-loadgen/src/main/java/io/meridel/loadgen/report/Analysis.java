@@ -7,6 +7,7 @@ import io.meridel.loadgen.load.AgentRecord;
 import io.meridel.loadgen.load.Histograms;
 import io.meridel.loadgen.load.LoadPlan;
 import io.meridel.loadgen.load.SecondCounts;
+import io.meridel.loadgen.load.TimelyCounts;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.Collections;
@@ -22,8 +23,6 @@ import org.HdrHistogram.Histogram;
 
 /** Merges the records of all servers of a run into a report and a timeline. */
 public final class Analysis {
-  private static final int INTERVAL_SECONDS = 10;
-
   private final LoadPlan plan;
   private final List<AgentRecord> records;
   private final AgentRecord.Sent sent;
@@ -64,7 +63,7 @@ public final class Analysis {
   public Report createReport() {
     List<Report.Interval> intervals = new ArrayList<>();
     Map<String, Double> worstP99ByServer = new HashMap<>();
-    for (int second = startSecond; second < endSecond; second += INTERVAL_SECONDS) {
+    for (int second = startSecond; second < endSecond; second += TimelyCounts.INTERVAL_SECONDS) {
       intervals.add(computeInterval(second, worstP99ByServer));
     }
     Report.Interval worst =
@@ -157,7 +156,7 @@ public final class Analysis {
   }
 
   private Report.Interval computeInterval(int second, Map<String, Double> worstP99ByServer) {
-    int toSecond = Math.min(endSecond, second + INTERVAL_SECONDS);
+    int toSecond = Math.min(endSecond, second + TimelyCounts.INTERVAL_SECONDS);
     List<Map.Entry<String, Double>> measured = new ArrayList<>();
     for (ServerSeries server : allServers) {
       double p99Ms = server.computePercentileMs(second, toSecond, 99);

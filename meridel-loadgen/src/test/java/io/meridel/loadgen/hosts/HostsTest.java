@@ -119,12 +119,21 @@ class HostsTest {
     assertThat(HostRecord.read(secondFile).agents().getFirst().startIndex()).isEqualTo(1);
   }
 
+  @Test
+  void stolenShareIsThePeakOfAWindow() {
+    StealMeter meter = new StealMeter(2, 0.1);
+    assertThat(meter.addSample("cpu  100 0 0 100 0 0 0 900 50 0")).isEqualTo(0.1);
+    assertThat(meter.addSample("cpu  100 0 0 100 0 0 0 1000 50 0")).isEqualTo(0.1);
+    assertThat(meter.addSample("cpu  150 0 0 150 0 0 0 1000 99 0")).isEqualTo(0.5);
+    assertThat(meter.addSample("cpu  200 0 0 200 0 0 0 1000 99 0")).isEqualTo(0.5);
+  }
+
   private Path recordHost(LoadPlan plan, long start, int serverIndex, FakeCluster cluster)
       throws Exception {
     Path file = directory.resolve(serverIndex + HostRecord.FILE_SUFFIX);
     HostRecorder.recordRun(
         new HostRecord(
-            plan, start, false, List.of(AgentRecord.createInitial(plan.seed(), serverIndex))),
+            plan, start, false, 0, List.of(AgentRecord.createInitial(plan.seed(), serverIndex))),
         cluster,
         file);
     return file;
