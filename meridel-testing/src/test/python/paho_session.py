@@ -1,7 +1,8 @@
 """Keeps a persistent Paho session, and moves to the next server whenever a connection ends.
 
-It subscribes once, publishes each TOPIC=PAYLOAD once, and prints what happens. A payload that
-starts with "retained" is retained.
+It subscribes once, publishes each TOPIC=PAYLOAD once, and prints what happens. The payload
+"oversized" is padded beyond the default limit. The in-flight window is 1, so that a later message
+is first sent after a reconnect, without DUP.
 
 Usage: paho_session.py HOST:PORT[,HOST:PORT...] 311|5 QOS CLIENT_ID FILTER [TOPIC=PAYLOAD...]
 """
@@ -24,6 +25,7 @@ def main() -> None:
         options.update(clean_start=False, properties=properties)
     else:
         client = mqtt.Client(client_id, clean_session=False)
+    client.max_inflight_messages_set(1)
     payloads_by_id: dict[int, str] = {}
 
     def start_session(_client: Any, _data: Any, _flags: Any, code: Any, *_: Any) -> None:
@@ -31,7 +33,8 @@ def main() -> None:
             client.on_connect = None
             client.subscribe(topic_filter, int(qos))
             for topic, payload in (message.split("=") for message in messages):
-                result = client.publish(topic, payload, int(qos), payload.startswith("retained"))
+                padded = payload.ljust((1 << 20) + 1) if payload == "oversized" else payload
+                result = client.publish(topic, padded, int(qos))
                 payloads_by_id[result.mid] = payload
 
     client.on_connect = start_session

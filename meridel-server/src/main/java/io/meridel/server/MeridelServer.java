@@ -14,6 +14,7 @@ import io.meridel.server.http.HttpEndpoints;
 import io.meridel.server.http.HttpListener;
 import io.meridel.server.loop.NodeLoop;
 import io.meridel.server.mqtt.MqttServer;
+import io.meridel.server.mqtt.OriginPolicy;
 import io.meridel.server.net.IoThreads;
 import io.meridel.server.peer.PeerTransport;
 import io.meridel.server.security.Authenticator;
@@ -191,8 +192,15 @@ public final class MeridelServer implements AutoCloseable {
           }
           NativeConnection.initializeChannel(channel, services);
         });
-    mqtt = new MqttServer(services);
-    listenForClients(addresses.mqtt(), socketLimiter, mqtt::initializeChannel);
+    MqttServer mqttServer = new MqttServer(services);
+    mqtt = mqttServer;
+    Address mqttAddress = addresses.mqtt();
+    OriginPolicy originPolicy =
+        tls != null || mqttAddress == null
+            ? OriginPolicy.ANY
+            : OriginPolicy.createLocal(mqttAddress);
+    listenForClients(
+        mqttAddress, socketLimiter, channel -> mqttServer.initializeChannel(channel, originPolicy));
     LOG.info(
         "{} of cluster {} listens on peer {}, client {}, MQTT {}, HTTP {}; TLS and authentication are {}",
         addresses.id(),

@@ -32,8 +32,8 @@ public final class MqttServer {
   }
 
   /** Adds the protocol's handlers to an accepted channel, after its TLS handler if it has one. */
-  public void initializeChannel(Channel channel) {
-    channel.pipeline().addLast(new WebSocketUpgrade());
+  public void initializeChannel(Channel channel, OriginPolicy originPolicy) {
+    channel.pipeline().addLast(new WebSocketUpgrade(originPolicy));
     MqttConnection.initializeChannel(this, channel);
   }
 

@@ -31,6 +31,7 @@ final class OutboundFlow {
   private final SessionRecorder recorder;
   private final UnsentMemory memory;
   private final ExchangeWindow window;
+  private final LossReports losses;
   private final int receiveMaximum;
   private final Runnable onUnblocked;
   private final ArrayDeque<OutboundMessage> unsent = new ArrayDeque<>(1);
@@ -56,12 +57,14 @@ final class OutboundFlow {
       SessionRecorder recorder,
       UnsentMemory memory,
       ExchangeWindow window,
+      LossReports losses,
       int receiveMaximum,
       Runnable onUnblocked) {
     this.writer = writer;
     this.recorder = recorder;
     this.memory = memory;
     this.window = window;
+    this.losses = losses;
     this.receiveMaximum = receiveMaximum;
     this.onUnblocked = onUnblocked;
   }
@@ -125,12 +128,10 @@ final class OutboundFlow {
   }
 
   /** Sends a QoS 0 {@code packet}, unless it could reach the app before an earlier message. */
-  boolean trySendInOrder(MqttMessage packet) {
-    boolean idle = canWrite() && interrupted.isEmpty() && unsent.isEmpty() && unreleasedCount == 0;
-    if (idle) {
+  void sendIfIdle(MqttMessage packet) {
+    if (canWrite() && interrupted.isEmpty() && unsent.isEmpty() && unreleasedCount == 0) {
       writer.write(packet);
     }
-    return idle;
   }
 
   /** Sends until the socket, the client's Receive Maximum or an unreleased message stops it. */
@@ -200,7 +201,9 @@ final class OutboundFlow {
         || (qos > 0 && (activeCount >= receiveMaximum || !window.canBegin()))) {
       return false;
     }
+    message.setLosses(losses.list());
     MqttProperties properties = writer.createProperties(message);
+    losses.markSent(qos);
     unsent.removeFirst();
     unreleasedCount += qos == 2 ? 1 : 0;
     int packetId = qos == 0 ? 0 : activate(window.begin(message));
@@ -236,6 +239,7 @@ final class OutboundFlow {
     if (message != null && answered) {
       message.release();
     } else if (message != null) {
+      message.setLosses(exchange.losses);
       MqttProperties properties = writer.createProperties(message);
       writer.writePublish(
           PacketWriter.createPublish(message, activate(exchange), true, properties), message);

@@ -23,7 +23,7 @@ final class OutboundMessage {
   private final long streamSequence;
   private final int qos;
   private final List<Integer> subscriptionIds;
-  private final List<String> losses;
+  private List<String> losses = List.of();
   private Delivery.Message content;
   private @Nullable UnsentMemory memory;
 
@@ -32,8 +32,7 @@ final class OutboundMessage {
       long clusterId,
       Delivery.Selection selection,
       Delivery.Message content,
-      TopicSubscriptions.Match match,
-      List<String> losses) {
+      TopicSubscriptions.Match match) {
     this.clusterId = clusterId;
     this.range = selection.range();
     this.dependencies = selection.header().dependencies();
@@ -41,7 +40,6 @@ final class OutboundMessage {
     this.content = content;
     this.qos = Math.min(match.qos(), HeaderMapping.getQos(decodeHeaders()));
     this.subscriptionIds = match.identifiers();
-    this.losses = losses;
   }
 
   Delivery.Message getContent() {
@@ -54,6 +52,10 @@ final class OutboundMessage {
 
   List<String> getLosses() {
     return losses;
+  }
+
+  void setLosses(List<String> losses) {
+    this.losses = losses;
   }
 
   Frontier computeCursorBefore() {

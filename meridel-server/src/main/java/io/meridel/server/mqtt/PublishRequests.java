@@ -5,6 +5,7 @@ import io.meridel.wire.message.InvalidMessageException;
 import io.netty.handler.codec.mqtt.MqttFixedHeader;
 import io.netty.handler.codec.mqtt.MqttPublishMessage;
 import io.netty.handler.codec.mqtt.MqttPublishVariableHeader;
+import io.netty.handler.codec.mqtt.MqttQoS;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -14,8 +15,9 @@ import org.jspecify.annotations.Nullable;
  * client then sends it again at every reconnect, and reports any acknowledgement as success. So a
  * retransmission gets no answer at all, and the connection goes on.
  *
- * <p>A retransmission behind it was pipelined and may depend on it, and any later message may
- * depend on that one. So the connection stores none of them.
+ * <p>Any later message may depend on it, and a client's packets do not show whether the app queued
+ * one before or after it learnt of the failure. So the connection stores nothing behind an
+ * unanswered message.
  */
 final class PublishRequests {
   private final MqttServer server;
@@ -24,10 +26,8 @@ final class PublishRequests {
   private final InboundFlow inbound;
   private final TopicAliases topicAliases = new TopicAliases();
 
-  /** Why the first unanswered retransmission cannot be accepted. */
+  /** Why the unanswered message cannot be accepted. */
   private @Nullable MqttException unansweredCause;
-
-  private boolean blocked;
 
   PublishRequests(
       MqttServer server, ConnectRequest connect, PacketWriter writer, InboundFlow inbound) {
@@ -45,8 +45,7 @@ final class PublishRequests {
       return;
     }
     int qos = flags.qosLevel().value();
-    if (unansweredCause != null && (blocked || flags.isDup())) {
-      blocked = true;
+    if (unansweredCause != null) {
       refuseSuccessor(qos, unansweredCause);
       return;
     }
@@ -87,12 +86,15 @@ final class PublishRequests {
                 + server.maxPacketBytes));
   }
 
-  /** A bridge has no app to tell, and sends its retained messages as new at every reconnect. */
+  /**
+   * A bridge has no app to tell, and sends its retained messages as new at every reconnect. At QoS
+   * 0 it expects no answer, and has nothing to discard.
+   */
   private void refuse(MqttFixedHeader flags, MqttException cause) {
     if (cause.isProtocolError() || !(flags.isDup() || connect.bridge())) {
       throw cause;
     }
-    if (unansweredCause == null && !connect.bridge()) {
+    if (unansweredCause == null && flags.qosLevel() != MqttQoS.AT_MOST_ONCE) {
       unansweredCause = cause;
     }
     server.logWarning("leaving a message unacknowledged on", writer, cause);

@@ -29,7 +29,6 @@ import org.jspecify.annotations.Nullable;
  * messages of its unfinished exchanges, and then continues after all that it had sent.
  */
 final class SessionReader implements Subscriber.Sink {
-  private static final int MAX_REPORTED_LOSSES = 32;
   private static final String TRIMMED_HISTORY = "trimmed history";
 
   /** The session's end of the reader. */
@@ -43,14 +42,12 @@ final class SessionReader implements Subscriber.Sink {
   private final SessionServices services;
   private final UnsentMemory memory;
   private final EventLoop executor;
-  private final boolean persistent;
+  private final SessionRecorder recorder;
   private final ExchangeWindow window;
   private final OutboundFlow flow;
   private final Listener listener;
   private final List<Runnable> positionWaiters = new ArrayList<>();
-
-  /** Declared losses, which the next message reports. */
-  private final List<String> unreportedLosses = new ArrayList<>();
+  private final LossReports losses = new LossReports();
 
   private TopicSubscriptions subscriptions = new TopicSubscriptions();
 
@@ -73,10 +70,11 @@ final class SessionReader implements Subscriber.Sink {
     this.services = server.services;
     this.memory = server.unsentMemory;
     this.executor = writer.getClient().getChannel().eventLoop();
-    this.persistent = recorder.isPersistent();
+    this.recorder = recorder;
     this.listener = listener;
-    this.window = new ExchangeWindow(server.exchangeBytes, persistent);
-    this.flow = new OutboundFlow(writer, recorder, memory, window, receiveMaximum, this::resume);
+    this.window = new ExchangeWindow(server.exchangeBytes, recorder.isPersistent());
+    this.flow =
+        new OutboundFlow(writer, recorder, memory, window, losses, receiveMaximum, this::resume);
   }
 
   void restore(StoredSession stored, TopicSubscriptions storedSubscriptions) {
@@ -87,7 +85,8 @@ final class SessionReader implements Subscriber.Sink {
           case EARLIEST -> new Start.Earliest();
           case CURSOR -> new Start.After(stored.position().cursor());
         };
-    unreportedLosses.addAll(stored.position().losses());
+    stored.position().losses().forEach(losses::add);
+    losses.setAcknowledgementRequired(subscriptions.hasQosAboveZero());
     window.restore(stored.window());
     flow.queueInterrupted();
   }
@@ -116,13 +115,13 @@ final class SessionReader implements Subscriber.Sink {
   }
 
   StoredSession.Position capturePosition() {
-    OutboundMessage next = flow.peekUnsent();
-    List<String> losses = new ArrayList<>(next == null ? List.of() : next.getLosses());
-    losses.addAll(unreportedLosses);
     return switch (findPosition()) {
-      case Start.Latest _ -> new StoredSession.Position(Origin.LATEST, Frontier.EMPTY, losses);
-      case Start.Earliest _ -> new StoredSession.Position(Origin.EARLIEST, Frontier.EMPTY, losses);
-      case Start.After after -> new StoredSession.Position(Origin.CURSOR, after.cursor(), losses);
+      case Start.Latest _ ->
+          new StoredSession.Position(Origin.LATEST, Frontier.EMPTY, losses.list());
+      case Start.Earliest _ ->
+          new StoredSession.Position(Origin.EARLIEST, Frontier.EMPTY, losses.list());
+      case Start.After after ->
+          new StoredSession.Position(Origin.CURSOR, after.cursor(), losses.list());
     };
   }
 
@@ -132,9 +131,8 @@ final class SessionReader implements Subscriber.Sink {
 
   /** Returns a cursor that alone describes the session's progress, or null if none does. */
   @Nullable Frontier findAcknowledgedCursor() {
-    StoredSession.Position position = capturePosition();
-    return position.origin() == Origin.CURSOR && position.losses().isEmpty()
-        ? window.findAcknowledgedCursor(position.cursor())
+    return findPosition() instanceof Start.After after
+        ? window.findAcknowledgedCursor(after.cursor())
         : null;
   }
 
@@ -144,7 +142,7 @@ final class SessionReader implements Subscriber.Sink {
 
   /** Throws a {@link SessionException} and changes nothing if a limit forbids {@code changed}. */
   void setSubscriptions(TopicSubscriptions changed) {
-    changed.checkLimits(persistent);
+    changed.checkLimits(recorder.isPersistent());
     if (changed.isEmpty() && !subscriptions.isEmpty()) {
       seek(new Start.Latest());
     } else if (subscriber != null && !rereading) {
@@ -156,6 +154,7 @@ final class SessionReader implements Subscriber.Sink {
       window.markSubscriptionChanged();
     }
     subscriptions = changed;
+    losses.setAcknowledgementRequired(changed.hasQosAboveZero());
     flow.removeUnsent(message -> match(message.getContent()) == null);
   }
 
@@ -258,28 +257,23 @@ final class SessionReader implements Subscriber.Sink {
       TopicSubscriptions.Match original =
           new TopicSubscriptions.Match(
               exchange.qos, match == null ? List.of() : match.identifiers());
-      flow.addReread(new OutboundMessage(clusterId, selection, message, original, exchange.losses));
+      flow.addReread(new OutboundMessage(clusterId, selection, message, original));
     } else if (match != null && !rereading) {
-      flow.add(
-          new OutboundMessage(clusterId, selection, message, match, List.copyOf(unreportedLosses)));
-      unreportedLosses.clear();
+      flow.add(new OutboundMessage(clusterId, selection, message, match));
     }
   }
 
   private void sendProgress(Frontier cursor) {
-    if (progressEnabled
-        && !rereading
-        && flow.trySendInOrder(
-            CursorPackets.createPacket(
-                new Token(services.getConfig().clusterId(), cursor), unreportedLosses))) {
-      unreportedLosses.clear();
+    if (progressEnabled && !rereading) {
+      Token token = new Token(services.getConfig().clusterId(), cursor);
+      flow.sendIfIdle(CursorPackets.createPacket(token, losses.list()));
     }
   }
 
+  /** The write precedes any report of a cursor behind the loss. */
   private void addLoss(String loss) {
-    if (unreportedLosses.size() < MAX_REPORTED_LOSSES) {
-      unreportedLosses.add(loss);
-    }
+    losses.add(loss);
+    recorder.runWhenStored(() -> {});
   }
 
   private TopicSubscriptions.@Nullable Match match(Delivery.Message message) {
@@ -300,8 +294,6 @@ final class SessionReader implements Subscriber.Sink {
   private void suspend() {
     if (!rereading) {
       start = findPosition();
-      OutboundMessage next = flow.peekUnsent();
-      unreportedLosses.addAll(0, next == null ? List.of() : next.getLosses());
       flow.removeUnsent(_ -> true);
       closeSubscriber();
     }

@@ -53,6 +53,10 @@ final class TopicSubscriptions {
     return entries.isEmpty();
   }
 
+  boolean hasQosAboveZero() {
+    return entries.values().stream().anyMatch(entry -> entry.qos > 0);
+  }
+
   List<SubjectFilter> getFilters() {
     return entries.values().stream().map(Entry::filter).toList();
   }

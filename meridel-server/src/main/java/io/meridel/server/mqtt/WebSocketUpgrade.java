@@ -25,24 +25,19 @@ final class WebSocketUpgrade extends ChannelInboundHandlerAdapter {
   /** RFC 6455, section 1.3. */
   private static final String KEY_SUFFIX = "258EAFA5-E914-47DA-95CA-C5AB0DC85B11";
 
-  private static final String REFUSAL =
-      """
-      HTTP/1.1 400 Bad Request\r
-      Connection: close\r
-      Content-Type: text/plain\r
-      Sec-WebSocket-Version: 13\r
-      \r
-      expected a WebSocket upgrade with version 13 and the subprotocol mqtt
-      """;
-
+  private final OriginPolicy originPolicy;
   private @Nullable HttpRequestDecoder decoder;
   private boolean answered;
+
+  WebSocketUpgrade(OriginPolicy originPolicy) {
+    this.originPolicy = originPolicy;
+  }
 
   @Override
   public void channelRead(ChannelHandlerContext context, Object message) {
     if (decoder == null && message instanceof ByteBuf bytes && bytes.isReadable()) {
       if (bytes.getByte(bytes.readerIndex()) == 'G') {
-        WebSocketUpgrade responder = new WebSocketUpgrade();
+        WebSocketUpgrade responder = new WebSocketUpgrade(originPolicy);
         HttpRequestDecoder requestDecoder = new HttpRequestDecoder();
         responder.decoder = requestDecoder;
         context.pipeline().addAfter(context.name(), "websocket-responder", responder);
@@ -70,10 +65,17 @@ final class WebSocketUpgrade extends ChannelInboundHandlerAdapter {
         || !headers.containsValue(HttpHeaderNames.UPGRADE, "websocket", true)
         || !headers.containsValue(HttpHeaderNames.SEC_WEBSOCKET_VERSION, "13", false)
         || !headers.containsValue(HttpHeaderNames.SEC_WEBSOCKET_PROTOCOL, "mqtt", false)) {
-      var _ =
-          context
-              .writeAndFlush(Unpooled.copiedBuffer(REFUSAL, US_ASCII))
-              .addListener(ChannelFutureListener.CLOSE);
+      refuseRequest(
+          context,
+          "400 Bad Request",
+          "expected a WebSocket upgrade with version 13 and the subprotocol mqtt");
+      return;
+    }
+    if (!headers.getAll(HttpHeaderNames.ORIGIN).stream().allMatch(originPolicy::allowsOrigin)) {
+      refuseRequest(
+          context,
+          "403 Forbidden",
+          "without security.directory, Origin must be loopback or the host of the mqtt address");
       return;
     }
     String response =
@@ -89,6 +91,23 @@ final class WebSocketUpgrade extends ChannelInboundHandlerAdapter {
     var _ = context.writeAndFlush(Unpooled.copiedBuffer(response, US_ASCII));
     context.pipeline().replace(this, "websocket", new WebSocketCodec());
     context.pipeline().remove(requestDecoder);
+  }
+
+  private static void refuseRequest(ChannelHandlerContext context, String status, String cause) {
+    String response =
+        """
+        HTTP/1.1 %s\r
+        Connection: close\r
+        Content-Type: text/plain\r
+        Sec-WebSocket-Version: 13\r
+        \r
+        %s
+        """
+            .formatted(status, cause);
+    var _ =
+        context
+            .writeAndFlush(Unpooled.copiedBuffer(response, US_ASCII))
+            .addListener(ChannelFutureListener.CLOSE);
   }
 
   private static String computeAcceptValue(String key) {

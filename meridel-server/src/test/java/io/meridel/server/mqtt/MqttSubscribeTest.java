@@ -26,6 +26,7 @@ import io.netty.handler.codec.mqtt.MqttQoS;
 import io.netty.handler.codec.mqtt.MqttReasonCodes.Disconnect;
 import java.io.IOException;
 import java.util.List;
+import java.util.Map;
 import java.util.Random;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
@@ -159,6 +160,32 @@ class MqttSubscribeTest {
         .containsEntry("lost", "stream 7:1..1");
     assertThat(getUserProperties(client.receivePublish("a/2").variableHeader().properties()))
         .doesNotContainKey("lost");
+  }
+
+  @Test
+  void lossIsReportedAgainUntilAnAcknowledgedMessageHasIt() throws IOException {
+    RawMqttClient first = connect(createConnect("a"));
+    first.subscribe("reliable", 1, "progress", "$meridel/cursor");
+    first.subscribe("unreliable", 0);
+    server.changeNode(FakeNode::declareLost);
+    server.deliver("unmatched");
+    Map<String, String> properties;
+    do {
+      properties = receiveProperties(first, "$meridel/cursor");
+    } while (!properties.containsKey("lost"));
+    first.send(MqttMessage.DISCONNECT);
+    server.waitUntil("the session is offline", () -> server.getUsage().subscriptionCount() == 0);
+
+    server.deliver("unreliable", "reliable", "reliable");
+    RawMqttClient second = connect(createConnect("a"));
+    assertThat(receiveProperties(second, "unreliable")).containsEntry("lost", "stream 7:1..1");
+    assertThat(receiveProperties(second, "reliable")).containsEntry("lost", "stream 7:1..1");
+    assertThat(receiveProperties(second, "reliable")).doesNotContainKey("lost");
+  }
+
+  private static Map<String, String> receiveProperties(RawMqttClient client, String topic)
+      throws IOException {
+    return getUserProperties(client.receivePublish(topic).variableHeader().properties());
   }
 
   @Test

@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import io.meridel.server.session.SessionFixture;
 import java.util.List;
 import java.util.concurrent.CopyOnWriteArrayList;
+import org.eclipse.paho.client.mqttv3.IMqttDeliveryToken;
 import org.eclipse.paho.client.mqttv3.MqttAsyncClient;
 import org.eclipse.paho.client.mqttv3.MqttConnectOptions;
 import org.eclipse.paho.client.mqttv3.MqttException;
@@ -20,21 +21,16 @@ class UnacceptableMessageTest {
   @RegisterExtension final SessionFixture server = new SessionFixture();
 
   @ParameterizedTest
-  @CsvSource({
-    "track/forbidden, 1, false",
-    "crew/retained, 1, true",
-    "crew/large-payload, 70000, false",
-    "crew/large-packet, 4000000, false"
-  })
-  void pahoContinuesAndNeverReportsTheMessageAsDelivered(
-      String topic, int payloadBytes, boolean retained) throws MqttException {
+  @CsvSource({"track/forbidden, 1", "crew/large-payload, 70000", "crew/large-packet, 4000000"})
+  void pahoStaysConnectedAndPublishesAgainOnceTheAppRemovesTheMessage(
+      String topic, int payloadBytes) throws MqttException {
     MqttConnectOptions options = new MqttConnectOptions();
     options.setCleanSession(false);
     options.setUserName(SessionFixture.RESTRICTED_USER);
     try (MqttAsyncClient client =
         new MqttAsyncClient(server.getMqttUri(), "paho", new MemoryPersistence())) {
       client.connect(options).waitForCompletion(TIMEOUT_MILLIS);
-      int packetId = client.publish(topic, new byte[payloadBytes], 1, retained).getMessageId();
+      IMqttDeliveryToken hold = client.publish(topic, new byte[payloadBytes], 1, false);
       server.waitUntil("the connection has ended", () -> server.getUsage().connectionCount() == 0);
       server.waitUntil("Paho has connected again", () -> tryConnect(client, options));
 
@@ -42,15 +38,21 @@ class UnacceptableMessageTest {
       client
           .subscribe("crew/#", 1, (name, _) -> topics.add(name))
           .waitForCompletion(TIMEOUT_MILLIS);
-      client.publish("crew/valid", new byte[1], 1, false).waitForCompletion(TIMEOUT_MILLIS);
-      server.waitUntil(
-          "the valid message is delivered",
-          () -> !topics.isEmpty() && client.getPendingDeliveryTokens().length <= 1);
+      IMqttDeliveryToken release = client.publish("crew/release", new byte[1], 1, false);
+      // The server reads packets in order, so SUBACK shows that it has seen the release.
+      client.subscribe("crew/other", 1).waitForCompletion(TIMEOUT_MILLIS);
+      server.deliver("crew/marker");
+      server.waitUntil("the marker is delivered", () -> !topics.isEmpty());
+      assertThat(topics).containsExactly("crew/marker");
+      assertThat(release.isComplete()).isFalse();
+      assertThat(client.getPendingDeliveryTokens()).hasSize(2);
 
-      assertThat(topics).containsExactly("crew/valid");
-      assertThat(client.getPendingDeliveryTokens())
-          .singleElement()
-          .satisfies(token -> assertThat(token.getMessageId()).isEqualTo(packetId));
+      client.removeMessage(hold);
+      client.removeMessage(release);
+      client.disconnect(0).waitForCompletion(TIMEOUT_MILLIS);
+      server.waitUntil("Paho has connected again", () -> tryConnect(client, options));
+      client.publish("crew/valid", new byte[1], 1, false).waitForCompletion(TIMEOUT_MILLIS);
+      assertThat(server.<Integer>queryNode(node -> node.runs.size())).isEqualTo(2);
       client.disconnect(0).waitForCompletion(TIMEOUT_MILLIS);
     }
   }

@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import io.meridel.server.loop.NodeLoop;
 import io.meridel.server.mqtt.MqttServer;
+import io.meridel.server.mqtt.OriginPolicy;
 import io.meridel.server.net.IoThreads;
 import io.meridel.server.security.Permissions;
 import io.meridel.wire.Frontier;
@@ -89,7 +90,7 @@ public final class SessionFixture implements BeforeEachCallback, AfterEachCallba
         io.listen(address, channel -> NativeConnection.initializeChannel(channel, services));
     nativeListener.pipeline().addFirst(new SocketLimiter(config.computeMaxSockets()));
     mqtt = new MqttServer(services);
-    mqttListener = io.listen(address, mqtt::initializeChannel);
+    mqttListener = io.listen(address, channel -> mqtt.initializeChannel(channel, OriginPolicy.ANY));
   }
 
   @Override

@@ -17,12 +17,16 @@ import java.net.HttpURLConnection;
 import java.net.InetSocketAddress;
 import java.net.Socket;
 import java.net.URI;
+import java.net.http.HttpClient;
+import java.net.http.WebSocket;
+import java.net.http.WebSocketHandshakeException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.HexFormat;
 import java.util.List;
 import java.util.Map;
+import java.util.concurrent.CompletionException;
 import org.eclipse.paho.client.mqttv3.MqttException;
 import org.junit.jupiter.api.DynamicTest;
 import org.junit.jupiter.api.TestFactory;
@@ -51,10 +55,11 @@ class DifficultClientTest {
                     List.of(
                         "-Xmx256m", "-XX:MaxDirectMemorySize=256m", "-XX:ActiveProcessorCount=2")));
     return List.of(
-        DynamicTest.dynamicTest("Paho Python after a retained message", this::checkPahoPython),
+        DynamicTest.dynamicTest("Paho Python after an oversized message", this::checkPahoPython),
         DynamicTest.dynamicTest("an app's own properties", this::checkOwnProperties),
         DynamicTest.dynamicTest("cursor of a quiet filter", this::checkQuietCursor),
         DynamicTest.dynamicTest("default Mosquitto bridge", () -> checkBridge(directory)),
+        DynamicTest.dynamicTest("web pages without security", this::checkOrigins),
         DynamicTest.dynamicTest("subscribers that stop reading", this::checkStalledSubscribers),
         DynamicTest.dynamicTest("draining server", this::checkDrain));
   }
@@ -70,7 +75,7 @@ class DifficultClientTest {
                 1,
                 topic,
                 topic,
-                topic + "=retained",
+                topic + "=oversized",
                 topic + "=valid");
         paho.waitForLines("disconnected", 1);
         // The first marker shows that Paho has resent both, and the second follows their outcomes.
@@ -165,15 +170,54 @@ class DifficultClientTest {
           () -> broker.lines().stream().anyMatch(line -> line.contains("Received SUBACK")));
       Program subscriber = startLocal(clients, "mosquitto_sub", local, "-d", "-F", "> %p");
       subscriber.waitForLines("Subscribed", 1);
-      startLocal(clients, "mosquitto_pub", local, "-r", "-m", "retained").waitForSuccess();
       startLocal(clients, "mosquitto_pub", local, "-m", "outbound").waitForSuccess();
       waitUntil("the bridge has forwarded a message", () -> !payloads.isEmpty());
       assertThat(payloads).containsExactly("outbound");
       clients.startMosquittoPub("site1-2", "5", 1, "yard/1", "inbound").waitForSuccess();
-      subscriber.waitForLines(">", 3);
-      assertThat(subscriber.listLines(">"))
-          .containsExactly("> retained", "> outbound", "> inbound");
+      subscriber.waitForLines(">", 2);
+      assertThat(subscriber.listLines(">")).containsExactly("> outbound", "> inbound");
+
+      Path oversized = Files.writeString(directory.resolve("hold"), "h".repeat((1 << 20) + 1));
+      startLocal(clients, "mosquitto_pub", local, "-f", oversized).waitForSuccess();
+      startLocal(clients, "mosquitto_pub", local, "-m", "release").waitForSuccess();
+      subscriber.waitForLines("> release", 1);
+      for (String marker : List.of("first", "second")) {
+        clients.startMosquittoPub("site1-1", "5", 1, "yard/1", marker).waitForSuccess();
+        subscriber.waitForLines("> " + marker, 1);
+      }
+      waitUntil("the last marker is delivered", () -> payloads.contains("second"));
+      assertThat(payloads).containsExactly("outbound", "inbound", "first", "second");
+      assertThat(broker.lines())
+          .filteredOn(line -> line.contains("Received PUBACK from local."))
+          .hasSize(1);
       assertThat(broker.lines()).filteredOn(line -> line.contains("Received CONNACK")).hasSize(1);
+    }
+  }
+
+  private void checkOrigins() {
+    try (StockClients clients = new StockClients(cluster)) {
+      Address address = clients.getAddress("site1-1");
+      for (String origin : List.of("http://localhost:3000", "http://[::1]", "https://" + address)) {
+        assertThat(upgradeToWebSocket(address, origin)).as(origin).isEqualTo(101);
+      }
+      for (String origin :
+          List.of("https://pages.example", "http://127.0.0.1.example", "null", "http://a b")) {
+        assertThat(upgradeToWebSocket(address, origin)).as(origin).isEqualTo(403);
+      }
+    }
+  }
+
+  private static int upgradeToWebSocket(Address address, String origin) {
+    try (HttpClient http = HttpClient.newHttpClient()) {
+      http.newWebSocketBuilder()
+          .header("Origin", origin)
+          .subprotocols("mqtt")
+          .buildAsync(URI.create("ws://" + address + "/mqtt"), new WebSocket.Listener() {})
+          .join()
+          .abort();
+      return 101;
+    } catch (CompletionException e) {
+      return ((WebSocketHandshakeException) e.getCause()).getResponse().statusCode();
     }
   }
 

@@ -4,6 +4,7 @@ import static io.meridel.testing.process.ProcessCluster.TIMEOUT;
 import static io.meridel.testing.process.ProcessCluster.waitUntil;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import com.hivemq.client.mqtt.MqttWebSocketConfig;
 import com.hivemq.client.mqtt.mqtt5.Mqtt5BlockingClient;
 import com.hivemq.client.mqtt.mqtt5.Mqtt5Client;
 import com.hivemq.client.mqtt.mqtt5.exceptions.Mqtt5DisconnectException;
@@ -28,7 +29,7 @@ import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.extension.RegisterExtension;
 
-/** The removal of a user, as a stock MQTT client sees it. */
+/** The removal of a user, as a stock MQTT client sees it over TLS and secure WebSocket. */
 @Tag("long")
 class RevocationTest {
   private static final int WILL_DELAY_SECONDS = 6;
@@ -95,6 +96,7 @@ class RevocationTest {
             .sslConfig()
             .trustManagerFactory(ClusterTrust.parse(credentials.caCertificate()).trustManagers())
             .applySslConfig()
+            .webSocketConfig(clientId.equals("open") ? MqttWebSocketConfig.builder().build() : null)
             .addDisconnectedListener(context -> onDisconnected.accept(context.getCause()))
             .buildBlocking();
     client
