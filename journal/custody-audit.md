@@ -53,3 +53,15 @@ In 1 of 120 seeds, the two servers with the highest baseline were wiped in turn 
 after delivering an unstable batch, so its own checkpoint was not stable and it could offer none. The second then stopped at messages
 that every server had delivered and released. An adopter now stores the pages unchanged and offers them, which `BaselineScenarioTest` shows.
 Offering its own checkpoint instead would let a server claim unstable messages that it never logged, against P8.
+
+## A release that lost an acknowledged copy
+
+`--full-logs` seeds 399 and 877 failed P2. The release above took "stored while not ready" to mean "never acknowledged". But a server that is
+catching up does acknowledge, as a named custodian. In seed 399 one of the two records that relieved it was also about to be withdrawn.
+
+| Option | Verdict |
+|---|---|
+| Delete the release | Safe, but a wiped server with a full log then lacks the space for its own custody |
+| No acknowledgement from a server that is not ready | Two servers that restart in an isolated site could not store anything |
+| Count only permanent records | Seed 877 had two, and still freed a copy that the client had been told of |
+| **Release only a batch that was known to be acknowledged before it was appended here** | Chosen. No acknowledgement can count that copy, whatever the server's state. |

@@ -101,3 +101,16 @@ So the budget falls in steps that take only free space. Segments shrink with it,
 
 Custody reaches a server in chunks, minutes apart in a large site, so the window of the rate is an amount of growth. A window in time would
 alternate between "never" and "in minutes". With all servers in the view only durable subscriptions count, and only above their recent peak.
+
+## Files that are written beside their predecessor
+
+`--disk-faults` seed 255 exceeded the budget by 2.6 KB. A trace of the file sizes showed a merge of mark runs: it wrote 25 KB that nothing had
+reserved. With a million producers that is 24 MB. Reserving the output only when a merge is due could stop appends in a full log, and skipping
+merges that do not fit would never drop expired marks. So the newest checkpoint and its runs count twice at all times, as the manifest did.
+Marks that a checkpoint had captured and not yet written were not counted at all.
+
+## A backlog count that never cleared
+
+In `--full-logs` seed 469 a relay had reported 17 messages at an upstream server, which then lost them unacknowledged. The receiver was no
+gateway, so it never tried that source, and the report counted as an offer for ever. The first idea was to withdraw it with the relay's next
+report, but the relay sends none: its own position has not changed. Second-hand reports now expire after 10 s unless they are renewed.

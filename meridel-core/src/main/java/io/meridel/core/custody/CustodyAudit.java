@@ -84,7 +84,7 @@ public final class CustodyAudit {
     this.custody = custody;
     this.baselineIdSource = baselineIdSource;
     restorer = new CustodyRestorer(context, links, streams, custody, this::addPresumedPartner);
-    substitutions = new Substitutions(streams, custody);
+    substitutions = new Substitutions(custody);
     inventory = new CustodyInventory(context, streams, custody, new InventoryChanges());
     custody.setListener(inventory);
   }
@@ -176,7 +176,6 @@ public final class CustodyAudit {
       partners.values().forEach(partner -> partner.ranges.removePrefixes(baseline));
       inventory.removePrefixes(baseline);
       restorer.removePrefixes(baseline);
-      substitutions.removePrefixes(baseline);
     }
     partners.values().removeIf(partner -> partner.ranges.isEmpty());
     for (long server : List.copyOf(partners.keySet())) {
@@ -281,9 +280,6 @@ public final class CustodyAudit {
         addSuspect(range);
       } else {
         recent.add(range);
-        if (!links.getState(context.getSelfId()).ready()) {
-          substitutions.addRefetched(range);
-        }
       }
     }
 

@@ -32,7 +32,8 @@ final class ManifestStore {
   /**
    * Sums over one manifest, which are computed off the node's thread.
    *
-   * @param checkpointedBytes the size of its files, without the segment in which replay starts
+   * @param checkpointedBytes the size of its files and of their replacements, without the segment
+   *     in which replay starts
    * @param metadataBytes the part of that outside segments and their indexes
    */
   record Totals(long checkpointedBytes, long metadataBytes) {}
@@ -136,11 +137,17 @@ final class ManifestStore {
     return minuend.stream().filter(segment -> !segment.equals(byId.get(segment.id()))).toList();
   }
 
-  /** Counts the manifest twice, because its replacement exists beside it. */
+  /**
+   * The manifest, the newest checkpoint and its runs count twice, because the next checkpoint or a
+   * merge writes their replacement beside them.
+   */
   private static Totals computeTotals(
       Manifest manifest, Map<String, Long> files, long manifestBytes) {
     String replaySegment = FileNames.formatSegment(manifest.replayStart().segment(), 0);
-    long totalBytes = files.values().stream().mapToLong(Long::longValue).sum() + 2 * manifestBytes;
+    long totalBytes =
+        files.values().stream().mapToLong(Long::longValue).sum()
+            + 2 * manifestBytes
+            + manifest.sumNewestCheckpointBytes();
     long segmentBytes =
         manifest.segments().stream()
             .mapToLong(segment -> segment.fileBytes() + segment.index().fileBytes())

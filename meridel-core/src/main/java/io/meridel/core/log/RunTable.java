@@ -143,6 +143,15 @@ final class RunTable<K extends Comparable<K>, V> {
     return dirty.size();
   }
 
+  /** Returns the changed entries that the manifest's runs do not have yet. */
+  long countUnwrittenEntries() {
+    long count = dirty.size();
+    for (Map<K, V> entries : captured) {
+      count += entries.size();
+    }
+    return count;
+  }
+
   /** Freezes the changed entries for a checkpoint. */
   Capture capture() {
     captured.add(dirty);

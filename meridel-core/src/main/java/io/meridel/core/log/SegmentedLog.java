@@ -475,7 +475,7 @@ public final class SegmentedLog implements Log {
         - baselineFiles.getTotalBytes()
         - parts.manifests().getTotals().checkpointedBytes()
         - tail.computeReservedBytes()
-        - MarkRun.computeFileBytes(marks.getDirtyCount())
+        - 2 * MarkRun.computeFileBytes(marks.countUnwrittenEntries())
         - allocator.sumSpareBytes(false)
         - allocator.getDeletingBytes()
         - allocator.getSegmentBytes();

@@ -134,9 +134,12 @@ public final class ReserveGate {
         isNamed(header)
             ? !budget.canPin(arrival.batch().bytes().size(), header.controlRecords())
             : !budget.hasRoom() && header.computeLastSequence() > stream.getAcknowledged();
+    StreamRange range =
+        new StreamRange(stream.getId(), header.firstSequence(), header.computeLastSequence());
     if (exceedsLimit && canDecline(stream, header)) {
-      custody.decline(
-          new StreamRange(stream.getId(), header.firstSequence(), header.computeLastSequence()));
+      custody.decline(range);
+    } else if (isNamed(header)) {
+      custody.recordArrival(range);
     }
     if (!budget.canHoldBatch() && isDeliverable(stream, header)) {
       deliverableByStream.put(stream, header.computeLastSequence());

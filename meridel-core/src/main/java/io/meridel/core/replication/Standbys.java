@@ -10,7 +10,11 @@ import java.util.Map;
 import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 
-/** The sources that are known to be ahead of this server in one stream. */
+/**
+ * The sources that are known to be ahead of this server in one stream. A neighbour corrects its own
+ * position, but a relay does not report that its upstream server has lost batches. So a forwarded
+ * source expires unless a report or an offer renews it.
+ */
 final class Standbys {
   /** Fit servers first, then the shortest path, the longest prefix and the latest report. */
   private static final Comparator<Map.Entry<Source, Lead>> PREFERENCE =
@@ -75,7 +79,7 @@ final class Standbys {
     if (leads.isEmpty()) {
       return null;
     }
-    leads.values().removeIf(lead -> lead.getSequence() <= stream.getReceived());
+    leads.entrySet().removeIf(entry -> isObsolete(entry.getKey(), entry.getValue()));
     Map.Entry<Source, Lead> best = null;
     for (Map.Entry<Source, Lead> entry : leads.entrySet()) {
       if (entry.getKey().peer().isResponsive()
@@ -89,5 +93,11 @@ final class Standbys {
 
   boolean isAnyAhead() {
     return findBest(_ -> true) != null;
+  }
+
+  private boolean isObsolete(Source source, Lead lead) {
+    return lead.getSequence() <= stream.getReceived()
+        || (source.isForwarded()
+            && context.getAge(lead.getReportedAt()) > StreamFetch.IDLE_TIMEOUT_MICROS);
   }
 }

@@ -59,6 +59,12 @@ public final class Custody {
    */
   private final RangeSet loggedRanges = new RangeSet();
 
+  /**
+   * The batches that name this server and were acknowledged before they reached its log, so no
+   * acknowledgement counts this copy. A restart forgets them.
+   */
+  private final RangeSet lateRanges = new RangeSet();
+
   private final ArrayDeque<Request> waiting = new ArrayDeque<>();
   private final Map<Long, Long> awaitedByStream = new HashMap<>();
   private Listener listener = new Listener() {};
@@ -167,6 +173,18 @@ public final class Custody {
     }
   }
 
+  /** Notes a batch that names this server and is about to be appended. */
+  public void recordArrival(StreamRange range) {
+    if (range.lastSequence() <= streams.get(range.stream()).getAcknowledged()) {
+      lateRanges.add(range);
+    }
+  }
+
+  /** Returns the parts of {@code range} whose acknowledgement preceded their arrival here. */
+  public List<StreamRange> listLateArrivals(StreamRange range) {
+    return lateRanges.listOverlaps(range);
+  }
+
   /** Returns whether a request for custody waits for the message at {@code sequence}. */
   public boolean isAwaited(long stream, long sequence) {
     return awaitedByStream.getOrDefault(stream, 0L) >= sequence;
@@ -203,7 +221,8 @@ public final class Custody {
 
   /** Forgets what the baseline covers and returns the other ranges. */
   public Snapshot createSnapshot() {
-    for (RangeSet set : List.of(ranges, loggedRanges, permanentRanges, declinedRanges)) {
+    for (RangeSet set :
+        List.of(ranges, loggedRanges, permanentRanges, declinedRanges, lateRanges)) {
       for (StreamRange range : set.listRanges()) {
         set.remove(new StreamRange(range.stream(), 1, streams.get(range.stream()).getBaseline()));
       }

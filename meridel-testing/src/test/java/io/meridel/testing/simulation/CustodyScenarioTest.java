@@ -120,6 +120,36 @@ class CustodyScenarioTest {
   }
 
   @Test
+  void serverThatAcknowledgedWhileCatchingUpKeepsBatchThatOthersRecord() {
+    SimulatedServer origin = present.getFirst();
+    SimulatedServer restarted = present.getLast();
+    simulation.getServersExcept(List.of(origin)).forEach(SimulatedServer::kill);
+    scenario.runFor(2 * SECOND);
+    restarted.start();
+    scenario.runFor(SECOND / 2);
+    SentMessage message = simulation.addClient(origin).publish(1, PAYLOAD_BYTES).getFirst();
+    simulation.waitUntil(message + " is stored", SECOND, message::isStored);
+    assertThat(isNamed(restarted, message)).isTrue();
+    assertThat(restarted.getStatus().ready()).isFalse();
+
+    present.forEach(SimulatedServer::start);
+    simulation.waitForOneView(present, 10 * SECOND);
+    var request =
+        new CustodyFrame.CustodyRequest(
+            message.stream, message.streamSequence, message.streamSequence, false);
+    present.subList(1, 3).forEach(server -> Scenario.injectFrame(origin, server, request));
+    // The partner's restart makes the audit ask again, and so find the two records.
+    origin.kill();
+    origin.start();
+    scenario.runFor(5 * SECOND);
+    publishMessages(400);
+
+    assertThat(getLog(restarted).findBatch(message.stream, message.streamSequence)).isNotNull();
+    absent.start();
+    scenario.finish();
+  }
+
+  @Test
   void staggeredRestartWithIntactDisksCopiesNothing() {
     absent.kill();
     scenario.runFor(2 * SECOND);
