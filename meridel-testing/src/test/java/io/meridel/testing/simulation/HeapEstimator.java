@@ -19,21 +19,26 @@ final class HeapEstimator {
   private static final int ENTRY_BYTES = 32;
 
   private final Set<Object> visited = Collections.newSetFromMap(new IdentityHashMap<>());
-  private final ArrayDeque<Object> unvisited = new ArrayDeque<>();
+  private final ArrayDeque<Reference> unvisited = new ArrayDeque<>();
+
+  /** The last field on the path to the object that is being visited. */
+  private String owner = "";
+
+  private record Reference(Object object, String owner) {}
 
   private HeapEstimator() {}
 
-  /** Returns the bytes that are reachable from {@code node}, by class name. */
+  /** Returns the bytes that are reachable from {@code node}, by the last field on their path. */
   static Map<String, Long> estimateBytes(Node node) {
     HeapEstimator estimator = new HeapEstimator();
-    Map<String, Long> bytesByClass = new TreeMap<>();
+    Map<String, Long> bytesByField = new TreeMap<>();
     estimator.add(node);
     while (!estimator.unvisited.isEmpty()) {
-      Object object = estimator.unvisited.remove();
-      bytesByClass.merge(
-          object.getClass().getName(), HEADER_BYTES + estimator.visit(object), Long::sum);
+      Reference next = estimator.unvisited.remove();
+      estimator.owner = next.owner();
+      bytesByField.merge(next.owner(), HEADER_BYTES + estimator.visit(next.object()), Long::sum);
     }
-    return bytesByClass;
+    return bytesByField;
   }
 
   private long visit(Object object) {
@@ -63,6 +68,7 @@ final class HeapEstimator {
       for (Field field : type.getDeclaredFields()) {
         if (!Modifier.isStatic(field.getModifiers())) {
           fieldCount++;
+          owner = type.getSimpleName() + "." + field.getName();
           add(field.getType().isPrimitive() ? null : readField(field, object));
         }
       }
@@ -74,7 +80,7 @@ final class HeapEstimator {
     if (object != null
         && !object.getClass().getPackageName().contains(".simulat")
         && visited.add(object)) {
-      unvisited.add(object);
+      unvisited.add(new Reference(object, owner));
     }
   }
 
