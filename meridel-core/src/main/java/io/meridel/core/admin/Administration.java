@@ -1,7 +1,5 @@
 package io.meridel.core.admin;
 
-import static io.meridel.core.runtime.Context.SECOND;
-
 import io.meridel.core.durable.DurablePins;
 import io.meridel.core.journal.Journal;
 import io.meridel.core.journal.JournalRecord;
@@ -9,6 +7,7 @@ import io.meridel.core.link.Peer;
 import io.meridel.core.retention.Budget;
 import io.meridel.core.retention.BudgetAdjuster;
 import io.meridel.core.runtime.Context;
+import io.meridel.core.runtime.Timing;
 import io.meridel.wire.ControlRecord;
 import io.meridel.wire.Ids;
 import io.meridel.wire.client.ErrorCode;
@@ -23,12 +22,6 @@ import java.util.function.Function;
 /** The operator's commands, and the state that they keep in the log. */
 public final class Administration {
   private static final int MAX_OPERATION_COUNT = 16;
-
-  /**
-   * An operation that nobody polls for this long stops, so an interrupted command has no late
-   * effect.
-   */
-  private static final long OPERATION_LEASE = 10 * SECOND;
 
   /**
    * The local state in a checkpoint. A server that adopts the checkpoint ignores it. Only release
@@ -145,7 +138,10 @@ public final class Administration {
     drain.tick();
     risk.tick();
     durableSubscriptions.tick();
-    leasesById.values().removeIf(lease -> context.getAge(lease.polledAt()) > OPERATION_LEASE);
+    // An operation that nobody polls stops, so an interrupted command has no late effect.
+    leasesById
+        .values()
+        .removeIf(lease -> context.getAge(lease.polledAt()) > Timing.LEASE_DURATION_MICROS);
     leasesById.values().forEach(lease -> lease.operation().tick());
   }
 

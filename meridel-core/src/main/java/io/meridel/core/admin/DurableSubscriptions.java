@@ -1,7 +1,6 @@
 package io.meridel.core.admin;
 
 import static io.meridel.core.durable.DurablePins.formatPinName;
-import static io.meridel.core.runtime.Context.MILLISECOND;
 
 import io.meridel.core.Rule;
 import io.meridel.core.Subscription;
@@ -14,6 +13,7 @@ import io.meridel.core.journal.JournalRecord;
 import io.meridel.core.roster.Roster;
 import io.meridel.core.runtime.Context;
 import io.meridel.core.runtime.SyncQueue;
+import io.meridel.core.runtime.Timing;
 import io.meridel.core.stream.StreamTable;
 import io.meridel.core.subscription.CursorLocator;
 import io.meridel.wire.ControlRecord;
@@ -59,7 +59,6 @@ public final class DurableSubscriptions {
   private static final int MAX_FILTER_CHARACTERS = 8192;
 
   private static final int MAX_TAKEOVERS_PER_TICK = 64;
-  private static final long QUERY_INTERVAL_MICROS = 100 * MILLISECOND;
 
   /**
    * A client's user. An administrator may use the subscriptions of every user.
@@ -421,7 +420,7 @@ public final class DurableSubscriptions {
   /** The record that advances or deletes a copy can follow more backlog than the copy lets in. */
   private void queryPinningCursors() {
     if (space.hasRoom()
-        || context.getAge(queriedAtMicros) < QUERY_INTERVAL_MICROS
+        || context.getAge(queriedAtMicros) < Timing.RETRY_INTERVAL_MICROS
         || !context.isEnabled(Rule.QUERY_PINNING_CURSORS)) {
       return;
     }

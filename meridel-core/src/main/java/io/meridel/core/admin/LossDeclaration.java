@@ -1,13 +1,13 @@
 package io.meridel.core.admin;
 
 import static io.meridel.core.runtime.Context.MILLISECOND;
-import static io.meridel.core.runtime.Context.SECOND;
 
 import io.meridel.core.delivery.Deliverer;
 import io.meridel.core.delivery.DeliveryRule;
 import io.meridel.core.link.Links;
 import io.meridel.core.roster.Roster;
 import io.meridel.core.runtime.Context;
+import io.meridel.core.runtime.Timing;
 import io.meridel.core.sequencing.Publishing;
 import io.meridel.core.stream.StreamState;
 import io.meridel.core.stream.StreamTable;
@@ -34,7 +34,6 @@ import java.util.stream.Stream;
  * the first batch that still exists.
  */
 public final class LossDeclaration extends Operation {
-  private static final long ANSWER_TIMEOUT = 5 * SECOND;
   private static final long QUERY_INTERVAL = 500 * MILLISECOND;
   private static final int PRODUCER_ID_DIGITS = 32;
 
@@ -143,7 +142,7 @@ public final class LossDeclaration extends Operation {
         Stream.concat(mergedRoster.getMembers().stream(), mergedRoster.listUndrained().stream())
             .filter(server -> !answersByServer.containsKey(server))
             .toList();
-    if (!silent.isEmpty() && context.getAge(startedAt) < ANSWER_TIMEOUT) {
+    if (!silent.isEmpty() && context.getAge(startedAt) < Timing.REQUEST_TIMEOUT_MICROS) {
       if (context.getAge(queriedAt) >= QUERY_INTERVAL) {
         queriedAt = context.getNow();
         silent.stream()

@@ -1,7 +1,5 @@
 package io.meridel.core.admin;
 
-import static io.meridel.core.runtime.Context.SECOND;
-
 import io.meridel.core.journal.Journal;
 import io.meridel.core.link.Links;
 import io.meridel.core.link.Peer;
@@ -9,6 +7,7 @@ import io.meridel.core.membership.Readiness;
 import io.meridel.core.replication.Replicator;
 import io.meridel.core.roster.Roster;
 import io.meridel.core.runtime.Context;
+import io.meridel.core.runtime.Timing;
 import io.meridel.core.sequencing.Publishing;
 import io.meridel.core.stream.StreamState;
 import io.meridel.core.stream.StreamTable;
@@ -84,7 +83,7 @@ public final class RetirementRisk {
    * what it holds. If none of that is missing here, the retired server shares no exclusive message.
    */
   void tick() {
-    if (context.getAge(checkedAt) < SECOND) {
+    if (context.getAge(checkedAt) < Timing.REFRESH_INTERVAL_MICROS) {
       return;
     }
     checkedAt = context.getNow();

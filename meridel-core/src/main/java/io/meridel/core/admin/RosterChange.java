@@ -1,7 +1,6 @@
 package io.meridel.core.admin;
 
 import static io.meridel.core.runtime.Context.MILLISECOND;
-import static io.meridel.core.runtime.Context.SECOND;
 
 import io.meridel.core.custody.CustodyAudit;
 import io.meridel.core.link.Links;
@@ -9,6 +8,7 @@ import io.meridel.core.link.Peer;
 import io.meridel.core.membership.Readiness;
 import io.meridel.core.roster.Roster;
 import io.meridel.core.runtime.Context;
+import io.meridel.core.runtime.Timing;
 import io.meridel.core.sequencing.Publishing;
 import io.meridel.wire.ControlRecord;
 import io.meridel.wire.Ids;
@@ -33,7 +33,6 @@ import java.util.stream.Stream;
  * does not, since it may be the only way to free the space for their copies.
  */
 public final class RosterChange extends Operation {
-  private static final long ANSWER_TIMEOUT = 5 * SECOND;
   private static final long QUERY_INTERVAL = 200 * MILLISECOND;
 
   /** {@code force} accepts the loss of messages that only unreachable servers have. */
@@ -98,12 +97,12 @@ public final class RosterChange extends Operation {
     List<String> underReplicated = listUnderReplicated();
     answersByServer
         .values()
-        .removeIf(answer -> context.getAge(answer.receivedAt()) > ANSWER_TIMEOUT);
+        .removeIf(answer -> context.getAge(answer.receivedAt()) > Timing.REQUEST_TIMEOUT_MICROS);
     List<Long> silent =
         retiring.stream().filter(server -> !answersByServer.containsKey(server)).toList();
     if (!silent.isEmpty()) {
       List<Long> others = risk.probeOtherHolders(retiring);
-      if (context.getAge(startedAt) < ANSWER_TIMEOUT) {
+      if (context.getAge(startedAt) < Timing.REQUEST_TIMEOUT_MICROS) {
         report("waiting for an answer from " + formatNames(silent));
         return;
       }
@@ -157,7 +156,8 @@ public final class RosterChange extends Operation {
         || retiring.isEmpty()) {
       return List.of();
     }
-    return survey.pollServers(roster.getMembers(), context.getAge(startedAt) < ANSWER_TIMEOUT);
+    return survey.pollServers(
+        roster.getMembers(), context.getAge(startedAt) < Timing.REQUEST_TIMEOUT_MICROS);
   }
 
   private void query(long server) {

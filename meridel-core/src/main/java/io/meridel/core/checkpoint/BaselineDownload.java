@@ -12,6 +12,7 @@ import io.meridel.core.replication.Replicator;
 import io.meridel.core.replication.ReserveGate;
 import io.meridel.core.retention.Budget;
 import io.meridel.core.runtime.Context;
+import io.meridel.core.runtime.Timing;
 import io.meridel.core.stream.StreamState;
 import io.meridel.core.stream.StreamTable;
 import io.meridel.wire.ProducerId;
@@ -33,8 +34,6 @@ import org.jspecify.annotations.Nullable;
  * with the frontier, so a download that fails or is interrupted changes nothing.
  */
 public final class BaselineDownload {
-  /** Replication gets this long to find a server that still has the batch. */
-  private static final long QUERY_INTERVAL = SECOND;
 
   private static final int MAX_QUERIES = 4;
   private static final int QUERIES_PER_RELAY = 3;
@@ -164,9 +163,10 @@ public final class BaselineDownload {
           download = null;
         }
       }
-    } else if (context.getAge(queriedAt) > QUERY_INTERVAL
+    } else if (context.getAge(queriedAt) > Timing.REFRESH_INTERVAL_MICROS
         && !adoption.isPending()
         && context.isEnabled(Rule.ADOPT_BASELINE)) {
+      // Replication gets one interval to find a server that still has the batch.
       queriedAt = context.getNow();
       queryPersistentGaps();
     }

@@ -1,7 +1,5 @@
 package io.meridel.core.checkpoint;
 
-import static io.meridel.core.runtime.Context.SECOND;
-
 import io.meridel.core.journal.Journal;
 import io.meridel.core.journal.JournalRecord;
 import io.meridel.core.log.Log;
@@ -9,6 +7,7 @@ import io.meridel.core.log.SegmentInfo;
 import io.meridel.core.retention.BaselineCoverage;
 import io.meridel.core.retention.Budget;
 import io.meridel.core.runtime.Context;
+import io.meridel.core.runtime.Timing;
 import io.meridel.core.stability.StableFrontier;
 import io.meridel.core.stream.StreamRange;
 import io.meridel.core.stream.StreamState;
@@ -34,8 +33,6 @@ public final class Baselines implements BaselineCoverage {
   public static final long NONE = 0;
 
   private static final int MAX_CANDIDATES = 12;
-  private static final long RETENTION_UPDATE_DELAY = SECOND;
-  private static final long LEASE_DURATION = 10 * SECOND;
 
   private record Candidate(long id, Frontier delivered, long capturedAt, long messageCount) {}
 
@@ -146,11 +143,13 @@ public final class Baselines implements BaselineCoverage {
   public void runCycle() {
     promoteStableCandidate();
     retainedIdsOutdated |=
-        leasedAtById.values().removeIf(leasedAt -> context.getAge(leasedAt) > LEASE_DURATION);
+        leasedAtById
+            .values()
+            .removeIf(leasedAt -> context.getAge(leasedAt) > Timing.LEASE_DURATION_MICROS);
     if (busy) {
       return;
     }
-    if (retainedIdsOutdated && context.getAge(capturedAt) > RETENTION_UPDATE_DELAY) {
+    if (retainedIdsOutdated && context.getAge(capturedAt) > Timing.REFRESH_INTERVAL_MICROS) {
       retainCheckpoints();
     }
     if (requested

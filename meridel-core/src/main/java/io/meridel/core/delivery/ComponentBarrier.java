@@ -1,6 +1,7 @@
 package io.meridel.core.delivery;
 
 import io.meridel.core.runtime.Context;
+import io.meridel.core.runtime.Timing;
 import io.meridel.core.stream.StreamState;
 import io.meridel.core.stream.StreamTable;
 import io.meridel.wire.Frontier;
@@ -17,7 +18,6 @@ import org.jspecify.annotations.Nullable;
  * barrier fails rather than pass while any of it can still arrive.
  */
 public final class ComponentBarrier {
-  private static final long TIMEOUT_MICROS = 3 * Context.SECOND;
 
   /** What this server knows about the servers that it can reach. */
   public interface Component {
@@ -91,7 +91,8 @@ public final class ComponentBarrier {
       Frontier target = waiter.target;
       if (target != null && streams.covers(StreamState::getDelivered, target)) {
         waiter.action.accept(true);
-      } else if (context.getAge(waiter.startedAtMicros) > Math.max(TIMEOUT_MICROS, delayMicros)) {
+      } else if (context.getAge(waiter.startedAtMicros)
+          > Math.max(Timing.MAX_MEMBER_LAG_MICROS, delayMicros)) {
         waiter.action.accept(
             target != null
                 && target.allMatch((id, sequence) -> isSettled(id, sequence, available)));

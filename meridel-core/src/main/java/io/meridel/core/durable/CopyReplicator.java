@@ -4,6 +4,7 @@ import static io.meridel.core.runtime.Context.SECOND;
 
 import io.meridel.core.roster.Roster;
 import io.meridel.core.runtime.Context;
+import io.meridel.core.runtime.Timing;
 import io.meridel.wire.ControlRecord;
 import io.meridel.wire.ControlRecord.DurableCopy;
 import java.util.HashMap;
@@ -18,7 +19,6 @@ import java.util.Set;
  * proportional to the names that changed, and bounded in each tick.
  */
 public final class CopyReplicator {
-  private static final long MIN_CURSOR_INTERVAL_MICROS = SECOND;
   private static final int MAX_CURSORS_PER_SECOND = 100;
   private static final int MAX_NAMES_PER_TICK = 256;
   private static final int MAX_IDS_PER_RECORD = 4096;
@@ -80,7 +80,7 @@ public final class CopyReplicator {
       nextCursorsAtMicros =
           context.getNow()
               + Math.max(
-                  MIN_CURSOR_INTERVAL_MICROS,
+                  Timing.REFRESH_INTERVAL_MICROS,
                   advancedNames.size() * SECOND / MAX_CURSORS_PER_SECOND);
       dueNames.addAll(advancedNames);
       advancedNames.clear();

@@ -6,6 +6,7 @@ import static io.meridel.core.runtime.Context.SECOND;
 import io.meridel.core.Network;
 import io.meridel.core.roster.Roster;
 import io.meridel.core.runtime.Context;
+import io.meridel.core.runtime.Timing;
 import io.meridel.wire.ServerInfo;
 import io.meridel.wire.peer.LinkFrame;
 import io.meridel.wire.peer.ServerState;
@@ -30,7 +31,6 @@ public final class Links {
   public static final long TICK_INTERVAL = 20 * MILLISECOND;
 
   private static final long PAUSE_THRESHOLD_MICROS = 100 * MILLISECOND;
-  private static final long ALTERNATE_PROBE_DURATION_MICROS = 3 * SECOND / 2;
 
   private static final long IDLE_PING_INTERVAL_PER_SERVER_MICROS = 3 * MILLISECOND;
 
@@ -313,7 +313,7 @@ public final class Links {
     if (peer != null && peer.isLive() && (isFit(peer) || !siteLinks.containsKey(site))) {
       siteLinks.put(site, peer);
     } else if (alternate == null
-        || context.getAge(alternate.since()) > ALTERNATE_PROBE_DURATION_MICROS) {
+        || context.getAge(alternate.since()) > Timing.DISCOVERY_TIMEOUT_MICROS) {
       // Each site starts at another offset, so that no server takes over all links of a failed one.
       int previousOffset =
           alternate == null

@@ -1,13 +1,12 @@
 package io.meridel.core.membership;
 
 import static io.meridel.core.runtime.Context.MILLISECOND;
-import static io.meridel.core.runtime.Context.SECOND;
 
 import io.meridel.core.link.Links;
 import io.meridel.core.link.Peer;
 import io.meridel.core.progress.PeerReports;
-import io.meridel.core.progress.ReportSender;
 import io.meridel.core.runtime.Context;
+import io.meridel.core.runtime.Timing;
 import io.meridel.wire.Ids;
 import io.meridel.wire.peer.MembershipFrame;
 import java.util.Comparator;
@@ -26,7 +25,6 @@ import org.jspecify.annotations.Nullable;
  */
 public final class Election {
   private static final long STAGGER_MICROS = 300 * MILLISECOND;
-  private static final long BRIDGE_DELAY_MICROS = 3 * SECOND / 2;
 
   private final Context context;
   private final Links links;
@@ -214,7 +212,7 @@ public final class Election {
       lead(computeHandshakeMicros());
     } else if (leader != null && isBridgeNeeded(leader)) {
       singleton = true;
-      lead(4 * BRIDGE_DELAY_MICROS);
+      lead(4 * Timing.DISCOVERY_TIMEOUT_MICROS);
     }
     if (leader != null) {
       singleton = !reports.isMutuallyInSync(leader);
@@ -253,7 +251,7 @@ public final class Election {
           && peerGroup != group
           && !reachableGroups.contains(peerGroup)
           && context.getAge(Math.max(peer.getLiveSince(), peer.getGroupSince()))
-              > BRIDGE_DELAY_MICROS) {
+              > Timing.DISCOVERY_TIMEOUT_MICROS) {
         pingTimesByGroup.merge(peerGroup, peer.getPingReceivedAt(), Math::max);
       }
     }
@@ -284,7 +282,7 @@ public final class Election {
     followers = List.of();
     inSyncFollowers = List.of();
     successor = Ids.NONE;
-    unbridgedSince = context.getNow() + ReportSender.REFRESH_INTERVAL_MICROS;
+    unbridgedSince = context.getNow() + Timing.REFRESH_INTERVAL_MICROS;
     context.logDebug("following leader " + newLeader.getInfo().name());
   }
 

@@ -11,6 +11,7 @@ import io.meridel.core.progress.ProgressAggregator;
 import io.meridel.core.progress.ProgressTable;
 import io.meridel.core.progress.ReportSender;
 import io.meridel.core.runtime.Context;
+import io.meridel.core.runtime.Timing;
 import io.meridel.core.stream.StreamState;
 import io.meridel.core.stream.StreamTable;
 import io.meridel.core.view.CurrentView;
@@ -137,7 +138,7 @@ public final class ProgressExchange {
                       : context.getLoad().computeOwnBusyLagMicros(lagMicros)),
               context.getLoad().getOwnProducerRate()));
     }
-    if (context.getAge(refreshedAt) >= ReportSender.REFRESH_INTERVAL_MICROS) {
+    if (context.getAge(refreshedAt) >= Timing.REFRESH_INTERVAL_MICROS) {
       refreshedAt = context.getNow();
       List<Long> rewoundStreams = aggregator.takeRewoundStreams();
       Stream.concat(reports.listReplicas().stream(), overlay.listConnectedReplicas().stream())
@@ -204,7 +205,7 @@ public final class ProgressExchange {
     sampledPending = aggregator.takeRecentlyPending();
     sampledViewId = view.getId();
     boolean due =
-        context.getAge(unsettledAt) < ReportSender.REFRESH_INTERVAL_MICROS
+        context.getAge(unsettledAt) < Timing.REFRESH_INTERVAL_MICROS
             || context.getAge(reportedToLeaderAt) >= reports.getQuietIntervalMicros();
     reportedToLeaderAt = due ? context.getNow() : reportedToLeaderAt;
     return due;

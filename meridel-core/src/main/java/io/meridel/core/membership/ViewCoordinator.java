@@ -1,12 +1,12 @@
 package io.meridel.core.membership;
 
 import static io.meridel.core.runtime.Context.MILLISECOND;
-import static io.meridel.core.runtime.Context.SECOND;
 
 import io.meridel.core.link.Links;
 import io.meridel.core.progress.PeerReports;
 import io.meridel.core.roster.Roster;
 import io.meridel.core.runtime.Context;
+import io.meridel.core.runtime.Timing;
 import io.meridel.core.view.CurrentView;
 import io.meridel.wire.Ids;
 import io.meridel.wire.peer.Announcement;
@@ -26,7 +26,6 @@ public final class ViewCoordinator implements LeaderOverlay.Listener {
   /** Changes within this time of each other become one view change. */
   private static final long SETTLE_TIME_MICROS = 150 * MILLISECOND;
 
-  private static final long MAX_SETTLE_TIME_MICROS = 3 * SECOND / 2;
   private static final long BASE_ROUND_TIMEOUT_MICROS = 500 * MILLISECOND;
   private static final int MAX_BACKOFF_STEPS = 4;
 
@@ -104,7 +103,7 @@ public final class ViewCoordinator implements LeaderOverlay.Listener {
     boolean settled =
         context.getAge(Math.max(expectedSince, agreedAt))
                 > SETTLE_TIME_MICROS + reports.getIntervalMicros()
-            || context.getAge(agreedAt) > MAX_SETTLE_TIME_MICROS;
+            || context.getAge(agreedAt) > Timing.DISCOVERY_TIMEOUT_MICROS;
     // A new leader first waits for its followers and for the other leaders. The wait follows the
     // current round trip, because a pause of seconds can be in the one from before.
     boolean discoveryEnded =

@@ -8,6 +8,7 @@ import io.meridel.core.delivery.DeliveryRule;
 import io.meridel.core.log.Log;
 import io.meridel.core.retention.FillForecast;
 import io.meridel.core.roster.Roster;
+import io.meridel.core.runtime.Timing;
 import io.meridel.core.stream.StreamState;
 import io.meridel.wire.Ids;
 import io.meridel.wire.RefusalReason;
@@ -24,9 +25,6 @@ import java.util.stream.Stream;
 
 /** Describes a node's state, and estimates catch-up times from how its backlogs change. */
 public final class StatusReporter {
-  private static final long SAMPLE_INTERVAL = SECOND;
-
-  private static final long MISSING_AFTER = 10 * SECOND;
 
   private final NodeAssembly parts;
   private final Map<String, Trend> backlogTrends = new HashMap<>();
@@ -56,7 +54,7 @@ public final class StatusReporter {
   public void tick() {
     forecast.tick();
     long elapsed = parts.context.getAge(sampledAt);
-    if (elapsed >= SAMPLE_INTERVAL) {
+    if (elapsed >= Timing.REFRESH_INTERVAL_MICROS) {
       sampledAt = parts.context.getNow();
       double seconds = (double) elapsed / SECOND;
       parts
@@ -130,7 +128,7 @@ public final class StatusReporter {
     return stallsByStream.entrySet().stream()
         .filter(
             entry ->
-                parts.context.getAge(entry.getValue().since()) > MISSING_AFTER
+                parts.context.getAge(entry.getValue().since()) > Timing.SEARCH_TIMEOUT_MICROS
                     && entry.getKey().getReceived() == entry.getValue().received())
         .map(Map.Entry::getKey)
         .filter(stream -> parts.replicator.isOffered(stream) || parts.replicator.isReleased(stream))

@@ -5,6 +5,7 @@ import static io.meridel.core.runtime.Context.MILLISECOND;
 import io.meridel.core.link.Links;
 import io.meridel.core.link.Peer;
 import io.meridel.core.runtime.Context;
+import io.meridel.core.runtime.Timing;
 import io.meridel.core.stream.StreamTable;
 import io.meridel.wire.Ids;
 import io.meridel.wire.peer.MembershipFrame;
@@ -155,6 +156,6 @@ public final class PeerReports {
         !own.ready()
             || (peer.isLocal() && (peer.isLeader() || own.leader() == context.getSelfId()));
     return entry.epoch != peer.getEpoch()
-        || (!reporting && context.getAge(entry.receivedAt) > ReportSender.REFRESH_INTERVAL_MICROS);
+        || (!reporting && context.getAge(entry.receivedAt) > Timing.REFRESH_INTERVAL_MICROS);
   }
 }

@@ -1,8 +1,8 @@
 package io.meridel.core.progress;
 
 import static io.meridel.core.runtime.Context.MILLISECOND;
-import static io.meridel.core.runtime.Context.SECOND;
 
+import io.meridel.core.runtime.Timing;
 import io.meridel.core.stream.StreamTable;
 import io.meridel.wire.Frontier;
 
@@ -12,7 +12,6 @@ import io.meridel.wire.Frontier;
  */
 public final class ReplicationLagProbe {
   private static final long JOIN_LAG_MICROS = 500 * MILLISECOND;
-  private static final long LEAVE_LAG_MICROS = 3 * SECOND;
 
   private final StreamTable streams;
   private Frontier target = Frontier.EMPTY;
@@ -53,7 +52,7 @@ public final class ReplicationLagProbe {
       inSync |= lagMicros <= JOIN_LAG_MICROS;
     } else {
       lagMicros = Math.max(lagMicros, now - startedAt);
-      inSync &= now - startedAt <= LEAVE_LAG_MICROS;
+      inSync &= now - startedAt <= Timing.MAX_MEMBER_LAG_MICROS;
     }
   }
 }

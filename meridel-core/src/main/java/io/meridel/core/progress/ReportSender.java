@@ -1,9 +1,8 @@
 package io.meridel.core.progress;
 
-import static io.meridel.core.runtime.Context.SECOND;
-
 import io.meridel.core.link.Peer;
 import io.meridel.core.runtime.Context;
+import io.meridel.core.runtime.Timing;
 import io.meridel.wire.peer.MembershipFrame;
 import io.meridel.wire.peer.PeerFrame;
 import io.meridel.wire.peer.ProgressDelta;
@@ -16,8 +15,6 @@ import org.jspecify.annotations.Nullable;
  * Sends each neighbour a table's full state on a new link epoch, and afterwards only its changes.
  */
 public final class ReportSender {
-  /** The period in which unchanged state is repeated, which bounds the effect of a lost frame. */
-  public static final long REFRESH_INTERVAL_MICROS = SECOND;
 
   private record Channel(Peer peer, Class<?> kind) {}
 
@@ -67,7 +64,7 @@ public final class ReportSender {
   public void removeIdleChannels() {
     sentFrames
         .values()
-        .removeIf(sent -> context.getAge(sent.sentAt()) > 3 * REFRESH_INTERVAL_MICROS);
+        .removeIf(sent -> context.getAge(sent.sentAt()) > 3 * Timing.REFRESH_INTERVAL_MICROS);
   }
 
   private @Nullable Sent findSent(Channel channel) {
@@ -76,7 +73,8 @@ public final class ReportSender {
   }
 
   private boolean isCurrent(Sent sent, PeerFrame frame) {
-    return context.getAge(sent.sentAt()) < REFRESH_INTERVAL_MICROS && sent.frame().equals(frame);
+    return context.getAge(sent.sentAt()) < Timing.REFRESH_INTERVAL_MICROS
+        && sent.frame().equals(frame);
   }
 
   private void send(Channel channel, PeerFrame frame, @Nullable ProgressTable table) {

@@ -14,6 +14,7 @@ import io.meridel.core.retention.HistoryFloor;
 import io.meridel.core.roster.Roster;
 import io.meridel.core.runtime.Context;
 import io.meridel.core.runtime.SyncQueue;
+import io.meridel.core.runtime.Timing;
 import io.meridel.core.sequencing.Sequencer;
 import io.meridel.core.stream.RangeSet;
 import io.meridel.core.stream.StreamRange;
@@ -42,10 +43,6 @@ public final class DamageRepair {
   private static final int MAX_ACTIVE_RANGES = 32;
   private static final long ROTATION_INTERVAL = 4 * SECOND;
   private static final int MAX_REPORTED_RANGES = 20;
-  private static final long READ_TIMEOUT = 5 * SECOND;
-
-  /** A batch that no server of a whole roster offers for this long does not exist any more. */
-  private static final long SEARCH_TIMEOUT = 10 * SECOND;
 
   private static final long SCRUB_INTERVAL = 5 * SECOND;
   private static final long MIN_SCRUB_BYTES = 4 << 20;
@@ -168,7 +165,7 @@ public final class DamageRepair {
     Consumer<@Nullable Batch> complete =
         batch -> {
           if (batch == null
-              && context.getAge(read.startedAt()) < READ_TIMEOUT
+              && context.getAge(read.startedAt()) < Timing.REQUEST_TIMEOUT_MICROS
               && reportIfMissing(read.stream(), read.sequence())) {
             waitingReads.add(read);
           } else {
@@ -228,7 +225,8 @@ public final class DamageRepair {
       attemptCounts.clear();
     } else if (rangeFetcher.isObtainable(range)) {
       attemptCounts.remove(range);
-    } else if (attemptCounts.merge(range, 1, Integer::sum) > SEARCH_TIMEOUT / REPAIR_INTERVAL) {
+    } else if (attemptCounts.merge(range, 1, Integer::sum)
+        > Timing.SEARCH_TIMEOUT_MICROS / REPAIR_INTERVAL) {
       StreamState state = streams.get(stream);
       if (first <= state.getStable()) {
         abandonHistory(new StreamRange(stream, first, Math.min(last, state.getStable())));

@@ -1,6 +1,5 @@
 package io.meridel.core.repair;
 
-import static io.meridel.core.runtime.Context.MILLISECOND;
 import static io.meridel.core.runtime.Context.SECOND;
 
 import io.meridel.core.link.Links;
@@ -13,6 +12,7 @@ import io.meridel.core.retention.Custody;
 import io.meridel.core.retention.HistoryFloor;
 import io.meridel.core.retention.Reclaimer;
 import io.meridel.core.runtime.Context;
+import io.meridel.core.runtime.Timing;
 import io.meridel.core.stream.StreamRange;
 import io.meridel.wire.Batch;
 import io.meridel.wire.BatchHeader;
@@ -32,9 +32,7 @@ public final class RangeFetcher implements Custody.Collector {
   private static final int MAX_JOBS = 64;
   private static final int MAX_LOOKUPS = 256;
   private static final long LEASE_DURATION = 3 * SECOND;
-  private static final long TRANSFER_TIMEOUT = 2 * SECOND;
-  private static final long MIN_SEARCH_INTERVAL = 100 * MILLISECOND;
-  private static final long MAX_SEARCH_INTERVAL = 3 * SECOND;
+  static final long MAX_SEARCH_INTERVAL = 3 * SECOND;
 
   private record Key(long stream, long lastSequence) {}
 
@@ -107,7 +105,9 @@ public final class RangeFetcher implements Custody.Collector {
    */
   boolean isObtainable(StreamRange range) {
     Job job = jobs.get(new Key(range.stream(), range.lastSequence()));
-    return job != null && !job.declined && context.getAge(job.offeredAt) < TRANSFER_TIMEOUT;
+    return job != null
+        && !job.declined
+        && context.getAge(job.offeredAt) < Timing.TRANSFER_TIMEOUT_MICROS;
   }
 
   public void onHolding(Peer holder, ReplicationFrame.Holding holding) {
@@ -152,7 +152,7 @@ public final class RangeFetcher implements Custody.Collector {
           }
           job.nextSequence = lastSequence + 1;
           job.searchInterval = 0;
-          job.nextSearchAt = context.getNow() + TRANSFER_TIMEOUT;
+          job.nextSearchAt = context.getNow() + Timing.TRANSFER_TIMEOUT_MICROS;
           if (frame.endsReply() && job.nextSequence <= key.lastSequence()) {
             if (frame.hasNext()) {
               request(key, job, sender);
@@ -200,14 +200,14 @@ public final class RangeFetcher implements Custody.Collector {
     }
     job.holder = null;
     job.searchInterval =
-        Math.clamp(2 * job.searchInterval, MIN_SEARCH_INTERVAL, MAX_SEARCH_INTERVAL);
+        Math.clamp(2 * job.searchInterval, Timing.RETRY_INTERVAL_MICROS, MAX_SEARCH_INTERVAL);
     job.nextSearchAt = context.getNow() + job.searchInterval;
   }
 
   private void request(Key key, Job job, Peer holder) {
     job.holder = holder;
     job.offeredAt = context.getNow();
-    job.nextSearchAt = context.getNow() + TRANSFER_TIMEOUT;
+    job.nextSearchAt = context.getNow() + Timing.TRANSFER_TIMEOUT_MICROS;
     holder.require();
     holder.send(new RepairFrame.RangeRequest(key.stream(), job.nextSequence, key.lastSequence()));
   }

@@ -1,12 +1,11 @@
 package io.meridel.core.repair;
 
-import static io.meridel.core.runtime.Context.SECOND;
-
 import io.meridel.core.link.Peer;
 import io.meridel.core.log.BatchLocation;
 import io.meridel.core.log.Log;
 import io.meridel.core.retention.BaselineCoverage;
 import io.meridel.core.runtime.Context;
+import io.meridel.core.runtime.Timing;
 import io.meridel.core.stream.StreamRange;
 import io.meridel.core.stream.StreamState;
 import io.meridel.core.stream.StreamTable;
@@ -27,10 +26,7 @@ public final class RangeServer {
   private static final int MAX_RELAYED_STREAMS = 64;
   private static final long RELAYED_MESSAGE_COUNT = 4096;
 
-  /** A requester that reaches a custodian has stopped searching by then. */
-  private static final long RELAY_DELAY = 2 * SECOND;
-
-  private static final long SEARCH_MEMORY = 6 * SECOND;
+  private static final long SEARCH_MEMORY_MICROS = 2 * RangeFetcher.MAX_SEARCH_INTERVAL;
 
   /** Another server's search for a batch that this one has released. */
   private record Search(long sequence, long startedAt, long repeatedAt) {}
@@ -65,7 +61,9 @@ public final class RangeServer {
         || log.findBatch(locate.stream(), sequence) != null) {
       return;
     }
-    searchesByStream.values().removeIf(old -> context.getAge(old.repeatedAt()) > SEARCH_MEMORY);
+    searchesByStream
+        .values()
+        .removeIf(old -> context.getAge(old.repeatedAt()) > SEARCH_MEMORY_MICROS);
     Search previous = searchesByStream.get(locate.stream());
     boolean repeated = previous != null && previous.sequence() == sequence;
     Search search =
@@ -76,7 +74,8 @@ public final class RangeServer {
     if (previous != null || searchesByStream.size() < MAX_RELAYED_STREAMS) {
       searchesByStream.put(locate.stream(), search);
     }
-    if (context.getAge(search.startedAt()) > RELAY_DELAY) {
+    // A requester that reaches a custodian has stopped searching by then.
+    if (context.getAge(search.startedAt()) > Timing.TRANSFER_TIMEOUT_MICROS) {
       long lastSequence = Math.min(stream.getLogged(), sequence + RELAYED_MESSAGE_COUNT);
       rangeFetcher.fetchMissing(new StreamRange(locate.stream(), sequence, lastSequence));
     }

@@ -1,10 +1,9 @@
 package io.meridel.core.replication;
 
-import static io.meridel.core.runtime.Context.SECOND;
-
 import io.meridel.core.link.Links;
 import io.meridel.core.link.Peer;
 import io.meridel.core.runtime.Context;
+import io.meridel.core.runtime.Timing;
 import io.meridel.core.stream.StreamChanges;
 import io.meridel.core.stream.StreamState;
 import io.meridel.wire.Ids;
@@ -28,7 +27,6 @@ import org.jspecify.annotations.Nullable;
  * detect a lost frame, and resume after a cut.
  */
 final class InventorySender {
-  private static final long FULL_INTERVAL_MICROS = SECOND;
   private static final long PROMPT_INTERVAL_MICROS = 2 * Links.TICK_INTERVAL;
   private static final int MAX_STREAMS_PER_FRAME = 512;
 
@@ -207,7 +205,7 @@ final class InventorySender {
    */
   private long computeFullInterval(Peer peer) {
     return Math.max(
-        FULL_INTERVAL_MICROS,
+        Timing.REFRESH_INTERVAL_MICROS,
         peer.isLocal() ? links.getLiveSitePeers().size() * 4L * PROMPT_INTERVAL_MICROS : 0);
   }
 

@@ -1,7 +1,5 @@
 package io.meridel.core.retention;
 
-import static io.meridel.core.runtime.Context.SECOND;
-
 import io.meridel.core.link.Links;
 import io.meridel.core.link.Peer;
 import io.meridel.core.log.BatchLocation;
@@ -9,6 +7,7 @@ import io.meridel.core.log.Log;
 import io.meridel.core.log.SegmentInfo;
 import io.meridel.core.roster.Roster;
 import io.meridel.core.runtime.Context;
+import io.meridel.core.runtime.Timing;
 import io.meridel.core.stream.StreamRange;
 import io.meridel.core.stream.StreamTable;
 import io.meridel.wire.BatchHeader;
@@ -31,11 +30,6 @@ public final class CustodyTransfer {
   private static final int MAX_TRANSFERS = 8;
   private static final int MAX_HEADER_READS_PER_TICK = 256;
   private static final long MAX_TRANSFER_BYTES = 8 << 20;
-  private static final long REQUEST_INTERVAL = SECOND;
-  private static final long TARGET_TIMEOUT = 10 * SECOND;
-
-  /** The time in which sequencers learn to name other custodians than a leaving server. */
-  private static final long ANNOUNCEMENT_DELAY = SECOND;
 
   /**
    * The state of a hand-over.
@@ -187,7 +181,8 @@ public final class CustodyTransfer {
     unscannedBatches.clear();
     unscannedSegments.clear();
     scanStarted = false;
-    nextScanAt = context.getNow() + ANNOUNCEMENT_DELAY;
+    // Sequencers must first learn to name other custodians than the leaving server.
+    nextScanAt = context.getNow() + Timing.REFRESH_INTERVAL_MICROS;
   }
 
   private void startScan() {
@@ -271,7 +266,7 @@ public final class CustodyTransfer {
                   missingCount,
                   targets.size());
     }
-    if (context.getAge(transfer.requestedAt) > REQUEST_INTERVAL) {
+    if (context.getAge(transfer.requestedAt) > Timing.REFRESH_INTERVAL_MICROS) {
       transfer.requestedAt = context.getNow();
       for (Peer target : targets) {
         target.require();
@@ -305,6 +300,6 @@ public final class CustodyTransfer {
 
   private long countTimeouts(Transfer transfer, Peer peer) {
     Long askedAt = transfer.askedAtByServer.get(peer.getId());
-    return askedAt == null ? 0 : context.getAge(askedAt) / TARGET_TIMEOUT;
+    return askedAt == null ? 0 : context.getAge(askedAt) / Timing.LEASE_DURATION_MICROS;
   }
 }

@@ -7,6 +7,7 @@ import io.meridel.core.link.Links;
 import io.meridel.core.link.Peer;
 import io.meridel.core.retention.DeliveryTimeline.Sample;
 import io.meridel.core.runtime.Context;
+import io.meridel.core.runtime.Timing;
 import io.meridel.core.stream.StreamState;
 import io.meridel.core.stream.StreamTable;
 import io.meridel.wire.Frontier;
@@ -34,8 +35,6 @@ public final class HistoryLeases {
 
   /** Half of the time in which live traffic must be delivered. */
   private static final long GRACE_MICROS = SECOND / 2;
-
-  private static final long RENEWAL_INTERVAL_MICROS = SECOND;
 
   /** Bounds the leases that a server sends in each renewal interval, on average. */
   private static final int MAX_RENEWALS_PER_INTERVAL = 10;
@@ -133,7 +132,7 @@ public final class HistoryLeases {
       return Long.MAX_VALUE;
     }
     boolean blocksPeer =
-        context.getAge(followedPeerAt) < RENEWAL_INTERVAL_MICROS
+        context.getAge(followedPeerAt) < Timing.REFRESH_INTERVAL_MICROS
             && !watermarks.hasBacklogSpace(budget.getMaxBatchBytes());
     return blocksPeer ? firmIndex : awaitedIndex;
   }
@@ -202,7 +201,7 @@ public final class HistoryLeases {
     Sample last = timeline.getLast();
     if (journal.getDurableEnd() > last.index()
         && (computeLagBytes(last) > watermarks.getMinHistoryBytes() / SAMPLE_COUNT
-            || context.getAge(last.sampledAtMicros()) > RENEWAL_INTERVAL_MICROS)) {
+            || context.getAge(last.sampledAtMicros()) > Timing.REFRESH_INTERVAL_MICROS)) {
       timeline.add(sampleHead());
     }
     timeline.removeBefore(context.getNow() - 2 * LEASE_MICROS, journal.getFirstIndex());
@@ -211,7 +210,7 @@ public final class HistoryLeases {
       evaluate();
     }
     long intervalMicros =
-        RENEWAL_INTERVAL_MICROS
+        Timing.REFRESH_INTERVAL_MICROS
             * Math.max(1, links.getLiveSitePeers().size() / MAX_RENEWALS_PER_INTERVAL);
     if (context.getAge(ownLease.renewedAt) >= intervalMicros) {
       ownLease.renewedAt = context.getNow();
@@ -234,7 +233,7 @@ public final class HistoryLeases {
   }
 
   private boolean isEvaluated() {
-    return context.getAge(evaluatedAt) < RENEWAL_INTERVAL_MICROS;
+    return context.getAge(evaluatedAt) < Timing.REFRESH_INTERVAL_MICROS;
   }
 
   /** Runs at most once in a tick, and only while there is backlog or the log is full. */

@@ -1,7 +1,5 @@
 package io.meridel.core.sequencing;
 
-import static io.meridel.core.runtime.Context.SECOND;
-
 import io.meridel.core.Rule;
 import io.meridel.core.delivery.DeclaredLosses;
 import io.meridel.core.journal.Journal;
@@ -11,6 +9,7 @@ import io.meridel.core.membership.Readiness;
 import io.meridel.core.retention.Budget;
 import io.meridel.core.roster.Roster;
 import io.meridel.core.runtime.Context;
+import io.meridel.core.runtime.Timing;
 import io.meridel.core.stream.StreamState;
 import io.meridel.core.stream.StreamTable;
 import io.meridel.core.view.CurrentView;
@@ -21,8 +20,6 @@ import org.jspecify.annotations.Nullable;
 
 /** Decides whether this server takes a send, and whether the send may enter a shared stream. */
 public final class Admission {
-  /** A shorter loss of all links delays sends instead of refusing them. */
-  private static final long ISOLATION_TIMEOUT = 3 * SECOND / 2;
 
   private final Context context;
   private final Roster roster;
@@ -82,7 +79,8 @@ public final class Admission {
       return budget.getRefusalReason();
     }
     if (links.getLivePeers().isEmpty()) {
-      return links.getIsolationDuration() > ISOLATION_TIMEOUT
+      // A shorter loss of all links delays sends instead of refusing them.
+      return links.getIsolationDuration() > Timing.DISCOVERY_TIMEOUT_MICROS
           ? RefusalReason.NO_SECOND_SERVER
           : null;
     }
@@ -101,8 +99,8 @@ public final class Admission {
 
   /**
    * Returns why no send can be acknowledged now, or null. Unlike {@link #findRefusal}, this
-   * includes a loss of all links that is shorter than {@link #ISOLATION_TIMEOUT}, which may expire
-   * at any moment.
+   * includes a loss of all links that is shorter than {@link Timing#DISCOVERY_TIMEOUT_MICROS},
+   * which may expire at any moment.
    */
   public @Nullable RefusalReason findSendObstacle() {
     RefusalReason refusal = findRefusal();

@@ -1,10 +1,9 @@
 package io.meridel.core.sequencing;
 
-import static io.meridel.core.runtime.Context.MILLISECOND;
-
 import io.meridel.core.link.Links;
 import io.meridel.core.link.Peer;
 import io.meridel.core.runtime.Context;
+import io.meridel.core.runtime.Timing;
 import io.meridel.core.stream.SequenceWaiters;
 import io.meridel.core.stream.StreamChanges;
 import io.meridel.core.stream.StreamTable;
@@ -28,8 +27,6 @@ import org.jspecify.annotations.Nullable;
  * there. A slow answer only delays that verdict. One query at a time serves all sessions.
  */
 public final class PredecessorProbe {
-  /** Most predecessors arrive sooner, and cause no query. */
-  private static final long QUERY_INTERVAL_MICROS = 100 * MILLISECOND;
 
   private static final int MAX_WAITS_PER_QUERY = 1024;
 
@@ -134,7 +131,9 @@ public final class PredecessorProbe {
         remaining--) {
       gapWaits.removeFirst().wake.run();
     }
-    if (query == null && isFirstWaitDue() && context.getAge(queriedAt) >= QUERY_INTERVAL_MICROS) {
+    if (query == null
+        && isFirstWaitDue()
+        && context.getAge(queriedAt) >= Timing.RETRY_INTERVAL_MICROS) {
       startQuery();
     }
     if (query == null) {
@@ -142,7 +141,8 @@ public final class PredecessorProbe {
     }
     unansweredPeers.removeIf(peer -> !peer.isLive());
     // A frame can be lost. The interval between repetitions doubles.
-    boolean due = context.getAge(sentAt) >= Math.max(QUERY_INTERVAL_MICROS, sentAt - queriedAt);
+    boolean due =
+        context.getAge(sentAt) >= Math.max(Timing.RETRY_INTERVAL_MICROS, sentAt - queriedAt);
     for (Peer peer : unansweredPeers) {
       peer.requireFastPings();
       if (due) {
@@ -161,7 +161,9 @@ public final class PredecessorProbe {
   }
 
   private boolean isFirstWaitDue() {
-    return !queue.isEmpty() && context.getAge(queue.getFirst().queuedAt) >= QUERY_INTERVAL_MICROS;
+    // Most predecessors arrive sooner, and cause no query.
+    return !queue.isEmpty()
+        && context.getAge(queue.getFirst().queuedAt) >= Timing.RETRY_INTERVAL_MICROS;
   }
 
   private void startQuery() {

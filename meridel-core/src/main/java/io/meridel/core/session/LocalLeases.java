@@ -2,6 +2,7 @@ package io.meridel.core.session;
 
 import io.meridel.core.roster.Roster;
 import io.meridel.core.runtime.Context;
+import io.meridel.core.runtime.Timing;
 import io.meridel.core.session.SessionUpdate.State;
 import io.meridel.wire.Frontier;
 import io.meridel.wire.Ids;
@@ -20,7 +21,6 @@ import org.jspecify.annotations.Nullable;
 
 /** The leases of this server's connections: decides their claims and tracks their writes. */
 final class LocalLeases {
-  private static final long CLAIM_TIMEOUT_MICROS = 5 * Context.SECOND;
 
   private record StoredWrite(SessionKey key, Frontier token) {}
 
@@ -194,7 +194,7 @@ final class LocalLeases {
         return true;
       }
       boolean failed = state == null && Boolean.FALSE.equals(caughtUp);
-      if (!failed && context.getAge(startedAtMicros) < CLAIM_TIMEOUT_MICROS) {
+      if (!failed && context.getAge(startedAtMicros) < Timing.REQUEST_TIMEOUT_MICROS) {
         return false;
       }
       ended = true;

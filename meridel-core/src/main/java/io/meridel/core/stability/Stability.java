@@ -1,7 +1,6 @@
 package io.meridel.core.stability;
 
 import static io.meridel.core.runtime.Context.MILLISECOND;
-import static io.meridel.core.runtime.Context.SECOND;
 
 import io.meridel.core.Rule;
 import io.meridel.core.link.Links;
@@ -14,6 +13,7 @@ import io.meridel.core.progress.ProgressAggregator;
 import io.meridel.core.progress.ReportSender;
 import io.meridel.core.roster.Roster;
 import io.meridel.core.runtime.Context;
+import io.meridel.core.runtime.Timing;
 import io.meridel.core.stream.StreamState;
 import io.meridel.core.stream.StreamTable;
 import io.meridel.wire.Frontier;
@@ -42,9 +42,6 @@ public final class Stability implements LeaderOverlay.Listener {
   private static final long FAST_ROUND_INTERVAL_MICROS = 60 * MILLISECOND;
 
   private static final int SERVERS_PER_ROUND = 20;
-
-  /** A server holds stability back once it has lacked a message of this server for this long. */
-  private static final long BLOCKER_LAG_MICROS = 3 * SECOND;
 
   private record Report(MembershipFrame.Flood flood, Announcement.Minimum minimum) {}
 
@@ -250,7 +247,7 @@ public final class Stability implements LeaderOverlay.Listener {
       blockers = List.of();
       blockerProbe = aggregator.getOwnTable().collect(row -> row.tracked() ? row.delivered() : 0);
       blockerProbedAt = context.getNow();
-    } else if (context.getAge(blockerProbedAt) > BLOCKER_LAG_MICROS) {
+    } else if (context.getAge(blockerProbedAt) > Timing.MAX_MEMBER_LAG_MICROS) {
       Frontier unstable = selectUnstable(blockerProbe);
       Set<Report> behind =
           latest.stream()

@@ -2,6 +2,7 @@ package io.meridel.core.subscription;
 
 import io.meridel.core.Subscription;
 import io.meridel.core.runtime.Context;
+import io.meridel.core.runtime.Timing;
 import io.meridel.core.stream.StreamState;
 import io.meridel.core.stream.StreamTable;
 import io.meridel.wire.Frontier;
@@ -12,8 +13,6 @@ import org.jspecify.annotations.Nullable;
  * Explains why a subscription waits for its start cursor, and detects that it would wait for ever.
  */
 final class CursorWait {
-  /** Servers in one view tell each other of all their messages in a fraction of this time. */
-  private static final long DISCOVERY_TIMEOUT_MICROS = 10 * Context.SECOND;
 
   private enum Cause {
     UNDELIVERED("the server is catching up, or they are held or beyond a partition"),
@@ -60,6 +59,7 @@ final class CursorWait {
     }
     return new Subscription.Wait(
         reason,
-        current == Cause.NONEXISTENT && context.getAge(changedAtMicros) > DISCOVERY_TIMEOUT_MICROS);
+        current == Cause.NONEXISTENT
+            && context.getAge(changedAtMicros) > Timing.SEARCH_TIMEOUT_MICROS);
   }
 }

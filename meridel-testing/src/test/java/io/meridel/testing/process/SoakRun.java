@@ -54,7 +54,8 @@ class SoakRun {
   private static final String SAMPLED_SERVER = "site1-1";
 
   private static final Pattern TOTAL_BYTES = Pattern.compile("Total +\\d+ +(\\d+)");
-  private static final Pattern STREAM_COUNT = Pattern.compile("(\\d+) +\\d+ +\\S+\\.StreamState\\s");
+  private static final Pattern STREAM_COUNT =
+      Pattern.compile("(\\d+) +\\d+ +\\S+\\.StreamState\\s");
 
   private record Period(
       long liveHeapKib, long residentStreamCount, long maxTokenEntries, LatencyWindow latency) {
