@@ -121,7 +121,7 @@ public final class Drain {
         included && progress.done(),
         progress.transferredBytes(),
         progress.remainingBytes(),
-        progress.obstacle());
+        progress.blockReason());
   }
 
   static String describe(String server, AdminFrame.DrainProgress progress) {
@@ -132,7 +132,7 @@ public final class Drain {
         + " bytes handed over, at most "
         + progress.remainingBytes()
         + " left"
-        + (progress.obstacle().isEmpty() ? "" : "; " + progress.obstacle());
+        + (progress.blockReason().isEmpty() ? "" : "; " + progress.blockReason());
   }
 
   List<Long> getLeavingServers() {

@@ -207,10 +207,10 @@ public final class LossDeclaration extends Operation {
     StreamState stream = streams.find(query.stream());
     long awaited = stream == null ? 0 : stream.getKnown();
     for (Deliverer.HeldStream held : deliverer.listHeld()) {
-      if (held.obstacle() instanceof DeliveryRule.MissingDependency missing
+      if (held.blockReason() instanceof DeliveryRule.MissingDependency missing
           && missing.stream() == query.stream()) {
         awaited = Math.max(awaited, missing.sequence());
-      } else if (held.obstacle() instanceof DeliveryRule.ProducerGap gap
+      } else if (held.blockReason() instanceof DeliveryRule.ProducerGap gap
           && query.stream() == Ids.NONE
           && gap.producer().equals(query.producer())) {
         awaited = Math.max(awaited, gap.sequence());

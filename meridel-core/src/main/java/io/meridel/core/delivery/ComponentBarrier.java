@@ -55,8 +55,8 @@ public final class ComponentBarrier {
   private final ArrayDeque<Waiter> waiters = new ArrayDeque<>();
   private long currentSinceMicros;
 
-  /** The obstacles by stream, computed at most once a tick. */
-  private @Nullable Map<Long, DeliveryRule.Obstacle> obstacles;
+  /** The block reasons by stream, computed at most once a tick. */
+  private @Nullable Map<Long, DeliveryRule.BlockReason> blockReasons;
 
   public ComponentBarrier(
       Context context, StreamTable streams, Deliverer deliverer, Component component) {
@@ -81,7 +81,7 @@ public final class ComponentBarrier {
     long delayMicros = component.getPropagationDelayMicros();
     Frontier available = component.getAvailable();
     Frontier known = streams.collectUndelivered(stream -> computeTarget(stream, available));
-    obstacles = null;
+    blockReasons = null;
     for (int remaining = waiters.size(); remaining > 0; remaining--) {
       Waiter waiter = waiters.remove();
       if (waiter.target == null
@@ -125,12 +125,12 @@ public final class ComponentBarrier {
     if (stream.getDelivered() >= sequence) {
       return true;
     }
-    Map<Long, DeliveryRule.Obstacle> obstaclesByStream = getObstacles();
-    for (int depth = 0; depth <= obstaclesByStream.size(); depth++) {
+    Map<Long, DeliveryRule.BlockReason> blockReasonsByStream = getBlockReasons();
+    for (int depth = 0; depth <= blockReasonsByStream.size(); depth++) {
       if (stream.getDelivered() < stream.getLogged()) {
         return false;
       }
-      switch (obstaclesByStream.get(stream.getId())) {
+      switch (blockReasonsByStream.get(stream.getId())) {
         case DeliveryRule.MissingDependency missing -> stream = streams.get(missing.stream());
         case DeliveryRule.NoSecondCopy _ -> {
           return !component.hasOtherServers();
@@ -144,15 +144,15 @@ public final class ComponentBarrier {
     return false;
   }
 
-  private Map<Long, DeliveryRule.Obstacle> getObstacles() {
-    if (obstacles == null) {
-      obstacles = new HashMap<>();
+  private Map<Long, DeliveryRule.BlockReason> getBlockReasons() {
+    if (blockReasons == null) {
+      blockReasons = new HashMap<>();
       for (Deliverer.HeldStream held : deliverer.listHeld()) {
-        if (held.obstacle() != null) {
-          obstacles.put(held.stream().getId(), held.obstacle());
+        if (held.blockReason() != null) {
+          blockReasons.put(held.stream().getId(), held.blockReason());
         }
       }
     }
-    return obstacles;
+    return blockReasons;
   }
 }

@@ -32,8 +32,10 @@ public final class Deliverer {
   /** The history floor cannot stop inside a record, so one covers a small part of the log. */
   private static final int MIN_RECORDS_PER_BUDGET = 64;
 
-  /** A stream whose next batch waits. A null {@code obstacle} means that it is due or damaged. */
-  public record HeldStream(StreamState stream, DeliveryRule.@Nullable Obstacle obstacle) {}
+  /**
+   * A stream whose next batch waits. A null {@code blockReason} means that it is due or damaged.
+   */
+  public record HeldStream(StreamState stream, DeliveryRule.@Nullable BlockReason blockReason) {}
 
   private final Context context;
   private final StreamTable streams;
@@ -131,10 +133,10 @@ public final class Deliverer {
     scheduler.visitRealDependencies(visitor);
   }
 
-  /** Counts the received application messages that wait behind an obstacle. */
+  /** Counts the received application messages that are blocked. */
   public long countHeldMessages() {
     return queues.values().stream()
-        .filter(queue -> queue.getObstacle() != null)
+        .filter(queue -> queue.getBlockReason() != null)
         .mapToLong(HeldQueue::countMessages)
         .sum();
   }
@@ -144,7 +146,7 @@ public final class Deliverer {
     WorkCounter.addVisits(queues.size());
     return queues.values().stream()
         .filter(queue -> queue.getStream().getReceived() > queue.getStream().getLogged())
-        .map(queue -> new HeldStream(queue.getStream(), queue.getObstacle()))
+        .map(queue -> new HeldStream(queue.getStream(), queue.getBlockReason()))
         .toList();
   }
 
@@ -153,17 +155,17 @@ public final class Deliverer {
    * producer gap or a cycle. Returns null if the stream's next batch needs nothing that this server
    * lacks.
    */
-  public DeliveryRule.@Nullable Obstacle findRootObstacle(long stream) {
+  public DeliveryRule.@Nullable BlockReason findRootBlockReason(long stream) {
     Set<Long> visited = new HashSet<>();
-    DeliveryRule.Obstacle obstacle = findObstacle(stream);
-    while (obstacle instanceof DeliveryRule.MissingDependency missing) {
+    DeliveryRule.BlockReason blockReason = findBlockReason(stream);
+    while (blockReason instanceof DeliveryRule.MissingDependency missing) {
       if (streams.get(missing.stream()).getReceived() < missing.sequence()
           || !visited.add(missing.stream())) {
         return missing;
       }
-      obstacle = findObstacle(missing.stream());
+      blockReason = findBlockReason(missing.stream());
     }
-    return obstacle instanceof DeliveryRule.ProducerGap ? obstacle : null;
+    return blockReason instanceof DeliveryRule.ProducerGap ? blockReason : null;
   }
 
   /**
@@ -238,13 +240,14 @@ public final class Deliverer {
       }
       return null;
     }
-    DeliveryRule.Obstacle obstacle = rule.findObstacle(queue, entry);
-    if (obstacle == null) {
+    DeliveryRule.BlockReason blockReason = rule.findBlockReason(queue, entry);
+    if (blockReason == null) {
       return entry;
     }
-    scheduler.block(queue, obstacle);
-    grantPolicy.setAwaitingGrant(stream, obstacle instanceof DeliveryRule.Paced);
-    if (obstacle instanceof DeliveryRule.MissingDependency missing && rule.isUrgent(queue, entry)) {
+    scheduler.block(queue, blockReason);
+    grantPolicy.setAwaitingGrant(stream, blockReason instanceof DeliveryRule.Paced);
+    if (blockReason instanceof DeliveryRule.MissingDependency missing
+        && rule.isUrgent(queue, entry)) {
       markUrgent(missing.stream(), missing.sequence());
     }
     return null;
@@ -284,8 +287,8 @@ public final class Deliverer {
         id -> new HeldQueue(stream, context.getLog(), () -> onStreamChanged(stream)));
   }
 
-  private DeliveryRule.@Nullable Obstacle findObstacle(long stream) {
+  private DeliveryRule.@Nullable BlockReason findBlockReason(long stream) {
     HeldQueue queue = queues.get(stream);
-    return queue == null ? null : queue.getObstacle();
+    return queue == null ? null : queue.getBlockReason();
   }
 }

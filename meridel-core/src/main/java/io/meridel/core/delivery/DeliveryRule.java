@@ -29,19 +29,19 @@ public final class DeliveryRule {
   private static final long SITE_COPY_TIMEOUT_MICROS = 200 * MILLISECOND;
 
   /** Why a batch waits. */
-  public sealed interface Obstacle {}
+  public sealed interface BlockReason {}
 
   /** A message of another stream is not delivered. */
-  public record MissingDependency(long stream, long sequence) implements Obstacle {}
+  public record MissingDependency(long stream, long sequence) implements BlockReason {}
 
   /** The producer's previous message is not delivered, and no token names it. */
-  public record ProducerGap(ProducerId producer, long sequence) implements Obstacle {}
+  public record ProducerGap(ProducerId producer, long sequence) implements BlockReason {}
 
   /** No other server is known to have synced the batch. */
-  public record NoSecondCopy() implements Obstacle {}
+  public record NoSecondCopy() implements BlockReason {}
 
   /** Some member of the view has not granted this backlog. */
-  public record Paced() implements Obstacle {}
+  public record Paced() implements BlockReason {}
 
   private final Context context;
   private final StreamTable streams;
@@ -80,9 +80,9 @@ public final class DeliveryRule {
     grantDelay = delayMicros;
   }
 
-  @Nullable Obstacle findObstacle(HeldQueue queue, HeldQueue.Entry entry) {
+  @Nullable BlockReason findBlockReason(HeldQueue queue, HeldQueue.Entry entry) {
     BatchHeader header = entry.header();
-    Obstacle missing = queue.findMissingDependency(header, streams);
+    BlockReason missing = queue.findMissingDependency(header, streams);
     if (missing != null && context.isEnabled(Rule.DELIVER_AFTER_DEPENDENCIES)) {
       return missing;
     }

@@ -41,16 +41,16 @@ final class DeliveryScheduler {
   }
 
   void wake(HeldQueue queue) {
-    if (queue.getObstacle() != null) {
+    if (queue.getBlockReason() != null) {
       cancel(queue);
-      queue.setObstacle(null);
+      queue.setBlockReason(null);
     }
     due.add(queue);
   }
 
-  void block(HeldQueue queue, DeliveryRule.Obstacle obstacle) {
-    queue.setObstacle(obstacle);
-    switch (obstacle) {
+  void block(HeldQueue queue, DeliveryRule.BlockReason blockReason) {
+    queue.setBlockReason(blockReason);
+    switch (blockReason) {
       case DeliveryRule.MissingDependency missing -> {
         dependencyWaiters.register(queue, missing.stream(), missing.sequence());
         StreamState stream = queue.getStream();
@@ -81,7 +81,7 @@ final class DeliveryScheduler {
         remaining--) {
       HeldQueue queue = requesting.removeNext();
       requesting.add(queue);
-      if (queue.getObstacle() instanceof DeliveryRule.MissingDependency missing) {
+      if (queue.getBlockReason() instanceof DeliveryRule.MissingDependency missing) {
         visitor.accept(missing.stream(), missing.sequence());
       }
     }

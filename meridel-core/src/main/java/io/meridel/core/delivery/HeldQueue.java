@@ -32,7 +32,7 @@ final class HeldQueue {
   private long awaitedSequence;
   private long grantWaitStart;
   private boolean reading;
-  private DeliveryRule.@Nullable Obstacle obstacle;
+  private DeliveryRule.@Nullable BlockReason blockReason;
 
   /** The number of leading dependencies of the batch at {@code checkedSequence} that are logged. */
   private int loggedDependencyCount;
@@ -50,12 +50,12 @@ final class HeldQueue {
   }
 
   /** Returns why the next batch waits, or null if the queue is due or has no readable batch. */
-  DeliveryRule.@Nullable Obstacle getObstacle() {
-    return obstacle;
+  DeliveryRule.@Nullable BlockReason getBlockReason() {
+    return blockReason;
   }
 
-  void setObstacle(DeliveryRule.@Nullable Obstacle obstacle) {
-    this.obstacle = obstacle;
+  void setBlockReason(DeliveryRule.@Nullable BlockReason blockReason) {
+    this.blockReason = blockReason;
   }
 
   /** Returns a dependency of the next batch that is not logged. No logged one is examined twice. */

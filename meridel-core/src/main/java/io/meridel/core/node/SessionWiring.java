@@ -19,8 +19,8 @@ record SessionWiring(NodeAssembly parts) implements SessionEnvironment, Componen
   }
 
   @Override
-  public @Nullable RefusalReason findSendObstacle() {
-    return parts.admission.findSendObstacle();
+  public @Nullable RefusalReason findSendBlockReason() {
+    return parts.admission.findSendBlockReason();
   }
 
   @Override

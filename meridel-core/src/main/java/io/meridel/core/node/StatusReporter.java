@@ -72,11 +72,11 @@ public final class StatusReporter {
 
   public NodeStatus createStatus() {
     Roster roster = parts.roster;
-    RefusalReason refusal = parts.admission.findSendObstacle();
+    RefusalReason refusal = parts.admission.findSendBlockReason();
     List<NodeStatus.HeldStatus> held =
         Stream.concat(
                 parts.deliverer.listHeld().stream()
-                    .filter(entry -> entry.obstacle() != null)
+                    .filter(entry -> entry.blockReason() != null)
                     .map(this::describeHeld),
                 listMissing())
             .toList();
@@ -209,7 +209,7 @@ public final class StatusReporter {
   private NodeStatus.HeldStatus describeHeld(Deliverer.HeldStream held) {
     StreamState stream = held.stream();
     String next = Ids.format(stream.getId()) + ":" + (stream.getLogged() + 1);
-    return switch (Objects.requireNonNull(held.obstacle())) {
+    return switch (Objects.requireNonNull(held.blockReason())) {
       case DeliveryRule.MissingDependency missing -> {
         StreamState dependency = parts.streams.get(missing.stream());
         List<String> holders =

@@ -35,10 +35,10 @@ public final class CustodyTransfer {
    * The state of a hand-over.
    *
    * @param remainingBytes an upper bound, which falls as the log is scanned
-   * @param obstacle why the hand-over waits, or an empty string
+   * @param blockReason why the hand-over waits, or an empty string
    */
   public record Progress(
-      boolean done, long transferredBytes, long remainingBytes, String obstacle) {}
+      boolean done, long transferredBytes, long remainingBytes, String blockReason) {}
 
   /**
    * A range that needs {@code copyCount} custodians other than {@code excluded}. Its header has
@@ -100,7 +100,7 @@ public final class CustodyTransfer {
   private long nextScanAt;
   private long transferredBytes;
   private boolean scanStarted;
-  private String obstacle = "";
+  private String blockReason = "";
 
   public CustodyTransfer(
       Context context,
@@ -145,7 +145,7 @@ public final class CustodyTransfer {
         scanStarted && isIdle(),
         transferredBytes,
         scanStarted ? remainingBytes : budget.getPinnedBytes(),
-        obstacle);
+        blockReason);
   }
 
   public void onGrant(Peer custodian, CustodyFrame.CustodyGrant grant) {
@@ -167,7 +167,7 @@ public final class CustodyTransfer {
       startScan();
     }
     scan();
-    obstacle = "";
+    blockReason = "";
     transfers.removeIf(this::advance);
   }
 
@@ -257,7 +257,7 @@ public final class CustodyTransfer {
     int missingCount = transfer.copyCount - transfer.granted.size();
     List<Peer> targets = selectTargets(transfer, missingCount);
     if (targets.size() < missingCount) {
-      obstacle =
+      blockReason =
           "messages %d..%d of stream %s need %d more custodians, and %d reachable servers have room"
               .formatted(
                   range.firstSequence(),

@@ -102,7 +102,7 @@ public final class Admission {
    * includes a loss of all links that is shorter than {@link Timing#DISCOVERY_TIMEOUT_MICROS},
    * which may expire at any moment.
    */
-  public @Nullable RefusalReason findSendObstacle() {
+  public @Nullable RefusalReason findSendBlockReason() {
     RefusalReason refusal = findRefusal();
     return refusal == null && links.getLivePeers().isEmpty()
         ? RefusalReason.NO_SECOND_SERVER

@@ -31,7 +31,7 @@ public final class PredecessorAvailability {
 
   /** Returns the message that the received batches of {@code stream} finally wait for, if any. */
   Frontier findRootDependency(long stream) {
-    return deliverer.findRootObstacle(stream) instanceof DeliveryRule.MissingDependency missing
+    return deliverer.findRootBlockReason(stream) instanceof DeliveryRule.MissingDependency missing
         ? Frontier.of(missing.stream(), missing.sequence())
         : Frontier.EMPTY;
   }
@@ -42,7 +42,7 @@ public final class PredecessorAvailability {
         || (nextSequence <= stream.getReceived() && log.findBatch(id, nextSequence) == null)) {
       return 0;
     }
-    DeliveryRule.Obstacle root = deliverer.findRootObstacle(id);
+    DeliveryRule.BlockReason root = deliverer.findRootBlockReason(id);
     return root == null
             || (root instanceof DeliveryRule.MissingDependency missing && isArriving(missing))
         ? getArrivingPrefix(stream)

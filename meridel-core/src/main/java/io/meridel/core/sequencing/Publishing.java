@@ -88,7 +88,7 @@ public final class Publishing {
             context,
             links,
             this::getSequencingDelayMicros,
-            () -> admission.findSendObstacle() == null);
+            () -> admission.findSendBlockReason() == null);
     this.namedProducers =
         new NamedProducers(
             context.getLog(),
@@ -232,7 +232,7 @@ public final class Publishing {
       frontierCheckedAt = context.getNow();
       if (controlCallbacks.isEmpty()
           && admission.hasCompleteSideStreams()
-          && admission.findSendObstacle() == null) {
+          && admission.findSendBlockReason() == null) {
         publishControl(new ControlRecord.NoOp(), _ -> {});
       }
     }

@@ -115,7 +115,7 @@ public final class ClientSessions implements SessionStore {
     table.removeExpired(context.getWallMillis());
     leases.tick();
     if ((orphanCandidates.isEmpty() && pendingHandovers.isEmpty() && unwrittenReport == null)
-        || environment.findSendObstacle() == RefusalReason.CATCHING_UP) {
+        || environment.findSendBlockReason() == RefusalReason.CATCHING_UP) {
       return;
     }
     // An orphan's cursor is in the previous report, so it is written before the next one.

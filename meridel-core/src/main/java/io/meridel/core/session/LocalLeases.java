@@ -143,30 +143,30 @@ final class LocalLeases {
     void start() {
       State state = findResumable();
       boolean needsRecords = request.persistent() || state != null;
-      RefusalReason sendObstacle = environment.findSendObstacle();
-      RefusalReason obstacle =
-          sendObstacle == RefusalReason.NO_SECOND_SERVER
-              ? sendObstacle
+      RefusalReason sendBlockReason = environment.findSendBlockReason();
+      RefusalReason blockReason =
+          sendBlockReason == RefusalReason.NO_SECOND_SERVER
+              ? sendBlockReason
               : writer.canWrite(key.user()) ? null : RefusalReason.BUDGET_FULL;
-      if (sendObstacle == RefusalReason.DRAINING || sendObstacle == RefusalReason.RETIRED) {
-        listener.onRefused(sendObstacle, "");
+      if (sendBlockReason == RefusalReason.DRAINING || sendBlockReason == RefusalReason.RETIRED) {
+        listener.onRefused(sendBlockReason, "");
         return;
       }
-      if (obstacle != null && needsRecords) {
-        listener.onRefused(obstacle, "a persistent session cannot be stored");
+      if (blockReason != null && needsRecords) {
+        listener.onRefused(blockReason, "a persistent session cannot be stored");
         return;
       }
       revokeBelow(key, epoch);
       leasesByKey.computeIfAbsent(key, _ -> new ArrayList<>(1)).add(this);
       undecided.add(this);
-      claimed = request.keyGenerated() || obstacle != null;
+      claimed = request.keyGenerated() || blockReason != null;
       if (!claimed) {
         long owner = state == null ? Ids.NONE : state.owner();
         writer.add(
             key.user(),
             new SessionUpdate.Claim(key, epoch, context.getSelfId(), request.resume(), owner),
             _ -> claimed = true);
-        claimed = sendObstacle != null && !needsRecords;
+        claimed = sendBlockReason != null && !needsRecords;
       }
       environment.awaitSites(_ -> true, passed -> caughtUp = passed);
       ServerInfo owner = state == null ? null : roster.find(state.owner());

@@ -14,7 +14,7 @@ public interface SessionEnvironment {
   void publish(ControlRecord.SessionUpdates record, Consumer<Frontier> onStored);
 
   /** Returns why an application message cannot be stored now, or null. */
-  @Nullable RefusalReason findSendObstacle();
+  @Nullable RefusalReason findSendBlockReason();
 
   /** Returns whether the log has space for records. That outlasts the space for messages. */
   boolean hasSpaceForRecords();

@@ -44,7 +44,7 @@ final class FakeSessionEnvironment implements SessionEnvironment {
   }
 
   @Override
-  public @Nullable RefusalReason findSendObstacle() {
+  public @Nullable RefusalReason findSendBlockReason() {
     return null;
   }
 

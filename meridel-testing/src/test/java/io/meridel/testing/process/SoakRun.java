@@ -135,7 +135,7 @@ class SoakRun {
   private void startCluster() throws IOException {
     assertThat(SERVERS_PER_SITE).as("--servers-per-site").isGreaterThanOrEqualTo(3);
     // Two of the present servers keep each message of their site, and headers add about a quarter.
-    long trafficMib = RATE * DURATION.toSeconds() * PAYLOAD_BYTES >> 20;
+    long trafficMib = (RATE * DURATION.toSeconds() * PAYLOAD_BYTES) >> 20;
     long pinnedMib = 5 * trafficMib / (2L * SITE_COUNT * (SERVERS_PER_SITE - 1));
     long budgetMib = Math.max(64, 3 * pinnedMib / 2);
     System.out.printf(

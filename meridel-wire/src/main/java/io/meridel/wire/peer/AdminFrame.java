@@ -15,7 +15,7 @@ public sealed interface AdminFrame extends PeerFrame {
   /** {@code done}: no message depends on the copies of the query's leaving servers. */
   @Tag(51)
   record DrainProgress(
-      long queryId, boolean done, long transferredBytes, long remainingBytes, String obstacle)
+      long queryId, boolean done, long transferredBytes, long remainingBytes, String blockReason)
       implements AdminFrame {}
 
   /** Asks what the receiver has of {@code stream} or, if that is none, of {@code producer}. */
