@@ -105,6 +105,22 @@ public final class ClientSubscription implements AutoCloseable {
     table.cancel(id);
   }
 
+  /** Passes the state to the listener before any other event, and continues after its cursor. */
+  void startAfterState(RetainedRequest request, CausalContext context, Duration timeout) {
+    synchronized (table) {
+      receiver.receivedCursor = request.getCursor();
+      receiver.stateCallback =
+          () -> {
+            listener.onState(request.decodeState(clusterId, context));
+            processedCursor = request.getCursor();
+            if (!closed && !executor.hasQueuedTasks()) {
+              listener.onDrained();
+            }
+          };
+    }
+    start(timeout);
+  }
+
   void start(Duration timeout) {
     synchronized (table) {
       // Inside the monitor, so that the id is set before the first event is dispatched.
@@ -210,6 +226,7 @@ public final class ClientSubscription implements AutoCloseable {
     private final int windowBytes;
     private ClientFrame.StartPosition start;
     private Frontier receivedCursor;
+    private @Nullable Runnable stateCallback;
     private long queuedBytes;
     private int unreturnedBytes;
 
@@ -284,8 +301,14 @@ public final class ClientSubscription implements AutoCloseable {
       }
       start = ClientFrame.StartPosition.AFTER_CURSOR;
       receivedCursor = cursor;
-      processedCursor = cursor;
       acknowledgedCursor = cursor;
+      Runnable callback = stateCallback;
+      if (callback == null) {
+        processedCursor = cursor;
+      } else {
+        stateCallback = null;
+        executor.execute(() -> dispatchNotice(callback));
+      }
       if (afterGap) {
         executor.execute(() -> dispatchNotice(() -> listener.onGap(new Token(clusterId, cursor))));
       }

@@ -125,8 +125,31 @@ public final class MeridelClient implements AutoCloseable {
     ClientSubscription subscription =
         new ClientSubscription(
             exchanges, threads, context, getClusterId(), subscriptionOptions, listener);
-    subscription.start(options.connectTimeout);
+    if (!subscriptionOptions.fromState) {
+      subscription.start(options.connectTimeout);
+    } else if (subscriptionOptions.durableName.isEmpty()) {
+      subscription.startAfterState(
+          RetainedRequest.fetchPages(
+              exchanges, subscriptionOptions.filters, options.connectTimeout),
+          context,
+          options.connectTimeout);
+    } else {
+      throw new IllegalArgumentException(
+          "startAtState excludes a durable name; use getRetainedState and startAfter its cursor");
+    }
     return subscription;
+  }
+
+  /**
+   * Returns the retained messages that match any of {@code filters}, or all if there is none. The
+   * state covers what the server's component has acknowledged, except messages that are held.
+   *
+   * @throws MeridelException if the server declines, or none sends a part within the connect
+   *     timeout
+   */
+  public RetainedState getRetainedState(String... filters) {
+    return RetainedRequest.fetchPages(exchanges, List.of(filters), options.connectTimeout)
+        .decodeState(getClusterId(), context);
   }
 
   /** Deletes a durable subscription at the present server. */

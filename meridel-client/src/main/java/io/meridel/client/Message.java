@@ -6,6 +6,8 @@ import io.meridel.wire.client.Token;
 import io.meridel.wire.message.Header;
 import io.meridel.wire.message.MessageId;
 import io.meridel.wire.message.MessageReader;
+import io.meridel.wire.message.RetainedBlocks;
+import io.meridel.wire.message.RetainedMessage;
 import java.nio.ByteBuffer;
 import java.nio.charset.StandardCharsets;
 import java.util.List;
@@ -16,6 +18,7 @@ public final class Message {
   private final Origin origin;
   private final MessageId id;
   private final long streamSequence;
+  private final boolean fromState;
   private @Nullable MessageReader reader;
   private byte @Nullable [] subject;
   private byte @Nullable [] payload;
@@ -26,6 +29,38 @@ public final class Message {
     this.id = id;
     this.streamSequence = streamSequence;
     this.reader = reader;
+    this.fromState = false;
+  }
+
+  /** Creates a message of the retained state. */
+  Message(long clusterId, RetainedMessage value, Frontier cursor) {
+    RetainedMessage.Origin batch = value.origin();
+    this.origin =
+        new Origin(
+            clusterId,
+            batch.stream(),
+            batch.site(),
+            batch.dependencies(),
+            cursor,
+            Ids.NONE,
+            false,
+            batch.timestampMillis());
+    this.id = value.id();
+    this.streamSequence = value.streamSequence();
+    this.subject = value.subject().getBytes(StandardCharsets.UTF_8);
+    this.headers = Header.decodeAll(ByteBuffer.wrap(value.encodedHeaders()));
+    this.payload = value.payload();
+    this.fromState = true;
+  }
+
+  /** Returns whether the message was published as retained. With no payload it is a deletion. */
+  public boolean isRetained() {
+    return getHeaders().contains(RetainedBlocks.MARKER);
+  }
+
+  /** Returns whether the message comes from the retained state, and so is in no view. */
+  public boolean isFromState() {
+    return fromState;
   }
 
   public MessageId getId() {
@@ -80,8 +115,14 @@ public final class Message {
         origin.clusterId(), origin.dependencies().advance(origin.stream(), streamSequence));
   }
 
-  /** Returns the cursor from which a subscription at any server resumes after this message. */
+  /**
+   * Returns the cursor from which a subscription at any server resumes after this message. No
+   * cursor lies inside a retained state, so each of its messages but the last has the empty one.
+   */
   public Token getCursor() {
+    if (fromState) {
+      return new Token(origin.clusterId(), origin.cursorBefore());
+    }
     return new Token(
         origin.clusterId(), origin.cursorBefore().advance(origin.stream(), streamSequence));
   }

@@ -12,6 +12,14 @@ public interface SubscriptionListener {
   /** The message is already in the client's causal context. */
   void onMessage(Message message);
 
+  /**
+   * The first event after {@link SubscriptionOptions#startAtState}. The default passes each message
+   * to {@link #onMessage}.
+   */
+  default void onState(RetainedState state) {
+    state.messages().forEach(this::onMessage);
+  }
+
   default void onView(View view) {}
 
   /**

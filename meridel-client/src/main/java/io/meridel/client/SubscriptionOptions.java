@@ -16,6 +16,7 @@ public final class SubscriptionOptions {
   final List<String> filters = new ArrayList<>();
   ClientFrame.StartPosition start = ClientFrame.StartPosition.BEGINNING;
   @Nullable Token cursor;
+  boolean fromState;
   boolean withViews;
   String durableName = "";
   int windowBytes = 16 << 20;
@@ -29,11 +30,12 @@ public final class SubscriptionOptions {
   }
 
   /**
-   * Starts at the oldest retained message. If older ones were trimmed, {@link
+   * Starts at the oldest message in the log. If older ones were trimmed, {@link
    * SubscriptionListener#onGap} comes first.
    */
   public SubscriptionOptions startAtEarliest() {
     start = ClientFrame.StartPosition.EARLIEST;
+    fromState = false;
     cursor = null;
     return this;
   }
@@ -41,6 +43,18 @@ public final class SubscriptionOptions {
   /** Starts after what the server has delivered. */
   public SubscriptionOptions startAtLatest() {
     start = ClientFrame.StartPosition.LATEST;
+    fromState = false;
+    cursor = null;
+    return this;
+  }
+
+  /**
+   * Starts with the retained state, in {@link SubscriptionListener#onState}, and continues with
+   * every later message. It excludes a durable name.
+   */
+  public SubscriptionOptions startAtState() {
+    start = ClientFrame.StartPosition.AFTER_CURSOR;
+    fromState = true;
     cursor = null;
     return this;
   }
@@ -48,6 +62,7 @@ public final class SubscriptionOptions {
   /** Starts after a cursor from any server of the cluster. */
   public SubscriptionOptions startAfter(Token cursor) {
     start = ClientFrame.StartPosition.AFTER_CURSOR;
+    fromState = false;
     this.cursor = cursor;
     return this;
   }
@@ -94,8 +109,8 @@ public final class SubscriptionOptions {
 
   /**
    * Makes a message's subject, headers and payload readable only during its callback. This saves
-   * their copy and allocation. It is off because a retained message then has no content; turn it on
-   * above a few hundred thousand messages a second. See journal/client-data-path.md.
+   * their copy and allocation. It is off because a message that the app keeps then has no content;
+   * turn it on above a few hundred thousand messages a second. See journal/client-data-path.md.
    */
   public SubscriptionOptions setBorrowMessages(boolean borrowMessages) {
     this.borrowMessages = borrowMessages;

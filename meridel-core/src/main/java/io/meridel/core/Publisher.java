@@ -18,7 +18,8 @@ public interface Publisher {
    *
    * @param token the messages' causal predecessors. In a session's first run it includes the token
    *     of the producer's last acknowledged message.
-   * @param block a validated, uncompressed message block, which is opaque to the node
+   * @param block a validated, uncompressed message block, which is opaque to the node. One with
+   *     retained messages is in an envelope of {@code RetainedBlocks}.
    */
   void publish(long firstSequence, int count, Frontier token, SharedBuffer block);
 

@@ -15,7 +15,7 @@ import java.util.List;
  * @param dependencies the causal predecessors in other streams. In a stream's first batch this is
  *     the opening frontier, and later batches omit the entries that it implies.
  * @param custodians the two servers asked to keep the batch until it is stable
- * @param acknowledgedSequence the prefix of the stream that two custodians each have confirmed
+ * @param flaggedAcknowledgedSequence {@link #acknowledgedSequence} and {@link #RETAINED_FLAG}
  * @param runs the names of the messages, in stream order
  * @param controlRecords empty for application messages. Otherwise the batch has no body and each of
  *     its messages is the control record at the same index.
@@ -31,10 +31,16 @@ public record BatchHeader(
     long timestampMillis,
     Frontier dependencies,
     List<Long> custodians,
-    long acknowledgedSequence,
+    long flaggedAcknowledgedSequence,
     List<ProducerRun> runs,
     List<ControlRecord> controlRecords) {
   public static final Codec<BatchHeader> CODEC = Codec.derive(BatchHeader.class);
+
+  /**
+   * Marks a batch with retained messages. It is a bit that no sequence number has, because a client
+   * of protocol version 1 rejects a header with a further field.
+   */
+  public static final long RETAINED_FLAG = 1L << 62;
 
   public BatchHeader {
     if (firstSequence < 1 || firstSequence > Frontier.MAX_SEQUENCE || runs.isEmpty()) {
@@ -42,6 +48,16 @@ public record BatchHeader(
           "firstSequence " + firstSequence + " must be in 1..2^61 and runs must not be empty");
     }
     runs = ProducerRuns.copyOf(runs);
+  }
+
+  /** Returns the prefix of the stream that two custodians each have confirmed. */
+  public long acknowledgedSequence() {
+    return flaggedAcknowledgedSequence & ~RETAINED_FLAG;
+  }
+
+  /** Returns whether the body has retained messages, and ends with their contexts. */
+  public boolean hasRetained() {
+    return (flaggedAcknowledgedSequence & RETAINED_FLAG) != 0;
   }
 
   /** Counts the messages, in constant time. */

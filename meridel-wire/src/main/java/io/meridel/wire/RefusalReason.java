@@ -23,7 +23,10 @@ public enum RefusalReason {
   SEQUENCE_EXPIRED,
 
   /** The message waited too long for its producer's share of an overloaded cluster. */
-  OVERLOADED;
+  OVERLOADED,
+
+  /** The message would make the retained state exceed its quota. */
+  RETAINED_QUOTA;
 
   /** Returns the code that users see, such as {@code budget_full}. */
   public String getCode() {

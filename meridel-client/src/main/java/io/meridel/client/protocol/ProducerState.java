@@ -295,6 +295,8 @@ public final class ProducerState<T> {
                 "the producer used the sequence number of this message or an earlier one too long ago to compare the content; continue after its last sequence number";
             case OVERLOADED ->
                 "the cluster is overloaded, and this message or an earlier one waited too long for admission";
+            case RETAINED_QUOTA ->
+                "this message or an earlier one would make the retained state exceed its quota; delete retained subjects";
             default -> "the server refused the message or an earlier one";
           });
     }

@@ -143,6 +143,7 @@ public final class BaselineAdoption {
   }
 
   void adopt(NodeSnapshot baseline, long firstStagedIndex) {
+    replicatedState.prepareAdoption(baseline);
     Frontier delivered = baseline.position().delivered();
 
     List<StreamState.Snapshot> streams =

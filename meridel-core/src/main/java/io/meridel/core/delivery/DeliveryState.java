@@ -16,6 +16,7 @@ import io.meridel.wire.ProducerRun;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.List;
+import java.util.function.ObjLongConsumer;
 
 /** Applies deliveries to the node's state, in the same way while running and during recovery. */
 public final class DeliveryState {
@@ -23,6 +24,7 @@ public final class DeliveryState {
   private final StreamTable streams;
   private final MessageCounts counts;
   private final ControlHandler controlHandler;
+  private final ObjLongConsumer<DeliveredBatch> retainedHandler;
   private final ProducerMarks marks;
   private final DigestExpiry digestExpiry;
 
@@ -31,12 +33,18 @@ public final class DeliveryState {
     void apply(ControlRecord record, long stream, long sequence);
   }
 
+  /** {@code retainedHandler} gets each batch with retained messages, and its journal index. */
   public DeliveryState(
-      Context context, StreamTable streams, MessageCounts counts, ControlHandler controlHandler) {
+      Context context,
+      StreamTable streams,
+      MessageCounts counts,
+      ControlHandler controlHandler,
+      ObjLongConsumer<DeliveredBatch> retainedHandler) {
     this.context = context;
     this.streams = streams;
     this.counts = counts;
     this.controlHandler = controlHandler;
+    this.retainedHandler = retainedHandler;
     this.marks = new ProducerMarks(context.getLog(), counts);
     this.digestExpiry = new DigestExpiry(context.getLog(), streams);
   }
@@ -67,7 +75,7 @@ public final class DeliveryState {
     DeliveredBatch batch =
         new DeliveredBatch(
             header.stream(),
-            header.firstSequence(),
+            header.firstSequence() | (header.hasRetained() ? BatchHeader.RETAINED_FLAG : 0),
             lastSequence,
             opening,
             header.runs(),
@@ -103,6 +111,9 @@ public final class DeliveryState {
       streams.markFirstDelivery(stream, batch.opening(), journalIndex);
     }
     streams.advanceLogged(stream, batch.lastSequence());
+    if (batch.hasRetained()) {
+      retainedHandler.accept(batch, journalIndex);
+    }
     boolean control = !batch.controlRecords().isEmpty();
     batch.forEachRun(
         (run, sequence, duplicateCount) -> {

@@ -1,5 +1,6 @@
 package io.meridel.core.journal;
 
+import io.meridel.wire.BatchHeader;
 import io.meridel.wire.ControlRecord;
 import io.meridel.wire.Frontier;
 import io.meridel.wire.ProducerId;
@@ -9,13 +10,14 @@ import java.util.List;
 /**
  * The delivery of one batch, with all that recovery and subscriptions need of its header.
  *
+ * @param flaggedFirstSequence {@link #firstSequence} and {@link BatchHeader#RETAINED_FLAG}
  * @param opening the stream's opening frontier in its first batch, else empty
  * @param duplicateCounts for each run, how many leading messages were delivered earlier; empty if
  *     there are none
  */
 public record DeliveredBatch(
     long stream,
-    long firstSequence,
+    long flaggedFirstSequence,
     long lastSequence,
     Frontier opening,
     List<ProducerRun> runs,
@@ -39,6 +41,14 @@ public record DeliveredBatch(
         List.of(range));
   }
 
+  public long firstSequence() {
+    return flaggedFirstSequence & ~BatchHeader.RETAINED_FLAG;
+  }
+
+  public boolean hasRetained() {
+    return (flaggedFirstSequence & BatchHeader.RETAINED_FLAG) != 0;
+  }
+
   /** Returns whether this passes over a lost range instead of delivering a batch. */
   public boolean isLoss() {
     return runs.getFirst().producer().equals(LOSS_PRODUCER);
@@ -50,7 +60,7 @@ public record DeliveredBatch(
 
   /** Calls {@code visitor} for each run in order. */
   public void forEachRun(RunVisitor visitor) {
-    long sequence = firstSequence;
+    long sequence = firstSequence();
     for (int index = 0; index < runs.size(); index++) {
       visitor.visit(runs.get(index), sequence, getDuplicateCount(index));
       sequence += runs.get(index).count();

@@ -5,6 +5,7 @@ import io.meridel.core.stream.StreamState;
 import io.meridel.wire.Codec;
 import io.meridel.wire.ControlRecord;
 import io.meridel.wire.Frontier;
+import io.meridel.wire.ProducerRun;
 import io.meridel.wire.Tag;
 import io.meridel.wire.peer.RepairFrame;
 import java.util.List;
@@ -123,6 +124,35 @@ public record JournalRecord(JournalPosition before, Event event) {
   public record SpillChanged(
       long scanIndex, Frontier gap, List<SpillFile> addedFiles, List<Long> removedFileIds)
       implements Event {}
+
+  /**
+   * The files {@code fileIds}, in this order, are the retained state at {@code cursor}. That covers
+   * the deliveries before {@code endIndex}.
+   */
+  @Tag(70)
+  public record RetainedSaved(List<Long> fileIds, Frontier cursor, long endIndex)
+      implements Event {}
+
+  /**
+   * The files of the retained state lack {@code deliveries}, and what {@code missing} covers. Only
+   * a peer's state can supply the latter.
+   */
+  @Tag(71)
+  public record RetainedUnsaved(List<RetainedDelivery> deliveries, Frontier missing)
+      implements Event {}
+
+  /**
+   * The delivery of a batch with retained messages.
+   *
+   * @param duplicateCounts as in {@link DeliveredBatch}
+   * @param duplicates the messages that those counts name
+   */
+  public record RetainedDelivery(
+      long journalIndex,
+      long stream,
+      long firstSequence,
+      List<Integer> duplicateCounts,
+      List<ProducerRun> duplicates) {}
 
   /** A spill file, and the offset of its index block. */
   public record SpillFile(long id, long indexOffset) {}

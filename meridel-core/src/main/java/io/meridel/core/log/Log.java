@@ -136,6 +136,9 @@ public interface Log extends StreamArchive {
   /** Returns the files with the copies of adopted baselines. */
   SpillFiles getBaselineFiles();
 
+  /** Returns the files of the retained state. */
+  SpillFiles getRetainedFiles();
+
   /** Returns all segments, oldest first, in time linear in their number. */
   List<SegmentInfo> listSegments();
 

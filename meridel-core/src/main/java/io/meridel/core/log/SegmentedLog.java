@@ -46,6 +46,7 @@ public final class SegmentedLog implements Log {
   private final Scrubber scrubber;
   private final SpillFiles spillFiles;
   private final SpillFiles baselineFiles;
+  private final SpillFiles retainedFiles;
   private Runnable durableListener = () -> {};
   private SegmentObserver observer = SegmentObserver.NONE;
   private long budgetBytes;
@@ -96,6 +97,7 @@ public final class SegmentedLog implements Log {
     scrubber = new Scrubber(parts, rewriter);
     spillFiles = new SpillFiles(".spill", disk, blocks, tasks);
     baselineFiles = new SpillFiles(".baseline", disk, blocks, tasks);
+    retainedFiles = new SpillFiles(".retained", disk, blocks, tasks);
   }
 
   @Override
@@ -287,6 +289,7 @@ public final class SegmentedLog implements Log {
     return foreignBytes
         + spillFiles.getTotalBytes()
         + baselineFiles.getTotalBytes()
+        + retainedFiles.getTotalBytes()
         + parts.manifests().getTotals().metadataBytes();
   }
 
@@ -333,6 +336,11 @@ public final class SegmentedLog implements Log {
   @Override
   public SpillFiles getBaselineFiles() {
     return baselineFiles;
+  }
+
+  @Override
+  public SpillFiles getRetainedFiles() {
+    return retainedFiles;
   }
 
   @Override
@@ -473,6 +481,7 @@ public final class SegmentedLog implements Log {
         - foreignBytes
         - spillFiles.getTotalBytes()
         - baselineFiles.getTotalBytes()
+        - retainedFiles.getTotalBytes()
         - parts.manifests().getTotals().checkpointedBytes()
         - tail.computeReservedBytes()
         - 2 * MarkRun.computeFileBytes(marks.countUnwrittenEntries())
@@ -493,7 +502,11 @@ public final class SegmentedLog implements Log {
     files.remove(FileNames.MANIFEST);
     files
         .keySet()
-        .removeIf(name -> spillFiles.isSpillFile(name) || baselineFiles.isSpillFile(name));
+        .removeIf(
+            name ->
+                spillFiles.isSpillFile(name)
+                    || baselineFiles.isSpillFile(name)
+                    || retainedFiles.isSpillFile(name));
     long firstReplayed = Math.max(1, manifest.replayStart().segment());
     files.forEach(
         (name, size) -> {

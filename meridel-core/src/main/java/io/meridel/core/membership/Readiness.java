@@ -40,6 +40,7 @@ public final class Readiness {
   private boolean isolated;
   private boolean probed;
   private boolean adopting;
+  private boolean restoringRetained;
 
   public Readiness(
       Context context,
@@ -57,12 +58,17 @@ public final class Readiness {
   }
 
   public boolean isReady() {
-    return (caughtUp || isolated) && !adopting;
+    return (caughtUp || isolated) && !adopting && !restoringRetained;
   }
 
   /** Withdraws readiness while a peer's baseline is being adopted. */
   public void setAdopting(boolean adopting) {
     this.adopting = adopting;
+  }
+
+  /** Withdraws readiness while the retained state is read from files or copied from a peer. */
+  public void setRestoringRetained(boolean restoringRetained) {
+    this.restoringRetained = restoringRetained;
   }
 
   /** Returns whether the log belongs to a founded cluster. */

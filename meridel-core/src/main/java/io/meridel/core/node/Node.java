@@ -5,6 +5,7 @@ import io.meridel.core.Publisher;
 import io.meridel.core.Subscription;
 import io.meridel.core.admin.Administration;
 import io.meridel.core.group.Groups;
+import io.meridel.core.retained.RetainedSource;
 import io.meridel.core.session.SessionStore;
 import io.meridel.wire.CausalOrder;
 import io.meridel.wire.Frontier;
@@ -84,6 +85,8 @@ public interface Node {
    * acknowledged by now, or false if that takes over 3 s.
    */
   void awaitComponent(Consumer<Boolean> action);
+
+  RetainedSource getRetained();
 
   /** Returns the client sessions that all servers share. */
   SessionStore getSessions();

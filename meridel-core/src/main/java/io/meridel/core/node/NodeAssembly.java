@@ -20,6 +20,8 @@ import io.meridel.core.membership.Readiness;
 import io.meridel.core.membership.ViewInstaller;
 import io.meridel.core.replication.Replicator;
 import io.meridel.core.replication.ReserveGate;
+import io.meridel.core.retained.RetainedBatches;
+import io.meridel.core.retained.RetainedStore;
 import io.meridel.core.retention.BacklogAdmission;
 import io.meridel.core.retention.Budget;
 import io.meridel.core.retention.Custody;
@@ -70,6 +72,8 @@ public final class NodeAssembly implements ReplicatedState {
   public final Custody custody;
   public final Groups groups;
   public final Subscriptions subscriptions;
+  public final RetainedBatches retainedBatches = new RetainedBatches();
+  public final RetainedStore retained;
   public final DeliveryState deliveryState;
   public final Deliverer deliverer;
   public final GrantPolicy grantPolicy;
@@ -101,7 +105,9 @@ public final class NodeAssembly implements ReplicatedState {
     custody = new Custody(context, streams, journal, syncQueue, budget);
     groups = new Groups(context, roster, view);
     subscriptions = new Subscriptions(context, journal, streams, roster, view, this::readBatch);
-    deliveryState = new DeliveryState(context, streams, counts, this::deliverControlRecord);
+    deliveryState =
+        new DeliveryState(
+            context, streams, counts, this::deliverControlRecord, retainedBatches::onDelivered);
     grantPolicy = new GrantPolicy(context, subscriptions, view);
     DeliveryRule deliveryRule = new DeliveryRule(context, streams, links, view, budget, losses);
 
@@ -155,6 +161,16 @@ public final class NodeAssembly implements ReplicatedState {
     barrier = new ComponentBarrier(context, streams, deliverer, new SessionWiring(this));
     sessions = new ClientSessions(context, roster, new SessionWiring(this));
     retention = new RetentionAssembly(this);
+    retained =
+        new RetainedStore(
+            context,
+            streams,
+            journal,
+            links,
+            retainedBatches,
+            this::readBatch,
+            budget::hasReserve,
+            retention.adoption::isPending);
     administration = AdminWiring.createAdministration(this);
   }
 
@@ -167,6 +183,7 @@ public final class NodeAssembly implements ReplicatedState {
     controlRecords.addAll(administration.listRecords());
     List<JournalRecord.Event> localEvents = new ArrayList<>(journal.listLocalEvents());
     localEvents.addAll(administration.listLocalEvents());
+    localEvents.addAll(retainedBatches.listLocalEvents());
     return new NodeSnapshot(
         readiness.isEstablished(),
         journal.getHead(),
@@ -186,6 +203,11 @@ public final class NodeAssembly implements ReplicatedState {
   public void clearSuperseded() {
     sessions.clear();
     administration.durableSubscriptions.clearShared();
+  }
+
+  @Override
+  public void prepareAdoption(NodeSnapshot baseline) {
+    retained.prepareAdoption(baseline.localEvents(), baseline.position().delivered());
   }
 
   @Override

@@ -12,6 +12,7 @@ import io.meridel.core.group.Groups;
 import io.meridel.core.link.Links;
 import io.meridel.core.link.Peer;
 import io.meridel.core.log.Log;
+import io.meridel.core.retained.RetainedSource;
 import io.meridel.core.runtime.Context;
 import io.meridel.core.session.SessionStore;
 import io.meridel.core.stream.StreamRange;
@@ -27,6 +28,7 @@ import io.meridel.wire.peer.MembershipFrame;
 import io.meridel.wire.peer.PeerFrame;
 import io.meridel.wire.peer.RepairFrame;
 import io.meridel.wire.peer.ReplicationFrame;
+import io.meridel.wire.peer.RetainedFrame;
 import io.meridel.wire.peer.RetentionFrame;
 import io.meridel.wire.peer.SequencingFrame;
 import io.meridel.wire.peer.ServerState;
@@ -92,6 +94,8 @@ public final class ProtocolNode implements Node {
     parts.sessions.runCycle();
     parts.publishing.runCycle();
     parts.sequencer.runCycle();
+    parts.retained.runCycle();
+    parts.readiness.setRestoringRetained(parts.retained.isRestoring());
     parts.retention.runCycle();
     context.getLog().commit();
     return context.getExternalDeadline();
@@ -195,6 +199,7 @@ public final class ProtocolNode implements Node {
               new StreamRange(
                   withdrawal.stream(), withdrawal.firstSequence(), withdrawal.lastSequence()),
               withdrawal.acknowledged());
+      case RetainedFrame retained -> parts.retained.onFrame(peer, retained);
       case RetentionFrame lease -> parts.leases.onFrame(peer, lease);
       case RepairFrame.RangeRequest request ->
           parts.retention.rangeServer.onRangeRequest(peer, request);
@@ -271,6 +276,11 @@ public final class ProtocolNode implements Node {
   @Override
   public void awaitComponent(Consumer<Boolean> action) {
     parts.barrier.add(_ -> true, action);
+  }
+
+  @Override
+  public RetainedSource getRetained() {
+    return parts.retained;
   }
 
   @Override

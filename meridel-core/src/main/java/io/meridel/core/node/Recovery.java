@@ -39,6 +39,7 @@ public final class Recovery implements Log.Replay {
     if (recovery.lastRolledBackIndex >= 0) {
       parts.retention.baselines.writeCheckpoint();
     }
+    parts.retained.completeRecovery();
     parts.installer.start();
     parts.administration.completeRecovery();
   }
@@ -65,6 +66,7 @@ public final class Recovery implements Log.Replay {
     parts.retention.restore(snapshot.retention());
     parts.administration.restore(snapshot.administration());
     snapshot.localEvents().forEach(parts.administration::replay);
+    snapshot.localEvents().forEach(parts.retainedBatches::applyEvent);
   }
 
   @Override
@@ -149,6 +151,8 @@ public final class Recovery implements Log.Replay {
           JournalRecord.DrainChanged _,
           JournalRecord.BudgetChanged _ ->
           parts.administration.replay(event);
+      case JournalRecord.RetainedSaved _, JournalRecord.RetainedUnsaved _ ->
+          parts.retainedBatches.applyEvent(event);
       case JournalRecord.Flushed _,
           JournalRecord.Abandoned _,
           JournalRecord.RolledBack _,

@@ -182,7 +182,8 @@ public final class RetentionAssembly {
   /** Must be the last part of a cycle, since it may capture a checkpoint. */
   public void runCycle() {
     parts.ledger.runCycle();
-    reclaimer.runCycle(pins::getLimitIndex, getStagingIndex());
+    reclaimer.runCycle(
+        () -> Math.min(pins.getLimitIndex(), parts.retained.getPinIndex()), getStagingIndex());
     parts.deliverer.setWaitingForSpace(reclaimer.mustDeliveryWait());
     parts.budget.update(parts.view.getDigest() == parts.roster.getDigest());
     if (reclaimer.getMissingBytes() > 0

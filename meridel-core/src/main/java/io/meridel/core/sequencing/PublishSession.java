@@ -10,6 +10,7 @@ import io.meridel.wire.ProducerRun;
 import io.meridel.wire.RefusalReason;
 import io.meridel.wire.SendHistory;
 import io.meridel.wire.SharedBuffer;
+import io.meridel.wire.message.RetainedBlocks;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.List;
@@ -307,7 +308,7 @@ final class PublishSession implements Publisher {
 
   /** Moves the first queued run to the submitted ones. */
   private Submission createSubmission() {
-    Entry entry = queued.remove();
+    Entry entry = fixRetainedContext(queued.remove());
     submitted.add(entry);
     admission.getBudget().addSubmittedBytes(entry.block().size());
     endPredecessorWait();
@@ -322,6 +323,24 @@ final class PublishSession implements Publisher {
             complete(receipt);
           }
         });
+  }
+
+  /**
+   * Decides at a run's first submission what its retained messages replace. That becomes the run's
+   * token, so each copy is delivered after it.
+   */
+  private Entry fixRetainedContext(Entry entry) {
+    if (entry.run().firstSequence() <= highestSubmittedSequence
+        || !RetainedBlocks.isEnvelope(entry.block())) {
+      return entry;
+    }
+    Frontier predecessors = admission.getDependencies().join(entry.token());
+    long mark = context.getLog().getProducerMark(entry.run().producer());
+    SharedBuffer envelope =
+        RetainedBlocks.createEnvelope(
+            entry.block(), new RetainedBlocks.Context(predecessors, mark));
+    entry.block().release();
+    return new Entry(entry.run(), predecessors, List.of(), envelope, entry.acceptedAt(), 0);
   }
 
   private void complete(Submission.Receipt receipt) {

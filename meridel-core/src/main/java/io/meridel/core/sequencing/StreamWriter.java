@@ -20,6 +20,7 @@ import io.meridel.wire.BatchHeader;
 import io.meridel.wire.Frontier;
 import io.meridel.wire.Ids;
 import io.meridel.wire.SharedBuffer;
+import io.meridel.wire.message.RetainedBlocks;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.HashMap;
@@ -360,6 +361,8 @@ final class StreamWriter {
     timestampMillis = Math.max(timestampMillis, context.getWallMillis());
     List<Long> viewMembers = viewId == view.getId() ? List.of() : view.getMembers();
     viewId = view.getId();
+    boolean hasRetained =
+        submissions.stream().anyMatch(submission -> RetainedBlocks.isEnvelope(submission.block()));
     return new BatchHeader(
         stream,
         nextSequence,
@@ -371,7 +374,7 @@ final class StreamWriter {
         timestampMillis,
         dependencies,
         custodians,
-        tracker.getAcknowledgedSequence(),
+        tracker.getAcknowledgedSequence() | (hasRetained ? BatchHeader.RETAINED_FLAG : 0),
         submissions.stream().map(Submission::run).toList(),
         submissions.stream().flatMap(submission -> submission.controlRecords().stream()).toList());
   }

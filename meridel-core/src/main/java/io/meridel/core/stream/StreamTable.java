@@ -103,6 +103,11 @@ public final class StreamTable {
 
   /** Notes that the journal record at {@code journalIndex} delivers the stream's first batch. */
   public void markFirstDelivery(StreamState stream, Frontier opening, long journalIndex) {
+    stream.markFirstDelivery(opening, recordImplied(opening), journalIndex);
+  }
+
+  /** Notes the entries that {@code opening} implies, and returns their highest generation. */
+  private long recordImplied(Frontier opening) {
     long openingGeneration = 0;
     for (int index = 0; index < opening.size(); index++) {
       StreamState implied = streams.peek(opening.getStreamAt(index));
@@ -112,7 +117,7 @@ public final class StreamTable {
             Math.max(implied.maxImpliedSequence, opening.getSequenceAt(index));
       }
     }
-    stream.markFirstDelivery(opening, openingGeneration, journalIndex);
+    return openingGeneration;
   }
 
   /**
@@ -252,6 +257,7 @@ public final class StreamTable {
    */
   public void adopt(StreamState.Snapshot snapshot, long journalIndex) {
     get(snapshot.id()).adopt(snapshot, journalIndex);
+    recordImplied(getOpening(snapshot.id()));
   }
 
   public void restore(List<StreamState.Snapshot> snapshots) {

@@ -24,6 +24,7 @@ import java.util.Map;
  *     (journal/design-alternatives.md).
  * @param pacedMerges see {@link NodeConfig}
  * @param maxPayload the largest payload of a message
+ * @param retainedQuota the bound on the retained state, which every server keeps in its heap
  * @param maxConnections the bound on client connections, native and MQTT together
  * @param timeScale the factor on every interval and timeout of the protocol. Above 1 it divides the
  *     CPU time of heartbeats. It is 1 because failover is slower by the same factor; raise it on
@@ -39,6 +40,7 @@ public record Settings(
     int relayFanout,
     boolean pacedMerges,
     ByteSize maxPayload,
+    ByteSize retainedQuota,
     int maxConnections,
     int timeScale) {
   private static final NodeConfig NODE_DEFAULTS = NodeConfig.createDefault("", List.of());
@@ -53,6 +55,7 @@ public record Settings(
           NODE_DEFAULTS.relayFanout(),
           NODE_DEFAULTS.pacedMerges(),
           new ByteSize(1 << 20),
+          new ByteSize(512 << 20),
           20_000,
           1);
 

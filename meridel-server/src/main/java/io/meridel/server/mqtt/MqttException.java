@@ -31,7 +31,8 @@ final class MqttException extends RuntimeException {
   static MqttException fromRefusal(RefusalReason reason, String detail) {
     Disconnect code =
         switch (reason) {
-          case BUDGET_FULL, DISK_FULL, TOO_MANY_SIDE_STREAMS -> Disconnect.QUOTA_EXCEEDED;
+          case BUDGET_FULL, DISK_FULL, TOO_MANY_SIDE_STREAMS, RETAINED_QUOTA ->
+              Disconnect.QUOTA_EXCEEDED;
           case TOO_LARGE -> Disconnect.PACKET_TOO_LARGE;
           case NOT_AUTHORIZED -> Disconnect.NOT_AUTHORIZED;
           case INVALID_MESSAGE -> Disconnect.TOPIC_NAME_INVALID;

@@ -14,9 +14,11 @@ import io.meridel.wire.client.ErrorCode;
 import io.meridel.wire.client.ServerFrame;
 import io.meridel.wire.message.SubjectFilter;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CompletionException;
 import java.util.concurrent.Executor;
@@ -43,6 +45,8 @@ final class NativeRequests {
   private final GroupRequests groups;
   private final StripeWriter batchWriter;
   private final Map<Long, NativeSubscription> subscriptions = new HashMap<>();
+
+  private final Set<RetainedTransfer> transfers = new HashSet<>();
 
   /** The action that ends each request or membership. */
   private final Map<Long, Runnable> cancellations = new HashMap<>();
@@ -90,6 +94,8 @@ final class NativeRequests {
       }
       case ClientFrame.Cancel(long id) -> endRequest(id);
       case ClientFrame.Subscribe request -> beginRequest(request.id(), () -> subscribe(request));
+      case ClientFrame.GetRetained request ->
+          beginRequest(request.id(), () -> sendRetained(request));
       case ClientFrame.JoinGroup request -> beginRequest(request.id(), () -> joinGroup(request));
       case ClientFrame.AwaitStable(long id, Frontier token) ->
           runQuery(
@@ -141,6 +147,7 @@ final class NativeRequests {
 
   void resumeSubscriptions() {
     subscriptions.values().forEach(NativeSubscription::resume);
+    transfers.forEach(RetainedTransfer::resume);
   }
 
   void close() {
@@ -163,14 +170,42 @@ final class NativeRequests {
     }
   }
 
+  private List<SubjectFilter> parseFilters(List<String> texts) {
+    return (texts.isEmpty() ? List.of("#") : texts)
+        .stream()
+            .map(text -> Subscriber.parseFilter(text, services.getConfig(), permissions))
+            .toList();
+  }
+
+  private void sendRetained(ClientFrame.GetRetained request) {
+    SessionException.checkLimit(
+        "filters in a request",
+        request.filters().size(),
+        SessionConfig.MAX_FILTERS_PER_SUBSCRIPTION);
+    List<SubjectFilter> filters = parseFilters(request.filters());
+    long id = request.id();
+    reserveRequest(id);
+    awaitResult(
+        id,
+        services.queries.awaitComponent().thenCompose(_ -> services.readRetainedSnapshot()),
+        snapshot -> {
+          RetainedTransfer transfer =
+              new RetainedTransfer(id, client, output, snapshot, filters, () -> endRequest(id));
+          transfers.add(transfer);
+          cancellations.put(
+              id,
+              () -> {
+                transfer.close();
+                transfers.remove(transfer);
+              });
+          transfer.resume();
+        });
+  }
+
   private void subscribe(ClientFrame.Subscribe request) {
     long id = request.id();
     // Parsed first, so that an invalid request creates no durable subscription.
-    List<SubjectFilter> filters =
-        (request.filters().isEmpty() ? List.of("#") : request.filters())
-            .stream()
-                .map(text -> Subscriber.parseFilter(text, services.getConfig(), permissions))
-                .toList();
+    List<SubjectFilter> filters = parseFilters(request.filters());
     Subscription.Start start =
         switch (request.start()) {
           case BEGINNING, EARLIEST -> new Subscription.Start.Earliest();

@@ -4,6 +4,7 @@ import io.meridel.core.NodeListener;
 import io.meridel.core.NodeStatus;
 import io.meridel.core.Subscription;
 import io.meridel.core.node.Node;
+import io.meridel.core.retained.RetainedSnapshot;
 import io.meridel.server.loop.NodeLoop;
 import io.meridel.wire.CausalOrder;
 import io.meridel.wire.Frontier;
@@ -59,22 +60,46 @@ final class PendingQueries implements NodeListener {
 
   /** Answers once this server has delivered what its component has acknowledged by now. */
   CompletableFuture<Long> findLastSequence(ProducerId name) {
-    CompletableFuture<Boolean> caughtUp = new CompletableFuture<>();
     return submit(comparisons, node -> node.findLastSequence(name))
-        .thenComposeAsync(
-            _ -> {
-              loop.getNode().awaitComponent(caughtUp::complete);
-              return caughtUp;
-            },
-            loop)
-        .thenCompose(
-            passed -> {
-              if (!passed) {
-                throw new SessionException(
-                    ErrorCode.UNAVAILABLE, "this server is behind its component");
-              }
-              return submit(comparisons, node -> node.findLastSequence(name));
-            });
+        .thenCompose(_ -> awaitComponent())
+        .thenCompose(_ -> submit(comparisons, node -> node.findLastSequence(name)));
+  }
+
+  /** Completes once this server has delivered what its component has acknowledged by now. */
+  CompletableFuture<Boolean> awaitComponent() {
+    CompletableFuture<Boolean> result = new CompletableFuture<>();
+    loop.execute(
+        () ->
+            loop.getNode()
+                .awaitComponent(
+                    passed ->
+                        completeOrFail(
+                            result, passed ? true : null, "this server is behind its component")));
+    return result;
+  }
+
+  CompletableFuture<RetainedSnapshot> readRetainedSnapshot() {
+    CompletableFuture<RetainedSnapshot> result = new CompletableFuture<>();
+    loop.execute(
+        () ->
+            loop.getNode()
+                .getRetained()
+                .requestSnapshot(
+                    snapshot ->
+                        completeOrFail(
+                            result,
+                            snapshot,
+                            "this server is catching up, or lacks part of the retained state")));
+    return result;
+  }
+
+  private static <T> void completeOrFail(
+      CompletableFuture<T> result, @Nullable T value, String unavailableReason) {
+    if (value != null) {
+      result.complete(value);
+    } else {
+      result.completeExceptionally(new SessionException(ErrorCode.UNAVAILABLE, unavailableReason));
+    }
   }
 
   /** See {@link ClientFrame.CheckMove}. */

@@ -13,6 +13,7 @@ import io.meridel.wire.message.InvalidMessageException;
 import io.meridel.wire.message.MessageBlock;
 import io.meridel.wire.message.MessageId;
 import io.meridel.wire.message.MessageReader;
+import io.meridel.wire.message.RetainedBlocks;
 import java.util.ArrayDeque;
 import java.util.Objects;
 import java.util.concurrent.Executor;
@@ -64,7 +65,8 @@ public final class PublishSession {
     default void onWaiting(int windowBytes) {}
   }
 
-  private record Run(long lastSequence, int blockBytes, int chargedBytes) {}
+  private record Run(
+      long lastSequence, int blockBytes, int chargedBytes, @Nullable Runnable releaseQuota) {}
 
   public PublishSession(
       SessionServices services, Executor executor, ProducerId producer, Listener listener) {
@@ -84,8 +86,9 @@ public final class PublishSession {
    */
   public void publish(
       Permissions permissions, long firstSequence, int count, Frontier token, SharedBuffer block) {
-    if (acceptRun(permissions, firstSequence, count, token, block)) {
-      passToNode(block, target -> target.publish(firstSequence, count, token, block));
+    SharedBuffer accepted = acceptRun(permissions, firstSequence, count, token, block);
+    if (accepted != null) {
+      passToNode(accepted, target -> target.publish(firstSequence, count, token, accepted));
     }
   }
 
@@ -96,9 +99,11 @@ public final class PublishSession {
       SendHistory history,
       Frontier token,
       SharedBuffer block) {
-    if (acceptRun(permissions, sequence, 1, token, block)) {
+    SharedBuffer accepted = acceptRun(permissions, sequence, 1, token, block);
+    if (accepted != null) {
       ProducerId digestId = MessageId.computeNamed(producer, sequence, block).producer();
-      passToNode(block, target -> target.publishNamed(sequence, digestId, history, token, block));
+      passToNode(
+          accepted, target -> target.publishNamed(sequence, digestId, history, token, accepted));
     }
   }
 
@@ -111,36 +116,46 @@ public final class PublishSession {
         });
   }
 
-  /** Validates a run and charges its bytes. Returns false if it is refused or ignored. */
-  private boolean acceptRun(
+  /**
+   * Validates a run and charges its bytes. Returns its block for the node, or null if it is refused
+   * or ignored.
+   */
+  private @Nullable SharedBuffer acceptRun(
       Permissions permissions, long firstSequence, int count, Frontier token, SharedBuffer block) {
     if (refused || closed) {
-      return false;
+      return null;
     }
     if (nextSequence != 0 && firstSequence != nextSequence) {
       throw new SessionException(
           ErrorCode.MALFORMED_FRAME,
           "run starts at sequence " + firstSequence + ", expected " + nextSequence);
     }
+    Runnable releaseQuota;
     try {
-      validateRun(permissions, count, token, block);
+      releaseQuota =
+          validateRun(permissions, count, token, block)
+              ? services.retainedQuota.reserveGrowth(block)
+              : null;
     } catch (InvalidMessageException e) {
       refused = true;
       Tasks.post(
           executor,
           () -> handleRefusal(firstSequence, e.getReason(), String.valueOf(e.getMessage())));
-      return false;
+      return null;
     }
     nextSequence = firstSequence + count;
     Run run =
         new Run(
             nextSequence - 1,
             block.size(),
-            block.size() + RUN_OVERHEAD_BYTES + token.size() * TOKEN_ENTRY_BYTES);
+            block.size() + RUN_OVERHEAD_BYTES + token.size() * TOKEN_ENTRY_BYTES,
+            releaseQuota);
     runs.add(run);
     blockBytes += run.blockBytes;
     services.publishBytes.charge(run.chargedBytes);
-    return true;
+    return releaseQuota == null
+        ? block
+        : RetainedBlocks.createEnvelope(block, RetainedBlocks.Context.EMPTY);
   }
 
   /**
@@ -171,7 +186,9 @@ public final class PublishSession {
     }
   }
 
-  private void validateRun(Permissions permissions, int count, Frontier token, SharedBuffer block) {
+  /** Returns whether the run has a retained message. */
+  private boolean validateRun(
+      Permissions permissions, int count, Frontier token, SharedBuffer block) {
     if (token.size() > SessionConfig.MAX_TOKEN_ENTRIES) {
       throw new InvalidMessageException(
           RefusalReason.TOO_LARGE,
@@ -180,13 +197,14 @@ public final class PublishSession {
               + " entries exceeds the limit of "
               + SessionConfig.MAX_TOKEN_ENTRIES);
     }
-    MessageBlock.validate(block, count, services.getConfig().messageLimits());
+    boolean hasRetained = MessageBlock.validate(block, count, services.getConfig().messageLimits());
     if (!permissions.canPublishAll()) {
       MessageReader reader = MessageBlock.parse(block).createReader();
       while (reader.advance()) {
         checkPermission(permissions, reader.getSubject());
       }
     }
+    return hasRetained;
   }
 
   private void handleStored(Publisher.Stored stored) {
@@ -214,6 +232,11 @@ public final class PublishSession {
   private void releaseRun(Run run) {
     blockBytes -= run.blockBytes;
     services.publishBytes.release(run.chargedBytes);
+    Runnable releaseQuota = run.releaseQuota;
+    if (releaseQuota != null) {
+      // The snapshot follows the deliveries, which trail an acknowledgement by about one sync.
+      var _ = services.readRetainedSnapshot().whenComplete((_, _) -> releaseQuota.run());
+    }
   }
 
   private void handleWaiting(int newWindowBytes) {

@@ -16,13 +16,16 @@ import org.slf4j.LoggerFactory;
  *     and pending requests are multiples of it.
  * @param bufferBytes the limit on each of these totals: partly read frames, published bytes without
  *     an outcome, and bytes that are queued for subscribers
+ * @param retainedQuotaBytes the size beyond which this server's clients may not enlarge the
+ *     retained state
  */
 public record SessionConfig(
     long clusterId,
     ServerInfo server,
     MessageLimits messageLimits,
     int maxConnections,
-    long bufferBytes) {
+    long bufferBytes,
+    long retainedQuotaBytes) {
   /** The published bytes of one connection that may lack an outcome. */
   public static final int PUBLISH_WINDOW_BYTES = 16 << 20;
 
@@ -50,7 +53,18 @@ public record SessionConfig(
             Math.toIntExact(settings.maxPayload().bytes()),
             MessageLimits.DEFAULT.maxSubjectBytes()),
         limitConnections(settings.maxConnections(), getFileLimit()),
-        Math.min(MAX_BUFFER_BYTES, settings.cores() * BUFFER_BYTES_PER_CORE));
+        Math.min(MAX_BUFFER_BYTES, settings.cores() * BUFFER_BYTES_PER_CORE),
+        computeRetainedQuota(settings));
+  }
+
+  /**
+   * Both sides of a split can fill the quota. The files hold up to three times the state while they
+   * are rewritten.
+   */
+  private static long computeRetainedQuota(Settings settings) {
+    return Math.min(
+        settings.retainedQuota().bytes(),
+        Math.min(settings.logBudget().bytes() / 16, Runtime.getRuntime().maxMemory() / 4));
   }
 
   /** Sockets between {@code maxConnections} and this limit get an error that names the cause. */

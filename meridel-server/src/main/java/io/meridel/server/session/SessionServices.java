@@ -1,5 +1,6 @@
 package io.meridel.server.session;
 
+import io.meridel.core.retained.RetainedSnapshot;
 import io.meridel.server.ServerContext;
 import io.meridel.server.loop.NodeLoop;
 import io.meridel.server.security.Authenticator;
@@ -15,6 +16,7 @@ public final class SessionServices implements AutoCloseable {
   final Quota publishBytes;
   final Quota deliveryBytes;
   final Quota stripeBytes;
+  final RetainedQuota retainedQuota;
   final StripeOffers stripeOffers = new StripeOffers();
   final FrameBudget partialFrames;
 
@@ -63,6 +65,8 @@ public final class SessionServices implements AutoCloseable {
     publishBytes = new Quota("published bytes without an outcome", config.bufferBytes());
     deliveryBytes = new Quota("bytes queued for subscribers", config.bufferBytes());
     stripeBytes = new Quota("bytes queued on stripes", config.bufferBytes() / 4);
+    retainedQuota =
+        new RetainedQuota(config.retainedQuotaBytes(), () -> loop.getNode().getRetained());
     partialFrames = new FrameBudget(config.bufferBytes());
     handshakeFrames = new FrameBudget(config.bufferBytes() / 4);
     hub = new SubscriptionHub(loop, config.bufferBytes());
@@ -83,6 +87,14 @@ public final class SessionServices implements AutoCloseable {
 
   public Authenticator getAuthenticator() {
     return authenticator;
+  }
+
+  /**
+   * Returns the retained state after all that this server has delivered by now, or fails with
+   * {@code UNAVAILABLE}. It completes on the node's thread.
+   */
+  public CompletableFuture<RetainedSnapshot> readRetainedSnapshot() {
+    return queries.readRetainedSnapshot();
   }
 
   public AdminCommands getAdminCommands() {

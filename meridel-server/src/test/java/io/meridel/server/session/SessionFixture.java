@@ -73,7 +73,8 @@ public final class SessionFixture implements BeforeEachCallback, AfterEachCallba
             new ServerInfo("a", "site", ""),
             new MessageLimits(MAX_PAYLOAD_BYTES, 1024),
             MAX_CONNECTIONS,
-            BUFFER_BYTES);
+            BUFFER_BYTES,
+            1 << 20);
     services =
         new SessionServices(
             loop,

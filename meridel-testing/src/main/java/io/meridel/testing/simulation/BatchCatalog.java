@@ -2,10 +2,12 @@ package io.meridel.testing.simulation;
 
 import io.meridel.wire.Batch;
 import io.meridel.wire.BatchHeader;
+import io.meridel.wire.SharedBuffer;
 import java.nio.ByteBuffer;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.function.Consumer;
 
 /** Every batch that any server has encoded, so that its copies can be found in raw disk bytes. */
 final class BatchCatalog {
@@ -14,6 +16,7 @@ final class BatchCatalog {
 
   private final Map<Long, Entry> entries = new HashMap<>();
   private final Counters counters;
+  private Consumer<Batch> listener = _ -> {};
 
   private record Entry(BatchHeader header, ByteBuffer bytes) {}
 
@@ -21,9 +24,14 @@ final class BatchCatalog {
     this.counters = counters;
   }
 
+  void setListener(Consumer<Batch> listener) {
+    this.listener = listener;
+  }
+
   void add(BatchHeader header, byte[] bytes) {
     ByteBuffer copy = ByteBuffer.wrap(bytes.clone());
     entries.put(copy.getLong(KEY_OFFSET), new Entry(header, copy));
+    listener.accept(new Batch(header, SharedBuffer.wrap(copy)));
     counters.increment("batches");
     counters.add("batch bytes", bytes.length);
     if (header.firstSequence() == 1) {

@@ -4,9 +4,11 @@ import io.meridel.client.protocol.ProducerState;
 import io.meridel.core.Publisher;
 import io.meridel.wire.ProducerId;
 import io.meridel.wire.RefusalReason;
+import io.meridel.wire.SharedBuffer;
 import io.meridel.wire.client.ServerFrame;
 import io.meridel.wire.message.MessageBlockBuilder;
 import io.meridel.wire.message.MessageId;
+import io.meridel.wire.message.RetainedBlocks;
 import java.nio.ByteBuffer;
 import java.util.List;
 import java.util.function.BiConsumer;
@@ -49,12 +51,9 @@ final class PublishSession implements Publisher.Listener {
     sessionId = transmission.session();
     ProducerState.Run<List<SentMessage>> run = transmission.run();
     MessageBlockBuilder builder = new MessageBlockBuilder();
-    for (SentMessage message : run.messages()) {
-      builder.add(
-          message.causeTokens.isEmpty() ? "track/hold" : "track/release",
-          List.of(),
-          message.payload);
-    }
+    run.messages().forEach(message -> message.appendTo(builder));
+    boolean hasRetained =
+        run.messages().stream().anyMatch(message -> message.retainedSubject != null);
     ByteBuffer bytes = ByteBuffer.allocate(builder.size());
     builder.writeTo(bytes);
     sendToServer(
@@ -65,6 +64,10 @@ final class PublishSession implements Publisher.Listener {
                     bytes.array(),
                     "a client",
                     block -> {
+                      SharedBuffer accepted =
+                          hasRetained
+                              ? RetainedBlocks.createEnvelope(block, RetainedBlocks.Context.EMPTY)
+                              : block;
                       if (named) {
                         getPublisher()
                             .publishNamed(
@@ -73,10 +76,11 @@ final class PublishSession implements Publisher.Listener {
                                     .producer(),
                                 transmission.history(),
                                 transmission.token(),
-                                block);
+                                accepted);
                       } else {
                         getPublisher()
-                            .publish(run.firstSequence(), run.count(), transmission.token(), block);
+                            .publish(
+                                run.firstSequence(), run.count(), transmission.token(), accepted);
                       }
                     }));
   }

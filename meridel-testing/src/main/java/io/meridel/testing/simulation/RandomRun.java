@@ -34,6 +34,7 @@ public final class RandomRun {
   private final Mix mix;
   private final Settings settings;
   private final Simulation simulation;
+  private @Nullable RetainedOracle retainedOracle;
 
   public RandomRun(long seed, Set<Rule> disabledRules, Trace.Level traceLevel) {
     this(seed, disabledRules, traceLevel, Mix.BASIC);
@@ -56,6 +57,13 @@ public final class RandomRun {
     settings.disabledRules = disabledRules;
     settings.traceLevel = traceLevel;
     this.simulation = new Simulation(random.nextLong(), settings);
+  }
+
+  /** Makes most small messages retained, and checks the state of random servers all along. */
+  public RandomRun enableRetained() {
+    retainedOracle = new RetainedOracle(simulation);
+    retainedOracle.startRandomUse();
+    return this;
   }
 
   /** Runs the seed. Returns what ended it early, or null if every check passed. */
@@ -90,6 +98,7 @@ public final class RandomRun {
     return "bin/simulate --seed "
         + seed
         + (mix == Mix.BASIC ? "" : " --" + mix.name().toLowerCase(Locale.ROOT).replace('_', '-'))
+        + (retainedOracle == null ? "" : " --retained")
         + settings.disabledRules.stream()
             .map(rule -> " --disable " + rule)
             .sorted()
@@ -142,5 +151,8 @@ public final class RandomRun {
       new SuccessiveWipes(simulation).run();
     }
     simulation.getCounters().add("convergence ms", simulation.converge() / MILLISECOND);
+    if (retainedOracle != null) {
+      retainedOracle.checkFinalStates();
+    }
   }
 }

@@ -2,6 +2,12 @@ package io.meridel.testing.simulation;
 
 import io.meridel.wire.Frontier;
 import io.meridel.wire.ProducerId;
+import io.meridel.wire.message.Header;
+import io.meridel.wire.message.MessageBlockBuilder;
+import io.meridel.wire.message.MessageReader;
+import io.meridel.wire.message.RetainedBlocks;
+import java.nio.ByteBuffer;
+import java.util.Base64;
 import java.util.List;
 import java.util.Objects;
 import org.jspecify.annotations.Nullable;
@@ -28,6 +34,12 @@ public final class SentMessage {
   boolean held;
   boolean refused;
 
+  /** Null unless the message is retained. */
+  @Nullable String retainedSubject;
+
+  /** A deletion has no payload, so its stamp travels in a header. */
+  boolean deletion;
+
   SentMessage(
       int client,
       long counter,
@@ -43,6 +55,24 @@ public final class SentMessage {
     this.causeTokens = causeTokens;
     this.producer = producer;
     this.producerSequence = producerSequence;
+  }
+
+  /** Returns the stamp and padding of the message at {@code reader}. */
+  static ByteBuffer readContent(MessageReader reader) {
+    return reader.getPayloadLength() > 0
+        ? reader.getPayloadView()
+        : ByteBuffer.wrap(Base64.getDecoder().decode(reader.getHeaders().getLast().value()));
+  }
+
+  void appendTo(MessageBlockBuilder block) {
+    if (retainedSubject == null) {
+      block.add(causeTokens.isEmpty() ? "track/hold" : "track/release", List.of(), payload);
+    } else if (deletion) {
+      Header stamp = new Header("stamp", Base64.getEncoder().encodeToString(payload));
+      block.add(retainedSubject, List.of(RetainedBlocks.MARKER, stamp), new byte[0]);
+    } else {
+      block.add(retainedSubject, List.of(RetainedBlocks.MARKER), payload);
+    }
   }
 
   public long getCounter() {

@@ -216,6 +216,9 @@ final class ServerProcess implements NodeListener {
     }
     boolean adopted = message.contains("after the baseline of");
     environment.counters().add("baselines adopted", adopted ? 1 : 0);
+    environment
+        .counters()
+        .add("retained downloads", message.contains("rebuild the retained state") ? 1 : 0);
     if (adopted) {
       server.markBaselineAdopted();
     }

@@ -11,6 +11,7 @@ import java.util.Arrays;
 import java.util.Collections;
 import java.util.List;
 import java.util.Set;
+import java.util.function.Consumer;
 import java.util.random.RandomGenerator;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
@@ -61,6 +62,9 @@ public final class Settings {
   public boolean pacedMerges = true;
   public Set<Rule> disabledRules = Set.of();
   public Trace.Level traceLevel = Trace.Level.OFF;
+
+  /** Sees each message before it is sent, and may make it retained. */
+  Consumer<SentMessage> messageDecorator = _ -> {};
 
   public Settings(List<Integer> siteSizes) {
     this.siteSizes = List.copyOf(siteSizes);

@@ -97,6 +97,9 @@ public final class SimulateCommand implements Callable<Integer> {
       description = "Charge CPU time, add slow CPUs, floods and crowds, and require recovery.")
   boolean overload;
 
+  @Option(names = "--retained", description = "Publish retained messages, and check the state.")
+  boolean retained;
+
   @Option(
       names = {"-h", "--help"},
       usageHelp = true,
@@ -119,6 +122,10 @@ public final class SimulateCommand implements Callable<Integer> {
       throw new ParameterException(
           spec.commandLine(),
           "Give at most one of --disk-faults, --wipes, --full-logs, --operations and --overload.");
+    }
+    if (retained && operations) {
+      throw new ParameterException(
+          spec.commandLine(), "--retained excludes --operations, which declares messages lost.");
     }
     if (seed != null && seeds == null) {
       return runOneSeed(seed);
@@ -151,8 +158,13 @@ public final class SimulateCommand implements Callable<Integer> {
         : operations ? RandomRun.Mix.OPERATIONS : RandomRun.Mix.BASIC;
   }
 
-  private int runOneSeed(long number) {
+  private RandomRun createRun(long number) {
     RandomRun run = new RandomRun(number, disabledRules, traceLevel, selectMix());
+    return retained ? run.enableRetained() : run;
+  }
+
+  private int runOneSeed(long number) {
+    RandomRun run = createRun(number);
     System.out.println(run.getSettings());
     Throwable failure = run.execute();
     if (failure != null) {
@@ -173,7 +185,7 @@ public final class SimulateCommand implements Callable<Integer> {
           for (long next = nextSeed.getAndIncrement();
               next <= last && !hasFailureLimit();
               next = nextSeed.getAndIncrement()) {
-            RandomRun run = new RandomRun(next, disabledRules, Trace.Level.OFF, selectMix());
+            RandomRun run = createRun(next);
             recordResult(run, run.execute());
           }
           return ManagementFactory.getThreadMXBean().getCurrentThreadCpuTime();

@@ -237,6 +237,7 @@ public final class SimulatedClient {
             List.copyOf(newCauseTokens),
             named ? NamedIds.getNumberingKey(producer) : producer,
             outbox.size() + 1L);
+    simulation.getSettings().messageDecorator.accept(message);
     newCauseTokens.clear();
     if (!hasPendingMessages()) {
       progressMicros = environment.getNowMicros();

@@ -287,7 +287,7 @@ public final class SimulatedSubscriber {
           sequence++) {
         reader.advanceTo(Math.toIntExact(sequence - header.firstSequence()));
         SentMessage message =
-            identifyMessage(reader.getPayloadView(), ids.resolveId(reader.getIndex()));
+            identifyMessage(SentMessage.readContent(reader), ids.resolveId(reader.getIndex()));
         Frontier cursor = messages.cursorBefore().advance(messages.stream(), sequence);
         Delivery delivery =
             new Delivery(message, environment.getNowMicros(), header.getToken(sequence), cursor);

@@ -289,6 +289,10 @@ public final class Simulation {
     return cluster.settings();
   }
 
+  BatchCatalog getCatalog() {
+    return cluster.catalog();
+  }
+
   Oracle getOracle() {
     return cluster.oracle();
   }

@@ -112,6 +112,13 @@ public sealed interface ClientFrame {
       long creditBytes)
       implements ClientFrame {}
 
+  /**
+   * Asks for the retained messages that match any of {@code filters}, or for all if that is empty.
+   * {@link ServerFrame.RetainedValues} frames follow.
+   */
+  @Tag(60)
+  record GetRetained(long id, List<String> filters) implements ClientFrame {}
+
   /** Adds to the credit of subscription {@code id}. */
   @Tag(5)
   record Credit(long id, int bytes) implements ClientFrame {}

@@ -224,6 +224,15 @@ public sealed interface ServerFrame {
     }
   }
 
+  /**
+   * An encoded {@code RetainedPage}. The pages up to the {@code last} one are the retained state
+   * after exactly the messages that {@code cursor} covers. Only that page has the cursor.
+   */
+  @Tag(60)
+  @SuppressWarnings("ArrayRecordComponent")
+  record RetainedValues(long id, boolean last, Frontier cursor, byte[] page)
+      implements ServerFrame, Reply {}
+
   /** The sorted members of a group that are in the server's view. */
   @Tag(11)
   record Members(long id, List<GroupMember> members) implements ServerFrame, Reply {}

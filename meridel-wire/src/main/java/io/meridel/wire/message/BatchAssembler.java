@@ -50,13 +50,16 @@ public final class BatchAssembler implements AutoCloseable {
     List<MessageBlock> parsedBlocks = new ArrayList<>(blocks.size());
     int payloadBytes = 0;
     for (SharedBuffer block : blocks) {
-      MessageBlock parsed = MessageBlock.parse(block);
+      MessageBlock parsed = MessageBlock.parse(RetainedBlocks.unwrapBlock(block));
       parsedBlocks.add(parsed);
       indexes.add(parsed.getIndex());
       payloadBytes = Math.addExact(payloadBytes, parsed.getPayloadBytes());
     }
     int indexBytes = sumLengths(indexes);
-    EncodedSection payloads = encodePayloads(parsedBlocks);
+    EncodedSection payloads = encodePayloads(parsedBlocks, header.hasRetained());
+    if (header.hasRetained()) {
+      payloads.parts.add(RetainedBlocks.encodeTrailer(blocks));
+    }
 
     int bodyOffset = Batch.PREFIX_BYTES + encodedHeader.length;
     int length =
@@ -82,7 +85,7 @@ public final class BatchAssembler implements AutoCloseable {
     frameCompressor.close();
   }
 
-  private EncodedSection encodePayloads(List<MessageBlock> blocks) {
+  private EncodedSection encodePayloads(List<MessageBlock> blocks, boolean requiresZstd) {
     // Concatenated zstd frames are valid zstd, so what a client has compressed is used as it is.
     List<ByteBuffer> frames = new ArrayList<>();
     List<ByteBuffer> plain = new ArrayList<>(blocks.size());
@@ -94,7 +97,7 @@ public final class BatchAssembler implements AutoCloseable {
         frames.add(block.getEncodedPayloads());
       }
     }
-    if (!frames.isEmpty()) {
+    if (requiresZstd || !frames.isEmpty()) {
       moveToFrame(plain, frames);
       return new EncodedSection(Compression.ZSTD, frames);
     }

@@ -113,12 +113,12 @@ public final class MessageBlock {
   }
 
   /**
-   * Checks a block from an untrusted source.
+   * Checks a block from an untrusted source, and returns whether it has a retained message.
    *
    * @throws MalformedDataException if it is not exactly {@code count} well-formed messages
    * @throws InvalidMessageException if a subject is invalid or a size is over its limit
    */
-  public static void validate(SharedBuffer block, int count, MessageLimits limits) {
+  public static boolean validate(SharedBuffer block, int count, MessageLimits limits) {
     MessageBlock parsed = parse(block);
     int plainBytes = PREFIX_BYTES + parsed.index.limit() + parsed.payloadBytes;
     if (parsed.compression != Compression.NONE) {
@@ -127,8 +127,10 @@ public final class MessageBlock {
       parsed.decompress();
     }
     MessageReader reader = parsed.createReader();
+    boolean hasRetained = false;
     while (reader.advance()) {
       reader.validate(limits);
+      hasRetained |= reader.isRetained();
     }
     if (reader.getIndex() + 1 != count || reader.getPayloadEnd() != parsed.payloadBytes) {
       throw new MalformedDataException(
@@ -143,6 +145,7 @@ public final class MessageBlock {
     if (count > 1) {
       MessageLimits.checkLength("run", plainBytes, MessageLimits.MAX_RUN_BYTES);
     }
+    return hasRetained;
   }
 
   /** Returns a reader that is positioned before the first message. */

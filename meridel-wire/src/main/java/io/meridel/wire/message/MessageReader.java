@@ -89,6 +89,10 @@ public final class MessageReader {
     return headersLength == 0 ? List.of() : Header.decodeAll(getHeadersView());
   }
 
+  public boolean isRetained() {
+    return headersLength > 0 && getHeaders().contains(RetainedBlocks.MARKER);
+  }
+
   public int getPayloadLength() {
     return payloadLength;
   }
@@ -106,12 +110,10 @@ public final class MessageReader {
     return headersOffset + headersLength + payloadLength;
   }
 
+  /** Checks all but the headers, which {@link #getHeaders} checks. */
   void validate(MessageLimits limits) {
     limits.checkLengths(subjectLength, headersLength, payloadLength);
     Subjects.validate(index, subjectOffset, subjectLength);
-    if (headersLength > 0) {
-      Header.decodeAll(getHeadersView());
-    }
   }
 
   private ByteBuffer getPayloads() {

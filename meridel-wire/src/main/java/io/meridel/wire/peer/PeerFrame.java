@@ -12,6 +12,7 @@ public sealed interface PeerFrame
         MembershipFrame,
         RepairFrame,
         ReplicationFrame,
+        RetainedFrame,
         RetentionFrame,
         SequencingFrame,
         SubscriptionFrame {

@@ -1,0 +1,139 @@
+package io.meridel.core.retained;
+
+import io.meridel.core.stream.CausalPast;
+import io.meridel.wire.Batch;
+import io.meridel.wire.BatchHeader;
+import io.meridel.wire.Frontier;
+import io.meridel.wire.NamedIds;
+import io.meridel.wire.ProducerId;
+import io.meridel.wire.ProducerRun;
+import io.meridel.wire.message.MessageBlock;
+import io.meridel.wire.message.MessageId;
+import io.meridel.wire.message.MessageReader;
+import io.meridel.wire.message.RetainedBlocks;
+import io.meridel.wire.message.RetainedMessage;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Set;
+import java.util.function.IntUnaryOperator;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Applies batches to a state, on one thread other than the node's.
+ *
+ * <p>A message is in the state unless a copy of another one replaces it. Which messages a copy
+ * replaces is written in its run's context, and all of them are delivered before it everywhere. So
+ * the state depends on the set of delivered batches and not on their order.
+ */
+final class ReplacementRule {
+  /**
+   * A delivered batch.
+   *
+   * @param pasts one for each frontier of {@code trailer}
+   * @param batchPast the past of the batch's last message, or null if no producer is named or the
+   *     stream is a side stream
+   * @param duplicateCounts for a run's index, how many leading messages the state has seen before
+   */
+  record Input(
+      Batch batch,
+      RetainedBlocks.Trailer trailer,
+      List<CausalPast> pasts,
+      @Nullable CausalPast batchPast,
+      IntUnaryOperator duplicateCounts) {}
+
+  private final Set<String> changedSubjects;
+  private RetainedState state;
+
+  ReplacementRule(RetainedState state, Set<String> changedSubjects) {
+    this.state = state;
+    this.changedSubjects = changedSubjects;
+  }
+
+  RetainedState getState() {
+    return state;
+  }
+
+  void applyBatch(Input input) {
+    BatchHeader header = input.batch().header();
+    RetainedMessage.Origin origin =
+        new RetainedMessage.Origin(
+            header.stream(),
+            header.site().intern(),
+            header.dependencies(),
+            header.timestampMillis());
+    MessageReader reader = MessageBlock.parseBody(input.batch().getBody()).createReader();
+    int runIndex = 0;
+    int firstIndex = 0;
+    for (RetainedBlocks.Run context : input.trailer().runs()) {
+      for (; runIndex < context.runIndex(); runIndex++) {
+        firstIndex += header.runs().get(runIndex).count();
+      }
+      ProducerRun run = header.runs().get(runIndex);
+      int duplicateCount = input.duplicateCounts().applyAsInt(runIndex);
+      for (int offset = 0; offset < run.count(); offset++) {
+        reader.advanceTo(firstIndex + offset);
+        if (reader.isRetained()) {
+          MessageId id = new MessageId(run.producer(), run.firstSequence() + offset);
+          byte[] headers = new byte[reader.getHeadersLength()];
+          reader.getHeadersView().get(headers);
+          applyCopy(
+              new RetainedMessage(
+                  reader.getSubject(),
+                  id,
+                  origin,
+                  header.firstSequence() + reader.getIndex(),
+                  Frontier.EMPTY,
+                  state.getNextRank(),
+                  headers,
+                  reader.copyPayload()),
+              id.sequence() > context.producerMark()
+                  ? input.pasts().get(context.frontierIndex())
+                  : null,
+              input.batchPast(),
+              offset < duplicateCount);
+        }
+      }
+    }
+  }
+
+  /** {@code past} is null for a resend that may follow the successors of its first copy. */
+  private void applyCopy(
+      RetainedMessage copy,
+      @Nullable CausalPast past,
+      @Nullable CausalPast batchPast,
+      boolean duplicate) {
+    List<RetainedMessage> kept = new ArrayList<>(2);
+    for (RetainedMessage message : state.getMessages(copy.subject())) {
+      if (message.id().equals(copy.id())) {
+        kept.add(message.addCopy(copy));
+      } else if (past == null
+          || !(isCovered(message, past)
+              || precedesInProducerOrder(message, copy.id(), batchPast))) {
+        kept.add(message);
+      }
+    }
+    if (!duplicate && copy.payload().length > 0) {
+      kept.add(copy);
+    }
+    kept.sort(RetainedMessage.ACCEPTANCE_ORDER);
+    state = state.withMessages(copy.subject(), kept);
+    changedSubjects.add(copy.subject());
+  }
+
+  private static boolean isCovered(RetainedMessage message, CausalPast past) {
+    return past.contains(message.origin().stream(), message.streamSequence())
+        || !message.otherCopies().allMatch((stream, sequence) -> !past.contains(stream, sequence));
+  }
+
+  /**
+   * A name can have two messages with one number, from both sides of a split. Its next message is
+   * delivered only after the one that its batch depends on.
+   */
+  private static boolean precedesInProducerOrder(
+      RetainedMessage message, MessageId successor, @Nullable CausalPast batchPast) {
+    ProducerId producer = successor.producer();
+    return message.id().sequence() < successor.sequence()
+        && message.id().producer().getNumberingKey().equals(producer.getNumberingKey())
+        && (batchPast == null || !NamedIds.isNamed(producer) || isCovered(message, batchPast));
+  }
+}

@@ -1,0 +1,164 @@
+package io.meridel.core.retained;
+
+import io.meridel.core.link.Links;
+import io.meridel.core.link.Peer;
+import io.meridel.core.runtime.Context;
+import io.meridel.wire.Frontier;
+import io.meridel.wire.peer.RetainedFrame.StatePage;
+import io.meridel.wire.peer.RetainedFrame.StateRefusal;
+import io.meridel.wire.peer.RetainedFrame.StateRequest;
+import java.util.HashMap;
+import java.util.LinkedHashSet;
+import java.util.Map;
+import java.util.function.Supplier;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Asks one server after another for its retained state, in rounds, until one supplies it. A round
+ * goes beyond the live neighbours only if all of them have an incomplete state.
+ */
+final class StateDownload {
+  static final long RETRY_INTERVAL_MICROS = 2 * Context.SECOND;
+  static final int MAX_PAGE_ATTEMPTS = 8;
+
+  private final Context context;
+  private final Links links;
+  private final Supplier<Frontier> required;
+  private final LinkedHashSet<Long> unasked = new LinkedHashSet<>();
+
+  /** The size of the state of each server that has called it incomplete in this round. */
+  private final Map<Long, Long> incompleteBytes = new HashMap<>();
+
+  private @Nullable Peer source;
+  private @Nullable RetainedSnapshot result;
+  private RetainedState received = RetainedState.EMPTY;
+  private long transferId;
+  private long requestedAt;
+  private int pageIndex;
+  private int attemptCount;
+  private int askedCount;
+  private boolean decoding;
+  private boolean roundFailed;
+
+  StateDownload(Context context, Links links, Supplier<Frontier> required) {
+    this.context = context;
+    this.links = links;
+    this.required = required;
+  }
+
+  @Nullable RetainedSnapshot getResult() {
+    return result;
+  }
+
+  /** Returns whether the source has been silent or finished for a whole transfer's timeout. */
+  boolean isExpired() {
+    return context.getAge(requestedAt) > MAX_PAGE_ATTEMPTS * RETRY_INTERVAL_MICROS;
+  }
+
+  boolean isReceiving() {
+    return pageIndex > 0;
+  }
+
+  /** Returns whether every reachable server has been asked in vain. */
+  boolean isStalled() {
+    return roundFailed && !isReceiving();
+  }
+
+  /** Returns whether no server has a complete state, and none has more than this one. */
+  boolean isOwnStateLargest(long ownBytes) {
+    long self = context.getSelfId();
+    return source == null
+        && links.getRoster().getMembers().stream()
+            .allMatch(
+                id -> {
+                  long bytes = incompleteBytes.getOrDefault(id, Long.MAX_VALUE);
+                  return id == self || bytes < ownBytes || (bytes == ownBytes && id < self);
+                });
+  }
+
+  void tick() {
+    if (result != null || decoding) {
+      return;
+    }
+    if (source != null) {
+      source.require();
+    }
+    if (context.getAge(requestedAt) < RETRY_INTERVAL_MICROS) {
+      return;
+    }
+    if (source == null) {
+      startRound();
+    } else if (attemptCount < MAX_PAGE_ATTEMPTS && source.isLive()) {
+      requestPage(source);
+    } else {
+      askNextServer();
+    }
+  }
+
+  void onRefusal(Peer peer, StateRefusal refusal) {
+    if (source != null && refusal.transferId() == transferId && !decoding && result == null) {
+      if (refusal.incomplete()) {
+        incompleteBytes.put(peer.getId(), refusal.stateBytes());
+      }
+      askNextServer();
+    }
+  }
+
+  void onPage(Peer peer, StatePage page) {
+    if (source == null || page.transferId() != transferId || page.pageIndex() != pageIndex) {
+      return;
+    }
+    pageIndex++;
+    decoding = true;
+    RetainedState previous = received;
+    context
+        .getLog()
+        .getRetainedFiles()
+        .submitTask(
+            () -> StatePages.applyPage(previous, page.messages()),
+            state -> {
+              decoding = false;
+              received = state;
+              attemptCount = 0;
+              if (page.last()) {
+                result = new RetainedSnapshot(state, page.cursor());
+              } else {
+                requestPage(peer);
+              }
+            });
+  }
+
+  private void startRound() {
+    links.getLiveSitePeers().forEach(peer -> unasked.add(peer.getId()));
+    links.getLivePeers().forEach(peer -> unasked.add(peer.getId()));
+    incompleteBytes.clear();
+    askedCount = 0;
+    if (!unasked.isEmpty() || links.getIsolationDuration() > RETRY_INTERVAL_MICROS) {
+      askNextServer();
+    }
+  }
+
+  private void askNextServer() {
+    if (unasked.isEmpty() && askedCount > 0 && askedCount == incompleteBytes.size()) {
+      unasked.addAll(links.getRoster().getMembers());
+      unasked.removeIf(id -> id == context.getSelfId() || incompleteBytes.containsKey(id));
+    }
+    received = RetainedState.EMPTY;
+    pageIndex = 0;
+    attemptCount = 0;
+    source = unasked.isEmpty() ? null : links.require(unasked.removeFirst());
+    if (source == null) {
+      roundFailed = true;
+    } else {
+      askedCount++;
+      transferId = context.generateId();
+      requestPage(source);
+    }
+  }
+
+  private void requestPage(Peer peer) {
+    requestedAt = context.getNow();
+    attemptCount++;
+    peer.send(new StateRequest(transferId, pageIndex, required.get()));
+  }
+}

@@ -1,0 +1,155 @@
+package io.meridel.core.retained;
+
+import io.meridel.core.journal.Journal;
+import io.meridel.core.journal.JournalRecord.RetainedSaved;
+import io.meridel.core.log.Log;
+import io.meridel.core.log.SpillFiles;
+import io.meridel.wire.message.RetainedMessage;
+import java.util.ArrayList;
+import java.util.Iterator;
+import java.util.List;
+import java.util.Set;
+import java.util.function.Consumer;
+import java.util.function.IntPredicate;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Saves snapshots as files of one page each. A save adds the changed subjects, or replaces all
+ * files once they hold twice the state. Its journal record is the commit point.
+ */
+final class StateFiles {
+  private static final long MAX_PAGE_BYTES = 4 << 20;
+
+  /** Bounds the size of a checkpoint, and the batches that a restart applies again. */
+  private static final int MAX_UNSAVED_DELIVERIES = 4096;
+
+  /** The files beyond those that a full save needs. */
+  private static final int MAX_SURPLUS_FILES = 64;
+
+  /** {@code damaged} is whether any file was unreadable and is left out. */
+  record Loaded(RetainedState state, boolean damaged) {}
+
+  private record Save(Iterator<List<RetainedMessage>> subjects, RetainedSaved result) {}
+
+  private final Log log;
+  private final SpillFiles files;
+  private final Journal journal;
+  private final RetainedBatches batches;
+  private final IntPredicate hasReserve;
+  private @Nullable Save save;
+  private boolean writing;
+  private long lastFileId;
+
+  /** The log's appended position when the last save began or nothing was unsaved. */
+  private long savedPosition;
+
+  StateFiles(Log log, Journal journal, RetainedBatches batches, IntPredicate hasReserve) {
+    this.log = log;
+    this.files = log.getRetainedFiles();
+    this.journal = journal;
+    this.batches = batches;
+    this.hasReserve = hasReserve;
+  }
+
+  void loadState(Consumer<Loaded> callback) {
+    List<Long> ids = batches.getSaved().fileIds();
+    ids.forEach(id -> lastFileId = Math.max(lastFileId, id));
+    files.listIds().forEach(id -> lastFileId = Math.max(lastFileId, id));
+    deleteUnusedFiles();
+    if (ids.isEmpty()) {
+      callback.accept(new Loaded(RetainedState.EMPTY, false));
+    } else {
+      files.submitTask(() -> readFiles(ids), callback);
+    }
+  }
+
+  boolean isSaving() {
+    return save != null;
+  }
+
+  /** Unsaved deliveries pin the log, so they may last for about one segment. */
+  boolean isSaveDue() {
+    if (batches.unsaved.isEmpty()) {
+      savedPosition = log.getAppendedPosition();
+      return false;
+    }
+    return batches.unsaved.size() > MAX_UNSAVED_DELIVERIES
+        || log.getAppendedPosition() - savedPosition > log.getNominalSegmentBytes()
+        || isBlockingFloor();
+  }
+
+  /** {@code changedSubjects} is null if the files are not an earlier version of the snapshot. */
+  void startSave(RetainedSnapshot snapshot, long endIndex, @Nullable Set<String> changedSubjects) {
+    RetainedState state = snapshot.state();
+    List<Long> ids = new ArrayList<>(batches.getSaved().fileIds());
+    Iterator<List<RetainedMessage>> subjects;
+    if (changedSubjects == null
+        || files.getTotalBytes() > 2 * state.getByteCount()
+        || ids.size() > 2 * state.getByteCount() / getPageBytes() + MAX_SURPLUS_FILES) {
+      ids.clear();
+      subjects = state.iterateFrom("");
+    } else {
+      subjects = StatePages.iterateChanges(state, changedSubjects);
+    }
+    savedPosition = log.getAppendedPosition();
+    save = new Save(subjects, new RetainedSaved(ids, snapshot.cursor(), endIndex));
+  }
+
+  void runCycle() {
+    Save current = save;
+    if (current == null || writing) {
+      return;
+    }
+    int pageBytes = getPageBytes();
+    if (!current.subjects().hasNext()) {
+      writing = true;
+      batches.applyEvent(current.result());
+      journal.append(
+          current.result(),
+          () -> {
+            deleteUnusedFiles();
+            writing = false;
+            save = null;
+          });
+    } else if ((hasReserve.test(pageBytes) || isBlockingFloor()) && !isFreeingSpace(pageBytes)) {
+      writing = true;
+      current.result().fileIds().add(++lastFileId);
+      // A write is repeated on a full disk, so it must not consume the subjects itself.
+      files.submitTask(
+          () -> StatePages.encodePage(current.subjects(), pageBytes),
+          page ->
+              files.writeFile(
+                  lastFileId, writer -> writer.appendBlock(page), _ -> writing = false));
+    }
+  }
+
+  private boolean isFreeingSpace(int pageBytes) {
+    long missingBytes = pageBytes - log.getCopyableBytes();
+    return missingBytes > 0 && log.deleteFreeFiles(missingBytes);
+  }
+
+  private boolean isBlockingFloor() {
+    return !batches.unsaved.isEmpty()
+        && batches.unsaved.element().journalIndex() <= journal.getStart();
+  }
+
+  private int getPageBytes() {
+    return (int) Math.min(MAX_PAGE_BYTES, log.getNominalSegmentBytes() / 4);
+  }
+
+  private Loaded readFiles(List<Long> ids) {
+    RetainedState state = RetainedState.EMPTY;
+    boolean damaged = false;
+    for (long id : ids) {
+      byte[] page = files.readBlock(id, 0);
+      damaged |= page == null;
+      state = page == null ? state : StatePages.applyPage(state, page);
+    }
+    return new Loaded(state, damaged);
+  }
+
+  private void deleteUnusedFiles() {
+    Set<Long> usedIds = Set.copyOf(batches.getSaved().fileIds());
+    files.listIds().stream().filter(id -> !usedIds.contains(id)).forEach(files::deleteFile);
+  }
+}

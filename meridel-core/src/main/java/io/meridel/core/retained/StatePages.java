@@ -1,0 +1,67 @@
+package io.meridel.core.retained;
+
+import io.meridel.wire.Frontier;
+import io.meridel.wire.ProducerId;
+import io.meridel.wire.message.MessageId;
+import io.meridel.wire.message.RetainedMessage;
+import io.meridel.wire.message.RetainedPage;
+import java.util.ArrayList;
+import java.util.Iterator;
+import java.util.List;
+import java.util.Set;
+
+/**
+ * Converts between states and sequences of pages. The consecutive messages of a subject replace its
+ * earlier ones, and one with no payload stands for a subject that has none.
+ */
+final class StatePages {
+  private static final MessageId NO_ID = new MessageId(new ProducerId(0, 0), 0);
+  private static final RetainedMessage.Origin NO_ORIGIN =
+      new RetainedMessage.Origin(0, "", Frontier.EMPTY, 0);
+
+  private StatePages() {}
+
+  /** Returns the present messages of {@code subjects}. */
+  static Iterator<List<RetainedMessage>> iterateChanges(RetainedState state, Set<String> subjects) {
+    return subjects.stream()
+        .map(
+            subject -> {
+              List<RetainedMessage> messages = state.getMessages(subject);
+              return messages.isEmpty() ? List.of(createTombstone(subject)) : messages;
+            })
+        .iterator();
+  }
+
+  /** Encodes whole subjects until they count {@code targetBytes}. */
+  static byte[] encodePage(Iterator<List<RetainedMessage>> subjects, long targetBytes) {
+    List<RetainedMessage> messages = new ArrayList<>();
+    for (long byteCount = 0; byteCount < targetBytes && subjects.hasNext(); ) {
+      List<RetainedMessage> next = subjects.next();
+      messages.addAll(next);
+      byteCount += RetainedState.sumBytes(next);
+    }
+    return RetainedPage.encodeMessages(messages);
+  }
+
+  static RetainedState applyPage(RetainedState state, byte[] page) {
+    List<RetainedMessage> messages = RetainedPage.decodeMessages(page);
+    RetainedState result = state;
+    int start = 0;
+    for (int end = 1; end <= messages.size(); end++) {
+      RetainedMessage first = messages.get(start);
+      if (end == messages.size() || !messages.get(end).subject().equals(first.subject())) {
+        result =
+            result.withMessages(
+                first.subject(),
+                first.payload().length == 0 ? List.of() : messages.subList(start, end));
+        start = end;
+      }
+    }
+    return result;
+  }
+
+  private static RetainedMessage createTombstone(String subject) {
+    return new RetainedMessage(
+        subject, NO_ID, NO_ORIGIN, 0, Frontier.EMPTY, 0, new byte[0], new byte[0]);
+  }
+}

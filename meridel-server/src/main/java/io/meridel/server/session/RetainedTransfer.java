@@ -1,0 +1,67 @@
+package io.meridel.server.session;
+
+import io.meridel.core.retained.RetainedSnapshot;
+import io.meridel.core.retained.StateScan;
+import io.meridel.wire.Frontier;
+import io.meridel.wire.client.ServerFrame;
+import io.meridel.wire.message.RetainedPage;
+import io.meridel.wire.message.SubjectFilter;
+import java.util.List;
+
+/** Sends the matching part of a snapshot to a native client, as fast as its connection takes it. */
+final class RetainedTransfer {
+  private static final int PAGE_BYTES = 512 << 10;
+
+  private final long id;
+  private final ClientChannel client;
+  private final NativeOutput output;
+  private final StateScan scan;
+  private final Frontier cursor;
+  private final Runnable onComplete;
+  private boolean scheduled;
+  private boolean closed;
+
+  RetainedTransfer(
+      long id,
+      ClientChannel client,
+      NativeOutput output,
+      RetainedSnapshot snapshot,
+      List<SubjectFilter> filters,
+      Runnable onComplete) {
+    this.id = id;
+    this.client = client;
+    this.output = output;
+    this.scan = new StateScan(snapshot.state(), filters);
+    this.cursor = snapshot.cursor();
+    this.onComplete = onComplete;
+  }
+
+  /** Each page is a task of its own, so that the thread's other connections get their turns. */
+  void resume() {
+    if (!scheduled && !closed && client.isWritable()) {
+      scheduled = true;
+      Tasks.post(client.getChannel().eventLoop(), this::sendPage);
+    }
+  }
+
+  void close() {
+    closed = true;
+  }
+
+  private void sendPage() {
+    scheduled = false;
+    if (closed) {
+      return;
+    }
+    byte[] page =
+        RetainedPage.encodeMessages(
+            scan.readSubjects(PAGE_BYTES).stream().flatMap(List::stream).toList());
+    boolean last = scan.isFinished();
+    output.send(new ServerFrame.RetainedValues(id, last, last ? cursor : Frontier.EMPTY, page));
+    if (last) {
+      onComplete.run();
+    } else {
+      resume();
+    }
+  }
+}

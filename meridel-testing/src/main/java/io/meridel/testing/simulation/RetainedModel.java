@@ -1,0 +1,120 @@
+package io.meridel.testing.simulation;
+
+import io.meridel.wire.Batch;
+import io.meridel.wire.BatchHeader;
+import io.meridel.wire.Frontier;
+import io.meridel.wire.NamedIds;
+import io.meridel.wire.ProducerRun;
+import io.meridel.wire.message.MessageBlock;
+import io.meridel.wire.message.MessageId;
+import io.meridel.wire.message.MessageReader;
+import io.meridel.wire.message.RetainedBlocks;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.Set;
+import java.util.TreeMap;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The retained state as a function of a set of batches, with full vector clocks and no order of
+ * delivery. It shares no logic with the servers.
+ */
+final class RetainedModel {
+  /** {@code context} is null for a copy that replaces nothing. */
+  private record Copy(
+      MessageId id,
+      long stream,
+      long sequence,
+      boolean deletion,
+      boolean sideStream,
+      @Nullable Frontier context,
+      Frontier batchPast) {
+    boolean replaces(Copy other) {
+      boolean followsInProducerOrder =
+          other.id.producer().getNumberingKey().equals(id.producer().getNumberingKey())
+              && other.id.sequence() < id.sequence()
+              && (!NamedIds.isNamed(id.producer()) || sideStream || other.isIn(batchPast));
+      return context != null
+          && !id.equals(other.id)
+          && (other.isIn(context) || followsInProducerOrder);
+    }
+
+    boolean isIn(Frontier clock) {
+      return sequence <= clock.get(stream);
+    }
+  }
+
+  private final Map<Long, TreeMap<Long, Frontier>> pastsByStream = new HashMap<>();
+  private final Map<String, List<Copy>> copiesBySubject = new HashMap<>();
+
+  /** Batches arrive in the order of their sealing, so each follows its dependencies. */
+  void addBatch(Batch batch) {
+    BatchHeader header = batch.header();
+    Frontier past = computeClock(header.getToken(header.firstSequence() - 1));
+    pastsByStream
+        .computeIfAbsent(header.stream(), _ -> new TreeMap<>())
+        .put(header.firstSequence(), past);
+    if (!header.hasRetained()) {
+      return;
+    }
+    RetainedBlocks.Trailer trailer = RetainedBlocks.decodeTrailer(batch.getBody());
+    MessageReader reader = MessageBlock.parseBody(batch.getBody()).createReader();
+    for (RetainedBlocks.Run context : trailer.runs()) {
+      ProducerRun run = header.runs().get(context.runIndex());
+      int firstIndex =
+          header.runs().stream().limit(context.runIndex()).mapToInt(ProducerRun::count).sum();
+      Frontier clock = computeClock(trailer.frontiers().get(context.frontierIndex()));
+      for (int offset = 0; offset < run.count(); offset++) {
+        reader.advanceTo(firstIndex + offset);
+        long sequence = header.firstSequence() + reader.getIndex();
+        if (reader.isRetained()) {
+          copiesBySubject
+              .computeIfAbsent(reader.getSubject(), _ -> new ArrayList<>())
+              .add(
+                  new Copy(
+                      new MessageId(run.producer(), run.firstSequence() + offset),
+                      header.stream(),
+                      sequence,
+                      reader.getPayloadLength() == 0,
+                      header.sideStream(),
+                      run.firstSequence() + offset > context.producerMark() ? clock : null,
+                      past.advance(header.stream(), sequence)));
+        }
+      }
+    }
+  }
+
+  /** Returns the values of each subject that has any, after the messages of {@code cursor}. */
+  Map<String, Set<MessageId>> computeState(Frontier cursor) {
+    Frontier clock = computeClock(cursor);
+    Map<String, Set<MessageId>> state = new TreeMap<>();
+    copiesBySubject.forEach(
+        (subject, all) -> {
+          List<Copy> copies = all.stream().filter(copy -> copy.isIn(clock)).toList();
+          Set<MessageId> ids = new HashSet<>();
+          copies.stream().filter(copy -> !copy.deletion).forEach(copy -> ids.add(copy.id));
+          copies.stream()
+              .filter(copy -> copies.reversed().stream().anyMatch(other -> other.replaces(copy)))
+              .forEach(copy -> ids.remove(copy.id));
+          if (!ids.isEmpty()) {
+            state.put(subject, ids);
+          }
+        });
+    return state;
+  }
+
+  /** Returns {@code frontier} with the whole past of each entry. */
+  Frontier computeClock(Frontier frontier) {
+    Frontier clock = frontier;
+    for (int index = 0; index < frontier.size(); index++) {
+      TreeMap<Long, Frontier> pasts =
+          Objects.requireNonNull(pastsByStream.get(frontier.getStreamAt(index)));
+      clock = clock.join(pasts.floorEntry(frontier.getSequenceAt(index)).getValue());
+    }
+    return clock;
+  }
+}

@@ -1,0 +1,107 @@
+package io.meridel.wire.message;
+
+import io.meridel.wire.Codec;
+import io.meridel.wire.Frontier;
+import io.meridel.wire.SharedBuffer;
+import java.nio.ByteBuffer;
+import java.nio.ByteOrder;
+import java.util.ArrayList;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+
+/**
+ * The encodings of runs with retained messages.
+ *
+ * <p>From its accepting server to its sequencer, such a run's block is in an <em>envelope</em>: 32
+ * bits that no block starts with, the run's {@link Context}, and the block. In a batch the contexts
+ * form a <em>trailer</em> after the payload section. That is a zstd skippable frame, so a reader of
+ * the messages ignores it.
+ */
+public final class RetainedBlocks {
+  /** The header that makes a message retained. */
+  public static final Header MARKER = new Header("meridel-retain", "1");
+
+  private static final int ENVELOPE_TAG = 1 << 30;
+  private static final int SKIPPABLE_FRAME_MAGIC = 0x184D2A50;
+  private static final Codec<Context> CONTEXT_CODEC = Codec.derive(Context.class);
+  private static final Codec<Trailer> TRAILER_CODEC = Codec.derive(Trailer.class);
+
+  /**
+   * What the retained messages of a run replace.
+   *
+   * @param predecessors a causally closed frontier
+   * @param producerMark the accepting server had delivered the producer's messages up to this
+   *     number, so these copies of them replace nothing
+   */
+  public record Context(Frontier predecessors, long producerMark) {
+    public static final Context EMPTY = new Context(Frontier.EMPTY, 0);
+  }
+
+  /** The contexts of a batch, ascending by run, with each distinct frontier once. */
+  public record Trailer(List<Frontier> frontiers, List<Run> runs) {}
+
+  /** The context of the run at {@code runIndex} of the header. */
+  public record Run(int runIndex, int frontierIndex, long producerMark) {}
+
+  private RetainedBlocks() {}
+
+  public static boolean isEnvelope(SharedBuffer block) {
+    return block.size() >= Integer.BYTES && block.getView().getInt(0) >= ENVELOPE_TAG;
+  }
+
+  /** Copies a block, or the block of another envelope, into an envelope on the heap. */
+  public static SharedBuffer createEnvelope(SharedBuffer block, Context context) {
+    byte[] encoded = CONTEXT_CODEC.encode(context);
+    SharedBuffer content = unwrapBlock(block);
+    return SharedBuffer.wrap(
+        ByteBuffer.allocate(Integer.BYTES + encoded.length + content.size())
+            .putInt(ENVELOPE_TAG + encoded.length)
+            .put(encoded)
+            .put(content.getView())
+            .flip());
+  }
+
+  /** Decodes the trailer from the body of a batch whose header says that it has one. */
+  public static Trailer decodeTrailer(SharedBuffer body) {
+    int end = body.size() - Integer.BYTES;
+    int length = body.getView().getInt(end);
+    return TRAILER_CODEC.decode(body.slice(end - length, length));
+  }
+
+  static SharedBuffer unwrapBlock(SharedBuffer block) {
+    if (!isEnvelope(block)) {
+      return block;
+    }
+    int offset = Integer.BYTES + getContextLength(block);
+    return block.slice(offset, block.size() - offset);
+  }
+
+  private static int getContextLength(SharedBuffer envelope) {
+    return envelope.getView().getInt(0) - ENVELOPE_TAG;
+  }
+
+  static ByteBuffer encodeTrailer(List<SharedBuffer> blocks) {
+    Map<Frontier, Integer> frontierIndexes = new LinkedHashMap<>();
+    List<Run> runs = new ArrayList<>();
+    for (int index = 0; index < blocks.size(); index++) {
+      SharedBuffer block = blocks.get(index);
+      if (isEnvelope(block)) {
+        Context context = CONTEXT_CODEC.decode(block.slice(Integer.BYTES, getContextLength(block)));
+        int frontierIndex =
+            frontierIndexes.computeIfAbsent(
+                context.predecessors(), absent -> frontierIndexes.size());
+        runs.add(new Run(index, frontierIndex, context.producerMark()));
+      }
+    }
+    byte[] encoded = TRAILER_CODEC.encode(new Trailer(List.copyOf(frontierIndexes.keySet()), runs));
+    return ByteBuffer.allocate(encoded.length + 3 * Integer.BYTES)
+        .order(ByteOrder.LITTLE_ENDIAN)
+        .putInt(SKIPPABLE_FRAME_MAGIC)
+        .putInt(encoded.length + Integer.BYTES)
+        .order(ByteOrder.BIG_ENDIAN)
+        .put(encoded)
+        .putInt(encoded.length)
+        .flip();
+  }
+}
