@@ -5,6 +5,7 @@ import io.meridel.core.link.Peer;
 import io.meridel.core.retention.Custody;
 import io.meridel.core.roster.Roster;
 import io.meridel.core.runtime.Context;
+import io.meridel.core.runtime.Timing;
 import io.meridel.core.stream.RangeSet;
 import io.meridel.core.stream.StreamRange;
 import io.meridel.core.stream.StreamTable;
@@ -29,7 +30,6 @@ import java.util.stream.Stream;
  * CustodyRestorer}. A round waits for all reachable servers, so a late answer causes no copy.
  */
 public final class CustodyAudit {
-  private static final long ROUND_INTERVAL_MICROS = Context.SECOND;
   private static final int MAX_RANGES_PER_ROUND = 1024;
 
   /** An unacknowledged batch is left to its sequencer for at least this many rounds. */
@@ -158,7 +158,7 @@ public final class CustodyAudit {
       finishRound();
     }
     restorer.tick();
-    if (context.getAge(queriedAt) >= ROUND_INTERVAL_MICROS) {
+    if (context.getAge(queriedAt) >= Timing.REFRESH_INTERVAL_MICROS) {
       queriedAt = context.getNow();
       updatePartners();
       if (awaitedPeers.isEmpty() && !links.getLivePeers().isEmpty()) {

@@ -17,10 +17,7 @@ public final class Peer {
   private static final long WIDE_AREA_FEED_PING_INTERVAL_MICROS = 40 * MILLISECOND;
   public static final long MIN_FAILURE_TIMEOUT_MICROS = 400 * MILLISECOND;
   private static final long LEASE_MICROS = 5 * SECOND / 2;
-  private static final long MIN_READMISSION_DELAY_MICROS = 250 * MILLISECOND;
-  private static final long MAX_READMISSION_DELAY_MICROS = 2 * SECOND;
   private static final long RECONNECT_INTERVAL_MICROS = 5 * SECOND;
-  private static final long FLAP_MEMORY_MICROS = 10 * SECOND;
 
   private final Context context;
   private final Network network;
@@ -45,8 +42,7 @@ public final class Peer {
   private long requiredUntil;
   private long requiredByPeerUntil;
   private long fastUntil;
-  private long failedAt;
-  private long readmissionDelay;
+  private final FlapDamping damping = new FlapDamping();
   private long steadyAt;
   private long liveSince;
   private long groupSince;
@@ -123,7 +119,8 @@ public final class Peer {
 
   /** Returns whether the link is live, or is new and has carried a frame just now. */
   public boolean isUsable() {
-    return live || (getSilenceDuration() < SECOND && context.getAge(failedAt) > LEASE_MICROS);
+    return live
+        || (getSilenceDuration() < SECOND && context.getAge(damping.getFailedAt()) > LEASE_MICROS);
   }
 
   public long getPingReceivedAt() {
@@ -254,7 +251,7 @@ public final class Peer {
       live = true;
       liveSince = now;
 
-      steadyAt = context.getAge(failedAt) < FLAP_MEMORY_MICROS ? now + readmissionDelay : now;
+      steadyAt = now + damping.computeHoldDownMicros(now);
     }
   }
 
@@ -332,13 +329,8 @@ public final class Peer {
     if (live) {
       live = false;
       heardByPeer = false;
-      boolean flapping = context.getAge(failedAt) < FLAP_MEMORY_MICROS;
-      readmissionDelay =
-          flapping
-              ? Math.min(2 * readmissionDelay, MAX_READMISSION_DELAY_MICROS)
-              : MIN_READMISSION_DELAY_MICROS;
-      failedAt = context.getNow();
-      reconnectAt = failedAt + MIN_FAILURE_TIMEOUT_MICROS;
+      damping.recordFailure(context.getNow());
+      reconnectAt = context.getNow() + MIN_FAILURE_TIMEOUT_MICROS;
       context.logDebug("link to " + info.name() + " failed");
     }
   }

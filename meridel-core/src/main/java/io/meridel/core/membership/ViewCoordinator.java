@@ -26,9 +26,6 @@ public final class ViewCoordinator implements LeaderOverlay.Listener {
   /** Changes within this time of each other become one view change. */
   private static final long SETTLE_TIME_MICROS = 150 * MILLISECOND;
 
-  private static final long BASE_ROUND_TIMEOUT_MICROS = 500 * MILLISECOND;
-  private static final int MAX_BACKOFF_STEPS = 4;
-
   private static final class Round {
     final List<Long> groups;
     final Set<Long> awaitedGroups;
@@ -49,13 +46,13 @@ public final class ViewCoordinator implements LeaderOverlay.Listener {
   private final Links links;
   private final PeerReports reports;
   private final LeaderOverlay overlay;
+  private final RoundBackoff backoff = new RoundBackoff();
   private @Nullable Round round;
   private long expectedDigest;
   private long expectedSince;
   private long agreedAt;
   private long leadingSince;
   private long nextRoundAt;
-  private int attemptCount;
 
   public ViewCoordinator(Context context, Links links, PeerReports reports, LeaderOverlay overlay) {
     this.context = context;
@@ -88,7 +85,7 @@ public final class ViewCoordinator implements LeaderOverlay.Listener {
     if (digest != expectedDigest) {
       expectedDigest = digest;
       expectedSince = context.getNow();
-      attemptCount = Math.min(attemptCount, 1);
+      backoff.recordMembershipChange();
     }
     long highestViewId =
         topologies.stream().mapToLong(Announcement.Topology::viewId).max().orElse(Ids.NONE);
@@ -96,7 +93,7 @@ public final class ViewCoordinator implements LeaderOverlay.Listener {
         .allMatch(
             topology -> topology.viewId() == highestViewId && topology.viewDigest() == digest)) {
       agreedAt = context.getNow();
-      attemptCount = 0;
+      backoff.recordAgreement();
       return;
     }
     boolean coordinating = overlay.getInSyncGroups().iterator().next() == overlay.getOwnGroup();
@@ -112,11 +109,7 @@ public final class ViewCoordinator implements LeaderOverlay.Listener {
                 + 6 * reports.getIntervalMicros()
                 + 6 * links.getMaxRoundTrip();
     if (coordinating && settled && discoveryEnded && context.getNow() >= nextRoundAt) {
-      // Later attempts wait longer, for members behind several relays or on slow disks.
-      long timeout =
-          (BASE_ROUND_TIMEOUT_MICROS + 3 * links.getMaxRoundTrip())
-              * Math.max(2, 1 + attemptCount)
-              / 2;
+      long timeout = backoff.computeTimeoutMicros(links.getMaxRoundTrip());
       long viewId = CurrentView.generateId(highestViewId, context.getRandom());
       List<Long> groups = List.copyOf(overlay.getInSyncGroups());
       round = new Round(viewId, groups, timeout, context.getNow() + timeout * 3 / 5);
@@ -163,8 +156,7 @@ public final class ViewCoordinator implements LeaderOverlay.Listener {
         context.getNow()
             + open.timeout / 2
             + 2 * reports.getIntervalMicros()
-            + attemptCount * BASE_ROUND_TIMEOUT_MICROS / 2;
-    attemptCount = Math.min(attemptCount + 1, MAX_BACKOFF_STEPS);
+            + backoff.recordRound();
     overlay.announce(
         new Announcement.Decision(
             open.groups, unchanged ? FlushResult.createEmpty(result.viewId()) : result));

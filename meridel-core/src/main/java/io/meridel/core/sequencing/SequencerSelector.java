@@ -6,7 +6,6 @@ import io.meridel.core.link.Links;
 import io.meridel.core.link.Peer;
 import io.meridel.core.roster.Roster;
 import io.meridel.core.runtime.Context;
-import io.meridel.core.stream.Stripes;
 import io.meridel.wire.peer.ServerState;
 import java.util.Comparator;
 import java.util.HashMap;
@@ -20,25 +19,13 @@ import java.util.stream.Stream;
  * several candidates, and a busy server sequences for itself.
  */
 final class SequencerSelector {
-  /** Uncompressed kibibytes a second that one sequencer takes before the site adds another. */
-  private static final int STREAM_RATE = 16 << 10;
-
-  private static final int OWN_STREAM_RATE = 8 << 10;
-
-  /**
-   * One connection must be able to carry a stripe well above its rate, to catch up after a fault.
-   */
-  private static final int STRIPE_RATE = 24 << 10;
-
   private static final long SUSPICION_DURATION = 5 * SECOND;
 
   private final Context context;
   private final Links links;
 
   private final Map<Long, Long> suspectedAt = new HashMap<>();
-  private int streamCount = 1;
-  private int stripeCount = 1;
-  private boolean ownStream;
+  private final StreamScaler scaler = new StreamScaler();
   private long selected;
 
   SequencerSelector(Context context, Links links) {
@@ -59,9 +46,7 @@ final class SequencerSelector {
   private long computeSelection() {
     long self = context.getSelfId();
     List<Long> candidates = rankCandidates();
-    // Each threshold to undo a step is half of that to take it, so that routes do not oscillate.
-    ownStream =
-        links.getState(self).publishRate() > (ownStream ? OWN_STREAM_RATE / 2 : OWN_STREAM_RATE);
+    boolean ownStream = scaler.updateOwnStream(links.getState(self).publishRate());
     if (candidates.isEmpty()
         || (ownStream && selected == self && canKeepOwnStream())
         || ((ownStream || context.getConfig().streamPerServer()) && candidates.contains(self))) {
@@ -70,36 +55,24 @@ final class SequencerSelector {
     long siteRate =
         Stream.concat(Stream.of(self), links.getLiveSitePeers().stream().map(Peer::getId))
             .mapToLong(server -> links.getState(server).publishRate())
-            .filter(rate -> rate < OWN_STREAM_RATE)
+            .filter(rate -> rate < StreamScaler.OWN_STREAM_RATE)
             .sum();
-    int minCount = (int) (siteRate / STREAM_RATE) + 1;
-    int maxCount = (int) (2 * siteRate / STREAM_RATE) + 1;
-    streamCount = Math.clamp(streamCount, minCount, maxCount);
+    int streamCount = scaler.updateSequencerCount(siteRate);
     List<Long> sequencers = candidates.subList(0, Math.min(streamCount, candidates.size()));
     return sequencers.contains(self) ? self : sequencers.get(links.getRank() % sequencers.size());
   }
 
-  /**
-   * Returns the number of streams for this server's clients. A single site has no long links that
-   * need several.
-   */
+  /** Returns the number of streams for this server's clients. */
   int selectStripeCount() {
-    int rate = links.getState(context.getSelfId()).publishRate();
-    if (rate > stripeCount * STRIPE_RATE
-        && stripeCount < Stripes.MAX_COUNT
-        && links.getRoster().getSites().size() > 1) {
-      stripeCount *= 2;
-    } else if (rate < stripeCount * STRIPE_RATE / 4 && stripeCount > 1) {
-      stripeCount /= 2;
-    }
-    return stripeCount;
+    return scaler.updateStripeCount(
+        links.getState(context.getSelfId()).publishRate(), links.getRoster().getSites().size());
   }
 
   /** Returns whether this server is next in line after the site's sequencers. */
   boolean isStandby() {
     // The rest of the site does not rank a server that is in sync with none of it.
     return !links.getState(context.getSelfId()).singleton()
-        && rankCandidates().indexOf(context.getSelfId()) == streamCount;
+        && rankCandidates().indexOf(context.getSelfId()) == scaler.getSequencerCount();
   }
 
   /**

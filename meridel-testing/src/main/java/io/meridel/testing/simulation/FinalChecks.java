@@ -177,6 +177,8 @@ final class FinalChecks {
             .limit(MAX_REPLAYED_SERVERS)
             .map(server -> simulation.addSubscriber(server, true))
             .toList();
+    // Only the histories are checked, and long cursors would exhaust the heap.
+    readers.forEach(reader -> reader.setListener(_ -> reader.getDeliveries().clear()));
     simulation.runFor(MILLISECOND);
     simulation.waitUntil(
         "new subscribers have read the logs", 60 * SECOND, () -> findLaggingApp() == null);
