@@ -58,7 +58,7 @@ public final class CompareCommand implements Callable<Integer> {
       paramLabel = "NAME",
       defaultValue = "meridel",
       description =
-          "meridel (default), meridel-client-zstd, meridel-tls[-jdk], kafka[-fsync][-zstd|-lz4], jgroups, or generator for the load generator alone.")
+          "meridel (default), meridel-client-zstd, meridel-tls[-jdk], kafka[-fsync][-zstd|-lz4|-no-linger], jgroups, or generator for the load generator alone.")
   List<SystemKind> systems;
 
   @Option(

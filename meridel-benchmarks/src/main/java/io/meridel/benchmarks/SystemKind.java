@@ -14,6 +14,8 @@ enum SystemKind {
   MERIDEL_TLS("TLS and authentication; clients use BoringSSL"),
   MERIDEL_TLS_JDK("TLS and authentication; clients use the JDK"),
   KAFKA("no fsync"),
+  KAFKA_NO_LINGER("no fsync, linger.ms=0"),
+  KAFKA_FSYNC_NO_LINGER("flush.messages=1, linger.ms=0"),
   KAFKA_FSYNC("flush.messages=1"),
   KAFKA_ZSTD("no fsync, zstd 1"),
   KAFKA_FSYNC_ZSTD("flush.messages=1, zstd 1"),
@@ -21,6 +23,9 @@ enum SystemKind {
   KAFKA_FSYNC_LZ4("flush.messages=1, LZ4"),
   JGROUPS("memory only; CPU includes the load generator"),
   GENERATOR("no server: the load generator's own limit");
+
+  /** Kafka's default {@code linger.ms}. */
+  private static final int KAFKA_LINGER_MILLIS = 5;
 
   final String description;
 
@@ -44,7 +49,8 @@ enum SystemKind {
   double estimateWriteRatio(double compressionRatio) {
     return switch (this) {
       case JGROUPS, GENERATOR -> 0;
-      case KAFKA, KAFKA_FSYNC, KAFKA_LZ4, KAFKA_FSYNC_LZ4 -> 1;
+      case KAFKA, KAFKA_NO_LINGER, KAFKA_FSYNC_NO_LINGER, KAFKA_FSYNC, KAFKA_LZ4, KAFKA_FSYNC_LZ4 ->
+          1;
       case MERIDEL,
           MERIDEL_CLIENT_ZSTD,
           MERIDEL_TLS,
@@ -61,12 +67,14 @@ enum SystemKind {
       case MERIDEL_CLIENT_ZSTD -> new MeridelTestbed(spec, ClientMode.COMPRESSING);
       case MERIDEL_TLS -> new MeridelTestbed(spec, ClientMode.BORINGSSL_TLS);
       case MERIDEL_TLS_JDK -> new MeridelTestbed(spec, ClientMode.JDK_TLS);
-      case KAFKA -> KafkaTestbed.start(spec, false, "none");
-      case KAFKA_FSYNC -> KafkaTestbed.start(spec, true, "none");
-      case KAFKA_ZSTD -> KafkaTestbed.start(spec, false, "zstd");
-      case KAFKA_FSYNC_ZSTD -> KafkaTestbed.start(spec, true, "zstd");
-      case KAFKA_LZ4 -> KafkaTestbed.start(spec, false, "lz4");
-      case KAFKA_FSYNC_LZ4 -> KafkaTestbed.start(spec, true, "lz4");
+      case KAFKA -> KafkaTestbed.start(spec, false, "none", KAFKA_LINGER_MILLIS);
+      case KAFKA_FSYNC -> KafkaTestbed.start(spec, true, "none", KAFKA_LINGER_MILLIS);
+      case KAFKA_NO_LINGER -> KafkaTestbed.start(spec, false, "none", 0);
+      case KAFKA_FSYNC_NO_LINGER -> KafkaTestbed.start(spec, true, "none", 0);
+      case KAFKA_ZSTD -> KafkaTestbed.start(spec, false, "zstd", KAFKA_LINGER_MILLIS);
+      case KAFKA_FSYNC_ZSTD -> KafkaTestbed.start(spec, true, "zstd", KAFKA_LINGER_MILLIS);
+      case KAFKA_LZ4 -> KafkaTestbed.start(spec, false, "lz4", KAFKA_LINGER_MILLIS);
+      case KAFKA_FSYNC_LZ4 -> KafkaTestbed.start(spec, true, "lz4", KAFKA_LINGER_MILLIS);
       case JGROUPS -> JGroupsTestbed.start(spec);
       case GENERATOR -> new InMemoryTestbed();
     };

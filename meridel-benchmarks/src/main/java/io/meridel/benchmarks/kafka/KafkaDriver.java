@@ -30,8 +30,9 @@ record KafkaDriver(
     List<ProcessHandle> brokers,
     List<Address> addresses,
     String topic,
-    int partitionCount,
-    String compression)
+    List<Long> startOffsets,
+    String compression,
+    int lingerMillis)
     implements Driver {
   /** One consumer thread would limit the rate, so each server's subscriber is this many. */
   private static final int CONSUMER_COUNT = 3;
@@ -47,7 +48,7 @@ record KafkaDriver(
     Map<String, Object> config = createClientConfig(serverIndex);
     config.put("acks", "all");
     config.put("batch.size", 1 << 20);
-    config.put("linger.ms", 5);
+    config.put("linger.ms", lingerMillis);
     config.put("buffer.memory", 64L << 20);
     config.put("max.request.size", 4 << 20);
     config.put("compression.type", compression);
@@ -86,6 +87,7 @@ record KafkaDriver(
     config.put("max.partition.fetch.bytes", 8 << 20);
     // A fetch from the leader is redirected to the local replica only when it completes.
     config.put("fetch.max.wait.ms", 100);
+    int partitionCount = startOffsets.size();
     int threadCount = Math.min(CONSUMER_COUNT, partitionCount);
     ExecutorService threads = Executors.newFixedThreadPool(threadCount);
     for (int index = 0; index < threadCount; index++) {
@@ -109,12 +111,13 @@ record KafkaDriver(
     return ChildProcesses.readCounters(brokers.get(serverIndex));
   }
 
-  private static void consumePartitions(
+  private void consumePartitions(
       Map<String, Object> config, List<TopicPartition> partitions, Receiver receiver) {
     try (KafkaConsumer<ByteBuffer, ByteBuffer> consumer =
         new KafkaConsumer<>(config, new ByteBufferDeserializer(), new ByteBufferDeserializer())) {
       consumer.assign(partitions);
-      partitions.forEach(partition -> consumer.seek(partition, 0));
+      partitions.forEach(
+          partition -> consumer.seek(partition, startOffsets.get(partition.partition())));
       try {
         while (true) {
           for (ConsumerRecord<ByteBuffer, ByteBuffer> record : consumer.poll(POLL_TIMEOUT)) {

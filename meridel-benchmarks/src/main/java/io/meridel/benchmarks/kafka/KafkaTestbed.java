@@ -27,26 +27,30 @@ import kafka.Kafka;
 import kafka.tools.StorageTool;
 import org.apache.kafka.clients.admin.Admin;
 import org.apache.kafka.clients.admin.NewTopic;
+import org.apache.kafka.clients.admin.OffsetSpec;
+import org.apache.kafka.common.TopicPartition;
 import org.apache.kafka.common.Uuid;
 
 /**
- * Kafka in KRaft mode, with a broker and a controller in each process. Each trial gets a new topic
- * with one partition for each publisher, led by that publisher's server and replicated to all.
+ * Kafka in KRaft mode, with a broker and a controller in each process. The topic has one partition
+ * for each publisher, led by that publisher's server and replicated to all. With a log budget all
+ * trials share it, as they share Meridel's logs.
  */
 public final class KafkaTestbed implements Testbed {
   private static final Duration START_TIMEOUT = Duration.ofMinutes(2);
-  private static final long MAX_SEGMENT_BYTES = 1L << 30;
+  private static final String TOPIC = "bench";
 
   private final TestbedSpec spec;
   private final boolean usesFsync;
   private final String compression;
+  private final int lingerMillis;
   private final ChildProcesses processes;
   private final List<ProcessHandle> brokers = new ArrayList<>();
   private final List<Address> brokerAddresses = new ArrayList<>();
   private final List<Address> controllerAddresses = new ArrayList<>();
-  private int topicCount;
 
-  private KafkaTestbed(TestbedSpec spec, boolean usesFsync, String compression) {
+  private KafkaTestbed(TestbedSpec spec, boolean usesFsync, String compression, int lingerMillis) {
+    this.lingerMillis = lingerMillis;
     this.spec = spec;
     this.usesFsync = usesFsync;
     this.compression = compression;
@@ -54,30 +58,37 @@ public final class KafkaTestbed implements Testbed {
   }
 
   /** {@code compression} is the producers' {@code compression.type}. */
-  public static KafkaTestbed start(TestbedSpec spec, boolean usesFsync, String compression)
+  public static KafkaTestbed start(
+      TestbedSpec spec, boolean usesFsync, String compression, int lingerMillis)
       throws IOException, InterruptedException {
-    KafkaTestbed testbed = new KafkaTestbed(spec, usesFsync, compression);
+    KafkaTestbed testbed = new KafkaTestbed(spec, usesFsync, compression, lingerMillis);
     testbed.startBrokers();
     return testbed;
   }
 
   @Override
   public List<AgentRecord> runPlan(LoadPlan plan) throws Exception {
-    String topic = "bench" + ++topicCount;
     int partitionCount = plan.countClients();
     try (Admin admin = createAdmin()) {
-      admin.createTopics(List.of(describeTopic(topic, plan))).all().get();
-      if (!Polling.waitUntil(
-          START_TIMEOUT,
-          () -> countPartitionDirectories(topic) == (long) partitionCount * spec.serverCount())) {
-        throw processes.createFailure(0, "has not created topic " + topic);
+      if (countPartitionDirectories() == 0) {
+        admin.createTopics(List.of(describeTopic(plan))).all().get();
+        if (!Polling.waitUntil(
+            START_TIMEOUT,
+            () -> countPartitionDirectories() == (long) partitionCount * spec.serverCount())) {
+          throw processes.createFailure(0, "has not created topic " + TOPIC);
+        }
       }
+      List<Long> startOffsets = readEndOffsets(admin, partitionCount);
       List<AgentRecord> records =
           LoadRun.runPlan(
-              plan, new KafkaDriver(brokers, brokerAddresses, topic, partitionCount, compression));
-      admin.deleteTopics(List.of(topic)).all().get();
-      if (!Polling.waitUntil(START_TIMEOUT, () -> countPartitionDirectories(topic) == 0)) {
-        throw processes.createFailure(0, "has not deleted topic " + topic);
+              plan,
+              new KafkaDriver(
+                  brokers, brokerAddresses, TOPIC, startOffsets, compression, lingerMillis));
+      if (spec.logBudget() == null) {
+        admin.deleteTopics(List.of(TOPIC)).all().get();
+        if (!Polling.waitUntil(START_TIMEOUT, () -> countPartitionDirectories() == 0)) {
+          throw processes.createFailure(0, "has not deleted topic " + TOPIC);
+        }
       }
       return records;
     }
@@ -145,7 +156,7 @@ public final class KafkaTestbed implements Testbed {
     }
   }
 
-  private NewTopic describeTopic(String topic, LoadPlan plan) {
+  private NewTopic describeTopic(LoadPlan plan) {
     Map<Integer, List<Integer>> replicasByPartition = new HashMap<>();
     for (int partition = 0; partition < plan.countClients(); partition++) {
       int leader = partition / plan.publishersPerServer();
@@ -163,18 +174,34 @@ public final class KafkaTestbed implements Testbed {
     if (logBudget != null) {
       long partitionBytes = logBudget.bytes() / plan.countClients();
       config.put("retention.bytes", String.valueOf(partitionBytes));
-      config.put("segment.bytes", String.valueOf(Math.min(MAX_SEGMENT_BYTES, partitionBytes / 4)));
     }
-    return new NewTopic(topic, replicasByPartition).configs(config);
+    return new NewTopic(TOPIC, replicasByPartition).configs(config);
   }
 
   /** A deleted partition's directory is first renamed, and keeps its prefix until it is removed. */
-  private long countPartitionDirectories(String topic) {
+  private long countPartitionDirectories() {
     return IntStream.range(0, spec.serverCount())
         .mapToObj(index -> Objects.requireNonNull(getDataDirectory(index).toFile().list()))
         .flatMap(Stream::of)
-        .filter(name -> name.startsWith(topic + "-"))
+        .filter(name -> name.startsWith(TOPIC + "-"))
         .count();
+  }
+
+  private static List<Long> readEndOffsets(Admin admin, int partitionCount) throws Exception {
+    List<TopicPartition> partitions =
+        IntStream.range(0, partitionCount)
+            .mapToObj(index -> new TopicPartition(TOPIC, index))
+            .toList();
+    var offsets =
+        admin
+            .listOffsets(
+                partitions.stream()
+                    .collect(Collectors.toMap(partition -> partition, _ -> OffsetSpec.latest())))
+            .all()
+            .get();
+    return partitions.stream()
+        .map(partition -> Objects.requireNonNull(offsets.get(partition)).offset())
+        .toList();
   }
 
   private static int countBrokers(Admin admin) {
