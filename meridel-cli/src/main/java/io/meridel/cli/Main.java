@@ -7,6 +7,7 @@ import io.meridel.cli.admin.SubscriptionsCommand;
 import io.meridel.cli.demo.DemoCommand;
 import io.meridel.cli.messaging.LastSequenceCommand;
 import io.meridel.cli.messaging.PublishCommand;
+import io.meridel.cli.messaging.RetainedCommand;
 import io.meridel.cli.messaging.SubscribeCommand;
 import io.meridel.cli.setup.CertificateCommand;
 import io.meridel.cli.setup.ConfigCommand;
@@ -37,6 +38,7 @@ public final class Main {
       List.of(
           PublishCommand.class,
           SubscribeCommand.class,
+          RetainedCommand.class,
           LastSequenceCommand.class,
           DemoCommand.class,
           DevCommand.class,

@@ -73,6 +73,14 @@ public final class AuthorityState {
     entries.remove(formatHoldKey(track, train));
   }
 
+  void clearHolds() {
+    entries.keySet().removeIf(key -> key.toString().startsWith("hold/"));
+  }
+
+  void clearCursor() {
+    entries.remove(CURSOR_KEY);
+  }
+
   void advanceCursor(Token cursor) {
     entries.setProperty(CURSOR_KEY, cursor.toString());
   }

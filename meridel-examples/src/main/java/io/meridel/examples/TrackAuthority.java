@@ -4,21 +4,24 @@ import io.meridel.client.ClientOptions;
 import io.meridel.client.MeridelClient;
 import io.meridel.client.MeridelException;
 import io.meridel.client.Message;
+import io.meridel.client.RetainedState;
 import io.meridel.client.SubscriptionListener;
 import io.meridel.client.SubscriptionOptions;
 import io.meridel.wire.CausalOrder;
 import io.meridel.wire.client.ClusterTrust;
+import io.meridel.wire.client.ErrorCode;
 import io.meridel.wire.client.Token;
 import java.io.IOException;
-import java.nio.charset.StandardCharsets;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 
 /**
- * Follows {@code tracks/TRACK/hold} and {@code tracks/TRACK/release}, whose payload names a train,
- * and reports when two trains hold one track.
+ * Follows the holds on tracks, and reports when two trains hold one track. A hold is a retained
+ * message on {@code tracks/TRACK/holds/TRAIN}, and its release is that subject's deletion. Each
+ * train has its own subject, so that neither a hold nor a release replaces the hold of another
+ * train.
  *
  * <p>Causal order guarantees that a release arrives after its hold. It is not a lock: each side of
  * a split can grant the same track, and the tokens of such holds compare as concurrent.
@@ -42,27 +45,40 @@ public final class TrackAuthority implements SubscriptionListener {
       System.exit(2);
     }
     AuthorityState state = AuthorityState.read(Path.of(arguments[1]));
-    SubscriptionOptions options =
-        new SubscriptionOptions().addFilter("tracks/+/hold").addFilter("tracks/+/release");
-    state.getCursor().ifPresent(options::startAfter);
     try (MeridelClient client = MeridelClient.connect(createClientOptions(arguments[0]))) {
-      TrackAuthority authority = new TrackAuthority(client, state);
-      client.subscribe(options, authority);
-      throw authority.failure.join();
+      MeridelException failure;
+      do {
+        failure = new TrackAuthority(client, state).followHolds();
+        // The log no longer has all messages after the cursor, so the retained state replaces them.
+        state.clearCursor();
+      } while (failure.getCode() == ErrorCode.CURSOR_TRIMMED);
+      throw failure;
+    }
+  }
+
+  /** Starts after the stored cursor, or without one from the retained state. Returns the error. */
+  private MeridelException followHolds() {
+    SubscriptionOptions options = new SubscriptionOptions().addFilter("tracks/+/holds/+");
+    state.getCursor().ifPresentOrElse(options::startAfter, options::startAtState);
+    try {
+      client.subscribe(options, this);
+      return failure.join();
+    } catch (MeridelException e) {
+      return e;
     }
   }
 
   @Override
+  public void onState(RetainedState retained) {
+    state.clearHolds();
+    retained.messages().forEach(this::applyMessage);
+    state.advanceCursor(retained.cursor());
+    commitState();
+  }
+
+  @Override
   public void onMessage(Message message) {
-    String[] levels = message.getSubject().split("/", -1);
-    String track = levels[1];
-    String train = new String(message.getPayload(), StandardCharsets.UTF_8);
-    if (levels[2].equals("hold")) {
-      reportConflicts(track, train, message.getToken());
-      state.addHold(track, train, message.getToken());
-    } else {
-      state.removeHold(track, train);
-    }
+    applyMessage(message);
     state.countAppliedMessage();
     state.advanceCursor(message.getCursor());
     if (++uncommittedCount == MAX_UNCOMMITTED_MESSAGES) {
@@ -102,6 +118,20 @@ public final class TrackAuthority implements SubscriptionListener {
         .setCredentials(
             environment.getOrDefault("MERIDEL_USER", ""),
             environment.getOrDefault("MERIDEL_PASSWORD", ""));
+  }
+
+  private void applyMessage(Message message) {
+    String[] levels = message.getSubject().split("/", -1);
+    String track = levels[1];
+    String train = levels[3];
+    if (!message.isRetained()) {
+      System.err.println("ignoring " + message.getSubject() + ", which is not retained");
+    } else if (message.getPayload().length > 0) {
+      reportConflicts(track, train, message.getToken());
+      state.addHold(track, train, message.getToken());
+    } else {
+      state.removeHold(track, train);
+    }
   }
 
   private void commitState() {

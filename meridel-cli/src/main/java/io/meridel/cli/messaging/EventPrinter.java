@@ -3,6 +3,7 @@ package io.meridel.cli.messaging;
 import io.meridel.client.ClientSubscription;
 import io.meridel.client.MeridelException;
 import io.meridel.client.Message;
+import io.meridel.client.RetainedState;
 import io.meridel.client.SubscriptionListener;
 import io.meridel.client.View;
 import io.meridel.wire.client.LostRange;
@@ -33,6 +34,7 @@ final class EventPrinter implements SubscriptionListener {
   private long remainingCount;
   private long lastEventNanos = System.nanoTime();
   private final boolean printsProgress;
+  private boolean awaitsState;
 
   /**
    * The cursor after the last event that was not discarded. A message builds its cursor on request.
@@ -71,6 +73,18 @@ final class EventPrinter implements SubscriptionListener {
     if (--remainingCount == 0) {
       finished.complete(true);
     }
+  }
+
+  @Override
+  public synchronized void onState(RetainedState state) {
+    state.messages().forEach(this::onMessage);
+    if (!finished.isDone()) {
+      runOutput(
+          () ->
+              writeCursor("state", state.messages().size() + " retained messages", state.cursor()));
+      restartIdleTimer();
+    }
+    awaitsState = false;
   }
 
   @Override
@@ -159,7 +173,14 @@ final class EventPrinter implements SubscriptionListener {
 
   /** Stops printing if no event has come for {@code timeout}, and returns whether it did. */
   synchronized boolean stopIfIdle(Duration timeout) {
-    return System.nanoTime() - lastEventNanos >= timeout.toNanos() && finished.complete(false);
+    return !awaitsState
+        && System.nanoTime() - lastEventNanos >= timeout.toNanos()
+        && finished.complete(false);
+  }
+
+  /** The time that a large state takes to decode is not idle time. */
+  synchronized void expectState() {
+    awaitsState = true;
   }
 
   synchronized void restartIdleTimer() {

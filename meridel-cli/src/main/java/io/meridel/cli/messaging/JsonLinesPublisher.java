@@ -19,11 +19,13 @@ final class JsonLinesPublisher {
 
   private final MeridelClient client;
   private final JsonLinesWriter writer;
+  private final boolean retainsByDefault;
   private final BlockingQueue<PendingLine> pendingLines =
       new ArrayBlockingQueue<>(MAX_PENDING_LINES);
   private volatile @Nullable Throwable readFailure;
 
-  JsonLinesPublisher(MeridelClient client, JsonLinesWriter writer) {
+  JsonLinesPublisher(MeridelClient client, JsonLinesWriter writer, boolean retainsByDefault) {
+    this.retainsByDefault = retainsByDefault;
     this.client = client;
     this.writer = writer;
   }
@@ -93,7 +95,7 @@ final class JsonLinesPublisher {
   }
 
   private void enqueueLines(LineReader reader) throws IOException, InterruptedException {
-    MessageLineParser parser = new MessageLineParser();
+    MessageLineParser parser = new MessageLineParser(retainsByDefault);
     // A later line may depend on an invalid one, so it is refused like one behind a server's
     // refusal.
     CompletableFuture<PublishOutcome> successorOutcome = null;

@@ -67,8 +67,12 @@ final class JsonLinesWriter {
       generator.writeEndObject();
     }
     generator.writeStringField("site", message.getSite());
-    generator.writeStringField("view", message.getViewId());
-    generator.writeBooleanField("recovered", message.isRecovered());
+    if (message.isFromState()) {
+      generator.writeBooleanField("state", true);
+    } else {
+      generator.writeStringField("view", message.getViewId());
+      generator.writeBooleanField("recovered", message.isRecovered());
+    }
     generator.writeStringField("token", message.getToken().toString());
     generator.writeStringField("cursor", message.getCursor().toString());
     endLine();

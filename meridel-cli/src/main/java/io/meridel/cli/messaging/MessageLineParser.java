@@ -32,9 +32,16 @@ final class MessageLineParser {
 
   /** Accepted so that the output of {@code subscribe} can be published again. */
   private static final Set<String> IGNORED_FIELDS =
-      Set.of("type", "id", "site", "view", "recovered", "token", "cursor");
+      Set.of("type", "id", "site", "view", "recovered", "token", "cursor", "state");
 
   private final CharsetEncoder encoder = StandardCharsets.UTF_8.newEncoder();
+
+  private final boolean retainsByDefault;
+
+  /** {@code retainsByDefault} applies to the lines without the field {@code retain}. */
+  MessageLineParser(boolean retainsByDefault) {
+    this.retainsByDefault = retainsByDefault;
+  }
 
   OutgoingMessage parseLine(ByteBuffer line) throws IOException, InvalidLineException {
     int offset = line.position();
@@ -69,6 +76,7 @@ final class MessageLineParser {
     ByteBuffer payload = null;
     List<Header> headers = null;
     Token after = null;
+    Boolean retain = null;
     for (String field = parser.nextFieldName(); field != null; field = parser.nextFieldName()) {
       if (parser.nextToken() == JsonToken.VALUE_NULL || IGNORED_FIELDS.contains(field)) {
         parser.skipChildren();
@@ -84,18 +92,24 @@ final class MessageLineParser {
                     "payload or payloadBase64", payload, decodeBase64(readString(parser, field)));
         case "headers" -> headers = requireFirst(field, headers, readHeaders(parser));
         case "after" -> after = requireFirst(field, after, parseToken(readString(parser, field)));
+        case "retain" -> retain = requireFirst(field, retain, readBoolean(parser, field));
         default ->
             throw new InvalidLineException(
                 "unknown field \""
                     + field
-                    + "\"; expected subject, payload, payloadBase64, headers or after");
+                    + "\"; expected subject, payload, payloadBase64, headers, after or retain");
       }
     }
     if (subject == null || payload == null) {
       throw new InvalidLineException(
           "field \"" + (subject == null ? "subject" : "payload") + "\" is missing or null");
     }
-    return new OutgoingMessage(subject, payload, headers == null ? List.of() : headers, after);
+    OutgoingMessage message =
+        new OutgoingMessage(subject, payload, headers == null ? List.of() : headers, after);
+    if (Boolean.FALSE.equals(retain) && message.isRetained()) {
+      throw new InvalidLineException("\"retain\" is false, but the header meridel-retain is 1");
+    }
+    return (retain == null ? retainsByDefault : retain) ? message.withRetain() : message;
   }
 
   private List<Header> readHeaders(JsonParser parser) throws IOException, InvalidLineException {
@@ -135,6 +149,13 @@ final class MessageLineParser {
       throw new InvalidLineException(
           "\"payload\" contains an unpaired surrogate; use payloadBase64 for binary data");
     }
+  }
+
+  private static boolean readBoolean(JsonParser parser, String field) throws InvalidLineException {
+    if (!parser.currentToken().isBoolean()) {
+      throw new InvalidLineException("\"" + field + "\" must be true or false");
+    }
+    return parser.currentToken() == JsonToken.VALUE_TRUE;
   }
 
   private static String readString(JsonParser parser, String field)

@@ -36,8 +36,13 @@ public final class PublishCommand implements Callable<Integer> {
 
   @Option(
       names = "--jsonl",
-      description = "Read {\"subject\", \"payload\", \"headers\"?, \"after\"?} lines.")
+      description = "Read {\"subject\", \"payload\", \"headers\"?, \"after\"?, \"retain\"?} lines.")
   private boolean jsonLines;
+
+  @Option(
+      names = "--retain",
+      description = "Make each message the retained value of its subject. An empty one deletes it.")
+  private boolean retain;
 
   @Option(
       names = "--after",
@@ -89,9 +94,9 @@ public final class PublishCommand implements Callable<Integer> {
     try {
       tokens.forEach(client::includeToken);
       if (message == null) {
-        failure = new JsonLinesPublisher(client, writer).publishLines(System.in);
+        failure = new JsonLinesPublisher(client, writer, retain).publishLines(System.in);
       } else {
-        PublishOutcome outcome = client.publish(message).join();
+        PublishOutcome outcome = client.publish(retain ? message.withRetain() : message).join();
         writer.writeOutcome(outcome);
         writer.flush();
         failure = JsonLinesPublisher.describeFailure(outcome);

@@ -47,8 +47,9 @@ public final class SubscribeCommand implements Callable<Integer> {
   @Option(
       names = "--from",
       defaultValue = "earliest",
-      paramLabel = "earliest|latest|CURSOR",
-      description = "Where to start (default: ${DEFAULT-VALUE}, the oldest retained message).")
+      paramLabel = "earliest|latest|state|CURSOR",
+      description =
+          "Where to start (default: ${DEFAULT-VALUE}, the oldest message in the log). state prints the retained messages, and then every later message.")
   private String from;
 
   @Option(
@@ -87,6 +88,9 @@ public final class SubscribeCommand implements Callable<Integer> {
     EventPrinter printer =
         new EventPrinter(
             new FileOutputStream(FileDescriptor.out), jsonLines, printsProgress, messageCount);
+    if (from.equals("state")) {
+      printer.expectState();
+    }
     try (MeridelClient client = MeridelClient.connect(connection.createClientOptions());
         ClientSubscription subscription = client.subscribe(options, printer)) {
       printer.restartIdleTimer();
@@ -146,6 +150,11 @@ public final class SubscribeCommand implements Callable<Integer> {
     if (messageCount < 0) {
       throw new ParameterException(spec.commandLine(), "--count " + messageCount + " is negative");
     }
+    if (durableName != null && from.equals("state")) {
+      throw new ParameterException(
+          spec.commandLine(),
+          "--from state excludes --durable; pass the cursor of `retained list --jsonl` to --from");
+    }
     SubscriptionOptions options =
         new SubscriptionOptions().setWithViews(withViews).setBorrowMessages(true);
     filters.forEach(filter -> options.addFilter(ArgumentText.requireDecoded("--subject", filter)));
@@ -155,9 +164,11 @@ public final class SubscribeCommand implements Callable<Integer> {
     return switch (from) {
       case "earliest" -> options.startAtEarliest();
       case "latest" -> options.startAtLatest();
+      case "state" -> options.startAtState();
       default ->
           options.startAfter(
-              ArgumentText.parseToken("--from is not earliest, latest or a valid cursor", from));
+              ArgumentText.parseToken(
+                  "--from is not earliest, latest, state or a valid cursor", from));
     };
   }
 }

@@ -30,7 +30,7 @@ class JsonLinesInputTest {
       ByteBuffer line = ByteBuffer.wrap(text.getBytes(StandardCharsets.UTF_8)).position(8);
       assertThat(
               StandardCharsets.UTF_8
-                  .decode(new MessageLineParser().parseLine(line).payload())
+                  .decode(new MessageLineParser(false).parseLine(line).payload())
                   .toString())
           .isEqualTo(payload);
     }
@@ -80,6 +80,8 @@ class JsonLinesInputTest {
       {"subject":"a","payload":"\\ud800"} | unpaired surrogate
       {"subject":"a","payload":"","after":"m1AAAAAAAA"} | checksum
       {"subject":"a","payload":""}{} | line feed
+      {"subject":"a","payload":"","retain":"yes"} | true or false
+      {"subject":"a","payload":"","retain":false,"headers":{"meridel-retain":"1"}} | is false
       {"subject":"a", | invalid JSON
       """)
   void namesTheCauseOfAnInvalidLine(String line, String expectedDetail) throws IOException {
@@ -106,7 +108,7 @@ class JsonLinesInputTest {
   /** Returns a message or an error text for each line. */
   private static List<Object> readAll(byte[] input) throws IOException {
     LineReader reader = new LineReader(new ByteArrayInputStream(input), 100_000);
-    MessageLineParser parser = new MessageLineParser();
+    MessageLineParser parser = new MessageLineParser(false);
     List<Object> results = new ArrayList<>();
     while (true) {
       try {

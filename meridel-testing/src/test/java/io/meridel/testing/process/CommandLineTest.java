@@ -122,6 +122,39 @@ class CommandLineTest {
         .containsExactly("b/1", "a/2", "a/5");
   }
 
+  @Test
+  void retainedMessagesAreListedFollowedAndDeleted() throws Exception {
+    LocalCluster cluster = harness.start(1, 2);
+    String first = "--server=" + cluster.describeServer("site1-1").client();
+    String second = "--server=" + cluster.describeServer("site1-2").client();
+    RunningCommand publisher = startCommand("publish", first, "--jsonl", "--retain");
+    publisher
+        .input()
+        .write(
+            """
+        {"subject":"a/2","payload":"replaced"}
+        {"subject":"a/2","payload":"two"}
+        {"subject":"a/2","payload":"not retained","retain":false}
+        {"subject":"a/1","payload":"one"}
+        {"subject":"b/1","payload":"other"}
+        """);
+    publisher.finish(0);
+    RunningCommand subscriber =
+        startCommand("subscribe", second, "--jsonl", "--from=state", "--subject=a/+", "--count=4");
+    waitUntil("the state is printed", () -> subscriber.countLines() == 3);
+    RunningCommand deletion = startCommand("retained", "delete", second, "a/#");
+    assertThat(deletion.process().waitFor(TIMEOUT)).isTrue();
+    assertThat(deletion.outputFile()).hasContent("deleted 2 subjects");
+
+    List<JsonNode> events = subscriber.finish(0);
+    assertThat(getFields(events, "type"))
+        .containsExactly("message", "message", "state", "message", "message");
+    assertThat(getFields(events, "subject")).containsExactly("a/2", "a/1", "", "a/2", "a/1");
+    assertThat(getFields(events, "payload")).containsExactly("two", "one", "", "", "");
+    assertThat(getFields(startCommand("retained", "list", first, "--jsonl").finish(0), "payload"))
+        .containsExactly("other", "");
+  }
+
   private static void writePhase(RunningCommand publisher, int phase) throws IOException {
     for (int index = phase * LINES_PER_PHASE; index < (phase + 1) * LINES_PER_PHASE; index++) {
       publisher.input().write("{\"subject\":\"line\",\"payload\":\"" + index + "\"}\n");

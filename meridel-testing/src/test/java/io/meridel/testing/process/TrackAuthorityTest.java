@@ -5,6 +5,7 @@ import static io.meridel.testing.process.ProcessCluster.waitUntil;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.meridel.client.MeridelClient;
+import io.meridel.client.OutgoingMessage;
 import io.meridel.client.PublishOutcome;
 import io.meridel.devcluster.JavaCommands;
 import io.meridel.devcluster.LocalCluster;
@@ -43,6 +44,7 @@ class TrackAuthorityTest {
     long publishedCount = 0;
     for (String server : servers) {
       startAuthority(cluster.describeServer(server).client());
+      waitUntil("the state is committed", () -> readState().getCursor().isPresent());
       long committedCount = readState().getAppliedCount();
       // The kill comes at the first commit, while more messages are arriving.
       long deadlineNanos = System.nanoTime() + TIMEOUT.toNanos();
@@ -70,13 +72,29 @@ class TrackAuthorityTest {
     assertThat(Files.readAllLines(directory.resolve("output")))
         .filteredOn(line -> line.startsWith("CONFLICT"))
         .containsExactly("CONFLICT on track T7: coal-12 and grain-40 hold it concurrently");
+
+    killAuthority();
+    Files.delete(directory.resolve("state"));
+    Files.delete(directory.resolve("output"));
+    startAuthority(cluster.describeServer("site1-2").client());
+    waitUntil("a new instance commits the state", () -> readState().getCursor().isPresent());
+    assertThat(readState().getHolds("T1")).isEmpty();
+    assertThat(readState().getHolds("T7")).containsOnlyKeys("coal-12", "grain-40");
+    assertThat(Files.readAllLines(directory.resolve("output")))
+        .filteredOn(line -> line.startsWith("CONFLICT"))
+        .containsExactly("CONFLICT on track T7: coal-12 and grain-40 hold it concurrently");
+    publishEvent(north, "T7", "release", "coal-12");
+    waitUntil("the release is committed", () -> readState().getAppliedCount() == 1);
+    assertThat(readState().getHolds("T7")).containsOnlyKeys("grain-40");
   }
 
   private static void publishEvent(
       MeridelClient client, String track, String action, String train) {
+    byte[] payload =
+        action.equals("hold") ? "granted".getBytes(StandardCharsets.UTF_8) : new byte[0];
     assertThat(
             client.publish(
-                "tracks/" + track + "/" + action, train.getBytes(StandardCharsets.UTF_8)))
+                OutgoingMessage.of("tracks/" + track + "/holds/" + train, payload).withRetain()))
         .succeedsWithin(TIMEOUT)
         .isInstanceOf(PublishOutcome.Stored.class);
   }
