@@ -39,6 +39,9 @@ public record NodeStatus(
    * @param deliveryLagMillis the median delivery lag over the sites of the view
    * @param sequencingDelayMillis the age of the oldest admitted run without an acknowledgement
    * @param refusalCount how often a producer's queue was refused as overloaded since the start
+   * @param busyLagMillis the part of the view's lag that busy servers explain
+   * @param meanWaitMillis the recent mean wait for this server's protocol thread or disk
+   * @param ejected whether this server is too slow for roles and does not pace merges
    */
   public record AdmissionStatus(
       long admittedBytesPerSecond,
@@ -46,7 +49,10 @@ public record NodeStatus(
       long deliveryLagMillis,
       long sequencingDelayMillis,
       int waitingProducerCount,
-      long refusalCount) {}
+      long refusalCount,
+      long busyLagMillis,
+      long meanWaitMillis,
+      boolean ejected) {}
 
   /** The installed regular view. */
   public record ViewStatus(String id, List<String> members) {}

@@ -36,7 +36,7 @@ public enum Rule {
   STREAMS_ADVANCE_TOGETHER,
   /** A gateway tries to fetch backlog through another site that is far ahead. */
   BACKLOG_AVOIDS_NARROW_LINK,
-  /** The grant of a member that is far slower than its site does not count. */
+  /** The grant of a member that is ejected or an outlier in its site does not count. */
   STRAGGLER_LEAVES_VIEW,
   /**
    * The replication reserve admits only deliverable batches, and held ones that need a custodian.

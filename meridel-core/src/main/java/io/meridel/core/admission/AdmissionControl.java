@@ -133,7 +133,10 @@ public final class AdmissionControl {
         context.getLoad().getMedianLagMicros() / MILLISECOND,
         sequencingDelayMicros.getAsLong() / MILLISECOND,
         countWaiting(),
-        refusalCount);
+        refusalCount,
+        computeBusyLagMicros() / MILLISECOND,
+        context.getLoad().getMeanWaitMicros() / MILLISECOND,
+        links.getState(context.getSelfId()).ejected());
   }
 
   void onQueued(QueuedPublisher publisher) {
@@ -201,11 +204,9 @@ public final class AdmissionControl {
 
   private long computeDelayMicros(long sequencingMicros, long fixedDelayMicros) {
     LoadSignals load = context.getLoad();
-    // A minority of sites can limit excess load, but never the rate that was flowing before it.
-    long busyLagMicros =
-        Math.max(load.getBusyLagMicros(), rates.hasExcessLoad() ? load.getSiteLagMicros() : 0);
     long lagMicros =
-        (Math.max(load.getMedianLagMicros(), busyLagMicros) - fixedDelayMicros) / LAG_PER_DELAY;
+        (Math.max(load.getMedianLagMicros(), computeBusyLagMicros()) - fixedDelayMicros)
+            / LAG_PER_DELAY;
     long delayMicros =
         Math.max(Math.max(sequencingMicros, load.getQueueDelayMicros()), lagMicros)
             - computeRelayDelayMicros();
@@ -213,6 +214,12 @@ public final class AdmissionControl {
     return Math.max(
         (long) ((double) delayMicros / computeToleranceFactor()),
         Math.min(delayMicros, RateController.TARGET_DELAY_MICROS * 2 / 3));
+  }
+
+  /** A minority of sites can limit excess load, but never the rate that was flowing before it. */
+  private long computeBusyLagMicros() {
+    LoadSignals load = context.getLoad();
+    return Math.max(load.getBusyLagMicros(), rates.hasExcessLoad() ? load.getSiteLagMicros() : 0);
   }
 
   /** Returns the delay that the deeper relay trees of a large cluster add at any load. */

@@ -15,12 +15,12 @@ import java.util.List;
 import java.util.stream.Stream;
 
 /**
- * Decides which servers are too slow to relay, sequence or store for others. A leader gives each
- * member one delay and ejects the outliers. A member repeats the decision in its pings.
+ * Decides which servers are too slow to relay, sequence or store for others, or to pace a merge. A
+ * leader compares its members and ejects the outliers. A member repeats the decision in its pings.
  */
 public final class Ejection {
-  /** A delivery waits for about this many syncs or cycles in a row. */
-  private static final int STEPS_PER_DELIVERY = 4;
+  /** Reported waits are multiples of this, so that the noise of an idle server changes none. */
+  private static final int WAIT_RESOLUTION_MILLIS = 5;
 
   private final Context context;
   private final Links links;
@@ -59,9 +59,16 @@ public final class Ejection {
     return hasEjected(member) && links.getState(member).hasStalledDisk();
   }
 
-  /** An ejected straggler does not pace its view, so it falls behind and leaves it. */
-  boolean isPacing(long member, ProgressTable table) {
-    return !hasEjected(member) || !storageRates.isStraggler(table);
+  /** Returns whether the view waits for the grant of {@code member} in a merge. */
+  boolean isPacing(long member) {
+    return !(detector.isEjected(member) || detector.isOutlier(member))
+        || !context.isEnabled(Rule.STRAGGLER_LEAVES_VIEW);
+  }
+
+  /** Returns this server's mean wait as it is reported. */
+  int computeMeanWaitMillis() {
+    int millis = (int) (context.getLoad().getMeanWaitMicros() / MILLISECOND);
+    return millis - millis % WAIT_RESOLUTION_MILLIS;
   }
 
   /** Takes this server's delivery lag. */
@@ -72,14 +79,11 @@ public final class Ejection {
       return;
     }
     long self = context.getSelfId();
-    if (context.isEnabled(Rule.STRAGGLER_LEAVES_VIEW)) {
-      storageRates.update(
-          Stream.concat(
-                  Stream.of(ownTable),
-                  election.getInSyncFollowers().stream().map(reports::getTable))
-              .toList(),
-          context.getNow());
-    }
+    storageRates.update(
+        Stream.concat(
+                Stream.of(ownTable), election.getInSyncFollowers().stream().map(reports::getTable))
+            .toList(),
+        context.getNow());
     long lagMicros = election.isIsolatedByLag() ? computeLagBehindFollowers() : ownLagMicros;
     // Members are in sync with their leader, so a leader that falls behind dissolves their view.
     boolean failing =
@@ -91,7 +95,7 @@ public final class Ejection {
             self,
             ownTable,
             lagMicros,
-            context.getLoad().getRecentQueueDelayMicros(),
+            computeMeanWaitMillis(),
             failing ? OutlierDetector.Priority.FAILED : OutlierDetector.Priority.IN_SYNC));
     for (Peer follower : election.getFollowers()) {
       MembershipFrame.Summary summary = reports.getSummary(follower);
@@ -100,7 +104,7 @@ public final class Ejection {
               follower.getId(),
               reports.getTable(follower),
               summary.load().lagMillis() * MILLISECOND,
-              summary.queueDelayMillis() * MILLISECOND,
+              summary.meanWaitMillis(),
               reports.isMutuallyInSync(follower)
                   ? OutlierDetector.Priority.IN_SYNC
                   : OutlierDetector.Priority.CATCHING_UP));
@@ -116,15 +120,13 @@ public final class Ejection {
       long server,
       ProgressTable table,
       long lagMicros,
-      long queueDelayMicros,
+      int meanWaitMillis,
       OutlierDetector.Priority priority) {
     ServerState state = links.getState(server);
-    long stepMicros = Math.max(queueDelayMicros, state.syncDelayMillis() * MILLISECOND);
     return new OutlierDetector.Sample(
         server,
-        storageRates.isStraggler(table)
-            ? Integer.MAX_VALUE
-            : Math.max(lagMicros, STEPS_PER_DELIVERY * stepMicros),
+        storageRates.isStraggler(table) ? Integer.MAX_VALUE : lagMicros,
+        meanWaitMillis * MILLISECOND,
         state.hasStalledDisk() ? OutlierDetector.Priority.FAILED : priority,
         state.ejected());
   }

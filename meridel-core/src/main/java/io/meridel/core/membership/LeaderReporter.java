@@ -88,7 +88,7 @@ final class LeaderReporter {
     List<ProgressAggregator.Source> members = new ArrayList<>();
     members.add(
         new ProgressAggregator.Source(
-            context.getSelfId(), own, ejection.isPacing(context.getSelfId(), own)));
+            context.getSelfId(), own, ejection.isPacing(context.getSelfId())));
     Set<Peer> inSync = Set.copyOf(election.getInSyncFollowers());
     for (Peer follower : election.getFollowers()) {
       ProgressTable table = reports.getTable(follower);
@@ -96,7 +96,7 @@ final class LeaderReporter {
           new ProgressAggregator.Source(
               follower.getId(),
               table,
-              inSync.contains(follower) && ejection.isPacing(follower.getId(), table)));
+              inSync.contains(follower) && ejection.isPacing(follower.getId())));
     }
     List<ProgressAggregator.Source> groups = new ArrayList<>();
     for (long group : overlay.getConnectedGroups()) {

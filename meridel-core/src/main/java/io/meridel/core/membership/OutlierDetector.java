@@ -1,25 +1,35 @@
 package io.meridel.core.membership;
 
+import static io.meridel.core.runtime.Context.MILLISECOND;
 import static io.meridel.core.runtime.Context.SECOND;
 
+import io.meridel.core.runtime.LoadSignals;
 import java.util.Comparator;
 import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import java.util.function.ToLongFunction;
+import java.util.stream.Collectors;
 
 /**
- * Selects the members that a leader ejects from their roles: those whose delay is high and several
- * times the median. It ejects at most a tenth of the group, and at least one. If more are slow, the
- * site is overloaded, and moving their roles would only slow the rest.
+ * Selects the members that a leader ejects from their roles: those whose lag or mean wait is high
+ * and several times the median. It ejects at most a quarter of the group, rounded up. If more are
+ * slow, the site is overloaded, and moving their roles would only slow the rest.
  */
 final class OutlierDetector {
   /** Longer than a failover, so that the children of a failed parent keep their roles. */
   static final long MIN_OUTLIER_DELAY_MICROS = SECOND;
 
+  /**
+   * Backlog yields at about this wait, so a member that limits a merge reaches it. Its lag shows
+   * nothing then, since the whole view lags alike.
+   */
+  private static final long MIN_OUTLIER_WAIT_MICROS = 30 * MILLISECOND;
+
   private static final int OUTLIER_FACTOR = 3;
-  private static final int MEMBERS_PER_EJECTION = 10;
+  private static final int MEMBERS_PER_EJECTION = 4;
 
   /** An ejection moves children in many relay trees, so it lasts longer in a larger group. */
   private static final long HOLD_DOWN_PER_MEMBER_MICROS = SECOND / 3;
@@ -36,10 +46,17 @@ final class OutlierDetector {
   }
 
   /**
-   * @param delayMicros the time that the member adds to a delivery
+   * @param lagMicros the member's delivery lag
+   * @param waitMicros the mean wait for its protocol thread or disk
    * @param markedEjected whether it regards itself as ejected, perhaps by an earlier leader
    */
-  record Sample(long server, long delayMicros, Priority priority, boolean markedEjected) {}
+  record Sample(
+      long server, long lagMicros, long waitMicros, Priority priority, boolean markedEjected) {
+    /** Returns the time that the member adds to a delivery. */
+    long delayMicros() {
+      return Math.max(lagMicros, LoadSignals.CYCLES_PER_DELIVERY * waitMicros);
+    }
+  }
 
   private static final class History {
     long holdDownMicros;
@@ -48,10 +65,16 @@ final class OutlierDetector {
 
   private final Map<Long, History> histories = new HashMap<>();
   private Set<Long> ejected = Set.of();
+  private Set<Long> outliers = Set.of();
   private long medianDelayMicros;
 
   boolean isEjected(long server) {
     return ejected.contains(server);
+  }
+
+  /** Returns whether {@code server} was an outlier in the latest samples, even beyond the limit. */
+  boolean isOutlier(long server) {
+    return outliers.contains(server);
   }
 
   /** Returns whether most members are slow. */
@@ -62,22 +85,31 @@ final class OutlierDetector {
   /** Takes one sample of each member. */
   void update(List<Sample> samples, long now) {
     histories.values().removeIf(history -> now - history.outlierAt > 2 * MAX_HOLD_DOWN_MICROS);
-    long[] delays = samples.stream().mapToLong(Sample::delayMicros).sorted().toArray();
-    medianDelayMicros = delays[(delays.length - 1) / 2];
-    long thresholdMicros = Math.max(MIN_OUTLIER_DELAY_MICROS, OUTLIER_FACTOR * medianDelayMicros);
+    medianDelayMicros = computeMedian(samples, Sample::delayMicros);
+    long maxDelayMicros = Math.max(MIN_OUTLIER_DELAY_MICROS, OUTLIER_FACTOR * medianDelayMicros);
+    long maxWaitMicros =
+        Math.max(
+            MIN_OUTLIER_WAIT_MICROS, OUTLIER_FACTOR * computeMedian(samples, Sample::waitMicros));
+    outliers =
+        samples.stream()
+            .filter(
+                sample ->
+                    sample.lagMicros() >= maxDelayMicros || sample.waitMicros() >= maxWaitMicros)
+            .map(Sample::server)
+            .collect(Collectors.toSet());
     List<Sample> candidates =
         samples.stream()
-            .filter(sample -> sample.delayMicros() >= thresholdMicros || isHeldDown(sample, now))
+            .filter(sample -> isOutlier(sample.server()) || isHeldDown(sample, now))
             .sorted(
-                Comparator.comparing((Sample sample) -> sample.delayMicros() < thresholdMicros)
+                Comparator.comparing((Sample sample) -> !isOutlier(sample.server()))
                     .thenComparing(Sample::priority)
                     .thenComparing(sample -> !isEjected(sample.server()))
                     .thenComparingLong(sample -> -sample.delayMicros()))
             .toList();
     Set<Long> selected = new HashSet<>();
-    int remainingCount = Math.max(1, samples.size() / MEMBERS_PER_EJECTION);
+    int remainingCount = Math.ceilDiv(samples.size(), MEMBERS_PER_EJECTION);
     for (Sample sample : candidates) {
-      boolean outlier = sample.delayMicros() >= thresholdMicros;
+      boolean outlier = isOutlier(sample.server());
       if ((outlier && sample.priority() == Priority.FAILED) || remainingCount-- > 0) {
         selected.add(sample.server());
         if (outlier || !histories.containsKey(sample.server())) {
@@ -86,6 +118,10 @@ final class OutlierDetector {
       }
     }
     ejected = selected;
+  }
+
+  private static long computeMedian(List<Sample> samples, ToLongFunction<Sample> value) {
+    return samples.stream().mapToLong(value).sorted().toArray()[(samples.size() - 1) / 2];
   }
 
   private boolean isHeldDown(Sample sample, long now) {

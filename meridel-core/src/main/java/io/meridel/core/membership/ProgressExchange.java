@@ -218,7 +218,7 @@ public final class ProgressExchange {
         view.getDigest(),
         links.getRoster().getSiteDigest(),
         load,
-        toCoarseMillis(context.getLoad().getRecentQueueDelayMicros()),
+        ejection.computeMeanWaitMillis(),
         reachability.computeDigest(),
         delta);
   }

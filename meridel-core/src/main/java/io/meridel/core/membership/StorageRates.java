@@ -12,11 +12,11 @@ import java.util.stream.Collectors;
 /**
  * Finds the stragglers of a membership group: members that store backlog far slower than the
  * fastest one. Members share their site's links, so the cause is the member itself. Delivery lag
- * cannot show a straggler, because it paces its whole view.
+ * cannot show a straggler, because it paces its whole view, and its waits miss a slow network.
  */
 final class StorageRates {
   private static final long SAMPLE_INTERVAL_MICROS = 2 * SECOND;
-  private static final int SLOWDOWN_FACTOR = 4;
+  private static final int SLOWDOWN_FACTOR = 2;
 
   private Set<ProgressTable> stragglers = Set.of();
   private Map<ProgressTable, Long> sampledCounts = Map.of();

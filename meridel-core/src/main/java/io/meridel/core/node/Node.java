@@ -28,10 +28,10 @@ public interface Node {
   void setTime(long monotonicMicros, long wallMillis);
 
   /**
-   * Reports, after {@link #setTime}, the age of the oldest waiting event and the time that the
-   * disk's thread takes for a commit.
+   * Reports, after {@link #setTime}, the age of the oldest waiting live event, that of the oldest
+   * waiting backlog, and the time that the disk's thread takes for a commit.
    */
-  void recordDelays(long queueDelayMicros, long syncMicros);
+  void recordDelays(long queueDelayMicros, long backlogDelayMicros, long syncMicros);
 
   /** Runs due timers, sends coalesced frames and commits the log. Returns the next deadline. */
   long runCycle();

@@ -69,12 +69,16 @@ public final class ProtocolNode implements Node {
   }
 
   @Override
-  public void recordDelays(long queueDelayMicros, long syncMicros) {
+  public void recordDelays(long queueDelayMicros, long backlogDelayMicros, long syncMicros) {
     // An event that arrives while the process is stopped seems new, but the tick is then late.
     long timerDelayMicros = nextTickAt == 0 ? 0 : context.getAge(nextTickAt);
     context
         .getLoad()
-        .recordDelays(Math.max(queueDelayMicros, timerDelayMicros), syncMicros, context.getNow());
+        .recordDelays(
+            Math.max(queueDelayMicros, timerDelayMicros),
+            backlogDelayMicros,
+            syncMicros,
+            context.getNow());
   }
 
   @Override

@@ -5,12 +5,14 @@ import io.meridel.wire.peer.LoadReport;
 /** The latest measurements of the load on this server and on its view. */
 public final class LoadSignals {
   /** A delivery takes about this many cycles, each of which may wait in the queue. */
-  private static final int CYCLES_PER_DELIVERY = 8;
+  public static final int CYCLES_PER_DELIVERY = 8;
 
   private final WindowedMaximum recentQueueDelayMicros = new WindowedMaximum();
   private final WindowedMaximum recentSyncMicros = new WindowedMaximum();
   private long queueDelayMicros;
   private long syncMicros;
+  private double meanWaitMicros;
+  private long recordedAt;
   private LoadReport viewLoad = LoadReport.IDLE;
   private long sequencingLagMicros;
   private long propagationDelayMicros;
@@ -37,11 +39,20 @@ public final class LoadSignals {
   }
 
   /** Takes this server's measurements at the start of a cycle. */
-  public void recordDelays(long queueDelayMicros, long syncMicros, long now) {
+  public void recordDelays(
+      long queueDelayMicros, long backlogDelayMicros, long syncMicros, long now) {
     this.queueDelayMicros = queueDelayMicros;
     this.syncMicros = syncMicros;
     recentQueueDelayMicros.addSample(queueDelayMicros, now);
     recentSyncMicros.addSample(syncMicros, now);
+    long waitMicros = Math.max(Math.max(queueDelayMicros, backlogDelayMicros), syncMicros);
+    long elapsedMicros = now - recordedAt;
+    recordedAt = now;
+    // The wait grew with the time since the previous sample, so its mean is the midpoint.
+    double sampleMicros =
+        Math.min(Context.SECOND, waitMicros - Math.min(waitMicros, elapsedMicros) / 2);
+    meanWaitMicros +=
+        (sampleMicros - meanWaitMicros) * -Math.expm1((double) -elapsedMicros / Context.SECOND);
   }
 
   /** Takes the values that the leaders have aggregated over the view. */
@@ -66,6 +77,14 @@ public final class LoadSignals {
    */
   public long getSyncMicros() {
     return syncMicros;
+  }
+
+  /**
+   * Returns the longest of the queue delays and the sync time, averaged over about a second. All
+   * servers store and deliver the same messages, so this compares their speeds.
+   */
+  public long getMeanWaitMicros() {
+    return (long) meanWaitMicros;
   }
 
   /** Returns the highest sync time of the last one to two seconds. */

@@ -19,6 +19,7 @@ class OutlierDetectorTest {
   private final OutlierDetector detector = new OutlierDetector();
   private Set<Long> failed = Set.of();
   private Set<Long> markedEjected = Set.of();
+  private LongUnaryOperator waitMicros = _ -> 0;
   private long now = 100 * SECOND;
 
   @Test
@@ -28,22 +29,39 @@ class OutlierDetectorTest {
   }
 
   @Test
-  void onlyTheWorstTenthIsEjectedAndIsNotReplaced() {
-    assertThat(runStep(server -> server < 8 ? (2 + server) * SECOND : 0)).containsExactly(6L, 7L);
-    assertThat(runStep(server -> server < 8 ? (10 - server) * SECOND : 0)).containsExactly(6L, 7L);
+  void onlyTheWorstQuarterIsEjectedAndIsNotReplaced() {
+    assertThat(runStep(server -> server < 10 ? (2 + server) * SECOND : 0))
+        .containsExactly(4L, 5L, 6L, 7L, 8L, 9L);
+    assertThat(runStep(server -> server < 10 ? (12 - server) * SECOND : 0))
+        .containsExactly(4L, 5L, 6L, 7L, 8L, 9L);
+    assertThat(LongStream.range(0, MEMBER_COUNT).filter(detector::isOutlier)).hasSize(10);
   }
 
   @Test
   void failedMembersAreEjectedBeyondTheLimit() {
     failed = Set.of(0L, 1L);
-    assertThat(runStep(server -> server < 8 ? (2 + server) * SECOND : 0))
-        .containsExactly(0L, 1L, 6L, 7L);
+    assertThat(runStep(server -> server < 10 ? (2 + server) * SECOND : 0))
+        .containsExactly(0L, 1L, 4L, 5L, 6L, 7L, 8L, 9L);
   }
 
   @Test
   void outlierReplacesAMemberThatHasRecovered() {
-    runStep(server -> server < 2 ? SECOND : 0);
-    assertThat(runStep(server -> server == 5 ? SECOND : 0)).hasSize(2).contains(5L);
+    runStep(server -> server < 6 ? SECOND : 0);
+    assertThat(runStep(server -> server == 9 ? SECOND : 0)).hasSize(6).contains(9L);
+  }
+
+  @Test
+  void longWaitEjectsAMemberWhoseLagIsThatOfItsView() {
+    waitMicros = server -> (server == 3 ? 40 : 10) * MILLISECOND;
+    assertThat(runStep(_ -> 500 * MILLISECOND)).containsExactly(3L);
+  }
+
+  @Test
+  void waitThatIsShortOrCommonEjectsNobody() {
+    waitMicros = server -> server == 3 ? 25 * MILLISECOND : 0;
+    assertThat(runStep(_ -> 0)).isEmpty();
+    waitMicros = server -> (40 + 4 * server) * MILLISECOND;
+    assertThat(runStep(_ -> 0)).isEmpty();
   }
 
   @Test
@@ -80,6 +98,7 @@ class OutlierDetectorTest {
                     new OutlierDetector.Sample(
                         server,
                         delayMicros.applyAsLong(server),
+                        waitMicros.applyAsLong(server),
                         failed.contains(server) ? Priority.FAILED : Priority.IN_SYNC,
                         markedEjected.contains(server)))
             .toList(),

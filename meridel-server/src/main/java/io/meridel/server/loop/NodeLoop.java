@@ -143,6 +143,12 @@ public final class NodeLoop implements Executor, AutoCloseable {
     socketLoop.wakeup();
   }
 
+  /** Queues {@code task}, which yields to those of {@link #execute}. */
+  public void executeBacklog(Runnable task) {
+    tasks.addBacklogTask(task);
+    socketLoop.wakeup();
+  }
+
   /** Runs {@code query} as a task. An exception that it throws only fails the result. */
   public <T> CompletableFuture<T> call(Function<Node, T> query) {
     return CompletableFuture.supplyAsync(() -> query.apply(getNode()), this);
@@ -230,7 +236,10 @@ public final class NodeLoop implements Executor, AutoCloseable {
     cycleCount++;
     long queueDelayMicros = tasks.startCycle();
     node.setTime(getMonotonicMicros(), System.currentTimeMillis());
-    node.recordDelays(queueDelayMicros, 1000 * commitMicros.getAsLong() / nanosPerMicro);
+    node.recordDelays(
+        queueDelayMicros,
+        tasks.computeBacklogDelayMicros(),
+        1000 * commitMicros.getAsLong() / nanosPerMicro);
     tasks.runTasks();
     long deadlineMicros = node.runCycle();
     cycleHooks.forEach(Runnable::run);

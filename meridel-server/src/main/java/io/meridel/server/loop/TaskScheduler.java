@@ -10,18 +10,22 @@ import org.jctools.queues.atomic.MpscUnboundedAtomicArrayQueue;
  * <p>A cycle runs all waiting control tasks, whose producers coalesce them, and then data tasks for
  * a bounded time. So heartbeats and disk completions wait for one cycle at most. The time for data
  * is at least that of the previous cycle's other work, which leaves it half of a saturated thread.
+ * Backlog tasks get the part of that time that data leaves, and at least a quarter of it.
  */
 public final class TaskScheduler {
   static final long MIN_DATA_SLICE_MICROS = 10_000;
+  private static final int MIN_BACKLOG_SLICE_DIVISOR = 4;
   private static final int QUEUE_CHUNK_SIZE = 256;
 
   private record Task(Runnable action, long queuedMicros) {}
 
   private final Queue<Task> controlTasks = new MpscUnboundedAtomicArrayQueue<>(QUEUE_CHUNK_SIZE);
   private final Queue<Task> dataTasks = new MpscUnboundedAtomicArrayQueue<>(QUEUE_CHUNK_SIZE);
+  private final Queue<Task> backlogTasks = new MpscUnboundedAtomicArrayQueue<>(QUEUE_CHUNK_SIZE);
   private final LongSupplier clockMicros;
   private int dueControlCount;
   private int dueDataCount;
+  private int dueBacklogCount;
   private long cycleStartMicros;
   private long dataMicros;
   private long dataSliceMicros = MIN_DATA_SLICE_MICROS;
@@ -38,24 +42,35 @@ public final class TaskScheduler {
     dataTasks.add(new Task(action, clockMicros.getAsLong()));
   }
 
+  public void addBacklogTask(Runnable action) {
+    backlogTasks.add(new Task(action, clockMicros.getAsLong()));
+  }
+
   public int countTasks() {
-    return controlTasks.size() + dataTasks.size();
+    return controlTasks.size() + dataTasks.size() + backlogTasks.size();
   }
 
   public boolean isEmpty() {
-    return controlTasks.isEmpty() && dataTasks.isEmpty();
+    return controlTasks.isEmpty() && dataTasks.isEmpty() && backlogTasks.isEmpty();
   }
 
   /**
-   * Fixes the tasks that this cycle may run, and returns the age of the oldest in microseconds. It
-   * must precede the update of the node's clock, so that no task runs at a time before its arrival.
+   * Fixes the tasks that this cycle may run, and returns the age of the oldest that is not backlog,
+   * in microseconds. It must precede the update of the node's clock, so that no task runs at a time
+   * before its arrival.
    */
   public long startCycle() {
     // A data task must not overtake the control task that its producer has queued before it.
+    dueBacklogCount = backlogTasks.size();
     dueDataCount = dataTasks.size();
     dueControlCount = controlTasks.size();
     cycleStartMicros = clockMicros.getAsLong();
     return Math.max(computeAgeMicros(controlTasks), computeAgeMicros(dataTasks));
+  }
+
+  /** Returns the age of the oldest backlog task at {@link #startCycle}. */
+  public long computeBacklogDelayMicros() {
+    return computeAgeMicros(backlogTasks);
   }
 
   public void runTasks() {
@@ -67,6 +82,12 @@ public final class TaskScheduler {
       dataTasks.remove().action().run();
       dataMicros = clockMicros.getAsLong() - startMicros;
     }
+    long endMicros =
+        Math.max(dataSliceMicros, dataMicros + dataSliceMicros / MIN_BACKLOG_SLICE_DIVISOR);
+    for (; dueBacklogCount > 0 && dataMicros < endMicros; dueBacklogCount--) {
+      backlogTasks.remove().action().run();
+      dataMicros = clockMicros.getAsLong() - startMicros;
+    }
   }
 
   /** Returns whether the cycle has left due tasks for the next. */
@@ -74,7 +95,7 @@ public final class TaskScheduler {
     long otherMicros = clockMicros.getAsLong() - cycleStartMicros - dataMicros;
     // The slice at most doubles, so that one pause does not make the next cycle as long.
     dataSliceMicros = Math.clamp(otherMicros, MIN_DATA_SLICE_MICROS, 2 * dataSliceMicros);
-    return dueDataCount > 0;
+    return dueDataCount > 0 || dueBacklogCount > 0;
   }
 
   private long computeAgeMicros(Queue<Task> tasks) {

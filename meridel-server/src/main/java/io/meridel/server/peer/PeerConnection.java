@@ -352,10 +352,10 @@ final class PeerConnection extends ChannelInboundHandlerAdapter {
 
   /** All events of a connection use one queue, which keeps their order. */
   private void executeInOrder(Runnable task) {
-    if (remoteHello != null && remoteHello.lane() == Lane.CONTROL) {
-      context.loop().executeControl(task);
-    } else {
-      context.loop().execute(task);
+    switch (remoteHello == null ? Lane.LIVE : remoteHello.lane()) {
+      case CONTROL -> context.loop().executeControl(task);
+      case LIVE -> context.loop().execute(task);
+      case BACKLOG -> context.loop().executeBacklog(task);
     }
   }
 }

@@ -33,6 +33,23 @@ class TaskSchedulerTest {
     assertThat(Stream.generate(() -> runCycle(0).size()).limit(2)).containsExactly(16, 2);
   }
 
+  @Test
+  void backlogTakesWhatDataLeavesAndIsNeverStarved() {
+    for (int index = 0; index < 100; index++) {
+      scheduler.addBacklogTask(
+          () -> {
+            nowMicros += TASK_MICROS;
+            executed.add("backlog");
+          });
+    }
+    assertThat(runCycle(0)).containsExactly("backlog", "backlog");
+    addDataTasks(2);
+
+    assertThat(scheduler.startCycle()).isZero();
+    assertThat(scheduler.computeBacklogDelayMicros()).isEqualTo(MIN_DATA_SLICE_MICROS);
+    assertThat(runCycle(0)).containsExactly("data", "data", "backlog");
+  }
+
   private void addDataTasks(int count) {
     for (int index = 0; index < count; index++) {
       scheduler.addDataTask(

@@ -149,6 +149,14 @@ final class ServerProcess implements NodeListener {
     }
   }
 
+  /** Does the same after the waiting tasks of {@link #execute}. */
+  void executeBacklog(Runnable task) {
+    if (alive) {
+      tasks.addBacklogTask(() -> runTask(task));
+      scheduleWake();
+    }
+  }
+
   /** Adds a hook that runs after each cycle in which the node has reported a delivery. */
   void addDeliveryHook(Runnable hook) {
     deliveryHooks.add(hook);
@@ -289,7 +297,10 @@ final class ServerProcess implements NodeListener {
     Node running = getNode();
     long queueDelayMicros = tasks.startCycle();
     running.setTime(getMonotonicMicros(), server.getWallMillis());
-    running.recordDelays(queueDelayMicros, server.getObservedDisk().measureCommitMicros());
+    running.recordDelays(
+        queueDelayMicros,
+        tasks.computeBacklogDelayMicros(),
+        server.getObservedDisk().measureCommitMicros());
     cyclesWithoutWait = tasks.isEmpty() ? cyclesWithoutWait + 1 : 0;
     tasks.runTasks();
     long waitMicros = Math.clamp(running.runCycle() - getMonotonicMicros(), 0, EventQueue.SECOND);

@@ -156,10 +156,10 @@ final class Transport implements Network {
   }
 
   private void executeInOrder(Lane lane, Runnable task) {
-    if (lane == Lane.CONTROL) {
-      process.executeControl(task);
-    } else {
-      process.execute(task);
+    switch (lane) {
+      case CONTROL -> process.executeControl(task);
+      case LIVE -> process.execute(task);
+      case BACKLOG -> process.executeBacklog(task);
     }
   }
 

@@ -18,7 +18,7 @@ public sealed interface MembershipFrame extends PeerFrame {
   /**
    * A server's own progress, for the leaders of its site and for neighbours that are not ready.
    *
-   * @param queueDelayMillis the longest recent wait of an event for the sender's protocol thread
+   * @param meanWaitMillis the recent mean wait for the sender's protocol thread or disk
    * @param reachabilityDigest the digest of the last {@link Reachability} from the sender's leader
    */
   @Tag(16)
@@ -28,7 +28,7 @@ public sealed interface MembershipFrame extends PeerFrame {
       long viewDigest,
       long rosterDigest,
       LoadReport load,
-      int queueDelayMillis,
+      int meanWaitMillis,
       int reachabilityDigest,
       ProgressDelta progress)
       implements Report {}
