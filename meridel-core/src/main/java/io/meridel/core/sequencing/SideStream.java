@@ -122,6 +122,14 @@ final class SideStream {
         && streams.get(getId()).getLogged() >= getAcknowledgedSequence();
   }
 
+  /** Drops what only the finished runs need, which would accumulate with each reuse. */
+  void prepareReuse() {
+    if (!blockerHistory.isEmpty()) {
+      blockerHistory.clear();
+      writer.compactDependenciesFully();
+    }
+  }
+
   private long getAcknowledgedSequence() {
     return writer.getTracker().getAcknowledgedSequence();
   }

@@ -26,10 +26,14 @@ import org.jspecify.annotations.Nullable;
  * <p>Runs that add no blocker to a stream are appended at once. The others are assigned in rounds,
  * in ascending order of their blockers, so that one stream takes as many of them as {@link
  * SideStream}'s invariant allows. Only a round opens streams.
+ *
+ * <p>A stream of several producers is used again once it is delivered. Every server keeps state for
+ * a stream until that is stable, so flapping links must not add streams while a server is absent.
  */
 final class SideStreams {
   private static final long ROUND_INTERVAL_MICROS = 200 * MILLISECOND;
   private static final int MAX_NEW_STREAMS_PER_ROUND = 64;
+  private static final int MAX_REUSED_STREAMS = 64;
 
   /** Extends the partial order of {@link Frontier#covers}. */
   private static final Comparator<Frontier> BLOCKER_ORDER =
@@ -92,7 +96,7 @@ final class SideStreams {
     for (SideStream stream : List.copyOf(busyStreams)) {
       if (!stream.tick()) {
         busyStreams.remove(stream);
-        removeIfFinished(stream);
+        recycleIfFinished(stream);
       }
     }
     if (!roundRequests.isEmpty() && context.getAge(roundAt) >= ROUND_INTERVAL_MICROS) {
@@ -218,17 +222,24 @@ final class SideStreams {
     }
     SideStream own = ownStreams.get(stream.getId());
     if (own != null) {
-      removeIfFinished(own);
+      recycleIfFinished(own);
     }
   }
 
-  private void removeIfFinished(SideStream stream) {
-    if (stream.isFinished()) {
+  private void recycleIfFinished(SideStream stream) {
+    if (!stream.isFinished()) {
+      return;
+    }
+    if (multiProducerStreams.contains(stream)
+        && multiProducerStreams.size() <= MAX_REUSED_STREAMS
+        && !stream.getWriter().isClosed()) {
+      stream.prepareReuse();
+    } else {
       stream.getWriter().close();
       ownStreams.remove(stream.getId());
       multiProducerStreams.remove(stream);
-      producers.removeFinished();
     }
+    producers.removeFinished();
   }
 
   private static void releaseBlocks(HeldRuns runs) {

@@ -11,6 +11,7 @@ import io.meridel.core.retention.Budget;
 import io.meridel.core.retention.Custody;
 import io.meridel.core.roster.Roster;
 import io.meridel.core.runtime.Context;
+import io.meridel.core.runtime.Timing;
 import io.meridel.core.stream.StreamState;
 import io.meridel.core.stream.StreamTable;
 import io.meridel.core.stream.Stripes;
@@ -49,7 +50,6 @@ final class StreamWriter {
   private static final long MIN_SIDE_SEAL_INTERVAL = 10 * MILLISECOND;
 
   private static final long MAX_SEAL_INTERVAL = 40 * MILLISECOND;
-  private static final long ABANDON_TIMEOUT = 3 * SECOND;
   private static final int MAX_BATCHES_PER_CYCLE = 64;
 
   private record Pending(
@@ -145,6 +145,11 @@ final class StreamWriter {
     batchGroup++;
   }
 
+  /** A writer that was idle may depend on streams that only a chain of later ones implies. */
+  void compactDependenciesFully() {
+    dependencies = streams.compactFully(dependencies);
+  }
+
   /** Drops the unsealed runs of a route that has failed, since their sessions submit them again. */
   void discardRoute(long routeEpoch) {
     for (int remaining = pending.size(); remaining > 0; remaining--) {
@@ -197,7 +202,8 @@ final class StreamWriter {
     }
     // Neighbours that are far behind in this stream can store a new stream at once. If one is level
     // and only slow, a new stream would just add the resent runs to its load.
-    if (Math.min(tracker.getStallDuration(), context.getAge(reachableSince)) > ABANDON_TIMEOUT
+    if (Math.min(tracker.getStallDuration(), context.getAge(reachableSince))
+            > Timing.MAX_MEMBER_LAG_MICROS
         && isOwnDiskResponsive()
         && hasIdleCandidate()
         && !tracker.hasLevelNeighbour()) {

@@ -45,6 +45,33 @@ class HeldCrowdScenarioTest {
   }
 
   @Test
+  void repeatedSplitsReuseSideStreamsAndTheirTokensStayShort() {
+    Scenario scenario = createScenario(new Settings(List.of(2, 2, 2)), 40);
+    Simulation simulation = scenario.simulation;
+    List<SentMessage> held = new ArrayList<>();
+    for (int round = 0; round < 12; round++) {
+      Runnable heal = scenario.isolate(simulation.getSite(1));
+      SentMessage cause = scenario.publishAndWait(simulation.getClients().get(1));
+      SimulatedClient producer = simulation.addClient(scenario.getServer("site1-1"));
+      producer.observe(cause, cause.getToken());
+      held.add(scenario.publishAndWait(producer));
+      heal.run();
+      scenario.waitForDelivery(held.getLast(), List.of(scenario.getServer("site1-1")), 5 * SECOND);
+      // The side stream's writer misses a generation of the other site's streams.
+      for (int restart = 0; restart < 2; restart++) {
+        simulation.getSite(3).forEach(SimulatedServer::kill);
+        simulation.getSite(3).forEach(SimulatedServer::start);
+        scenario.runFor(2 * SECOND);
+      }
+    }
+
+    assertThat(held).allMatch(SentMessage::isHeld);
+    assertThat(simulation.getCounters().get("side streams")).isEqualTo(1);
+    assertThat(held.getLast().getToken().size()).isLessThanOrEqualTo(8);
+    scenario.finish();
+  }
+
+  @Test
   void cursorsShrinkAfterAFailoverOfManyProducersWithNoFurtherTraffic() {
     Scenario scenario = new Scenario(2, 2);
     Simulation simulation = scenario.simulation;
