@@ -51,6 +51,8 @@ final class InventorySender {
     /** The upstream server that the last report named. */
     @Nullable Upstream upstream;
 
+    long describedAt;
+
     Change(StreamState stream) {
       this.stream = stream;
     }
@@ -92,18 +94,20 @@ final class InventorySender {
   }
 
   /**
-   * Reports {@code stream} again, unless the last report named an upstream server that is as good.
+   * Notes that a server of another site has {@code received} of {@code stream}. Reports the stream
+   * again, unless the last report named an upstream server that is as good.
    */
-  void markChanged(StreamState stream) {
+  void onUpstreamProgress(StreamState stream, long received) {
     Change change = changesByStream.get(stream.getId());
     Upstream reported = change == null ? null : change.upstream;
-    Upstream best = upstreams.findUpstream(stream);
     Peer peer = reported == null ? null : links.find(reported.server());
-    if (reported == null
-        || peer == null
-        || peer.hasMissedPing()
-        || (best != null && best.received() > reported.received())) {
+    if (reported == null || peer == null || peer.hasMissedPing()) {
       assignVersion(stream);
+    } else if (received > reported.received()) {
+      Upstream best = upstreams.findUpstream(stream);
+      if (best != null && best.received() > reported.received()) {
+        assignVersion(stream);
+      }
     }
   }
 
@@ -112,6 +116,7 @@ final class InventorySender {
     Change change = changesByStream.computeIfAbsent(stream.getId(), _ -> new Change(stream));
     changesByVersion.remove(change.version);
     change.version = ++version;
+    change.describedAt = 0;
     deliveredAtByChange.remove(change);
     change.received = stream.getReceived();
     change.durable = stream.getDurable();
@@ -248,8 +253,12 @@ final class InventorySender {
 
   private StreamProgress describe(Change change, long sequencer) {
     StreamState stream = change.stream;
-    Upstream upstream = upstreams.findUpstream(stream);
-    change.upstream = upstream;
+    // One search serves the reports to all neighbours.
+    if (change.describedAt != context.getNow()) {
+      change.describedAt = context.getNow();
+      change.upstream = upstreams.findUpstream(stream);
+    }
+    Upstream upstream = change.upstream;
     return new StreamProgress(
         stream.getId(),
         sequencer,
