@@ -25,6 +25,7 @@ import io.meridel.core.retained.RetainedStore;
 import io.meridel.core.retention.BacklogAdmission;
 import io.meridel.core.retention.Budget;
 import io.meridel.core.retention.Custody;
+import io.meridel.core.retention.FillForecast;
 import io.meridel.core.retention.HistoryLeases;
 import io.meridel.core.retention.KeepRule;
 import io.meridel.core.retention.SegmentTable;
@@ -39,6 +40,9 @@ import io.meridel.core.sequencing.Publishing;
 import io.meridel.core.sequencing.Sequencer;
 import io.meridel.core.session.ClientSessions;
 import io.meridel.core.stability.StableFrontier;
+import io.meridel.core.status.BacklogReporter;
+import io.meridel.core.status.LogReporter;
+import io.meridel.core.status.StatusReporter;
 import io.meridel.core.stream.MessageCounts;
 import io.meridel.core.stream.StreamTable;
 import io.meridel.core.subscription.Subscriptions;
@@ -48,6 +52,7 @@ import io.meridel.wire.ControlRecord;
 import io.meridel.wire.Frontier;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Map;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
@@ -172,6 +177,37 @@ public final class NodeAssembly implements ReplicatedState {
             budget::hasReserve,
             retention.adoption::isPending);
     administration = AdminWiring.createAdministration(this);
+  }
+
+  StatusReporter createStatusReporter() {
+    return new StatusReporter(
+        context.getSelf(),
+        roster,
+        view,
+        counts,
+        subscriptions,
+        readiness,
+        admission,
+        publishing,
+        control.stability,
+        Map.of(
+            "leader", control.election::isLeader,
+            "sequencer", sequencer::isActive,
+            "standby", publishing::isStandby,
+            "gateway", replicator::isGateway,
+            "relay", replicator::isRelay,
+            "custodian", replicator::isCustodian),
+        new BacklogReporter(
+            context, roster, streams, view, deliverer, replicator, control.exchange),
+        new LogReporter(
+            context.getLog(),
+            budget,
+            retention.budgetAdjuster,
+            new FillForecast(context, links, budget),
+            retention.floor,
+            retention.pins,
+            retention.repair,
+            retention.custodyAudit));
   }
 
   /** Captures the state as of the log's appended position. */

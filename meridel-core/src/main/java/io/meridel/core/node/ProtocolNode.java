@@ -15,6 +15,7 @@ import io.meridel.core.log.Log;
 import io.meridel.core.retained.RetainedSource;
 import io.meridel.core.runtime.Context;
 import io.meridel.core.session.SessionStore;
+import io.meridel.core.status.StatusReporter;
 import io.meridel.core.stream.StreamRange;
 import io.meridel.core.stream.StreamState;
 import io.meridel.wire.CausalOrder;
@@ -58,7 +59,7 @@ public final class ProtocolNode implements Node {
     context = new Context(config, log, random, listener, monotonicMicros);
     incarnation = context.generateId();
     parts = new NodeAssembly(context, network, encoder);
-    statusReporter = new StatusReporter(parts);
+    statusReporter = parts.createStatusReporter();
     Recovery.recover(parts, new LogEvents());
   }
 

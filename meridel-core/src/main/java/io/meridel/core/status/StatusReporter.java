@@ -1,0 +1,102 @@
+package io.meridel.core.status;
+
+import io.meridel.core.NodeStatus;
+import io.meridel.core.membership.Readiness;
+import io.meridel.core.roster.Roster;
+import io.meridel.core.sequencing.Admission;
+import io.meridel.core.sequencing.Publishing;
+import io.meridel.core.stability.Stability;
+import io.meridel.core.stream.MessageCounts;
+import io.meridel.core.subscription.Subscriptions;
+import io.meridel.core.view.CurrentView;
+import io.meridel.wire.Ids;
+import io.meridel.wire.RefusalReason;
+import io.meridel.wire.ServerInfo;
+import java.util.Comparator;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.function.BooleanSupplier;
+
+/** Describes a node's state. */
+public final class StatusReporter {
+  private final ServerInfo self;
+  private final Roster roster;
+  private final CurrentView view;
+  private final MessageCounts counts;
+  private final Subscriptions subscriptions;
+  private final Readiness readiness;
+  private final Admission admission;
+  private final Publishing publishing;
+  private final Stability stability;
+  private final Map<String, BooleanSupplier> roles;
+  private final BacklogReporter backlog;
+  private final LogReporter log;
+
+  public StatusReporter(
+      ServerInfo self,
+      Roster roster,
+      CurrentView view,
+      MessageCounts counts,
+      Subscriptions subscriptions,
+      Readiness readiness,
+      Admission admission,
+      Publishing publishing,
+      Stability stability,
+      Map<String, BooleanSupplier> roles,
+      BacklogReporter backlog,
+      LogReporter log) {
+    this.self = self;
+    this.roster = roster;
+    this.view = view;
+    this.counts = counts;
+    this.subscriptions = subscriptions;
+    this.readiness = readiness;
+    this.admission = admission;
+    this.publishing = publishing;
+    this.stability = stability;
+    this.roles = roles;
+    this.backlog = backlog;
+    this.log = log;
+  }
+
+  public void tick() {
+    log.tick();
+    backlog.tick();
+  }
+
+  public NodeStatus createStatus() {
+    RefusalReason refusal = admission.findSendBlockReason();
+    List<String> blockers = roster.getSortedNames(stability.getBlockers());
+    return new NodeStatus(
+        self.name(),
+        self.site(),
+        new NodeStatus.ViewStatus(
+            Ids.format(view.getId()), roster.getSortedNames(view.getMembers())),
+        counts.getDeliveredCount(),
+        backlog.countHeldMessages(),
+        counts.getStableCount(),
+        subscriptions.countLagging(),
+        readiness.isReady(),
+        refusal == null,
+        refusal == null ? null : refusal.getCode(),
+        publishing.createAdmissionStatus(),
+        listRoles(),
+        log.describeLog(blockers),
+        backlog.listSites(),
+        backlog.listHeld(),
+        blockers,
+        roster.getMembers().stream()
+            .map(server -> Objects.requireNonNull(roster.find(server)))
+            .sorted(Comparator.comparing(ServerInfo::name))
+            .toList());
+  }
+
+  private List<String> listRoles() {
+    return roles.entrySet().stream()
+        .filter(role -> role.getValue().getAsBoolean())
+        .map(Map.Entry::getKey)
+        .sorted()
+        .toList();
+  }
+}
