@@ -1,7 +1,5 @@
 package io.meridel.core.membership;
 
-import static io.meridel.core.runtime.Context.SECOND;
-
 import io.meridel.core.journal.Journal;
 import io.meridel.core.journal.JournalRecord;
 import io.meridel.core.link.Links;
@@ -9,6 +7,7 @@ import io.meridel.core.link.Peer;
 import io.meridel.core.progress.PeerReports;
 import io.meridel.core.roster.Roster;
 import io.meridel.core.runtime.Context;
+import io.meridel.core.runtime.Timing;
 import io.meridel.core.view.CurrentView;
 import java.util.ArrayList;
 import java.util.Collections;
@@ -21,7 +20,6 @@ import java.util.List;
  * present or the operator says so.
  */
 public final class Readiness {
-  private static final long DISCOVERY_TIMEOUT = 3 * SECOND / 2;
   private static final int MAX_PROBED_SERVERS = 32;
 
   private final Context context;
@@ -101,7 +99,7 @@ public final class Readiness {
         foundAllSites
             && links.getLiveSitePeers().size() + 1
                 >= roster.getSiteMembers(context.getSelf().site()).size();
-    if (!established || (!foundAll && discoveryDuration <= DISCOVERY_TIMEOUT)) {
+    if (!established || (!foundAll && discoveryDuration <= Timing.DISCOVERY_TIMEOUT_MICROS)) {
       return;
     }
     if (!probed && !foundAllSites && !hasReadySitePeer && !startedEmpty) {
@@ -112,7 +110,7 @@ public final class Readiness {
         hasReadySitePeer && !startedEmpty ? links.getLiveSitePeers() : links.getLivePeers();
     boolean wasIsolated = isolated;
     // A link that fails briefly during the catch-up does not make the server ready.
-    isolated = sources.isEmpty() && links.getIsolationDuration() >= DISCOVERY_TIMEOUT;
+    isolated = sources.isEmpty() && links.getIsolationDuration() >= Timing.DISCOVERY_TIMEOUT_MICROS;
     if (isolated && !wasIsolated) {
       context.logWarning("no other server is reachable; serving reads, which may be out of date");
     }
