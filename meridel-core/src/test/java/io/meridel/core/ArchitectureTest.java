@@ -4,7 +4,6 @@ import static com.tngtech.archunit.base.DescribedPredicate.describe;
 import static com.tngtech.archunit.core.domain.JavaClass.Predicates.belongToAnyOf;
 import static com.tngtech.archunit.core.domain.JavaClass.Predicates.resideInAnyPackage;
 import static com.tngtech.archunit.lang.syntax.ArchRuleDefinition.noClasses;
-import static com.tngtech.archunit.library.dependencies.SlicesRuleDefinition.slices;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.tngtech.archunit.core.domain.JavaAccess;
@@ -85,14 +84,6 @@ class ArchitectureTest {
   @Test
   void coreHasNoIoThreadsClocksOrUnseededRandomness() {
     CORE_IS_DETERMINISTIC.check(CORE_CLASSES);
-  }
-
-  /**
-   * The package {@code node} uses all others, so this also keeps parts from using their assembly.
-   */
-  @Test
-  void packagesHaveNoCycle() {
-    slices().matching("io.meridel.(**)").should().beFreeOfCycles().check(CORE_CLASSES);
   }
 
   @ParameterizedTest

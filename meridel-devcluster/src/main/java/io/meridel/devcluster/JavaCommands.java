@@ -1,7 +1,6 @@
 package io.meridel.devcluster;
 
 import com.sun.management.OperatingSystemMXBean;
-import io.meridel.devcluster.proxy.ProxyMain;
 import java.io.File;
 import java.lang.management.ManagementFactory;
 import java.nio.file.Path;

@@ -6,6 +6,7 @@ import io.meridel.command.Polling;
 import io.meridel.command.StateFiles;
 import io.meridel.devcluster.proxy.NetworkFaults;
 import io.meridel.devcluster.proxy.ProxyControl;
+import io.meridel.devcluster.topology.Topology;
 import io.meridel.server.config.Address;
 import io.meridel.server.config.ClusterConfig;
 import io.meridel.server.config.ServerConfig;

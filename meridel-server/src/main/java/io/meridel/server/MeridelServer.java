@@ -24,6 +24,7 @@ import io.meridel.server.security.SecurityDirectory;
 import io.meridel.server.security.Tls;
 import io.meridel.server.session.NativeConnection;
 import io.meridel.server.session.PlaintextRejecter;
+import io.meridel.server.session.SessionConfig;
 import io.meridel.server.session.SessionServices;
 import io.meridel.server.session.SocketLimiter;
 import io.meridel.server.status.StatusCollector;
@@ -144,8 +145,7 @@ public final class MeridelServer implements AutoCloseable {
             tls,
             () -> Objects.requireNonNull(sessions).getUsage());
     SessionServices services =
-        new SessionServices(
-            new ServerContext(config, loop, io, authenticator, status::collectJson));
+        new SessionServices(loop, SessionConfig.from(config), authenticator, status::collectJson);
     sessions = services;
     OperatorCommands commands = new OperatorCommands(config, loop);
     commands.registerWith(services.getAdminCommands());

@@ -1,7 +1,7 @@
 package io.meridel.devcluster.proxy;
 
 import io.meridel.command.StateFiles;
-import io.meridel.devcluster.Topology;
+import io.meridel.devcluster.topology.Topology;
 import io.meridel.server.config.Address;
 import io.meridel.server.config.ClusterConfig;
 import io.meridel.server.net.IoThreads;

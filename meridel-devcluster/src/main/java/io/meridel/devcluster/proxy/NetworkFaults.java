@@ -1,7 +1,7 @@
 package io.meridel.devcluster.proxy;
 
 import io.meridel.command.StateFiles;
-import io.meridel.devcluster.Topology;
+import io.meridel.devcluster.topology.Topology;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.BitSet;

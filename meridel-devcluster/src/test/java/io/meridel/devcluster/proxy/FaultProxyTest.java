@@ -4,7 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.meridel.devcluster.PortReservations;
-import io.meridel.devcluster.Topology;
+import io.meridel.devcluster.topology.Topology;
 import io.meridel.server.config.Address;
 import io.meridel.server.config.ClusterConfig;
 import io.meridel.server.config.SecurityConfig;

@@ -10,7 +10,7 @@ import io.meridel.client.SubscriptionOptions;
 import io.meridel.command.CommandException;
 import io.meridel.command.Polling;
 import io.meridel.devcluster.LocalCluster;
-import io.meridel.devcluster.Topology;
+import io.meridel.devcluster.topology.Topology;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.LinkedHashSet;

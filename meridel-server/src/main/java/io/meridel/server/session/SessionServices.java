@@ -1,7 +1,6 @@
 package io.meridel.server.session;
 
 import io.meridel.core.retained.RetainedSnapshot;
-import io.meridel.server.ServerContext;
 import io.meridel.server.loop.NodeLoop;
 import io.meridel.server.security.Authenticator;
 import java.util.concurrent.CompletableFuture;
@@ -31,14 +30,6 @@ public final class SessionServices implements AutoCloseable {
   private final SessionConfig config;
   private final Authenticator authenticator;
   private final AdminCommands adminCommands = new AdminCommands();
-
-  public SessionServices(ServerContext context) {
-    this(
-        context.loop(),
-        SessionConfig.from(context.config()),
-        context.authenticator(),
-        context.statusJson());
-  }
 
   /** Registers hooks with {@code loop}. {@code statusSource} returns the status as JSON. */
   public SessionServices(

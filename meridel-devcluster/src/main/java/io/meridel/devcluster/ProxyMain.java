@@ -1,8 +1,6 @@
-package io.meridel.devcluster.proxy;
+package io.meridel.devcluster;
 
-import io.meridel.devcluster.ClusterDirectory;
-import io.meridel.devcluster.ClusterLayout;
-import io.meridel.devcluster.PortReservations;
+import io.meridel.devcluster.proxy.FaultProxy;
 import io.meridel.server.config.Address;
 import io.meridel.server.config.ClusterConfig;
 import io.meridel.server.config.ServerConfig;

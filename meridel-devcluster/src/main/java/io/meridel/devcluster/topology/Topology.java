@@ -1,4 +1,4 @@
-package io.meridel.devcluster;
+package io.meridel.devcluster.topology;
 
 import io.meridel.command.CommandException;
 import io.meridel.server.config.ClusterConfig;
