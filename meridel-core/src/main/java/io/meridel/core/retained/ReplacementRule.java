@@ -107,7 +107,7 @@ final class ReplacementRule {
       if (message.id().equals(copy.id())) {
         kept.add(message.addCopy(copy));
       } else if (past == null
-          || !(isCovered(message, past)
+          || !(past.containsAnyCopy(message)
               || precedesInProducerOrder(message, copy.id(), batchPast))) {
         kept.add(message);
       }
@@ -120,11 +120,6 @@ final class ReplacementRule {
     changedSubjects.add(copy.subject());
   }
 
-  private static boolean isCovered(RetainedMessage message, CausalPast past) {
-    return past.contains(message.origin().stream(), message.streamSequence())
-        || !message.otherCopies().allMatch((stream, sequence) -> !past.contains(stream, sequence));
-  }
-
   /**
    * A name can have two messages with one number, from both sides of a split. Its next message is
    * delivered only after the one that its batch depends on.
@@ -134,6 +129,6 @@ final class ReplacementRule {
     ProducerId producer = successor.producer();
     return message.id().sequence() < successor.sequence()
         && message.id().producer().getNumberingKey().equals(producer.getNumberingKey())
-        && (batchPast == null || !NamedIds.isNamed(producer) || isCovered(message, batchPast));
+        && (batchPast == null || !NamedIds.isNamed(producer) || batchPast.containsAnyCopy(message));
   }
 }

@@ -1,5 +1,7 @@
 package io.meridel.core.retained;
 
+import io.meridel.core.stream.CausalPast;
+import io.meridel.wire.Frontier;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
@@ -14,4 +16,7 @@ public interface RetainedSource {
    * no peer could supply it.
    */
   void requestSnapshot(Consumer<@Nullable RetainedSnapshot> callback);
+
+  /** Returns which messages of a snapshot at {@code cursor} the earlier {@code position} covers. */
+  CausalPast computePast(Frontier position, Frontier cursor);
 }

@@ -6,6 +6,7 @@ import io.meridel.core.journal.JournalRecord.RetainedDelivery;
 import io.meridel.core.link.Links;
 import io.meridel.core.link.Peer;
 import io.meridel.core.runtime.Context;
+import io.meridel.core.stream.CausalPast;
 import io.meridel.core.stream.StreamState;
 import io.meridel.core.stream.StreamTable;
 import io.meridel.core.subscription.BatchSource;
@@ -101,6 +102,11 @@ public final class RetainedStore implements RetainedSource {
     } else {
       callback.accept(null);
     }
+  }
+
+  @Override
+  public CausalPast computePast(Frontier position, Frontier cursor) {
+    return CausalPast.compute(streams, position, cursor);
   }
 
   /** Must precede the adoption of the checkpoint with {@code localEvents} at {@code delivered}. */

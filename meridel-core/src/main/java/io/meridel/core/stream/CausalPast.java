@@ -1,6 +1,7 @@
 package io.meridel.core.stream;
 
 import io.meridel.wire.Frontier;
+import io.meridel.wire.message.RetainedMessage;
 import java.util.Comparator;
 import java.util.HashMap;
 import java.util.HashSet;
@@ -29,7 +30,12 @@ public final class CausalPast {
     return new CausalPast(traversal.findPartialPrefixes());
   }
 
-  public boolean contains(long stream, long sequence) {
+  public boolean containsAnyCopy(RetainedMessage message) {
+    return contains(message.origin().stream(), message.streamSequence())
+        || !message.otherCopies().allMatch((stream, sequence) -> !contains(stream, sequence));
+  }
+
+  private boolean contains(long stream, long sequence) {
     return sequence <= partialPrefixes.getOrDefault(stream, Long.MAX_VALUE);
   }
 

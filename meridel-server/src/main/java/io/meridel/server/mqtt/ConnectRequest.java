@@ -80,7 +80,6 @@ record ConnectRequest(
 
   MqttProperties createAckProperties(int maxPacketBytes) {
     MqttProperties properties = new MqttProperties();
-    properties.add(new IntegerProperty(MqttProperties.RETAIN_AVAILABLE, 0));
     properties.add(new IntegerProperty(MqttProperties.SHARED_SUBSCRIPTION_AVAILABLE, 0));
     properties.add(new IntegerProperty(MqttProperties.MAXIMUM_PACKET_SIZE, maxPacketBytes));
     properties.add(new IntegerProperty(MqttProperties.TOPIC_ALIAS_MAXIMUM, TopicAliases.MAX_ALIAS));

@@ -44,12 +44,35 @@ final class ExchangeWindow {
 
     boolean subscriptionChanged;
 
+    /**
+     * Whether the message is from the retained state. The log may lack it, so the next connection
+     * only ends the exchange, and sends the state again.
+     */
+    boolean fromState;
+
     Exchange(int packetId, int qos, MessageId id, List<String> losses, Frontier cursor) {
       this.packetId = packetId;
       this.qos = qos;
       this.id = id;
       this.losses = losses;
       this.cursor = cursor;
+    }
+
+    boolean needsReread() {
+      return stage == Stage.PUBLISH && !fromState;
+    }
+
+    StoredSession.Exchange capture() {
+      if (!fromState) {
+        return new StoredSession.Exchange(packetId, qos, stage, id, losses);
+      }
+      // The log's copy of the message can have an exchange too, which its id must identify.
+      return new StoredSession.Exchange(
+          packetId,
+          qos,
+          qos == 2 && stage != Stage.NOTHING ? Stage.RELEASE : Stage.NOTHING,
+          new MessageId(id.producer(), 0),
+          losses);
     }
 
     long computeBytes() {
@@ -98,6 +121,7 @@ final class ExchangeWindow {
             message.getContent().id(),
             message.getLosses(),
             persistent ? message.computeCursorBefore() : Frontier.EMPTY);
+    exchange.fromState = message.isFromState();
     exchanges.put(lastPacketId, exchange);
     chargeBytes(exchange.computeBytes());
     return exchange;
@@ -125,10 +149,15 @@ final class ExchangeWindow {
     return first != null && first.subscriptionChanged;
   }
 
-  /** Returns the oldest exchange whose message the client may lack. */
+  boolean hasUnacknowledgedStateMessage() {
+    return exchanges.values().stream()
+        .anyMatch(exchange -> exchange.fromState && exchange.stage == Stage.PUBLISH);
+  }
+
+  /** Returns the oldest exchange whose message from the log the client may lack. */
   @Nullable Exchange findUnacknowledged() {
     for (Exchange exchange : exchanges.values()) {
-      if (exchange.stage == Stage.PUBLISH) {
+      if (exchange.needsReread()) {
         return exchange;
       }
     }
@@ -142,7 +171,7 @@ final class ExchangeWindow {
   @Nullable Frontier findAcknowledgedCursor(Frontier sentCursor) {
     Frontier cursor = null;
     for (Exchange exchange : exchanges.values()) {
-      cursor = cursor == null && exchange.stage == Stage.PUBLISH ? exchange.cursor : cursor;
+      cursor = cursor == null && exchange.needsReread() ? exchange.cursor : cursor;
       if (cursor != null
           && (exchange.qos == 2 || exchange.restored || !exchange.losses.isEmpty())) {
         return null;
@@ -163,10 +192,8 @@ final class ExchangeWindow {
         first == null ? Frontier.EMPTY : first.cursor,
         first != null && first.subscriptionChanged,
         exchanges.values().stream()
-            .map(
-                next ->
-                    new StoredSession.Exchange(
-                        next.packetId, next.qos, next.stage, next.id, next.losses))
+            .map(Exchange::capture)
+            .dropWhile(next -> next.stage() == Stage.NOTHING)
             .toList());
   }
 

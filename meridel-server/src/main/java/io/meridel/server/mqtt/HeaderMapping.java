@@ -1,7 +1,9 @@
 package io.meridel.server.mqtt;
 
 import io.meridel.wire.message.Header;
+import io.meridel.wire.message.RetainedBlocks;
 import io.meridel.wire.message.Subjects;
+import io.netty.handler.codec.mqtt.MqttFixedHeader;
 import io.netty.handler.codec.mqtt.MqttProperties;
 import io.netty.handler.codec.mqtt.MqttProperties.BinaryProperty;
 import io.netty.handler.codec.mqtt.MqttProperties.IntegerProperty;
@@ -33,7 +35,7 @@ final class HeaderMapping {
 
   /** QoS 2 needs no header, because a message without one is delivered at the granted QoS. */
   static List<Header> createHeaders(
-      int qos, PacketProperties source, Predicate<StringPair> isConsumed) {
+      MqttFixedHeader flags, PacketProperties source, Predicate<StringPair> isConsumed) {
     List<Header> headers = new ArrayList<>();
     for (StringPair pair : source.getUserProperties()) {
       if (!isConsumed.test(pair)) {
@@ -57,6 +59,10 @@ final class HeaderMapping {
               PAYLOAD_FORMAT,
               Long.toString(source.getInteger(MqttProperties.PAYLOAD_FORMAT_INDICATOR, 0))));
     }
+    if (flags.isRetain()) {
+      headers.add(RetainedBlocks.MARKER);
+    }
+    int qos = flags.qosLevel().value();
     if (qos < 2) {
       headers.add(new Header(QOS, qos == 0 ? "0" : "1"));
     }
@@ -81,6 +87,7 @@ final class HeaderMapping {
       String value = sanitize(header.value());
       try {
         switch (header.name()) {
+          case String _ when header.equals(RetainedBlocks.MARKER) -> {}
           case String name when name.equals(QOS) && isBit(value) -> {}
           case String name when name.equals(PAYLOAD_FORMAT) && isBit(value) ->
               properties.add(

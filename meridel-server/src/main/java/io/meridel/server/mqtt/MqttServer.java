@@ -15,6 +15,7 @@ public final class MqttServer {
   final UnsentMemory unsentMemory;
   final Quota willBytes;
   final Quota exchangeBytes;
+  final Quota retainedReferences;
   final int maxPacketBytes;
 
   private final ThrottledLog log = new ThrottledLog("mqtt");
@@ -25,6 +26,8 @@ public final class MqttServer {
     unsentMemory = new UnsentMemory(config.bufferBytes());
     willBytes = new Quota("bytes of delayed MQTT wills", config.bufferBytes() / 2);
     exchangeBytes = new Quota("bytes of unfinished MQTT exchanges", config.bufferBytes() / 2);
+    retainedReferences =
+        new Quota("retained messages that wait for MQTT subscribers", config.bufferBytes() / 8);
     sessions = new OpenSessions(services.getLoop(), unsentMemory.quota);
     MessageLimits limits = config.messageLimits();
     maxPacketBytes =

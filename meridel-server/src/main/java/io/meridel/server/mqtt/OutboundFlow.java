@@ -106,13 +106,19 @@ final class OutboundFlow {
     return unsent.peek();
   }
 
+  /** Returns whether a message from the retained state is unsent or unacknowledged. */
+  boolean hasUnfinishedStateMessage() {
+    return unsent.stream().anyMatch(OutboundMessage::isFromState)
+        || window.hasUnacknowledgedStateMessage();
+  }
+
   void retainUnsent() {
     unsent.forEach(message -> message.retain(memory));
   }
 
   /** Drops the messages that have no exchange and that {@code predicate} accepts. */
   void removeUnsent(Predicate<OutboundMessage> predicate) {
-    unsent.stream().filter(predicate).forEach(OutboundMessage::release);
+    unsent.stream().filter(predicate).forEach(OutboundMessage::drop);
     unsent.removeIf(predicate);
   }
 

@@ -1,10 +1,11 @@
 package io.meridel.server.mqtt;
 
-import io.meridel.core.Subscription;
 import io.meridel.server.session.Delivery;
 import io.meridel.wire.Frontier;
 import io.meridel.wire.client.Token;
 import io.meridel.wire.message.Header;
+import io.meridel.wire.message.RetainedBlocks;
+import io.meridel.wire.message.RetainedMessage;
 import io.netty.handler.codec.mqtt.MqttProperties;
 import io.netty.handler.codec.mqtt.MqttProperties.IntegerProperty;
 import io.netty.handler.codec.mqtt.MqttProperties.UserProperty;
@@ -18,9 +19,19 @@ import org.jspecify.annotations.Nullable;
  */
 final class OutboundMessage {
   private final long clusterId;
-  private final Subscription.Messages range;
-  private final Frontier dependencies;
+  private final long stream;
   private final long streamSequence;
+  private final Frontier dependencies;
+
+  /** Advanced in {@code stream} to a message of the log, it is the cursor after that message. */
+  private final Frontier rangeCursor;
+
+  private final long rangeFirstSequence;
+
+  /** Set for a message from the retained state. It runs if the message is dropped unsent. */
+  private final @Nullable Runnable onDropped;
+
+  private final boolean retainFlag;
   private final int qos;
   private final List<Integer> subscriptionIds;
   private List<String> losses = List.of();
@@ -34,12 +45,55 @@ final class OutboundMessage {
       Delivery.Message content,
       TopicSubscriptions.Match match) {
     this.clusterId = clusterId;
-    this.range = selection.range();
-    this.dependencies = selection.header().dependencies();
+    this.stream = selection.range().stream();
     this.streamSequence = content.streamSequence();
+    this.dependencies = selection.header().dependencies();
+    this.rangeCursor = selection.range().cursorBefore();
+    this.rangeFirstSequence = selection.range().firstSequence();
+    this.onDropped = null;
     this.content = content;
+    List<Header> headers = decodeHeaders();
+    this.retainFlag = match.retainAsPublished() && headers.contains(RetainedBlocks.MARKER);
+    this.qos = Math.min(match.qos(), HeaderMapping.getQos(headers));
+    this.subscriptionIds = match.identifiers();
+  }
+
+  /** Creates a message from the retained state, which is sent at the cursor {@code position}. */
+  OutboundMessage(
+      long clusterId,
+      RetainedMessage value,
+      TopicSubscriptions.Match match,
+      Frontier position,
+      Runnable onDropped) {
+    this.clusterId = clusterId;
+    this.stream = value.origin().stream();
+    this.streamSequence = value.streamSequence();
+    this.dependencies = value.origin().dependencies();
+    this.rangeCursor = position;
+    this.rangeFirstSequence = streamSequence;
+    this.onDropped = onDropped;
+    this.content =
+        new Delivery.Message(
+            streamSequence, value.id(), value.subject(), value.encodedHeaders(), value.payload());
+    this.retainFlag = true;
     this.qos = Math.min(match.qos(), HeaderMapping.getQos(decodeHeaders()));
     this.subscriptionIds = match.identifiers();
+  }
+
+  boolean isFromState() {
+    return onDropped != null;
+  }
+
+  boolean hasRetainFlag() {
+    return retainFlag;
+  }
+
+  /** Releases a message that was not sent. */
+  void drop() {
+    release();
+    if (onDropped != null) {
+      onDropped.run();
+    }
   }
 
   Delivery.Message getContent() {
@@ -59,9 +113,9 @@ final class OutboundMessage {
   }
 
   Frontier computeCursorBefore() {
-    return streamSequence == range.firstSequence()
-        ? range.cursorBefore()
-        : range.cursorBefore().advance(range.stream(), streamSequence - 1);
+    return streamSequence == rangeFirstSequence
+        ? rangeCursor
+        : rangeCursor.advance(stream, streamSequence - 1);
   }
 
   /** Shares and charges the content, unless it is retained already. */
@@ -79,20 +133,27 @@ final class OutboundMessage {
     }
   }
 
-  MqttProperties createProperties() {
+  /** A message from the state has no position, and has its token only if the client uses tokens. */
+  MqttProperties createProperties(boolean usesTokens) {
     MqttProperties properties = HeaderMapping.createProperties(decodeHeaders());
     for (int identifier : subscriptionIds) {
       properties.add(new IntegerProperty(MqttProperties.SUBSCRIPTION_IDENTIFIER, identifier));
     }
+    losses.forEach(loss -> properties.add(new UserProperty(HeaderMapping.LOST, loss)));
+    if (isFromState() && !usesTokens) {
+      return properties;
+    }
     properties.add(new UserProperty(HeaderMapping.ID, content.id().toString()));
     properties.add(new UserProperty(HeaderMapping.TOKEN, formatAfter(dependencies)));
-    properties.add(new UserProperty(HeaderMapping.CURSOR, formatAfter(range.cursorBefore())));
-    losses.forEach(loss -> properties.add(new UserProperty(HeaderMapping.LOST, loss)));
+    // No cursor lies inside a state, and the empty one skips nothing.
+    String cursor =
+        isFromState() ? new Token(clusterId, Frontier.EMPTY).toString() : formatAfter(rangeCursor);
+    properties.add(new UserProperty(HeaderMapping.CURSOR, cursor));
     return properties;
   }
 
   private String formatAfter(Frontier before) {
-    return new Token(clusterId, before.advance(range.stream(), streamSequence)).toString();
+    return new Token(clusterId, before.advance(stream, streamSequence)).toString();
   }
 
   private List<Header> decodeHeaders() {

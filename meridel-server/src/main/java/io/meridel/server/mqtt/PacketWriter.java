@@ -101,7 +101,7 @@ final class PacketWriter {
   /** Throws if the packet is over the client's limit: MQTT would drop it, which skips a message. */
   MqttProperties createProperties(OutboundMessage message) {
     MqttProperties properties =
-        version5 ? message.createProperties() : MqttProperties.NO_PROPERTIES;
+        version5 ? message.createProperties(tokensRequested) : MqttProperties.NO_PROPERTIES;
     String topic = message.getContent().subject();
     byte[] payload = message.getContent().payload();
     if (maxPacketBytes != Long.MAX_VALUE
@@ -121,7 +121,11 @@ final class PacketWriter {
       OutboundMessage message, int packetId, boolean duplicate, MqttProperties properties) {
     return new MqttPublishMessage(
         new MqttFixedHeader(
-            MqttMessageType.PUBLISH, duplicate, MqttQoS.valueOf(message.getQos()), false, 0),
+            MqttMessageType.PUBLISH,
+            duplicate,
+            MqttQoS.valueOf(message.getQos()),
+            message.hasRetainFlag(),
+            0),
         new MqttPublishVariableHeader(
             HeaderMapping.sanitize(message.getContent().subject()), packetId, properties),
         Unpooled.EMPTY_BUFFER);

@@ -12,7 +12,6 @@ import io.netty.handler.codec.mqtt.MqttFixedHeader;
 import io.netty.handler.codec.mqtt.MqttProperties;
 import io.netty.handler.codec.mqtt.MqttProperties.StringPair;
 import io.netty.handler.codec.mqtt.MqttQoS;
-import io.netty.handler.codec.mqtt.MqttReasonCodes.Disconnect;
 import java.nio.ByteBuffer;
 import java.util.function.Predicate;
 import java.util.zip.CRC32C;
@@ -69,9 +68,7 @@ record Publication(
               case PacketProperties.PRODUCER, PacketProperties.SEQUENCE -> named;
               default -> false;
             };
-    byte[] headers =
-        Header.encodeAll(
-            HeaderMapping.createHeaders(flags.qosLevel().value(), properties, isConsumed));
+    byte[] headers = Header.encodeAll(HeaderMapping.createHeaders(flags, properties, isConsumed));
     config.messageLimits().checkLengths(subject.length, headers.length, payload.remaining());
     ProducerId producer = named || inferred ? properties.parseProducer() : null;
     return new Publication(
@@ -99,11 +96,6 @@ record Publication(
 
   private static void rejectUnavailableFeatures(
       MqttFixedHeader flags, PacketProperties properties) {
-    if (flags.isRetain()) {
-      throw new MqttException(
-          Disconnect.RETAIN_NOT_SUPPORTED,
-          "retained messages are unavailable: concurrent messages have no agreed last one");
-    }
     if (properties.contains(MqttProperties.PUBLICATION_EXPIRY_INTERVAL)) {
       throw MqttException.createRejection(
           "message expiry is unavailable: a stored message is never skipped");

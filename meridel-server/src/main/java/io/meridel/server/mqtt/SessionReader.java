@@ -8,6 +8,7 @@ import io.meridel.server.session.Delivery;
 import io.meridel.server.session.SessionException;
 import io.meridel.server.session.SessionServices;
 import io.meridel.server.session.Subscriber;
+import io.meridel.server.session.Tasks;
 import io.meridel.wire.Frontier;
 import io.meridel.wire.ProducerId;
 import io.meridel.wire.client.ErrorCode;
@@ -30,6 +31,9 @@ import org.jspecify.annotations.Nullable;
  */
 final class SessionReader implements Subscriber.Sink {
   private static final String TRIMMED_HISTORY = "trimmed history";
+  private static final TopicSubscriptions.Match NO_MATCH =
+      new TopicSubscriptions.Match(0, false, List.of());
+  private static final int MAX_RETAINED_PER_TASK = 256;
 
   /** The session's end of the reader. */
   interface Listener {
@@ -47,6 +51,8 @@ final class SessionReader implements Subscriber.Sink {
   private final OutboundFlow flow;
   private final Listener listener;
   private final List<Runnable> positionWaiters = new ArrayList<>();
+  private final RetainedLoader loader;
+  private final RetainedReplays replays;
   private final LossReports losses = new LossReports();
 
   private TopicSubscriptions subscriptions = new TopicSubscriptions();
@@ -57,6 +63,11 @@ final class SessionReader implements Subscriber.Sink {
   private @Nullable Subscriber subscriber;
   private boolean rereading;
   private boolean progressEnabled;
+  private boolean closed;
+  private int awaitedPositionCount;
+
+  /** Whether the client has chosen its position, and so reads history in place of the state. */
+  private boolean positionRequested;
 
   /** Whether the subscriber was closed to save memory, and opens when the client takes more. */
   private boolean suspended;
@@ -72,6 +83,9 @@ final class SessionReader implements Subscriber.Sink {
     this.executor = writer.getClient().getChannel().eventLoop();
     this.recorder = recorder;
     this.listener = listener;
+    this.loader =
+        new RetainedLoader(services, task -> Tasks.post(executor, task), listener::onReadFailure);
+    this.replays = new RetainedReplays(services.getConfig().clusterId(), server.retainedReferences);
     this.window = new ExchangeWindow(server.exchangeBytes, recorder.isPersistent());
     this.flow =
         new OutboundFlow(writer, recorder, memory, window, losses, receiveMaximum, this::resume);
@@ -104,14 +118,18 @@ final class SessionReader implements Subscriber.Sink {
               : subscriptions.getFilters());
       rereading = true;
     }
+    sendRetained(subscriptions.selectAwaitingRetained(), subscriptions);
     resume();
   }
 
   /** Stops reading. The position remains for {@link #capturePosition}. */
   void close() {
+    closed = true;
     suspend();
     closeSubscriber();
     flow.close();
+    loader.cancel();
+    replays.clear();
   }
 
   StoredSession.Position capturePosition() {
@@ -144,25 +162,64 @@ final class SessionReader implements Subscriber.Sink {
   void setSubscriptions(TopicSubscriptions changed) {
     changed.checkLimits(recorder.isPersistent());
     if (changed.isEmpty() && !subscriptions.isEmpty()) {
-      seek(new Start.Latest());
+      moveTo(new Start.Latest());
     } else if (subscriber != null && !rereading) {
       subscriber.setFilters(changed.getFilters());
     } else if (subscriber == null && !changed.isEmpty()) {
       openSubscriber(start, changed.getFilters());
     }
-    if (!changed.hasAllFilters(subscriptions)) {
+    boolean removesFilter = !changed.hasAllFilters(subscriptions);
+    if (removesFilter) {
       window.markSubscriptionChanged();
     }
     subscriptions = changed;
     losses.setAcknowledgementRequired(changed.hasQosAboveZero());
-    flow.removeUnsent(message -> match(message.getContent()) == null);
+    flow.removeUnsent(
+        message ->
+            message.isFromState()
+                ? isUnsubscribed(message.getContent().subject())
+                : match(message.getContent()) == null);
+    if (removesFilter) {
+      replays.removeTopics(this::isUnsubscribed);
+    }
   }
 
   /** Moves the position. {@link #open} or {@link #setSubscriptions} must follow. */
   void seek(Start position) {
-    suspend();
-    start = position;
-    window.markSubscriptionChanged();
+    positionRequested = true;
+    moveTo(position);
+  }
+
+  /**
+   * Sends the retained messages of {@code filters}, which the session has beside {@code previous}.
+   * The flow must be paused until {@link #runWhenLoaded}, or have no unsent message.
+   */
+  void sendRetained(TopicSubscriptions filters, TopicSubscriptions previous) {
+    if (filters.isEmpty()) {
+      return;
+    }
+    awaitedPositionCount++;
+    runWhenPositioned(
+        () -> {
+          awaitedPositionCount--;
+          if (!closed && !positionRequested) {
+            loader.load(
+                filters.getFilters(),
+                findPosition() instanceof Start.After after ? after.cursor() : null,
+                values -> startReplay(filters, previous, values));
+          }
+        });
+  }
+
+  /** Runs {@code action} after {@link #runWhenPositioned}, once the retained messages are known. */
+  void runWhenLoaded(Runnable action) {
+    runWhenPositioned(
+        () ->
+            loader.runWhenIdle(
+                () -> {
+                  completeReplays();
+                  action.run();
+                }));
   }
 
   /** Runs {@code action} once the subscriber has its position, after which it misses no message. */
@@ -189,9 +246,11 @@ final class SessionReader implements Subscriber.Sink {
       if (rereading && !flow.hasUnread()) {
         closeSubscriber();
       }
-      if (subscriber != null && flow.isReady()) {
+      sendEarlyValues();
+      completeReplays();
+      if (subscriber != null && isReady()) {
         subscriber.resume();
-      } else if (suspended && flow.isReady() && !subscriptions.isEmpty()) {
+      } else if (suspended && isReady() && !subscriptions.isEmpty()) {
         openSubscriber(start, subscriptions.getFilters());
       }
     } catch (MqttException | SessionException e) {
@@ -215,7 +274,7 @@ final class SessionReader implements Subscriber.Sink {
 
   @Override
   public boolean isReady() {
-    return flow.isReady();
+    return flow.isReady() && (rereading || !(loader.isLoading() || replays.hasEarly()));
   }
 
   @Override
@@ -241,6 +300,8 @@ final class SessionReader implements Subscriber.Sink {
                 "an unfinished exchange may be in the lost " + loss.range()));
       } else {
         addLoss(loss.range().toString());
+        replays.releaseLate();
+        resume();
       }
     } else if (delivery instanceof Delivery.Progress progress) {
       sendProgress(progress.cursor());
@@ -256,11 +317,85 @@ final class SessionReader implements Subscriber.Sink {
     if (exchange != null) {
       TopicSubscriptions.Match original =
           new TopicSubscriptions.Match(
-              exchange.qos, match == null ? List.of() : match.identifiers());
+              exchange.qos,
+              match != null && match.retainAsPublished(),
+              match == null ? List.of() : match.identifiers());
       flow.addReread(new OutboundMessage(clusterId, selection, message, original));
-    } else if (match != null && !rereading) {
-      flow.add(new OutboundMessage(clusterId, selection, message, match));
+    } else if (!rereading && (match != null || !replays.isEmpty())) {
+      OutboundMessage outbound =
+          new OutboundMessage(clusterId, selection, message, match != null ? match : NO_MATCH);
+      if (replays.passLate(outbound, flow::add) && match != null) {
+        flow.add(outbound);
+      }
     }
+  }
+
+  private void startReplay(
+      TopicSubscriptions filters, TopicSubscriptions previous, RetainedValues values) {
+    if (values.size() > 0) {
+      try {
+        replays.add(filters, previous, values);
+      } catch (SessionException e) {
+        listener.onReadFailure(e);
+        return;
+      }
+      if (!subscriptions.hasAllFilters(filters)) {
+        replays.removeTopics(this::isUnsubscribed);
+      }
+    }
+    // The subscriber may have passed a late value before it had the filter.
+    if (!values.late().isEmpty() || !(findPosition() instanceof Start.After)) {
+      suspend();
+      start = new Start.After(values.position());
+    }
+    resume();
+  }
+
+  private void sendEarlyValues() {
+    for (int count = 0;
+        !rereading && !loader.isLoading() && replays.hasEarly() && flow.isReady();
+        count++) {
+      if (count == MAX_RETAINED_PER_TASK) {
+        Tasks.post(executor, this::resumeIfOpen);
+        return;
+      }
+      flow.add(Objects.requireNonNull(replays.pollEarly(((Start.After) findPosition()).cursor())));
+      flow.sendMessages();
+    }
+  }
+
+  private void resumeIfOpen() {
+    if (!closed) {
+      resume();
+    }
+  }
+
+  /** Until this, a resumed session sends the retained messages of the marked filters again. */
+  private void completeReplays() {
+    if ((subscriptions.isAwaitingRetained() || !replays.isEmpty())
+        && !closed
+        && awaitedPositionCount == 0
+        && !loader.isLoading()
+        && replays.isExhausted()
+        && !flow.hasUnfinishedStateMessage()) {
+      subscriptions = subscriptions.copyWithoutAwaitingRetained();
+      if (!replays.isEmpty()) {
+        replays.clear();
+        recorder.runWhenStored(() -> {});
+      }
+    }
+  }
+
+  private boolean isUnsubscribed(String topic) {
+    return subscriptions.match(topic, false) == null;
+  }
+
+  private void moveTo(Start position) {
+    suspend();
+    start = position;
+    window.markSubscriptionChanged();
+    replays.clear();
+    loader.cancel();
   }
 
   private void sendProgress(Frontier cursor) {

@@ -63,17 +63,21 @@ final class SubscriptionRequests {
                     MqttProperties.SUBSCRIPTION_IDENTIFIER,
                     "Subscription Identifier",
                     TopicSubscriptions.NO_IDENTIFIER);
-    TopicSubscriptions changed = reader.getSubscriptions().copy();
+    TopicSubscriptions previous = reader.getSubscriptions();
+    TopicSubscriptions changed = previous.copy();
+    TopicSubscriptions withRetained = new TopicSubscriptions();
     List<SubAck> codes = new ArrayList<>();
     List<String> reasons = new ArrayList<>();
     for (MqttTopicSubscription request : requests) {
-      codes.add(addFilter(changed, request, identifier, reasons));
+      codes.add(addFilter(changed, withRetained, request, identifier, reasons));
     }
+    reader.setPaused(true);
     if (from != null) {
       reader.seek(from);
     }
     try {
       reader.setSubscriptions(changed);
+      reader.sendRetained(withRetained, previous);
     } catch (SessionException e) {
       Collections.fill(codes, SubAck.QUOTA_EXCEEDED);
       reasons.addFirst(e.getMessage());
@@ -104,7 +108,7 @@ final class SubscriptionRequests {
         ++pendingCount,
         2L * SessionConfig.MAX_FILTERS_PER_SUBSCRIPTION);
     reader.setPaused(true);
-    reader.runWhenPositioned(
+    reader.runWhenLoaded(
         () ->
             recorder.runWhenStored(
                 () -> {
@@ -115,6 +119,7 @@ final class SubscriptionRequests {
 
   private SubAck addFilter(
       TopicSubscriptions target,
+      TopicSubscriptions withRetained,
       MqttTopicSubscription request,
       int identifier,
       List<String> reasons) {
@@ -129,9 +134,24 @@ final class SubscriptionRequests {
     try {
       SubjectFilter filter =
           Subscriber.parseFilter(request.topicFilter(), config, connect.permissions());
-      target.put(
+      TopicSubscriptions.Entry entry =
           new TopicSubscriptions.Entry(
-              filter, option.qos().value(), option.isNoLocal() || connect.bridge(), identifier));
+              filter,
+              option.qos().value(),
+              option.isNoLocal() || connect.bridge(),
+              option.isRetainAsPublished() || connect.bridge(),
+              identifier);
+      boolean sendsRetained =
+          switch (option.retainHandling()) {
+            case SEND_AT_SUBSCRIBE -> true;
+            case SEND_AT_SUBSCRIBE_IF_NOT_YET_EXISTS -> !target.contains(filter);
+            case DONT_SEND_AT_SUBSCRIBE -> false;
+          };
+      target.put(entry);
+      if (sendsRetained) {
+        target.markAwaitingRetained(filter);
+        withRetained.put(entry);
+      }
       return SubAck.valueOf((byte) option.qos().value());
     } catch (SessionException e) {
       reasons.add(e.getMessage());

@@ -8,8 +8,10 @@ import java.nio.ByteBuffer;
 import java.nio.charset.StandardCharsets;
 import java.util.ArrayList;
 import java.util.LinkedHashMap;
+import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import org.jspecify.annotations.Nullable;
 
 /** The filters of one MQTT session, with their options. */
@@ -20,23 +22,29 @@ final class TopicSubscriptions {
   private static final int MAX_STORED_BYTES = 64 << 10;
 
   /** The disk format. */
-  private record Stored(List<StoredEntry> entries) {}
+  private record Stored(List<StoredEntry> entries, List<String> awaitingRetained) {}
 
-  private record StoredEntry(String filter, int qos, boolean noLocal, int identifier) {}
+  private record StoredEntry(
+      String filter, int qos, boolean noLocal, boolean retainAsPublished, int identifier) {}
 
   private static final Codec<Stored> CODEC = Codec.derive(Stored.class);
 
   private final Map<String, Entry> entries = new LinkedHashMap<>();
 
+  /** The filters whose retained messages the client may lack. */
+  private final Set<String> awaitingRetained = new LinkedHashSet<>();
+
   /** One filter and what its SUBSCRIBE asked for. */
-  record Entry(SubjectFilter filter, int qos, boolean noLocal, int identifier) {}
+  record Entry(
+      SubjectFilter filter, int qos, boolean noLocal, boolean retainAsPublished, int identifier) {}
 
   /** The highest QoS and all subscription identifiers of the filters that match one message. */
-  record Match(int qos, List<Integer> identifiers) {}
+  record Match(int qos, boolean retainAsPublished, List<Integer> identifiers) {}
 
   TopicSubscriptions copy() {
     TopicSubscriptions copy = new TopicSubscriptions();
     copy.entries.putAll(entries);
+    copy.awaitingRetained.addAll(awaitingRetained);
     return copy;
   }
 
@@ -45,7 +53,32 @@ final class TopicSubscriptions {
     entries.put(entry.filter.toString(), entry);
   }
 
+  boolean contains(SubjectFilter filter) {
+    return entries.containsKey(filter.toString());
+  }
+
+  void markAwaitingRetained(SubjectFilter filter) {
+    awaitingRetained.add(filter.toString());
+  }
+
+  boolean isAwaitingRetained() {
+    return !awaitingRetained.isEmpty();
+  }
+
+  TopicSubscriptions selectAwaitingRetained() {
+    TopicSubscriptions selected = copy();
+    selected.entries.keySet().retainAll(awaitingRetained);
+    return selected;
+  }
+
+  TopicSubscriptions copyWithoutAwaitingRetained() {
+    TopicSubscriptions copy = copy();
+    copy.awaitingRetained.clear();
+    return copy;
+  }
+
   boolean remove(String filter) {
+    awaitingRetained.remove(filter);
     return entries.remove(filter) != null;
   }
 
@@ -65,16 +98,18 @@ final class TopicSubscriptions {
   @Nullable Match match(String subject, boolean local) {
     ByteBuffer bytes = ByteBuffer.wrap(subject.getBytes(StandardCharsets.UTF_8));
     int qos = -1;
+    boolean retainAsPublished = false;
     List<Integer> identifiers = new ArrayList<>();
     for (Entry entry : entries.values()) {
       if (!(local && entry.noLocal) && entry.filter.matches(bytes, 0, bytes.limit())) {
         qos = Math.max(qos, entry.qos);
+        retainAsPublished |= entry.retainAsPublished;
         if (entry.identifier != NO_IDENTIFIER) {
           identifiers.add(entry.identifier);
         }
       }
     }
-    return qos < 0 ? null : new Match(qos, identifiers);
+    return qos < 0 ? null : new Match(qos, retainAsPublished, identifiers);
   }
 
   boolean hasAllFilters(TopicSubscriptions other) {
@@ -97,15 +132,27 @@ final class TopicSubscriptions {
                 .map(
                     entry ->
                         new StoredEntry(
-                            entry.filter.toString(), entry.qos, entry.noLocal, entry.identifier))
-                .toList()));
+                            entry.filter.toString(),
+                            entry.qos,
+                            entry.noLocal,
+                            entry.retainAsPublished,
+                            entry.identifier))
+                .toList(),
+            List.copyOf(awaitingRetained)));
   }
 
   static TopicSubscriptions decode(byte[] bytes) {
     TopicSubscriptions decoded = new TopicSubscriptions();
-    for (StoredEntry entry : CODEC.decode(bytes).entries) {
+    Stored stored = CODEC.decode(bytes);
+    decoded.awaitingRetained.addAll(stored.awaitingRetained);
+    for (StoredEntry entry : stored.entries) {
       decoded.put(
-          new Entry(SubjectFilter.parse(entry.filter), entry.qos, entry.noLocal, entry.identifier));
+          new Entry(
+              SubjectFilter.parse(entry.filter),
+              entry.qos,
+              entry.noLocal,
+              entry.retainAsPublished,
+              entry.identifier));
     }
     return decoded;
   }

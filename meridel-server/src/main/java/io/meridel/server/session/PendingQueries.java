@@ -78,6 +78,10 @@ final class PendingQueries implements NodeListener {
     return result;
   }
 
+  CompletableFuture<Frontier> awaitDelivered(Frontier cursor) {
+    return submit(comparisons, node -> node.hasDelivered(cursor) ? cursor : null);
+  }
+
   CompletableFuture<RetainedSnapshot> readRetainedSnapshot() {
     CompletableFuture<RetainedSnapshot> result = new CompletableFuture<>();
     loop.execute(

@@ -3,6 +3,7 @@ package io.meridel.server.session;
 import io.meridel.core.retained.RetainedSnapshot;
 import io.meridel.server.loop.NodeLoop;
 import io.meridel.server.security.Authenticator;
+import io.meridel.wire.Frontier;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Supplier;
 
@@ -86,6 +87,11 @@ public final class SessionServices implements AutoCloseable {
    */
   public CompletableFuture<RetainedSnapshot> readRetainedSnapshot() {
     return queries.readRetainedSnapshot();
+  }
+
+  /** Completes once this server has delivered {@code cursor}. Cancelling it drops the query. */
+  public CompletableFuture<Frontier> awaitDelivered(Frontier cursor) {
+    return queries.awaitDelivered(cursor);
   }
 
   public AdminCommands getAdminCommands() {

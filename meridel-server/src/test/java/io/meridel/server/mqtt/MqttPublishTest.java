@@ -254,12 +254,7 @@ class MqttPublishTest {
     MqttProperties expiry = new MqttProperties();
     expiry.add(new MqttProperties.IntegerProperty(MqttProperties.PUBLICATION_EXPIRY_INTERVAL, 5));
     MqttFixedHeader plain = new MqttFixedHeader(PUBLISH, false, MqttQoS.AT_LEAST_ONCE, false, 0);
-    MqttFixedHeader retained = new MqttFixedHeader(PUBLISH, false, MqttQoS.AT_LEAST_ONCE, true, 0);
     Disconnect rejected = Disconnect.IMPLEMENTATION_SPECIFIC_ERROR;
-    expectRejection(
-        createPublish(retained, "a", 1, MqttProperties.NO_PROPERTIES),
-        Disconnect.RETAIN_NOT_SUPPORTED,
-        "retained");
     expectRejection(createPublish(plain, "a", 1, expiry), rejected, "expiry");
     expectRejection(
         createPublish("$SYS/a", 1, 1, false), Disconnect.TOPIC_NAME_INVALID, "reserved");

@@ -150,6 +150,8 @@ public final class FakeNode {
                     ((Consumer<Boolean>) arguments[0]).accept(true);
                     yield null;
                   }
+                  case "hasDelivered" -> true;
+                  case "getRetained" -> new EmptyRetainedSource();
                   case "getAdministration" ->
                       throw new AdminException(
                           ErrorCode.CONFLICT, "this node has no durable subscriptions");

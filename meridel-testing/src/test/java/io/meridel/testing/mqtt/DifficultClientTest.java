@@ -170,9 +170,15 @@ class DifficultClientTest {
           () -> broker.lines().stream().anyMatch(line -> line.contains("Received SUBACK")));
       Program subscriber = startLocal(clients, "mosquitto_sub", local, "-d", "-F", "> %p");
       subscriber.waitForLines("Subscribed", 1);
-      startLocal(clients, "mosquitto_pub", local, "-m", "outbound").waitForSuccess();
+      startLocal(clients, "mosquitto_pub", local, "-r", "-m", "outbound").waitForSuccess();
       waitUntil("the bridge has forwarded a message", () -> !payloads.isEmpty());
       assertThat(payloads).containsExactly("outbound");
+      assertThat(
+              harness
+                  .connectClient(harness.createClientOptions("site1-2"))
+                  .getRetainedState("yard/#")
+                  .messages())
+          .hasSize(1);
       clients.startMosquittoPub("site1-2", "5", 1, "yard/1", "inbound").waitForSuccess();
       subscriber.waitForLines(">", 2);
       assertThat(subscriber.listLines(">")).containsExactly("> outbound", "> inbound");

@@ -205,7 +205,7 @@ class StockClientTest {
     if (version.equals("5")) {
       Mqtt5BlockingClient client =
           clients.createHiveMqBuilder(server).useMqttVersion5().buildBlocking();
-      assertThat(client.connect().getRestrictions().isRetainAvailable()).isFalse();
+      assertThat(client.connect().getRestrictions().isRetainAvailable()).isTrue();
       client
           .publishWith()
           .topic("track/1")

@@ -1,0 +1,143 @@
+package io.meridel.server.mqtt;
+
+import io.meridel.server.session.Delivery;
+import io.meridel.server.session.Quota;
+import io.meridel.wire.Frontier;
+import io.meridel.wire.message.Header;
+import io.meridel.wire.message.RetainedBlocks;
+import io.meridel.wire.message.RetainedMessage;
+import java.nio.ByteBuffer;
+import java.util.ArrayDeque;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.function.Consumer;
+import java.util.function.Predicate;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The retained messages that one connection's SUBSCRIBE packets still have to send.
+ *
+ * <p>The state is ahead of the session's position in the log. So a value that the position covers
+ * is sent before the log is read on, and any other when the reader reaches it. The connection then
+ * keeps one causal order, and a topic never goes back to an older value.
+ */
+final class RetainedReplays {
+  private static final class Replay {
+    final TopicSubscriptions filters;
+
+    /** The filters from before the SUBSCRIBE, which get every message of the log. */
+    final TopicSubscriptions previous;
+
+    final ArrayDeque<RetainedMessage> early;
+    final Map<String, RetainedMessage> lateByTopic = new HashMap<>();
+    final int referenceCount;
+
+    Replay(TopicSubscriptions filters, TopicSubscriptions previous, RetainedValues values) {
+      this.filters = filters;
+      this.previous = previous;
+      this.early = new ArrayDeque<>(values.early());
+      this.referenceCount = values.size();
+      values.late().forEach(value -> lateByTopic.put(value.subject(), value));
+    }
+  }
+
+  private final long clusterId;
+  private final Quota references;
+  private final List<Replay> replays = new ArrayList<>(0);
+
+  RetainedReplays(long clusterId, Quota references) {
+    this.clusterId = clusterId;
+    this.references = references;
+  }
+
+  /** Throws a {@code SessionException} if the server has too many waiting messages. */
+  void add(TopicSubscriptions filters, TopicSubscriptions previous, RetainedValues values) {
+    references.acquire(values.size());
+    replays.add(new Replay(filters, previous, values));
+  }
+
+  boolean isEmpty() {
+    return replays.isEmpty();
+  }
+
+  boolean hasEarly() {
+    return !replays.isEmpty() && replays.stream().anyMatch(replay -> !replay.early.isEmpty());
+  }
+
+  /** Returns whether no value is left, apart from those that were passed on. */
+  boolean isExhausted() {
+    return !hasEarly() && replays.stream().allMatch(replay -> replay.lateByTopic.isEmpty());
+  }
+
+  /** Returns the next value that the session's {@code position} covers, or null. */
+  @Nullable OutboundMessage pollEarly(Frontier position) {
+    for (Replay replay : replays) {
+      RetainedMessage value = replay.early.poll();
+      if (value != null) {
+        return createMessage(replay, value, position, () -> replay.early.push(value));
+      }
+    }
+    return null;
+  }
+
+  /**
+   * Passes to {@code output} the values that the log's {@code message} stands for. Returns whether
+   * the message is to be sent as well.
+   */
+  boolean passLate(OutboundMessage message, Consumer<OutboundMessage> output) {
+    Delivery.Message content = message.getContent();
+    boolean sendsMessage = true;
+    for (Replay replay : replays) {
+      RetainedMessage value = replay.lateByTopic.get(content.subject());
+      if (value == null || !isRetained(content)) {
+        continue;
+      }
+      sendsMessage &= replay.previous.match(content.subject(), false) != null;
+      if (value.id().equals(content.id())) {
+        replay.lateByTopic.remove(value.subject());
+        output.accept(
+            createMessage(
+                replay,
+                value,
+                message.computeCursorBefore(),
+                () -> replay.lateByTopic.put(value.subject(), value)));
+      }
+    }
+    return sendsMessage;
+  }
+
+  /** Stops waiting for the log, which may lack the values. */
+  void releaseLate() {
+    for (Replay replay : replays) {
+      replay.early.addAll(replay.lateByTopic.values());
+      replay.lateByTopic.clear();
+    }
+  }
+
+  void removeTopics(Predicate<String> predicate) {
+    for (Replay replay : replays) {
+      replay.early.removeIf(value -> predicate.test(value.subject()));
+      replay.lateByTopic.keySet().removeIf(predicate);
+    }
+  }
+
+  void clear() {
+    replays.forEach(replay -> references.release(replay.referenceCount));
+    replays.clear();
+  }
+
+  private OutboundMessage createMessage(
+      Replay replay, RetainedMessage value, Frontier position, Runnable onDropped) {
+    TopicSubscriptions.Match match =
+        Objects.requireNonNull(replay.filters.match(value.subject(), false));
+    return new OutboundMessage(clusterId, value, match, position, onDropped);
+  }
+
+  private static boolean isRetained(Delivery.Message message) {
+    return Header.decodeAll(ByteBuffer.wrap(message.encodedHeaders()))
+        .contains(RetainedBlocks.MARKER);
+  }
+}
