@@ -231,6 +231,7 @@ final class Connection {
             ? new ClientFrame.PublishNamed(
                 transmission.session(),
                 run.firstSequence(),
+                run.count(),
                 transmission.history(),
                 transmission.token(),
                 NO_BLOCK)

@@ -289,7 +289,7 @@ final class ConnectionManager {
       if (frame instanceof ServerFrame.Stored stored) {
         pipeline.onStored(null, stored);
       } else if (frame instanceof ServerFrame.NamedStored named) {
-        pipeline.onStored(named.digestId(), named.stored());
+        pipeline.onStored(named.messages(), named.stored());
       } else if (frame instanceof ServerFrame.PublishWaiting waiting) {
         pipeline.onWaiting(waiting);
       } else if (frame instanceof ServerFrame.Refused refused) {

@@ -3,6 +3,7 @@ package io.meridel.client;
 import io.meridel.wire.message.MessageBlock;
 import io.meridel.wire.message.MessageBlockBuilder;
 import io.meridel.wire.message.MessageLimits;
+import io.meridel.wire.message.MessageReader;
 import java.nio.ByteBuffer;
 import java.util.ArrayList;
 import java.util.List;
@@ -23,11 +24,16 @@ final class PendingRun {
   private final ByteBuffer payloads;
   private final MessageBlockBuilder block;
   private final List<Consumer<PublishOutcome>> callbacks = new ArrayList<>();
-  private final long startNanos = System.nanoTime();
+  private final long startNanos;
   private long chargedBytes;
   private @Nullable List<CompletableFuture<PublishOutcome>> finalOutcomes;
 
   PendingRun(int capacity) {
+    this(capacity, System.nanoTime());
+  }
+
+  private PendingRun(int capacity, long startNanos) {
+    this.startNanos = startNanos;
     payloads = BufferPool.acquire(capacity);
     block = new MessageBlockBuilder(payloads);
     chargedBytes = payloads.capacity();
@@ -43,6 +49,28 @@ final class PendingRun {
     block.add(subject, headers, payload);
     callbacks.add(callback);
     chargedBytes += subject.length + MESSAGE_OVERHEAD_BYTES;
+  }
+
+  /** Copies each message to a run of its own. {@link #passFinalOutcomes} must follow. */
+  List<PendingRun> split() {
+    List<PendingRun> parts = new ArrayList<>();
+    MessageReader reader = MessageBlock.parse(block.build()).createReader();
+    while (reader.advance()) {
+      PendingRun part =
+          new PendingRun(reader.getHeadersLength() + reader.getPayloadLength(), startNanos);
+      part.block.add(reader);
+      part.callbacks.add(callbacks.get(reader.getIndex()));
+      part.chargedBytes += reader.copySubject().length + MESSAGE_OVERHEAD_BYTES;
+      parts.add(part);
+    }
+    return parts;
+  }
+
+  /** Gives the futures that an unknown outcome has carried to the results of {@link #split}. */
+  void passFinalOutcomes(List<PendingRun> parts) {
+    for (int index = 0; finalOutcomes != null && index < parts.size(); index++) {
+      parts.get(index).finalOutcomes = List.of(finalOutcomes.get(index));
+    }
   }
 
   int getCount() {

@@ -1,6 +1,6 @@
 package io.meridel.client;
 
-import io.meridel.wire.ProducerId;
+import io.meridel.wire.ProducerRun;
 import io.meridel.wire.client.ServerFrame;
 import io.meridel.wire.client.Token;
 import io.meridel.wire.message.MessageId;
@@ -12,19 +12,21 @@ public sealed interface PublishOutcome {
   /** The message is on the disks of two servers. */
   final class Stored implements PublishOutcome {
     private final long clusterId;
-    private final ProducerId producer;
+    private final List<ProducerRun> idRuns;
     private final ServerFrame.Stored run;
     private final int index;
 
-    Stored(long clusterId, ProducerId producer, ServerFrame.Stored run, int index) {
+    /** {@code idRuns} is one run of all messages, or a run for each. */
+    Stored(long clusterId, List<ProducerRun> idRuns, ServerFrame.Stored run, int index) {
       this.clusterId = clusterId;
-      this.producer = producer;
+      this.idRuns = idRuns;
       this.run = run;
       this.index = index;
     }
 
     public MessageId getId() {
-      return new MessageId(producer, run.firstSequence() + index);
+      return new MessageId(
+          idRuns.get(idRuns.size() == 1 ? 0 : index).producer(), run.firstSequence() + index);
     }
 
     /** Returns the token of this message and its causal past. */

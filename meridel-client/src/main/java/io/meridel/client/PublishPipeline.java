@@ -5,8 +5,8 @@ import io.meridel.client.protocol.ProducerState;
 import io.meridel.client.protocol.ProducerState.Refusal;
 import io.meridel.client.protocol.ProducerState.Run;
 import io.meridel.wire.Frontier;
-import io.meridel.wire.NamedIds;
 import io.meridel.wire.ProducerId;
+import io.meridel.wire.ProducerRun;
 import io.meridel.wire.RefusalReason;
 import io.meridel.wire.client.ClientProtocol;
 import io.meridel.wire.client.ErrorCode;
@@ -67,8 +67,8 @@ final class PublishPipeline {
   private @Nullable Connection connection;
   private long clusterId;
 
-  /** The producer in the ids of the run whose outcome is being applied. */
-  private ProducerId storedProducer;
+  /** The ids of the run whose outcome is being applied. */
+  private List<ProducerRun> storedIdRuns = List.of();
 
   private @Nullable PendingRun openRun;
   private int nextRunCapacity;
@@ -101,11 +101,12 @@ final class PublishPipeline {
       SerialExecutor callbackExecutor) {
     this.options = options;
     this.producer = producer;
-    this.storedProducer = producer;
+
     this.context = context;
     this.callbackExecutor = callbackExecutor;
     this.state =
         new ProducerState<>(
+            isNamed(),
             options.firstSequence,
             options.firstNewSequence,
             options.servers.size(),
@@ -232,11 +233,14 @@ final class PublishPipeline {
         });
   }
 
-  /** {@code digestId} is null unless the producer is named. */
-  void onStored(@Nullable ProducerId digestId, ServerFrame.Stored stored) {
+  /** {@code namedMessages} is null unless the producer is named. */
+  void onStored(@Nullable List<ProducerRun> namedMessages, ServerFrame.Stored stored) {
     runLocked(
         () -> {
-          storedProducer = digestId == null ? producer : digestId;
+          storedIdRuns =
+              namedMessages == null
+                  ? List.of(new ProducerRun(producer, stored.firstSequence(), stored.count()))
+                  : namedMessages;
           state.onStored(stored);
           if (hasUnsentRuns()) {
             signalWriterUnlessLingering();
@@ -265,6 +269,8 @@ final class PublishPipeline {
           }
           if (retry == ProducerState.Retry.AT_NEXT_SERVER) {
             scheduleRetry(false, 0);
+          } else if (retry == ProducerState.Retry.AFTER_SPLIT) {
+            scheduleRetry(true, 0);
           } else if (retry != ProducerState.Retry.NONE) {
             scheduleRetry(retry == ProducerState.Retry.AT_SAME_SERVER, retryDelayNanos);
             throttledAtNanos = retryAtSameServer ? System.nanoTime() : throttledAtNanos;
@@ -343,12 +349,12 @@ final class PublishPipeline {
       int contentBytes = headers.length + payload.remaining();
       if (openRun != null
           && (!openRun.hasRoom(subject.length, contentBytes)
-              || openRun.getBlockBytes() >= state.getMaxRunBytes())) {
+              || state.isRunComplete(openRun.getCount(), openRun.getBlockBytes()))) {
         sealOpenRun();
       }
       PendingRun run = openRun;
       if (run == null) {
-        run = new PendingRun(isNamed() ? contentBytes : Math.max(contentBytes, nextRunCapacity));
+        run = new PendingRun(Math.max(contentBytes, nextRunCapacity));
         openRun = run;
         bufferedBytes += run.getChargedBytes();
         signalWriterUnlessLingering();
@@ -356,9 +362,7 @@ final class PublishPipeline {
       bufferedBytes -= run.getChargedBytes();
       run.add(subject, headers, payload, callback);
       bufferedBytes += run.getChargedBytes();
-      if (isNamed()) {
-        sealOpenRun();
-      }
+
       return null;
     } finally {
       lock.unlock();
@@ -434,8 +438,7 @@ final class PublishPipeline {
   private void pollSealedRuns(
       int windowBytes, List<ProducerState.Transmission<PendingRun>> output) {
     ProducerState.Transmission<PendingRun> transmission;
-    while ((!isNamed() || state.getInFlightRunCount() < NamedIds.MIN_RETAINED_DIGESTS)
-        && (transmission = state.pollTransmission(windowBytes)) != null) {
+    while ((transmission = state.pollTransmission(windowBytes)) != null) {
       output.add(transmission);
     }
     if (state.canTransmit(0, windowBytes)) {
@@ -579,9 +582,31 @@ final class PublishPipeline {
       retryDelayNanos = MIN_RETRY_NANOS;
       run.messages().recycleBuffer();
       long storedClusterId = clusterId;
-      ProducerId id = storedProducer;
+      List<ProducerRun> idRuns = storedIdRuns;
       completeRun(
-          run.messages(), index -> new PublishOutcome.Stored(storedClusterId, id, stored, index));
+          run.messages(),
+          index -> new PublishOutcome.Stored(storedClusterId, idRuns, stored, index));
+    }
+
+    @Override
+    public int getBlockBytes(PendingRun run) {
+      return run.getBlockBytes();
+    }
+
+    @Override
+    public List<PendingRun> splitMessages(PendingRun run) {
+      List<PendingRun> parts = run.split();
+      callbackExecutor.execute(() -> run.passFinalOutcomes(parts));
+      bufferedBytes +=
+          parts.stream().mapToLong(PendingRun::getChargedBytes).sum() - run.getChargedBytes();
+      Set<PendingRun> runs = waitingRuns.contains(run) ? waitingRuns : timedOutRuns;
+      List<PendingRun> replaced =
+          runs.stream()
+              .flatMap(other -> other.equals(run) ? parts.stream() : Stream.of(other))
+              .toList();
+      runs.clear();
+      runs.addAll(replaced);
+      return parts;
     }
 
     @Override

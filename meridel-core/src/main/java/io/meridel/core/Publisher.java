@@ -2,7 +2,7 @@ package io.meridel.core;
 
 import io.meridel.wire.Frontier;
 import io.meridel.wire.NamedIds;
-import io.meridel.wire.ProducerId;
+import io.meridel.wire.ProducerRun;
 import io.meridel.wire.RefusalReason;
 import io.meridel.wire.SendHistory;
 import io.meridel.wire.SharedBuffer;
@@ -23,9 +23,13 @@ public interface Publisher {
    */
   void publish(long firstSequence, int count, Frontier token, SharedBuffer block);
 
-  /** Publishes one message of a named producer. {@link NamedIds} defines {@code digestId}. */
+  /**
+   * Publishes a run of a named producer. It is refused as a whole if any of its messages is.
+   *
+   * @param messages a run for each message, with the id that {@link NamedIds} defines
+   */
   void publishNamed(
-      long sequence, ProducerId digestId, SendHistory history, Frontier token, SharedBuffer block);
+      List<ProducerRun> messages, SendHistory history, Frontier token, SharedBuffer block);
 
   /** Ends the session. Runs without an outcome may still be delivered. */
   void close();
@@ -59,17 +63,23 @@ public interface Publisher {
    * One run is on two disks. Its message at index {@code i} has the token {@code
    * dependencies.advance(stream, streamSequence + i)}.
    *
-   * @param producer the producer in the ids of the messages
+   * @param runs the ids of the messages: one run, or one for each message of a named producer
    * @param storedOn the names of the two servers
    * @param held whether the run waits for predecessors that are unreachable
    */
   record Stored(
-      ProducerId producer,
-      long firstSequence,
-      int count,
+      List<ProducerRun> runs,
       long stream,
       long streamSequence,
       Frontier dependencies,
       List<String> storedOn,
-      boolean held) {}
+      boolean held) {
+    public long firstSequence() {
+      return runs.getFirst().firstSequence();
+    }
+
+    public int count() {
+      return Math.toIntExact(runs.getLast().getLastSequence() - firstSequence() + 1);
+    }
+  }
 }

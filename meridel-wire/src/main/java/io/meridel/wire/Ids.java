@@ -36,7 +36,7 @@ public final class Ids {
     return ByteBuffer.wrap(createDigest().digest(name.getBytes(StandardCharsets.UTF_8)));
   }
 
-  static MessageDigest createDigest() {
+  public static MessageDigest createDigest() {
     try {
       return MessageDigest.getInstance("SHA-256");
     } catch (NoSuchAlgorithmException e) {

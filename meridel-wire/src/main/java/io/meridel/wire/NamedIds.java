@@ -1,20 +1,20 @@
 package io.meridel.wire;
 
-import java.nio.ByteBuffer;
-import java.security.MessageDigest;
-
 /**
  * The ids of a named producer. All share the high half of the name's hash, and have a tag in the
  * top 24 bits of the low half.
  *
- * <p>Each message is a run of its own, whose id ends with 40 bits of a digest of its name, number
- * and content. So the ordinary mark of that id makes a resend a duplicate and a different message
- * no duplicate, in any order of delivery. Three more marks describe the name, and sort before its
- * digests.
+ * <p>In a batch header each message is a run of its own, whose id ends with 40 bits of a digest of
+ * its name, number and content. So a mark for that id makes a resend a duplicate and a different
+ * message no duplicate, in any order of delivery. Three more marks describe the name, and sort
+ * before its digests.
  */
 public final class NamedIds {
   /** A server keeps at least the digests of this many numbers below a name's highest. */
   public static final int MIN_RETAINED_DIGESTS = 4096;
+
+  /** Bounds a named run, since a batch header lists each of its messages. */
+  public static final int MAX_RUN_MESSAGES = 512;
 
   private static final int DIGEST_BITS = 40;
   private static final long TAG = 0x6E616DL << DIGEST_BITS;
@@ -25,20 +25,24 @@ public final class NamedIds {
 
   private NamedIds() {}
 
-  /** Computes the id of the message whose content is {@code fields}, and consumes those. */
-  public static ProducerId computeDigestId(ProducerId name, long sequence, ByteBuffer... fields) {
-    MessageDigest digest = Ids.createDigest();
-    ByteBuffer prefix = ByteBuffer.allocate(3 * Long.BYTES + fields.length * Integer.BYTES);
-    prefix.putLong(name.high()).putLong(name.low()).putLong(sequence);
-    for (ByteBuffer field : fields) {
-      prefix.putInt(field.remaining());
-    }
-    digest.update(prefix.flip());
-    for (ByteBuffer field : fields) {
-      digest.update(field);
-    }
-    long bits = ByteBuffer.wrap(digest.digest()).getLong() >>> (Long.SIZE - DIGEST_BITS);
+  /** Returns the id of a message of {@code name}, from the leading bits of its {@code digest}. */
+  public static ProducerId createDigestId(ProducerId name, long digest) {
+    long bits = digest >>> (Long.SIZE - DIGEST_BITS);
     return new ProducerId(name.high(), Math.max(FIRST_DIGEST, TAG + bits));
+  }
+
+  /**
+   * Returns the key of the mark of a named {@code message}. A name's keys ascend with its numbers,
+   * so that a resend reads the table of marks sequentially.
+   */
+  public static ProducerId getDigestKey(ProducerRun message) {
+    ProducerId id = message.producer();
+    return new ProducerId(id.high() + message.firstSequence(), id.low());
+  }
+
+  /** Returns whether the {@code mark} under {@code key} is a digest of the name of {@code id}. */
+  public static boolean isDigestOf(ProducerId key, long mark, ProducerId id) {
+    return isDigestId(key) && key.high() - mark == id.high();
   }
 
   /** Returns whether {@code id} is a digest id or one of the three keys of a name. */

@@ -2,12 +2,14 @@ package io.meridel.client.protocol;
 
 import io.meridel.wire.Frontier;
 import io.meridel.wire.MalformedDataException;
+import io.meridel.wire.NamedIds;
 import io.meridel.wire.RefusalReason;
 import io.meridel.wire.SendHistory;
 import io.meridel.wire.client.ServerFrame;
 import java.util.ArrayDeque;
 import java.util.Deque;
 import java.util.EnumSet;
+import java.util.List;
 import java.util.Set;
 import org.jspecify.annotations.Nullable;
 
@@ -26,6 +28,10 @@ public final class ProducerState<T> {
   /** The window of a session until its first outcome, which bounds the cost of a failed retry. */
   static final int INITIAL_WINDOW_BYTES = 1 << 20;
 
+  /** Servers keep the digests of all messages that a named producer may have to resend. */
+  private static final int MAX_NAMED_IN_FLIGHT_BEFORE_RUN =
+      NamedIds.MIN_RETAINED_DIGESTS - NamedIds.MAX_RUN_MESSAGES;
+
   /** Reasons that say nothing about other servers. */
   private static final Set<RefusalReason> SERVER_LOCAL_REASONS =
       EnumSet.of(
@@ -39,6 +45,7 @@ public final class ProducerState<T> {
   private static final Set<RefusalReason> NUMBERING_REASONS =
       EnumSet.of(RefusalReason.SEQUENCE_CONFLICT, RefusalReason.SEQUENCE_EXPIRED);
 
+  private final boolean named;
   private final CausalContext context;
   private final long firstNewSequence;
   private final int serverCount;
@@ -68,11 +75,13 @@ public final class ProducerState<T> {
    * @param firstNewSequence messages below it may have been transmitted by an earlier process
    */
   public ProducerState(
+      boolean named,
       long firstSequence,
       long firstNewSequence,
       int serverCount,
       CausalContext context,
       Listener<T> listener) {
+    this.named = named;
     this.nextSequence = firstSequence;
     this.firstNewSequence = firstNewSequence;
     this.serverCount = serverCount;
@@ -171,6 +180,16 @@ public final class ProducerState<T> {
     return grantedWindowBytes / 2;
   }
 
+  /**
+   * Returns whether the next run, of this size, must take no further message. The resends of an
+   * earlier process share no run with new messages, which alone can be refused.
+   */
+  public boolean isRunComplete(int count, int blockBytes) {
+    return blockBytes >= getMaxRunBytes()
+        || (named
+            && (count >= NamedIds.MAX_RUN_MESSAGES || nextSequence + count == firstNewSequence));
+  }
+
   /** Applies a refusal, and returns what the caller must do for the runs that remain. */
   public Retry onRefused(ServerFrame.Refused refused) {
     if (refused.session() != session) {
@@ -184,6 +203,10 @@ public final class ProducerState<T> {
     }
     if (reason == RefusalReason.OVERLOADED) {
       return Retry.AT_SAME_SERVER;
+    }
+    if (NUMBERING_REASONS.contains(reason) && unsent.getFirst().count() > 1) {
+      splitFirstUnsent();
+      return Retry.AFTER_SPLIT;
     }
     if (SERVER_LOCAL_REASONS.contains(reason) && refusingServerCount < serverCount - 1) {
       refusingServerCount++;
@@ -262,7 +285,29 @@ public final class ProducerState<T> {
     int limit = sessionAcknowledged ? windowBytes : Math.min(windowBytes, INITIAL_WINDOW_BYTES);
     return sessionOpen
         && (inFlight.isEmpty()
-            || inFlightBytes + blockBytes <= Math.min(limit, grantedWindowBytes));
+            || (inFlightBytes + blockBytes <= Math.min(limit, grantedWindowBytes)
+                && (!named || countInFlightMessages() <= MAX_NAMED_IN_FLIGHT_BEFORE_RUN)));
+  }
+
+  private long countInFlightMessages() {
+    return inFlight.getLast().run().getLastSequence()
+        - inFlight.getFirst().run().firstSequence()
+        + 1;
+  }
+
+  /** Replaces the first unsent run by a run for each of its messages. */
+  private void splitFirstUnsent() {
+    Run<T> run = unsent.removeFirst();
+    List<T> parts = listener.splitMessages(run.messages());
+    for (int index = run.count() - 1; index >= 0; index--) {
+      unsent.addFirst(
+          new Run<>(
+              run.firstSequence() + index,
+              1,
+              listener.getBlockBytes(parts.get(index)),
+              run.token(),
+              parts.get(index)));
+    }
   }
 
   private void requeueFrom(long firstSequence) {
@@ -309,7 +354,10 @@ public final class ProducerState<T> {
     AFTER_DELAY,
 
     /** After a delay, and once the runs in flight have outcomes. */
-    AT_SAME_SERVER
+    AT_SAME_SERVER,
+
+    /** At the same server, as soon as the runs in flight have outcomes. */
+    AFTER_SPLIT
   }
 
   /** Receives each run's final outcome. It must not call the producer. */
@@ -317,5 +365,10 @@ public final class ProducerState<T> {
     void onStored(Run<T> run, ServerFrame.Stored stored);
 
     void onRefused(Run<T> run, Refusal refusal);
+
+    /** Returns each of the {@code messages} of a run, which has no outcome, by itself. */
+    List<T> splitMessages(T messages);
+
+    int getBlockBytes(T messages);
   }
 }

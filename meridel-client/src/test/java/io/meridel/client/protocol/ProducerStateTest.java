@@ -7,6 +7,7 @@ import io.meridel.client.protocol.ProducerState.Retry;
 import io.meridel.client.protocol.ProducerState.Run;
 import io.meridel.client.protocol.ProducerState.Transmission;
 import io.meridel.wire.Frontier;
+import io.meridel.wire.NamedIds;
 import io.meridel.wire.RefusalReason;
 import io.meridel.wire.client.ServerFrame;
 import java.util.ArrayDeque;
@@ -157,14 +158,63 @@ class ProducerStateTest {
     assertThat(state.getNextSequence()).isEqualTo(appended.size() + 1);
   }
 
+  @Test
+  void aReusedNumberRefusesNoEarlierMessageOfItsRun() {
+    ProducerState<String> state = createState(Long.MAX_VALUE, 1);
+    state.enqueue(3, 3, "abc");
+    Transmission<String> whole = state.pollTransmission(WINDOW_BYTES);
+    assertThat(state.onRefused(createRefused(whole, RefusalReason.SEQUENCE_CONFLICT)))
+        .isEqualTo(ProducerState.Retry.AFTER_SPLIT);
+    assertThat(refused).isEmpty();
+
+    state.startSession();
+    Transmission<String> resend = state.pollTransmission(WINDOW_BYTES);
+    Transmission<String> conflicting = state.pollTransmission(WINDOW_BYTES);
+    state.onRefused(createRefused(conflicting, RefusalReason.SEQUENCE_CONFLICT));
+    state.onStored(createStored(resend));
+    assertThat(stored).containsExactly("a");
+    assertThat(refused).containsExactly("b", "c");
+    assertThat(state.getNextSequence()).isEqualTo(2);
+  }
+
+  @Test
+  void aNamedProducerHasNoMoreMessagesInFlightThanServersKeepDigests() {
+    ProducerState<String> state = createState(1, 1);
+    int inFlightCount = 0;
+    for (int index = 0; index < 100; index++) {
+      state.enqueue(NamedIds.MAX_RUN_MESSAGES, 1, "run");
+      Transmission<String> transmission = state.pollTransmission(WINDOW_BYTES);
+      inFlightCount += transmission == null ? 0 : transmission.run().count();
+    }
+    assertThat(inFlightCount).isEqualTo(NamedIds.MIN_RETAINED_DIGESTS);
+  }
+
+  @Test
+  void aRunEndsBeforeTheFirstNewMessage() {
+    ProducerState<String> state = createState(4, 1);
+    assertThat(state.isRunComplete(2, 2)).isFalse();
+    assertThat(state.isRunComplete(3, 3)).isTrue();
+  }
+
   private ProducerState<String> createState(long firstNewSequence, int serverCount) {
     ProducerState<String> state =
         new ProducerState<>(
+            true,
             1,
             firstNewSequence,
             serverCount,
             context,
             new ProducerState.Listener<>() {
+              @Override
+              public List<String> splitMessages(String messages) {
+                return List.of(messages.split(""));
+              }
+
+              @Override
+              public int getBlockBytes(String messages) {
+                return messages.length();
+              }
+
               @Override
               public void onStored(Run<String> run, ServerFrame.Stored frame) {
                 stored.add(run.messages());

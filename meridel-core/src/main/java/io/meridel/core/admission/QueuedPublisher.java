@@ -3,11 +3,12 @@ package io.meridel.core.admission;
 import io.meridel.core.Publisher;
 import io.meridel.core.runtime.Context;
 import io.meridel.wire.Frontier;
-import io.meridel.wire.ProducerId;
+import io.meridel.wire.ProducerRun;
 import io.meridel.wire.RefusalReason;
 import io.meridel.wire.SendHistory;
 import io.meridel.wire.SharedBuffer;
 import java.util.ArrayDeque;
+import java.util.List;
 import java.util.function.Function;
 
 /** Queues one producer's runs until their admission, and tells the producer while it waits. */
@@ -52,9 +53,12 @@ final class QueuedPublisher implements Publisher, Publisher.Listener, FairQueue.
 
   @Override
   public void publishNamed(
-      long sequence, ProducerId digestId, SendHistory history, Frontier token, SharedBuffer block) {
+      List<ProducerRun> messages, SendHistory history, Frontier token, SharedBuffer block) {
     enqueueRun(
-        sequence, 1, block, () -> target.publishNamed(sequence, digestId, history, token, block));
+        messages.getFirst().firstSequence(),
+        messages.size(),
+        block,
+        () -> target.publishNamed(messages, history, token, block));
   }
 
   @Override

@@ -19,10 +19,16 @@ final class ProducerMarks {
 
   /** Returns the number up to which the messages with the id of {@code run} are delivered. */
   long getMark(ProducerRun run) {
-    long mark = log.getProducerMark(run.producer());
-    return NamedIds.isNamed(run.producer())
-        ? Math.max(mark, log.getProducerMark(NamedIds.getExpiryKey(run.producer())))
-        : mark;
+    ProducerId id = run.producer();
+    if (!NamedIds.isNamed(id)) {
+      return log.getProducerMark(id);
+    }
+    if (run.firstSequence() > log.getProducerMark(NamedIds.getNumberingKey(id))) {
+      return 0;
+    }
+    return Math.max(
+        log.getProducerMark(NamedIds.getDigestKey(run)),
+        log.getProducerMark(NamedIds.getExpiryKey(id)));
   }
 
   /** Records the delivery of {@code run}, for which {@link #getMark} returned {@code mark}. */
@@ -31,11 +37,12 @@ final class ProducerMarks {
       return;
     }
     ProducerId id = run.producer();
-    log.setProducerMark(id, run.getLastSequence());
     if (!NamedIds.isNamed(id)) {
+      log.setProducerMark(id, run.getLastSequence());
       counts.addGap(id, mark + 1, run.firstSequence() - 1);
       return;
     }
+    log.setProducerMark(NamedIds.getDigestKey(run), run.getLastSequence());
     ProducerId numberingKey = NamedIds.getNumberingKey(id);
     long highest = log.getProducerMark(numberingKey);
     if (run.getLastSequence() > highest) {

@@ -1,5 +1,6 @@
 package io.meridel.core.log;
 
+import io.meridel.wire.NamedIds;
 import io.meridel.wire.ProducerId;
 import java.nio.ByteBuffer;
 import java.util.ArrayList;
@@ -18,7 +19,12 @@ import org.jspecify.annotations.Nullable;
 final class MarkRun implements SortedRun<ProducerId, Long> {
   static final RunTable.Format<ProducerId, Long> FORMAT =
       new RunTable.Format<>(
-          Manifest.Table.MARKS, 0L, MarkRun::load, MarkRun::write, UnexpiredMarks::new);
+          Manifest.Table.MARKS,
+          0L,
+          MarkRun::load,
+          MarkRun::write,
+          key -> !NamedIds.isDigestId(key),
+          UnexpiredMarks::new);
 
   private static final int MARK_BYTES = 3 * Long.BYTES;
   private static final int MARKS_PER_BLOCK = 170;
@@ -31,6 +37,11 @@ final class MarkRun implements SortedRun<ProducerId, Long> {
   private final List<ProducerId> firstProducers = new ArrayList<>();
   private final BloomFilter filter;
   private long markCount;
+
+  /** The block of the last lookup. The digests of a resend follow each other in it. */
+  private int cachedBlock = -1;
+
+  private ByteBuffer cachedPayload = ByteBuffer.allocate(0);
 
   private MarkRun(BlockFiles blocks, long id, long maxMarkCount) {
     this.blocks = blocks;
@@ -90,14 +101,27 @@ final class MarkRun implements SortedRun<ProducerId, Long> {
 
   @Override
   public @Nullable Long findValue(ProducerId producer) {
-    if (!filter.mightContain(producer)) {
-      return null;
+    if (!isInCachedBlock(producer)) {
+      if (!filter.mightContain(producer)) {
+        return null;
+      }
+      int block = findBlock(producer);
+      cachedPayload = readBlock(block, markCount);
+      cachedBlock = block;
     }
-    ByteBuffer payload = readBlock(findBlock(producer), markCount);
-    for (int index = 0; index < payload.limit(); index += MARK_BYTES) {
-      if (payload.getLong(index) == producer.high()
-          && payload.getLong(index + Long.BYTES) == producer.low()) {
-        return payload.getLong(index + 2 * Long.BYTES);
+    int low = 0;
+    for (int high = cachedPayload.limit() / MARK_BYTES; low < high; ) {
+      int middle = (low + high) >>> 1;
+      int offset = middle * MARK_BYTES;
+      int order =
+          new ProducerId(cachedPayload.getLong(offset), cachedPayload.getLong(offset + Long.BYTES))
+              .compareTo(producer);
+      if (order == 0) {
+        return cachedPayload.getLong(offset + 2 * Long.BYTES);
+      } else if (order < 0) {
+        low = middle + 1;
+      } else {
+        high = middle;
       }
     }
     return null;
@@ -132,6 +156,13 @@ final class MarkRun implements SortedRun<ProducerId, Long> {
       firstProducers.add(producer);
     }
     filter.add(producer);
+  }
+
+  private boolean isInCachedBlock(ProducerId producer) {
+    return cachedBlock >= 0
+        && (cachedBlock == 0 || firstProducers.get(cachedBlock).compareTo(producer) <= 0)
+        && (cachedBlock + 1 == firstProducers.size()
+            || producer.compareTo(firstProducers.get(cachedBlock + 1)) < 0);
   }
 
   private int findBlock(ProducerId producer) {

@@ -11,6 +11,7 @@ import java.util.Objects;
 import java.util.Set;
 import java.util.function.BiFunction;
 import java.util.function.IntFunction;
+import java.util.function.Predicate;
 import java.util.function.UnaryOperator;
 import org.jspecify.annotations.Nullable;
 
@@ -30,6 +31,7 @@ final class RunTable<K extends Comparable<K>, V> {
    * The files of one kind of table.
    *
    * @param absentValue the value of a key without an entry
+   * @param cacheFilter accepts the keys that are likely to be read again
    * @param mergeFilter leaves the obsolete ones out of ascending entries
    */
   record Format<K, V>(
@@ -37,6 +39,7 @@ final class RunTable<K extends Comparable<K>, V> {
       V absentValue,
       BiFunction<BlockFiles, Manifest.Run, SortedRun<K, V>> loader,
       RunWriter<K, V> writer,
+      Predicate<K> cacheFilter,
       UnaryOperator<Iterator<Map.Entry<K, V>>> mergeFilter) {}
 
   /** Writes and syncs ascending {@code entries}, of which there are {@code maxCount} at most. */
@@ -97,7 +100,14 @@ final class RunTable<K extends Comparable<K>, V> {
 
     /** Notes that this capture, which is the oldest, is part of the newest checkpoint. */
     void finish() {
-      captured.remove().forEach(cache::put);
+      captured
+          .remove()
+          .forEach(
+              (key, value) -> {
+                if (format.cacheFilter().test(key)) {
+                  cache.put(key, value);
+                }
+              });
       obsoleteCount += addedObsoleteCount;
       startMerge();
     }
@@ -176,6 +186,9 @@ final class RunTable<K extends Comparable<K>, V> {
       if (value != null) {
         return value;
       }
+    }
+    if (!format.cacheFilter().test(key)) {
+      return readValue(key);
     }
     V value = cache.get(key);
     if (value == null) {

@@ -213,7 +213,8 @@ public final class SegmentedLog implements Log {
 
   @Override
   public void setProducerMark(ProducerId producer, long sequence) {
-    long previous = marks.getValue(producer);
+    // A digest's mark has one possible value, so a lookup could not change the result.
+    long previous = NamedIds.isDigestId(producer) ? 0 : marks.getValue(producer);
     if (sequence > previous) {
       marks.setValue(producer, sequence);
       if (NamedIds.isExpiryKey(producer)) {

@@ -26,8 +26,7 @@ final class UnexpiredMarks implements Iterator<Map.Entry<ProducerId, Long>> {
         expiry = mark;
       }
       boolean expired =
-          NamedIds.isDigestId(mark.getKey())
-              && mark.getKey().high() == expiry.getKey().high()
+          NamedIds.isDigestOf(mark.getKey(), mark.getValue(), expiry.getKey())
               && mark.getValue() <= expiry.getValue();
       next = expired ? null : mark;
     }

@@ -26,12 +26,10 @@ final class AcknowledgementTracker {
   private static final long MAX_EXTRA_CUSTODIAN_DELAY = 400 * MILLISECOND;
   private static final int LATENCY_SAMPLE_COUNT = 32;
 
+  private record Callback(int messageCount, Consumer<Submission.Receipt> onStored) {}
+
   private record SealedBatch(
-      BatchHeader header,
-      long lastSequence,
-      int length,
-      long sealedAt,
-      List<Consumer<Submission.Receipt>> callbacks) {}
+      BatchHeader header, long lastSequence, int length, long sealedAt, List<Callback> callbacks) {}
 
   private final Context context;
   private final Links links;
@@ -94,10 +92,14 @@ final class AcknowledgementTracker {
                     >= acknowledgedSequence);
   }
 
-  void add(BatchHeader header, int length, List<Consumer<Submission.Receipt>> callbacks) {
+  void add(BatchHeader header, int length, List<Submission> submissions) {
     if (batches.isEmpty()) {
       progressAt = context.getNow();
     }
+    List<Callback> callbacks =
+        submissions.stream()
+            .map(submission -> new Callback(submission.countMessages(), submission.onStored()))
+            .toList();
     batches.add(
         new SealedBatch(header, header.computeLastSequence(), length, context.getNow(), callbacks));
     byteCount += length;
@@ -227,12 +229,11 @@ final class AcknowledgementTracker {
       // The accepting server may not know a custodian that has just joined the roster.
       List<String> names = storedOn.stream().map(links::getName).toList();
       long sequence = batch.header().firstSequence();
-      for (int index = 0; index < batch.callbacks().size(); index++) {
-        batch
-            .callbacks()
-            .get(index)
+      for (Callback callback : batch.callbacks()) {
+        callback
+            .onStored()
             .accept(new Submission.Receipt(stream, sequence, batch.header().dependencies(), names));
-        sequence += batch.header().runs().get(index).count();
+        sequence += callback.messageCount();
       }
     }
   }

@@ -95,7 +95,7 @@ final class HeldRouter {
               last ? runs.dependencies() : Frontier.EMPTY,
               last ? runs.missing() : Frontier.EMPTY,
               runs.producerGap(),
-              submission.run(),
+              submission.runs(),
               submission.block());
       if (remote != null) {
         remote.send(Lane.LIVE, forward);

@@ -14,14 +14,14 @@ import java.util.List;
 record HeldRuns(
     List<Submission> submissions, Frontier dependencies, Frontier missing, boolean producerGap) {
   ProducerId getProducer() {
-    return submissions.getFirst().run().producer().getNumberingKey();
+    return submissions.getFirst().runs().getFirst().producer().getNumberingKey();
   }
 
   long getFirstSequence() {
-    return submissions.getFirst().run().firstSequence();
+    return submissions.getFirst().runs().getFirst().firstSequence();
   }
 
   long getLastSequence() {
-    return submissions.getLast().run().getLastSequence();
+    return submissions.getLast().runs().getLast().getLastSequence();
   }
 }

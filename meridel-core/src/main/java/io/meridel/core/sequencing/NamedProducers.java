@@ -4,8 +4,11 @@ import io.meridel.core.log.Log;
 import io.meridel.wire.ControlRecord;
 import io.meridel.wire.NamedIds;
 import io.meridel.wire.ProducerId;
+import io.meridel.wire.ProducerRun;
 import io.meridel.wire.RefusalReason;
 import io.meridel.wire.SendHistory;
+import java.util.List;
+import java.util.Objects;
 import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
@@ -35,21 +38,54 @@ final class NamedProducers {
     }
   }
 
-  /** Returns the id of the run. A number that is stored without a digest keeps its id. */
-  ProducerId selectId(ProducerId name, long sequence, ProducerId digestId) {
-    return sequence <= log.getProducerMark(name) ? name : digestId;
+  /** Returns whether a message of {@code producer} with a digest is delivered, or announced. */
+  boolean hasDigests(ProducerId producer) {
+    return log.getProducerMark(NamedIds.getNumberingKey(producer)) > 0;
+  }
+
+  /** Returns the highest mark among the ids of {@code runs}, which is 0 if none is delivered. */
+  long findLastDelivered(List<ProducerRun> runs) {
+    return runs.stream()
+        .map(run -> NamedIds.isNamed(run.producer()) ? NamedIds.getDigestKey(run) : run.producer())
+        .mapToLong(log::getProducerMark)
+        .max()
+        .orElse(0);
+  }
+
+  /** Returns {@code messages}, of which those stored without a digest keep the id {@code name}. */
+  List<ProducerRun> selectIds(ProducerId name, List<ProducerRun> messages) {
+    long undigestedSequence = log.getProducerMark(name);
+    if (messages.getFirst().firstSequence() > undigestedSequence) {
+      return messages;
+    }
+    return messages.stream()
+        .map(
+            message ->
+                message.firstSequence() > undigestedSequence
+                    ? message
+                    : new ProducerRun(name, message.firstSequence(), 1))
+        .toList();
   }
 
   /**
-   * Returns why the message is refused, or null. A conflicting message is stored too while an
-   * earlier transmission of it may still be delivered, since a refusal would then be false.
+   * Returns why any of the consecutive {@code messages} is refused, or null. A conflicting message
+   * is stored too while an earlier transmission of it may still be delivered, since a refusal would
+   * then be false.
    */
   @Nullable RefusalReason findRefusal(
-      ProducerId name, long sequence, ProducerId digestId, SendHistory history) {
+      ProducerId name, List<ProducerRun> messages, SendHistory history) {
     long lastSequence = getLastSequence(name);
-    if (sequence > lastSequence || log.getProducerMark(digestId) > 0) {
-      return null;
-    }
+    return messages.stream()
+        .takeWhile(message -> message.firstSequence() <= lastSequence)
+        .filter(message -> log.getProducerMark(NamedIds.getDigestKey(message)) == 0)
+        .map(message -> findReuseRefusal(name, message.firstSequence(), lastSequence, history))
+        .filter(Objects::nonNull)
+        .findFirst()
+        .orElse(null);
+  }
+
+  private @Nullable RefusalReason findReuseRefusal(
+      ProducerId name, long sequence, long lastSequence, SendHistory history) {
     if (sequence <= log.getProducerMark(name)) {
       return history == SendHistory.NEVER_SENT ? RefusalReason.SEQUENCE_CONFLICT : null;
     }

@@ -11,6 +11,7 @@ import io.meridel.wire.RefusalReason;
 import io.meridel.wire.SendHistory;
 import io.meridel.wire.SharedBuffer;
 import io.meridel.wire.message.RetainedBlocks;
+import io.meridel.wire.message.MessageDigests;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.List;
@@ -27,8 +28,10 @@ import org.jspecify.annotations.Nullable;
  * enter another side stream.
  */
 final class PublishSession implements Publisher {
+  /** {@code run} has the id of its first message, and {@code runs} those of all. */
   private record Entry(
       ProducerRun run,
+      List<ProducerRun> runs,
       Frontier token,
       List<ControlRecord> controlRecords,
       SharedBuffer block,
@@ -54,6 +57,7 @@ final class PublishSession implements Publisher {
   private long highestSubmittedSequence;
   private long predecessorJournalEnd = -1;
   private long generation;
+  private boolean hasDigests;
   private boolean holding;
   private boolean submittedAsHeld;
   private boolean refusing;
@@ -76,14 +80,24 @@ final class PublishSession implements Publisher {
 
   @Override
   public void publish(long firstSequence, int count, Frontier token, SharedBuffer block) {
-    if (!refusing && !closed) {
-      accept(new ProducerRun(producer, firstSequence, count), token, block);
+    if (nextSequence == 0) {
+      hasDigests = publishing.getNamedProducers().hasDigests(producer);
+    }
+    if (hasDigests) {
+      // Protocol version 1 tells neither that a producer is named nor what it has sent before.
+      publishNamed(
+          MessageDigests.computeRuns(producer, firstSequence, block),
+          SendHistory.SENT,
+          token,
+          block);
+    } else if (!refusing && !closed) {
+      accept(List.of(new ProducerRun(producer, firstSequence, count)), token, block);
     }
   }
 
   @Override
   public void publishNamed(
-      long sequence, ProducerId digestId, SendHistory history, Frontier token, SharedBuffer block) {
+      List<ProducerRun> messages, SendHistory history, Frontier token, SharedBuffer block) {
     if (refusing || closed) {
       return;
     }
@@ -91,16 +105,16 @@ final class PublishSession implements Publisher {
     if (nextSequence == 0) {
       names.announceUndigestedPrefix(producer);
     }
-    RefusalReason refusal = names.findRefusal(producer, sequence, digestId, history);
+    RefusalReason refusal = names.findRefusal(producer, messages, history);
     if (refusal != null) {
-      refuse(sequence, refusal);
+      refuse(messages.getFirst().firstSequence(), refusal);
     } else {
-      accept(
-          new ProducerRun(names.selectId(producer, sequence, digestId), sequence, 1), token, block);
+      accept(names.selectIds(producer, messages), token, block);
     }
   }
 
-  private void accept(ProducerRun run, Frontier token, SharedBuffer block) {
+  private void accept(List<ProducerRun> runs, Frontier token, SharedBuffer block) {
+    ProducerRun run = joinRuns(runs);
     RefusalReason refusal =
         (nextSequence != 0 && run.firstSequence() != nextSequence) || admission.isDeclaredLost(run)
             ? RefusalReason.SEQUENCE_GAP
@@ -109,11 +123,18 @@ final class PublishSession implements Publisher {
       refuse(run.firstSequence(), refusal);
     } else {
       enqueue(
-          run,
+          runs,
           context.isEnabled(Rule.DEPEND_ON_CLIENT_TOKEN) ? token : Frontier.EMPTY,
           List.of(),
           block);
     }
+  }
+
+  private static ProducerRun joinRuns(List<ProducerRun> runs) {
+    ProducerRun first = runs.getFirst();
+    return runs.size() == 1
+        ? first
+        : new ProducerRun(first.producer(), first.firstSequence(), runs.size());
   }
 
   private void refuse(long firstSequence, RefusalReason reason) {
@@ -123,13 +144,18 @@ final class PublishSession implements Publisher {
 
   /** Queues a run that is never refused. */
   void enqueue(
-      ProducerRun run, Frontier token, List<ControlRecord> controlRecords, SharedBuffer block) {
+      List<ProducerRun> runs,
+      Frontier token,
+      List<ControlRecord> controlRecords,
+      SharedBuffer block) {
+    ProducerRun run = joinRuns(runs);
     block.retain();
     firstRun = Objects.requireNonNullElse(firstRun, run);
     nextSequence = run.getLastSequence() + 1;
     queued.add(
         new Entry(
             run,
+            runs,
             token,
             controlRecords,
             block,
@@ -315,7 +341,7 @@ final class PublishSession implements Publisher {
     highestSubmittedSequence = Math.max(highestSubmittedSequence, entry.run().getLastSequence());
     long submittedGeneration = generation;
     return new Submission(
-        entry.run(),
+        entry.runs(),
         entry.controlRecords(),
         entry.block(),
         receipt -> {
@@ -335,12 +361,12 @@ final class PublishSession implements Publisher {
       return entry;
     }
     Frontier predecessors = admission.getDependencies().join(entry.token());
-    long mark = context.getLog().getProducerMark(entry.run().producer());
+    long mark = publishing.getNamedProducers().findLastDelivered(entry.runs());
     SharedBuffer envelope =
         RetainedBlocks.createEnvelope(
             entry.block(), new RetainedBlocks.Context(predecessors, mark));
     entry.block().release();
-    return new Entry(entry.run(), predecessors, List.of(), envelope, entry.acceptedAt(), 0);
+    return new Entry(entry.run(), entry.runs(), predecessors, List.of(), envelope, entry.acceptedAt(), 0);
   }
 
   private void complete(Submission.Receipt receipt) {
@@ -359,9 +385,7 @@ final class PublishSession implements Publisher {
     }
     listener.onStored(
         new Stored(
-            run.producer(),
-            run.firstSequence(),
-            run.count(),
+            entry.runs(),
             receipt.stream(),
             receipt.streamSequence(),
             receipt.dependencies(),

@@ -125,7 +125,7 @@ public final class Publishing {
     }
     controlCallbacks.add(onStored);
     controlSession.enqueue(
-        new ProducerRun(controlProducer, ++controlSequence, 1),
+        List.of(new ProducerRun(controlProducer, ++controlSequence, 1)),
         Frontier.EMPTY,
         List.of(record),
         NO_BLOCK);

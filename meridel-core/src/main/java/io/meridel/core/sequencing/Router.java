@@ -102,14 +102,14 @@ final class Router {
               epoch,
               nextIndex++,
               changed,
-              submission.run(),
+              submission.runs(),
               submission.controlRecords(),
               submission.block()));
     } else if (local != null) {
       long submittedEpoch = epoch;
       local.append(
           new Submission(
-              submission.run(),
+              submission.runs(),
               submission.controlRecords(),
               submission.block(),
               receipt -> {

@@ -90,18 +90,18 @@ final class SideStream {
     }
     Frontier dependencies = runs.dependencies().join(runs.missing());
     for (Submission submission : runs.submissions()) {
-      lastSequence += submission.run().count();
+      lastSequence += submission.countMessages();
       unacknowledgedRoutes.add(route);
       Consumer<Submission.Receipt> callback =
           receipt -> {
             unacknowledgedRoutes.remove();
-            if (submission.run().getLastSequence() == runs.getLastSequence()) {
+            if (submission.runs().getLast().getLastSequence() == runs.getLastSequence()) {
               onStored.accept(receipt);
             }
             submission.onStored().accept(receipt);
           };
       writer.append(
-          new Submission(submission.run(), List.of(), submission.block(), callback),
+          new Submission(submission.runs(), List.of(), submission.block(), callback),
           dependencies,
           Ids.NONE);
     }

@@ -76,6 +76,7 @@ final class StreamWriter {
   private AcknowledgementTracker tracker;
   private long nextSequence = 1;
   private long pendingBytes;
+  private long pendingRunCount;
   private Frontier dependencies = Frontier.EMPTY;
   private Frontier compactDependencies = Frontier.EMPTY;
   private long batchGroup;
@@ -137,6 +138,7 @@ final class StreamWriter {
       submission.block().retain();
       pending.add(new Pending(submission, runDependencies, routeEpoch, batchGroup));
       pendingBytes += submission.computeBytes();
+      pendingRunCount += submission.runs().size();
     }
   }
 
@@ -156,6 +158,7 @@ final class StreamWriter {
       Pending entry = pending.remove();
       if (entry.routeEpoch() == routeEpoch) {
         pendingBytes -= entry.submission().computeBytes();
+        pendingRunCount -= entry.submission().runs().size();
         entry.submission().block().release();
       } else {
         pending.add(entry);
@@ -183,7 +186,7 @@ final class StreamWriter {
       }
       if (pending.element().batchGroup() == batchGroup
           && pendingBytes < getMaxBatchBytes()
-          && pending.size() < MAX_BATCH_RUNS
+          && pendingRunCount < MAX_BATCH_RUNS
           && context.getAge(sealedAt) < interval) {
         context.wakeAt(sealedAt + interval);
         return;
@@ -311,6 +314,7 @@ final class StreamWriter {
     }
     List<Submission> submissions = new ArrayList<>();
     int length = 0;
+    int runCount = 0;
     Frontier joined = Frontier.EMPTY;
     // A batch has one kind. Runs pass those of the other kind, but never one of their own route.
     ArrayDeque<Pending> passed = new ArrayDeque<>(0);
@@ -318,7 +322,7 @@ final class StreamWriter {
     long group = pending.element().batchGroup();
     while (!pending.isEmpty()
         && pending.element().batchGroup() == group
-        && submissions.size() < MAX_BATCH_RUNS) {
+        && runCount < MAX_BATCH_RUNS) {
       if (pending.element().submission().isControl() != control
           || (!passed.isEmpty() && passedRoutes.contains(pending.element().routeEpoch()))) {
         passedRoutes.add(pending.element().routeEpoch());
@@ -336,15 +340,17 @@ final class StreamWriter {
       }
       submissions.add(next.submission());
       length += blockSize;
+      runCount += next.submission().runs().size();
     }
     passed.forEach(pending::push);
     pendingBytes -= length;
+    pendingRunCount -= runCount;
     BatchHeader header = createHeader(submissions, custodians);
     streams.get(header.stream()).describe(header);
     nextSequence = header.computeLastSequence() + 1;
     // The passed runs were due too, so they do not wait for another interval.
     sealedAt = passed.isEmpty() ? context.getNow() : sealedAt;
-    tracker.add(header, length, submissions.stream().map(Submission::onStored).toList());
+    tracker.add(header, length, submissions);
     List<SharedBuffer> blocks = submissions.stream().map(Submission::block).toList();
     int encodingBytes = length;
     budget.addEncodingBytes(encodingBytes);
@@ -380,8 +386,8 @@ final class StreamWriter {
         timestampMillis,
         dependencies,
         custodians,
-        tracker.getAcknowledgedSequence() | (hasRetained ? BatchHeader.RETAINED_FLAG : 0),
-        submissions.stream().map(Submission::run).toList(),
+tracker.getAcknowledgedSequence() | (hasRetained ? BatchHeader.RETAINED_FLAG : 0),
+submissions.stream().flatMap(submission -> submission.runs().stream()).toList(),
         submissions.stream().flatMap(submission -> submission.controlRecords().stream()).toList());
   }
 

@@ -7,6 +7,7 @@ import io.meridel.wire.Batch;
 import io.meridel.wire.Ids;
 import io.meridel.wire.NamedIds;
 import io.meridel.wire.ProducerId;
+import io.meridel.wire.ProducerRun;
 import io.meridel.wire.SharedBuffer;
 import java.nio.ByteBuffer;
 import java.util.ArrayList;
@@ -232,10 +233,10 @@ final class SegmentedLogTest {
     fixture.config = new LogConfig(7, LogFixture.SERVER_NAME, 1 << 22, 1 << 16, 8192, 500);
     fixture.start();
     ProducerId name = ProducerId.hashName("yard");
-    ProducerId otherId = NamedIds.computeDigestId(ProducerId.hashName("desk"), 1);
+    ProducerId otherId = createDigestKey(ProducerId.hashName("desk"), 1);
     fixture.log.setProducerMark(otherId, 1);
     for (int sequence = 1; sequence <= 20_000; sequence++) {
-      fixture.log.setProducerMark(NamedIds.computeDigestId(name, sequence), sequence);
+      fixture.log.setProducerMark(createDigestKey(name, sequence), sequence);
     }
     fixture.writeCheckpoint(new byte[0]);
     fixture.drainEvents();
@@ -248,9 +249,8 @@ final class SegmentedLogTest {
 
     assertThat(fixture.log.getUsedBytes()).isLessThan(usedBytes - 400_000);
     fixture.restart();
-    assertThat(fixture.log.getProducerMark(NamedIds.computeDigestId(name, 19_000))).isZero();
-    assertThat(fixture.log.getProducerMark(NamedIds.computeDigestId(name, 19_001)))
-        .isEqualTo(19_001);
+    assertThat(fixture.log.getProducerMark(createDigestKey(name, 19_000))).isZero();
+    assertThat(fixture.log.getProducerMark(createDigestKey(name, 19_001))).isEqualTo(19_001);
     assertThat(fixture.log.getProducerMark(otherId)).isEqualTo(1);
   }
 
@@ -324,5 +324,10 @@ final class SegmentedLogTest {
     public void release() {
       referenceCount[0]--;
     }
+  }
+
+  private static ProducerId createDigestKey(ProducerId name, long sequence) {
+    ProducerId id = NamedIds.createDigestId(name, Ids.mix(name.low(), sequence));
+    return NamedIds.getDigestKey(new ProducerRun(id, sequence, 1));
   }
 }

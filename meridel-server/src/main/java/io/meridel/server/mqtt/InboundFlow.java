@@ -381,7 +381,12 @@ final class InboundFlow implements PublishSession.Listener {
       Frontier token = acknowledgedToken.join(run.after);
       if (run.isNamed()) {
         publishSession.publishNamed(
-            login.getPermissions(), sequence, SendHistory.UNKNOWN, token, run.getBlock());
+            login.getPermissions(),
+            sequence,
+            run.count,
+            SendHistory.UNKNOWN,
+            token,
+            run.getBlock());
       } else {
         publishSession.publish(login.getPermissions(), sequence, run.count, token, run.getBlock());
       }
@@ -398,7 +403,8 @@ final class InboundFlow implements PublishSession.Listener {
     MqttProperties properties = MqttProperties.NO_PROPERTIES;
     if (ack.packet().tokenRequested()) {
       Publisher.Stored stored = Objects.requireNonNull(ack.receipt().stored);
-      MessageId id = new MessageId(stored.producer(), ack.receipt().id.sequence());
+      MessageId id =
+          new MessageId(stored.runs().getFirst().producer(), ack.receipt().id.sequence());
       long streamSequence = stored.streamSequence() + id.sequence() - stored.firstSequence();
       Token token =
           new Token(

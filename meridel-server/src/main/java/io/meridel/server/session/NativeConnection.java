@@ -77,7 +77,8 @@ public final class NativeConnection extends SimpleChannelInboundHandler<ByteBuf>
       selectSession(session, publish.session())
           .publishNamed(
               session.permissions,
-              publish.sequence(),
+              publish.firstSequence(),
+              publish.count(),
               publish.history(),
               publish.token(),
               publish.block());
@@ -210,6 +211,15 @@ public final class NativeConnection extends SimpleChannelInboundHandler<ByteBuf>
     }
   }
 
+  /** Returns a reason that protocol version 1 has, and that its client handles in the same way. */
+  private static RefusalReason mapToVersion1(RefusalReason reason) {
+    return switch (reason) {
+      case OVERLOADED -> RefusalReason.BUDGET_FULL;
+      case SEQUENCE_CONFLICT, SEQUENCE_EXPIRED -> RefusalReason.SEQUENCE_GAP;
+      default -> reason;
+    };
+  }
+
   private void closePublishSession() {
     if (publishSession != null) {
       publishSession.close();
@@ -240,17 +250,15 @@ public final class NativeConnection extends SimpleChannelInboundHandler<ByteBuf>
               stored.dependencies(),
               stored.storedOn(),
               stored.held());
-      output.send(named ? new ServerFrame.NamedStored(stored.producer(), frame) : frame);
+      output.send(named ? new ServerFrame.NamedStored(stored.runs(), frame) : frame);
       updateBackpressure();
     }
 
     @Override
     public void onRefused(long firstSequence, RefusalReason reason, String detail) {
-      // Version 1 has no code for overload, and handles this one in the same way.
-      boolean unknownToClient = reason == RefusalReason.OVERLOADED && !pacedByClient;
       output.send(
           new ServerFrame.Refused(
-              sessionNumber, firstSequence, unknownToClient ? RefusalReason.BUDGET_FULL : reason));
+              sessionNumber, firstSequence, pacedByClient ? reason : mapToVersion1(reason)));
       updateBackpressure();
     }
   }

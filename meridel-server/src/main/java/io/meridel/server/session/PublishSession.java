@@ -5,16 +5,18 @@ import io.meridel.server.loop.NodeLoop;
 import io.meridel.server.security.Permissions;
 import io.meridel.wire.Frontier;
 import io.meridel.wire.ProducerId;
+import io.meridel.wire.ProducerRun;
 import io.meridel.wire.RefusalReason;
 import io.meridel.wire.SendHistory;
 import io.meridel.wire.SharedBuffer;
 import io.meridel.wire.client.ErrorCode;
 import io.meridel.wire.message.InvalidMessageException;
 import io.meridel.wire.message.MessageBlock;
-import io.meridel.wire.message.MessageId;
+import io.meridel.wire.message.MessageDigests;
 import io.meridel.wire.message.MessageReader;
 import io.meridel.wire.message.RetainedBlocks;
 import java.util.ArrayDeque;
+import java.util.List;
 import java.util.Objects;
 import java.util.concurrent.Executor;
 import java.util.function.Consumer;
@@ -92,18 +94,18 @@ public final class PublishSession {
     }
   }
 
-  /** Publishes one message of a named producer, under the rules of {@link #publish}. */
+  /** Publishes a run of a named producer, under the rules of {@link #publish}. */
   public void publishNamed(
       Permissions permissions,
-      long sequence,
+      long firstSequence,
+      int count,
       SendHistory history,
       Frontier token,
       SharedBuffer block) {
-    SharedBuffer accepted = acceptRun(permissions, sequence, 1, token, block);
-    if (accepted != null) {
-      ProducerId digestId = MessageId.computeNamed(producer, sequence, block).producer();
-      passToNode(
-          accepted, target -> target.publishNamed(sequence, digestId, history, token, accepted));
+SharedBuffer accepted = acceptRun(permissions, firstSequence, count, token, block);
+if (accepted != null) {
+List<ProducerRun> messages = MessageDigests.computeRuns(producer, firstSequence, block);
+passToNode(accepted, target -> target.publishNamed(messages, history, token, accepted));
     }
   }
 

@@ -205,12 +205,13 @@ public final class FakeNode {
 
     @Override
     public void publishNamed(
-        long sequence,
-        ProducerId digestId,
-        SendHistory history,
-        Frontier token,
-        SharedBuffer block) {
-      publishAs(digestId, sequence, 1, token, block);
+        List<ProducerRun> messages, SendHistory history, Frontier token, SharedBuffer block) {
+      publishAs(
+          messages.getFirst().producer(),
+          messages.getFirst().firstSequence(),
+          messages.size(),
+          token,
+          block);
     }
 
     private void publishAs(
@@ -231,7 +232,12 @@ public final class FakeNode {
             block.release();
             outcomes.onStored(
                 new Stored(
-                    id, firstSequence, count, STREAM, first, token, List.of("a", "b"), false));
+                    List.of(new ProducerRun(id, firstSequence, count)),
+                    STREAM,
+                    first,
+                    token,
+                    List.of("a", "b"),
+                    false));
           });
       setWritesPaused(writesPaused);
     }

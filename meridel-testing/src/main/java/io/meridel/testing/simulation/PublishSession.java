@@ -7,7 +7,7 @@ import io.meridel.wire.RefusalReason;
 import io.meridel.wire.SharedBuffer;
 import io.meridel.wire.client.ServerFrame;
 import io.meridel.wire.message.MessageBlockBuilder;
-import io.meridel.wire.message.MessageId;
+import io.meridel.wire.message.MessageDigests;
 import io.meridel.wire.message.RetainedBlocks;
 import java.nio.ByteBuffer;
 import java.util.List;
@@ -71,9 +71,7 @@ final class PublishSession implements Publisher.Listener {
                       if (named) {
                         getPublisher()
                             .publishNamed(
-                                run.firstSequence(),
-                                MessageId.computeNamed(producer, run.firstSequence(), block)
-                                    .producer(),
+                                MessageDigests.computeRuns(producer, run.firstSequence(), block),
                                 transmission.history(),
                                 transmission.token(),
                                 accepted);

@@ -58,7 +58,7 @@ public final class SimulatedClient {
     this.producer = ProducerId.generate(environment.random());
     this.history =
         new SenderHistory(index, simulation.getSettings().maxClientCount, Environment.FAIL);
-    this.state = new ProducerState<>(1, 1, servers.size(), context, new OutcomeListener());
+    this.state = new ProducerState<>(false, 1, 1, servers.size(), context, new OutcomeListener());
   }
 
   /**
@@ -66,6 +66,7 @@ public final class SimulatedClient {
    */
   public void useDigests() {
     named = true;
+    state = new ProducerState<>(true, 1, 1, servers.size(), context, new OutcomeListener());
   }
 
   /** Gives up messages that have waited this long for admission. By default they keep waiting. */
@@ -144,6 +145,7 @@ public final class SimulatedClient {
     context = new CausalContext();
     state =
         new ProducerState<>(
+            named,
             answeredSequence + 1,
             outbox.size() + 1L,
             servers.size(),
@@ -248,11 +250,11 @@ public final class SimulatedClient {
   }
 
   private void enqueue(List<SentMessage> run) {
-    if (named && run.size() > 1) {
-      run.forEach(message -> enqueue(List.of(message)));
-      return;
-    }
-    state.enqueue(run.size(), run.stream().mapToInt(message -> message.payload.length).sum(), run);
+    state.enqueue(run.size(), sumPayloadBytes(run), run);
+  }
+
+  private static int sumPayloadBytes(List<SentMessage> run) {
+    return run.stream().mapToInt(message -> message.payload.length).sum();
   }
 
   private void transmitRuns() {
@@ -343,7 +345,7 @@ public final class SimulatedClient {
       case AT_NEXT_SERVER -> moveToNextServer();
       case AFTER_DELAY, AT_SAME_SERVER ->
           retryMicros = environment.getNowMicros() + RETRY_DELAY_MICROS;
-      case NONE -> {}
+      case NONE, AFTER_SPLIT -> {}
     }
   }
 
@@ -370,6 +372,16 @@ public final class SimulatedClient {
         }
         streamSequence++;
       }
+    }
+
+    @Override
+    public List<List<SentMessage>> splitMessages(List<SentMessage> run) {
+      return run.stream().map(List::of).toList();
+    }
+
+    @Override
+    public int getBlockBytes(List<SentMessage> run) {
+      return sumPayloadBytes(run);
     }
 
     @Override

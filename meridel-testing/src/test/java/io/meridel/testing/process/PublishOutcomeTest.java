@@ -14,15 +14,24 @@ import io.meridel.client.OutgoingMessage;
 import io.meridel.client.PublishOutcome;
 import io.meridel.devcluster.LocalCluster;
 import io.meridel.devcluster.proxy.NetworkFaults;
+import io.meridel.server.config.Address;
 import io.meridel.wire.Frontier;
 import io.meridel.wire.Ids;
+import io.meridel.wire.ProducerId;
+import io.meridel.wire.client.ClientFrame;
 import io.meridel.wire.client.ClientProtocol;
+import io.meridel.wire.client.ServerFrame;
 import io.meridel.wire.client.Token;
+import io.meridel.wire.message.MessageBlockBuilder;
+import java.io.IOException;
+import java.net.Socket;
 import java.net.URI;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.SplittableRandom;
 import java.util.concurrent.CompletableFuture;
 import java.util.stream.Collectors;
+import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.extension.RegisterExtension;
@@ -39,6 +48,54 @@ class PublishOutcomeTest {
     checkNameOnBothSidesOfASplit();
     checkSendWaitsThroughRestart();
     checkLargeContexts();
+  }
+
+  @Test
+  void resendsInOtherRunsAndProtocolVersionsAreDeliveredOnce() throws Exception {
+    cluster = harness.start(1, 3);
+    List<String> payloads = IntStream.rangeClosed(1, 3000).mapToObj(String::valueOf).toList();
+    assertThat(publishRange("site1-1", payloads, 0, 2000)).containsOnly("stored");
+    SplittableRandom random = new SplittableRandom(1);
+    for (int round = 0; round < 10; round++) {
+      int startIndex = random.nextInt(2000);
+      int endIndex = random.nextInt(startIndex, 2900) + 1;
+      assertThat(publishRange("site1-" + (1 + round % 3), payloads, startIndex, endIndex))
+          .containsOnly("stored");
+    }
+    assertThat(publishRange("site1-2", payloads, 0, 2900)).containsOnly("stored");
+
+    List<String> changed = new ArrayList<>(payloads);
+    changed.set(700, "other content");
+    List<String> outcomes = publishRange("site1-2", changed, 0, 1500);
+    assertThat(outcomes.subList(0, 700)).containsOnly("stored");
+    assertThat(outcomes.subList(700, 1500)).containsOnly("sequence_conflict");
+
+    publishWithVersion1("site1-2", payloads.subList(0, 2950));
+    assertThat(publishRange("site1-3", payloads, 2800, 3000)).containsOnly("stored");
+    assertThat(readUntil("site1-1", "bulk", "3000")).isEqualTo(payloads);
+  }
+
+  private List<String> publishRange(
+      String server, List<String> payloads, int startIndex, int endIndex) {
+    return publishNamed(
+        server,
+        "bulk",
+        startIndex + 1,
+        payloads.subList(startIndex, endIndex).toArray(String[]::new));
+  }
+
+  /** Sends the frames of the client of 0.1.0, which do not tell that the producer is named. */
+  private void publishWithVersion1(String server, List<String> payloads) throws IOException {
+    MessageBlockBuilder block = new MessageBlockBuilder();
+    payloads.forEach(payload -> block.add("bulk", List.of(), payload.getBytes(UTF_8)));
+    try (Socket socket =
+        BadInputTest.connect(Address.parse(cluster.describeServer(server).client()))) {
+      BadInputTest.send(socket, new ClientFrame.Hello(1, 0, ProducerId.hashName("bulk"), "", ""));
+      assertThat(BadInputTest.receive(socket)).isInstanceOf(ServerFrame.Welcome.class);
+      BadInputTest.send(
+          socket, new ClientFrame.Publish(1, 1, payloads.size(), Frontier.EMPTY, block.build()));
+      assertThat(BadInputTest.receive(socket)).isInstanceOf(ServerFrame.Stored.class);
+    }
   }
 
   private void checkReusedNumberIsRefused() {

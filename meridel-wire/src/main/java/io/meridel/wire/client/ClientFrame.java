@@ -65,16 +65,28 @@ public sealed interface ClientFrame {
   }
 
   /**
-   * One message of a named producer, which is a duplicate only if its content is the same too. The
-   * rules of {@link Publish} apply, and {@link ServerFrame.NamedStored} answers it. At most {@link
-   * NamedIds#MIN_RETAINED_DIGESTS} lack an outcome.
+   * A run of a named producer, whose messages are duplicates only if their content is the same too.
+   * The rules of {@link Publish} apply, and {@link ServerFrame.NamedStored} answers it. At most
+   * {@link NamedIds#MIN_RETAINED_DIGESTS} messages lack an outcome.
+   *
+   * <p>A refusal for a reused number concerns some message of the run, and the earlier ones may be
+   * resends. The client learns which by sending them as runs of one message.
    */
   @Tag(40)
   record PublishNamed(
-      long session, long sequence, SendHistory history, Frontier token, SharedBuffer block)
+      long session,
+      long firstSequence,
+      int count,
+      SendHistory history,
+      Frontier token,
+      SharedBuffer block)
       implements ClientFrame {
     public PublishNamed {
-      checkRun(session, sequence, 1);
+      checkRun(session, firstSequence, count);
+      if (count > NamedIds.MAX_RUN_MESSAGES) {
+        throw new IllegalArgumentException(
+            "count " + count + " of a named run exceeds " + NamedIds.MAX_RUN_MESSAGES);
+      }
     }
   }
 

@@ -5,6 +5,7 @@ import io.meridel.wire.CausalOrder;
 import io.meridel.wire.Codec;
 import io.meridel.wire.Frontier;
 import io.meridel.wire.ProducerId;
+import io.meridel.wire.ProducerRun;
 import io.meridel.wire.RefusalReason;
 import io.meridel.wire.SharedBuffer;
 import io.meridel.wire.Tag;
@@ -88,9 +89,9 @@ public sealed interface ServerFrame {
   @Tag(5)
   record Refused(long session, long firstSequence, RefusalReason reason) implements ServerFrame {}
 
-  /** The outcome of a named message, whose id has the producer {@code digestId}. */
+  /** The outcome of a named run. {@code messages} has a run for each message, with its id. */
   @Tag(40)
-  record NamedStored(ProducerId digestId, Stored stored) implements ServerFrame {}
+  record NamedStored(List<ProducerRun> messages, Stored stored) implements ServerFrame {}
 
   /**
    * The server is working on the connection's runs. It repeats this while their outcomes are late.

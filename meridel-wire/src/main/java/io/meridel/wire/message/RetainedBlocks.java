@@ -1,5 +1,6 @@
 package io.meridel.wire.message;
 
+import io.meridel.wire.ProducerRun;
 import io.meridel.wire.Codec;
 import io.meridel.wire.Frontier;
 import io.meridel.wire.SharedBuffer;
@@ -77,21 +78,37 @@ public final class RetainedBlocks {
     return block.slice(offset, block.size() - offset);
   }
 
+  private static int countMessages(SharedBuffer block) {
+    MessageReader reader = MessageBlock.parse(unwrapBlock(block)).createReader();
+    int messageCount = 0;
+    while (reader.advance()) {
+      messageCount++;
+    }
+    return messageCount;
+  }
+
   private static int getContextLength(SharedBuffer envelope) {
     return envelope.getView().getInt(0) - ENVELOPE_TAG;
   }
 
-  static ByteBuffer encodeTrailer(List<SharedBuffer> blocks) {
+  /** The block of a named producer has several of the {@code headerRuns}, with one context. */
+  static ByteBuffer encodeTrailer(List<SharedBuffer> blocks, List<ProducerRun> headerRuns) {
     Map<Frontier, Integer> frontierIndexes = new LinkedHashMap<>();
     List<Run> runs = new ArrayList<>();
-    for (int index = 0; index < blocks.size(); index++) {
-      SharedBuffer block = blocks.get(index);
+    int runIndex = 0;
+    for (SharedBuffer block : blocks) {
+      int firstRunIndex = runIndex;
+      for (int remainingCount = countMessages(block); remainingCount > 0; runIndex++) {
+        remainingCount -= headerRuns.get(runIndex).count();
+      }
       if (isEnvelope(block)) {
         Context context = CONTEXT_CODEC.decode(block.slice(Integer.BYTES, getContextLength(block)));
         int frontierIndex =
             frontierIndexes.computeIfAbsent(
                 context.predecessors(), absent -> frontierIndexes.size());
-        runs.add(new Run(index, frontierIndex, context.producerMark()));
+        for (int index = firstRunIndex; index < runIndex; index++) {
+runs.add(new Run(index, frontierIndex, context.producerMark()));
+}
       }
     }
     byte[] encoded = TRAILER_CODEC.encode(new Trailer(List.copyOf(frontierIndexes.keySet()), runs));

@@ -22,7 +22,7 @@ public sealed interface SequencingFrame extends PeerFrame {
       long epoch,
       long index,
       Frontier dependencies,
-      ProducerRun run,
+      List<ProducerRun> runs,
       List<ControlRecord> controlRecords,
       SharedBuffer block)
       implements SequencingFrame {
@@ -63,7 +63,7 @@ public sealed interface SequencingFrame extends PeerFrame {
       Frontier dependencies,
       Frontier missing,
       boolean producerGap,
-      ProducerRun run,
+      List<ProducerRun> runs,
       SharedBuffer block)
       implements SequencingFrame {
     @Override
