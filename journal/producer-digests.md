@@ -28,9 +28,25 @@ The delivered set is the set of ids, in any order. An unnamed producer's run cos
 
 ## Cost
 
-A named message is a run and a new mark. That matters for a bulk publisher, whose runs were long: `publish --jsonl --producer`
-with a million lines of 200 bytes took 13.7 s, and its resend 24.8 s, against 2.1 s each in 0.1.0. Unnamed, it took 2.3 s against 2.0 s
-(three servers and the client on 8 cores, one run each).
+A named message is a run in the batch header, and a new mark. At first it was also a run of its own from the client to the sequencer.
+`publish --jsonl --producer` with a million lines of 200 bytes then took 13.7 s, and its resend 24.8 s, against 2.1 s each in 0.1.0.
+
+| Step, on three servers and 20 busy shared cores | New, s | Resend, s | CPU of the servers, new and resend, s |
+|---|---|---|---|
+| Runs of up to 512 messages up to the sequencer, which lists each id in the header; digest marks keyed by name plus number | 9.4 | 9.5 | 28 and 19 |
+| No lookup before a digest's mark is set, no digests in the cache of marks, and each file keeps its last block | 5.0 | 4.5 | 17.5 and 11 |
+| Unnamed, for comparison | 3.5 | | 7.3 |
+
+Each is one run. With random keys, a resend had read a block of 4 KiB for each message at each server. After the first step, the
+cache of marks was a third of the protocol thread's time, since each digest entered it twice and was never read again.
+What remains is the table of marks: its sort at each checkpoint, its merges, and four hash operations for each message.
+A table of digest arrays would remove most of that, but baselines would need a second kind of merge, so it was not built.
+
+A run is refused as a whole, but the messages before a conflict may be resends, which must not be reported as refused.
+A partial outcome would have changed the accounting of four layers. The client instead splits a run that is refused for a reused number.
+
+A false `sequence_conflict` was suspected for a resend in other runs than the first transmission. A digest covers one message,
+and `PublishOutcomeTest` resends random ranges at three servers without one. Equal JSON with other bytes, such as another order of keys in a payload, is other content.
 
 Digests are on disk, and a file of them has at most 4 MiB of filter and one key in 170 in memory. They stay while their
 messages are unstable, and count against the log budget.
@@ -51,4 +67,10 @@ and nothing held. It keeps 4,096 numbers more, and no server accepts an unknown 
 
 Its numbers have no digests, and are compared by number as before, unless the app declares the message new. The first
 session of such a name publishes a control record that lets the numbers with digests continue from there. A client
-of 0.1.0 does not say that its producer is named, so it keeps the old comparison.
+of 0.1.0 does not say that its producer is named, so its resend of a message with a digest was delivered again. A server now computes digests
+for the session of any producer of which it has delivered one. A server that has delivered none still cannot know. Two ways to close that were rejected:
+
+| Option | Why not |
+|---|---|
+| Digests for all runs of protocol version 1 | That client computes the id of a stored message itself, so its ids would differ from the delivered ones, also for unnamed producers. |
+| Compare by number at delivery if either copy has no digest | It drops different content again, and the result depends on the order of delivery. |

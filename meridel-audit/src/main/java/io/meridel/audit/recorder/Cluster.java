@@ -42,6 +42,10 @@ import org.jspecify.annotations.Nullable;
 /** The servers of a cluster file, and the configuration of clients for them. */
 final class Cluster {
   static final int TIMEOUT_SECONDS = 5;
+
+  /** Longer than the 5 s after which a server refuses a session that it cannot resume. */
+  static final int CONNACK_TIMEOUT_MILLIS = 7000;
+
   private static final JsonMapper MAPPER =
       JsonMapper.builder()
           .enable(JsonReadFeature.ALLOW_JAVA_COMMENTS, JsonReadFeature.ALLOW_TRAILING_COMMA)
@@ -204,7 +208,7 @@ final class Cluster {
         .serverPort(address.getPort())
         .sslConfig(ssl)
         .socketConnectTimeout(TIMEOUT_SECONDS, TimeUnit.SECONDS)
-        .mqttConnectTimeout(TIMEOUT_SECONDS, TimeUnit.SECONDS)
+        .mqttConnectTimeout(CONNACK_TIMEOUT_MILLIS, TimeUnit.MILLISECONDS)
         .applyTransportConfig();
   }
 

@@ -35,8 +35,7 @@ final class MqttConnection {
   private static final int QOS_1_WILL_FLAGS = 0x0C;
   private static final int LOGIN_FLAGS = 0xC0;
 
-  /** Longer than the 5 s after which a server refuses a session as unreachable. */
-  private static final int CONNACK_TIMEOUT_MILLIS = 7000;
+  
 
   record Packet(int header, ByteBuffer body) {}
 
@@ -83,7 +82,7 @@ final class MqttConnection {
         encodeString(name),
         login);
     try {
-      socket.setSoTimeout(CONNACK_TIMEOUT_MILLIS);
+      socket.setSoTimeout(Cluster.CONNACK_TIMEOUT_MILLIS);
       Packet reply = readPacket();
       socket.setSoTimeout(0);
       if (reply.header() != CONNACK || reply.body().get(1) != 0) {

@@ -10,8 +10,8 @@ import io.meridel.wire.ProducerRun;
 import io.meridel.wire.RefusalReason;
 import io.meridel.wire.SendHistory;
 import io.meridel.wire.SharedBuffer;
-import io.meridel.wire.message.RetainedBlocks;
 import io.meridel.wire.message.MessageDigests;
+import io.meridel.wire.message.RetainedBlocks;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.List;
@@ -366,7 +366,8 @@ final class PublishSession implements Publisher {
         RetainedBlocks.createEnvelope(
             entry.block(), new RetainedBlocks.Context(predecessors, mark));
     entry.block().release();
-    return new Entry(entry.run(), entry.runs(), predecessors, List.of(), envelope, entry.acceptedAt(), 0);
+    return new Entry(
+        entry.run(), entry.runs(), predecessors, List.of(), envelope, entry.acceptedAt(), 0);
   }
 
   private void complete(Submission.Receipt receipt) {

@@ -386,8 +386,8 @@ final class StreamWriter {
         timestampMillis,
         dependencies,
         custodians,
-tracker.getAcknowledgedSequence() | (hasRetained ? BatchHeader.RETAINED_FLAG : 0),
-submissions.stream().flatMap(submission -> submission.runs().stream()).toList(),
+        tracker.getAcknowledgedSequence() | (hasRetained ? BatchHeader.RETAINED_FLAG : 0),
+        submissions.stream().flatMap(submission -> submission.runs().stream()).toList(),
         submissions.stream().flatMap(submission -> submission.controlRecords().stream()).toList());
   }
 

@@ -102,10 +102,10 @@ public final class PublishSession {
       SendHistory history,
       Frontier token,
       SharedBuffer block) {
-SharedBuffer accepted = acceptRun(permissions, firstSequence, count, token, block);
-if (accepted != null) {
-List<ProducerRun> messages = MessageDigests.computeRuns(producer, firstSequence, block);
-passToNode(accepted, target -> target.publishNamed(messages, history, token, accepted));
+    SharedBuffer accepted = acceptRun(permissions, firstSequence, count, token, block);
+    if (accepted != null) {
+      List<ProducerRun> messages = MessageDigests.computeRuns(producer, firstSequence, block);
+      passToNode(accepted, target -> target.publishNamed(messages, history, token, accepted));
     }
   }
 

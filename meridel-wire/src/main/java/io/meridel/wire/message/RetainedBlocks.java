@@ -1,8 +1,8 @@
 package io.meridel.wire.message;
 
-import io.meridel.wire.ProducerRun;
 import io.meridel.wire.Codec;
 import io.meridel.wire.Frontier;
+import io.meridel.wire.ProducerRun;
 import io.meridel.wire.SharedBuffer;
 import java.nio.ByteBuffer;
 import java.nio.ByteOrder;
@@ -107,8 +107,8 @@ public final class RetainedBlocks {
             frontierIndexes.computeIfAbsent(
                 context.predecessors(), absent -> frontierIndexes.size());
         for (int index = firstRunIndex; index < runIndex; index++) {
-runs.add(new Run(index, frontierIndex, context.producerMark()));
-}
+          runs.add(new Run(index, frontierIndex, context.producerMark()));
+        }
       }
     }
     byte[] encoded = TRAILER_CODEC.encode(new Trailer(List.copyOf(frontierIndexes.keySet()), runs));
