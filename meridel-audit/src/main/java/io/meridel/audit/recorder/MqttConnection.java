@@ -35,8 +35,6 @@ final class MqttConnection {
   private static final int QOS_1_WILL_FLAGS = 0x0C;
   private static final int LOGIN_FLAGS = 0xC0;
 
-  
-
   record Packet(int header, ByteBuffer body) {}
 
   final String name;

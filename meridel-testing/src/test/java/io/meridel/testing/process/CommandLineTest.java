@@ -155,6 +155,41 @@ class CommandLineTest {
         .containsExactly("other", "");
   }
 
+  @Test
+  void secondRunUnderTheSameNumbersIsRefusedUnlessItIsAResend() throws Exception {
+    LocalCluster cluster = harness.start(1, 2);
+    String server = cluster.describeServer("site1-1").client();
+    assertThat(publishAsYard(server, 0, "hold 1")).containsExactly("stored");
+    assertThat(startCommand("last-sequence", "--server", server, "--producer=yard").finish(0))
+        .extracting(JsonNode::asLong)
+        .containsExactly(1L);
+    assertThat(publishAsYard(server, 1, "hold 2", "release 2"))
+        .containsExactly("refused", "refused");
+    assertThat(publishAsYard(server, 0, "hold 1", "release 1")).containsExactly("stored", "stored");
+    assertThat(
+            getFields(
+                startCommand("subscribe", "--server", server, "--jsonl", "--count", 2).finish(0),
+                "payload"))
+        .containsExactly("hold 1", "release 1");
+  }
+
+  private List<String> publishAsYard(String server, int expectedExitCode, String... payloads)
+      throws IOException, InterruptedException {
+    RunningCommand publisher =
+        startCommand(
+            "publish",
+            "--server",
+            server,
+            "--jsonl",
+            "--producer=yard",
+            "--first-sequence=1",
+            "--first-new-sequence=1");
+    for (String payload : payloads) {
+      publisher.input().write("{\"subject\":\"yard\",\"payload\":\"" + payload + "\"}\n");
+    }
+    return getFields(publisher.finish(expectedExitCode), "status");
+  }
+
   private static void writePhase(RunningCommand publisher, int phase) throws IOException {
     for (int index = phase * LINES_PER_PHASE; index < (phase + 1) * LINES_PER_PHASE; index++) {
       publisher.input().write("{\"subject\":\"line\",\"payload\":\"" + index + "\"}\n");
