@@ -6,7 +6,10 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.meridel.core.admin.Operation;
 import io.meridel.core.admin.RosterChange;
+import io.meridel.core.log.BatchLocation;
 import io.meridel.core.log.Log;
+import io.meridel.core.node.ProtocolNode;
+import io.meridel.core.retention.KeepRule;
 import io.meridel.wire.peer.CustodyFrame;
 import java.util.Comparator;
 import java.util.List;
@@ -127,8 +130,10 @@ class CustodyScenarioTest {
     scenario.runFor(2 * SECOND);
     restarted.start();
     scenario.runFor(SECOND / 2);
-    SentMessage message = simulation.addClient(origin).publish(1, PAYLOAD_BYTES).getFirst();
-    simulation.waitUntil(message + " is stored", SECOND, message::isStored);
+    SimulatedClient client = simulation.addClient(origin);
+    SentMessage message = scenario.publishAndWait(client);
+    // Its header announces the first acknowledgement.
+    scenario.publishAndWait(client);
     assertThat(isNamed(restarted, message)).isTrue();
     assertThat(restarted.getStatus().ready()).isFalse();
 
@@ -138,13 +143,15 @@ class CustodyScenarioTest {
         new CustodyFrame.CustodyRequest(
             message.stream, message.streamSequence, message.streamSequence, false);
     present.subList(1, 3).forEach(server -> Scenario.injectFrame(origin, server, request));
+    scenario.runFor(2 * SECOND);
     // The partner's restart makes the audit ask again, and so find the two records.
     origin.kill();
     origin.start();
     scenario.runFor(5 * SECOND);
-    publishMessages(400);
 
-    assertThat(getLog(restarted).findBatch(message.stream, message.streamSequence)).isNotNull();
+    BatchLocation location = getLog(restarted).findBatch(message.stream, message.streamSequence);
+    assertThat(((ProtocolNode) restarted.getNode()).getParts().keepRule.findNeed(location))
+        .isEqualTo(KeepRule.Need.CUSTODY);
     absent.start();
     scenario.finish();
   }
