@@ -1,5 +1,7 @@
 package io.meridel.core.log;
 
+import java.util.LinkedHashMap;
+
 import io.meridel.core.log.IndexFiles.BlockReference;
 import io.meridel.core.stream.StreamRange;
 import java.util.ArrayList;
@@ -18,7 +20,7 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * Finds the batches and journal records that precede the newest checkpoint. Only the segments'
- * summaries stay in memory. Directories and blocks are read synchronously into a bounded cache.
+ * summaries stay in memory. Directories and blocks enter a bounded cache when they are written or prefetched. A lookup reads any other synchronously.
  */
 final class CheckpointedIndex {
   /** Decoded entries occupy about this many times their size on disk. */
@@ -119,59 +121,82 @@ final class CheckpointedIndex {
   }
 
   /**
-   * Returns whether a lookup would read from disk, and then runs {@code callback} once its blocks
-   * were loaded.
+   * Returns whether a lookup in {@code range} would read from disk, and then runs {@code callback}
+   * once its blocks were loaded.
    */
-  boolean prefetchBlock(Disk disk, long stream, long sequence, Runnable callback) {
-    Miss first = prefetches ? findMiss(stream, sequence) : null;
-    if (first == null) {
+  boolean prefetchBlocks(Disk disk, StreamRange range, Runnable callback) {
+    List<Miss> misses = prefetches && range.firstSequence() <= range.lastSequence() ? listMisses(range) : List.of();
+    if (misses.isEmpty()) {
       return false;
     }
-    loadMiss(
-        disk,
-        first,
-        () -> {
-          Miss second = first.directory() ? findMiss(stream, sequence) : null;
-          if (second == null) {
-            callback.run();
-          } else {
-            loadMiss(disk, second, callback);
-          }
-        });
+    boolean lacksDirectory = misses.stream().anyMatch(Miss::directory);
+    loadMisses(
+        disk, misses, () -> loadMisses(disk, lacksDirectory ? listMisses(range) : List.of(), callback));
     return true;
   }
 
-  private @Nullable Miss findMiss(long stream, long sequence) {
-    return segmentsByRange.find(
-        stream,
-        sequence,
+  /**
+   * Reads the blocks that {@code summary} has added to {@code previous}, on any thread. The result
+   * caches them on the node's thread, since the newest entries are looked up most.
+   */
+  Runnable loadNewBlocks(SegmentSummary summary, @Nullable SegmentSummary previous) {
+    IndexFiles.Directory directory = prefetches ? files.readDirectory(summary) : null;
+    if (directory == null) {
+      return () -> {};
+    }
+    boolean extended = previous != null && previous.index().id() == summary.index().id();
+    long firstOffset = previous != null && extended ? previous.index().fileBytes() : 0;
+    Map<BlockKey, Block> blocks = new LinkedHashMap<>();
+    for (BlockReference child : directory.blocks()) {
+      if (child.offset() >= firstOffset) {
+        readBlock(summary, child).ifPresent(block -> blocks.put(getKey(summary, child), block));
+      }
+    }
+    blocks.put(getDirectoryKey(summary), toBlock(directory, summary));
+    return () -> blocks.forEach(blockCache::put);
+  }
+
+  private List<Miss> listMisses(StreamRange range) {
+    List<Miss> misses = new ArrayList<>();
+    segmentsByRange.forEachIntersecting(
+        range,
         summary -> {
-          Block directory = blockCache.get(getDirectoryKey(summary));
+          BlockKey directoryKey = getDirectoryKey(summary);
+          Block directory = blockCache.get(directoryKey);
           if (directory == null) {
-            return new Miss(
-                getDirectoryKey(summary),
-                true,
-                () ->
-                    Optional.ofNullable(files.readDirectory(summary))
-                        .map(read -> toBlock(read, summary)));
+            misses.add(new Miss(directoryKey, true, () -> readDirectory(summary)));
+            return;
           }
-          return directory
+          directory
               .children()
-              .find(
-                  stream,
-                  sequence,
+              .forEachIntersecting(
+                  range,
                   child -> {
-                    BlockKey key = new BlockKey(summary.index().id(), child.offset());
-                    return blockCache.get(key) != null
-                        ? null
-                        : new Miss(
-                            key,
-                            false,
-                            () ->
-                                Optional.ofNullable(files.readBlock(summary, child))
-                                    .map(read -> toBlock(read, child.length())));
+                    BlockKey key = getKey(summary, child);
+                    if (blockCache.get(key) == null) {
+                      misses.add(new Miss(key, false, () -> readBlock(summary, child)));
+                    }
                   });
         });
+    return misses;
+  }
+
+  private void loadMisses(Disk disk, List<Miss> misses, Runnable callback) {
+    if (misses.isEmpty()) {
+      callback.run();
+      return;
+    }
+    int[] remainingCount = {misses.size()};
+    for (Miss miss : misses) {
+      loadMiss(
+          disk,
+          miss,
+          () -> {
+            if (--remainingCount[0] == 0) {
+              callback.run();
+            }
+          });
+    }
   }
 
   private void loadMiss(Disk disk, Miss miss, Runnable callback) {
@@ -206,31 +231,32 @@ final class CheckpointedIndex {
   }
 
   private Block getDirectory(SegmentSummary summary) {
-    BlockKey key = getDirectoryKey(summary);
+    return getCached(summary, getDirectoryKey(summary), () -> readDirectory(summary));
+  }
+
+  private Block getBlock(SegmentSummary summary, BlockReference reference) {
+    return getCached(summary, getKey(summary, reference), () -> readBlock(summary, reference));
+  }
+
+  private Block getCached(SegmentSummary summary, BlockKey key, Supplier<Optional<Block>> reader) {
     Block block = blockCache.get(key);
     if (block == null) {
-      IndexFiles.Directory directory = files.readDirectory(summary);
-      if (directory == null) {
+      block = reader.get().orElse(null);
+      if (block == null) {
         return getRebuilt(summary);
       }
-      block = toBlock(directory, summary);
       blockCache.put(key, block);
     }
     return block;
   }
 
-  private Block getBlock(SegmentSummary summary, BlockReference reference) {
-    BlockKey key = new BlockKey(summary.index().id(), reference.offset());
-    Block block = blockCache.get(key);
-    if (block == null) {
-      SegmentContent content = files.readBlock(summary, reference);
-      if (content == null) {
-        return getRebuilt(summary);
-      }
-      block = toBlock(content, reference.length());
-      blockCache.put(key, block);
-    }
-    return block;
+  private Optional<Block> readDirectory(SegmentSummary summary) {
+    return Optional.ofNullable(files.readDirectory(summary)).map(read -> toBlock(read, summary));
+  }
+
+  private Optional<Block> readBlock(SegmentSummary summary, BlockReference reference) {
+    return Optional.ofNullable(files.readBlock(summary, reference))
+        .map(read -> toBlock(read, reference.length()));
   }
 
   private Block getRebuilt(SegmentSummary summary) {
@@ -249,6 +275,10 @@ final class CheckpointedIndex {
       damagedIndexListener.accept(summary.id());
     }
     return loaded.content();
+  }
+
+  private static BlockKey getKey(SegmentSummary summary, BlockReference reference) {
+    return new BlockKey(summary.index().id(), reference.offset());
   }
 
   private static BlockKey getDirectoryKey(SegmentSummary summary) {

@@ -31,7 +31,7 @@ final class Checkpointer {
 
   /** {@code rebuilt} is the earlier content of the first segment, if its index was rewritten. */
   private record Result(
-      List<SegmentSummary> summaries, @Nullable SegmentContent rebuilt, int stateFileBytes) {}
+      List<SegmentSummary> summaries, @Nullable SegmentContent rebuilt, int stateFileBytes, List<Runnable> cacheUpdates) {}
 
   Checkpointer(LogParts parts, List<RunTable<?, ?>> tables, GroupCommitter committer) {
     this.parts = parts;
@@ -133,7 +133,9 @@ final class Checkpointer {
     String name = FileNames.formatCheckpoint(id);
     ByteBuffer state = parts.getBlocks().encodeBlock(name, 0, request.state());
     BlockFiles.writeFile(disk, name, state);
-    return new Result(summaries, rebuilt, state.limit());
+    List<Runnable> cacheUpdates =
+        summaries.stream().map(summary -> parts.index().loadNewBlocks(summary, previous)).toList();
+    return new Result(summaries, rebuilt, state.limit(), cacheUpdates);
   }
 
   private void commit(Request request, long id, @Nullable SegmentSummary previous, Result result) {
@@ -150,6 +152,7 @@ final class Checkpointer {
                 addCheckpoint(manifest, id, result, newRuns)
                     .withReplayStart(request.capture().getEnd()),
             () -> {
+              result.cacheUpdates().forEach(Runnable::run);
               parts.tail().remove(request.capture());
               result
                   .summaries()

@@ -60,7 +60,12 @@ public interface Log extends StreamArchive {
   boolean prefetchJournal(long index, Runnable callback);
 
   /** Like {@link #prefetchJournal}, for {@link #findBatch}. */
-  boolean prefetchLocation(long stream, long sequence, Runnable callback);
+  default boolean prefetchLocation(long stream, long sequence, Runnable callback) {
+    return prefetchLocations(new StreamRange(stream, sequence, sequence), callback);
+  }
+
+  /** Like {@link #prefetchJournal}, for {@link #forEachBatch}. */
+  boolean prefetchLocations(StreamRange range, Runnable callback);
 
   /** Returns the undamaged batch that contains {@code sequence}, or null. */
   @Nullable BatchLocation findBatch(long stream, long sequence);

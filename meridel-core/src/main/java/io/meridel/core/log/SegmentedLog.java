@@ -182,8 +182,8 @@ public final class SegmentedLog implements Log {
   }
 
   @Override
-  public boolean prefetchLocation(long stream, long sequence, Runnable callback) {
-    return parts.index().prefetchBlock(disk, stream, sequence, callback);
+  public boolean prefetchLocations(StreamRange range, Runnable callback) {
+    return parts.index().prefetchBlocks(disk, range, callback);
   }
 
   @Override

@@ -1,5 +1,10 @@
 package io.meridel.core.retention;
 
+import java.util.EnumMap;
+import java.util.EnumSet;
+import java.util.HashSet;
+import java.util.Set;
+
 import io.meridel.core.log.BatchLocation;
 import io.meridel.core.log.Log;
 import io.meridel.core.log.SegmentInfo;
@@ -29,7 +34,7 @@ import org.jspecify.annotations.Nullable;
  * <p>Invariant: each batch of a counted segment is counted once, under the need that its stream's
  * <em>counted</em> prefixes give it. When a prefix or a custody range changes, only the batches in
  * between are looked up and moved, so each batch costs a constant number of steps in its life.
- * Nothing is stored: after a restart the indexes are read in the background.
+ * A step waits for its index blocks, which are read in the background. Nothing is stored: after a restart the indexes are read in the background.
  */
 public final class SpaceLedger implements SegmentObserver, RangeSet.Observer {
   /** A prefix moves this far in one step, which bounds the batches that the step visits. */
@@ -44,6 +49,12 @@ public final class SpaceLedger implements SegmentObserver, RangeSet.Observer {
     final StreamState stream;
     StreamPrefixes counted;
     long highestSequence;
+
+    /** The prefixes whose next step waits for index blocks. */
+    final Set<Kind> loadingKinds = EnumSet.noneOf(Kind.class);
+
+    /** The ends of the steps whose blocks were loaded. A small cache may have dropped them again. */
+    final Map<Kind, Long> loadedSequences = new EnumMap<>(Kind.class);
 
     Account(StreamState stream, StreamPrefixes counted) {
       this.stream = stream;
@@ -66,6 +77,7 @@ public final class SpaceLedger implements SegmentObserver, RangeSet.Observer {
   private final StreamChanges streamChanges;
   private final Map<Long, Account> accountsByStream = new LinkedHashMap<>();
   private final SequencedSet<Account> outdatedAccounts = new LinkedHashSet<>();
+  private final Set<Account> loadingAccounts = new HashSet<>();
   private final ArrayDeque<SegmentInfo> unreadSegments = new ArrayDeque<>();
   private int indexReadCount;
   private long visitCount;
@@ -103,16 +115,17 @@ public final class SpaceLedger implements SegmentObserver, RangeSet.Observer {
 
   /** Returns whether the counters include every segment and every change so far. */
   public boolean isExact() {
-    return isCurrent() && hasCountedAllSegments() && !streamChanges.hasChanges();
+    return isCurrent() && loadingAccounts.isEmpty() && hasCountedAllSegments() && !streamChanges.hasChanges();
   }
 
   boolean hasCountedAllSegments() {
     return indexReadCount == 0;
   }
 
-  /** Returns whether the previous cycle has moved every prefix. */
+  /** Returns whether the previous cycle has moved every prefix that the history floor depends on. */
   boolean isCurrent() {
-    return outdatedAccounts.isEmpty();
+    return outdatedAccounts.isEmpty()
+        && loadingAccounts.stream().noneMatch(account -> account.loadingKinds.contains(Kind.TRIMMED));
   }
 
   /**
@@ -131,7 +144,7 @@ public final class SpaceLedger implements SegmentObserver, RangeSet.Observer {
       Account account = outdatedAccounts.removeFirst();
       if (!movePrefixes(account)) {
         outdatedAccounts.add(account);
-      } else if (account.getSettledSequence() >= account.highestSequence) {
+      } else if (account.getSettledSequence() >= account.highestSequence && account.loadingKinds.isEmpty()) {
         accountsByStream.remove(account.stream.getId());
       }
     }
@@ -226,27 +239,49 @@ public final class SpaceLedger implements SegmentObserver, RangeSet.Observer {
     }
   }
 
-  /** Moves each counted prefix by one step. Returns whether all have reached the stream's. */
+  /** Moves each counted prefix by one step. Returns false if another step can follow at once. */
   private boolean movePrefixes(Account account) {
     StreamPrefixes target = keepRule.capturePrefixes(account.stream);
-    boolean reached = true;
+    boolean done = true;
     for (Kind kind : KINDS) {
-      // No batch lies above the highest sequence number, so a prefix moves freely there.
-      long from = Math.min(account.counted.get(kind), account.highestSequence);
-      long goal = Math.min(target.get(kind), account.highestSequence);
-      long to = Math.clamp(goal, from - STEP_MESSAGE_COUNT, from + STEP_MESSAGE_COUNT);
-      StreamPrefixes before = account.counted;
-      if (before.get(kind) != target.get(kind)) {
-        StreamPrefixes after = before.with(kind, to == goal ? target.get(kind) : to);
-        account.counted = after;
-        visitCount++;
-        log.forEachBatch(
-            new StreamRange(account.stream.getId(), Math.min(from, to) + 1, Math.max(from, to)),
-            location -> moveBatch(location, before, after));
+      if (account.counted.get(kind) != target.get(kind) && !account.loadingKinds.contains(kind)) {
+        done &= movePrefix(account, kind, target.get(kind));
       }
-      reached &= to == goal;
     }
-    return reached;
+    return done;
+  }
+
+  private boolean movePrefix(Account account, Kind kind, long targetSequence) {
+    // No batch lies above the highest sequence number, so a prefix moves freely there.
+    long from = Math.min(account.counted.get(kind), account.highestSequence);
+    long goal = Math.min(targetSequence, account.highestSequence);
+    Long loaded = account.loadedSequences.remove(kind);
+    long to =
+        loaded == null
+            ? Math.clamp(goal, from - STEP_MESSAGE_COUNT, from + STEP_MESSAGE_COUNT)
+            : Math.clamp(loaded, Math.min(from, goal), Math.max(from, goal));
+    StreamRange range =
+        new StreamRange(account.stream.getId(), Math.min(from, to) + 1, Math.max(from, to));
+    visitCount++;
+    if (loaded == null && log.prefetchLocations(range, () -> finishLoad(account, kind, to))) {
+      account.loadingKinds.add(kind);
+      loadingAccounts.add(account);
+      return true;
+    }
+    StreamPrefixes before = account.counted;
+    StreamPrefixes after = before.with(kind, to == goal ? targetSequence : to);
+    account.counted = after;
+    log.forEachBatch(range, location -> moveBatch(location, before, after));
+    return to == goal;
+  }
+
+  private void finishLoad(Account account, Kind kind, long sequence) {
+    account.loadingKinds.remove(kind);
+    if (account.loadingKinds.isEmpty()) {
+      loadingAccounts.remove(account);
+    }
+    account.loadedSequences.put(kind, sequence);
+    outdatedAccounts.add(account);
   }
 
   private void moveBatch(BatchLocation location, StreamPrefixes before, StreamPrefixes after) {

@@ -100,9 +100,9 @@ class HistoryScenarioTest {
     scenario.finish();
   }
 
-  /** The log holds about 400 messages, so the slower subscriber lags by more than 5 s. */
+  /** The log holds about 400 messages, and the documented minimum rate is 16 a second. */
   @ParameterizedTest
-  @ValueSource(ints = {50, 200})
+  @ValueSource(ints = {17, 50, 200})
   void overloadSlowsSendsAndTrimsNoReadingSubscriber(int readMessagesPerSecond) {
     Scenario scenario = new Scenario(Settings.createUniform(1, 3).limitBudget(BUDGET_BYTES));
     SimulatedServer server = scenario.getServer("site1-1");

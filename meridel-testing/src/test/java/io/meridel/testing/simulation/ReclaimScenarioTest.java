@@ -58,6 +58,21 @@ class ReclaimScenarioTest {
     assertThat(scenario.getSubscriber(server).getTrimCount()).isPositive();
   }
 
+  @Test
+  void steadyCleaningReadsNoIndexOnProtocolThread() {
+    Settings settings = Settings.createUniform(1, 3).limitBudget(BUDGET_BYTES);
+    settings.cacheBytes = 4 << 20;
+    Scenario scenario = new Scenario(settings);
+    SimulatedServer server = scenario.getServer("site1-1");
+    long readCount = server.getCpu().getSynchronousReadCount();
+
+    RetentionScenarioTest.publishBudgets(scenario, List.of(server), 3, 3 * SECOND);
+
+    assertThat(server.getStatus().log().historyStartsAfter()).isNotEmpty();
+    assertThat(server.getCpu().getSynchronousReadCount() - readCount).isZero();
+    scenario.finish();
+  }
+
   /** The batches leave a tenth of each segment unused, which only a copy of the segment frees. */
   @ParameterizedTest
   @ValueSource(longs = {5, 10, 20})
