@@ -114,3 +114,20 @@ Marks that a checkpoint had captured and not yet written were not counted at all
 In `--full-logs` seed 469 a relay had reported 17 messages at an upstream server, which then lost them unacknowledged. The receiver was no
 gateway, so it never tried that source, and the report counted as an offer for ever. The first idea was to withdraw it with the relay's next
 report, but the relay sends none: its own position has not changed. Second-hand reports now expire after 10 s unless they are renewed.
+
+## A subscriber at the minimum rate
+
+At 17 messages a second, just above the documented minimum of a 2 MiB log, a subscriber was trimmed 3 to 7 times in 8 s. Its progress was
+its journal index, and the required index was rounded up to a sample. One record or sample can hold more than half a second of its reading.
+
+| Option | Verdict |
+|---|---|
+| Interpolate between samples | The index still moves in whole records |
+| Extend the 0.5 s by the rounded distance | A stalled subscriber would stop sends for seconds |
+| **Count the batch bytes that each subscription reads** | Chosen. Half of the step suffices, for whole batches. The index still counts, for filters. |
+
+## Index reads on the protocol thread
+
+Three servers at 50,000 msg/s of 2 KiB, with logs of 256 MiB, read 25,600 index blocks synchronously in 23 s: 84% for moved prefixes and 15%
+for the floor's bisection. They took 0.9 s in all, and one took 101 ms. A checkpoint had just dropped those entries from memory. It now puts its
+new blocks into the cache, and each prefix of the ledger waits for a background read of any other.

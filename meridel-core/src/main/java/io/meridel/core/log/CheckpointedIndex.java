@@ -1,11 +1,10 @@
 package io.meridel.core.log;
 
-import java.util.LinkedHashMap;
-
 import io.meridel.core.log.IndexFiles.BlockReference;
 import io.meridel.core.stream.StreamRange;
 import java.util.ArrayList;
 import java.util.HashMap;
+import java.util.LinkedHashMap;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
@@ -20,7 +19,8 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * Finds the batches and journal records that precede the newest checkpoint. Only the segments'
- * summaries stay in memory. Directories and blocks enter a bounded cache when they are written or prefetched. A lookup reads any other synchronously.
+ * summaries stay in memory. Directories and blocks enter a bounded cache when they are written or
+ * prefetched. A lookup reads any other synchronously.
  */
 final class CheckpointedIndex {
   /** Decoded entries occupy about this many times their size on disk. */
@@ -125,13 +125,16 @@ final class CheckpointedIndex {
    * once its blocks were loaded.
    */
   boolean prefetchBlocks(Disk disk, StreamRange range, Runnable callback) {
-    List<Miss> misses = prefetches && range.firstSequence() <= range.lastSequence() ? listMisses(range) : List.of();
+    List<Miss> misses =
+        prefetches && range.firstSequence() <= range.lastSequence() ? listMisses(range) : List.of();
     if (misses.isEmpty()) {
       return false;
     }
     boolean lacksDirectory = misses.stream().anyMatch(Miss::directory);
     loadMisses(
-        disk, misses, () -> loadMisses(disk, lacksDirectory ? listMisses(range) : List.of(), callback));
+        disk,
+        misses,
+        () -> loadMisses(disk, lacksDirectory ? listMisses(range) : List.of(), callback));
     return true;
   }
 

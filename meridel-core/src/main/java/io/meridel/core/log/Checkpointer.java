@@ -31,7 +31,10 @@ final class Checkpointer {
 
   /** {@code rebuilt} is the earlier content of the first segment, if its index was rewritten. */
   private record Result(
-      List<SegmentSummary> summaries, @Nullable SegmentContent rebuilt, int stateFileBytes, List<Runnable> cacheUpdates) {}
+      List<SegmentSummary> summaries,
+      @Nullable SegmentContent rebuilt,
+      int stateFileBytes,
+      List<Runnable> cacheUpdates) {}
 
   Checkpointer(LogParts parts, List<RunTable<?, ?>> tables, GroupCommitter committer) {
     this.parts = parts;

@@ -121,9 +121,7 @@ public final class NodeAssembly implements ReplicatedState {
     keepRule = new KeepRule(context, streams, custody, new ThirdCopyPolicy(context, roster, links));
     ledger = new SpaceLedger(context, streams, keepRule, segments);
     custody.setObserver(ledger);
-    leases =
-        new HistoryLeases(
-            context, journal, streams, links, budget, ledger, subscriptions::findLowestIndexFrom);
+    leases = new HistoryLeases(context, journal, streams, links, budget, ledger, subscriptions);
     BacklogAdmission backlogAdmission =
         new BacklogAdmission(streams, budget, leases, deliverer::getHeldBytes, view::contains);
     gate = new ReserveGate(context, streams, budget, custody, losses, backlogAdmission);

@@ -16,7 +16,6 @@ import java.util.LinkedHashMap;
 import java.util.LinkedHashSet;
 import java.util.Map;
 import java.util.Set;
-import java.util.function.LongUnaryOperator;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -59,7 +58,7 @@ public final class HistoryLeases {
   private final Budget budget;
   private final Watermarks watermarks;
   private final SpaceLedger ledger;
-  private final LongUnaryOperator lowestReaderIndex;
+  private final HistoryReaders readers;
   private final Lease ownLease = new Lease();
   private final Map<Long, Lease> leasesByPeer = new LinkedHashMap<>();
   private final Set<Peer> queryingPeers = new LinkedHashSet<>();
@@ -86,12 +85,6 @@ public final class HistoryLeases {
   /** The last {@link #requiredIndex} that was not reached within {@link #GRACE_MICROS}. */
   private long minProtectedIndex;
 
-  /**
-   * Creates the leases.
-   *
-   * @param lowestReaderIndex returns the lowest journal index, from its argument on, that a
-   *     subscription of this server needs, or the maximum
-   */
   public HistoryLeases(
       Context context,
       Journal journal,
@@ -99,7 +92,7 @@ public final class HistoryLeases {
       Links links,
       Budget budget,
       SpaceLedger ledger,
-      LongUnaryOperator lowestReaderIndex) {
+      HistoryReaders readers) {
     this.context = context;
     this.journal = journal;
     this.streams = streams;
@@ -107,7 +100,7 @@ public final class HistoryLeases {
     this.budget = budget;
     this.watermarks = new Watermarks(budget);
     this.ledger = ledger;
-    this.lowestReaderIndex = lowestReaderIndex;
+    this.readers = readers;
   }
 
   /** Counts the recovered history, which begins after {@code floor}, as delivered just now. */
@@ -159,7 +152,7 @@ public final class HistoryLeases {
     if (protectedIndex < 0) {
       long index = timeline.findByTime(context.getNow() - LEASE_MICROS).index();
       protectedIndex =
-          lowestReaderIndex.applyAsLong(
+          readers.findLowestIndexFrom(
               Math.max(Math.max(index, minProtectedIndex), journal.getFirstIndex()));
     }
     return protectedIndex;
@@ -168,16 +161,22 @@ public final class HistoryLeases {
   /**
    * Notes that the floor has stopped at {@link #findProtectedIndex}. A subscriber stays protected
    * while it reads, in each {@link #GRACE_MICROS}, at a rate of the unpinned budget for each lease.
-   * So subscribers never slow traffic below that rate, whatever their number and their lag.
+   * So subscribers never slow traffic much below that rate, whatever their number and their lag.
+   *
+   * <p>Its index shows the batches that it skips, but moves in steps of whole records. So it also
+   * suffices to read half of the bytes, which allows for whole batches and for their records.
    */
   void recordBlockedFloor() {
     long index = findProtectedIndex();
+    long stepBytes = budget.getUnpinnedBytes() / (LEASE_MICROS / GRACE_MICROS);
     if (index >= requiredIndex) {
-      long stepBytes = budget.getUnpinnedBytes() / (LEASE_MICROS / GRACE_MICROS);
       requiredIndex = Math.min(timeline.findIndexAfter(index, stepBytes), journal.getDurableEnd());
       requiredAtMicros = context.getNow();
+      readers.resetReadBytes();
     } else if (context.getAge(requiredAtMicros) >= GRACE_MICROS) {
-      minProtectedIndex = requiredIndex;
+      minProtectedIndex =
+          Math.min(requiredIndex, readers.findLowestIndexFrom(index, stepBytes / 2));
+      requiredIndex = minProtectedIndex;
       protectedIndex = -1;
     }
   }
@@ -286,8 +285,7 @@ public final class HistoryLeases {
 
   private @Nullable Sample findOwnReader() {
     long index =
-        lowestReaderIndex.applyAsLong(
-            Math.max(journal.getFirstIndex(), timeline.getFirst().index()));
+        readers.findLowestIndexFrom(Math.max(journal.getFirstIndex(), timeline.getFirst().index()));
     if (index == Long.MAX_VALUE) {
       return null;
     }

@@ -1,10 +1,5 @@
 package io.meridel.core.retention;
 
-import java.util.EnumMap;
-import java.util.EnumSet;
-import java.util.HashSet;
-import java.util.Set;
-
 import io.meridel.core.log.BatchLocation;
 import io.meridel.core.log.Log;
 import io.meridel.core.log.SegmentInfo;
@@ -21,11 +16,15 @@ import io.meridel.wire.Frontier;
 import io.meridel.wire.WorkCounter;
 import java.util.ArrayDeque;
 import java.util.Comparator;
+import java.util.EnumMap;
+import java.util.EnumSet;
+import java.util.HashSet;
 import java.util.LinkedHashMap;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.SequencedSet;
+import java.util.Set;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -33,8 +32,9 @@ import org.jspecify.annotations.Nullable;
  *
  * <p>Invariant: each batch of a counted segment is counted once, under the need that its stream's
  * <em>counted</em> prefixes give it. When a prefix or a custody range changes, only the batches in
- * between are looked up and moved, so each batch costs a constant number of steps in its life.
- * A step waits for its index blocks, which are read in the background. Nothing is stored: after a restart the indexes are read in the background.
+ * between are looked up and moved, so each batch costs a constant number of steps in its life. A
+ * step waits for its index blocks, which are read in the background. Nothing is stored: after a
+ * restart the indexes are read in the background.
  */
 public final class SpaceLedger implements SegmentObserver, RangeSet.Observer {
   /** A prefix moves this far in one step, which bounds the batches that the step visits. */
@@ -53,7 +53,9 @@ public final class SpaceLedger implements SegmentObserver, RangeSet.Observer {
     /** The prefixes whose next step waits for index blocks. */
     final Set<Kind> loadingKinds = EnumSet.noneOf(Kind.class);
 
-    /** The ends of the steps whose blocks were loaded. A small cache may have dropped them again. */
+    /**
+     * The ends of the steps whose blocks were loaded. A small cache may have dropped them again.
+     */
     final Map<Kind, Long> loadedSequences = new EnumMap<>(Kind.class);
 
     Account(StreamState stream, StreamPrefixes counted) {
@@ -115,17 +117,23 @@ public final class SpaceLedger implements SegmentObserver, RangeSet.Observer {
 
   /** Returns whether the counters include every segment and every change so far. */
   public boolean isExact() {
-    return isCurrent() && loadingAccounts.isEmpty() && hasCountedAllSegments() && !streamChanges.hasChanges();
+    return isCurrent()
+        && loadingAccounts.isEmpty()
+        && hasCountedAllSegments()
+        && !streamChanges.hasChanges();
   }
 
   boolean hasCountedAllSegments() {
     return indexReadCount == 0;
   }
 
-  /** Returns whether the previous cycle has moved every prefix that the history floor depends on. */
+  /**
+   * Returns whether the previous cycle has moved every prefix that the history floor depends on.
+   */
   boolean isCurrent() {
     return outdatedAccounts.isEmpty()
-        && loadingAccounts.stream().noneMatch(account -> account.loadingKinds.contains(Kind.TRIMMED));
+        && loadingAccounts.stream()
+            .noneMatch(account -> account.loadingKinds.contains(Kind.TRIMMED));
   }
 
   /**
@@ -144,7 +152,8 @@ public final class SpaceLedger implements SegmentObserver, RangeSet.Observer {
       Account account = outdatedAccounts.removeFirst();
       if (!movePrefixes(account)) {
         outdatedAccounts.add(account);
-      } else if (account.getSettledSequence() >= account.highestSequence && account.loadingKinds.isEmpty()) {
+      } else if (account.getSettledSequence() >= account.highestSequence
+          && account.loadingKinds.isEmpty()) {
         accountsByStream.remove(account.stream.getId());
       }
     }

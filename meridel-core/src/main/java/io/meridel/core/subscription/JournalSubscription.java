@@ -73,6 +73,7 @@ final class JournalSubscription implements Subscription {
   private long scanIndex;
   private long viewId;
   private long progressAt;
+  private long readBytes;
   private long reportedLag;
   private long lagReportedAt;
   private long prefetchedIndex = -1;
@@ -140,6 +141,15 @@ final class JournalSubscription implements Subscription {
     long eventIndex = events.isEmpty() ? index : index - 1;
     return Math.max(
         firstIndex, pendingReads.isEmpty() ? eventIndex : pendingReads.element().journalIndex());
+  }
+
+  /** Returns the size of the batches that were read since {@link #resetReadBytes}. */
+  long getReadBytes() {
+    return readBytes;
+  }
+
+  void resetReadBytes() {
+    readBytes = 0;
   }
 
   ReplayPacer getReplayPacer() {
@@ -219,6 +229,7 @@ final class JournalSubscription implements Subscription {
                 read.sequence(),
                 batch -> {
                   pendingReads.remove(read);
+                  readBytes += batch == null ? 0 : batch.bytes().size();
                   progressAt = batch == null ? progressAt : context.getNow();
                   callback.accept(batch);
                 });

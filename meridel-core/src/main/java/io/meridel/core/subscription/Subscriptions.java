@@ -5,6 +5,7 @@ import static io.meridel.core.runtime.Context.SECOND;
 import io.meridel.core.Subscription;
 import io.meridel.core.journal.Journal;
 import io.meridel.core.link.Links;
+import io.meridel.core.retention.HistoryReaders;
 import io.meridel.core.roster.Roster;
 import io.meridel.core.runtime.Context;
 import io.meridel.core.runtime.SyncDelay;
@@ -16,7 +17,7 @@ import java.util.Map;
 import java.util.TreeMap;
 
 /** Opens subscriptions, and measures how far the live ones lag behind delivery. */
-public final class Subscriptions {
+public final class Subscriptions implements HistoryReaders {
   /** The lag when no subscription follows live traffic. */
   public static final long NO_LIVE_SUBSCRIPTION = -1;
 
@@ -147,18 +148,28 @@ public final class Subscriptions {
             .sum();
   }
 
-  /**
-   * Returns the lowest journal index, from {@code minIndex} on, that a subscription needs, or the
-   * maximum. A damaged batch is given up only after a catch-up, which its readers must not block.
-   */
+  @Override
   public long findLowestIndexFrom(long minIndex) {
     Long dormantIndex =
         open.getDormantCountsByIndex().ceilingKey(Math.max(minIndex, journal.getFirstIndex()));
+    return Math.min(
+        dormantIndex == null ? Long.MAX_VALUE : dormantIndex, findLowestIndexFrom(minIndex, 0));
+  }
+
+  /** A damaged batch is given up only after a catch-up, which its readers must not block. */
+  @Override
+  public long findLowestIndexFrom(long minIndex, long minReadBytes) {
     return open.getActive().keySet().stream()
+        .filter(subscription -> subscription.getReadBytes() >= minReadBytes)
         .filter(subscription -> !subscription.isAwaitingRepair())
         .mapToLong(JournalSubscription::getNeededIndex)
         .filter(index -> index >= minIndex)
-        .reduce(dormantIndex == null ? Long.MAX_VALUE : dormantIndex, Math::min);
+        .reduce(Long.MAX_VALUE, Math::min);
+  }
+
+  @Override
+  public void resetReadBytes() {
+    open.getActive().keySet().forEach(JournalSubscription::resetReadBytes);
   }
 
   /** Time in which there was nothing to read is no pause, although nobody polls during it. */

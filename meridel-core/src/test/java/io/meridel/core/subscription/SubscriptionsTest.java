@@ -90,7 +90,7 @@ final class SubscriptionsTest {
     measureLagAfter(2 * SECOND);
     measureLagAfter(6 * SECOND);
 
-    readCallbacks.getFirst().accept(successful ? new Batch(null, null) : null);
+    readCallbacks.getFirst().accept(successful ? LogFixture.createBatch(1, 1, 1, 0) : null);
 
     assertThat(subscriptions.measureLiveLag(0) != Subscriptions.NO_LIVE_SUBSCRIPTION)
         .isEqualTo(successful);

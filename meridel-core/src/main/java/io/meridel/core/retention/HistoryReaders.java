@@ -1,0 +1,12 @@
+package io.meridel.core.retention;
+
+/** The subscriptions of this server, as far as the history floor depends on them. */
+public interface HistoryReaders {
+  /** Returns the lowest journal index from {@code minIndex} on that one needs, or the maximum. */
+  long findLowestIndexFrom(long minIndex);
+
+  /** The same for those that have read {@code minReadBytes} since {@link #resetReadBytes}. */
+  long findLowestIndexFrom(long minIndex, long minReadBytes);
+
+  void resetReadBytes();
+}
