@@ -86,6 +86,12 @@ public final class ClientSessions implements SessionStore {
       switch (SessionUpdate.CODEC.decode(update)) {
         case Claim claim -> applyClaim(claim);
         case State state -> applyState(state);
+        case SessionUpdate.Exchanges exchanges -> {
+          State reattached = table.apply(exchanges);
+          if (reattached != null) {
+            applyState(reattached);
+          }
+        }
         case SessionUpdate.Cursors cursors -> table.apply(cursors);
       }
     }
@@ -202,7 +208,7 @@ public final class ClientSessions implements SessionStore {
               Frontier.EMPTY);
     }
     if (state.owner() == context.getSelfId()) {
-      leases.write(state.transferTo(claim), () -> {});
+      leases.writeHandover(state.transferTo(claim));
     }
     return true;
   }

@@ -34,7 +34,7 @@ final class LocalLeases {
   private final Map<SessionKey, List<Lease>> leasesByKey = new HashMap<>();
   private final Set<Lease> undecided = new LinkedHashSet<>();
 
-  /** For each key, its granted and unreleased leases plus its writes that the table lacks. */
+  /** For each key, the leases and handovers that have writes to come or that the table lacks. */
   private final Map<SessionKey, Integer> writerCounts = new HashMap<>();
 
   private final ArrayDeque<StoredWrite> undeliveredWrites = new ArrayDeque<>();
@@ -84,15 +84,10 @@ final class LocalLeases {
     }
   }
 
-  void write(State state, Runnable onStored) {
+  void writeHandover(State state) {
     changeWriterCount(state.key(), 1);
     writer.add(
-        state.key().user(),
-        state,
-        token -> {
-          undeliveredWrites.add(new StoredWrite(state.key(), token));
-          onStored.run();
-        });
+        state.key().user(), state, token -> undeliveredWrites.add(new StoredWrite(state.key(), token)));
   }
 
   void tick() {
@@ -128,6 +123,12 @@ final class LocalLeases {
 
     private SessionContent content = SessionContent.createEmpty(0);
     private boolean writing;
+
+    /** Whether a whole attached state has been written, to which later writes can refer. */
+    private boolean attached;
+
+    private int unstoredCount;
+    private Frontier lastToken = Frontier.EMPTY;
 
     /** Whether the lease is refused, revoked or closed. */
     private boolean ended;
@@ -219,19 +220,19 @@ final class LocalLeases {
         return false;
       }
       long version = ++lastVersion;
-      LocalLeases.this.write(
-          new State(
-              key,
-              epoch,
-              version,
-              context.getSelfId(),
-              status,
-              context.getWallMillis(),
-              status == SessionStatus.ENDED
-                  ? SessionContent.createEmpty(content.expirySeconds())
-                  : written,
-              Frontier.EMPTY),
-          () -> onStored.accept(version));
+      if (unstoredCount++ == 0 && !writing) {
+        changeWriterCount(key, 1);
+      }
+      writer.add(
+          key.user(),
+          createUpdate(status, written, version),
+          token -> {
+            unstoredCount--;
+            lastToken = token;
+            endWritingIfDone();
+            onStored.accept(version);
+          });
+      attached = status == SessionStatus.ATTACHED;
       content = merged;
       return true;
     }
@@ -240,7 +241,7 @@ final class LocalLeases {
     public void release() {
       if (writing) {
         writing = false;
-        changeWriterCount(key, -1);
+        endWritingIfDone();
       }
     }
 
@@ -264,6 +265,33 @@ final class LocalLeases {
       undecided.remove(this);
       leasesByKey.computeIfPresent(
           key, (_, leases) -> leases.remove(this) && leases.isEmpty() ? null : leases);
+    }
+
+    private SessionUpdate createUpdate(SessionStatus status, SessionContent written, long version) {
+      if (attached
+          && status == SessionStatus.ATTACHED
+          && written.subscriptions().length == 0
+          && written.expirySeconds() == content.expirySeconds()) {
+        return new SessionUpdate.Exchanges(
+            State.computeLeaseId(context.getSelfId(), epoch), version, written.exchanges());
+      }
+      return new State(
+          key,
+          epoch,
+          version,
+          context.getSelfId(),
+          status,
+          context.getWallMillis(),
+          status == SessionStatus.ENDED
+              ? SessionContent.createEmpty(content.expirySeconds())
+              : written,
+          Frontier.EMPTY);
+    }
+
+    private void endWritingIfDone() {
+      if (!writing && unstoredCount == 0) {
+        undeliveredWrites.add(new StoredWrite(key, lastToken));
+      }
     }
 
     /** A session also expires once its owner has been absent for the expiry interval. */

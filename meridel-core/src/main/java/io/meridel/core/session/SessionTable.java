@@ -25,24 +25,49 @@ final class SessionTable {
   private static final int ENTRY_OVERHEAD_BYTES = 256;
 
   private static final class Entry {
-    final State state;
+    /** Interned, so that the quota finds it in the processor's cache. */
+    final String user;
+
+    final boolean attached;
+
+    /** The last whole state. {@code version} and {@code exchanges} may be later than its own. */
+    private State state;
+
+    long version;
+    byte[] exchanges;
 
     /** Kept, so that a checkpoint encodes only the states that changed since the previous one. */
     byte @Nullable [] encoded;
 
     Entry(State state) {
       this.state = state;
+      user = state.key().user().intern();
+      attached = state.status() == SessionStatus.ATTACHED;
+      version = state.version();
+      exchanges = state.content().exchanges();
+    }
+
+    State getState() {
+      if (state.version() != version) {
+        state = state.withExchanges(version, exchanges);
+      }
+      return state;
+    }
+
+    long computeLeaseId() {
+      return State.computeLeaseId(state.owner(), state.epoch());
     }
 
     long computeBytes() {
       return ENTRY_OVERHEAD_BYTES
           + (long) state.key().user().length()
           + state.key().clientId().length()
-          + state.content().computeBytes();
+          + getState().content().computeBytes();
     }
   }
 
   private final Map<SessionKey, Entry> entries = new LinkedHashMap<>();
+  private final Map<Long, Entry> entriesByLeaseId = new HashMap<>();
   private final TreeSet<State> statesByExpiry =
       new TreeSet<>(
           Comparator.comparingLong(State::computeExpiryMillis)
@@ -58,7 +83,7 @@ final class SessionTable {
 
   @Nullable State find(SessionKey key) {
     Entry entry = entries.get(key);
-    return entry == null ? null : entry.state;
+    return entry == null ? null : entry.getState();
   }
 
   void apply(State state) {
@@ -71,6 +96,24 @@ final class SessionTable {
     } else if (previous != null && previous.epoch() == state.epoch()) {
       put(state.withContent(state.content().mergeWith(previous.content())));
     }
+  }
+
+  /** Returns the session's state if {@code update} has made it attached again, or else null. */
+  @Nullable State apply(SessionUpdate.Exchanges update) {
+    Entry entry = entriesByLeaseId.get(update.leaseId());
+    if (entry == null || entry.version >= update.version()) {
+      return null;
+    }
+    if (!entry.attached) {
+      State state = entry.getState().withExchanges(update.version(), update.exchanges());
+      put(state);
+      return state;
+    }
+    quota.charge(entry.user, (long) update.exchanges().length - entry.exchanges.length);
+    entry.version = update.version();
+    entry.exchanges = update.exchanges();
+    entry.encoded = null;
+    return null;
   }
 
   void apply(SessionUpdate.Cursors cursors) {
@@ -92,7 +135,7 @@ final class SessionTable {
 
   /** Lists the states that {@code filter} accepts, in time linear in the size of the table. */
   List<State> listStates(Predicate<State> filter) {
-    return entries.values().stream().map(entry -> entry.state).filter(filter).toList();
+    return entries.values().stream().map(Entry::getState).filter(filter).toList();
   }
 
   /** A new session needs more free space than a growing one, so that existing ones can work. */
@@ -116,7 +159,7 @@ final class SessionTable {
     List<byte[]> updates = new ArrayList<>(entries.size());
     for (Entry entry : entries.values()) {
       if (entry.encoded == null) {
-        entry.encoded = SessionUpdate.CODEC.encode(entry.state);
+        entry.encoded = SessionUpdate.CODEC.encode(entry.getState());
       }
       updates.add(entry.encoded);
     }
@@ -128,7 +171,10 @@ final class SessionTable {
     remove(state.key());
     Entry entry = new Entry(state);
     entries.put(state.key(), entry);
-    quota.charge(state.key().user(), entry.computeBytes());
+    if (state.status() != SessionStatus.ENDED) {
+      entriesByLeaseId.put(entry.computeLeaseId(), entry);
+    }
+    quota.charge(entry.user, entry.computeBytes());
     if (state.status() != SessionStatus.ATTACHED) {
       statesByExpiry.add(state);
     }
@@ -137,8 +183,9 @@ final class SessionTable {
   private void remove(SessionKey key) {
     Entry entry = entries.remove(key);
     if (entry != null) {
-      quota.charge(key.user(), -entry.computeBytes());
-      statesByExpiry.remove(entry.state);
+      quota.charge(entry.user, -entry.computeBytes());
+      entriesByLeaseId.remove(entry.computeLeaseId());
+      statesByExpiry.remove(entry.getState());
     }
   }
 }

@@ -1,5 +1,6 @@
 package io.meridel.core.session;
 
+import io.meridel.wire.Ids;
 import io.meridel.wire.Codec;
 import io.meridel.wire.Frontier;
 import io.meridel.wire.Tag;
@@ -43,6 +44,11 @@ sealed interface SessionUpdate {
             .thenComparingLong(State::version)
             .thenComparing(State::status);
 
+    /** A server uses each epoch for one session. */
+    static long computeLeaseId(long owner, long epoch) {
+      return Ids.mix(owner, epoch);
+    }
+
     long computeExpiryMillis() {
       return status == SessionStatus.ATTACHED
           ? Long.MAX_VALUE
@@ -51,6 +57,13 @@ sealed interface SessionUpdate {
 
     State withContent(SessionContent merged) {
       return new State(key, epoch, version, owner, status, writtenAtMillis, merged, acknowledged);
+    }
+
+    State withExchanges(long newVersion, byte[] exchanges) {
+      SessionContent changed =
+          new SessionContent(content.expirySeconds(), content.subscriptions(), exchanges);
+      return new State(
+          key, epoch, newVersion, owner, SessionStatus.ATTACHED, writtenAtMillis, changed, Frontier.EMPTY);
     }
 
     State markInterrupted(long wallMillis, Frontier cursor) {
@@ -69,6 +82,14 @@ sealed interface SessionUpdate {
           key, claim.epoch(), 0, claim.server(), status, writtenAtMillis, content, acknowledged);
     }
   }
+
+  /**
+   * A later write of an attached session, in which only the exchanges differ. Every server applies
+   * up to four for each QoS 2 message, so it names the session by {@link State#computeLeaseId}.
+   */
+  @Tag(5)
+  @SuppressWarnings("ArrayRecordComponent") // The array is never modified or compared.
+  record Exchanges(long leaseId, long version, byte[] exchanges) implements SessionUpdate {}
 
   /** Replaces the previous {@link CursorReport} of {@code server}. */
   @Tag(3)

@@ -11,8 +11,8 @@ import java.util.Map;
 import java.util.function.Consumer;
 
 /**
- * Publishes session updates by group commit: one record is in flight, and the next takes all that
- * was queued meanwhile. The updates of one user keep their order.
+ * Publishes session updates by group commit: a record takes all that was queued while the
+ * previous one was in flight, and a full record does not wait. The updates of one user keep their order.
  *
  * <p>A record pins the log until it is stable, and a client that may only read causes records too.
  * So a user's updates wait while its unstable bytes are over its share of a quota.
@@ -25,6 +25,7 @@ final class SessionWriter {
   private static final int BUDGET_DIVISOR = 8;
 
   private static final int MAX_RECORD_BYTES = 128 << 10;
+  private static final int MAX_IN_FLIGHT_COUNT = 8;
 
   /** Smaller charges are merged, which bounds their number while stability is stalled. */
   private static final int MIN_CHARGE_BYTES = 256 << 10;
@@ -36,6 +37,7 @@ final class SessionWriter {
   private static final class Charge {
     final Map<String, Long> bytesByUser = new HashMap<>();
     long byteCount;
+    int inFlightCount;
     Frontier token = Frontier.EMPTY;
   }
 
@@ -43,7 +45,8 @@ final class SessionWriter {
   private final UserQuota unstableBytes;
   private final LinkedHashMap<String, ArrayDeque<Pending>> queuesByUser = new LinkedHashMap<>();
   private final ArrayDeque<Charge> charges = new ArrayDeque<>();
-  private boolean inFlight;
+  private int inFlightCount;
+  private long queuedBytes;
 
   SessionWriter(SessionEnvironment environment) {
     this.environment = environment;
@@ -55,30 +58,44 @@ final class SessionWriter {
   }
 
   void add(String user, SessionUpdate update, Consumer<Frontier> onStored) {
-    queuesByUser
-        .computeIfAbsent(user, _ -> new ArrayDeque<>())
-        .add(new Pending(SessionUpdate.CODEC.encode(update), onStored));
+    Pending pending = new Pending(SessionUpdate.CODEC.encode(update), onStored);
+    queuesByUser.computeIfAbsent(user, _ -> new ArrayDeque<>()).add(pending);
+    queuedBytes += pending.update.length;
   }
 
   void flush() {
-    if (inFlight) {
-      return;
-    }
-    while (!charges.isEmpty() && environment.isStable(charges.getFirst().token)) {
+    while (!charges.isEmpty() && charges.getFirst().inFlightCount == 0 && environment.isStable(charges.getFirst().token)) {
       charges.remove().bytesByUser.forEach((user, bytes) -> unstableBytes.charge(user, -bytes));
     }
-    List<Pending> selected = queuesByUser.isEmpty() ? List.of() : selectUpdates();
-    if (selected.isEmpty()) {
-      return;
+    boolean published = true;
+    while (published
+        && queuedBytes > 0
+        && (inFlightCount == 0
+            || (inFlightCount < MAX_IN_FLIGHT_COUNT && queuedBytes >= MAX_RECORD_BYTES))) {
+      published = tryPublishRecord();
     }
-    inFlight = true;
+  }
+
+  private boolean tryPublishRecord() {
+    if (charges.isEmpty() || charges.getLast().byteCount >= MIN_CHARGE_BYTES) {
+      charges.add(new Charge());
+    }
+    List<Pending> selected = selectUpdates();
+    if (selected.isEmpty()) {
+      return false;
+    }
+    inFlightCount++;
+    Charge charge = charges.getLast();
+    charge.inFlightCount++;
     environment.publish(
         new ControlRecord.SessionUpdates(selected.stream().map(Pending::update).toList()),
         token -> {
-          inFlight = false;
-          charges.getLast().token = token;
+          inFlightCount--;
+          charge.inFlightCount--;
+          charge.token = token;
           selected.forEach(pending -> pending.onStored.accept(token));
         });
+    return true;
   }
 
   /** Users take turns at the front. */
@@ -105,9 +122,7 @@ final class SessionWriter {
   }
 
   private void charge(String user, long byteCount) {
-    if (charges.isEmpty() || charges.getLast().byteCount >= MIN_CHARGE_BYTES) {
-      charges.add(new Charge());
-    }
+    queuedBytes -= byteCount;
     charges.getLast().bytesByUser.merge(user, byteCount, Long::sum);
     charges.getLast().byteCount += byteCount;
     unstableBytes.charge(user, byteCount);
