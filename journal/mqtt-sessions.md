@@ -57,6 +57,25 @@ never true for long with 320 servers. `TakeoverRule` asks instead whether the ow
 Session Present 0 across a split was rejected. It destroys a session on a flapping link, and Paho would go on to publish the release.
 A refusal costs time and nothing else, and Clean Start or a short expiry give an app the other choice.
 
+### The owner's half of the rule
+
+Two double faults repeated QoS 2 messages. An owner that was cut off alone lost a session to a takeover, joined a side that had not heard
+of it, and resumed its own old state. And a second server that paused before the first new message after a takeover woke, stored its write
+under a superseded epoch, and published the message under a producer that the third server did not know.
+
+Both are one kind: a server acts as the owner although it could have been replaced. `OwnershipGuard` mirrors `TakeoverRule`. After a start,
+a pause or the loss of all companions, the sessions so far are suspect. They are not resumed or handed over, and their writes do not complete,
+until the server has caught up in a view that overlaps every possible taker's. Sessions with later epochs are not affected.
+
+| Option | Why not |
+|---|---|
+| Close the connection after the first write of a new producer | One more reconnect after every takeover, and only for the second fault |
+| Derive the id from the message's content | The third server cannot tell whether a DUP was first sent to the first or the second |
+| Wait for the whole component | A restart during a merge would lock its sessions for minutes |
+
+The first version passed for a killed and an isolated owner, and failed for a paused one: its view still listed the servers that had
+dropped it. The view now counts only servers from which a ping has arrived since the pause.
+
 ## The barrier
 
 `ComponentBarrier` passed after 3 s. Refusing at that timeout alone would have locked clients out in two cases:
@@ -65,13 +84,18 @@ A refusal costs time and nothing else, and Clean Start or a short expiry give an
   The timeout now passes if no reachable server has the rest.
 - A merge lasts minutes. A new session must wait, since it may follow a message in the backlog. A resumed one need not.
 
-Three ways to admit new sessions during a long merge were judged by reasoning, and none was built:
+These ways to admit new sessions during a long merge were judged by reasoning:
 
 | Option | Why not |
 |---|---|
 | Treat a site as cut off until its backlog is delivered | A hold there, a heal and a release here is the fault that the barrier prevents. |
 | Accept, and make the barrier's target a dependency | Subscribers connect, but no message of a publisher is delivered before the merge ends. |
-| Ask each site for the last token of the client identifier | Exact for stable identifiers. It needs a record for each clean connection, and generated identifiers must still wait. |
+| Ask each site for the last token of the client identifier | It needs a record for each clean connection, and a table that outlives restarts. |
+| Ask every server of the other side about its own connections | Of 320 servers, one has always restarted or is down, and cannot tell. |
+| Take the claims in the log as the record of presence | A refused claim would mark the client on both sides, and lock it out of both. |
+| **Ask each merging site whether the identifier was there during the split** | Chosen. A server records its clients' hashes only when a site leaves its view, and while one is absent. |
+
+A site that only lags, and was never unreachable, gets no such exemption: two runs of `mosquitto_pub` with different identifiers keep their order.
 
 ## Memory
 
@@ -88,7 +112,8 @@ chunks of 8 KiB while it takes them. An exchange holds no payload, because MQTT 
 | End the session | Paho resends whatever Session Present says. |
 | Leave it and its followers unacknowledged | Followers that were still queued look new and pass, so the hole only grows. |
 | Close once, then leave only that message unacknowledged | It stays pending and later messages flow, but so does a release that was pipelined behind it. |
-| **The same, but a second resend behind it blocks the connection's publishing** | No message passes a valid one that is not stored. A pipelining app must discard its client state, as a native one must resume. |
+| The same, but a second resend behind it blocks the connection's publishing | With an in-flight window of 1, or if the app publishes while disconnected, the release has no DUP and passes. Bridges were exempt. |
+| **Close once, then store nothing behind the unanswered message** | No packet shows whether the app has learnt of the failure, so only the end of the resends can. The app discards its pending messages, as a native one must resume, or the operator makes the message valid and all are stored in order. |
 
 A default Mosquitto bridge failed for three reasons in turn: protocol level 0x84, a retained will on a `$SYS` topic, and a
 retained notification on the same topic at each connect.

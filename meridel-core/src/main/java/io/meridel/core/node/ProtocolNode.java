@@ -33,6 +33,7 @@ import io.meridel.wire.peer.RetainedFrame;
 import io.meridel.wire.peer.RetentionFrame;
 import io.meridel.wire.peer.SequencingFrame;
 import io.meridel.wire.peer.ServerState;
+import io.meridel.wire.peer.SessionFrame;
 import io.meridel.wire.peer.SubscriptionFrame;
 import java.util.List;
 import java.util.function.Consumer;
@@ -198,6 +199,8 @@ public final class ProtocolNode implements Node {
           parts.publishing.getProbe().onAnswer(peer, answer);
       case SequencingFrame.ForwardStored stored -> parts.publishing.onStored(stored);
       case SequencingFrame.ForwardRejected rejected -> parts.publishing.onRejected(rejected);
+      case SessionFrame session ->
+          parts.sessions.onFrame(peer.getInfo().site(), session, peer::send);
       case MembershipFrame membership -> parts.control.onFrame(peer, membership);
       case CustodyFrame.CustodyWithdrawal withdrawal ->
           parts.custody.withdraw(

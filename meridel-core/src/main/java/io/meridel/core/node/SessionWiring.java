@@ -1,11 +1,13 @@
 package io.meridel.core.node;
 
 import io.meridel.core.delivery.ComponentBarrier;
+import io.meridel.core.link.Peer;
 import io.meridel.core.session.SessionEnvironment;
 import io.meridel.core.stream.StreamState;
 import io.meridel.wire.ControlRecord;
 import io.meridel.wire.Frontier;
 import io.meridel.wire.RefusalReason;
+import io.meridel.wire.peer.SessionFrame;
 import java.util.List;
 import java.util.function.Consumer;
 import java.util.function.Predicate;
@@ -51,6 +53,20 @@ record SessionWiring(NodeAssembly parts) implements SessionEnvironment, Componen
   @Override
   public void awaitSites(Predicate<String> sites, Consumer<Boolean> action) {
     parts.barrier.add(sites, action);
+  }
+
+  @Override
+  public boolean isLinkSilent(long server, long micros) {
+    Peer peer = parts.links.find(server);
+    return peer != null && peer.getPingReceivedAt() <= micros;
+  }
+
+  @Override
+  public void sendToSite(String site, SessionFrame frame) {
+    Peer peer = parts.links.findSiteLink(site);
+    if (peer != null) {
+      peer.send(frame);
+    }
   }
 
   @Override

@@ -7,11 +7,13 @@ import io.meridel.core.session.SessionUpdate.State;
 import io.meridel.wire.ControlRecord;
 import io.meridel.wire.Frontier;
 import io.meridel.wire.RefusalReason;
+import io.meridel.wire.peer.SessionFrame;
 import java.util.LinkedHashMap;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import java.util.function.Consumer;
 import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 
@@ -31,6 +33,10 @@ public final class ClientSessions implements SessionStore {
   private final SessionTable table;
   private final SessionWriter writer;
   private final TakeoverRule takeoverRule;
+  private final AbsentSites absentSites;
+  private final ClientPresence presence;
+  private final MergeBarrier mergeBarrier;
+  private final OwnershipGuard guard;
   private final LocalLeases leases;
 
   /** The claims of other servers that wait for this server's last write. */
@@ -52,17 +58,28 @@ public final class ClientSessions implements SessionStore {
     table = new SessionTable(environment::getBudgetBytes);
     writer = new SessionWriter(environment);
     takeoverRule = new TakeoverRule(roster, context.getNow());
+    absentSites = new AbsentSites(roster);
+    presence = new ClientPresence(context, absentSites, writer);
+    mergeBarrier = new MergeBarrier(context, environment, absentSites, presence);
+    guard = new OwnershipGuard(context, environment, takeoverRule, mergeBarrier);
     leases =
         new LocalLeases(
-            context, roster, environment, table, writer, takeoverRule, orphanCandidates::add);
+            context,
+            roster,
+            environment,
+            table,
+            writer,
+            takeoverRule,
+            guard,
+            mergeBarrier,
+            presence,
+            orphanCandidates::add);
   }
 
   /** The epoch is a hybrid clock, so after a split the later of two concurrent claims wins. */
   @Override
   public SessionLease claim(SessionLease.Request request, SessionLease.Listener listener) {
-    highestEpoch =
-        Math.max(highestEpoch, context.getWallMillis() << EPOCH_RANDOM_BITS)
-            + context.getRandom().nextLong(1, 1 << (EPOCH_RANDOM_BITS - 4));
+    highestEpoch = advanceEpoch() + context.getRandom().nextLong(1, 1 << (EPOCH_RANDOM_BITS - 4));
     return leases.open(request, highestEpoch, listener);
   }
 
@@ -87,12 +104,13 @@ public final class ClientSessions implements SessionStore {
         case Claim claim -> applyClaim(claim);
         case State state -> applyState(state);
         case SessionUpdate.Exchanges exchanges -> {
-          State reattached = table.apply(exchanges);
+          State reattached = table.apply(exchanges, update);
           if (reattached != null) {
             applyState(reattached);
           }
         }
         case SessionUpdate.Cursors cursors -> table.apply(cursors);
+        case SessionUpdate.Presence clients -> presence.apply(clients);
       }
     }
   }
@@ -108,9 +126,18 @@ public final class ClientSessions implements SessionStore {
     table.clear();
   }
 
+  public void onFrame(String senderSite, SessionFrame frame, Consumer<SessionFrame> reply) {
+    mergeBarrier.onFrame(senderSite, frame, reply);
+  }
+
   public void tick() {
     takeoverRule.observeView(environment.getViewMembers(), context.getNow());
-    if (rosterDigest != roster.getDigest()) {
+    presence.tick(
+        absentSites.observeView(
+            environment.getViewMembers(), environment::isReachable, context.getNow()));
+    boolean rosterChanged = rosterDigest != roster.getDigest();
+    guard.tick(this::advanceEpoch, rosterChanged);
+    if (rosterChanged) {
       // A retired server writes no more, so each server lets its sessions expire.
       rosterDigest = roster.getDigest();
       table
@@ -140,6 +167,12 @@ public final class ClientSessions implements SessionStore {
 
   public void runCycle() {
     writer.flush();
+  }
+
+  /** Returns an epoch that is at least all earlier ones, and below all later ones. */
+  private long advanceEpoch() {
+    highestEpoch = Math.max(highestEpoch, context.getWallMillis() << EPOCH_RANDOM_BITS);
+    return highestEpoch;
   }
 
   private void applyClaim(Claim claim) {
@@ -208,6 +241,9 @@ public final class ClientSessions implements SessionStore {
               Frontier.EMPTY);
     }
     if (state.owner() == context.getSelfId()) {
+      if (!guard.isTrusted(state.epoch())) {
+        return false;
+      }
       leases.writeHandover(state.transferTo(claim));
     }
     return true;

@@ -14,6 +14,7 @@ import java.util.HashMap;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.Set;
 import java.util.function.Consumer;
 import java.util.function.LongConsumer;
@@ -30,6 +31,9 @@ final class LocalLeases {
   private final SessionTable table;
   private final SessionWriter writer;
   private final TakeoverRule takeoverRule;
+  private final OwnershipGuard guard;
+  private final MergeBarrier mergeBarrier;
+  private final ClientPresence presence;
   private final Consumer<SessionKey> onWritingEnded;
   private final Map<SessionKey, List<Lease>> leasesByKey = new HashMap<>();
   private final Set<Lease> undecided = new LinkedHashSet<>();
@@ -50,6 +54,9 @@ final class LocalLeases {
       SessionTable table,
       SessionWriter writer,
       TakeoverRule takeoverRule,
+      OwnershipGuard guard,
+      MergeBarrier mergeBarrier,
+      ClientPresence presence,
       Consumer<SessionKey> onWritingEnded) {
     this.context = context;
     this.roster = roster;
@@ -57,6 +64,9 @@ final class LocalLeases {
     this.table = table;
     this.writer = writer;
     this.takeoverRule = takeoverRule;
+    this.guard = guard;
+    this.mergeBarrier = mergeBarrier;
+    this.presence = presence;
     this.onWritingEnded = onWritingEnded;
   }
 
@@ -87,7 +97,9 @@ final class LocalLeases {
   void writeHandover(State state) {
     changeWriterCount(state.key(), 1);
     writer.add(
-        state.key().user(), state, token -> undeliveredWrites.add(new StoredWrite(state.key(), token)));
+        state.key().user(),
+        state,
+        token -> undeliveredWrites.add(new StoredWrite(state.key(), token)));
   }
 
   void tick() {
@@ -122,7 +134,9 @@ final class LocalLeases {
     private long caughtUpOwner = Ids.NONE;
 
     private SessionContent content = SessionContent.createEmpty(0);
+    private MergeBarrier.@Nullable Check mergeCheck;
     private boolean writing;
+    private boolean present;
 
     /** Whether a whole attached state has been written, to which later writes can refer. */
     private boolean attached;
@@ -170,6 +184,7 @@ final class LocalLeases {
         claimed = sendBlockReason != null && !needsRecords;
       }
       environment.awaitSites(_ -> true, passed -> caughtUp = passed);
+      mergeCheck = mergeBarrier.startCheck(ClientPresence.hashClient(request));
       ServerInfo owner = state == null ? null : roster.find(state.owner());
       if (owner != null) {
         environment.awaitSites(
@@ -179,7 +194,8 @@ final class LocalLeases {
 
     /**
      * All that a resumed session has done went through its owner's site, so it does not wait for a
-     * backlog from other sites. A new session may follow a connection at any server.
+     * backlog from other sites. A new session may follow a connection at any server that the {@link
+     * MergeBarrier} does not rule out.
      */
     boolean tryDecide() {
       State state = findResumable();
@@ -190,11 +206,16 @@ final class LocalLeases {
         return true;
       }
       boolean passed = Boolean.TRUE.equals(caughtUp);
-      if (claimed && !isWriting(key) && (state == null ? passed : canResume(state, passed))) {
+      MergeBarrier.Check check = Objects.requireNonNull(mergeCheck);
+      if (claimed
+          && !isWriting(key)
+          && (state == null
+              ? passed || check.hasPassed()
+              : canResume(state, passed, caughtUp != null || check.isCaughtUpWithSide()))) {
         grant(state, stored);
         return true;
       }
-      boolean failed = state == null && Boolean.FALSE.equals(caughtUp);
+      boolean failed = state == null && Boolean.FALSE.equals(caughtUp) && !check.hasPassed();
       if (!failed && context.getAge(startedAtMicros) < Timing.REQUEST_TIMEOUT_MICROS) {
         return false;
       }
@@ -230,7 +251,7 @@ final class LocalLeases {
             unstoredCount--;
             lastToken = token;
             endWritingIfDone();
-            onStored.accept(version);
+            guard.runWhenTrusted(epoch, () -> completeWrite(version, onStored));
           });
       attached = status == SessionStatus.ATTACHED;
       content = merged;
@@ -263,6 +284,13 @@ final class LocalLeases {
       release();
       ended = true;
       undecided.remove(this);
+      if (mergeCheck != null) {
+        mergeCheck.close();
+      }
+      if (present) {
+        present = false;
+        presence.removeConnection(ClientPresence.hashClient(request));
+      }
       leasesByKey.computeIfPresent(
           key, (_, leases) -> leases.remove(this) && leases.isEmpty() ? null : leases);
     }
@@ -307,12 +335,24 @@ final class LocalLeases {
       return absentMicros > state.content().expirySeconds() * Context.SECOND ? null : state;
     }
 
-    private boolean canResume(State state, boolean componentPassed) {
-      if (state.epoch() == epoch) {
-        return caughtUp != null;
+    /** After a takeover the write has no effect, so nothing may rely on it. */
+    private void completeWrite(long version, LongConsumer onStored) {
+      State stored = ended ? table.find(key) : null;
+      if (stored != null && stored.epoch() > epoch) {
+        listener.onSuperseded();
+      } else {
+        onStored.accept(version);
       }
-      return (state.owner() == context.getSelfId() || takeoverRule.canTakeOver(state.owner()))
-          && (componentPassed || (caughtUp != null && caughtUpOwner == state.owner()));
+    }
+
+    private boolean canResume(State state, boolean componentPassed, boolean barrierEnded) {
+      if (state.epoch() == epoch) {
+        return barrierEnded;
+      }
+      return (state.owner() == context.getSelfId()
+              ? guard.isTrusted(state.epoch())
+              : takeoverRule.canTakeOver(state.owner()))
+          && (componentPassed || (barrierEnded && caughtUpOwner == state.owner()));
     }
 
     private void grant(@Nullable State resumed, @Nullable State stored) {
@@ -322,6 +362,8 @@ final class LocalLeases {
         listener.onQuotaExceeded();
         return;
       }
+      present = true;
+      presence.addConnection(ClientPresence.hashClient(request));
       writing = true;
       changeWriterCount(key, 1);
       content = stored == null ? content : stored.content();

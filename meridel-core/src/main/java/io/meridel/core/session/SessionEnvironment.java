@@ -3,6 +3,7 @@ package io.meridel.core.session;
 import io.meridel.wire.ControlRecord;
 import io.meridel.wire.Frontier;
 import io.meridel.wire.RefusalReason;
+import io.meridel.wire.peer.SessionFrame;
 import java.util.List;
 import java.util.function.Consumer;
 import java.util.function.Predicate;
@@ -26,6 +27,17 @@ public interface SessionEnvironment {
   boolean isStable(Frontier token);
 
   List<Long> getViewMembers();
+
+  /** Returns false after a start or a pause, until the reports of others can be current. */
+  boolean isCurrent();
+
+  boolean isReachable(String site);
+
+  /** Returns whether a link to {@code server} exists and has had no ping since {@code micros}. */
+  boolean isLinkSilent(long server, long micros);
+
+  /** Sends {@code frame} to one server of {@code site}, if this server has a link to one. */
+  void sendToSite(String site, SessionFrame frame);
 
   /**
    * Passes true to {@code action} once this server has delivered what the reachable ones of {@code

@@ -54,5 +54,8 @@ public interface SessionLease {
 
     /** A later connection has claimed the client identifier, and waits for {@link #release}. */
     void onRevoked();
+
+    /** Replaces the outcome of a write, if another server has taken the session over. */
+    void onSuperseded();
   }
 }

@@ -30,28 +30,31 @@ final class SessionTable {
 
     final boolean attached;
 
-    /** The last whole state. {@code version} and {@code exchanges} may be later than its own. */
-    private State state;
+    /** The last whole state. */
+    final State state;
 
     long version;
-    byte[] exchanges;
+    int exchangesLength;
 
-    /** Kept, so that a checkpoint encodes only the states that changed since the previous one. */
-    byte @Nullable [] encoded;
+    /** Both stay encoded, so that a checkpoint encodes only the states that are new. */
+    byte @Nullable [] encodedState;
+
+    byte @Nullable [] encodedExchanges;
 
     Entry(State state) {
       this.state = state;
       user = state.key().user().intern();
       attached = state.status() == SessionStatus.ATTACHED;
       version = state.version();
-      exchanges = state.content().exchanges();
+      exchangesLength = state.content().exchanges().length;
     }
 
     State getState() {
-      if (state.version() != version) {
-        state = state.withExchanges(version, exchanges);
+      if (encodedExchanges == null) {
+        return state;
       }
-      return state;
+      var update = (SessionUpdate.Exchanges) SessionUpdate.CODEC.decode(encodedExchanges);
+      return state.withExchanges(version, update.exchanges());
     }
 
     long computeLeaseId() {
@@ -62,7 +65,8 @@ final class SessionTable {
       return ENTRY_OVERHEAD_BYTES
           + (long) state.key().user().length()
           + state.key().clientId().length()
-          + getState().content().computeBytes();
+          + state.content().subscriptions().length
+          + exchangesLength;
     }
   }
 
@@ -99,7 +103,7 @@ final class SessionTable {
   }
 
   /** Returns the session's state if {@code update} has made it attached again, or else null. */
-  @Nullable State apply(SessionUpdate.Exchanges update) {
+  @Nullable State apply(SessionUpdate.Exchanges update, byte[] encoded) {
     Entry entry = entriesByLeaseId.get(update.leaseId());
     if (entry == null || entry.version >= update.version()) {
       return null;
@@ -109,10 +113,10 @@ final class SessionTable {
       put(state);
       return state;
     }
-    quota.charge(entry.user, (long) update.exchanges().length - entry.exchanges.length);
+    quota.charge(entry.user, (long) update.exchanges().length - entry.exchangesLength);
     entry.version = update.version();
-    entry.exchanges = update.exchanges();
-    entry.encoded = null;
+    entry.exchangesLength = update.exchanges().length;
+    entry.encodedExchanges = encoded;
     return null;
   }
 
@@ -158,10 +162,13 @@ final class SessionTable {
   List<byte[]> encodeAll() {
     List<byte[]> updates = new ArrayList<>(entries.size());
     for (Entry entry : entries.values()) {
-      if (entry.encoded == null) {
-        entry.encoded = SessionUpdate.CODEC.encode(entry.getState());
+      if (entry.encodedState == null) {
+        entry.encodedState = SessionUpdate.CODEC.encode(entry.state);
       }
-      updates.add(entry.encoded);
+      updates.add(entry.encodedState);
+      if (entry.encodedExchanges != null) {
+        updates.add(entry.encodedExchanges);
+      }
     }
     reportsByServer.values().forEach(cursors -> updates.add(SessionUpdate.CODEC.encode(cursors)));
     return updates;
@@ -185,7 +192,7 @@ final class SessionTable {
     if (entry != null) {
       quota.charge(entry.user, -entry.computeBytes());
       entriesByLeaseId.remove(entry.computeLeaseId());
-      statesByExpiry.remove(entry.getState());
+      statesByExpiry.remove(entry.state);
     }
   }
 }

@@ -1,10 +1,11 @@
 package io.meridel.core.session;
 
-import io.meridel.wire.Ids;
 import io.meridel.wire.Codec;
 import io.meridel.wire.Frontier;
+import io.meridel.wire.Ids;
 import io.meridel.wire.Tag;
 import java.util.Comparator;
+import java.util.List;
 
 /** One element of a {@link io.meridel.wire.ControlRecord.SessionUpdates} record. */
 sealed interface SessionUpdate {
@@ -63,7 +64,14 @@ sealed interface SessionUpdate {
       SessionContent changed =
           new SessionContent(content.expirySeconds(), content.subscriptions(), exchanges);
       return new State(
-          key, epoch, newVersion, owner, SessionStatus.ATTACHED, writtenAtMillis, changed, Frontier.EMPTY);
+          key,
+          epoch,
+          newVersion,
+          owner,
+          SessionStatus.ATTACHED,
+          writtenAtMillis,
+          changed,
+          Frontier.EMPTY);
     }
 
     State markInterrupted(long wallMillis, Frontier cursor) {
@@ -95,4 +103,8 @@ sealed interface SessionUpdate {
   @Tag(3)
   @SuppressWarnings("ArrayRecordComponent") // The array is never modified or compared.
   record Cursors(long server, byte[] report) implements SessionUpdate {}
+
+  /** The hashes of clients that were connected at {@code site}; see {@link ClientPresence}. */
+  @Tag(4)
+  record Presence(String site, List<Long> clients) implements SessionUpdate {}
 }

@@ -11,8 +11,8 @@ import java.util.Map;
 import java.util.function.Consumer;
 
 /**
- * Publishes session updates by group commit: a record takes all that was queued while the
- * previous one was in flight, and a full record does not wait. The updates of one user keep their order.
+ * Publishes session updates by group commit: a record takes all that was queued while the previous
+ * one was in flight, and a full record does not wait. The updates of one user keep their order.
  *
  * <p>A record pins the log until it is stable, and a client that may only read causes records too.
  * So a user's updates wait while its unstable bytes are over its share of a quota.
@@ -64,7 +64,9 @@ final class SessionWriter {
   }
 
   void flush() {
-    while (!charges.isEmpty() && charges.getFirst().inFlightCount == 0 && environment.isStable(charges.getFirst().token)) {
+    while (!charges.isEmpty()
+        && charges.getFirst().inFlightCount == 0
+        && environment.isStable(charges.getFirst().token)) {
       charges.remove().bytesByUser.forEach((user, bytes) -> unstableBytes.charge(user, -bytes));
     }
     boolean published = true;

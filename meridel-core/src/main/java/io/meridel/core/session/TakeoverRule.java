@@ -8,6 +8,7 @@ import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import java.util.function.Predicate;
 
 /**
  * Decides whether a session may continue without a handover from its owner.
@@ -63,8 +64,23 @@ final class TakeoverRule {
         return false;
       }
     }
-    List<Long> site = roster.getSiteMembers(server.site());
-    Collection<Long> voters = site.size() > 1 ? site : roster.getMembers();
+    Collection<Long> voters = listVoters(server);
     return 2 * voters.stream().filter(members::contains).count() > voters.size() - 1;
+  }
+
+  /** Returns whether the {@code absent} servers are too few to take a session of {@code self}. */
+  boolean precludesTakeover(long self, Predicate<Long> absent) {
+    ServerInfo server = roster.find(self);
+    if (server == null || roster.getMembers().stream().filter(absent).count() < 2) {
+      return true;
+    }
+    Collection<Long> voters = listVoters(server);
+    return 2 * voters.stream().filter(voter -> voter != self && absent.test(voter)).count()
+        <= voters.size() - 1;
+  }
+
+  private Collection<Long> listVoters(ServerInfo owner) {
+    List<Long> site = roster.getSiteMembers(owner.site());
+    return site.size() > 1 ? site : roster.getMembers();
   }
 }

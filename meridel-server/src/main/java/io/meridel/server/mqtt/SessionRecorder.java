@@ -127,7 +127,7 @@ final class SessionRecorder {
               writtenStatus,
               content,
               version -> Tasks.post(executor, () -> completeWrite(version, actions)))) {
-            Tasks.post(executor, this::handleRefusedWrite);
+            Tasks.post(executor, () -> handleRefusedWrite(createQuotaError()));
           }
         });
   }
@@ -142,13 +142,13 @@ final class SessionRecorder {
   }
 
   /** The stored state remains, and the next connection resumes it as after a crash. */
-  private void handleRefusedWrite() {
+  private void handleRefusedWrite(MqttException cause) {
     writeRefused = true;
     waitingActions.clear();
     if (onFinished != null) {
       onFinished.run();
     } else {
-      listener.onLeaseLost(createQuotaError());
+      listener.onLeaseLost(cause);
     }
   }
 
@@ -160,6 +160,11 @@ final class SessionRecorder {
     return new MqttException(
         Disconnect.QUOTA_EXCEEDED,
         "limit_exceeded: the user's persistent sessions fill its share of the session table");
+  }
+
+  private static MqttException createTakeoverError() {
+    return new MqttException(
+        Disconnect.SESSION_TAKEN_OVER, "another connection has this client identifier");
   }
 
   private final class EventForwarder implements SessionLease.Listener {
@@ -191,9 +196,13 @@ final class SessionRecorder {
     @Override
     public void onRevoked() {
       revoked = true;
-      forwardLoss(
-          new MqttException(
-              Disconnect.SESSION_TAKEN_OVER, "another connection has this client identifier"));
+      forwardLoss(createTakeoverError());
+    }
+
+    @Override
+    public void onSuperseded() {
+      revoked = true;
+      Tasks.post(executor, () -> handleRefusedWrite(createTakeoverError()));
     }
 
     private void forwardLoss(MqttException cause) {

@@ -10,6 +10,7 @@ import io.meridel.wire.ControlRecord;
 import io.meridel.wire.Frontier;
 import io.meridel.wire.RefusalReason;
 import io.meridel.wire.ServerInfo;
+import io.meridel.wire.peer.SessionFrame;
 import java.util.List;
 import java.util.Random;
 import java.util.function.Consumer;
@@ -71,6 +72,26 @@ final class FakeSessionEnvironment implements SessionEnvironment {
   @Override
   public List<Long> getViewMembers() {
     return List.of(context.getSelfId());
+  }
+
+  @Override
+  public boolean isCurrent() {
+    return true;
+  }
+
+  @Override
+  public boolean isReachable(String site) {
+    return true;
+  }
+
+  @Override
+  public boolean isLinkSilent(long server, long micros) {
+    return false;
+  }
+
+  @Override
+  public void sendToSite(String site, SessionFrame frame) {
+    throw new AssertionError("the roster has no site " + site);
   }
 
   @Override

@@ -10,11 +10,13 @@ import com.hivemq.client.mqtt.mqtt5.Mqtt5BlockingClient;
 import com.hivemq.client.mqtt.mqtt5.message.disconnect.Mqtt5DisconnectReasonCode;
 import io.meridel.client.MeridelClient;
 import io.meridel.devcluster.LocalCluster;
+import io.meridel.devcluster.proxy.LinkSettings;
 import io.meridel.devcluster.proxy.NetworkFaults;
 import io.meridel.testing.mqtt.FailoverClients.App;
 import io.meridel.testing.mqtt.StockClients.Program;
 import io.meridel.testing.process.ProcessCluster;
 import java.io.IOException;
+import java.io.UncheckedIOException;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
@@ -125,6 +127,7 @@ class PersistentSessionTest {
       assertThat(resumeMosquittoSub(clients, "site1-1", "-C", 1).waitForSuccess())
           .containsExactly("hold 2");
 
+      checkMergeAdmitsLocalClients(cluster, clients);
       checkLaggingServerRefuses(cluster, clients);
     }
   }
@@ -165,14 +168,67 @@ class PersistentSessionTest {
     assertThat(wills).containsExactly("gone");
   }
 
-  private void checkLaggingServerRefuses(LocalCluster cluster, StockClients clients)
+  private void checkMergeAdmitsLocalClients(LocalCluster cluster, StockClients clients)
       throws IOException {
+    cluster.changeNetwork(network -> network.cut("site1", "site2"));
+    cluster.waitForView("site1", TIMEOUT);
+    cluster.waitForView("site2", TIMEOUT);
+    publishFiller();
+    publishAs(clients, "site1-1", "traveller", "hold").waitForSuccess();
+    List<String> payloads = harness.collectPayloads("site2-2", "merge");
     cluster.changeNetwork(
-        network -> network.changeLinks("site1", "site2", link -> link.withBandwidth(200_000)));
+        network -> {
+          network.healAll();
+          network.changeLinks("site1", "site2", link -> link.withBandwidth(200_000));
+        });
+    waitUntil(
+        "the merge refuses a client from the other side",
+        () -> isRefused(clients, "site2-1", "traveller"));
+
+    waitUntil("a local client is admitted", () -> !isRefused(clients, "site2-1", "local"));
+    publishAs(clients, "site2-1", "local", "local").waitForSuccess();
+    waitUntil("the local message is delivered", () -> payloads.contains("local"));
+    assertThat(publishAs(clients, "site2-1", "traveller", "release").waitForExit()).isNotZero();
+    assertThat(payloads).containsExactly("local");
+
+    cluster.changeNetwork(
+        network -> network.changeLinks("site1", "site2", _ -> LinkSettings.UNIMPAIRED));
+    cluster.waitForView(harness.getAllSites(), TIMEOUT);
+    publishAs(clients, "site2-1", "traveller", "release").waitForSuccess();
+    waitUntil("the release is delivered", () -> payloads.contains("release"));
+    assertThat(payloads).containsExactly("local", "hold", "release");
+  }
+
+  private static Program publishAs(
+      StockClients clients, String server, String clientId, String payload) throws IOException {
+    return clients.startMosquitto(
+        "mosquitto_pub", server, "311", 1, "merge", "-i", clientId, "-m", payload);
+  }
+
+  private static boolean isRefused(StockClients clients, String server, String clientId) {
+    try {
+      return clients
+              .startMosquitto("mosquitto_sub", server, "5", 1, "a", "-i", clientId, "-E")
+              .waitForExit()
+          != 0;
+    } catch (IOException e) {
+      throw new UncheckedIOException(e);
+    }
+  }
+
+  /** Takes a minute to cross a link of 200,000 bytes a second. */
+  private void publishFiller() {
     MeridelClient client = harness.connectClient(harness.createClientOptions("site1-1"));
     byte[] payload = new byte[1 << 20];
     new Random(1).nextBytes(payload);
     IntStream.range(0, 12).forEach(_ -> client.publish("filler", payload).join());
+  }
+
+  private void checkLaggingServerRefuses(LocalCluster cluster, StockClients clients)
+      throws IOException {
+    cluster.changeNetwork(
+        network -> network.changeLinks("site1", "site2", link -> link.withBandwidth(200_000)));
+    publishFiller();
     publish(clients, "site1-1", "hold 3");
     Program release = clients.startMosquittoPub("site2-1", "5", 2, "track/1", "release 3");
     assertThat(release.waitForExit()).isNotZero();

@@ -18,6 +18,8 @@ import java.util.Objects;
 import java.util.concurrent.atomic.AtomicLong;
 import org.jspecify.annotations.Nullable;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** Claims, handovers and takeovers of client sessions, and the barrier before them. */
 class ClientSessionScenarioTest {
@@ -27,14 +29,19 @@ class ClientSessionScenarioTest {
   private static final class Connection implements SessionLease.Listener {
     final Scenario scenario;
     final SimulatedServer server;
+    final SessionLease.Request request;
     @Nullable SessionLease lease;
     String outcome = "";
     Frontier acknowledged = Frontier.EMPTY;
 
     Connection(Scenario scenario, String serverName, SessionKey key) {
+      this(scenario, serverName, new SessionLease.Request(key, true, true, false));
+    }
+
+    Connection(Scenario scenario, String serverName, SessionLease.Request request) {
       this.scenario = scenario;
+      this.request = request;
       server = scenario.getServer(serverName);
-      SessionLease.Request request = new SessionLease.Request(key, true, true, false);
       execute(() -> lease = server.getNode().getSessions().claim(request, this));
       scenario.simulation.waitUntil("the claim ends", 6 * SECOND, () -> !outcome.isEmpty());
     }
@@ -65,6 +72,7 @@ class ClientSessionScenarioTest {
     @Override
     public void onRefused(RefusalReason reason, String detail) {
       outcome = reason.getCode();
+      execute(() -> getLease().close());
     }
 
     @Override
@@ -82,11 +90,20 @@ class ClientSessionScenarioTest {
     public void onRevoked() {
       execute(
           () -> {
-            getLease()
-                .write(
-                    SessionStatus.DETACHED, createContent("last at " + server.getName()), _ -> {});
+            if (request.persistent()) {
+              getLease()
+                  .write(
+                      SessionStatus.DETACHED,
+                      createContent("last at " + server.getName()),
+                      _ -> {});
+            }
             getLease().close();
           });
+    }
+
+    @Override
+    public void onSuperseded() {
+      outcome = "superseded";
     }
 
     private SessionLease getLease() {
@@ -185,10 +202,110 @@ class ClientSessionScenarioTest {
     assertThat(new Connection(scenario, "site1-2", KEY).outcome).isEqualTo("first");
   }
 
+  @ParameterizedTest
+  @ValueSource(strings = {"isolated", "paused", "killed"})
+  void ownerThatReturnsOnAnotherSideDoesNotResumeATakenSession(String fault) {
+    Scenario scenario = new Scenario(2, 3);
+    Connection first = new Connection(scenario, "site1-1", KEY);
+    first.write("stale");
+    first.execute(() -> first.getLease().close());
+    scenario.runFor(SECOND);
+    Runnable endFault =
+        switch (fault) {
+          case "isolated" -> scenario.isolate(List.of(first.server));
+          case "paused" -> first.server.pause();
+          default -> {
+            first.server.kill();
+            yield first.server::start;
+          }
+        };
+    scenario.runFor(3 * SECOND);
+    Runnable heal =
+        scenario.isolate(List.of(scenario.getServer("site1-2"), scenario.getServer("site1-3")));
+    scenario.runFor(3 * SECOND);
+    Connection taken = new Connection(scenario, "site1-2", KEY);
+    assertThat(taken.outcome).isEqualTo("stale");
+    taken.write("current");
+    endFault.run();
+    scenario.runFor(5 * SECOND);
+
+    assertThat(new Connection(scenario, "site1-1", KEY).outcome).isEqualTo("catching_up");
+    assertThat(new Connection(scenario, "site2-1", KEY).outcome).isEqualTo("catching_up");
+    Connection other = new Connection(scenario, "site1-1", new SessionKey("crew", "other"));
+    assertThat(other.write("new on this side")).isPositive();
+
+    heal.run();
+    scenario.simulation.waitForOneView(scenario.simulation.getServers(), 20 * SECOND);
+    assertThat(new Connection(scenario, "site1-1", KEY).outcome).isEqualTo("last at site1-2");
+  }
+
+  @Test
+  void pausedOwnerCompletesNoWriteAfterATakeover() {
+    Scenario scenario = new Scenario(1, 4);
+    Connection first = new Connection(scenario, "site1-2", KEY);
+    first.write("first");
+    Runnable resume = first.server.pause();
+    scenario.runFor(2 * SECOND);
+    new Connection(scenario, "site1-3", KEY).write("second");
+    AtomicLong version = new AtomicLong();
+    first.execute(
+        () ->
+            first
+                .getLease()
+                .write(SessionStatus.ATTACHED, Connection.createContent("late"), version::set));
+    resume.run();
+
+    scenario.simulation.waitUntil(
+        "the write ends", 10 * SECOND, () -> first.outcome.equals("superseded"));
+    assertThat(version).hasValue(0);
+  }
+
+  @Test
+  void mergeRefusesOnlyTheClientsThatWereOnTheOtherSide() {
+    Scenario scenario = new Scenario(2, 3);
+    List<SimulatedServer> site2 = scenario.simulation.getSite(2);
+    connectClean(scenario, "site1-1", "before the split");
+    scenario.runFor(12 * SECOND);
+    Runnable heal = scenario.isolate(site2);
+    scenario.runFor(3 * SECOND);
+    connectClean(scenario, "site1-2", "in the split");
+    connectClean(scenario, "site2-2", "local");
+    scenario.publishAndWait(scenario.simulation.addClient(scenario.getServer("site1-1")));
+    Runnable restore =
+        scenario.network.dropFrames(
+            (receiver, frame) ->
+                site2.contains(receiver)
+                    && frame instanceof ReplicationFrame.Transfer transfer
+                    && transfer.batch().header().site().equals("site1"));
+    heal.run();
+    scenario.runFor(3 * SECOND);
+    assertThat(connectClean(scenario, "site1-3", "in the merge")).isEqualTo("new");
+
+    for (String clientId : List.of("before the split", "in the split", "in the merge")) {
+      assertThat(connectClean(scenario, "site2-1", clientId)).as(clientId).isEqualTo("catching_up");
+    }
+    assertThat(connectClean(scenario, "site2-1", "local")).isEqualTo("new");
+    assertThat(connectClean(scenario, "site2-3", "unknown")).isEqualTo("new");
+
+    restore.run();
+    scenario.simulation.waitForOneView(scenario.simulation.getServers(), 30 * SECOND);
+    assertThat(connectClean(scenario, "site2-1", "in the split")).isEqualTo("new");
+  }
+
+  private static String connectClean(Scenario scenario, String serverName, String clientId) {
+    SessionKey key = new SessionKey("crew", clientId);
+    return new Connection(scenario, serverName, new SessionLease.Request(key, false, false, false))
+        .outcome;
+  }
+
   @Test
   void sessionOutlivesTrimmingARestartAndAnEmptyDisk() {
     Scenario scenario = createSmallLogs();
-    new Connection(scenario, "site1-1", KEY).write("old");
+    Connection connection = new Connection(scenario, "site1-1", KEY);
+    connection.write("older");
+    SessionContent exchangesOnly = new SessionContent(3600, new byte[0], "old".getBytes(UTF_8));
+    connection.execute(
+        () -> connection.getLease().write(SessionStatus.ATTACHED, exchangesOnly, _ -> {}));
     scenario.startTraffic(scenario.getServer("site1-2"), 200, 1, 4000);
     scenario.runFor(12 * SECOND);
     scenario.stopTraffic();

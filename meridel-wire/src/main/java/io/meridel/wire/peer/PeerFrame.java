@@ -15,6 +15,7 @@ public sealed interface PeerFrame
         RetainedFrame,
         RetentionFrame,
         SequencingFrame,
+        SessionFrame,
         SubscriptionFrame {
   Codec<PeerFrame> CODEC = Codec.derive(PeerFrame.class);
 
