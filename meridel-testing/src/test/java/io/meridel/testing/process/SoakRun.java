@@ -50,6 +50,9 @@ class SoakRun {
   private static final Duration RESTART_INTERVAL = Duration.ofSeconds(15);
   private static final Duration MIGRATION_INTERVAL = Duration.ofSeconds(1);
 
+  /** A restarted sequencer and its side streams get new ids. Cuts and migrations must add none. */
+  private static final int MAX_STREAMS_PER_RESTART = 2;
+
   /** It is never restarted, so that a leak accumulates. */
   private static final String SAMPLED_SERVER = "site1-1";
 
@@ -122,7 +125,10 @@ class SoakRun {
           softly.check(harness::finishAndCheck);
           softly.check(this::checkAllStable);
           softly.check(() -> assertFlat("live heap", periods, Period::liveHeapKib));
-          softly.check(() -> assertFlat("stream count", periods, Period::residentStreamCount));
+          softly
+              .assertThat(periods.getLast().residentStreamCount() - periods.getFirst().residentStreamCount())
+              .as("added streams, with %d restarts", restartCount.get())
+              .isLessThanOrEqualTo((long) MAX_STREAMS_PER_RESTART * restartCount.get());
           softly.check(() -> assertFlat("token size", periods, Period::maxTokenEntries));
           softly.check(() -> assertFlat("p99", periods, Period::getP99Millis));
           softly
