@@ -39,7 +39,7 @@ final class PendingRun {
     chargedBytes = payloads.capacity();
   }
 
-  boolean hasRoom(int subjectBytes, int contentBytes) {
+  boolean hasFreeSpace(int subjectBytes, int contentBytes) {
     return contentBytes <= payloads.remaining()
         && block.size() + MessageBlock.computeMessageBytes(subjectBytes, 0, contentBytes)
             <= MessageLimits.MAX_RUN_BYTES;

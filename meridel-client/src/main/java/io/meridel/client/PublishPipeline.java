@@ -348,7 +348,7 @@ final class PublishPipeline {
       includeTokenLocked(after);
       int contentBytes = headers.length + payload.remaining();
       if (openRun != null
-          && (!openRun.hasRoom(subject.length, contentBytes)
+          && (!openRun.hasFreeSpace(subject.length, contentBytes)
               || state.isRunComplete(openRun.getCount(), openRun.getBlockBytes()))) {
         sealOpenRun();
       }

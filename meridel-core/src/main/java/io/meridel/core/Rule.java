@@ -42,7 +42,7 @@ public enum Rule {
    * The replication reserve admits only deliverable batches, and held ones that need a custodian.
    */
   RESERVE_ADMITS_ONLY_DELIVERABLE,
-  /** In a log with little room, backlog waits for sends and for the other members of the view. */
+  /** In a log with little space, backlog waits for sends and for the other members of the view. */
   BACKLOG_YIELDS_SCARCE_ROOM,
   /**
    * A batch enters the reserve only if other servers keep it, and this one declines its custody.
@@ -56,7 +56,7 @@ public enum Rule {
    * A server asks the custodians about the unacknowledged end of a closed stream, to release it.
    */
   CONFIRM_CLOSED_STREAMS,
-  /** The site of an absent server keeps a copy for it while there is room. */
+  /** The site of an absent server keeps a copy for it while there is space. */
   THIRD_COPY_IN_ABSENT_SITE,
   /** A server that needs a trimmed batch starts from a peer's baseline. */
   ADOPT_BASELINE,

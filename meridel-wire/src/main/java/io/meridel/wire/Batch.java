@@ -48,8 +48,8 @@ public record Batch(BatchHeader header, SharedBuffer bytes) {
   }
 
   /**
-   * Completes a batch in place. From index 0 to its limit, {@code target} holds room for the prefix
-   * and {@code encodedHeader}, and then the body.
+   * Completes a batch in place. From index 0 to its limit, {@code target} holds space for the
+   * prefix and {@code encodedHeader}, and then the body.
    */
   public static void writeEnvelope(ByteBuffer target, byte[] encodedHeader) {
     int bodyOffset = PREFIX_BYTES + encodedHeader.length;

@@ -419,7 +419,7 @@ public final class DurableSubscriptions {
 
   /** The record that advances or deletes a copy can follow more backlog than the copy lets in. */
   private void queryPinningCursors() {
-    if (space.hasRoom()
+    if (space.hasFreeSpace()
         || context.getAge(queriedAtMicros) < Timing.RETRY_INTERVAL_MICROS
         || !context.isEnabled(Rule.QUERY_PINNING_CURSORS)) {
       return;

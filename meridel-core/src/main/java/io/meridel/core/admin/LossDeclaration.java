@@ -99,7 +99,7 @@ public final class LossDeclaration extends Operation {
               context.generateId(),
               high,
               new ProducerId(0, 0),
-              stream == null ? 1 : stream.getLogged() + 1);
+              stream == null ? 1 : stream.getDeliveryAppended() + 1);
     }
     awaitedSequence = findAwaitedSequence();
     if (awaitedSequence < query.firstSequence()) {

@@ -98,7 +98,7 @@ public final class LossResponder {
     long lowest = AdminFrame.LossAnswer.NOT_STORED;
     int readCount = 0;
     for (StreamState stream : streams.getUnstable()) {
-      for (long next = stream.getLogged() + 1; next <= stream.getReceived(); ) {
+      for (long next = stream.getDeliveryAppended() + 1; next <= stream.getReceived(); ) {
         BatchLocation location = log.findBatch(stream.getId(), next);
         BatchHeader header = location == null ? null : log.readHeader(location);
         if (header == null || ++readCount > MAX_HEADER_READS) {

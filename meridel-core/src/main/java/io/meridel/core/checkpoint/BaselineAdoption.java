@@ -147,15 +147,15 @@ public final class BaselineAdoption {
     Frontier delivered = baseline.position().delivered();
 
     List<StreamState.Snapshot> streams =
-        baseline.streams().stream().filter(stream -> stream.logged() > 0).toList();
-    Frontier logged = findLoggedPrefixes(streams, firstStagedIndex);
+        baseline.streams().stream().filter(stream -> stream.deliveryAppended() > 0).toList();
+    Frontier appended = findAppendedPrefixes(streams, firstStagedIndex);
     JournalRecord.BaselineAdopted record =
         new JournalRecord.BaselineAdopted(
             firstStagedIndex,
             delivered,
-            logged.covers(journal.getHead().delivered()),
+            appended.covers(journal.getHead().delivered()),
             streams,
-            mergeControlRecords(baseline, logged),
+            mergeControlRecords(baseline, appended),
             baseline.joinPositions(),
             baseline.counts().gaps());
     long index = context.getLog().getJournalEnd();
@@ -164,8 +164,8 @@ public final class BaselineAdoption {
         record,
         () -> {
           for (StreamState.Snapshot snapshot : streams) {
-            streamTable.get(snapshot.id()).advanceDurable(snapshot.logged());
-            streamTable.get(snapshot.id()).advanceDelivered(snapshot.logged());
+            streamTable.get(snapshot.id()).advanceDurable(snapshot.deliveryAppended());
+            streamTable.get(snapshot.id()).advanceDelivered(snapshot.deliveryAppended());
           }
           stable.advance(delivered);
           floor.advanceTo(index + 1);
@@ -173,14 +173,14 @@ public final class BaselineAdoption {
   }
 
   /** Returns the baseline's prefixes of the streams in this server's frontier and group joins. */
-  private Frontier findLoggedPrefixes(List<StreamState.Snapshot> streams, long firstStagedIndex) {
+  private Frontier findAppendedPrefixes(List<StreamState.Snapshot> streams, long firstStagedIndex) {
     Map<Long, Long> prefixes = new HashMap<>();
     journal.getHead().delivered().forEach((stream, _) -> prefixes.put(stream, 0L));
     groups.listPositions().forEach(join -> prefixes.put(join.stream(), 0L));
     Consumer<StreamState.Snapshot> collector =
         stream ->
             prefixes.computeIfPresent(
-                stream.id(), (_, prefix) -> Math.max(prefix, stream.logged()));
+                stream.id(), (_, prefix) -> Math.max(prefix, stream.deliveryAppended()));
     streams.forEach(collector);
     for (long index = firstStagedIndex;
         index < context.getLog().getJournalEnd() && !prefixes.isEmpty();
@@ -204,10 +204,10 @@ public final class BaselineAdoption {
   }
 
   private void adoptStream(StreamState.Snapshot snapshot, long journalIndex) {
-    long logged = streamTable.get(snapshot.id()).getLogged();
-    if (snapshot.logged() > logged) {
+    long appended = streamTable.get(snapshot.id()).getDeliveryAppended();
+    if (snapshot.deliveryAppended() > appended) {
       // The marks count these messages, since only they tell which are duplicates.
-      counts.skipRange(new StreamRange(snapshot.id(), logged + 1, snapshot.logged()));
+      counts.skipRange(new StreamRange(snapshot.id(), appended + 1, snapshot.deliveryAppended()));
       streamTable.adopt(snapshot, journalIndex);
     }
   }
@@ -219,22 +219,22 @@ public final class BaselineAdoption {
   private void settleStream(StreamState.Snapshot snapshot) {
     adoptStream(snapshot, endIndex - 1);
     StreamState stream = streamTable.get(snapshot.id());
-    stream.advanceDurable(snapshot.logged());
-    stream.advanceDelivered(snapshot.logged());
-    stream.advanceTrimmed(snapshot.logged());
+    stream.advanceDurable(snapshot.deliveryAppended());
+    stream.advanceDelivered(snapshot.deliveryAppended());
+    stream.advanceTrimmed(snapshot.deliveryAppended());
     stream.advanceBaseline(snapshot.baseline());
-    stable.advanceStream(snapshot.id(), snapshot.logged());
+    stable.advanceStream(snapshot.id(), snapshot.deliveryAppended());
   }
 
   /** A member that only one side has, and whose join the other has delivered, has left. */
-  private List<ControlRecord> mergeControlRecords(NodeSnapshot baseline, Frontier logged) {
+  private List<ControlRecord> mergeControlRecords(NodeSnapshot baseline, Frontier appended) {
     List<ControlRecord> records = new ArrayList<>(baseline.controlRecords());
-    addLeaves(records, groups.listPositions(), baseline.joinPositions(), logged::get);
+    addLeaves(records, groups.listPositions(), baseline.joinPositions(), appended::get);
     addLeaves(
         records,
         baseline.joinPositions(),
         groups.listPositions(),
-        stream -> streamTable.get(stream).getLogged());
+        stream -> streamTable.get(stream).getDeliveryAppended());
     return records;
   }
 
@@ -242,12 +242,12 @@ public final class BaselineAdoption {
       List<ControlRecord> records,
       List<JoinPosition> joins,
       List<JoinPosition> otherJoins,
-      LongUnaryOperator otherLogged) {
+      LongUnaryOperator otherAppended) {
     Set<Long> otherIds =
         otherJoins.stream().map(JoinPosition::membershipId).collect(Collectors.toSet());
     for (JoinPosition join : joins) {
       if (!otherIds.contains(join.membershipId())
-          && join.sequence() <= otherLogged.applyAsLong(join.stream())) {
+          && join.sequence() <= otherAppended.applyAsLong(join.stream())) {
         records.add(new ControlRecord.LeaveGroup(join.membershipId()));
       }
     }

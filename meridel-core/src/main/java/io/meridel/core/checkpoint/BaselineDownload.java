@@ -234,7 +234,7 @@ public final class BaselineDownload {
     return sequence <= stream.getKnown()
         && !gate.hasWaiting(stream)
         && !replicator.hasSupplier(stream)
-        && (sequence <= stream.getSecured() || replicator.isOffered(stream));
+        && (sequence <= stream.getCommitted() || replicator.isOffered(stream));
   }
 
   private void query(long stream, Gap gap) {
@@ -249,7 +249,7 @@ public final class BaselineDownload {
 
   /** The next batch to deliver can be missing because of damage. */
   private long findFirstMissing(StreamState stream) {
-    long next = stream.getLogged() + 1;
+    long next = stream.getDeliveryAppended() + 1;
     return next <= stream.getReceived() && context.getLog().findBatch(stream.getId(), next) == null
         ? next
         : stream.getReceived() + 1;

@@ -86,7 +86,7 @@ public final class Baselines implements BaselineCoverage {
   }
 
   public void completeRecovery() {
-    capturedPosition = log.getAppendedPosition() - budget.getShareBytes() / 2;
+    capturedPosition = log.getAppendedPosition() - budget.getMaxPendingBytes() / 2;
     for (long id : log.listCheckpoints()) {
       if (id < appendedId) {
         continue;
@@ -97,7 +97,7 @@ public final class Baselines implements BaselineCoverage {
         setBaseline(id, captured);
         stable.advance(captured);
       } else if (snapshot.retention().hasAllMarks()) {
-        addCandidate(new Candidate(id, captured, 0, snapshot.counts().loggedCount()));
+        addCandidate(new Candidate(id, captured, 0, snapshot.counts().appendedCount()));
       }
     }
     appendedId = durableId;
@@ -155,7 +155,7 @@ public final class Baselines implements BaselineCoverage {
     if (requested
         || !checkpointWaiters.isEmpty()
         || log.isCheckpointDue()
-        || log.getAppendedPosition() - capturedPosition > budget.getShareBytes()) {
+        || log.getAppendedPosition() - capturedPosition > budget.getMaxPendingBytes()) {
       writeCheckpoint();
     }
   }
@@ -199,7 +199,8 @@ public final class Baselines implements BaselineCoverage {
         id -> {
           busy = false;
           if (snapshot.retention().hasAllMarks()) {
-            addCandidate(new Candidate(id, captured, capturedAt, snapshot.counts().loggedCount()));
+            addCandidate(
+                new Candidate(id, captured, capturedAt, snapshot.counts().appendedCount()));
           }
           waiters.forEach(Runnable::run);
         });
@@ -230,7 +231,7 @@ public final class Baselines implements BaselineCoverage {
    */
   private boolean isWorthCapturing() {
     return !captured.equals(journal.getHead().delivered())
-        && log.getAppendedPosition() - capturedPosition > budget.getShareBytes() / 8;
+        && log.getAppendedPosition() - capturedPosition > budget.getMaxPendingBytes() / 8;
   }
 
   private void promoteStableCandidate() {

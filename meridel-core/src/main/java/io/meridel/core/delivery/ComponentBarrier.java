@@ -127,7 +127,7 @@ public final class ComponentBarrier {
     }
     Map<Long, DeliveryRule.BlockReason> blockReasonsByStream = getBlockReasons();
     for (int depth = 0; depth <= blockReasonsByStream.size(); depth++) {
-      if (stream.getDelivered() < stream.getLogged()) {
+      if (stream.getDelivered() < stream.getDeliveryAppended()) {
         return false;
       }
       switch (blockReasonsByStream.get(stream.getId())) {
@@ -136,7 +136,7 @@ public final class ComponentBarrier {
           return !component.hasOtherServers();
         }
         case null, default -> {
-          return stream.getLogged()
+          return stream.getDeliveryAppended()
               >= Math.max(stream.getReceived(), available.get(stream.getId()));
         }
       }

@@ -95,10 +95,10 @@ public final class DeclaredLosses {
    */
   ControlRecord.@Nullable LostStreamRange findDue(StreamTable streams, Log log) {
     for (ControlRecord.LostStreamRange range : streamRanges) {
-      long next = streams.get(range.stream()).getLogged() + 1;
+      long next = streams.get(range.stream()).getDeliveryAppended() + 1;
       if (next >= range.firstSequence()
           && next <= range.lastSequence()
-          && streams.covers(StreamState::getLogged, range.opening())
+          && streams.covers(StreamState::getDeliveryAppended, range.opening())
           && (next > streams.get(range.stream()).getReceived()
               || log.findBatch(range.stream(), next) == null)) {
         return new ControlRecord.LostStreamRange(

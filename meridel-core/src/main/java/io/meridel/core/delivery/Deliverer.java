@@ -145,7 +145,7 @@ public final class Deliverer {
   public List<HeldStream> listHeld() {
     WorkCounter.addVisits(queues.size());
     return queues.values().stream()
-        .filter(queue -> queue.getStream().getReceived() > queue.getStream().getLogged())
+        .filter(queue -> queue.getStream().getReceived() > queue.getStream().getDeliveryAppended())
         .map(queue -> new HeldStream(queue.getStream(), queue.getBlockReason()))
         .toList();
   }
@@ -233,9 +233,9 @@ public final class Deliverer {
     StreamState stream = queue.getStream();
     HeldQueue.Entry entry = queue.peek();
     if (entry == null) {
-      if (stream.getLogged() < stream.getReceived()) {
+      if (stream.getDeliveryAppended() < stream.getReceived()) {
         scheduler.addUnread(queue);
-      } else if (stream.getLogged() >= queue.getUrgentSequence()) {
+      } else if (stream.getDeliveryAppended() >= queue.getUrgentSequence()) {
         removeQueue(queue);
       }
       return null;
@@ -254,7 +254,7 @@ public final class Deliverer {
   }
 
   private void appendRecord(List<DeliveredBatch> batches) {
-    long loggedCount = counts.getLoggedCount();
+    long appendedCount = counts.getAppendedCount();
     journal.append(
         new JournalRecord.Delivered(batches),
         () -> {
@@ -264,13 +264,13 @@ public final class Deliverer {
             stream.advanceDurable(batch.lastSequence());
             stream.advanceDelivered(batch.lastSequence());
           }
-          counts.setDeliveredCount(loggedCount);
+          counts.setDeliveredCount(appendedCount);
         });
   }
 
   private void markUrgent(long id, long sequence) {
     StreamState stream = streams.get(id);
-    if (stream.getLogged() < sequence && getQueue(stream).markUrgent(sequence)) {
+    if (stream.getDeliveryAppended() < sequence && getQueue(stream).markUrgent(sequence)) {
       scheduler.wake(getQueue(stream));
     }
   }

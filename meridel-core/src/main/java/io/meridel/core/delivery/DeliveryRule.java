@@ -103,7 +103,7 @@ public final class DeliveryRule {
     if (!paced || header.firstSequence() <= computeGrantedSequence(queue.getStream())) {
       return null;
     }
-    // A member that grants nothing would stay level for as long as nobody delivers, and so would
+    // A member that grants nothing would stay in sync for as long as nobody delivers, and so would
     // never leave the view. One batch past it makes it fall behind, and the rest stays paced.
     return context.getAge(queue.getGrantWaitStart(header.firstSequence(), context.getNow()))
             < GRANT_TIMEOUT_MICROS
@@ -123,7 +123,7 @@ public final class DeliveryRule {
         || (!header.sideStream() && view.contains(header.sequencer()));
   }
 
-  /** A log without room cannot wait for other members, but still protects its own subscribers. */
+  /** A log without space cannot wait for other members, but still protects its own subscribers. */
   private long computeGrantedSequence(StreamState stream) {
     long granted = stream.getViewGranted();
     return budget.canAwaitGrant() ? granted : Math.max(granted, stream.getGranted());

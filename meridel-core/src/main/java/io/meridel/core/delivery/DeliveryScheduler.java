@@ -54,7 +54,8 @@ final class DeliveryScheduler {
       case DeliveryRule.MissingDependency missing -> {
         dependencyWaiters.register(queue, missing.stream(), missing.sequence());
         StreamState stream = queue.getStream();
-        if (!stream.isSideStream() || stream.hasRealDependencies(stream.getLogged() + 1)) {
+        if (!stream.isSideStream()
+            || stream.hasRealDependencies(stream.getDeliveryAppended() + 1)) {
           requesting.add(queue);
         }
       }
@@ -98,7 +99,9 @@ final class DeliveryScheduler {
 
   /** Wakes the queues that wait for the logged prefix of {@code stream}. */
   void wakeDependents(StreamState stream) {
-    dependencyWaiters.removeReached(stream.getId(), stream.getLogged()).forEach(this::wake);
+    dependencyWaiters
+        .removeReached(stream.getId(), stream.getDeliveryAppended())
+        .forEach(this::wake);
   }
 
   /**

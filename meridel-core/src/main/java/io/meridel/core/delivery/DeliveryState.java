@@ -110,7 +110,7 @@ public final class DeliveryState {
     if (batch.firstSequence() == 1) {
       streams.markFirstDelivery(stream, batch.opening(), journalIndex);
     }
-    streams.advanceLogged(stream, batch.lastSequence());
+    streams.advanceDeliveryAppended(stream, batch.lastSequence());
     if (batch.hasRetained()) {
       retainedHandler.accept(batch, journalIndex);
     }

@@ -35,7 +35,7 @@ final class HeldQueue {
   private DeliveryRule.@Nullable BlockReason blockReason;
 
   /** The number of leading dependencies of the batch at {@code checkedSequence} that are logged. */
-  private int loggedDependencyCount;
+  private int metDependencyCount;
 
   private long checkedSequence;
 
@@ -63,13 +63,13 @@ final class HeldQueue {
       BatchHeader header, StreamTable streams) {
     if (header.firstSequence() != checkedSequence) {
       checkedSequence = header.firstSequence();
-      loggedDependencyCount = 0;
+      metDependencyCount = 0;
     }
     Frontier dependencies = header.dependencies();
-    for (; loggedDependencyCount < dependencies.size(); loggedDependencyCount++) {
-      long id = dependencies.getStreamAt(loggedDependencyCount);
-      long sequence = dependencies.getSequenceAt(loggedDependencyCount);
-      if (streams.get(id).getLogged() < sequence) {
+    for (; metDependencyCount < dependencies.size(); metDependencyCount++) {
+      long id = dependencies.getStreamAt(metDependencyCount);
+      long sequence = dependencies.getSequenceAt(metDependencyCount);
+      if (streams.get(id).getDeliveryAppended() < sequence) {
         return new DeliveryRule.MissingDependency(id, sequence);
       }
     }
@@ -79,9 +79,9 @@ final class HeldQueue {
   /** Counts the application messages. A batch whose header is not in memory counts in full. */
   long countMessages() {
     return stream.getReceived()
-        - stream.getLogged()
+        - stream.getDeliveryAppended()
         - entries.stream()
-            .filter(entry -> entry.lastSequence() > stream.getLogged())
+            .filter(entry -> entry.lastSequence() > stream.getDeliveryAppended())
             .mapToLong(entry -> entry.header().controlRecords().size())
             .sum();
   }
@@ -123,7 +123,7 @@ final class HeldQueue {
    * damaged.
    */
   @Nullable Entry peek() {
-    long next = stream.getLogged() + 1;
+    long next = stream.getDeliveryAppended() + 1;
     while (!entries.isEmpty() && entries.element().lastSequence() < next) {
       byteCount = Math.max(0, byteCount - entries.remove().length());
     }

@@ -6,7 +6,7 @@ public interface LogSpace {
   long getPinnedBytes();
 
   /** Returns whether sends still fit. */
-  boolean hasRoom();
+  boolean hasFreeSpace();
 
   /**
    * Returns whether records that no operator waits for may be published, and spill files rewritten.

@@ -126,7 +126,7 @@ final class SpillScanner {
   private boolean canSpill(Member member) {
     return (member.getCopy().limitBytes() > 0
             || space.getPinnedBytes() > context.getLog().getBudgetBytes() / 4
-            || !space.hasRoom())
+            || !space.hasFreeSpace())
         && hasSpace();
   }
 

@@ -98,8 +98,8 @@ public final class Links {
   public void tick(ServerState state) {
     if (state.group() != ownState.group()
         || state.ready() != ownState.ready()
-        || Integer.highestOneBit(state.roomKibibytes())
-            != Integer.highestOneBit(ownState.roomKibibytes())
+        || Integer.highestOneBit(state.offeredKibibytes())
+            != Integer.highestOneBit(ownState.offeredKibibytes())
         || state.leaving() != ownState.leaving()
         || state.singleton() != ownState.singleton()
         || state.ejected() != ownState.ejected()

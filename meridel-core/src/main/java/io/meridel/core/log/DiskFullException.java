@@ -1,10 +1,10 @@
 package io.meridel.core.log;
 
-/** The file system has no room for an allocation. Nothing written is lost, so a retry is safe. */
+/** The file system has no space for an allocation. Nothing written is lost, so a retry is safe. */
 public final class DiskFullException extends DiskException {
   private static final long serialVersionUID = 1;
 
   public DiskFullException(String path, long size) {
-    super("the file system has no room for " + size + " bytes in " + path);
+    super("the file system has no space for " + size + " bytes in " + path);
   }
 }

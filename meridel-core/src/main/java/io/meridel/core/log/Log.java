@@ -106,7 +106,7 @@ public interface Log extends StreamArchive {
 
   long getBudgetBytes();
 
-  /** Returns whether the file system has no room for the next segment. Clears by itself. */
+  /** Returns whether the file system has no space for the next segment. Clears by itself. */
   boolean isDiskFull();
 
   /** Returns the bytes that can still be appended within the budget and the file system. */

@@ -46,12 +46,12 @@ final class OpenSegment {
     return endOffset == RecordHeader.BYTES;
   }
 
-  /** Returns the room for records, without that of the trailer. */
+  /** Returns the space for records, without that of the trailer. */
   int getRemainingBytes() {
     return capacity - endOffset - RecordHeader.BYTES;
   }
 
-  /** Raises the capacity, if needed, to make room for a record of {@code recordBytes}. */
+  /** Raises the capacity, if needed, to make space for a record of {@code recordBytes}. */
   void ensureRemaining(int recordBytes) {
     int required = capacity + Math.max(0, recordBytes - getRemainingBytes());
     capacity = Math.ceilDiv(required, BLOCK_BYTES) * BLOCK_BYTES;

@@ -225,7 +225,7 @@ final class SegmentAllocator {
     int capacity = segment.capacity;
     Disk.Output existing = segment.output;
     String freeFile = canReuseFile(segment) ? freeFiles.poll() : null;
-    // Leaves room for the checkpoints and compactions that free segments.
+    // Leaves space for the checkpoints and compactions that free segments.
     long reserveBytes = Math.min(capacity, segmentBytes);
     Supplier<Disk.Output> task =
         existing == null

@@ -117,7 +117,7 @@ public final class SegmentedLog implements Log {
   public long appendBatch(Batch batch) {
     BatchHeader header = batch.header();
     int length = batch.bytes().size();
-    int recordBytes = makeRoom(length);
+    int recordBytes = reserveSpace(length);
     OpenSegment segment = tail.getActive();
     BatchLocation location =
         new BatchLocation(
@@ -138,7 +138,7 @@ public final class SegmentedLog implements Log {
 
   @Override
   public long appendJournal(byte[] record) {
-    int recordBytes = makeRoom(record.length);
+    int recordBytes = reserveSpace(record.length);
     JournalRecord indexed = new JournalRecord(tail.getJournalEnd(), record);
     tail.addJournal(indexed);
     return committer.append(
@@ -451,8 +451,8 @@ public final class SegmentedLog implements Log {
     reader.releaseCaches();
   }
 
-  /** Makes the active segment one with room for a payload, and returns the record's size. */
-  private int makeRoom(int length) {
+  /** Makes the active segment one with space for a payload, and returns the record's size. */
+  private int reserveSpace(int length) {
     if (length > RecordHeader.MAX_LENGTH) {
       throw new IllegalArgumentException(
           "record length " + length + " exceeds " + RecordHeader.MAX_LENGTH);

@@ -128,7 +128,7 @@ public final class ViewInstaller {
     boolean installable = isOpen() || !context.isEnabled(Rule.ABANDONMENT_IS_FINAL);
     if (installable
         && decided != null
-        && streams.covers(StreamState::getLogged, decided.cut())
+        && streams.covers(StreamState::getDeliveryAppended, decided.cut())
         && decided.members().stream().allMatch(member -> roster.find(member) != null)) {
       install(decided);
     } else if (context.getNow() > deadline) {

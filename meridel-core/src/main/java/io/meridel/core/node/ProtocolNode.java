@@ -138,7 +138,7 @@ public final class ProtocolNode implements Node {
         parts.readiness.isReady(),
         parts.readiness.isEstablished(),
         parts.budget.getFreePermille(),
-        parts.budget.getOfferedRoomKibibytes(),
+        parts.budget.getOfferedKibibytes(),
         syncDelayMillis,
         parts.publishing.getPublishRate(),
         parts.control.election.getLeaderId(),

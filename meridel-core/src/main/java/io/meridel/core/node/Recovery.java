@@ -29,7 +29,7 @@ public final class Recovery implements Log.Replay {
     Log log = parts.context.getLog();
     log.recover(recovery, listener);
     parts.streams.completeRecovery(parts.context.isEnabled(Rule.RECOVERED_BATCH_IS_COPY));
-    parts.counts.setDeliveredCount(parts.counts.getLoggedCount());
+    parts.counts.setDeliveredCount(parts.counts.getAppendedCount());
     parts.journal.completeRecovery();
     parts.deliverer.completeRecovery();
     parts.retention.completeRecovery();

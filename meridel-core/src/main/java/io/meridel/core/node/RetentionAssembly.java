@@ -109,8 +109,8 @@ public final class RetentionAssembly {
           }
 
           @Override
-          public boolean hasRoom() {
-            return parts.budget.hasRoom();
+          public boolean hasFreeSpace() {
+            return parts.budget.hasFreeSpace();
           }
 
           @Override

@@ -37,7 +37,7 @@ record SessionWiring(NodeAssembly parts) implements SessionEnvironment, Componen
 
   @Override
   public boolean hasDelivered(Frontier token) {
-    return parts.streams.covers(StreamState::getLogged, token);
+    return parts.streams.covers(StreamState::getDeliveryAppended, token);
   }
 
   @Override

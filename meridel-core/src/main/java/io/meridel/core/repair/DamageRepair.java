@@ -148,7 +148,7 @@ public final class DamageRepair {
     repairedAt = context.getNow();
     deliverer
         .listUnread()
-        .forEach(stream -> reportIfMissing(stream.getId(), stream.getLogged() + 1));
+        .forEach(stream -> reportIfMissing(stream.getId(), stream.getDeliveryAppended() + 1));
     // The active ranges rotate, so that those with no reachable copy do not block the others.
     List<StreamRange> ranges = damaged.listRanges().stream().flatMap(this::splitRange).toList();
     attemptCounts.keySet().retainAll(Set.copyOf(ranges));
@@ -197,10 +197,10 @@ public final class DamageRepair {
     long first = range.firstSequence();
     long last = range.lastSequence();
     long stable = Math.clamp(stream.getStable(), first - 1, last);
-    long logged = Math.clamp(stream.getLogged(), first - 1, last);
+    long appended = Math.clamp(stream.getDeliveryAppended(), first - 1, last);
     return Stream.of(
-            new StreamRange(range.stream(), logged + 1, last),
-            new StreamRange(range.stream(), stable + 1, logged),
+            new StreamRange(range.stream(), appended + 1, last),
+            new StreamRange(range.stream(), stable + 1, appended),
             new StreamRange(range.stream(), first, stable))
         .filter(part -> part.firstSequence() <= part.lastSequence());
   }
@@ -230,7 +230,7 @@ public final class DamageRepair {
       StreamState state = streams.get(stream);
       if (first <= state.getStable()) {
         abandonHistory(new StreamRange(stream, first, Math.min(last, state.getStable())));
-      } else if (first > Math.max(state.getLogged(), state.getAcknowledged())
+      } else if (first > Math.max(state.getDeliveryAppended(), state.getAcknowledged())
           && state.getDurable() < first) {
         abandonUndelivered(state, range);
       }
@@ -269,7 +269,7 @@ public final class DamageRepair {
     limitedStreams.clear();
     for (StreamRange range : damaged.listRanges()) {
       StreamState stream = streams.get(range.stream());
-      if (range.lastSequence() > stream.getLogged()
+      if (range.lastSequence() > stream.getDeliveryAppended()
           && context.isEnabled(Rule.DAMAGED_BATCH_IS_NO_COPY)
           && limitedStreams.add(stream)) {
         stream.setClaimLimit(range.firstSequence() - 1);

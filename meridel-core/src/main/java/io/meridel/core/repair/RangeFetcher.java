@@ -133,7 +133,7 @@ public final class RangeFetcher implements Custody.Collector {
     boolean fits =
         custody.isAwaited(header.stream(), header.firstSequence())
             ? budget.canPin(length, List.of())
-            : budget.hasRoom();
+            : budget.hasFreeSpace();
     boolean declined =
         !budget.hasReserve(length) || (!fits && floor.covers(header.stream(), lastSequence));
     jobs.forEach(

@@ -56,7 +56,7 @@ public final class RangeServer {
     long sequence = locate.sequence();
     if (!locate.relay()
         || stream == null
-        || sequence > stream.getLogged()
+        || sequence > stream.getDeliveryAppended()
         || sequence <= baselines.getSequence(locate.stream())
         || log.findBatch(locate.stream(), sequence) != null) {
       return;
@@ -76,7 +76,7 @@ public final class RangeServer {
     }
     // A requester that reaches a custodian has stopped searching by then.
     if (context.getAge(search.startedAt()) > Timing.TRANSFER_TIMEOUT_MICROS) {
-      long lastSequence = Math.min(stream.getLogged(), sequence + RELAYED_MESSAGE_COUNT);
+      long lastSequence = Math.min(stream.getDeliveryAppended(), sequence + RELAYED_MESSAGE_COUNT);
       rangeFetcher.fetchMissing(new StreamRange(locate.stream(), sequence, lastSequence));
     }
   }

@@ -27,7 +27,7 @@ final class BacklogRoute {
   private final FetchRequest request;
   private final Standbys standbys;
   private final LinkRates linkRates;
-  private @Nullable Peer detourParent;
+  private @Nullable Peer relayParent;
   private long sampledAt;
   private long sampledSequence;
   private long sampledBytes;
@@ -51,8 +51,8 @@ final class BacklogRoute {
   }
 
   /** Returns whether the parent was chosen here, and so must not give way to the stream's site. */
-  boolean isDetour() {
-    return request.isBacklog() && request.hasParent(detourParent);
+  boolean isRelayed() {
+    return request.isBacklog() && request.hasParent(relayParent);
   }
 
   /** Changes to a standby in another site if its link promises a higher rate. */
@@ -76,7 +76,7 @@ final class BacklogRoute {
                     && isFarAhead(standbys.getSequence(source))
                     && isBetterLink(parent, source.peer()));
     if (better != null) {
-      detourParent = isOrigin(better.peer()) ? null : better.peer();
+      relayParent = isOrigin(better.peer()) ? null : better.peer();
       request.start(better, standbys.getSequence(better));
     }
   }
@@ -108,16 +108,16 @@ final class BacklogRoute {
    */
   private boolean isBetterLink(Peer parent, Peer holder) {
     boolean idleLink = linkRates.isIdle(holder, request.getReadAhead().hasShortLead());
-    boolean startsDetour = idleLink && isOrigin(parent);
+    boolean startsRelay = idleLink && isOrigin(parent);
     double holderRate =
         linkRates
-            .findRate(holder, startsDetour ? IDLE_LINK_RATE_VALIDITY : LinkRates.VALIDITY)
+            .findRate(holder, startsRelay ? IDLE_LINK_RATE_VALIDITY : LinkRates.VALIDITY)
             .orElse(idleLink || isOrigin(holder) ? Double.POSITIVE_INFINITY : 0);
     double parentRate =
         isFarAhead(request.getOffered())
             ? linkRates.findRate(parent, LinkRates.VALIDITY).orElse(bytesPerSecond)
             : bytesPerSecond;
-    return startsDetour
+    return startsRelay
         ? MIN_SPEEDUP * holderRate > parentRate
         : request.getReadAhead().hasShortLead() && holderRate > MIN_SPEEDUP * parentRate;
   }

@@ -355,7 +355,7 @@ final class FetchRequest {
                   stream.getId(),
                   session.requestId,
                   session.creditedDurable,
-                  stream.getKept(),
+                  stream.getCustodySequence(),
                   waiting,
                   windowBytes,
                   leadMillis,

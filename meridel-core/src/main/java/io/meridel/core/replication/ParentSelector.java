@@ -295,12 +295,12 @@ final class ParentSelector {
   private boolean isAheadOfOtherStreams() {
     return request.getParentRoute() == Route.TREE
         && !stream.isSideStream()
-        && stream.getReceived() > stream.getLogged();
+        && stream.getReceived() > stream.getDeliveryAppended();
   }
 
   private void probe(@Nullable Source preferred) {
     Source target = findProbeTarget(preferred);
-    if (target != null && context.getNow() >= nextProbeAt && !backlogRoute.isDetour()) {
+    if (target != null && context.getNow() >= nextProbeAt && !backlogRoute.isRelayed()) {
       nextProbeAt =
           context.getNow() + Math.max(PROBE_INTERVAL_MICROS, 2 * target.peer().getRoundTrip());
       previousProbedSequence = probedSequence == 0 ? stream.getReceived() + 1 : probedSequence;

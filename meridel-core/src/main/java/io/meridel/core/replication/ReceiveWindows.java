@@ -89,7 +89,7 @@ final class ReceiveWindows {
     return diskBehind || gate.hasWaiting(stream) ? 0 : Math.clamp(freeBytes, 0, MAX_WINDOW_BYTES);
   }
 
-  /** Held backlog cannot be freed, so it must leave most of the log's room to live traffic. */
+  /** Held backlog cannot be freed, so it must leave most of the log's space to live traffic. */
   private long computeBacklogBytes(StreamFetch fetch) {
 
     if (creditPool.isCongested()

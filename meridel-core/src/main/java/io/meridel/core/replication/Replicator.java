@@ -99,7 +99,7 @@ public final class Replicator {
   public void onDeliveredElsewhere(Frontier compact) {
     Frontier delivered = streams.expandUndelivered(compact);
     onAvailable(delivered);
-    delivered.forEach((stream, sequence) -> streams.get(stream).advanceSecured(sequence));
+    delivered.forEach((stream, sequence) -> streams.get(stream).advanceCommitted(sequence));
     if (context.isEnabled(Rule.DELIVERY_ELSEWHERE_PROVES_COPY)) {
       delivered.forEach((stream, sequence) -> streams.get(stream).advanceCopied(sequence, false));
     }
@@ -127,7 +127,7 @@ public final class Replicator {
       case ReplicationFrame.Fetch fetch -> onFetch(sender, fetch);
       case ReplicationFrame.Credit credit -> {
         if (!credit.forwarded()) {
-          recordCopy(sender, credit.stream(), credit.durable(), credit.kept());
+          recordCopy(sender, credit.stream(), credit.durable(), credit.custodySequence());
         }
         feeder.onCredit(sender, credit);
       }
@@ -144,7 +144,7 @@ public final class Replicator {
       case ReplicationFrame.Referral referral -> searchResponder.onReferral(sender, referral);
       case ReplicationFrame.Holding holding -> onHolding(sender, holding);
       case ReplicationFrame.Synced synced ->
-          recordCopy(sender, synced.stream(), synced.durable(), synced.kept());
+          recordCopy(sender, synced.stream(), synced.durable(), synced.custodySequence());
       case ReplicationFrame.Inventory inventory -> {
         inventoryReceiver.onInventory(sender, inventory);
         WorkCounter.addVisits(inventory.streams().size());
@@ -155,7 +155,7 @@ public final class Replicator {
     }
   }
 
-  /** Appends the batches that waited for room. Must precede delivery in a cycle. */
+  /** Appends the batches that waited for space. Must precede delivery in a cycle. */
   public void admitWaiting() {
     gate.drain(this::admit);
   }
@@ -197,13 +197,14 @@ public final class Replicator {
     for (StreamState stream : syncedStreams) {
       feeder.sendOffers(stream);
       fetcher.scheduleCredit(stream);
-      copyListener.onCopy(context.getSelfId(), stream.getId(), stream.getKept());
+      copyListener.onCopy(context.getSelfId(), stream.getId(), stream.getCustodySequence());
     }
     for (StreamState stream : custodyStreams) {
       Peer sequencer = links.require(stream.getSequencer());
       if (sequencer != null) {
         sequencer.send(
-            new ReplicationFrame.Synced(stream.getId(), stream.getDurable(), stream.getKept()));
+            new ReplicationFrame.Synced(
+                stream.getId(), stream.getDurable(), stream.getCustodySequence()));
       }
     }
     syncedStreams.clear();
@@ -286,7 +287,7 @@ public final class Replicator {
     if (holding.sequencer() != Ids.NONE) {
       stream.setOrigin(holding.sequencer(), holding.site());
     }
-    recordCopy(holder, holding.stream(), holding.durable(), holding.kept());
+    recordCopy(holder, holding.stream(), holding.durable(), holding.custodySequence());
     if (holding.available()) {
       fetcher.request(stream, holding.received());
     }
@@ -353,7 +354,7 @@ public final class Replicator {
 
               // A shared stream depends only on what some server had delivered or acknowledged.
               fetcher.request(dependency, sequence);
-              dependency.advanceSecured(sequence);
+              dependency.advanceCommitted(sequence);
               if (context.isEnabled(Rule.DELIVERY_ELSEWHERE_PROVES_COPY)) {
                 dependency.advanceCopied(sequence, false);
               }
@@ -362,13 +363,13 @@ public final class Replicator {
 
   private void requestAwaited(long id, long sequence) {
     StreamState stream = streams.get(id);
-    stream.advanceSecured(sequence);
+    stream.advanceCommitted(sequence);
     fetcher.requestQuietly(stream, sequence);
   }
 
-  private void recordCopy(Peer peer, long stream, long durable, long kept) {
+  private void recordCopy(Peer peer, long stream, long durable, long custodySequence) {
     recordSecondCopy(peer, stream, durable);
     custodyPusher.recordCopy(peer.getId(), stream, durable);
-    copyListener.onCopy(peer.getId(), stream, kept);
+    copyListener.onCopy(peer.getId(), stream, custodySequence);
   }
 }

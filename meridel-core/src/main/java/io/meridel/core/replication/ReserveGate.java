@@ -116,7 +116,7 @@ public final class ReserveGate {
         && (budget.canHoldBatch()
             || !context.isEnabled(Rule.RESERVE_ADMITS_ONLY_DELIVERABLE)
             || (isHeldCustody(header)
-                && (budget.hasRoom() || header.firstSequence() > stream.getSecured()))
+                && (budget.hasFreeSpace() || header.firstSequence() > stream.getCommitted()))
             || isDeliverable(stream, header))
         && (budget.canPin(length, header.controlRecords())
             || !context.isEnabled(Rule.RESERVE_TAKES_NO_CUSTODY)
@@ -133,7 +133,7 @@ public final class ReserveGate {
     boolean exceedsLimit =
         isNamed(header)
             ? !budget.canPin(arrival.batch().bytes().size(), header.controlRecords())
-            : !budget.hasRoom() && header.computeLastSequence() > stream.getAcknowledged();
+            : !budget.hasFreeSpace() && header.computeLastSequence() > stream.getAcknowledged();
     StreamRange range =
         new StreamRange(stream.getId(), header.firstSequence(), header.computeLastSequence());
     if (exceedsLimit && canDecline(stream, header)) {
@@ -178,7 +178,7 @@ public final class ReserveGate {
   void drain(BiConsumer<StreamState, Arrival> appender) {
     deliverableByStream
         .entrySet()
-        .removeIf(entry -> entry.getValue() <= entry.getKey().getLogged());
+        .removeIf(entry -> entry.getValue() <= entry.getKey().getDeliveryAppended());
     backlogAdmission.runCycle();
     for (boolean progressed = !waitingByStream.isEmpty(); progressed; ) {
       progressed = false;
@@ -212,7 +212,7 @@ public final class ReserveGate {
    * A named custodian waits while space is being freed, since it may replace a copy that it lost.
    */
   private boolean canDecline(StreamState stream, BatchHeader header) {
-    return header.firstSequence() <= stream.getSecured()
+    return header.firstSequence() <= stream.getCommitted()
         && (budget.isFull() || !isNamed(header))
         && context.isEnabled(Rule.RESERVE_TAKES_NO_CUSTODY);
   }
@@ -237,7 +237,7 @@ public final class ReserveGate {
   private boolean isDeliverable(StreamState stream, BatchHeader header) {
     return header.firstSequence() == getDeliverable(stream) + 1
         && streams.covers(this::getDeliverable, header.dependencies())
-        && (getDeliverable(stream) > stream.getLogged()
+        && (getDeliverable(stream) > stream.getDeliveryAppended()
             || !losses.hasProducerGap(header, context.getLog()));
   }
 
@@ -258,6 +258,6 @@ public final class ReserveGate {
   }
 
   private long getDeliverable(StreamState stream) {
-    return Math.max(stream.getLogged(), deliverableByStream.getOrDefault(stream, 0L));
+    return Math.max(stream.getDeliveryAppended(), deliverableByStream.getOrDefault(stream, 0L));
   }
 }

@@ -63,7 +63,7 @@ final class SearchResponder {
               stored || sequence > stream.getReceived(),
               stream.getReceived(),
               stream.getDurable(),
-              stream.getKept(),
+              stream.getCustodySequence(),
               fetcher.getRoute(stream),
               readLatency.isSlow()));
     }

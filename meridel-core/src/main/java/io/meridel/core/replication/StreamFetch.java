@@ -143,7 +143,7 @@ final class StreamFetch {
 
   void recordAppend(Batch batch, boolean backlog) {
     // A side stream is live only if it is delivered as it arrives.
-    if (!backlog && (!stream.isSideStream() || stream.getLogged() > 0)) {
+    if (!backlog && (!stream.isSideStream() || stream.getDeliveryAppended() > 0)) {
       liveAppendedAt = context.getNow();
     }
     request.recordAppend(batch);
@@ -288,6 +288,6 @@ final class StreamFetch {
   }
 
   private boolean lacksSecondCopy() {
-    return Math.max(stream.getCopied(), stream.getLogged()) < stream.getReceived();
+    return Math.max(stream.getCopied(), stream.getDeliveryAppended()) < stream.getReceived();
   }
 }

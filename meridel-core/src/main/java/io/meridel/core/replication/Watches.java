@@ -128,7 +128,7 @@ final class Watches {
     return ring.size() <= 2 ? ring : List.of(ring.getFirst(), ring.getLast());
   }
 
-  /** Each site takes its successors, so that detours spread over all sites. */
+  /** Each site takes its successors, so that relay routes spread over all sites. */
   private List<Peer> selectRemoteStandbys(StreamState stream) {
     String site = context.getSelf().site();
     return links.getSiteLinks().stream()

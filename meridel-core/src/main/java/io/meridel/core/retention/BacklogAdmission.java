@@ -94,7 +94,7 @@ public final class BacklogAdmission {
   public void runCycle() {
     streamChanges.drain(
         stream -> {
-          if (stream.getLogged() >= stream.getReceived() || stream.isSideStream()) {
+          if (stream.getDeliveryAppended() >= stream.getReceived() || stream.isSideStream()) {
             sharingStreams.remove(stream);
           }
           awaitedSequences.computeIfPresent(

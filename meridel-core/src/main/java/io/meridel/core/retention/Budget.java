@@ -45,7 +45,7 @@ public final class Budget {
   private long submittedBytes;
   private long copiedBytes;
   private long encodingBytes;
-  private long peerRoomBytes = Long.MAX_VALUE;
+  private long peerOfferedBytes = Long.MAX_VALUE;
   private boolean rosterInView;
   private boolean pinAdvancing;
   private boolean full;
@@ -87,16 +87,17 @@ public final class Budget {
   }
 
   /** Returns whether the pinned bytes are below the limit. */
-  public boolean hasRoom() {
+  public boolean hasFreeSpace() {
     return !log.isDiskFull() && getPinnableBytes() > 0;
   }
 
   /** Returns whether a run of {@code byteCount} may enter a stream now. */
   public boolean canSubmit(int byteCount) {
-    long roomBytes = Math.min(getOfferedBytes(), peerRoomBytes);
+    long availableBytes = Math.min(getOfferedBytes(), peerOfferedBytes);
     return !log.isDiskFull()
-        && roomBytes > 0
-        && (submittedBytes == 0 || submittedBytes + byteCount <= roomBytes / ADMISSION_DIVISOR);
+        && availableBytes > 0
+        && (submittedBytes == 0
+            || submittedBytes + byteCount <= availableBytes / ADMISSION_DIVISOR);
   }
 
   /** Changes the bytes that this server has submitted to streams and that have no outcome. */
@@ -178,21 +179,21 @@ public final class Budget {
   }
 
   /** Returns the space that this server offers as a custodian. */
-  public int getOfferedRoomKibibytes() {
+  public int getOfferedKibibytes() {
     return getFreePermille() == 0 ? 0 : Math.clamp(getOfferedBytes() >> 10, 0, Integer.MAX_VALUE);
   }
 
   /** Notes what the neighbours offer. A send needs one of them, so the largest bounds admission. */
   public void setPeers(List<Peer> peers) {
-    peerRoomBytes =
+    peerOfferedBytes =
         peers.stream()
-            .mapToLong(peer -> (long) peer.getState().roomKibibytes() << 10)
+            .mapToLong(peer -> (long) peer.getState().offeredKibibytes() << 10)
             .max()
             .orElse(Long.MAX_VALUE);
   }
 
   /** Returns a 32nd of the budget, which is at least two segments. */
-  public long getShareBytes() {
+  public long getMaxPendingBytes() {
     return log.getBudgetBytes() / 32;
   }
 

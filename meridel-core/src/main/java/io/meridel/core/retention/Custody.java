@@ -24,7 +24,7 @@ public final class Custody {
   /** Makes sure that the log has the batches of a range, fetching those that were released. */
   public interface Collector {
     /**
-     * Returns the first sequence number from the start of {@code range} that is not secured yet.
+     * Returns the first sequence number from the start of {@code range} that is not in the log yet.
      */
     long collect(StreamRange range);
   }

@@ -86,8 +86,8 @@ public final class CustodyConfirmation {
       return;
     }
     StreamState stream = streams.get(holding.stream());
-    answers.put(holder.getId(), holding.kept());
-    answers.put(context.getSelfId(), stream.getKept());
+    answers.put(holder.getId(), holding.custodySequence());
+    answers.put(context.getSelfId(), stream.getCustodySequence());
     for (int count = 0; count < MAX_BATCHES_PER_ANSWER; count++) {
       BatchHeader header = readFirstUnconfirmed(stream);
       if (header == null || !isConfirmed(header, answers)) {

@@ -205,7 +205,7 @@ public final class HistoryLeases {
     }
     timeline.removeBefore(context.getNow() - 2 * LEASE_MICROS, journal.getFirstIndex());
     // Beyond the limit, the minimum history alone is less than half of the unpinned budget.
-    if (!budget.hasRoom()) {
+    if (!budget.hasFreeSpace()) {
       evaluate();
     }
     long intervalMicros =

@@ -46,7 +46,7 @@ public final class KeepRule {
 
   /** Depends only on {@code prefixes} and on the custody ranges, which the ledger observes. */
   Need findNeed(BatchLocation location, StreamPrefixes prefixes) {
-    if (!prefixes.covers(Kind.LOGGED, location)) {
+    if (!prefixes.covers(Kind.DELIVERY_APPENDED, location)) {
       return Need.HELD;
     }
     if (!prefixes.covers(Kind.UNPINNED, location)) {

@@ -295,7 +295,8 @@ public final class SpaceLedger implements SegmentObserver, RangeSet.Observer {
 
   private void moveBatch(BatchLocation location, StreamPrefixes before, StreamPrefixes after) {
     visitCount++;
-    if (!before.covers(Kind.LOGGED, location) && after.covers(Kind.LOGGED, location)) {
+    if (!before.covers(Kind.DELIVERY_APPENDED, location)
+        && after.covers(Kind.DELIVERY_APPENDED, location)) {
       deliveredBatchBytes += location.getRecordBytes();
     }
     SegmentUsage segment = findCountedSegment(location);

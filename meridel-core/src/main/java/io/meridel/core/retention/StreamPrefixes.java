@@ -11,7 +11,7 @@ final class StreamPrefixes {
 
   /** A position of {@link StreamState}, or the prefix that no durable subscription needs. */
   enum Kind {
-    LOGGED,
+    DELIVERY_APPENDED,
     ACKNOWLEDGED,
     TRIMMED,
     BASELINE,
@@ -26,7 +26,7 @@ final class StreamPrefixes {
 
   static StreamPrefixes capture(StreamState stream, long unpinnedSequence) {
     return new StreamPrefixes(
-        stream.getLogged(),
+        stream.getDeliveryAppended(),
         stream.getAcknowledged(),
         stream.getTrimmed(),
         stream.getBaseline(),
@@ -49,6 +49,6 @@ final class StreamPrefixes {
 
   /** Returns whether a subscription may read the batch at {@code location}. */
   boolean isReadable(BatchLocation location) {
-    return covers(Kind.LOGGED, location) && !covers(Kind.TRIMMED, location);
+    return covers(Kind.DELIVERY_APPENDED, location) && !covers(Kind.TRIMMED, location);
   }
 }

@@ -15,9 +15,9 @@ import java.util.TreeMap;
 
 /**
  * Chooses, with no coordination, the servers outside a stream's site that keep further copies of
- * its unstable batches while they have room. For each chunk, rendezvous hashing picks one site, and
- * one server in it. Every site with an absent server keeps a copy too, so that the server can catch
- * up without a wide-area link.
+ * its unstable batches while they have space. For each chunk, rendezvous hashing picks one site,
+ * and one server in it. Every site with an absent server keeps a copy too, so that the server can
+ * catch up without a wide-area link.
  */
 public final class ThirdCopyPolicy {
   /** Chunks have about a mebibyte or more. The classes are wide, so that a stream stays in one. */

@@ -82,7 +82,7 @@ final class AcknowledgementTracker {
   }
 
   /** Returns whether a live neighbour has all of the stream that is acknowledged. */
-  boolean hasLevelNeighbour() {
+  boolean hasInSyncNeighbour() {
     return links.getLivePeers().stream()
         .anyMatch(
             peer ->

@@ -151,7 +151,9 @@ public final class Admission {
   public boolean hasWholeHistory() {
     return view.getDigest() == roster.getDigest()
         && streams.getUndelivered().stream()
-            .noneMatch(stream -> stream.isSideStream() && stream.getLogged() < stream.getKnown());
+            .noneMatch(
+                stream ->
+                    stream.isSideStream() && stream.getDeliveryAppended() < stream.getKnown());
   }
 
   /** Returns whether the journal records before {@code index} are durable. */
@@ -209,6 +211,7 @@ public final class Admission {
 
   private boolean isShareableEntry(long id, long sequence) {
     StreamState stream = streams.find(id);
-    return (stream != null && stream.getLogged() >= sequence) || acknowledged.get(id) >= sequence;
+    return (stream != null && stream.getDeliveryAppended() >= sequence)
+        || acknowledged.get(id) >= sequence;
   }
 }

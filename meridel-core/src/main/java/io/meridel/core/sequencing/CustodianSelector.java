@@ -84,10 +84,12 @@ final class CustodianSelector {
     boolean remoteNeeded =
         peer != null
             && peer.isResponsive()
-            && serving.stream().filter(member -> links.getState(member).roomKibibytes() > 0).count()
+            && serving.stream()
+                    .filter(member -> links.getState(member).offeredKibibytes() > 0)
+                    .count()
                 < 2;
     return (serving.contains(server) || remoteNeeded)
-        && links.getState(server).roomKibibytes() > 0
+        && links.getState(server).offeredKibibytes() > 0
         && links.getState(server).freePermille() >= computeMinFreePermille()
         && !links.isLeaving(server);
   }
@@ -96,7 +98,7 @@ final class CustodianSelector {
   private double computeScore(long server, boolean local, int minFreePermille) {
     ServerState state = links.getState(server);
     Peer peer = links.find(server);
-    int score = state.roomKibibytes() > 0 ? 32 : 0;
+    int score = state.offeredKibibytes() > 0 ? 32 : 0;
     score += state.freePermille() > 0 ? 16 : 0;
     score +=
         (links.getServingSiteMembers().contains(server) && state.freePermille() >= minFreePermille)

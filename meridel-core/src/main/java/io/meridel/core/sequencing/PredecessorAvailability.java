@@ -46,7 +46,7 @@ public final class PredecessorAvailability {
     return root == null
             || (root instanceof DeliveryRule.MissingDependency missing && isArriving(missing))
         ? getArrivingPrefix(stream)
-        : stream.getLogged();
+        : stream.getDeliveryAppended();
   }
 
   private boolean isArriving(DeliveryRule.MissingDependency missing) {

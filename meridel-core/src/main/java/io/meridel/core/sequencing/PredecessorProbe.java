@@ -121,7 +121,7 @@ public final class PredecessorProbe {
     changes.drain(
         stream ->
             streamWaits
-                .removeReached(stream.getId(), stream.getLogged())
+                .removeReached(stream.getId(), stream.getDeliveryAppended())
                 .forEach(wait -> wait.wake.run()));
   }
 

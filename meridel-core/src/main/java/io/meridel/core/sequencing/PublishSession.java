@@ -197,7 +197,7 @@ final class PublishSession implements Publisher {
     }
     while (!queued.isEmpty()) {
       Entry entry = queued.element();
-      if (mustWaitForRoom(entry)) {
+      if (mustWaitForSpace(entry)) {
         RefusalReason refusal = admission.findRefusal();
         if (refusal != null) {
           refuseQueued(refusal);
@@ -292,7 +292,7 @@ final class PublishSession implements Publisher {
       token = token.join(queued.element().token());
       submissions.add(createSubmission());
     } while (!queued.isEmpty()
-        && !mustWaitForRoom(queued.element())
+        && !mustWaitForSpace(queued.element())
         && missing.covers(admission.selectMissing(queued.element().token())));
     HeldRuns runs =
         new HeldRuns(
@@ -320,7 +320,7 @@ final class PublishSession implements Publisher {
   }
 
   /** Only the first submission of a run waits, since only that can still be refused. */
-  private boolean mustWaitForRoom(Entry entry) {
+  private boolean mustWaitForSpace(Entry entry) {
     return entry.run().firstSequence() > highestSubmittedSequence
         && entry.controlRecords().isEmpty()
         && !admission.getBudget().canSubmit(entry.block().size());

@@ -172,7 +172,8 @@ public final class Publishing {
       dueSessions.removeIf(session -> !session.submitQueued());
     }
     if (dueSessions.size() > 1) {
-      // Sessions take turns at the front, so that one cannot keep scarce room in the log to itself.
+      // Sessions take turns at the front, so that one cannot keep scarce space in the log to
+      // itself.
       dueSessions.addLast(dueSessions.getFirst());
     }
   }

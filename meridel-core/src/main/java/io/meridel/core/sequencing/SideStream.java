@@ -56,7 +56,7 @@ final class SideStream {
 
   /** Returns the blockers of the last run that are not delivered here. */
   Frontier getBlockers() {
-    blockers = streams.selectAbove(StreamState::getLogged, blockers);
+    blockers = streams.selectAbove(StreamState::getDeliveryAppended, blockers);
     return blockers;
   }
 
@@ -119,7 +119,7 @@ final class SideStream {
   /** Returns whether every run is delivered here or was rejected. */
   boolean isFinished() {
     return unacknowledgedRoutes.isEmpty()
-        && streams.get(getId()).getLogged() >= getAcknowledgedSequence();
+        && streams.get(getId()).getDeliveryAppended() >= getAcknowledgedSequence();
   }
 
   /** Drops what only the finished runs need, which would accumulate with each reuse. */

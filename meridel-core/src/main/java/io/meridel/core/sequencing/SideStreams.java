@@ -164,7 +164,7 @@ final class SideStreams {
               (inherited == null ? Frontier.of(id, sequence) : inherited)
                   .forEach((stream, blocker) -> blockers.merge(stream, blocker, Math::max));
             });
-    return streams.selectAbove(StreamState::getLogged, Frontier.copyOf(blockers));
+    return streams.selectAbove(StreamState::getDeliveryAppended, Frontier.copyOf(blockers));
   }
 
   /** Returns the stream with the highest blockers that can take the runs, or null. */
@@ -215,7 +215,7 @@ final class SideStreams {
     if (!stream.isSideStream()) {
       return;
     }
-    if (stream.getLogged() < stream.getReceived()) {
+    if (stream.getDeliveryAppended() < stream.getReceived()) {
       heldStreams.add(stream);
     } else {
       heldStreams.remove(stream);

@@ -175,7 +175,7 @@ final class StreamWriter {
     Log log = context.getLog();
     // No server can release an unacknowledged batch, so the last ones of a dead stream must fit a
     // reserve.
-    long maxUnacknowledgedBytes = Math.min(MAX_UNACKNOWLEDGED_BYTES, budget.getShareBytes());
+    long maxUnacknowledgedBytes = Math.min(MAX_UNACKNOWLEDGED_BYTES, budget.getMaxPendingBytes());
     int batchCount = 0;
     while (!pending.isEmpty()
         && tracker.getUnacknowledgedBytes() < maxUnacknowledgedBytes
@@ -203,13 +203,14 @@ final class StreamWriter {
     if (links.getLivePeers().isEmpty()) {
       reachableSince = context.getNow();
     }
-    // Neighbours that are far behind in this stream can store a new stream at once. If one is level
+    // Neighbours that are far behind in this stream can store a new stream at once. If one is in
+    // sync
     // and only slow, a new stream would just add the resent runs to its load.
     if (Math.min(tracker.getStallDuration(), context.getAge(reachableSince))
             > Timing.MAX_MEMBER_LAG_MICROS
         && isOwnDiskResponsive()
         && hasIdleCandidate()
-        && !tracker.hasLevelNeighbour()) {
+        && !tracker.hasInSyncNeighbour()) {
       context.logWarning(
           "closing stream "
               + Ids.format(tracker.getStream())
@@ -243,7 +244,7 @@ final class StreamWriter {
 
   /** A batch must fit into the replication reserve with space to spare. */
   private long getMaxBatchBytes() {
-    return Math.min(MAX_BATCH_BYTES, budget.getShareBytes() / 4);
+    return Math.min(MAX_BATCH_BYTES, budget.getMaxPendingBytes() / 4);
   }
 
   /**

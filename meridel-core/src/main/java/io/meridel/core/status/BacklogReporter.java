@@ -102,7 +102,8 @@ public final class BacklogReporter {
   private void sampleStalls() {
     Map<StreamState, Stall> stalls = new LinkedHashMap<>();
     for (StreamState stream : streams.getUndelivered()) {
-      if (stream.getKnown() > stream.getReceived() && stream.getLogged() == stream.getReceived()) {
+      if (stream.getKnown() > stream.getReceived()
+          && stream.getDeliveryAppended() == stream.getReceived()) {
         Stall previous = stallsByStream.get(stream);
         stalls.put(
             stream,
@@ -156,7 +157,7 @@ public final class BacklogReporter {
 
   private NodeStatus.HeldStatus describeHeld(Deliverer.HeldStream held) {
     StreamState stream = held.stream();
-    String next = Ids.format(stream.getId()) + ":" + (stream.getLogged() + 1);
+    String next = Ids.format(stream.getId()) + ":" + (stream.getDeliveryAppended() + 1);
     return switch (Objects.requireNonNull(held.blockReason())) {
       case DeliveryRule.MissingDependency missing -> {
         StreamState dependency = streams.get(missing.stream());
@@ -191,7 +192,7 @@ public final class BacklogReporter {
     return new NodeStatus.HeldStatus(
         Ids.format(stream.getId()),
         stream.getSite(),
-        stream.getReceived() - stream.getLogged(),
+        stream.getReceived() - stream.getDeliveryAppended(),
         reason,
         waitingFor,
         holders);

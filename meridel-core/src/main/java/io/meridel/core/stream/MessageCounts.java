@@ -16,12 +16,12 @@ public final class MessageCounts {
   private final Map<ProducerId, List<ControlRecord.LostProducerRange>> gapsByProducer =
       new TreeMap<>();
 
-  private long loggedCount;
+  private long appendedCount;
   private long deliveredCount;
   private long stableCount;
 
-  public long getLoggedCount() {
-    return loggedCount;
+  public long getAppendedCount() {
+    return appendedCount;
   }
 
   public long getDeliveredCount() {
@@ -34,13 +34,13 @@ public final class MessageCounts {
 
   /** Notes a logged run that starts with {@code uncounted} duplicates or control records. */
   public void addRun(long stream, long firstSequence, int count, int uncounted) {
-    loggedCount += count - uncounted;
+    appendedCount += count - uncounted;
     if (uncounted > 0) {
       addUncounted(new StreamRange(stream, firstSequence, firstSequence + uncounted - 1));
     }
   }
 
-  /** Notes that the delivery records up to an earlier {@link #getLoggedCount} are durable. */
+  /** Notes that the delivery records up to an earlier {@link #getAppendedCount} are durable. */
   public void setDeliveredCount(long count) {
     deliveredCount = count;
   }
@@ -91,21 +91,21 @@ public final class MessageCounts {
     for (ControlRecord.LostProducerRange gap : gapsByProducer.getOrDefault(producer, List.of())) {
       count -= gap.firstSequence() > previous ? gap.lastSequence() - gap.firstSequence() + 1 : 0;
     }
-    loggedCount += count;
+    appendedCount += count;
     deliveredCount += count;
     stableCount += count;
   }
 
   public Snapshot createSnapshot() {
     return new Snapshot(
-        loggedCount,
+        appendedCount,
         stableCount,
         uncountedByStream.values().stream().flatMap(ArrayDeque::stream).toList(),
         gapsByProducer.values().stream().flatMap(List::stream).toList());
   }
 
   public void restore(Snapshot snapshot) {
-    loggedCount = snapshot.loggedCount();
+    appendedCount = snapshot.appendedCount();
     stableCount = snapshot.stableCount();
     snapshot.uncounted().forEach(this::addUncounted);
     snapshot.gaps().forEach(gap -> addGap(gap.producer(), gap.firstSequence(), gap.lastSequence()));
@@ -125,7 +125,7 @@ public final class MessageCounts {
    * gaps.
    */
   public record Snapshot(
-      long loggedCount,
+      long appendedCount,
       long stableCount,
       List<StreamRange> uncounted,
       List<ControlRecord.LostProducerRange> gaps) {}

@@ -10,8 +10,8 @@ import org.jspecify.annotations.Nullable;
 /**
  * This server's positions in one stream, each the end of a gap-free prefix.
  *
- * <p>Invariant: {@code stable <= delivered <= logged <= received}, {@code delivered <= durable <=
- * received}, and {@code received <= known}.
+ * <p>Invariant: {@code stable <= delivered <= deliveryAppended <= received}, {@code delivered <=
+ * durable <= received}, and {@code received <= known}.
  */
 public final class StreamState {
   private final long id;
@@ -24,13 +24,13 @@ public final class StreamState {
   private long known;
   private long received;
   private long durable;
-  private long logged;
+  private long deliveryAppended;
   private long delivered;
   private long stable;
   private long baseline;
   private long trimmed;
   private long acknowledged;
-  private long secured;
+  private long committed;
   private long declined;
   private long copied;
   private long copiedInSite;
@@ -103,12 +103,12 @@ public final class StreamState {
 
   /** Returns the synced prefix that this server claims as a copy. */
   public long getDurable() {
-    return Math.min(durable, Math.max(claimLimit, logged));
+    return Math.min(durable, Math.max(claimLimit, deliveryAppended));
   }
 
   /** Returns the prefix whose delivery records are appended, though perhaps not yet durable. */
-  public long getLogged() {
-    return logged;
+  public long getDeliveryAppended() {
+    return deliveryAppended;
   }
 
   public long getDelivered() {
@@ -138,8 +138,8 @@ public final class StreamState {
    * Returns the prefix that is known to be acknowledged, or delivered by some server. Two servers
    * had pinned each of its batches by then, and two keep it until it is stable.
    */
-  public long getSecured() {
-    return Math.max(secured, acknowledged);
+  public long getCommitted() {
+    return Math.max(committed, acknowledged);
   }
 
   /**
@@ -147,7 +147,7 @@ public final class StreamState {
    * client's token may name any.
    */
   public boolean hasRealDependencies(long sequence) {
-    return sequence <= secured;
+    return sequence <= committed;
   }
 
   /** Returns the highest sequence number whose custody this server has declined. */
@@ -156,7 +156,7 @@ public final class StreamState {
   }
 
   /** Returns the durable prefix that may count as a custodian's copy in an acknowledgement. */
-  public long getKept() {
+  public long getCustodySequence() {
     return declined <= acknowledged ? getDurable() : Math.min(getDurable(), acknowledged);
   }
 
@@ -216,9 +216,9 @@ public final class StreamState {
     }
   }
 
-  public void advanceSecured(long sequence) {
-    if (sequence > secured) {
-      secured = sequence;
+  public void advanceCommitted(long sequence) {
+    if (sequence > committed) {
+      committed = sequence;
       changeListener.accept(this);
     }
   }
@@ -317,10 +317,10 @@ public final class StreamState {
     changeListener.accept(this);
   }
 
-  void advanceLogged(long sequence) {
+  void advanceDeliveryAppended(long sequence) {
     advanceReceived(sequence);
-    if (sequence > logged) {
-      logged = sequence;
+    if (sequence > deliveryAppended) {
+      deliveryAppended = sequence;
       changeListener.accept(this);
     }
   }
@@ -349,7 +349,7 @@ public final class StreamState {
         firstJournalIndex,
         generation,
         received,
-        logged,
+        deliveryAppended,
         stable,
         baseline,
         trimmed,
@@ -359,12 +359,12 @@ public final class StreamState {
   void adopt(Snapshot snapshot, long journalIndex) {
     setOrigin(snapshot.sequencer(), snapshot.site());
     sideStream = snapshot.sideStream();
-    if (logged == 0) {
+    if (deliveryAppended == 0) {
       markFirstDelivery(snapshot.opening(), snapshot.generation() - 1, journalIndex);
     }
-    advanceLogged(snapshot.logged());
-    advanceAcknowledged(snapshot.logged());
-    maxImpliedSequence = logged;
+    advanceDeliveryAppended(snapshot.deliveryAppended());
+    advanceAcknowledged(snapshot.deliveryAppended());
+    maxImpliedSequence = deliveryAppended;
   }
 
   void restore(Snapshot snapshot) {
@@ -375,15 +375,15 @@ public final class StreamState {
     generation = snapshot.generation();
     received = snapshot.received();
     known = received;
-    logged = snapshot.logged();
-    durable = logged;
-    delivered = logged;
-    maxImpliedSequence = logged;
+    deliveryAppended = snapshot.deliveryAppended();
+    durable = deliveryAppended;
+    delivered = deliveryAppended;
+    maxImpliedSequence = deliveryAppended;
     stable = snapshot.stable();
     baseline = snapshot.baseline();
     trimmed = snapshot.trimmed();
     acknowledged = snapshot.acknowledged();
-    secured = 0;
+    committed = 0;
     declined = 0;
     copied = 0;
     copiedInSite = 0;
@@ -402,7 +402,7 @@ public final class StreamState {
       long firstJournalIndex,
       long generation,
       long received,
-      long logged,
+      long deliveryAppended,
       long stable,
       long baseline,
       long trimmed,

@@ -93,8 +93,8 @@ public final class StreamTable {
     stream.rewindReceived(sequence);
   }
 
-  public void advanceLogged(StreamState stream, long sequence) {
-    stream.advanceLogged(sequence);
+  public void advanceDeliveryAppended(StreamState stream, long sequence) {
+    stream.advanceDeliveryAppended(sequence);
   }
 
   public void advanceStable(StreamState stream, long sequence) {
@@ -201,9 +201,9 @@ public final class StreamTable {
 
   /** Restores the implied entries, except some that are delivered here. */
   public Frontier expandUndelivered(Frontier closed) {
-    return covers(stream -> stream.getLogged() > 0 ? Long.MAX_VALUE : 0, closed)
+    return covers(stream -> stream.getDeliveryAppended() > 0 ? Long.MAX_VALUE : 0, closed)
         ? closed
-        : expand(closed, stream -> stream.getLogged() > 0);
+        : expand(closed, stream -> stream.getDeliveryAppended() > 0);
   }
 
   /** Restores the implied entries, except some that are stable. */
@@ -269,8 +269,9 @@ public final class StreamTable {
   /** Marks all that recovery found as durable and, where it has a delivery record, delivered. */
   public void completeRecovery(boolean countHeldAsDurable) {
     for (StreamState stream : streams.getAll()) {
-      stream.advanceDurable(countHeldAsDurable ? stream.getReceived() : stream.getLogged());
-      stream.advanceDelivered(stream.getLogged());
+      stream.advanceDurable(
+          countHeldAsDurable ? stream.getReceived() : stream.getDeliveryAppended());
+      stream.advanceDelivered(stream.getDeliveryAppended());
     }
   }
 

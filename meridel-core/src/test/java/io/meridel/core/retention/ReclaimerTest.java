@@ -97,10 +97,10 @@ final class ReclaimerTest {
     void appendSegments(long segmentCount) {
       StreamState stream = parts.streams.get(7);
       for (int count = 0; count < 4 * segmentCount; count++) {
-        long sequence = stream.getLogged() + 1;
+        long sequence = stream.getDeliveryAppended() + 1;
         Batch batch = LogFixture.createBatch(stream.getId(), sequence, 1, 3700);
         fixture.log.appendBatch(batch);
-        parts.streams.advanceLogged(stream, sequence);
+        parts.streams.advanceDeliveryAppended(stream, sequence);
         DeliveredBatch delivery =
             new DeliveredBatch(
                 stream.getId(),
@@ -112,7 +112,7 @@ final class ReclaimerTest {
                 List.of());
         parts.journal.append(new JournalRecord.Delivered(List.of(delivery)));
       }
-      stream.advanceBaseline(stable ? stream.getLogged() : 0);
+      stream.advanceBaseline(stable ? stream.getDeliveryAppended() : 0);
       boolean[] checkpointed = {false};
       fixture.log.writeCheckpoint(new byte[0], _ -> checkpointed[0] = true);
       for (int cycle = 0; cycle < 32 || !checkpointed[0] || !parts.ledger.isExact(); cycle++) {

@@ -16,6 +16,6 @@ class MessageCountsTest {
     MessageCounts restored = new MessageCounts();
     restored.restore(counts.createSnapshot());
     restored.addStable(7, 5, 8);
-    assertThat(restored.getStableCount()).isEqualTo(4).isEqualTo(restored.getLoggedCount());
+    assertThat(restored.getStableCount()).isEqualTo(4).isEqualTo(restored.getAppendedCount());
   }
 }

@@ -94,7 +94,7 @@ class StreamTableTest {
     streams.advanceKnown(stream, 5);
     assertThat(drainFeed(first)).isEmpty();
 
-    streams.advanceLogged(stream, 5);
+    streams.advanceDeliveryAppended(stream, 5);
     stream.advanceDelivered(5);
     assertThat(drainFeed(first)).containsExactly(stream);
     assertThat(drainFeed(second)).containsExactly(stream);
@@ -158,7 +158,7 @@ class StreamTableTest {
   private static StreamState settleStream(StreamTable streams, long id) {
     StreamState stream = streams.get(id);
     streams.markFirstDelivery(stream, id == 1 ? Frontier.EMPTY : Frontier.of(id - 1, 5), id);
-    streams.advanceLogged(stream, 5);
+    streams.advanceDeliveryAppended(stream, 5);
     streams.advanceStable(stream, 5);
     stream.advanceBaseline(5);
     stream.advanceTrimmed(5);

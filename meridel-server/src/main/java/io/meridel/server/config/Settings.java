@@ -12,7 +12,7 @@ import java.util.Map;
  * @param cores the cores that size thread pools and buffers
  * @param compression {@code zstd}, {@code lz4} or {@code none}. LZ4 lowers the latency of bursts,
  *     and is not the default because it sends and stores more bytes; choose it where links and
- *     disks have room (journal/design-alternatives.md).
+ *     disks have space (journal/design-alternatives.md).
  * @param directIo whether log writes bypass the page cache. It lowers the p99 of small commits, and
  *     is off because it sustains a lower rate; turn it on for light traffic or to spare the page
  *     cache (journal/log-writes.md).

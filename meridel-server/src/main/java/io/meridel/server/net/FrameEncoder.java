@@ -40,7 +40,7 @@ public final class FrameEncoder {
   }
 
   /**
-   * Adds a frame to {@code buffers}, in the last one if it has room. A large attachment is
+   * Adds a frame to {@code buffers}, in the last one if it has space. A large attachment is
    * retained, not copied. Returns the number of bytes, including the length.
    */
   <T> int append(Codec<T> codec, T frame, List<ByteBuf> buffers) {

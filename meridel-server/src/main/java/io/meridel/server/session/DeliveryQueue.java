@@ -9,7 +9,7 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * Deliveries on their way to one consumer. It has one producer at a time, which checks {@link
- * #hasRoom} first. An empty queue always has room, so stalled consumers cannot starve others.
+ * #hasFreeSpace} first. An empty queue always has space, so stalled consumers cannot starve others.
  */
 final class DeliveryQueue {
   private static final long WINDOW_BYTES = 8 << 20;
@@ -23,7 +23,7 @@ final class DeliveryQueue {
   private final Quota total;
   private final Executor consumerExecutor;
   private final Runnable drainTask;
-  private volatile @Nullable Runnable roomListener;
+  private volatile @Nullable Runnable freeSpaceListener;
   private volatile boolean awaitsEmpty;
   private volatile boolean closed;
 
@@ -42,7 +42,7 @@ final class DeliveryQueue {
     return queuedBytes.get();
   }
 
-  boolean hasRoom() {
+  boolean hasFreeSpace() {
     return queuedBytes.get() < getWindowBytes();
   }
 
@@ -50,16 +50,16 @@ final class DeliveryQueue {
    * Runs {@code listener} when the queue is half empty, on either side's thread. A race can run it
    * twice.
    */
-  void awaitRoom(Runnable listener) {
+  void awaitFreeSpace(Runnable listener) {
     awaitsEmpty = false;
-    roomListener = listener;
+    freeSpaceListener = listener;
     notifyIfDrained();
   }
 
-  /** Like {@link #awaitRoom}, when the queue is empty. */
+  /** Like {@link #awaitFreeSpace}, when the queue is empty. */
   void awaitEmpty(Runnable listener) {
     awaitsEmpty = true;
-    roomListener = listener;
+    freeSpaceListener = listener;
     notifyIfDrained();
   }
 
@@ -115,9 +115,9 @@ final class DeliveryQueue {
   }
 
   private void notifyIfDrained() {
-    Runnable listener = roomListener;
+    Runnable listener = freeSpaceListener;
     if (listener != null && queuedBytes.get() < (awaitsEmpty ? 1 : getWindowBytes() / 2)) {
-      roomListener = null;
+      freeSpaceListener = null;
       listener.run();
     }
   }

@@ -72,7 +72,7 @@ final class EventReader {
         return State.IDLE;
       } else if (stopping && subscription.findPosition() != null) {
         return slots.isEmpty() ? State.STOPPED : State.READING;
-      } else if (!queue.hasRoom()) {
+      } else if (!queue.hasFreeSpace()) {
         return State.QUEUE_FULL;
       } else if (slots.size() >= MAX_PENDING_READS || (totalReads.isExhausted() && mayNeedDisk())) {
         return State.READING;

@@ -279,7 +279,7 @@ final class SharedMatcher {
     long nowNanos = System.nanoTime();
     matches.forEach(
         (member, messages) -> {
-          if (!member.feed.queue.hasRoom()) {
+          if (!member.feed.queue.hasFreeSpace()) {
             evictMember(member, range.cursorBefore());
             return;
           }
@@ -326,7 +326,7 @@ final class SharedMatcher {
         return;
       }
       Frontier ownCursor = member.computeCursor(cursor);
-      if (!ownCursor.equals(member.feed.reportedCursor) && member.feed.queue.hasRoom()) {
+      if (!ownCursor.equals(member.feed.reportedCursor) && member.feed.queue.hasFreeSpace()) {
         sendDelivery(member, new Delivery.Progress(ownCursor));
       }
       markVisited(member, nowNanos);

@@ -217,7 +217,7 @@ final class SharedReaders implements SharedReader.Owner {
 
   private void pollReader(SharedReader reader, Function<EventReader, EventReader.State> poller) {
     if (poller.apply(reader.events) == EventReader.State.QUEUE_FULL) {
-      reader.events.getQueue().awaitRoom(pollRequester);
+      reader.events.getQueue().awaitFreeSpace(pollRequester);
     }
   }
 

@@ -36,7 +36,7 @@ final class SubscriptionHub implements NodeListener {
   private final Map<Feed, EventReader> ownReaders = new HashMap<>();
   private final ArrayDeque<Runnable> deferredOpens = new ArrayDeque<>();
 
-  /** The feeds with a reader of their own that have room, in the order of their next poll. */
+  /** The feeds with a reader of their own that have space, in the order of their next poll. */
   private final LinkedHashSet<Feed> activeFeeds = new LinkedHashSet<>();
 
   /** The feeds whose cursors the server has not delivered. */
@@ -142,7 +142,7 @@ final class SubscriptionHub implements NodeListener {
           feed, Objects.requireNonNull(reader.findPosition()), () -> closeOwnReader(feed));
     } else if (state == EventReader.State.QUEUE_FULL) {
       activeFeeds.remove(feed);
-      feed.queue.awaitRoom(() -> loop.execute(() -> activateFeed(feed)));
+      feed.queue.awaitFreeSpace(() -> loop.execute(() -> activateFeed(feed)));
     } else if (reader.isWaiting()) {
       activeFeeds.remove(feed);
       waitingFeeds.add(feed);

@@ -60,7 +60,7 @@ final class SpaceOracle {
             parts.keepRule.findNeed(location), (long) location.getRecordBytes(), Long::sum);
         StreamState stream = parts.streams.get(location.stream());
         long sequence = location.lastSequence();
-        if (sequence > stream.getTrimmed() && sequence <= stream.getLogged()) {
+        if (sequence > stream.getTrimmed() && sequence <= stream.getDeliveryAppended()) {
           readableBytes += location.getRecordBytes();
         }
       }

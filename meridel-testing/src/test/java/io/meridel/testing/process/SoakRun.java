@@ -126,7 +126,9 @@ class SoakRun {
           softly.check(this::checkAllStable);
           softly.check(() -> assertFlat("live heap", periods, Period::liveHeapKib));
           softly
-              .assertThat(periods.getLast().residentStreamCount() - periods.getFirst().residentStreamCount())
+              .assertThat(
+                  periods.getLast().residentStreamCount()
+                      - periods.getFirst().residentStreamCount())
               .as("added streams, with %d restarts", restartCount.get())
               .isLessThanOrEqualTo((long) MAX_STREAMS_PER_RESTART * restartCount.get());
           softly.check(() -> assertFlat("token size", periods, Period::maxTokenEntries));

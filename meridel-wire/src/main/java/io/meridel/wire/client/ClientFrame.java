@@ -206,7 +206,7 @@ public sealed interface ClientFrame {
    */
   @Tag(50)
   record CheckMove(long id, String currentServer, List<Frontier> cursors) implements ClientFrame {
-    /** A frame has room for only one cursor of the largest size. */
+    /** A frame has space for only one cursor of the largest size. */
     public static final int MAX_CURSOR_COUNT = 1;
   }
 

@@ -68,8 +68,8 @@ public sealed interface ReplicationFrame extends PeerFrame {
   /**
    * The child's progress. The parent may send {@code windowBytes} beyond {@code durable}.
    *
-   * @param kept the part of {@code durable} in which the child accepts the custody that headers
-   *     assign
+   * @param custodySequence the part of {@code durable} in which the child accepts the custody that
+   *     headers assign
    * @param waiting the last sequence number that waits in memory for the child's log, or 0
    * @param leadMillis how far the stream's backlog is ahead of the child's slowest stream
    * @param forwarded whether the progress is not the sender's own, and so proves no copy there
@@ -79,7 +79,7 @@ public sealed interface ReplicationFrame extends PeerFrame {
       long stream,
       long requestId,
       long durable,
-      long kept,
+      long custodySequence,
       long waiting,
       int windowBytes,
       int leadMillis,
@@ -131,7 +131,7 @@ public sealed interface ReplicationFrame extends PeerFrame {
    * Answers a {@link Locate} of the receiver.
    *
    * @param available whether the sender can serve from {@code sequence}, now or when that arrives
-   * @param kept as in {@link Credit}
+   * @param custodySequence as in {@link Credit}
    */
   @Tag(9)
   record Holding(
@@ -142,7 +142,7 @@ public sealed interface ReplicationFrame extends PeerFrame {
       boolean available,
       long received,
       long durable,
-      long kept,
+      long custodySequence,
       Route route,
       boolean slow)
       implements ReplicationFrame {}
@@ -154,7 +154,7 @@ public sealed interface ReplicationFrame extends PeerFrame {
 
   /** A custodian that batch headers name tells the sequencer what it has synced. */
   @Tag(10)
-  record Synced(long stream, long durable, long kept) implements ReplicationFrame {}
+  record Synced(long stream, long durable, long custodySequence) implements ReplicationFrame {}
 
   /**
    * The sender's position in one stream.

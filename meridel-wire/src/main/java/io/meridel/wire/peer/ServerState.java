@@ -6,8 +6,9 @@ import io.meridel.wire.Ids;
  * What a server tells its neighbours in each ping.
  *
  * @param established whether its log belongs to a founded cluster
- * @param freePermille the unpinned share of its log budget, or 0 if it has no room for new sends
- * @param roomKibibytes the space that it has for new sends now, which may be 0 while it frees more
+ * @param freePermille the unpinned share of its log budget, or 0 if it has no space for new sends
+ * @param offeredKibibytes the space that it has for new sends now, which may be 0 while it frees
+ *     more
  * @param syncDelayMillis the longest recent commit, as timed by its disk's thread
  * @param publishRate kibibytes a second from its own clients
  * @param leader the leader of its membership group, or none
@@ -20,7 +21,7 @@ public record ServerState(
     boolean ready,
     boolean established,
     int freePermille,
-    int roomKibibytes,
+    int offeredKibibytes,
     int syncDelayMillis,
     int publishRate,
     long leader,
@@ -39,7 +40,7 @@ public record ServerState(
         ready,
         established,
         freePermille,
-        roomKibibytes,
+        offeredKibibytes,
         syncDelayMillis,
         publishRate,
         Ids.NONE,
