@@ -39,6 +39,7 @@ import picocli.CommandLine.Spec;
       MergeCommand.class,
       ClientsCommand.class,
       SubscribersCommand.class,
+      RetainedCommand.class,
       CopiesCommand.class
     },
     description =

@@ -14,8 +14,12 @@ import io.meridel.wire.message.Header;
 import io.meridel.wire.message.InvalidMessageException;
 import io.meridel.wire.message.MessageBlock;
 import io.meridel.wire.message.MessageBlockBuilder;
+import io.meridel.wire.message.MessageId;
 import io.meridel.wire.message.MessageLimits;
 import io.meridel.wire.message.MessageReader;
+import io.meridel.wire.message.RetainedBlocks;
+import io.meridel.wire.message.RetainedMessage;
+import io.meridel.wire.message.RetainedPage;
 import java.nio.ByteBuffer;
 import java.nio.charset.StandardCharsets;
 import java.util.Arrays;
@@ -101,6 +105,29 @@ class ParserFuzzTest {
                   body -> countReadableMessages(MessageBlock.parseBody(body))))
           .isPositive();
     }
+  }
+
+  @Test
+  void retainedPagesAreCheckedAndNoClientCanSendAnEnvelope() {
+    RetainedMessage message =
+        new RetainedMessage(
+            "a/b",
+            new MessageId(new ProducerId(1, 2), 3),
+            new RetainedMessage.Origin(7, "site", FRONTIER, 5),
+            4,
+            FRONTIER,
+            6,
+            new byte[2],
+            new byte[3]);
+    assertThat(
+            countRejections(
+                RetainedPage.encodeMessages(List.of(message, message)),
+                page -> RetainedPage.decodeMessages(copyBytes(page))))
+        .isPositive();
+    SharedBuffer envelope =
+        RetainedBlocks.createEnvelope(createBlock(), new RetainedBlocks.Context(FRONTIER, 1));
+    assertThatThrownBy(() -> MessageBlock.validate(envelope, 3, MessageLimits.DEFAULT))
+        .isInstanceOf(MalformedDataException.class);
   }
 
   @Test

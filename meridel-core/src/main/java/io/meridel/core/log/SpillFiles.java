@@ -75,6 +75,19 @@ public final class SpillFiles {
         });
   }
 
+  /** Creates a durable file of one block, which counts against the budget from now on. */
+  public void writeBlockFile(long id, byte[] payload, Runnable callback) {
+    long reservedBytes = payload.length + 2L * Integer.BYTES;
+    totalBytes += reservedBytes;
+    writeFile(
+        id,
+        writer -> writer.appendBlock(payload),
+        _ -> {
+          totalBytes -= reservedBytes;
+          callback.run();
+        });
+  }
+
   /** Blocks, on any thread. Returns null if the file is deleted or the block is damaged. */
   public byte @Nullable [] readBlock(long id, long offset) {
     String name = formatName(id);

@@ -11,6 +11,11 @@ public interface RetainedSource {
   RetainedState getLatestState();
 
   /**
+   * Returns whether the state has every delivered message or will get it. Any thread may call this.
+   */
+  boolean isComplete();
+
+  /**
    * Passes to {@code callback}, at once or later, a snapshot that covers what the server has
    * delivered by now. It gets null while the server is not ready, or if the state is incomplete and
    * no peer could supply it.

@@ -59,7 +59,7 @@ public final class RetainedStore implements RetainedSource {
   private Map<ProducerId, Long> baseMarks = Map.of();
 
   private Set<String> changedSubjects = new HashSet<>();
-  private boolean hasBase;
+  private volatile boolean hasBase;
   private boolean baseSaved = true;
   private boolean stalled;
   private boolean applying;
@@ -93,6 +93,11 @@ public final class RetainedStore implements RetainedSource {
   @Override
   public RetainedState getLatestState() {
     return state;
+  }
+
+  @Override
+  public boolean isComplete() {
+    return hasBase;
   }
 
   @Override

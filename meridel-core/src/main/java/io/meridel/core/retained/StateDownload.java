@@ -3,6 +3,7 @@ package io.meridel.core.retained;
 import io.meridel.core.link.Links;
 import io.meridel.core.link.Peer;
 import io.meridel.core.runtime.Context;
+import io.meridel.core.runtime.Timing;
 import io.meridel.wire.Frontier;
 import io.meridel.wire.peer.RetainedFrame.StatePage;
 import io.meridel.wire.peer.RetainedFrame.StateRefusal;
@@ -18,8 +19,9 @@ import org.jspecify.annotations.Nullable;
  * goes beyond the live neighbours only if all of them have an incomplete state.
  */
 final class StateDownload {
-  static final long RETRY_INTERVAL_MICROS = 2 * Context.SECOND;
-  static final int MAX_PAGE_ATTEMPTS = 8;
+  private static final long RETRY_INTERVAL_MICROS = Timing.TRANSFER_TIMEOUT_MICROS;
+  private static final long MAX_PAGE_ATTEMPTS =
+      Timing.LEASE_DURATION_MICROS / RETRY_INTERVAL_MICROS;
 
   private final Context context;
   private final Links links;
@@ -52,7 +54,7 @@ final class StateDownload {
 
   /** Returns whether the source has been silent or finished for a whole transfer's timeout. */
   boolean isExpired() {
-    return context.getAge(requestedAt) > MAX_PAGE_ATTEMPTS * RETRY_INTERVAL_MICROS;
+    return context.getAge(requestedAt) > Timing.LEASE_DURATION_MICROS;
   }
 
   boolean isReceiving() {

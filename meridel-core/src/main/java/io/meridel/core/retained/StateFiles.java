@@ -37,6 +37,7 @@ final class StateFiles {
   private final RetainedBatches batches;
   private final IntPredicate hasReserve;
   private @Nullable Save save;
+  private byte @Nullable [] encodedPage;
   private boolean writing;
   private long lastFileId;
 
@@ -100,8 +101,24 @@ final class StateFiles {
     if (current == null || writing) {
       return;
     }
-    int pageBytes = getPageBytes();
-    if (!current.subjects().hasNext()) {
+    byte[] page = encodedPage;
+    if (page != null) {
+      if ((hasReserve.test(page.length) || isBlockingFloor()) && !isFreeingSpace(page.length)) {
+        writing = true;
+        encodedPage = null;
+        current.result().fileIds().add(++lastFileId);
+        files.writeBlockFile(lastFileId, page, () -> writing = false);
+      }
+    } else if (current.subjects().hasNext()) {
+      writing = true;
+      int pageBytes = getPageBytes();
+      files.submitTask(
+          () -> StatePages.encodePage(current.subjects(), pageBytes),
+          encoded -> {
+            encodedPage = encoded;
+            writing = false;
+          });
+    } else {
       writing = true;
       batches.applyEvent(current.result());
       journal.append(
@@ -111,15 +128,6 @@ final class StateFiles {
             writing = false;
             save = null;
           });
-    } else if ((hasReserve.test(pageBytes) || isBlockingFloor()) && !isFreeingSpace(pageBytes)) {
-      writing = true;
-      current.result().fileIds().add(++lastFileId);
-      // A write is repeated on a full disk, so it must not consume the subjects itself.
-      files.submitTask(
-          () -> StatePages.encodePage(current.subjects(), pageBytes),
-          page ->
-              files.writeFile(
-                  lastFileId, writer -> writer.appendBlock(page), _ -> writing = false));
     }
   }
 

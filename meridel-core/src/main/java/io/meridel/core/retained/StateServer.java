@@ -2,6 +2,7 @@ package io.meridel.core.retained;
 
 import io.meridel.core.link.Peer;
 import io.meridel.core.runtime.Context;
+import io.meridel.core.runtime.Timing;
 import io.meridel.wire.Frontier;
 import io.meridel.wire.message.RetainedMessage;
 import io.meridel.wire.peer.Lane;
@@ -57,6 +58,7 @@ final class StateServer {
     }
     StatePage last = transfer.lastPage;
     if (last != null && last.pageIndex() == request.pageIndex()) {
+      transfer.usedAt = context.getNow();
       peer.send(Lane.BACKLOG, last);
     } else if (last != null && last.pageIndex() + 1 == request.pageIndex()) {
       sendNextPage(peer, transfer, request.pageIndex());
@@ -70,10 +72,7 @@ final class StateServer {
     }
     transfersByPeer
         .values()
-        .removeIf(
-            transfer ->
-                context.getAge(transfer.usedAt)
-                    > StateDownload.MAX_PAGE_ATTEMPTS * StateDownload.RETRY_INTERVAL_MICROS);
+        .removeIf(transfer -> context.getAge(transfer.usedAt) > Timing.LEASE_DURATION_MICROS);
   }
 
   private void sendNextPage(Peer peer, Transfer transfer, int index) {

@@ -61,7 +61,7 @@ public record SessionConfig(
    * Both sides of a split can fill the quota. The files hold up to three times the state while they
    * are rewritten.
    */
-  private static long computeRetainedQuota(Settings settings) {
+  public static long computeRetainedQuota(Settings settings) {
     return Math.min(
         settings.retainedQuota().bytes(),
         Math.min(settings.logBudget().bytes() / 16, Runtime.getRuntime().maxMemory() / 4));

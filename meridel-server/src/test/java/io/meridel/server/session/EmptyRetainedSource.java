@@ -16,6 +16,11 @@ final class EmptyRetainedSource implements RetainedSource {
   }
 
   @Override
+  public boolean isComplete() {
+    return true;
+  }
+
+  @Override
   public void requestSnapshot(Consumer<@Nullable RetainedSnapshot> callback) {
     callback.accept(new RetainedSnapshot(RetainedState.EMPTY, Frontier.EMPTY));
   }

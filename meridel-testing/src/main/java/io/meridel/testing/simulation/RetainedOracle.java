@@ -26,7 +26,7 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * Checks snapshots of the retained state against the {@link RetainedModel}, and the final state
- * against what the clients knew. It must exist before the first server starts.
+ * against what the clients knew. It must exist before the first batch is sealed.
  */
 final class RetainedOracle {
   private static final int MAX_RETAINED_PAYLOAD_BYTES = 300;

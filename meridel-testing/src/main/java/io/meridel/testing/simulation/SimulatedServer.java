@@ -146,6 +146,17 @@ public final class SimulatedServer {
             });
   }
 
+  /** Stops the server and inverts a bit in its oldest file of the retained state. */
+  public void damageRetainedFile() {
+    kill();
+    String name =
+        disk.listFiles().keySet().stream()
+            .filter(file -> file.endsWith(".retained"))
+            .findFirst()
+            .orElseThrow();
+    disk.flipBit(name, Long.BYTES, 0);
+  }
+
   /** Lets another program take all free space of the file system until the result is run. */
   public Runnable fillDisk() {
     if (process == null) {
