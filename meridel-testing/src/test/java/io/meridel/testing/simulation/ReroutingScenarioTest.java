@@ -167,6 +167,52 @@ class ReroutingScenarioTest {
     scenario.checkLatency(clients, scenario.getSubscribers(others), interval, 1000);
   }
 
+  /** The link stays up, so only later batches show the gap. There is no third site to ask. */
+  @ParameterizedTest
+  @ValueSource(ints = {1, 5})
+  void gatewayFetchesDroppedBatchesAgain(int droppedCount) {
+    Scenario scenario = createScenario(2, 16 << 20);
+    Simulation simulation = scenario.simulation;
+    List<SimulatedClient> clients = scenario.startTraffic(simulation.getSite(1), 25);
+    scenario.runFor(2 * SECOND);
+    SimulatedServer gateway = findGateways(simulation.getSite(2)).getFirst();
+    List<PeerFrame> droppedFrames = new ArrayList<>();
+    scenario.network.dropFrames(
+        (server, frame) ->
+            server.equals(gateway)
+                && frame instanceof ReplicationFrame.Transfer
+                && droppedFrames.size() < droppedCount
+                && droppedFrames.add(frame));
+    Scenario.Interval interval = scenario.runFor(2 * SECOND);
+    scenario.finish();
+
+    assertThat(droppedFrames).hasSize(droppedCount);
+    List<SimulatedSubscriber> receivers = scenario.getSubscribers(simulation.getSite(2));
+    assertThat(scenario.computeLatencyMillis(clients, receivers, interval, 1)).isLessThan(700);
+    assertThat(findGateways(simulation.getSite(2))).containsExactly(gateway);
+  }
+
+  /** No later batch shows the gap, so the request is repeated after its timeout of 1.5 s. */
+  @Test
+  void gatewayFetchesDroppedLastBatchAgain() {
+    Scenario scenario = createScenario(2, 16 << 20);
+    Simulation simulation = scenario.simulation;
+    SimulatedClient client = simulation.addClient(scenario.getServer("site1-1"));
+    scenario.waitForDelivery(client.publish(), simulation.getServers(), SECOND);
+    SimulatedServer gateway = findGateways(simulation.getSite(2)).getFirst();
+    Runnable resume =
+        scenario.network.dropFrames(
+            (server, frame) ->
+                server.equals(gateway) && frame instanceof ReplicationFrame.Transfer);
+    SentMessage message = client.publish();
+    scenario.runFor(200 * MILLISECOND);
+    resume.run();
+
+    assertThat(scenario.hasReceived(scenario.getSubscriber(gateway), message)).isFalse();
+    scenario.waitForDelivery(message, simulation.getServers(), 2 * SECOND);
+    scenario.finish();
+  }
+
   /** For a moment both fetch from the other site, and each needs the other's copy to deliver. */
   @ParameterizedTest
   @ValueSource(strings = {"site2-1", "site2-2"})
