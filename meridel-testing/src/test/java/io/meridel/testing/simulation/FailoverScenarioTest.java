@@ -113,7 +113,9 @@ class FailoverScenarioTest {
     AtomicLong sitePingMicros = trackSitePings(faultyServer);
     List<List<String>> victimRoleSamples = new ArrayList<>();
     List<List<String>> linkedRoleSamples = new ArrayList<>();
-    for (int index = 0; index < 25; index++) {
+    // With jitter, only about one sample in ten has a link in the site.
+    int sampleCount = degradation == Degradation.JITTER ? 150 : 25;
+    for (int index = 0; index < sampleCount; index++) {
       scenario.runFor(200 * MILLISECOND);
       victimRoleSamples.add(faultyServer.getStatus().roles());
       if (simulation.getNowMicros() - sitePingMicros.get() < 400 * MILLISECOND) {
@@ -143,7 +145,7 @@ class FailoverScenarioTest {
         .as("samples as a gateway despite a link in its site")
         .hasSizeLessThanOrEqualTo(
             degradation == Degradation.JITTER ? linkedRoleSamples.size() / 5 : 0);
-    assertThat(viewCount).as("view changes in 20 s").isLessThanOrEqualTo(6);
+    assertThat(viewCount).as("view changes during the fault").isLessThanOrEqualTo(6);
   }
 
   /**
