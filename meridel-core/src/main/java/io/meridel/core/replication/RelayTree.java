@@ -19,8 +19,9 @@ import org.jspecify.annotations.Nullable;
  *
  * <p>Each stream rotates the order of the site's servers by another offset. The offsets are evenly
  * spaced, so each server is interior in half of the trees. The root is the sequencer, or else the
- * gateway. The other sites fetch from different leaves of the tree in the stream's site, each
- * through a gateway that has a link to its leaf, whatever the sizes of the two sites.
+ * gateway. The other sites fetch from different leaves of the tree in the stream's site. A gateway
+ * opens a link to its leaf, unless they are counterparts, as they mostly are in sites of equal
+ * size.
  *
  * <p>Positions follow from the roster. An interior server that is not serving swaps with a leaf, so
  * it moves only a few children, and nobody gets more while half of the site serves. See
@@ -33,9 +34,6 @@ import org.jspecify.annotations.Nullable;
  */
 record RelayTree(long parent, String originSite, long root, int index, int depth) {
   static final RelayTree NONE = new RelayTree(Ids.NONE, "", Ids.NONE, 0, 0);
-
-  /** Any number of consecutive multiples of this, modulo 1, are spread almost evenly. */
-  private static final double GOLDEN_RATIO = 0.6180339887;
 
   static RelayTree compute(Context context, Links links, StreamState stream) {
     long self = context.getSelfId();
@@ -52,14 +50,16 @@ record RelayTree(long parent, String originSite, long root, int index, int depth
     }
     double offset = computeOffset(roster, stream);
     int rotation = (int) (offset * order.size());
-    List<Long> originMembers = roster.getSiteMembers(stream.getSite());
+    List<String> sites = List.copyOf(roster.getSites());
     long source = Ids.NONE;
-    if (!site.equals(stream.getSite()) && !originMembers.isEmpty()) {
-      source = selectSource(roster, stream, site, fanout);
-      // Two servers are linked if their ranks are equal modulo the size of the smaller site.
-      int size = Math.min(originMembers.size(), order.size());
-      rotation += originMembers.indexOf(source) % size - rotation % size;
-      rotation -= rotation >= order.size() ? size : 0;
+    if (!site.equals(stream.getSite()) && sites.contains(stream.getSite())) {
+      // The stream's site needs no slot, so the last site takes that one.
+      int slot = sites.indexOf(site);
+      boolean hasOwnSlot = slot >= 0 && slot < sites.size() - 1;
+      source =
+          selectSource(roster, stream, hasOwnSlot ? slot : sites.indexOf(stream.getSite()), fanout);
+      // The same shift for all streams keeps their rotations evenly spaced.
+      rotation += computeSlotIndex(hasOwnSlot ? slot : 0, order.size(), fanout);
     }
     Collections.rotate(order, -rotation);
     Peer sequencer = links.find(stream.getSequencer());
@@ -87,29 +87,33 @@ record RelayTree(long parent, String originSite, long root, int index, int depth
         : new RelayTree(parent, "", order.getFirst(), index, depth);
   }
 
-  /** Returns the preferred parent. A gateway whose source is unfit takes its link to that site. */
+  /**
+   * Returns the preferred parent. A gateway keeps a link to its source open, and takes any link to
+   * that site while the source is unfit.
+   */
   @Nullable Peer findParent(Links links) {
-    Peer peer = links.find(parent);
+    Peer peer = originSite.isEmpty() ? links.find(parent) : links.require(parent);
     return originSite.isEmpty() || (peer != null && Links.isHealthy(peer))
         ? peer
         : links.findSiteLink(originSite);
   }
 
-  /** Returns the server of the stream's site from which {@code site} fetches. */
-  private static long selectSource(Roster roster, StreamState stream, String site, int fanout) {
+  /** Returns the server of the stream's site that supplies the site with {@code slot}. */
+  private static long selectSource(Roster roster, StreamState stream, int slot, int fanout) {
     List<Long> order = new ArrayList<>(roster.getSiteMembers(stream.getSite()));
     Collections.rotate(order, -(int) (computeOffset(roster, stream) * order.size()));
     Collections.swap(order, 0, Math.max(0, order.indexOf(stream.getSequencer())));
-    List<String> otherSites = new ArrayList<>(roster.getSites());
-    otherSites.remove(stream.getSite());
-    int slot = Math.max(0, otherSites.indexOf(site));
-    int interiorCount = Math.ceilDiv(order.size() - 1, fanout);
-    int leafCount = order.size() - interiorCount;
+    return order.get(computeSlotIndex(slot, order.size(), fanout));
+  }
+
+  /** Returns the index of the parent of {@code slot} in a tree of {@code serverCount} servers. */
+  private static int computeSlotIndex(int slot, int serverCount, int fanout) {
+    int interiorCount = Math.ceilDiv(serverCount - 1, fanout);
+    int leafCount = serverCount - interiorCount;
     // Once each leaf has as many children as an interior server, all servers take turns.
-    return order.get(
-        slot < fanout * leafCount
-            ? interiorCount + slot % leafCount
-            : order.size() - 1 - (slot - fanout * leafCount + 1) % order.size());
+    return slot < fanout * leafCount
+        ? interiorCount + slot % leafCount
+        : serverCount - 1 - (slot - fanout * leafCount + 1) % serverCount;
   }
 
   /**
@@ -145,7 +149,9 @@ record RelayTree(long parent, String originSite, long root, int index, int depth
         roster.getSiteMembers(stream.getSite()).stream()
             .filter(server -> Roster.computeSequencerOrder(server) < priority)
             .count();
-    return (sequencerIndex * GOLDEN_RATIO
+    // The van der Corput sequence 0, 1/2, 1/4, 3/4, ... gives each pair of sequencers trees whose
+    // interior servers are disjoint.
+    return ((Long.reverse(sequencerIndex) >>> 1) / 0x1p63
             + (double) Stripes.decodeIndex(stream.getId()) / Stripes.MAX_COUNT
             + (sites.indexOf(stream.getSite()) + 1.0) / Math.max(1, sites.size()))
         % 1;

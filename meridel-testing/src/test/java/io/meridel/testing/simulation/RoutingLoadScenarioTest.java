@@ -3,54 +3,46 @@ package io.meridel.testing.simulation;
 import static io.meridel.testing.simulation.EventQueue.SECOND;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.meridel.core.roster.Roster;
 import io.meridel.wire.peer.Lane;
-import java.util.ArrayList;
-import java.util.Collections;
+import java.util.Comparator;
 import java.util.List;
 import java.util.Locale;
 import java.util.Map;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.condition.EnabledIfSystemProperty;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 
 /** The bytes and frames that replication costs. */
 class RoutingLoadScenarioTest {
-  /** Two sites have 23 servers and twelve have 2. The first site sends half of all bytes. */
+  private static final int PAYLOAD_BYTES = 6000;
+  private static final int MESSAGE_RATE = 5;
+
   @ParameterizedTest
   @ValueSource(ints = {4, 6})
   void noServerSendsMuchMoreThanItReceives(int hotStreamCount) {
-    List<Integer> siteSizes = new ArrayList<>(List.of(23, 23));
-    siteSizes.addAll(Collections.nCopies(12, 2));
-    Settings settings = new Settings(siteSizes);
-    settings.streamPerServer = true;
-    settings.maxSegmentBytes = 4 << 20;
-    Scenario scenario = new Scenario(settings);
-    Simulation simulation = scenario.simulation;
-    int payloadBytes = 6000;
-    for (int site = 2; site <= siteSizes.size(); site++) {
-      scenario.startTraffic(simulation.getSite(site).getFirst(), 5, 1, payloadBytes);
-    }
-    for (SimulatedServer server : simulation.getSite(1).subList(0, hotStreamCount)) {
-      scenario.startTraffic(server, 5, 1, 13 * payloadBytes / hotStreamCount);
-    }
-    scenario.runFor(SECOND);
-    TrafficStatistics statistics = scenario.network.getStatistics();
-    statistics.startMeasurement();
-    scenario.runFor(SECOND);
+    assertThat(measureSendRatio("23 23 2 2 2 2 2 2 2 2 2 2 2 2", hotStreamCount))
+        .isBetween(1.0, 1.5);
+  }
 
-    long maxSentBytes =
-        simulation.getServers().stream()
-            .mapToLong(server -> statistics.getSentBytes(server, Lane.LIVE))
-            .max()
-            .orElseThrow();
-    double ratio = maxSentBytes / (5.0 * 26 * payloadBytes);
-    System.out.printf(
-        Locale.ROOT,
-        "%d hot streams: a server sends up to %.2f times the payload%n",
-        hotStreamCount,
-        ratio);
-    assertThat(ratio).isBetween(1.0, 1.5);
+  @ParameterizedTest
+  @ValueSource(
+      strings = {
+        "23 23 2 2 2 2 2 2 2 2 2 2 2 2",
+        "23 5 5 5 5 5 5 5 5 5 5 5 5 5",
+        "23 40 12 12 8 8 6 5 5 4 3 3 2 2",
+        "23 23 23 23 23 23 23 23 23 23 23 23 23 23"
+      })
+  @EnabledIfSystemProperty(named = "meridel.scale", matches = "true")
+  void sendRatioIsBoundedForAnySiteSizes(String siteSizes) {
+    // An interior server sends a stream twice, which is already 1 for a stream of half of all
+    // bytes.
+    assertThat(measureSendRatio(siteSizes, 1)).isBetween(1.0, 1.6);
+    for (int hotStreamCount : List.of(5, 10)) {
+      assertThat(measureSendRatio(siteSizes, hotStreamCount)).isBetween(1.0, 1.5);
+    }
   }
 
   @Test
@@ -83,6 +75,47 @@ class RoutingLoadScenarioTest {
     assertThat(countFrames(scenario, "Fetch", "Locate", "Resend")).isZero();
     scenario.network.setPathDelay((source, target) -> 0);
     scenario.finish();
+  }
+
+  /**
+   * Returns the highest ratio of a server's sent bytes to the payload. The first of 14 sites sends
+   * half of all bytes. The clients use the servers that a site selects as its sequencers.
+   */
+  private static double measureSendRatio(String siteSizes, int hotStreamCount) {
+    Settings settings =
+        new Settings(Stream.of(siteSizes.split(" ")).map(Integer::valueOf).toList());
+    settings.streamPerServer = true;
+    settings.maxSegmentBytes = 4 << 20;
+    Scenario scenario = new Scenario(settings);
+    Simulation simulation = scenario.simulation;
+    for (int site = 14; site >= 1; site--) {
+      int payloadBytes = site == 1 ? 13 * PAYLOAD_BYTES / hotStreamCount : PAYLOAD_BYTES;
+      simulation.getSite(site).stream()
+          .sorted(
+              Comparator.comparingLong(
+                  server -> Roster.computeSequencerOrder(server.getInfo().computeId())))
+          .limit(site == 1 ? hotStreamCount : 1)
+          .forEach(server -> scenario.startTraffic(server, MESSAGE_RATE, 1, payloadBytes));
+    }
+    // A gateway fetches from its counterpart too, for 1.5 s after the link to its source opens.
+    scenario.runFor(2 * SECOND);
+    TrafficStatistics statistics = scenario.network.getStatistics();
+    statistics.startMeasurement();
+    scenario.runFor(SECOND);
+
+    long maxSentBytes =
+        simulation.getServers().stream()
+            .mapToLong(server -> statistics.getSentBytes(server, Lane.LIVE))
+            .max()
+            .orElseThrow();
+    double ratio = maxSentBytes / (26.0 * MESSAGE_RATE * PAYLOAD_BYTES);
+    System.out.printf(
+        Locale.ROOT,
+        "sites of %s, %d hot streams: a server sends up to %.2f times the payload%n",
+        siteSizes,
+        hotStreamCount,
+        ratio);
+    return ratio;
   }
 
   private static void startTrafficInEachSite(Scenario scenario, int siteCount, int rate) {
