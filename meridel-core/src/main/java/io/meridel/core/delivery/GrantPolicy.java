@@ -57,7 +57,9 @@ public final class GrantPolicy {
 
   /** Notes whether only a grant blocks the next batch of {@code stream}. */
   void setAwaitingGrant(StreamState stream, boolean awaiting) {
-    awaitedAt = awaiting ? context.getNow() : awaitedAt;
+    if (awaiting && stream.getGranted() < stream.getDurable()) {
+      awaitedAt = context.getNow();
+    }
     if (awaiting || !stream.isSideStream()) {
       activeGrants.add(getStreamGrant(stream));
     } else {
@@ -141,7 +143,7 @@ public final class GrantPolicy {
         usedRate,
         lag,
         feedbackDelay,
-        context.getAge(Math.min(limitedAt, awaitedAt)) < feedbackDelay);
+        context.getAge(awaitedAt) < feedbackDelay);
   }
 
   private void sampleGrowth() {

@@ -4,12 +4,13 @@ import static io.meridel.core.runtime.Context.MILLISECOND;
 import static io.meridel.core.runtime.Context.SECOND;
 
 import io.meridel.core.link.Links;
+import io.meridel.core.runtime.DelayController;
 import java.util.ArrayDeque;
 
 /**
  * Limits the backlog's work that is granted and that the slowest live subscriber has not processed.
  * Its one signal is that subscriber's lag. A subscriber that stops therefore stops the grant at
- * once, and a window that is too large causes a bounded lag. See journal/merge-speed.md.
+ * once, and a window that is too large causes a bounded lag. See journal/backlog-limits.md.
  */
 final class GrantWindow {
   private static final long MIN_TARGET_LAG_MICROS = 40 * MILLISECOND;
@@ -24,19 +25,14 @@ final class GrantWindow {
   private static final double BASELINE_FALL_SECONDS = 2;
   private static final double INITIAL_WORK = 768 << 10;
   private static final double MIN_WORK = 64 << 10;
-  private static final int FEEDBACK_DELAYS_BEFORE_SLOW_START = 2;
   private static final double MAX_WINDOWS_PER_FEEDBACK_DELAY = 2;
-
-  /** After a lag the gain returns gradually, since doubling near the limit would oscillate. */
-  private static final double FEEDBACK_DELAYS_TO_FULL_GAIN = 8;
-
-  private static final long LONG_AGO = Long.MIN_VALUE / 2;
 
   private record Delivery(long timeMicros, double work) {}
 
   /** The deliveries that the slowest subscriber has not reached. */
   private final ArrayDeque<Delivery> queuedDeliveries = new ArrayDeque<>();
 
+  private final DelayController controller = new DelayController();
   private double queuedWork;
 
   /** The granted work that is not delivered. It is negative after a batch that exceeded it. */
@@ -44,14 +40,13 @@ final class GrantWindow {
 
   private double windowWork = INITIAL_WORK;
   private double baselineLagMicros;
-  private long slowStartAt = LONG_AGO;
   private long updatedAt;
 
   /**
    * Takes a sample outside a merge. Its lag is the baseline, which no slower merge could remove.
    */
   void recordBaseline(long lagMicros, double seconds) {
-    slowStartAt = LONG_AGO;
+    controller.reset();
     double change = Math.clamp(lagMicros, 0, MAX_BASELINE_LAG_MICROS) - baselineLagMicros;
     baselineLagMicros +=
         change * seconds / (change > 0 ? BASELINE_RISE_SECONDS : BASELINE_FALL_SECONDS);
@@ -73,17 +68,8 @@ final class GrantWindow {
     double processedWork = updateQueue(now, deliveredWork, lagMicros);
     double targetMicros =
         Math.max(MIN_TARGET_LAG_MICROS, TARGET_LAG_PER_FEEDBACK_DELAY * feedbackMicros);
-    double addedLagMicros = lagMicros - baselineLagMicros;
-    if (addedLagMicros > targetMicros / 2) {
-      slowStartAt = now + FEEDBACK_DELAYS_BEFORE_SLOW_START * feedbackMicros;
-    }
-    double gain = (targetMicros - addedLagMicros) / (feedbackMicros + lagMicros);
-    if (now >= slowStartAt) {
-      gain =
-          Math.max(
-              gain,
-              Math.min(1, (now - slowStartAt) / (FEEDBACK_DELAYS_TO_FULL_GAIN * feedbackMicros)));
-    }
+    double gain =
+        controller.computeGain(now, lagMicros - baselineLagMicros, targetMicros, feedbackMicros);
     // An unused window is unproven, and would cause a burst when another limit is lifted.
     double provenWork = Math.max(INITIAL_WORK, 2 * workPerSecond * feedbackMicros / SECOND);
     windowWork =

@@ -1,14 +1,12 @@
 package io.meridel.core.delivery;
 
+import io.meridel.core.runtime.DelayController;
 import io.meridel.core.stream.StreamState;
 
 /** This server's grant of one stream, as a position in the stream's {@link WorkIndex}. */
 final class StreamGrant {
   /** The minimum rate must hold even when busy members take longer than the feedback delay. */
   private static final double REQUIRED_LEAD = 3;
-
-  /** Ends a merge within twice the split's duration, however the subscribers lag. */
-  private static final double MIN_RATE_TO_GROWTH = 1.5;
 
   private static final double USED_RATE_SECONDS = 0.3;
 
@@ -77,7 +75,7 @@ final class StreamGrant {
     return stream.isSideStream()
         ? 0
         : Math.max(
-            MIN_RATE_TO_GROWTH * growthPerSecond,
+            DelayController.MIN_RATE_TO_GROWTH * growthPerSecond,
             growthPerSecond + (stream.getKnown() - stream.getDelivered()) / seconds);
   }
 

@@ -4,6 +4,7 @@ import static io.meridel.core.runtime.Context.MILLISECOND;
 import static io.meridel.core.runtime.Context.SECOND;
 
 import io.meridel.core.link.Links;
+import io.meridel.core.runtime.DelayController;
 import io.meridel.core.runtime.SyncDelay;
 import java.util.Map;
 
@@ -20,23 +21,16 @@ final class BacklogCreditPool {
   private static final double MIN_BYTES = 1 << 20;
   private static final double INITIAL_BYTES = 4 << 20;
   private static final double MAX_BYTES = 64 << 20;
-  private static final double GROWTH_PER_TICK = 1.05;
-  private static final double SLOW_START_GROWTH_PER_TICK = 1.2;
-  private static final int TICKS_BEFORE_SLOW_START = 25;
-  private static final double DECAY_PER_TICK = 0.85;
-
   private static final double RATE_WEIGHT_PER_TICK = 0.2;
 
   /** The time in which the parent reads and sends a batch, and the credit returns. */
   private static final long TRANSFER_DELAY = 80 * MILLISECOND;
 
-  private static final double MIN_TRANSFER_TO_GROWTH_RATIO = 1.25;
-
   /** The highest sequence numbers of a stream that are known to exist, and that have arrived. */
   record Progress(long known, long received) {}
 
   private final SyncDelay syncDelay;
-  private long uncongestedTickCount;
+  private final DelayController controller = new DelayController();
   private long tickPosition;
   private double bytesPerTick;
   private Map<Long, Progress> sampledProgress = Map.of();
@@ -50,10 +44,13 @@ final class BacklogCreditPool {
     this.syncDelay = syncDelay;
   }
 
-  void tick(boolean receivingBacklog, long appendedPosition) {
+  /** {@code roundTrip} is the longest one to a parent that sends backlog. */
+  void tick(long now, boolean receivingBacklog, long appendedPosition, long roundTrip) {
     stalled = syncDelay.getLatestDelay() > STALL_DELAY;
     if (receivingBacklog) {
       syncDelay.markBacklog();
+    } else {
+      controller.reset();
     }
     bytesPerTick += RATE_WEIGHT_PER_TICK * (appendedPosition - tickPosition - bytesPerTick);
     tickPosition = appendedPosition;
@@ -62,12 +59,14 @@ final class BacklogCreditPool {
         Math.max(
             INITIAL_BYTES,
             bytesPerTick * (syncDelay.computeTarget() + TRANSFER_DELAY) / Links.TICK_INTERVAL);
-    uncongestedTickCount = syncDelay.computeExcess() > 0 ? 0 : uncongestedTickCount + 1;
-    double growth =
-        uncongestedTickCount > TICKS_BEFORE_SLOW_START
-            ? SLOW_START_GROWTH_PER_TICK
-            : GROWTH_PER_TICK;
-    double factor = uncongestedTickCount == 0 ? DECAY_PER_TICK : growth;
+    double feedbackDelay = (double) TRANSFER_DELAY + roundTrip;
+    double gain =
+        controller.computeGain(
+            now,
+            (double) syncDelay.computeAddedDelay(),
+            (double) syncDelay.computeMargin(),
+            feedbackDelay);
+    double factor = 1 + gain * Links.TICK_INTERVAL / feedbackDelay;
     windowBytes = Math.clamp(Math.min(windowBytes * factor, provenBytes), minBytes, MAX_BYTES);
     congested = windowBytes < Math.min(provenBytes, MAX_BYTES);
   }
@@ -90,7 +89,7 @@ final class BacklogCreditPool {
       receivedCount += entry.getValue().received() - previous.received();
     }
     double factor =
-        Math.clamp(MIN_TRANSFER_TO_GROWTH_RATIO * grownCount / Math.max(1, receivedCount), 0.5, 4);
+        Math.clamp(DelayController.MIN_RATE_TO_GROWTH * grownCount / Math.max(1, receivedCount), 0.5, 4);
     minBytes = Math.clamp(minBytes * factor, MIN_BYTES, MAX_BYTES);
     sampledAt = now;
     sampledProgress = progressByStream;

@@ -35,6 +35,7 @@ final class ReadAhead {
   /** The bytes that the horizon passed in about the last {@link #DURATION}. */
   private double recentBytes;
 
+  private double recentAppendedBytes;
   private int leadMillis;
 
   void recordAppend(int length, long batchTimestampMillis) {
@@ -45,6 +46,7 @@ final class ReadAhead {
       marks.add(new Mark(timestampMillis, appendedBytes));
     }
     appendedBytes += length;
+    recentAppendedBytes += length;
   }
 
   /**
@@ -59,6 +61,7 @@ final class ReadAhead {
     }
     long offset = marks.isEmpty() ? appendedBytes : marks.element().offset();
     recentBytes = recentBytes * Math.exp(-(double) elapsed / DURATION) + (offset - passedBytes);
+    recentAppendedBytes *= Math.exp(-(double) elapsed / SECOND);
     passedBytes = offset;
     leadMillis =
         (int)
@@ -72,6 +75,11 @@ final class ReadAhead {
 
   long getAppendedBytes() {
     return appendedBytes;
+  }
+
+  /** Returns the bytes that were appended in about the last second. */
+  double getRecentAppendedBytes() {
+    return recentAppendedBytes;
   }
 
   boolean hasShortLead() {

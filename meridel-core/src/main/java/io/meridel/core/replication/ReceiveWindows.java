@@ -7,6 +7,7 @@ import io.meridel.core.runtime.SyncDelay;
 import io.meridel.core.stream.StreamState;
 import java.util.Collection;
 import java.util.HashMap;
+import java.util.List;
 import java.util.Map;
 
 /** Sizes the credit of each fetch, by what the disk and the log can take. */
@@ -14,6 +15,11 @@ final class ReceiveWindows {
   private static final int MAX_WINDOW_BYTES = 32 << 20;
   private static final int MAX_SITE_WINDOW_BYTES = 16 << 20;
   private static final long MAX_UNSYNCED_BYTES = 64 << 20;
+  private static final double EQUAL_SHARE_WEIGHT = 0.25;
+
+  /** A stream with this lead gets half the share of one that delivery waits for. */
+  private static final double HALF_SHARE_LEAD_MILLIS = 500;
+
   private static final long MIN_HELD_BYTES = 1 << 20;
   private static final long MAX_HELD_BYTES = 4L << 30;
 
@@ -24,7 +30,8 @@ final class ReceiveWindows {
 
   private final BacklogCreditPool creditPool;
   private int fetchCount;
-  private int backlogFetchCount;
+  private double equalWeight = 1;
+  private double totalWeight;
   private long tickedAt;
 
   ReceiveWindows(Context context, SyncDelay syncDelay, Deliverer deliverer, ReserveGate gate) {
@@ -39,10 +46,18 @@ final class ReceiveWindows {
 
   /** {@code backlogFetches} are those of the {@code openCount} fetches that lack backlog. */
   void tick(Collection<StreamFetch> backlogFetches, int openCount) {
-    creditPool.tick(backlogFetchCount > 0, context.getLog().getAppendedPosition());
+    List<StreamFetch> receiving =
+        backlogFetches.stream().filter(StreamFetch::isReceivingBacklog).toList();
+    creditPool.tick(
+        context.getNow(),
+        !receiving.isEmpty(),
+        context.getLog().getAppendedPosition(),
+        receiving.stream()
+            .mapToLong(fetch -> fetch.getRequest().getParentRoundTrip())
+            .max()
+            .orElse(0));
     long horizonMillis =
-        backlogFetches.stream()
-            .filter(StreamFetch::isReceivingBacklog)
+        receiving.stream()
             .mapToLong(fetch -> fetch.getRequest().getReadAhead().getTimestampMillis())
             .min()
             .orElse(Long.MAX_VALUE);
@@ -60,7 +75,14 @@ final class ReceiveWindows {
       }
     }
     fetchCount = openCount;
-    backlogFetchCount = backlogProgress.size();
+    equalWeight =
+        1
+            + EQUAL_SHARE_WEIGHT
+                * receiving.stream()
+                    .mapToDouble(fetch -> fetch.getRequest().getReadAhead().getRecentAppendedBytes())
+                    .average()
+                    .orElse(0);
+    totalWeight = receiving.stream().mapToDouble(this::computeWeight).sum();
     creditPool.sampleProgress(context.getNow(), backlogProgress);
     tickedAt = context.getNow();
   }
@@ -89,6 +111,13 @@ final class ReceiveWindows {
     return diskBehind || gate.hasWaiting(stream) ? 0 : Math.clamp(freeBytes, 0, MAX_WINDOW_BYTES);
   }
 
+  /** Streams differ in rate, so a share follows recent use, and shrinks as the lead grows. */
+  private double computeWeight(StreamFetch fetch) {
+    ReadAhead readAhead = fetch.getRequest().getReadAhead();
+    return (equalWeight + readAhead.getRecentAppendedBytes())
+        / (1 + readAhead.getLeadMillis() / HALF_SHARE_LEAD_MILLIS);
+  }
+
   /** Held backlog cannot be freed, so it must leave most of the log's space to live traffic. */
   private long computeBacklogBytes(StreamFetch fetch) {
 
@@ -98,8 +127,9 @@ final class ReceiveWindows {
       // Any credit admits a whole batch, which is an equal share of a small window.
       return 0;
     }
-    int count = Math.max(1, backlogFetchCount);
-    long diskBytes = creditPool.computeBytes(fetch.getRequest().getParentRoundTrip()) / count;
+    double weight = computeWeight(fetch);
+    double share = weight / Math.max(weight, totalWeight);
+    long diskBytes = (long) (share * creditPool.computeBytes(fetch.getRequest().getParentRoundTrip()));
     return Math.min(diskBytes, gate.computeBacklogCreditBytes(fetch.getStream()));
   }
 }

@@ -41,9 +41,13 @@ public final class SyncDelay {
     }
   }
 
-  /** Returns the wait that backlog may cause: about twice the baseline. */
+  /** Returns the wait that backlog may add: about as much as the baseline. */
+  public long computeMargin() {
+    return Math.clamp((long) baselineDelay, MIN_MARGIN, MAX_MARGIN);
+  }
+
   public long computeTarget() {
-    return (long) baselineDelay + Math.clamp((long) baselineDelay, MIN_MARGIN, MAX_MARGIN);
+    return (long) baselineDelay + computeMargin();
   }
 
   public boolean isAboveTarget() {
@@ -54,8 +58,13 @@ public final class SyncDelay {
     return latestDelay;
   }
 
-  /** Returns by how much the lowest of the last few samples exceeds the target. */
+  /** Returns by how much the lowest of the last few samples exceeds the baseline. */
+  public long computeAddedDelay() {
+    return Math.max(0, Arrays.stream(recentDelays).min().orElseThrow() - (long) baselineDelay);
+  }
+
+  /** Returns by how much the added delay exceeds the margin. */
   public long computeExcess() {
-    return Math.max(0, Arrays.stream(recentDelays).min().orElseThrow() - computeTarget());
+    return Math.max(0, computeAddedDelay() - computeMargin());
   }
 }

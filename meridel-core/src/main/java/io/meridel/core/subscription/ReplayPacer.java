@@ -1,12 +1,12 @@
 package io.meridel.core.subscription;
 
+import io.meridel.core.runtime.DelayController;
+
 /**
  * Limits one subscription that reads history, while its reads delay the server's syncs. It may
  * still read faster than messages are delivered, so that it reaches the head.
  */
 final class ReplayPacer {
-  private static final double MIN_READ_TO_DELIVERY_RATIO = 1.25;
-
   /** Bounds both the unused allowance and the wait after a large batch. */
   private static final double DECAY_PER_TICK = 0.9;
 
@@ -25,6 +25,6 @@ final class ReplayPacer {
   void update(boolean newLimited, long deliveredCount) {
     limited = newLimited;
     allowedMessageCount =
-        1 + MIN_READ_TO_DELIVERY_RATIO * deliveredCount + DECAY_PER_TICK * allowedMessageCount;
+        1 + DelayController.MIN_RATE_TO_GROWTH * deliveredCount + DECAY_PER_TICK * allowedMessageCount;
   }
 }
