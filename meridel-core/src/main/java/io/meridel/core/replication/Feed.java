@@ -5,6 +5,7 @@ import static io.meridel.core.runtime.Context.SECOND;
 import io.meridel.core.link.Peer;
 import io.meridel.core.log.BatchLocation;
 import io.meridel.core.runtime.Context;
+import io.meridel.core.runtime.DelayController;
 import io.meridel.core.stream.StreamState;
 import io.meridel.core.view.CurrentView;
 import io.meridel.wire.Batch;
@@ -50,7 +51,9 @@ final class Feed {
   private boolean backlog;
 
   private boolean closed;
+  private boolean loadingIndex;
   private long nextSequence;
+  private long prefetchedSequence;
   private long unreadableSequence = Long.MAX_VALUE;
   private long inFlightBytes;
   private long creditedBytes;
@@ -113,7 +116,7 @@ final class Feed {
   }
 
   /**
-   * Lets a paced feed send a little more than its stream grows, whatever the link's delay. Delay
+   * Lets a paced feed send more than its stream grows, whatever the link's delay. Delay
    * from busy processors would otherwise keep a feed that once fell behind from catching up. A
    * stream that is far ahead of the others needs no such minimum. Backlog that enters the site has
    * been paced once, and counts as growth inside it.
@@ -122,7 +125,9 @@ final class Feed {
     if (backlog
         && (!appendedBacklog || child.isLocal())
         && leadMillis < ReadAhead.LONG_LEAD_MILLIS / 2) {
-      unpacedBytes = Math.min(unpacedBytes + length * 9L / 8, MAX_UNPACED_BYTES);
+      unpacedBytes =
+          Math.min(
+              unpacedBytes + (long) (length * DelayController.MIN_RATE_TO_GROWTH), MAX_UNPACED_BYTES);
     }
   }
 
@@ -143,7 +148,8 @@ final class Feed {
         && pacedInFlight.element().location().lastSequence() <= arrivedSequence) {
       InFlight batch = pacedInFlight.remove();
       backlogWindow.onAcknowledged(
-          batch.location().length(), context.getAge(batch.sentAt()), leadMillis);
+          new LinkController.Acknowledgement(
+              batch.location().length(), context.getAge(batch.sentAt()), leadMillis));
     }
   }
 
@@ -185,6 +191,9 @@ final class Feed {
       backlog = !isAwaitedByView() && (backlog || nextSequence <= backlogSequence);
       if (needsLinkWindow() && !(hasTurn && backlogWindow.isOpen())) {
         return true;
+      }
+      if (isLoadingIndex()) {
+        return false;
       }
       BatchLocation location = context.getLog().findBatch(stream.getId(), nextSequence);
       if (location == null) {
@@ -259,6 +268,24 @@ final class Feed {
             && !inFlight.isEmpty()
             && context.getAge(inFlight.element().sentAt()) > SECOND;
     return INITIAL_WINDOW_BYTES + (congested ? INITIAL_WINDOW_BYTES : 3 * creditedBytes);
+  }
+
+  /** Loads the next batch's location in the background, only once, so that a failure ends. */
+  private boolean isLoadingIndex() {
+    if (!loadingIndex && prefetchedSequence != nextSequence) {
+      prefetchedSequence = nextSequence;
+      loadingIndex =
+          context
+              .getLog()
+              .prefetchLocation(
+                  stream.getId(),
+                  nextSequence,
+                  () -> {
+                    loadingIndex = false;
+                    readListener.accept(this);
+                  });
+    }
+    return loadingIndex;
   }
 
   /** The child cancels the request when it has the batches before {@code sequence}. */

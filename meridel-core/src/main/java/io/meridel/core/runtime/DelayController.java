@@ -34,11 +34,14 @@ public final class DelayController {
    */
   public double computeGain(
       long now, double delayMicros, double targetMicros, double feedbackMicros) {
-    if (delayMicros > targetMicros / 2) {
+    if (delayMicros > targetMicros) {
       slowStartAt = now + (long) (FEEDBACK_DELAYS_BEFORE_SLOW_START * feedbackMicros);
     }
     double gain = (targetMicros - delayMicros) / (feedbackMicros + Math.max(0, delayMicros));
-    double slowStartGain = (now - slowStartAt) / (FEEDBACK_DELAYS_TO_FULL_GAIN * feedbackMicros);
-    return Math.min(1, now < slowStartAt ? gain : Math.max(gain, slowStartGain));
+    double recovery =
+        Math.clamp((now - slowStartAt) / (FEEDBACK_DELAYS_TO_FULL_GAIN * feedbackMicros), 0, 1);
+    // Work arrives in bursts, so a delay below the target grows with the utilization.
+    double slowStartGain = recovery * Math.clamp(1 - delayMicros / targetMicros, 0, 1);
+    return Math.min(1, recovery > 0 ? Math.max(gain, slowStartGain) : gain);
   }
 }

@@ -1,0 +1,86 @@
+package io.meridel.core.replication;
+
+import static io.meridel.core.runtime.Context.MILLISECOND;
+
+/**
+ * Sizes one sender's backlog window by the queueing delay of its path. Several senders share a link
+ * without knowing of each other, so its gains are lower than a {@code DelayController}'s, and a
+ * stream with a long lead yields. See journal/backlog-flow-control.md.
+ */
+final class LinkController {
+  static final long TARGET_DELAY = 30 * MILLISECOND;
+
+  private static final long BUSY_DELAY = 12 * MILLISECOND;
+  private static final double YIELD_PER_LONG_LEAD = 0.1;
+  private static final double MAX_YIELD = 0.3;
+  private static final double GAIN = 0.12;
+  private static final double RECOVERY_GAIN = 0.15;
+  private static final double MAX_DECREASE = 0.5;
+  private static final double MIN_BYTES = 16 << 10;
+  private static final double INITIAL_BYTES = 128 << 10;
+  private static final double MAX_BYTES = 256 << 20;
+
+  /** Two pings inside a site, which is how long a change of the window takes to show as delay. */
+  private static final long SITE_FEEDBACK_DELAY = 200 * MILLISECOND;
+
+  private static final long WIDE_AREA_FEEDBACK_DELAY = 80 * MILLISECOND;
+
+  /** A batch of {@code length} bytes, whose stream has a lead of {@code leadMillis}. */
+  record Acknowledgement(int length, long latencyMicros, int leadMillis) {}
+
+  private final long feedbackDelay;
+  private double windowBytes = INITIAL_BYTES;
+  private double peakBytes = INITIAL_BYTES;
+  private long limitedAt;
+  private long congestedAt;
+
+  LinkController(boolean insideSite) {
+    feedbackDelay = insideSite ? SITE_FEEDBACK_DELAY : WIDE_AREA_FEEDBACK_DELAY;
+  }
+
+  double getWindowBytes() {
+    return windowBytes;
+  }
+
+  /** Notes that a batch waits for the window, which grows only then. */
+  void markLimiting(long now) {
+    limitedAt = now;
+  }
+
+  /** In one round trip the window moves a part of the way to the size that gives the target. */
+  void update(long now, Acknowledgement batch, long delay, long roundTrip) {
+    long latency = batch.latencyMicros();
+    int leadMillis = batch.leadMillis();
+    peakBytes = Math.max(peakBytes, windowBytes);
+    double change = GAIN * Math.clamp((double) (TARGET_DELAY - delay) / (roundTrip + 1), -1, 1);
+    if (delay > TARGET_DELAY + BUSY_DELAY) {
+      // A full buffer hides how large the excess is. The rest of it waits in this server's socket.
+      double excess = Math.max(0, latency - roundTrip - 2 * TARGET_DELAY) / (latency + 1.0);
+      change = Math.max(-MAX_DECREASE, change - excess);
+    }
+    if (delay > BUSY_DELAY) {
+      congestedAt = now;
+      if (windowBytes > peakBytes / 16) {
+        change -=
+            Math.min(MAX_YIELD, YIELD_PER_LONG_LEAD * leadMillis / ReadAhead.LONG_LEAD_MILLIS);
+      }
+    } else if (leadMillis < ReadAhead.LONG_LEAD_MILLIS
+        && now - congestedAt > 4 * (Math.max(roundTrip, feedbackDelay) + TARGET_DELAY)) {
+      change = Math.max(change, 1 - (double) delay / BUSY_DELAY);
+    }
+    if (delay < TARGET_DELAY
+        && leadMillis < ReadAhead.LONG_LEAD_MILLIS / 4
+        && (delay < BUSY_DELAY || windowBytes < peakBytes / 4)) {
+      // Delivery waits for this stream, so it takes what the others yield.
+      change += RECOVERY_GAIN;
+    }
+    // On a short link, many windows pass before the next sample of the delay.
+    change *=
+        Math.min(1, Math.max((double) latency, batch.length() / windowBytes * roundTrip) / feedbackDelay);
+    if (change < 0 || now - limitedAt < 2 * roundTrip + TARGET_DELAY) {
+      // A batch that exceeds the window stands for several round trips.
+      double factor = Math.clamp(1 + change * batch.length() / windowBytes, 1 - MAX_DECREASE, 2);
+      windowBytes = Math.clamp(windowBytes * factor, MIN_BYTES, MAX_BYTES);
+    }
+  }
+}
