@@ -42,8 +42,9 @@ public final class RunningCluster implements AutoCloseable {
   }
 
   MeridelDriver createDriver(LoadPlan plan, ClientMode clientMode) {
+    List<String> plannedIds = plan.servers().stream().map(LoadPlan.Server::id).toList();
     return new MeridelDriver(
-        listServers(),
+        listServers().stream().filter(server -> plannedIds.contains(server.id())).toList(),
         addresses -> createClientOptions(addresses, clientMode),
         MeridelDriver.Mode.selectFor(plan));
   }

@@ -129,6 +129,14 @@ public final class MergeCommand implements Callable<Integer> {
   Map<String, Integer> slowSubscriberRates = new LinkedHashMap<>();
 
   @Option(
+      names = "--without-clients",
+      paramLabel = "SERVER",
+      description =
+          "With --one-way, connect no clients to this receiving server, which leaves their cores"
+              + " to the others. Repeatable.")
+  List<String> serversWithoutClients = new ArrayList<>();
+
+  @Option(
       names = "--flap",
       description = "After the heal, keep the links up for only 3 of every 5 s.")
   boolean flapping;
@@ -180,7 +188,7 @@ public final class MergeCommand implements Callable<Integer> {
               MergeRun.WARMUP_SECONDS,
               liveSeconds,
               DRAIN_SECONDS,
-              cluster.listServers(),
+              selectServersWithClients(cluster.listServers(), scenario),
               publishersPerServer,
               false,
               1,
@@ -196,6 +204,27 @@ public final class MergeCommand implements Callable<Integer> {
     }
     command.commandLine().getOut().println(result.formatText());
     return result.hasConverged() && result.live().violationCount() == 0 ? 0 : 1;
+  }
+
+  private List<LoadPlan.Server> selectServersWithClients(
+      List<LoadPlan.Server> servers, MergeScenario scenario) {
+    List<LoadPlan.Server> selected =
+        servers.stream()
+            .filter(
+                server ->
+                    !(oneWay
+                        && !scenario.isOnFirstSide(server.site())
+                        && serversWithoutClients.contains(server.id())))
+            .toList();
+    if (selected.size() + serversWithoutClients.size() != servers.size()
+        || selected.stream().map(LoadPlan.Server::site).distinct().count() < siteCount) {
+      throw new CommandException(
+          "--without-clients "
+              + serversWithoutClients
+              + " needs --one-way, and must name distinct servers of the second side but not a"
+              + " whole site");
+    }
+    return selected;
   }
 
   private MergeScenario createScenario() {

@@ -23,8 +23,10 @@ import org.jspecify.annotations.Nullable;
 
 /** Writes delivery records for the batches that the delivery rule releases. */
 public final class Deliverer {
-  /** Bounds the size of one record, and the time until the node handles events again. */
   private static final int MAX_RUNS_PER_RECORD = 4096;
+
+  /** Bounds the time until the node handles events again to a few milliseconds. */
+  private static final int MAX_RECORDS_PER_CYCLE = 4;
 
   private static final int MAX_BATCHES_PER_RECORD = 256;
   private static final int MAX_EXAMINATIONS_PER_CYCLE = 1024;
@@ -186,12 +188,18 @@ public final class Deliverer {
     if (loss != null) {
       batches.add(state.skip(loss));
     }
-    deliverDue(batches);
+    for (int count = 0; count < MAX_RECORDS_PER_CYCLE; count++) {
+      boolean fullOfRuns = deliverDue(batches);
+      if (!batches.isEmpty()) {
+        appendRecord(List.copyOf(batches));
+        batches.clear();
+      }
+      if (!fullOfRuns) {
+        break;
+      }
+    }
     if (loss != null || scheduler.hasDue()) {
       context.wakeAt(context.getNow());
-    }
-    if (!batches.isEmpty()) {
-      appendRecord(batches);
     }
   }
 
@@ -203,7 +211,8 @@ public final class Deliverer {
     }
   }
 
-  private void deliverDue(List<DeliveredBatch> batches) {
+  /** Adds the batches of one record, and returns whether its limit on runs was reached. */
+  private boolean deliverDue(List<DeliveredBatch> batches) {
     long remainingBytes = context.getLog().getBudgetBytes() / MIN_RECORDS_PER_BUDGET;
     int runCount = 0;
     for (int count = 0;
@@ -224,6 +233,7 @@ public final class Deliverer {
         scheduler.wakeSuccessors(entry.header());
       }
     }
+    return runCount >= MAX_RUNS_PER_RECORD;
   }
 
   /**

@@ -69,7 +69,8 @@ final class GrantWindow {
     double targetMicros =
         Math.max(MIN_TARGET_LAG_MICROS, TARGET_LAG_PER_FEEDBACK_DELAY * feedbackMicros);
     double gain =
-        controller.computeGain(now, lagMicros - baselineLagMicros, targetMicros, feedbackMicros);
+        controller.computeGain(
+            now, lagMicros - baselineLagMicros, targetMicros, (double) feedbackMicros);
     // An unused window is unproven, and would cause a burst when another limit is lifted.
     double provenWork = Math.max(INITIAL_WORK, 2 * workPerSecond * feedbackMicros / SECOND);
     windowWork =

@@ -89,7 +89,8 @@ final class BacklogCreditPool {
       receivedCount += entry.getValue().received() - previous.received();
     }
     double factor =
-        Math.clamp(DelayController.MIN_RATE_TO_GROWTH * grownCount / Math.max(1, receivedCount), 0.5, 4);
+        Math.clamp(
+            DelayController.MIN_RATE_TO_GROWTH * grownCount / Math.max(1, receivedCount), 0.5, 4);
     minBytes = Math.clamp(minBytes * factor, MIN_BYTES, MAX_BYTES);
     sampledAt = now;
     sampledProgress = progressByStream;

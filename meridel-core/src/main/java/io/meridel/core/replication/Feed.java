@@ -116,10 +116,10 @@ final class Feed {
   }
 
   /**
-   * Lets a paced feed send more than its stream grows, whatever the link's delay. Delay
-   * from busy processors would otherwise keep a feed that once fell behind from catching up. A
-   * stream that is far ahead of the others needs no such minimum. Backlog that enters the site has
-   * been paced once, and counts as growth inside it.
+   * Lets a paced feed send more than its stream grows, whatever the link's delay. Delay from busy
+   * processors would otherwise keep a feed that once fell behind from catching up. A stream that is
+   * far ahead of the others needs no such minimum. Backlog that enters the site has been paced
+   * once, and counts as growth inside it.
    */
   void onAppended(int length, boolean appendedBacklog) {
     if (backlog
@@ -127,7 +127,8 @@ final class Feed {
         && leadMillis < ReadAhead.LONG_LEAD_MILLIS / 2) {
       unpacedBytes =
           Math.min(
-              unpacedBytes + (long) (length * DelayController.MIN_RATE_TO_GROWTH), MAX_UNPACED_BYTES);
+              unpacedBytes + (long) (length * DelayController.MIN_RATE_TO_GROWTH),
+              MAX_UNPACED_BYTES);
     }
   }
 

@@ -76,7 +76,9 @@ final class LinkController {
     }
     // On a short link, many windows pass before the next sample of the delay.
     change *=
-        Math.min(1, Math.max((double) latency, batch.length() / windowBytes * roundTrip) / feedbackDelay);
+        Math.min(
+            1,
+            Math.max((double) latency, batch.length() / windowBytes * roundTrip) / feedbackDelay);
     if (change < 0 || now - limitedAt < 2 * roundTrip + TARGET_DELAY) {
       // A batch that exceeds the window stands for several round trips.
       double factor = Math.clamp(1 + change * batch.length() / windowBytes, 1 - MAX_DECREASE, 2);

@@ -79,7 +79,8 @@ final class ReceiveWindows {
         1
             + EQUAL_SHARE_WEIGHT
                 * receiving.stream()
-                    .mapToDouble(fetch -> fetch.getRequest().getReadAhead().getRecentAppendedBytes())
+                    .mapToDouble(
+                        fetch -> fetch.getRequest().getReadAhead().getRecentAppendedBytes())
                     .average()
                     .orElse(0);
     totalWeight = receiving.stream().mapToDouble(this::computeWeight).sum();
@@ -129,7 +130,8 @@ final class ReceiveWindows {
     }
     double weight = computeWeight(fetch);
     double share = weight / Math.max(weight, totalWeight);
-    long diskBytes = (long) (share * creditPool.computeBytes(fetch.getRequest().getParentRoundTrip()));
+    long diskBytes =
+        (long) (share * creditPool.computeBytes(fetch.getRequest().getParentRoundTrip()));
     return Math.min(diskBytes, gate.computeBacklogCreditBytes(fetch.getStream()));
   }
 }

@@ -25,6 +25,8 @@ final class ReplayPacer {
   void update(boolean newLimited, long deliveredCount) {
     limited = newLimited;
     allowedMessageCount =
-        1 + DelayController.MIN_RATE_TO_GROWTH * deliveredCount + DECAY_PER_TICK * allowedMessageCount;
+        1
+            + DelayController.MIN_RATE_TO_GROWTH * deliveredCount
+            + DECAY_PER_TICK * allowedMessageCount;
   }
 }

@@ -14,7 +14,10 @@ import org.jspecify.annotations.Nullable;
  * on the node's thread.
  */
 final class EventReader {
-  private static final int MAX_PENDING_READS = 16;
+  /** Reads complete once in a cycle, so these bound what a subscriber gets in one. */
+  private static final int MAX_PENDING_READS = 64;
+
+  private static final int MAX_PENDING_BYTES = 8 << 20;
   private static final int MAX_EVENTS_PER_POLL = 256;
 
   private final Subscription subscription;
@@ -27,6 +30,7 @@ final class EventReader {
   private boolean readFromCache;
   private boolean stopping;
   private long queuedCount;
+  private int maxSlotCount = MAX_PENDING_READS / 4;
 
   /** Why {@link #poll} returned. */
   enum State {
@@ -74,7 +78,7 @@ final class EventReader {
         return slots.isEmpty() ? State.STOPPED : State.READING;
       } else if (!queue.hasFreeSpace()) {
         return State.QUEUE_FULL;
-      } else if (slots.size() >= MAX_PENDING_READS || (totalReads.isExhausted() && mayNeedDisk())) {
+      } else if (slots.size() >= maxSlotCount || (totalReads.isExhausted() && mayNeedDisk())) {
         return State.READING;
       }
       Subscription.Event event = subscription.poll();
@@ -170,6 +174,10 @@ final class EventReader {
             range,
             batch -> {
               totalReads.release(1);
+              if (batch != null) {
+                maxSlotCount =
+                    Math.clamp(MAX_PENDING_BYTES / batch.bytes().size(), 1, MAX_PENDING_READS);
+              }
               complete(slot, retainBatch(range, batch));
             });
         readFromCache = slot.delivery != null;
