@@ -1,5 +1,13 @@
 package io.meridel.core.node;
 
+import io.meridel.core.membership.ProgressExchange;
+import io.meridel.core.sequencing.Publishing;
+import io.meridel.core.sequencing.Admission;
+import io.meridel.core.retention.Budget;
+import io.meridel.core.view.CurrentView;
+import io.meridel.core.stream.StreamTable;
+import io.meridel.core.link.Links;
+import io.meridel.core.log.Log;
 import io.meridel.core.delivery.ComponentBarrier;
 import io.meridel.core.link.Peer;
 import io.meridel.core.session.SessionEnvironment;
@@ -13,85 +21,69 @@ import java.util.function.Consumer;
 import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 
-/** Connects client sessions and their barrier to the other parts of the node. */
-record SessionWiring(NodeAssembly parts) implements SessionEnvironment, ComponentBarrier.Component {
+/** Connects client sessions to the other parts of the node. */
+record SessionWiring(Log log, Links links, StreamTable streams, CurrentView view, Budget budget, Admission admission, Publishing publishing, ComponentBarrier.Component component, ComponentBarrier barrier) implements SessionEnvironment {
   @Override
   public void publish(ControlRecord.SessionUpdates record, Consumer<Frontier> onStored) {
-    parts.publishing.publishControl(record, onStored);
+    publishing.publishControl(record, onStored);
   }
 
   @Override
   public @Nullable RefusalReason findSendBlockReason() {
-    return parts.admission.findSendBlockReason();
+    return admission.findSendBlockReason();
   }
 
   @Override
   public boolean hasSpaceForRecords() {
-    return parts.budget.canPublishState();
+    return budget.canPublishState();
   }
 
   @Override
   public long getBudgetBytes() {
-    return parts.context.getLog().getBudgetBytes();
+    return log.getBudgetBytes();
   }
 
   @Override
   public boolean hasDelivered(Frontier token) {
-    return parts.streams.covers(StreamState::getDeliveryAppended, token);
+    return streams.covers(StreamState::getDeliveryAppended, token);
   }
 
   @Override
   public boolean isStable(Frontier token) {
-    return parts.streams.covers(StreamState::getStable, token);
+    return streams.covers(StreamState::getStable, token);
   }
 
   @Override
   public List<Long> getViewMembers() {
-    return parts.view.getMembers();
+    return view.getMembers();
   }
 
   @Override
   public void awaitSites(Predicate<String> sites, Consumer<Boolean> action) {
-    parts.barrier.add(sites, action);
+    barrier.add(sites, action);
   }
 
   @Override
   public boolean isLinkSilent(long server, long micros) {
-    Peer peer = parts.links.find(server);
+    Peer peer = links.find(server);
     return peer != null && peer.getPingReceivedAt() <= micros;
   }
 
   @Override
-  public void sendToSite(String site, SessionFrame frame) {
-    Peer peer = parts.links.findSiteLink(site);
-    if (peer != null) {
-      peer.send(frame);
-    }
+  public boolean isReachable(String site) {
+    return component.isReachable(site);
   }
 
   @Override
   public boolean isCurrent() {
-    return parts.readiness.isReady() && !parts.links.hasRecentProcessPause();
+    return component.isCurrent();
   }
 
   @Override
-  public boolean hasOtherServers() {
-    return !parts.links.getLivePeers().isEmpty();
-  }
-
-  @Override
-  public long getPropagationDelayMicros() {
-    return parts.control.reports.getQuietIntervalMicros()
-        + parts.control.reports.computePropagationDelayMicros();
-  }
-
-  @Override
-  public boolean isReachable(String site) {
-    return parts.control.exchange.isReachable(site);
-  }
-
-  @Override
-  public Frontier getAvailable() {
-    return parts.control.exchange.getAvailable();
+  public void sendToSite(String site, SessionFrame frame) {
+    Peer peer = links.findSiteLink(site);
+    if (peer != null) {
+      peer.send(frame);
+    }
   }
 }

@@ -1,0 +1,37 @@
+package io.meridel.core.node;
+
+import io.meridel.core.delivery.ComponentBarrier;
+import io.meridel.core.link.Links;
+import io.meridel.core.membership.ProgressExchange;
+import io.meridel.core.membership.Readiness;
+import io.meridel.core.progress.PeerReports;
+import io.meridel.wire.Frontier;
+
+/** Tells the barrier what the connected servers have. */
+record BarrierWiring(Links links, Readiness readiness, PeerReports reports, ProgressExchange exchange) implements ComponentBarrier.Component {
+  @Override
+  public boolean isCurrent() {
+    return readiness.isReady() && !links.hasRecentProcessPause();
+  }
+
+  @Override
+  public boolean hasOtherServers() {
+    return !links.getLivePeers().isEmpty();
+  }
+
+  @Override
+  public long getPropagationDelayMicros() {
+    return reports.getQuietIntervalMicros()
+        + reports.computePropagationDelayMicros();
+  }
+
+  @Override
+  public boolean isReachable(String site) {
+    return exchange.isReachable(site);
+  }
+
+  @Override
+  public Frontier getAvailable() {
+    return exchange.getAvailable();
+  }
+}
