@@ -8,7 +8,9 @@ import io.meridel.core.progress.PeerReports;
 import io.meridel.wire.Frontier;
 
 /** Tells the barrier what the connected servers have. */
-record BarrierWiring(Links links, Readiness readiness, PeerReports reports, ProgressExchange exchange) implements ComponentBarrier.Component {
+record BarrierWiring(
+    Links links, Readiness readiness, PeerReports reports, ProgressExchange exchange)
+    implements ComponentBarrier.Component {
   @Override
   public boolean isCurrent() {
     return readiness.isReady() && !links.hasRecentProcessPause();
@@ -21,8 +23,7 @@ record BarrierWiring(Links links, Readiness readiness, PeerReports reports, Prog
 
   @Override
   public long getPropagationDelayMicros() {
-    return reports.getQuietIntervalMicros()
-        + reports.computePropagationDelayMicros();
+    return reports.getQuietIntervalMicros() + reports.computePropagationDelayMicros();
   }
 
   @Override

@@ -161,9 +161,23 @@ public final class NodeAssembly implements ReplicatedState {
         new Sequencer(context, roster, links, streams, view, budget, custody, replicator, encoder);
     publishing = new Publishing(context, links, streams, admission, sequencer);
 
-    BarrierWiring component = new BarrierWiring(links, readiness, control.reports, control.exchange);
+    BarrierWiring component =
+        new BarrierWiring(links, readiness, control.reports, control.exchange);
     barrier = new ComponentBarrier(context, streams, deliverer, component);
-    sessions = new ClientSessions(context, roster, new SessionWiring(context.getLog(), links, streams, view, budget, admission, publishing, component, barrier));
+    sessions =
+        new ClientSessions(
+            context,
+            roster,
+            new SessionWiring(
+                context.getLog(),
+                links,
+                streams,
+                view,
+                budget,
+                admission,
+                publishing,
+                component,
+                barrier));
     retention = new RetentionAssembly(this);
     retained =
         new RetainedStore(

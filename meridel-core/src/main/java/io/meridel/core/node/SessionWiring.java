@@ -1,17 +1,16 @@
 package io.meridel.core.node;
 
-import io.meridel.core.membership.ProgressExchange;
-import io.meridel.core.sequencing.Publishing;
-import io.meridel.core.sequencing.Admission;
-import io.meridel.core.retention.Budget;
-import io.meridel.core.view.CurrentView;
-import io.meridel.core.stream.StreamTable;
-import io.meridel.core.link.Links;
-import io.meridel.core.log.Log;
 import io.meridel.core.delivery.ComponentBarrier;
+import io.meridel.core.link.Links;
 import io.meridel.core.link.Peer;
+import io.meridel.core.log.Log;
+import io.meridel.core.retention.Budget;
+import io.meridel.core.sequencing.Admission;
+import io.meridel.core.sequencing.Publishing;
 import io.meridel.core.session.SessionEnvironment;
 import io.meridel.core.stream.StreamState;
+import io.meridel.core.stream.StreamTable;
+import io.meridel.core.view.CurrentView;
 import io.meridel.wire.ControlRecord;
 import io.meridel.wire.Frontier;
 import io.meridel.wire.RefusalReason;
@@ -22,7 +21,17 @@ import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 
 /** Connects client sessions to the other parts of the node. */
-record SessionWiring(Log log, Links links, StreamTable streams, CurrentView view, Budget budget, Admission admission, Publishing publishing, ComponentBarrier.Component component, ComponentBarrier barrier) implements SessionEnvironment {
+record SessionWiring(
+    Log log,
+    Links links,
+    StreamTable streams,
+    CurrentView view,
+    Budget budget,
+    Admission admission,
+    Publishing publishing,
+    ComponentBarrier.Component component,
+    ComponentBarrier barrier)
+    implements SessionEnvironment {
   @Override
   public void publish(ControlRecord.SessionUpdates record, Consumer<Frontier> onStored) {
     publishing.publishControl(record, onStored);

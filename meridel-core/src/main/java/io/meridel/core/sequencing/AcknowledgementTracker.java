@@ -1,7 +1,5 @@
 package io.meridel.core.sequencing;
 
-import static io.meridel.core.runtime.Context.MILLISECOND;
-
 import io.meridel.core.Rule;
 import io.meridel.core.link.Links;
 import io.meridel.core.link.Peer;
@@ -22,10 +20,6 @@ import java.util.function.Consumer;
 
 /** Acknowledges a stream's batches, in order, once two custodians have each synced them. */
 final class AcknowledgementTracker {
-  private static final long EXTRA_CUSTODIAN_DELAY = 100 * MILLISECOND;
-  private static final long MAX_EXTRA_CUSTODIAN_DELAY = 400 * MILLISECOND;
-  private static final int LATENCY_SAMPLE_COUNT = 32;
-
   private record Callback(int messageCount, Consumer<Submission.Receipt> onStored) {}
 
   private record SealedBatch(
@@ -48,7 +42,7 @@ final class AcknowledgementTracker {
   private final Map<Long, Long> requestedByServer = new TreeMap<>();
   private long byteCount;
   private long askedAt;
-  private long typicalLatency;
+  private final HedgeDelay hedgeDelay = new HedgeDelay();
   private long progressAt;
 
   AcknowledgementTracker(
@@ -135,10 +129,7 @@ final class AcknowledgementTracker {
     }
     SealedBatch oldest = batches.element();
     long delay =
-        EXTRA_CUSTODIAN_DELAY
-            + (links.getLiveSitePeers().isEmpty() ? 2 * links.getMaxRoundTrip() : 0);
-    // While every batch is slow, the site is overloaded and more custodians only use more space.
-    delay = Math.max(delay, Math.min(MAX_EXTRA_CUSTODIAN_DELAY, 2 * typicalLatency));
+        hedgeDelay.computeMicros(links.getLiveSitePeers().isEmpty() ? links.getMaxRoundTrip() : 0);
     if (context.getAge(Math.max(oldest.sealedAt(), askedAt)) < delay) {
       return;
     }
@@ -219,9 +210,7 @@ final class AcknowledgementTracker {
       batches.remove();
       byteCount -= batch.length();
       acknowledgedSequence = batch.lastSequence();
-      typicalLatency +=
-          (Math.min(context.getAge(batch.sealedAt()), MAX_EXTRA_CUSTODIAN_DELAY) - typicalLatency)
-              / LATENCY_SAMPLE_COUNT;
+      hedgeDelay.recordLatency(context.getAge(batch.sealedAt()));
       progressAt = context.getNow();
       askedServers.clear();
       List<Long> storedOn = List.copyOf(holders.subList(0, 2));

@@ -1,10 +1,9 @@
 package io.meridel.core.sequencing;
 
-import static io.meridel.core.runtime.Context.SECOND;
-
 import io.meridel.core.link.Links;
 import io.meridel.core.link.Peer;
 import io.meridel.core.runtime.Context;
+import io.meridel.core.runtime.Timing;
 import io.meridel.wire.Frontier;
 import io.meridel.wire.Ids;
 import io.meridel.wire.peer.Lane;
@@ -21,8 +20,6 @@ import org.jspecify.annotations.Nullable;
  * with its sequencer for as long as that can serve it.
  */
 final class HeldRouter {
-  /** Ends an unused route, and one that has lost a frame without losing its connection. */
-  private static final long ROUTE_TIMEOUT_MICROS = 10 * SECOND;
 
   private static final long MAX_OUTSTANDING_BYTES = 64 << 20;
 
@@ -123,14 +120,15 @@ final class HeldRouter {
 
   /** {@code selected} is the sequencer of this server's other runs. */
   void tick(long selected) {
+    // A route can lose a frame without losing its connection.
     boolean failed =
         (remote != null && remote.getEpoch() != linkEpoch)
             || (!outstanding.isEmpty()
                 && context.getAge(outstanding.firstEntry().getValue().sentAt())
-                    > ROUTE_TIMEOUT_MICROS);
+                    > Timing.LEASE_DURATION_MICROS);
     if (failed
         || (selected != target
-            && (context.getAge(usedAt) > ROUTE_TIMEOUT_MICROS || !isTargetServing()))) {
+            && (context.getAge(usedAt) > Timing.LEASE_DURATION_MICROS || !isTargetServing()))) {
       connect(selected);
     } else if (remote != null && !outstanding.isEmpty()) {
       remote.requireFastPings();

@@ -1,8 +1,7 @@
 package io.meridel.core.sequencing;
 
-import static io.meridel.core.runtime.Context.SECOND;
-
 import io.meridel.core.link.Peer;
+import io.meridel.core.runtime.Timing;
 import io.meridel.wire.peer.SequencingFrame;
 import java.util.ArrayList;
 import java.util.List;
@@ -11,8 +10,6 @@ import org.jspecify.annotations.Nullable;
 
 /** The held runs that one accepting server, possibly this one, forwards in one epoch. */
 final class InboundHeldRoute {
-  /** The frames of a group are sent together, so a longer pause means that its end is lost. */
-  private static final long GROUP_TIMEOUT_MICROS = 2 * SECOND;
 
   private final long epoch;
   private final @Nullable Peer sender;
@@ -63,7 +60,7 @@ final class InboundHeldRoute {
   /** Returns false once the route is closed. */
   boolean tick(long now) {
     if ((sender != null && sender.getEpoch() != senderEpoch)
-        || (!incomplete.isEmpty() && now - acceptedAt > GROUP_TIMEOUT_MICROS)) {
+        || (!incomplete.isEmpty() && now - acceptedAt > Timing.TRANSFER_TIMEOUT_MICROS)) {
       reject();
     }
     return !closed;

@@ -1,7 +1,5 @@
 package io.meridel.core.sequencing;
 
-import static io.meridel.core.runtime.Context.MILLISECOND;
-
 import io.meridel.core.link.Links;
 import io.meridel.core.link.Peer;
 import io.meridel.core.runtime.Context;
@@ -24,8 +22,6 @@ import org.jspecify.annotations.Nullable;
  * although the rest of the view does.
  */
 final class Router {
-  /** Longer than a change of parent takes, and shorter than a client's failover timeout. */
-  private static final long PROGRESS_TIMEOUT_MICROS = 300 * MILLISECOND;
 
   private record Outstanding(
       int byteCount, long submittedAt, Consumer<Submission.Receipt> onStored) {}
@@ -49,7 +45,7 @@ final class Router {
   private Frontier sentDependencies = Frontier.EMPTY;
   private long progressAt;
 
-  private int failureCount;
+  private final RouteTimeout timeout = new RouteTimeout();
   private boolean draining;
   private boolean connectionLost;
 
@@ -170,17 +166,15 @@ final class Router {
     }
   }
 
-  /** A sequencer that is no longer selected gets half the time. */
   private long computeTimeoutMicros(boolean moving) {
     LoadSignals load = context.getLoad();
     long commonDelayMicros = Math.max(load.getMedianLagMicros(), load.getRecentQueueDelayMicros());
-    return (PROGRESS_TIMEOUT_MICROS + 2 * commonDelayMicros)
-        << (Math.min(failureCount, 3) + (moving ? 0 : 1));
+    return timeout.computeMicros(commonDelayMicros, !moving);
   }
 
   private void complete(Submission.Receipt receipt) {
     progressAt = context.getNow();
-    failureCount = 0;
+    timeout.recordAcknowledgement();
     connectionLost = false;
     Outstanding run = outstanding.remove();
     outstandingBytes -= run.byteCount();
@@ -192,9 +186,9 @@ final class Router {
 
   private void fail(boolean stalled) {
     if (stalled) {
-      failureCount++;
+      timeout.recordTimeout();
       selector.suspect(target);
-      if (remote != null && remote.isResponsive() && failureCount > 1) {
+      if (remote != null && remote.isResponsive() && timeout.hasRepeated()) {
         remote.reconnect();
       }
     }
@@ -218,7 +212,7 @@ final class Router {
     remote = links.find(server);
     // What the previous sequencer acknowledged may be unreachable now. A remote sequencer stalls on
     // such a dependency, and this server's own writer would put it in front of every producer.
-    if (sequencerLost || remote == null || failureCount > 1) {
+    if (sequencerLost || remote == null || timeout.hasRepeated()) {
       admission.forgetUnreceivedAcknowledgements();
     }
     targetStripeIndex = selectedStripeIndex;

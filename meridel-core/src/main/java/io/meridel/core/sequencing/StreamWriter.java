@@ -1,6 +1,5 @@
 package io.meridel.core.sequencing;
 
-import static io.meridel.core.runtime.Context.MILLISECOND;
 import static io.meridel.core.runtime.Context.SECOND;
 
 import io.meridel.core.BatchEncoder;
@@ -36,20 +35,6 @@ final class StreamWriter {
   private static final int MAX_BATCH_RUNS = 1024;
   private static final long MAX_UNACKNOWLEDGED_BYTES = 32 << 20;
   private static final long MAX_UNSYNCED_BYTES = 128 << 20;
-  private static final long SEAL_INTERVAL_PER_SERVER = 50;
-  private static final long SEAL_INTERVAL_PER_REMOTE_STREAM = 3 * MILLISECOND;
-  private static final long SEAL_INTERVAL_PER_LOCAL_STREAM = 2 * MILLISECOND;
-
-  /** The streams of a small site, which keeps the shortest interval. */
-  private static final int FREE_LOCAL_STREAMS = 4;
-
-  private static final long ACTIVITY_SAMPLE_INTERVAL = 250 * MILLISECOND;
-  private static final long MIN_SEAL_INTERVAL = 2 * MILLISECOND;
-
-  /** Many side streams can be open at once. */
-  private static final long MIN_SIDE_SEAL_INTERVAL = 10 * MILLISECOND;
-
-  private static final long MAX_SEAL_INTERVAL = 40 * MILLISECOND;
   private static final int MAX_BATCHES_PER_CYCLE = 64;
 
   private record Pending(
@@ -68,6 +53,7 @@ final class StreamWriter {
   private final int stripeIndex;
   private final CustodianSelector selector;
   private final RollPolicy rollPolicy;
+  private final SealInterval sealInterval;
   private final ArrayDeque<Pending> pending = new ArrayDeque<>();
 
   /** Encoded batches by first sequence number, until those before them are appended. */
@@ -80,10 +66,6 @@ final class StreamWriter {
   private Frontier dependencies = Frontier.EMPTY;
   private Frontier compactDependencies = Frontier.EMPTY;
   private long batchGroup;
-  private Frontier activitySample = Frontier.EMPTY;
-  private long activitySampledAt;
-  private int activeRemoteStreamCount;
-  private int activeLocalStreamCount;
   private boolean rollDue;
   private long sealedAt;
   private long timestampMillis;
@@ -116,6 +98,9 @@ final class StreamWriter {
     this.sideStream = sideStream;
     this.selector = new CustodianSelector(context, links);
     this.rollPolicy = new RollPolicy(streams, context.getRandom());
+    this.sealInterval =
+        new SealInterval(
+            sideStream, id -> streams.get(id).getSite().equals(context.getSelf().site()));
     this.tracker = createTracker();
   }
 
@@ -171,7 +156,7 @@ final class StreamWriter {
     if (pending.isEmpty()) {
       return;
     }
-    long interval = computeSealInterval();
+    long interval = sealInterval.computeMicros(roster.getMembers().size());
     Log log = context.getLog();
     // No server can release an unacknowledged batch, so the last ones of a dead stream must fit a
     // reserve.
@@ -217,9 +202,7 @@ final class StreamWriter {
               + ": no two servers have stored its next batch in 3 s");
       close();
     }
-    if (context.getAge(activitySampledAt) >= ACTIVITY_SAMPLE_INTERVAL) {
-      sampleActivity();
-    }
+    sealInterval.sampleActivity(dependencies, context.getNow());
     // Until the second batch, the dependencies are the opening frontier.
     if (!sideStream && compactDependencies.get(tracker.getStream()) > 0) {
       rollDue |= rollPolicy.sampleDependencies(dependencies, context.getNow());
@@ -245,34 +228,6 @@ final class StreamWriter {
   /** A batch must fit into the replication reserve with space to spare. */
   private long getMaxBatchBytes() {
     return Math.min(MAX_BATCH_BYTES, budget.getMaxPendingBytes() / 4);
-  }
-
-  /**
-   * Each batch costs every server a frame, a sync and a delivery record, so the cluster's batch
-   * rate must not grow with its number of busy streams. See journal/first-runs-on-machines.md.
-   */
-  private long computeSealInterval() {
-    return Math.clamp(
-        Math.max(
-            roster.getMembers().size() * SEAL_INTERVAL_PER_SERVER,
-            activeRemoteStreamCount * SEAL_INTERVAL_PER_REMOTE_STREAM
-                + Math.max(0, activeLocalStreamCount - FREE_LOCAL_STREAMS)
-                    * SEAL_INTERVAL_PER_LOCAL_STREAM),
-        sideStream ? MIN_SIDE_SEAL_INTERVAL : MIN_SEAL_INTERVAL,
-        MAX_SEAL_INTERVAL);
-  }
-
-  /** Counts the other streams that have advanced since the previous sample. */
-  private void sampleActivity() {
-    String site = context.getSelf().site();
-    Frontier advanced = dependencies.subtract(activitySample);
-    activeRemoteStreamCount =
-        advanced
-            .map((id, sequence) -> streams.get(id).getSite().equals(site) ? 0 : sequence)
-            .size();
-    activeLocalStreamCount = advanced.size() - activeRemoteStreamCount;
-    activitySample = dependencies;
-    activitySampledAt = context.getNow();
   }
 
   private boolean isOwnDiskResponsive() {

@@ -57,6 +57,30 @@ final class ReclaimerTest {
         .isGreaterThanOrEqualTo(new Watermarks(budget).getHeadroomBytes());
   }
 
+  @Test
+  void loweredBudgetIsReachedInStepsThatNeverFillTheLog() {
+    TestNode node = new TestNode(256);
+    node.appendSegments(150);
+    BudgetAdjuster adjuster = node.parts.retention.budgetAdjuster;
+    Log log = node.fixture.log;
+    adjuster.setTargetBytes(128L * SEGMENT_BYTES);
+
+    for (int step = 1; step <= 50; step++) {
+      long previousBytes = log.getBudgetBytes();
+      node.parts.context.setTime(step * 100L * Context.MILLISECOND, 0);
+      adjuster.tick();
+      assertThat(log.getBudgetBytes()).isBetween(previousBytes * 7 / 8, previousBytes);
+      // The spare files that the step has taken are deleted in the background.
+      node.appendSegments(1);
+      assertThat(log.getUsedBytes()).isLessThan(log.getBudgetBytes());
+      assertThat(node.parts.budget.isFull()).isFalse();
+    }
+
+    assertThat(log.getBudgetBytes()).isEqualTo(adjuster.getTargetBytes());
+    adjuster.setTargetBytes(256L * SEGMENT_BYTES);
+    assertThat(log.getBudgetBytes()).isEqualTo(256L * SEGMENT_BYTES);
+  }
+
   /** Counts the calls to the log, the elements that they return, and the batches visited. */
   private static long measureCleaningWork(int segmentCount) {
     WorkCounter.enable();
