@@ -53,6 +53,9 @@ public final class Settings {
   /** Whether the oracle reads all journals, to know which servers a stability report covers. */
   public boolean changesRoster;
 
+  /** Each check of the byte counters reads all indexes of one server. */
+  public long spaceCheckIntervalMicros = 110 * EventQueue.MILLISECOND;
+
   /** The history checker keeps a counter for each possible client. */
   public int maxClientCount = 64;
 

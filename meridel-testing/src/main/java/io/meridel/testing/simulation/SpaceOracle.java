@@ -1,7 +1,6 @@
 package io.meridel.testing.simulation;
 
 import static io.meridel.testing.simulation.Environment.require;
-import static io.meridel.testing.simulation.EventQueue.MILLISECOND;
 
 import io.meridel.core.log.BatchLocation;
 import io.meridel.core.log.Log;
@@ -19,8 +18,6 @@ import java.util.Map;
  * checks that they are equal and that the server refuses sends only when its log is mostly pinned.
  */
 final class SpaceOracle {
-  private static final long CHECK_INTERVAL_MICROS = 110 * MILLISECOND;
-
   /** The share of the budget that must be pinned at a refusal, with 64 segments and with more. */
   private static final double MIN_PINNED_SHARE_OF_SMALLEST_LOG = 0.7;
 
@@ -34,7 +31,8 @@ final class SpaceOracle {
   }
 
   void start() {
-    simulation.repeat(() -> CHECK_INTERVAL_MICROS, this::checkNextServer);
+    simulation.repeat(
+        () -> simulation.getSettings().spaceCheckIntervalMicros, this::checkNextServer);
   }
 
   private void checkNextServer() {

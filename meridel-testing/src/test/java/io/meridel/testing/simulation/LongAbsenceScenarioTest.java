@@ -4,11 +4,13 @@ import static io.meridel.testing.simulation.EventQueue.MILLISECOND;
 import static io.meridel.testing.simulation.EventQueue.SECOND;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.meridel.command.Units;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Collection;
 import java.util.List;
 import java.util.Locale;
+import java.util.Map;
 import java.util.concurrent.TimeUnit;
 import java.util.function.ToLongFunction;
 import java.util.stream.IntStream;
@@ -21,6 +23,8 @@ import org.junit.jupiter.api.condition.EnabledIfSystemProperty;
  */
 class LongAbsenceScenarioTest {
   private static final int PERIOD_COUNT = 8;
+  private static final Duration DURATION =
+      Units.parseDuration(System.getProperty("meridel.duration", "48h"));
 
   private record Period(
       long streamCount,
@@ -32,7 +36,7 @@ class LongAbsenceScenarioTest {
   @Test
   @EnabledIfSystemProperty(named = "meridel.scale", matches = "true")
   void cycleTimeAndHeapStayFlatForTwoDays() {
-    List<Period> periods = runAbsence((int) Duration.ofDays(2).toMinutes(), 10);
+    List<Period> periods = runAbsence((int) DURATION.toMinutes(), 10);
     Period early = periods.get(1);
     Period last = periods.getLast();
     assertThat(last.meanCycleMicros).isLessThan(11 * early.meanCycleMicros / 10);
@@ -45,6 +49,7 @@ class LongAbsenceScenarioTest {
     settings.cpuModel = CpuModel.CALIBRATED;
     settings.streamPerServer = true;
     settings.limitBudget(256 << 20);
+    settings.spaceCheckIntervalMicros = 60 * SECOND;
     Simulation simulation = new Simulation(Long.getLong("meridel.seed", 1), settings);
     simulation.startCluster();
     SimulatedServer absent = simulation.getServers().getLast();
@@ -72,6 +77,12 @@ class LongAbsenceScenarioTest {
         IntStream.range(0, PERIOD_COUNT)
             .mapToObj(_ -> runPeriod(simulation, present, periodMicros))
             .toList();
+    System.out.println(
+        "largest fields: "
+            + HeapEstimator.estimateBytes(present.getFirst().getNode()).entrySet().stream()
+                .sorted(Map.Entry.<String, Long>comparingByValue().reversed())
+                .limit(16)
+                .toList());
     stopActions.forEach(Runnable::run);
     absent.start();
     long catchUpMicros =
