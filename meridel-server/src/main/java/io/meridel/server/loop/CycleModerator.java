@@ -16,6 +16,17 @@ final class CycleModerator {
   /** Each microsecond of the interval stands for this many appended bytes a second. */
   private static final long BYTE_RATE_PER_INTERVAL_MICRO = 300_000;
 
+  /** The mean wake-up latency on a host with an idle core is lower. */
+  private static final long IDLE_WAKE_UP_LATENCY_MICROS = 200;
+
+  private static final int INTERVAL_PER_WAKE_UP_LATENCY = 32;
+  private static final long MAX_CONTENDED_INTERVAL_MICROS = 12_000;
+
+  /** Bounds a cycle's traffic far below the windows of the other threads. */
+  private static final long MAX_CONTENDED_CYCLE_BYTES = 300_000;
+
+  private static final double WAKE_UP_SAMPLE_WEIGHT = 1.0 / 64;
+
   private static final long RATE_SAMPLE_MICROS = 250_000;
 
   /** This many cycles are not delayed after a pause, which keeps an idle server's latency. */
@@ -26,6 +37,7 @@ final class CycleModerator {
   private long nextCycleMicros;
   private long sampledMicros;
   private long sampledBytes;
+  private double wakeUpLatencyMicros;
 
   CycleModerator(long minIntervalMicros) {
     this.minIntervalMicros = minIntervalMicros;
@@ -43,6 +55,16 @@ final class CycleModerator {
         cores > 2 ? MAX_TRAFFIC_INTERVAL_MICROS : MAX_INTERVAL_MICROS);
   }
 
+  /**
+   * Notes by how much a delay overran, which is the time that the thread waited for a processor.
+   * One pause of the process counts no more than a short wait.
+   */
+  void recordWakeUpLatency(long latencyMicros) {
+    wakeUpLatencyMicros +=
+        WAKE_UP_SAMPLE_WEIGHT
+            * (Math.clamp(latencyMicros, 0, MAX_CONTENDED_INTERVAL_MICROS / 2) - wakeUpLatencyMicros);
+  }
+
   /** Notes the end of a cycle and the log's total bytes. Returns the delay of the next cycle. */
   long finishCycle(long nowMicros, long appendedBytes) {
     if (nowMicros - sampledMicros >= RATE_SAMPLE_MICROS) {
@@ -50,7 +72,7 @@ final class CycleModerator {
           (appendedBytes - sampledBytes) * 1_000_000 / (nowMicros - sampledMicros);
       intervalMicros =
           Math.max(
-              minIntervalMicros,
+              Math.max(minIntervalMicros, computeContendedIntervalMicros(bytesPerSecond)),
               Math.min(MAX_TRAFFIC_INTERVAL_MICROS, bytesPerSecond / BYTE_RATE_PER_INTERVAL_MICRO));
       sampledMicros = nowMicros;
       sampledBytes = appendedBytes;
@@ -59,5 +81,14 @@ final class CycleModerator {
         Math.clamp(nextCycleMicros, nowMicros - BURST_CYCLE_COUNT * intervalMicros, nowMicros)
             + intervalMicros;
     return Math.max(0, nextCycleMicros - nowMicros);
+  }
+
+  /** On a host that is short of processor time, fewer cycles shorten every thread's wait. */
+  private long computeContendedIntervalMicros(long bytesPerSecond) {
+    return Math.min(
+        INTERVAL_PER_WAKE_UP_LATENCY * ((long) wakeUpLatencyMicros - IDLE_WAKE_UP_LATENCY_MICROS),
+        Math.min(
+            MAX_CONTENDED_INTERVAL_MICROS,
+            MAX_CONTENDED_CYCLE_BYTES * 1_000_000 / Math.max(1, bytesPerSecond)));
   }
 }

@@ -248,9 +248,11 @@ public final class NodeLoop implements Executor, AutoCloseable {
   }
 
   private void moderateCycleRate() {
-    long delayMicros = moderator.finishCycle(getMonotonicMicros(), appendedBytes.getAsLong());
+    long nowMicros = getMonotonicMicros();
+    long delayMicros = moderator.finishCycle(nowMicros, appendedBytes.getAsLong());
     if (delayMicros > 0 && !backlogged) {
       LockSupport.parkNanos(nanosPerMicro * delayMicros);
+      moderator.recordWakeUpLatency(getMonotonicMicros() - nowMicros - delayMicros);
     }
   }
 

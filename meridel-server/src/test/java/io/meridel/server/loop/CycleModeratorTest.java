@@ -8,6 +8,7 @@ final class CycleModeratorTest {
   private final CycleModerator moderator = new CycleModerator(CycleModerator.MIN_INTERVAL_MICROS);
   private long nowMicros;
   private long appendedBytes;
+  private long wakeUpLatencyMicros = 100;
 
   @Test
   void minimumIntervalGrowsWithTheSiteCountOnServersOfAnySize() {
@@ -26,6 +27,34 @@ final class CycleModeratorTest {
   }
 
   @Test
+  void intervalFollowsTheWakeUpLatencyInBothDirections() {
+    wakeUpLatencyMicros = 300;
+    assertThat(runCyclesForOneSecond(1)).isBetween(3000L, 3200L);
+    wakeUpLatencyMicros = 5000;
+    assertThat(runCyclesForOneSecond(1)).isEqualTo(12_000);
+    wakeUpLatencyMicros = 100;
+    for (int second = 0; second < 3; second++) {
+      runCyclesForOneSecond(1);
+    }
+    assertThat(runCyclesForOneSecond(1)).isEqualTo(500);
+  }
+
+  @Test
+  void contentionLengthensCyclesOnlyWhileTheyCarryFewBytes() {
+    wakeUpLatencyMicros = 5000;
+    assertThat(runCyclesForOneSecond(50)).isEqualTo(6000);
+    assertThat(runCyclesForOneSecond(300)).isEqualTo(1000);
+  }
+
+  @Test
+  void onePauseOfTheProcessIsNoContention() {
+    runCyclesForOneSecond(1);
+    moderator.recordWakeUpLatency(3_000_000);
+    nowMicros += 3_000_000;
+    assertThat(runCyclesFor(50_000, 1)).isEqualTo(500);
+  }
+
+  @Test
   void doesNotDelayTheFirstCyclesAfterAPause() {
     runCyclesForOneSecond(2000);
     for (int count = 0; count < 16; count++) {
@@ -34,12 +63,17 @@ final class CycleModeratorTest {
     assertThat(moderator.finishCycle(nowMicros + 100_000, appendedBytes)).isPositive();
   }
 
-  /** Returns the delay after the last cycle. */
   private long runCyclesForOneSecond(long bytesPerMicro) {
+    return runCyclesFor(1_000_000, bytesPerMicro);
+  }
+
+  /** Returns the delay after the last cycle. */
+  private long runCyclesFor(long durationMicros, long bytesPerMicro) {
     long delayMicros = 0;
-    for (long endMicros = nowMicros + 1_000_000; nowMicros < endMicros; nowMicros += delayMicros) {
+    for (long endMicros = nowMicros + durationMicros; nowMicros < endMicros; nowMicros += delayMicros) {
       delayMicros = moderator.finishCycle(nowMicros, appendedBytes);
       appendedBytes += delayMicros * bytesPerMicro;
+      moderator.recordWakeUpLatency(wakeUpLatencyMicros);
     }
     return delayMicros;
   }
