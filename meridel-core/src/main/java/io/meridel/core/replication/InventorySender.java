@@ -45,6 +45,9 @@ final class InventorySender {
     final StreamState stream;
     long version;
 
+    /** The first version at which this server knew the stream's sequencer. */
+    long originVersion = Long.MAX_VALUE;
+
     long received;
     long durable;
 
@@ -62,6 +65,10 @@ final class InventorySender {
   private static final class Neighbour {
     long epoch = -1;
     long sentVersion;
+
+    /** The neighbour has been sent each sequencer that was known at this version. */
+    long introducedVersion;
+
     long sentAt;
     long watchedVersion;
     long promptSentAt;
@@ -116,6 +123,9 @@ final class InventorySender {
     Change change = changesByStream.computeIfAbsent(stream.getId(), _ -> new Change(stream));
     changesByVersion.remove(change.version);
     change.version = ++version;
+    if (stream.getSequencer() != Ids.NONE) {
+      change.originVersion = Math.min(change.originVersion, version);
+    }
     change.describedAt = 0;
     deliveredAtByChange.remove(change);
     change.received = stream.getReceived();
@@ -146,6 +156,7 @@ final class InventorySender {
     Neighbour neighbour = neighbours.get(peer);
     if (neighbour != null && gap.inventoryId() == inventoryId) {
       neighbour.sentVersion = Math.min(neighbour.sentVersion, gap.version());
+      neighbour.introducedVersion = 0;
       neighbour.behind = true;
     }
   }
@@ -222,7 +233,8 @@ final class InventorySender {
         toVersion = change.version - 1;
         break;
       }
-      streams.add(describe(change, change.stream.getSequencer()));
+      boolean introduced = change.originVersion <= neighbour.introducedVersion;
+      streams.add(describe(change, introduced ? Ids.NONE : change.stream.getSequencer()));
     }
     peer.send(
         new ReplicationFrame.Inventory(inventoryId, neighbour.sentVersion, toVersion, streams));
@@ -230,6 +242,7 @@ final class InventorySender {
     neighbour.sentVersion = toVersion;
     neighbour.sentAt = context.getNow();
     neighbour.behind = toVersion < version;
+    neighbour.introducedVersion = neighbour.behind ? neighbour.introducedVersion : version;
   }
 
   private void sendWatched(Peer peer, Neighbour neighbour) {

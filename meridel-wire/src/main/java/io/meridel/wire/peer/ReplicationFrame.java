@@ -159,7 +159,7 @@ public sealed interface ReplicationFrame extends PeerFrame {
   /**
    * The sender's position in one stream.
    *
-   * @param sequencer none if the receiver watches the stream
+   * @param sequencer none if the receiver watches the stream, or an earlier inventory named it
    * @param upstream a server of another site to which the sender can forward a request, or none
    * @param upstreamReceived the prefix that {@code upstream} has
    */
