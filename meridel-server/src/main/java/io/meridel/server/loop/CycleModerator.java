@@ -62,7 +62,8 @@ final class CycleModerator {
   void recordWakeUpLatency(long latencyMicros) {
     wakeUpLatencyMicros +=
         WAKE_UP_SAMPLE_WEIGHT
-            * (Math.clamp(latencyMicros, 0, MAX_CONTENDED_INTERVAL_MICROS / 2) - wakeUpLatencyMicros);
+            * (Math.clamp(latencyMicros, 0, MAX_CONTENDED_INTERVAL_MICROS / 2)
+                - wakeUpLatencyMicros);
   }
 
   /** Notes the end of a cycle and the log's total bytes. Returns the delay of the next cycle. */

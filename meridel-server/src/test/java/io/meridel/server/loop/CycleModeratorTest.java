@@ -70,7 +70,9 @@ final class CycleModeratorTest {
   /** Returns the delay after the last cycle. */
   private long runCyclesFor(long durationMicros, long bytesPerMicro) {
     long delayMicros = 0;
-    for (long endMicros = nowMicros + durationMicros; nowMicros < endMicros; nowMicros += delayMicros) {
+    for (long endMicros = nowMicros + durationMicros;
+        nowMicros < endMicros;
+        nowMicros += delayMicros) {
       delayMicros = moderator.finishCycle(nowMicros, appendedBytes);
       appendedBytes += delayMicros * bytesPerMicro;
       moderator.recordWakeUpLatency(wakeUpLatencyMicros);
