@@ -30,7 +30,9 @@ public final class AdmissionControl {
   /** The longest wait of a run for its batch to be sealed, which is no sign of load. */
   private static final long SEAL_DELAY_MICROS = 40 * MILLISECOND;
 
-  /** Each doubling of the servers above this count tolerates a fifth more delay. */
+  /** What each doubling of the servers above {@link #SMALL_CLUSTER_SIZE} adds to the target. */
+  private static final long RELAY_DELAY_MICROS = 30 * MILLISECOND;
+
   private static final int SMALL_CLUSTER_SIZE = 16;
 
   /** What all servers together admit before they have any measurement. */
@@ -40,6 +42,12 @@ public final class AdmissionControl {
 
   /** A delivery passes about this many times the queues of an acknowledgement. */
   private static final int LAG_PER_DELAY = 2;
+
+  /**
+   * A server's own queues may be this many times the target. Most of its work is the others' load,
+   * so if it alone is slow, throttling its producers would only starve them.
+   */
+  private static final int OWN_DELAY_RATIO = 2;
 
   /** A producer is light if the view's heaviest send this many times as much. */
   private static final int LIGHT_PRODUCER_RATIO = 16;
@@ -96,7 +104,10 @@ public final class AdmissionControl {
   public void tick() {
     long elapsedMicros = context.getAge(tickedAt);
     tickedAt = context.getNow();
-    rates.advanceTime(elapsedMicros, queue.countFlows() > 0);
+    rates.advanceTime(
+        elapsedMicros,
+        RateController.TARGET_DELAY_MICROS + computePropagationMicros(),
+        queue.countFlows() > 0);
     context.getLoad().setOwnProducerRate((int) (rates.getProducerRate() / 1024));
     long fixedDelayMicros = computeFixedDelayMicros();
     long sequencingMicros =
@@ -106,7 +117,7 @@ public final class AdmissionControl {
     controller.update(
         new RateController.Sample(
             acknowledging ? computeDelayMicros(sequencingMicros, fixedDelayMicros) : 0,
-            context.getLoad().getPropagationDelayMicros(),
+            computePropagationMicros(),
             computeUsedRate(),
             Math.max(
                 MIN_INITIAL_BYTES_PER_SECOND,
@@ -118,7 +129,11 @@ public final class AdmissionControl {
             ? Long.MAX_VALUE
             : (long)
                 (controller.getIntegratedLimit()
-                    * (double) (RateController.TARGET_DELAY_MICROS + fixedDelayMicros)
+                    * (double)
+                        (RateController.TARGET_DELAY_MICROS
+                            + computeRelayDelayMicros()
+                            + SEAL_DELAY_MICROS
+                            + fixedDelayMicros)
                     / SECOND);
     if (context.getAge(reportedAt) >= REPORT_INTERVAL_MICROS) {
       reportedAt = context.getNow();
@@ -208,12 +223,20 @@ public final class AdmissionControl {
         (Math.max(load.getMedianLagMicros(), computeBusyLagMicros()) - fixedDelayMicros)
             / LAG_PER_DELAY;
     long delayMicros =
-        Math.max(Math.max(sequencingMicros, load.getQueueDelayMicros()), lagMicros)
+        Math.max(
+                Math.max(sequencingMicros, load.getQueueDelayMicros()) / OWN_DELAY_RATIO, lagMicros)
             - computeRelayDelayMicros();
     // Fairness lets a limit grow, but never by slow start.
     return Math.max(
         (long) ((double) delayMicros / computeToleranceFactor()),
         Math.min(delayMicros, RateController.TARGET_DELAY_MICROS * 2 / 3));
+  }
+
+  /** A single site needs no reports from others, and its acknowledgements show its load at once. */
+  private long computePropagationMicros() {
+    return links.getRoster().getSites().size() == 1
+        ? 0
+        : context.getLoad().getPropagationDelayMicros();
   }
 
   /** A minority of sites can limit excess load, but never the rate that was flowing before it. */
@@ -226,7 +249,7 @@ public final class AdmissionControl {
   private long computeRelayDelayMicros() {
     double sizeRatio =
         Math.max(1, (double) links.getRoster().getMembers().size() / SMALL_CLUSTER_SIZE);
-    return (long) (Math.log(sizeRatio) / Math.log(2) * RateController.TARGET_DELAY_MICROS / 5);
+    return (long) (Math.log(sizeRatio) / Math.log(2) * RELAY_DELAY_MICROS);
   }
 
   /** Returns the delay that less load would not remove: distant custodians, and slow disks. */

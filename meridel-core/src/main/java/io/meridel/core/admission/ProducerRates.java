@@ -22,7 +22,7 @@ final class ProducerRates {
     stepBytes += byteCount;
   }
 
-  /** Returns the bytes a second of all producers, averaged over about two target delays. */
+  /** Returns the bytes a second of all producers, averaged over most of a feedback delay. */
   double getTotalRate() {
     return totalRate;
   }
@@ -53,13 +53,13 @@ final class ProducerRates {
             / (double) (timeConstantMicros + elapsedMicros);
   }
 
-  void advanceTime(long elapsedMicros, boolean hasWaitingProducer) {
+  void advanceTime(long elapsedMicros, long feedbackMicros, boolean hasWaitingProducer) {
     totalRate =
         computeAverage(
             totalRate,
             (double) stepBytes * SECOND / (double) Math.max(1, elapsedMicros),
             elapsedMicros,
-            2 * RateController.TARGET_DELAY_MICROS);
+            2 * feedbackMicros / 3);
     waitingShare = computeAverage(waitingShare, hasWaitingProducer ? 1 : 0, elapsedMicros, SECOND);
     if (!hasWaitingProducer && waitingShare < 0.5) {
       unthrottledRate = computeAverage(unthrottledRate, totalRate, elapsedMicros, 3 * SECOND);

@@ -12,7 +12,7 @@ import static io.meridel.core.runtime.Context.SECOND;
  * journal/admission.md.
  */
 final class RateController {
-  static final long TARGET_DELAY_MICROS = 150 * MILLISECOND;
+  static final long TARGET_DELAY_MICROS = 200 * MILLISECOND;
 
   /** The time constant with which a limit that is not used shrinks. */
   private static final long UNUSED_DECAY_MICROS = 10 * SECOND;
@@ -34,6 +34,9 @@ final class RateController {
   private double limit;
   private long delayMicros;
   private long microsSinceCongestion = Integer.MAX_VALUE;
+
+  /** For how long the delay has been near 0. */
+  private long idleMicros;
 
   /**
    * The inputs of one step.
@@ -76,6 +79,7 @@ final class RateController {
     // A pause of this process is one sample, however long it was.
     double step = Math.min(1, (double) elapsedMicros / feedbackMicros);
     microsSinceCongestion = error < 0 ? 0 : microsSinceCongestion + elapsedMicros;
+    idleMicros = delayMicros > TARGET_DELAY_MICROS / 5 ? 0 : idleMicros + elapsedMicros;
     if (error < 0) {
       integratedLimit =
           Math.max(
@@ -84,8 +88,10 @@ final class RateController {
                   * Math.pow(2, step * error / 3));
     } else if (integratedLimit < ceiling) {
       // Slow start: the second term dominates while there is almost no queue.
-      // After a congestion the limit is near the capacity, so slow start returns gradually.
-      double quietShare = Math.min(1, (double) microsSinceCongestion / (6 * feedbackMicros));
+      // After a congestion the limit is near the capacity, so slow start returns gradually. A queue
+      // that stays empty shows that the congestion was a stall.
+      double quietShare =
+          Math.min(1, Math.max(microsSinceCongestion / 6.0, idleMicros / 2.0) / feedbackMicros);
       double slowStartGain =
           quietShare * quietShare * (1 + 2 * Math.pow(TARGET_DELAY_MICROS / feedbackMicros, 2));
       double idleShare = 1 - (double) delayMicros / TARGET_DELAY_MICROS;

@@ -9,9 +9,13 @@ import io.meridel.core.progress.PeerReports;
 import io.meridel.core.progress.ProgressTable;
 import io.meridel.core.runtime.Context;
 import io.meridel.wire.peer.MembershipFrame;
+import io.meridel.wire.peer.MembershipFrame.SubscriberState;
 import io.meridel.wire.peer.ServerState;
 import java.util.ArrayList;
+import java.util.Collections;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.stream.Stream;
 
 /**
@@ -29,6 +33,7 @@ public final class Ejection {
   private final ProgressTable ownTable;
   private final OutlierDetector detector = new OutlierDetector();
   private final StorageRates storageRates = new StorageRates();
+  private List<Long> lateSubscriberServers = List.of();
   private boolean ejected;
 
   public Ejection(
@@ -61,8 +66,20 @@ public final class Ejection {
 
   /** Returns whether the view waits for the grant of {@code member} in a merge. */
   boolean isPacing(long member) {
-    return !(detector.isEjected(member) || detector.isOutlier(member))
+    return !(detector.isEjected(member)
+            || detector.isOutlier(member)
+            || lateSubscriberServers.contains(member))
         || !context.isEnabled(Rule.STRAGGLER_LEAVES_VIEW);
+  }
+
+  SubscriberState getOwnSubscriberState() {
+    long lagMicros = context.getLoad().getSubscriberLagMicros();
+    if (lagMicros < 0) {
+      return SubscriberState.NONE;
+    }
+    return lagMicros < OutlierDetector.MIN_OUTLIER_DELAY_MICROS
+        ? SubscriberState.PROMPT
+        : SubscriberState.LATE;
   }
 
   /** Returns this server's mean wait as it is reported. */
@@ -111,9 +128,29 @@ public final class Ejection {
     }
     detector.update(samples, context.getNow());
     ejected = detector.isEjected(self);
+    lateSubscriberServers = findLateSubscriberServers();
     if ((ejected && failing && !detector.isOverloaded()) || links.isLeaving(self)) {
       election.requestHandover();
     }
+  }
+
+  /**
+   * Pacing keeps a subscriber's live traffic prompt. One that is late despite it gains nothing from
+   * a slower merge, unless lateness is common and the merge is its cause.
+   */
+  private List<Long> findLateSubscriberServers() {
+    Map<Long, SubscriberState> states = new HashMap<>();
+    states.put(context.getSelfId(), getOwnSubscriberState());
+    for (Peer follower : election.getInSyncFollowers()) {
+      states.put(follower.getId(), reports.getSummary(follower).subscribers());
+    }
+    List<Long> late =
+        states.keySet().stream()
+            .filter(server -> states.get(server) == SubscriberState.LATE)
+            .toList();
+    return late.size() < Collections.frequency(states.values(), SubscriberState.PROMPT)
+        ? late
+        : List.of();
   }
 
   private OutlierDetector.Sample createSample(

@@ -219,6 +219,7 @@ public final class ProgressExchange {
         links.getRoster().getSiteDigest(),
         load,
         ejection.computeMeanWaitMillis(),
+        ejection.getOwnSubscriberState(),
         reachability.computeDigest(),
         delta);
   }

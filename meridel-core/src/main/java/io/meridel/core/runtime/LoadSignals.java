@@ -7,6 +7,11 @@ public final class LoadSignals {
   /** A delivery takes about this many cycles, each of which may wait in the queue. */
   public static final int CYCLES_PER_DELIVERY = 8;
 
+  /** With these, no single pause of under 400 ms raises the mean wait to 30 ms. */
+  private static final long MEAN_WAIT_TIME_CONSTANT_MICROS = 3 * Context.SECOND;
+
+  private static final long MAX_WAIT_SAMPLE_MICROS = 400 * Context.MILLISECOND;
+
   private final WindowedMaximum recentQueueDelayMicros = new WindowedMaximum();
   private final WindowedMaximum recentSyncMicros = new WindowedMaximum();
   private long queueDelayMicros;
@@ -16,6 +21,7 @@ public final class LoadSignals {
   private LoadReport viewLoad = LoadReport.IDLE;
   private long sequencingLagMicros;
   private long propagationDelayMicros;
+  private long subscriberLagMicros;
   private int ownProducerRate;
 
   /** The highest sample of the last one to two seconds. */
@@ -50,9 +56,10 @@ public final class LoadSignals {
     recordedAt = now;
     // The wait grew with the time since the previous sample, so its mean is the midpoint.
     double sampleMicros =
-        Math.min(Context.SECOND, waitMicros - Math.min(waitMicros, elapsedMicros) / 2);
+        Math.min(MAX_WAIT_SAMPLE_MICROS, waitMicros - Math.min(waitMicros, elapsedMicros) / 2);
     meanWaitMicros +=
-        (sampleMicros - meanWaitMicros) * -Math.expm1((double) -elapsedMicros / Context.SECOND);
+        (sampleMicros - meanWaitMicros)
+            * -Math.expm1((double) -elapsedMicros / MEAN_WAIT_TIME_CONSTANT_MICROS);
   }
 
   /** Takes the values that the leaders have aggregated over the view. */
@@ -80,7 +87,7 @@ public final class LoadSignals {
   }
 
   /**
-   * Returns the longest of the queue delays and the sync time, averaged over about a second. All
+   * Returns the longest of the queue delays and the sync time, averaged over the last seconds. All
    * servers store and deliver the same messages, so this compares their speeds.
    */
   public long getMeanWaitMicros() {
@@ -129,6 +136,15 @@ public final class LoadSignals {
   /** Returns the longest time that a member's report takes to reach all other members. */
   public long getPropagationDelayMicros() {
     return propagationDelayMicros;
+  }
+
+  /** Returns the lag of the slowest live subscriber, or a negative value if there is none. */
+  public long getSubscriberLagMicros() {
+    return subscriberLagMicros;
+  }
+
+  public void setSubscriberLagMicros(long micros) {
+    subscriberLagMicros = micros;
   }
 
   public int getOwnProducerRate() {

@@ -112,6 +112,7 @@ public final class Subscriptions implements HistoryReaders {
     }
     unused.forEach(open::makeDormant);
     measuredAt = context.getNow();
+    context.getLoad().setSubscriberLagMicros(maxLag);
     return maxLag;
   }
 

@@ -56,6 +56,15 @@ class RateControllerTest {
     assertThat(controller.getLimit()).isGreaterThan(5e6);
   }
 
+  @ParameterizedTest
+  @ValueSource(longs = {0, 150})
+  void stallAtTheStartDoesNotSlowTheRamp(long propagationMillis) {
+    runLoad(0.5, 16e6, 1, propagationMillis);
+    runLoad(1.5 + propagationMillis / 100.0, 16e6, 100e6, propagationMillis);
+
+    assertThat(controller.getLimit()).isGreaterThan(16e6);
+  }
+
   private Response runLoad(
       double seconds, double offeredRate, double capacity, long propagationMillis) {
     double servedBytes = 0;

@@ -24,6 +24,23 @@ class SlowHostScenarioTest {
     assertThat(List.of(expected, actual)).allMatch(result -> result.liveP99Millis < 1000);
   }
 
+  @Test
+  void subscriberThatIsLateDespitePacingStopsSlowingTheOthers() {
+    Settings settings = Settings.createUniform(2, 3);
+    settings.cacheBytes = 64 << 20;
+    Scenario scenario = new Scenario(settings);
+    Runnable heal = scenario.isolate(scenario.simulation.getSite(2));
+    scenario.startTraffic(scenario.getServer("site2-1"), 100, 10, 2000);
+    scenario.runFor(8 * SECOND);
+    scenario.getSubscriber(scenario.getServer("site1-2")).setMessagesPerSecond(900);
+
+    heal.run();
+
+    // At the minimum rate, which gains 500 messages a second, this would take 16 s.
+    assertThat(scenario.simulation.waitForOneView(scenario.simulation.getServers(), 30 * SECOND))
+        .isLessThan(10 * SECOND);
+  }
+
   private static Result measureMerge(int slowdownFactor) {
     Settings settings = Settings.createUniform(2, 5);
     settings.cpuModel = new CpuModel(60_000, 6_000, 6_000, 36_000, 4, 75_000, 3000);
