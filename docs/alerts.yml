@@ -14,6 +14,42 @@ groups:
         labels: {severity: critical}
         annotations:
           summary: "{{ $labels.instance }} refuses sends with {{ $labels.reason }}."
+      - alert: MeridelDeliverySlow
+        expr: histogram_quantile(0.99, rate(meridel_delivery_latency_seconds_bucket[2m])) > 1
+        for: 2m
+        labels: {severity: warning}
+        annotations:
+          summary: "The p99 of delivery at {{ $labels.instance }} is {{ $value | humanizeDuration }} (slow_delivery)."
+      - alert: MeridelStoreSlow
+        expr: histogram_quantile(0.99, rate(meridel_store_latency_seconds_bucket[2m])) > 1
+        for: 2m
+        labels: {severity: warning}
+        annotations:
+          summary: "The p99 of acknowledgements at {{ $labels.instance }} is {{ $value | humanizeDuration }} (slow_store)."
+      - alert: MeridelSubscriptionSlow
+        expr: meridel_subscription_max_lag_seconds > 1
+        for: 5m
+        labels: {severity: warning}
+        annotations:
+          summary: "A live subscription at {{ $labels.instance }} lags by {{ $value | humanizeDuration }} (slow_subscription)."
+      - alert: MeridelLastPath
+        expr: meridel_warning{code="last_path"}
+        for: 2m
+        labels: {severity: warning}
+        annotations:
+          summary: "{{ $labels.instance }} depends on one remaining link (last_path)."
+      - alert: MeridelPartialView
+        expr: count(meridel_view_servers < meridel_roster_servers)
+        for: 5m
+        labels: {severity: warning}
+        annotations:
+          summary: "{{ $value }} servers have a view that is smaller than the roster (partial_view)."
+      - alert: MeridelLogDamaged
+        expr: meridel_warning{code="damaged"}
+        for: 1m
+        labels: {severity: critical}
+        annotations:
+          summary: "The log of {{ $labels.instance }} has damage that is not repaired (damaged)."
       - alert: MeridelSiteUnreachable
         expr: count by (peer_site) (meridel_site_reachable == 0)
         for: 2m
@@ -33,7 +69,7 @@ groups:
         annotations:
           summary: "{{ $labels.instance }} is not catching up with {{ $labels.peer_site }}."
       - alert: MeridelPredecessorLost
-        expr: meridel_held_by_reason_messages{reason="lost"} > 0
+        expr: meridel_warning{code=~"lost|missing"}
         for: 5m
         labels: {severity: critical}
         annotations:
@@ -68,6 +104,12 @@ groups:
         labels: {severity: critical}
         annotations:
           summary: "The log of {{ $labels.instance }} is full in {{ $value | humanizeDuration }}."
+      - alert: MeridelRetainedState
+        expr: meridel_warning{code=~"retained_filling|retained_incomplete"}
+        for: 5m
+        labels: {severity: warning}
+        annotations:
+          summary: "{{ $labels.instance }} reports {{ $labels.code }}."
       - alert: MeridelCertificateExpiring
         expr: meridel_certificate_expiry_timestamp_seconds - time() < 30 * 86400
         for: 1h

@@ -83,4 +83,20 @@
       <scope>test</scope>
     </dependency>
   </dependencies>
+
+  <build>
+    <resources>
+      <resource>
+        <directory>src/main/resources</directory>
+      </resource>
+      <!-- The status page links to the runbook, and loads nothing from other hosts. -->
+      <resource>
+        <directory>../docs</directory>
+        <includes>
+          <include>operations.md</include>
+        </includes>
+        <targetPath>io/meridel/server/http</targetPath>
+      </resource>
+    </resources>
+  </build>
 </project>

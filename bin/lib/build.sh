@@ -9,7 +9,7 @@
 compute_source_fingerprint() (
   cd "$1" || exit
   local checksum
-  checksum="$(find pom.xml ./*/pom.xml meridel-*/src/main -type f \
+  checksum="$(find pom.xml ./*/pom.xml docs/operations.md meridel-*/src/main -type f \
     ! -path 'meridel-testing/src/*' -printf '%p %s %T@\n' | LC_ALL=C sort | sha256sum)"
   echo "${checksum:0:16}"
 )
@@ -27,7 +27,7 @@ delete_unused_builds() {
 # Copies the build inputs of the checkout $1 into the new directory $2.
 copy_sources() (
   mkdir -p "$2"
-  cd "$1" && cp -a --parents .mvn pom.xml ./*/pom.xml meridel-*/src/main "$2"
+  cd "$1" && cp -a --parents .mvn pom.xml ./*/pom.xml docs/operations.md meridel-*/src/main "$2"
 )
 
 # Runs Maven without tests in the directory $1, and shows its output only after a failure.

@@ -25,10 +25,12 @@ public record NodeStatus(
     boolean ready,
     boolean acceptingSends,
     @Nullable String refusalReason,
+    Latencies latency,
     AdmissionStatus admission,
     List<String> roles,
     LogStatus log,
     List<SiteStatus> sites,
+    List<NeighborStatus> neighbors,
     List<HeldStatus> held,
     List<String> stabilityBlockers,
     List<ServerInfo> roster) {
@@ -54,6 +56,43 @@ public record NodeStatus(
       long meanWaitMillis,
       boolean ejected) {}
 
+  /**
+   * The two parts of a message's latency.
+   *
+   * @param store from the arrival at this server to the acknowledgement, without held messages
+   * @param delivery from the sealing of a batch to its delivery here, by the clocks of both
+   *     servers, without backlog and held messages
+   */
+  public record Latencies(LatencyStatus store, LatencyStatus delivery) {}
+
+  /**
+   * A distribution of latencies.
+   *
+   * @param p99Millis over the last 10 s, or null if those had no message
+   * @param bucketCounts the messages since the start up to each bound, and then above the last
+   */
+  public record LatencyStatus(@Nullable Long p99Millis, List<Long> bucketCounts, long sumMillis) {
+    /** The promised 99th percentile. */
+    public static final long LIMIT_MILLIS = 1000;
+
+    public static final List<Long> BUCKET_BOUNDS_MILLIS =
+        List.of(5L, 10L, 25L, 50L, 100L, 250L, 500L, LIMIT_MILLIS, 2500L, 5000L, 10_000L);
+  }
+
+  /**
+   * A server with a live link to this one, as it last reported.
+   *
+   * @param deliveryP99Millis an upper bound, or null if it delivers no live traffic
+   * @param backlogCount the messages that it knows and lacks, apart from live traffic
+   * @param catchUpSeconds null if that backlog is not shrinking
+   */
+  public record NeighborStatus(
+      String id,
+      String site,
+      @Nullable Long deliveryP99Millis,
+      long backlogCount,
+      @Nullable Double catchUpSeconds) {}
+
   /** The installed regular view. */
   public record ViewStatus(String id, List<String> members) {}
 
@@ -67,6 +106,7 @@ public record NodeStatus(
    * @param damaged the first ranges that wait for repair, as {@code stream:first..last}
    * @param repairedCount the messages repaired since the server started
    * @param underReplicatedBytes the batches of which this server is the only known custodian
+   * @param underReplicatedSeconds for how long there have been such batches
    * @param custodyAudited false while {@code underReplicatedBytes} may be too low after a start
    */
   public record LogStatus(
@@ -79,16 +119,27 @@ public record NodeStatus(
       List<String> damaged,
       long repairedCount,
       long underReplicatedBytes,
+      long underReplicatedSeconds,
       boolean custodyAudited) {}
 
   /**
    * Another site, or this one.
    *
+   * @param direct whether the site is this one, or this server has a link to it
+   * @param relays without a direct link, the linked sites that have one
+   * @param unreachableSeconds since the last path, or since this server's start; null if reachable
    * @param backlogCount messages from the site that are known to exist and not delivered here
-   * @param catchUpSeconds null if the backlog is not shrinking
+   * @param catchUpSeconds 0 if only live traffic is in flight, and null if the backlog is not
+   *     shrinking
    */
   public record SiteStatus(
-      String site, boolean reachable, long backlogCount, @Nullable Double catchUpSeconds) {}
+      String site,
+      boolean reachable,
+      boolean direct,
+      List<String> relays,
+      @Nullable Double unreachableSeconds,
+      long backlogCount,
+      @Nullable Double catchUpSeconds) {}
 
   /**
    * The received, undelivered messages of one stream.

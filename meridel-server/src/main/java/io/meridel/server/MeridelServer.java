@@ -138,12 +138,7 @@ public final class MeridelServer implements AutoCloseable {
     PeerTransport transport = new PeerTransport(config, loop, peerIo, tls);
     StatusCollector status =
         new StatusCollector(
-            config,
-            loop,
-            io,
-            transport.getTraffic(),
-            tls,
-            () -> Objects.requireNonNull(sessions).getUsage());
+            config, loop, io, transport.getTraffic(), tls, () -> Objects.requireNonNull(sessions));
     SessionServices services =
         new SessionServices(loop, SessionConfig.from(config), authenticator, status::collectJson);
     sessions = services;

@@ -2,6 +2,7 @@ package io.meridel.cli.status;
 
 import com.fasterxml.jackson.databind.JsonNode;
 import java.util.Arrays;
+import java.util.Comparator;
 import java.util.List;
 import java.util.Locale;
 import java.util.Map;
@@ -25,6 +26,10 @@ final class StatusText {
                         getText(status, "id"),
                         getText(status, "site"),
                         getText(status, "clusterId"))),
+            List.of(
+                "latency p99",
+                "delivery %s, store %s"
+                    .formatted(formatLatency(status, "delivery"), formatLatency(status, "store"))),
             List.of("roles", formatNames(status.path("roles"))),
             List.of("sends", formatSends(status)),
             List.of(
@@ -60,8 +65,17 @@ final class StatusText {
             List.of("log pinned by", formatNames(log.path("pinnedBy"))));
     return formatRows(fields)
         + formatTable(
-            List.of("SITE", "REACHABLE", "BACKLOG", "CATCH-UP"),
-            status.path("sites").valueStream().map(StatusText::formatSiteRow))
+            List.of("WARNING", "DETAIL"),
+            status
+                .path("warnings")
+                .valueStream()
+                .map(warning -> List.of(getText(warning, "code"), getText(warning, "text"))))
+        + formatTable(
+            List.of("SITE", "REACHABLE", "BACKLOG", "CATCH-UP", "BACKLOG THERE"),
+            status
+                .path("sites")
+                .valueStream()
+                .map(site -> formatSiteRow(site, status.path("neighbors"))))
         + formatTable(
             List.of("HELD", "FROM SITE", "REASON", "WAITING FOR", "HOLDERS"),
             status.path("held").valueStream().map(StatusText::formatHeldRow));
@@ -84,7 +98,17 @@ final class StatusText {
                 viewCount == 1 ? "view" : "views")
         + formatTable(
             List.of(
-                "SERVER", "SITE", "VIEW", "MEMBERS", "DELIVERED", "HELD", "STABLE", "LOG", "SENDS"),
+                "SERVER",
+                "SITE",
+                "VIEW",
+                "MEMBERS",
+                "DELIVERED",
+                "HELD",
+                "STABLE",
+                "P99",
+                "LOG",
+                "SENDS",
+                "WARNINGS"),
             answered.stream().map(StatusText::formatServerRow))
         + formatTable(
             List.of("NO ANSWER", "SITE", "REASON"),
@@ -106,23 +130,54 @@ final class StatusText {
         formatCount(server, "deliveredCount"),
         formatCount(server, "heldCount"),
         formatCount(server, "stableCount"),
+        formatLatency(server, "delivery"),
         formatBytes(server.path("log"), "usedBytes"),
-        formatSends(server));
+        formatSends(server),
+        server.path("warnings").isEmpty()
+            ? "none"
+            : server
+                .path("warnings")
+                .valueStream()
+                .map(warning -> getText(warning, "code"))
+                .collect(Collectors.joining(", ")));
   }
 
-  private static List<String> formatSiteRow(JsonNode site) {
-    boolean reachable = site.path("reachable").asBoolean();
-    String catchUp = "unknown";
-    if (reachable && site.path("backlogCount").asLong() == 0) {
-      catchUp = "level";
-    } else if (reachable && site.path("catchUpSeconds").isNumber()) {
-      catchUp = formatSeconds(site.path("catchUpSeconds"));
-    }
+  private static List<String> formatSiteRow(JsonNode site, JsonNode neighbors) {
     return List.of(
         getText(site, "site"),
-        reachable ? "yes" : "no",
+        formatPath(site),
         formatCount(site, "backlogCount"),
-        catchUp);
+        site.path("reachable").asBoolean() ? formatCatchUp(site) : "unknown",
+        neighbors
+            .valueStream()
+            .filter(neighbor -> neighbor.path("site").equals(site.path("site")))
+            .max(Comparator.comparingLong(neighbor -> neighbor.path("backlogCount").asLong()))
+            .map(neighbor -> formatCount(neighbor, "backlogCount") + ", " + formatCatchUp(neighbor))
+            .orElse("unknown"));
+  }
+
+  private static String formatPath(JsonNode site) {
+    if (!site.path("reachable").asBoolean()) {
+      return "no, for " + formatSeconds(site.path("unreachableSeconds"));
+    }
+    if (site.path("direct").asBoolean(true)) {
+      return "yes";
+    }
+    return "via "
+        + (site.path("relays").isEmpty() ? "other sites" : formatNames(site.path("relays")));
+  }
+
+  private static String formatCatchUp(JsonNode source) {
+    JsonNode seconds = source.path("catchUpSeconds");
+    if (!seconds.isNumber()) {
+      return "unknown";
+    }
+    return seconds.asDouble() == 0 ? "level" : formatSeconds(seconds);
+  }
+
+  private static String formatLatency(JsonNode status, String part) {
+    JsonNode millis = status.path("latency").path(part).path("p99Millis");
+    return millis.isNumber() ? millis.asLong() + " ms" : "idle";
   }
 
   private static List<String> formatHeldRow(JsonNode held) {

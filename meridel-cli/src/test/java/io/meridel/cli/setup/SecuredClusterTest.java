@@ -321,6 +321,8 @@ class SecuredClusterTest {
             "meridel_roster_servers 3.0",
             "process_cpu_seconds_total",
             "meridel_lagging_subscriptions",
+            "meridel_delivery_latency_seconds_bucket{le=\"1.0\"}",
+            "meridel_warning{code=\"partial_view\"} 1.0",
             "meridel_certificate_expiry_timestamp_seconds",
             "meridel_peer_sent_frames_total{lane=\"control\",peer_site=\"north\"}");
   }

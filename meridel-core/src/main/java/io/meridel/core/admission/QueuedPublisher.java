@@ -69,7 +69,13 @@ final class QueuedPublisher implements Publisher, Publisher.Listener, FairQueue.
 
   @Override
   public void onStored(Stored stored) {
-    completeRun(admitted.remove());
+    Run run = admitted.remove();
+    completeRun(run);
+    if (!stored.held()) {
+      context
+          .getStoreLatency()
+          .record(context.getAge(run.queuedAt()), stored.count(), context.getNow());
+    }
     progressAt = context.getNow();
     listener.onStored(stored);
   }

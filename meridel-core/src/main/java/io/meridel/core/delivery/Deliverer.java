@@ -10,6 +10,7 @@ import io.meridel.core.stream.StreamChanges;
 import io.meridel.core.stream.StreamState;
 import io.meridel.core.stream.StreamTable;
 import io.meridel.wire.Batch;
+import io.meridel.wire.BatchHeader;
 import io.meridel.wire.ControlRecord;
 import io.meridel.wire.Frontier;
 import io.meridel.wire.WorkCounter;
@@ -189,9 +190,10 @@ public final class Deliverer {
       batches.add(state.skip(loss));
     }
     for (int count = 0; count < MAX_RECORDS_PER_CYCLE; count++) {
-      boolean fullOfRuns = deliverDue(batches);
+      List<BatchHeader> liveHeaders = new ArrayList<>();
+      boolean fullOfRuns = deliverDue(batches, liveHeaders);
       if (!batches.isEmpty()) {
-        appendRecord(List.copyOf(batches));
+        appendRecord(List.copyOf(batches), liveHeaders);
         batches.clear();
       }
       if (!fullOfRuns) {
@@ -212,7 +214,7 @@ public final class Deliverer {
   }
 
   /** Adds the batches of one record, and returns whether its limit on runs was reached. */
-  private boolean deliverDue(List<DeliveredBatch> batches) {
+  private boolean deliverDue(List<DeliveredBatch> batches, List<BatchHeader> liveHeaders) {
     long remainingBytes = context.getLog().getBudgetBytes() / MIN_RECORDS_PER_BUDGET;
     int runCount = 0;
     for (int count = 0;
@@ -226,6 +228,9 @@ public final class Deliverer {
       HeldQueue.Entry entry = findDeliverable(queue);
       if (entry != null) {
         batches.add(state.deliver(entry.header(), entry.lastSequence()));
+        if (rule.isLiveTraffic(entry)) {
+          liveHeaders.add(entry.header());
+        }
         runCount += entry.header().runs().size();
         remainingBytes -= entry.length();
         scheduler.wake(queue);
@@ -263,7 +268,7 @@ public final class Deliverer {
     return null;
   }
 
-  private void appendRecord(List<DeliveredBatch> batches) {
+  private void appendRecord(List<DeliveredBatch> batches, List<BatchHeader> liveHeaders) {
     long appendedCount = counts.getAppendedCount();
     journal.append(
         new JournalRecord.Delivered(batches),
@@ -275,7 +280,15 @@ public final class Deliverer {
             stream.advanceDelivered(batch.lastSequence());
           }
           counts.setDeliveredCount(appendedCount);
+          liveHeaders.forEach(this::recordLatency);
         });
+  }
+
+  private void recordLatency(BatchHeader header) {
+    long latencyMillis = context.getWallMillis() - header.timestampMillis();
+    context
+        .getDeliveryLatency()
+        .record(latencyMillis * Context.MILLISECOND, header.countMessages(), context.getNow());
   }
 
   private void markUrgent(long id, long sequence) {

@@ -116,6 +116,16 @@ public final class DeliveryRule {
     return losses.findDue(streams, context.getLog());
   }
 
+  /** Returns whether the batch has messages to which the limit on delivery latency applies. */
+  boolean isLiveTraffic(HeldQueue.Entry entry) {
+    BatchHeader header = entry.header();
+    return !entry.backlog()
+        && !header.sideStream()
+        && header.controlRecords().isEmpty()
+        && view.contains(header.sequencer())
+        && links.getState(context.getSelfId()).ready();
+  }
+
   /** Returns whether this view's own traffic or a cut waits for the batch. */
   boolean isUrgent(HeldQueue queue, HeldQueue.Entry entry) {
     BatchHeader header = entry.header();

@@ -42,6 +42,7 @@ import io.meridel.core.session.ClientSessions;
 import io.meridel.core.stability.StableFrontier;
 import io.meridel.core.status.BacklogReporter;
 import io.meridel.core.status.LogReporter;
+import io.meridel.core.status.NeighborReports;
 import io.meridel.core.status.StatusReporter;
 import io.meridel.core.stream.MessageCounts;
 import io.meridel.core.stream.StreamTable;
@@ -194,7 +195,7 @@ public final class NodeAssembly implements ReplicatedState {
 
   StatusReporter createStatusReporter() {
     return new StatusReporter(
-        context.getSelf(),
+        context,
         roster,
         view,
         counts,
@@ -211,9 +212,16 @@ public final class NodeAssembly implements ReplicatedState {
             "relay", replicator::isRelay,
             "custodian", replicator::isCustodian),
         new BacklogReporter(
-            context, roster, streams, view, deliverer, replicator, control.exchange),
+            context,
+            roster,
+            streams,
+            view,
+            deliverer,
+            replicator,
+            control.exchange,
+            new NeighborReports(context, links)),
         new LogReporter(
-            context.getLog(),
+            context,
             budget,
             retention.budgetAdjuster,
             new FillForecast(context, links, budget),

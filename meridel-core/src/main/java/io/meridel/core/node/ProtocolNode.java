@@ -34,6 +34,7 @@ import io.meridel.wire.peer.RetentionFrame;
 import io.meridel.wire.peer.SequencingFrame;
 import io.meridel.wire.peer.ServerState;
 import io.meridel.wire.peer.SessionFrame;
+import io.meridel.wire.peer.StatusReport;
 import io.meridel.wire.peer.SubscriptionFrame;
 import java.util.List;
 import java.util.function.Consumer;
@@ -208,6 +209,7 @@ public final class ProtocolNode implements Node {
                   withdrawal.stream(), withdrawal.firstSequence(), withdrawal.lastSequence()),
               withdrawal.acknowledged());
       case RetainedFrame retained -> parts.retained.onFrame(peer, retained);
+      case StatusReport report -> statusReporter.onReport(peer, report);
       case RetentionFrame lease -> parts.leases.onFrame(peer, lease);
       case RepairFrame.RangeRequest request ->
           parts.retention.rangeServer.onRangeRequest(peer, request);

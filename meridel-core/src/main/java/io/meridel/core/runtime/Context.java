@@ -22,6 +22,8 @@ public final class Context {
   private final RandomGenerator random;
   private final NodeListener listener;
   private final LoadSignals load = new LoadSignals();
+  private final LatencyHistogram storeLatency = new LatencyHistogram();
+  private final LatencyHistogram deliveryLatency = new LatencyHistogram();
   private final long originMicros;
   private long now;
   private long wallMillis;
@@ -106,6 +108,16 @@ public final class Context {
 
   public LoadSignals getLoad() {
     return load;
+  }
+
+  /** Returns the times from the arrival of a client's message to its acknowledgement. */
+  public LatencyHistogram getStoreLatency() {
+    return storeLatency;
+  }
+
+  /** Returns the times from the sealing of a live message's batch to its delivery here. */
+  public LatencyHistogram getDeliveryLatency() {
+    return deliveryLatency;
   }
 
   public RandomGenerator getRandom() {

@@ -5,6 +5,7 @@ import static io.meridel.core.runtime.Context.SECOND;
 import io.meridel.core.NodeStatus;
 import io.meridel.core.delivery.Deliverer;
 import io.meridel.core.delivery.DeliveryRule;
+import io.meridel.core.link.Peer;
 import io.meridel.core.membership.ProgressExchange;
 import io.meridel.core.replication.Replicator;
 import io.meridel.core.roster.Roster;
@@ -13,13 +14,18 @@ import io.meridel.core.runtime.Timing;
 import io.meridel.core.stream.StreamState;
 import io.meridel.core.stream.StreamTable;
 import io.meridel.core.view.CurrentView;
+import io.meridel.wire.Frontier;
 import io.meridel.wire.Ids;
+import io.meridel.wire.peer.StatusReport;
 import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.Set;
+import java.util.stream.Collectors;
 import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
 
 /** Describes what this server has not delivered, and estimates catch-up times from its trend. */
 public final class BacklogReporter {
@@ -28,12 +34,25 @@ public final class BacklogReporter {
 
   /** The smoothed rate of change of a quantity. */
   private static final class Trend {
-    long value = -1;
+    long value;
     double perSecond;
+    boolean hasRate;
 
+    /** A heal reveals a backlog at once, and that step is no rate. */
     void sample(long newValue, double seconds) {
-      perSecond = value < 0 ? 0 : (perSecond + (newValue - value) / seconds) / 2;
+      double samplePerSecond = (newValue - value) / seconds;
+      boolean isStep = newValue > 2 * value;
+      perSecond = isStep ? 0 : hasRate ? (perSecond + samplePerSecond) / 2 : samplePerSecond;
+      hasRate = !isStep;
       value = newValue;
+    }
+
+    /** Returns when {@code count} is gone, or null if the quantity is not shrinking. */
+    @Nullable Double predictSeconds(long count) {
+      if (count == 0) {
+        return 0.0;
+      }
+      return perSecond < -1 ? count / -perSecond : null;
     }
   }
 
@@ -44,7 +63,16 @@ public final class BacklogReporter {
   private final Deliverer deliverer;
   private final Replicator replicator;
   private final ProgressExchange exchange;
+  private final NeighborReports neighbors;
+  private final long startedAt;
+  private final Map<String, Long> lastReachableTimes = new HashMap<>();
   private final Map<String, Trend> backlogTrends = new HashMap<>();
+  private final Trend totalTrend = new Trend();
+
+  /** What was known at the last sample. If it is delivered by the next, it was live traffic. */
+  private Frontier sampledKnown = Frontier.EMPTY;
+
+  private Set<String> behindSites = Set.of();
   private Map<StreamState, Stall> stallsByStream = Map.of();
   private long sampledAt;
 
@@ -55,7 +83,10 @@ public final class BacklogReporter {
       CurrentView view,
       Deliverer deliverer,
       Replicator replicator,
-      ProgressExchange exchange) {
+      ProgressExchange exchange,
+      NeighborReports neighbors) {
+    this.neighbors = neighbors;
+    this.startedAt = context.getNow();
     this.context = context;
     this.roster = roster;
     this.streams = streams;
@@ -70,14 +101,25 @@ public final class BacklogReporter {
     if (elapsed >= Timing.REFRESH_INTERVAL_MICROS) {
       sampledAt = context.getNow();
       double seconds = (double) elapsed / SECOND;
-      roster
-          .getSites()
-          .forEach(
-              site ->
-                  backlogTrends
-                      .computeIfAbsent(site, key -> new Trend())
-                      .sample(countBacklog(site), seconds));
-
+      for (String site : roster.getSites()) {
+        backlogTrends.computeIfAbsent(site, _ -> new Trend()).sample(countBacklog(site), seconds);
+        if (exchange.isReachable(site)) {
+          lastReachableTimes.put(site, context.getNow());
+        }
+      }
+      behindSites =
+          streams.getUndelivered().stream()
+              .filter(stream -> stream.getDelivered() < sampledKnown.get(stream.getId()))
+              .map(StreamState::getSite)
+              .collect(Collectors.toSet());
+      sampledKnown = streams.collectUndelivered(StreamState::getKnown);
+      long backlogCount =
+          roster.getSites().stream()
+              .filter(behindSites::contains)
+              .mapToLong(this::countBacklog)
+              .sum();
+      totalTrend.sample(backlogCount, seconds);
+      neighbors.sendReports(backlogCount, totalTrend.predictSeconds(backlogCount));
       sampleStalls();
     }
   }
@@ -93,6 +135,14 @@ public final class BacklogReporter {
                 .map(this::describeHeld),
             listMissing())
         .toList();
+  }
+
+  void onReport(Peer peer, StatusReport report) {
+    neighbors.onReport(peer, report);
+  }
+
+  List<NodeStatus.NeighborStatus> listNeighbors() {
+    return neighbors.listNeighbors();
   }
 
   List<NodeStatus.SiteStatus> listSites() {
@@ -138,14 +188,19 @@ public final class BacklogReporter {
 
   private NodeStatus.SiteStatus describeSite(String site) {
     long backlog = countBacklog(site);
-    Trend trend = backlogTrends.get(site);
-    Double seconds = null;
-    if (backlog == 0) {
-      seconds = 0.0;
-    } else if (trend != null && trend.perSecond < -1) {
-      seconds = backlog / -trend.perSecond;
-    }
-    return new NodeStatus.SiteStatus(site, exchange.isReachable(site), backlog, seconds);
+    boolean reachable = exchange.isReachable(site);
+    boolean direct = neighbors.isLinked(site);
+    long reachableAt = lastReachableTimes.getOrDefault(site, startedAt);
+    return new NodeStatus.SiteStatus(
+        site,
+        reachable,
+        direct,
+        reachable && !direct ? neighbors.listRelays(site) : List.of(),
+        reachable ? null : (double) context.getAge(reachableAt) / SECOND,
+        backlog,
+        backlogTrends
+            .getOrDefault(site, new Trend())
+            .predictSeconds(behindSites.contains(site) ? backlog : 0));
   }
 
   private long countBacklog(String site) {

@@ -9,6 +9,8 @@ import io.meridel.core.retention.Budget;
 import io.meridel.core.retention.BudgetAdjuster;
 import io.meridel.core.retention.FillForecast;
 import io.meridel.core.retention.HistoryFloor;
+import io.meridel.core.runtime.Context;
+import io.meridel.core.runtime.Timing;
 import io.meridel.wire.Ids;
 import java.util.ArrayList;
 import java.util.List;
@@ -17,6 +19,7 @@ import java.util.TreeMap;
 
 /** Describes the space, the history and the damage of the log. */
 public final class LogReporter {
+  private final Context context;
   private final Log log;
   private final Budget budget;
   private final BudgetAdjuster budgetAdjuster;
@@ -25,9 +28,11 @@ public final class LogReporter {
   private final DurablePins pins;
   private final DamageRepair repair;
   private final CustodyAudit custodyAudit;
+  private long replicatedAt;
+  private long sampledAt;
 
   public LogReporter(
-      Log log,
+      Context context,
       Budget budget,
       BudgetAdjuster budgetAdjuster,
       FillForecast forecast,
@@ -35,7 +40,9 @@ public final class LogReporter {
       DurablePins pins,
       DamageRepair repair,
       CustodyAudit custodyAudit) {
-    this.log = log;
+    this.context = context;
+    this.log = context.getLog();
+    this.replicatedAt = context.getNow();
     this.budget = budget;
     this.budgetAdjuster = budgetAdjuster;
     this.forecast = forecast;
@@ -47,6 +54,10 @@ public final class LogReporter {
 
   void tick() {
     forecast.tick();
+    if (context.getAge(sampledAt) >= Timing.REFRESH_INTERVAL_MICROS / 2) {
+      sampledAt = context.getNow();
+      replicatedAt = custodyAudit.countUnderReplicatedBytes() == 0 ? sampledAt : replicatedAt;
+    }
   }
 
   NodeStatus.LogStatus describeLog(List<String> blockers) {
@@ -68,6 +79,7 @@ public final class LogReporter {
         repair.listDamage(),
         repair.getRepairedCount(),
         custodyAudit.countUnderReplicatedBytes(),
+        (sampledAt - replicatedAt) / Context.SECOND,
         custodyAudit.isAudited());
   }
 }

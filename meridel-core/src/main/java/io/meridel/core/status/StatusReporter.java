@@ -1,8 +1,10 @@
 package io.meridel.core.status;
 
 import io.meridel.core.NodeStatus;
+import io.meridel.core.link.Peer;
 import io.meridel.core.membership.Readiness;
 import io.meridel.core.roster.Roster;
+import io.meridel.core.runtime.Context;
 import io.meridel.core.sequencing.Admission;
 import io.meridel.core.sequencing.Publishing;
 import io.meridel.core.stability.Stability;
@@ -12,6 +14,7 @@ import io.meridel.core.view.CurrentView;
 import io.meridel.wire.Ids;
 import io.meridel.wire.RefusalReason;
 import io.meridel.wire.ServerInfo;
+import io.meridel.wire.peer.StatusReport;
 import java.util.Comparator;
 import java.util.List;
 import java.util.Map;
@@ -20,7 +23,7 @@ import java.util.function.BooleanSupplier;
 
 /** Describes a node's state. */
 public final class StatusReporter {
-  private final ServerInfo self;
+  private final Context context;
   private final Roster roster;
   private final CurrentView view;
   private final MessageCounts counts;
@@ -34,7 +37,7 @@ public final class StatusReporter {
   private final LogReporter log;
 
   public StatusReporter(
-      ServerInfo self,
+      Context context,
       Roster roster,
       CurrentView view,
       MessageCounts counts,
@@ -46,7 +49,7 @@ public final class StatusReporter {
       Map<String, BooleanSupplier> roles,
       BacklogReporter backlog,
       LogReporter log) {
-    this.self = self;
+    this.context = context;
     this.roster = roster;
     this.view = view;
     this.counts = counts;
@@ -65,12 +68,16 @@ public final class StatusReporter {
     backlog.tick();
   }
 
+  public void onReport(Peer peer, StatusReport report) {
+    backlog.onReport(peer, report);
+  }
+
   public NodeStatus createStatus() {
     RefusalReason refusal = admission.findSendBlockReason();
     List<String> blockers = roster.getSortedNames(stability.getBlockers());
     return new NodeStatus(
-        self.name(),
-        self.site(),
+        context.getSelf().name(),
+        context.getSelf().site(),
         new NodeStatus.ViewStatus(
             Ids.format(view.getId()), roster.getSortedNames(view.getMembers())),
         counts.getDeliveredCount(),
@@ -80,10 +87,14 @@ public final class StatusReporter {
         readiness.isReady(),
         refusal == null,
         refusal == null ? null : refusal.getCode(),
+        new NodeStatus.Latencies(
+            context.getStoreLatency().createStatus(context.getNow()),
+            context.getDeliveryLatency().createStatus(context.getNow())),
         publishing.createAdmissionStatus(),
         listRoles(),
         log.describeLog(blockers),
         backlog.listSites(),
+        backlog.listNeighbors(),
         backlog.listHeld(),
         blockers,
         roster.getMembers().stream()

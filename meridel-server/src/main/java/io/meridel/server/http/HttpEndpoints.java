@@ -64,12 +64,15 @@ public final class HttpEndpoints {
                               PrometheusMetrics.format(status))));
       case "/" -> loadResource("index.html", "text/html");
       case "/page.css" -> loadResource("page.css", "text/css");
-      case "/page.js" -> loadResource("page.js", "text/javascript");
+      case "/page.js", "/dom.js", "/runbook.js" ->
+          loadResource(path.substring(1), "text/javascript");
+      case "/runbook" -> loadResource("runbook.html", "text/html");
+      case "/operations.md" -> loadResource("operations.md", "text/markdown");
       default ->
           CompletableFuture.completedFuture(
               Response.createText(
                   HttpResponseStatus.NOT_FOUND,
-                  "not found; the paths are /, /health, /ready, /metrics and /status"));
+                  "not found; the paths are /, /health, /ready, /metrics, /runbook and /status"));
     };
   }
 

@@ -4,6 +4,7 @@ import io.meridel.core.Subscription;
 import io.meridel.core.Subscription.Start;
 import io.meridel.server.mqtt.ExchangeWindow.Exchange;
 import io.meridel.server.mqtt.StoredSession.Origin;
+import io.meridel.server.session.ClientChannel;
 import io.meridel.server.session.Delivery;
 import io.meridel.server.session.SessionException;
 import io.meridel.server.session.SessionServices;
@@ -44,6 +45,7 @@ final class SessionReader implements Subscriber.Sink {
   }
 
   private final SessionServices services;
+  private final ClientChannel client;
   private final UnsentMemory memory;
   private final EventLoop executor;
   private final SessionRecorder recorder;
@@ -79,6 +81,7 @@ final class SessionReader implements Subscriber.Sink {
       int receiveMaximum,
       Listener listener) {
     this.services = server.services;
+    this.client = writer.getClient();
     this.memory = server.unsentMemory;
     this.executor = writer.getClient().getChannel().eventLoop();
     this.recorder = recorder;
@@ -270,6 +273,11 @@ final class SessionReader implements Subscriber.Sink {
       suspend();
     }
     return !flow.holdsMemory();
+  }
+
+  @Override
+  public String describeClient() {
+    return "MQTT " + client.formatAddress();
   }
 
   @Override

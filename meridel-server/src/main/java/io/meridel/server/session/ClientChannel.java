@@ -11,8 +11,10 @@ import io.netty.channel.ChannelInboundHandlerAdapter;
 import io.netty.channel.WriteBufferWaterMark;
 import io.netty.channel.socket.DuplexChannel;
 import io.netty.handler.ssl.SslHandler;
+import io.netty.util.NetUtil;
 import io.netty.util.ReferenceCountUtil;
 import io.netty.util.concurrent.Future;
+import java.net.InetSocketAddress;
 import java.util.EnumSet;
 import java.util.Set;
 import java.util.concurrent.TimeUnit;
@@ -102,6 +104,13 @@ public final class ClientChannel {
     }
     boolean isUserVerified = !services.getAuthenticator().equals(Authenticator.ALLOW_ALL);
     frameLimiter.setBudget(services.partialFrames.getShare(isUserVerified ? user : ""));
+  }
+
+  /** Returns the client's address and port. Thread-safe. */
+  public String formatAddress() {
+    return channel.remoteAddress() instanceof InetSocketAddress address
+        ? NetUtil.toSocketAddressString(address.getHostString(), address.getPort())
+        : String.valueOf(channel.remoteAddress());
   }
 
   public Channel getChannel() {

@@ -80,6 +80,11 @@ final class NativeSubscription implements Subscriber.Sink {
             this);
   }
 
+  @Override
+  public String describeClient() {
+    return client.formatAddress();
+  }
+
   static boolean acceptsGap(ClientFrame.Subscribe request) {
     return request.start() == ClientFrame.StartPosition.EARLIEST;
   }

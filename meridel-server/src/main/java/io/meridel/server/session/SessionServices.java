@@ -4,8 +4,14 @@ import io.meridel.core.retained.RetainedSnapshot;
 import io.meridel.server.loop.NodeLoop;
 import io.meridel.server.security.Authenticator;
 import io.meridel.wire.Frontier;
+import java.util.Comparator;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ConcurrentHashMap;
 import java.util.function.Supplier;
+import java.util.stream.Stream;
 
 /** The state that the client connections of one server share, whatever their protocol. */
 public final class SessionServices implements AutoCloseable {
@@ -23,6 +29,7 @@ public final class SessionServices implements AutoCloseable {
   /** Separate, so that clients without credentials cannot delay the others. */
   final FrameBudget handshakeFrames;
 
+  final Set<SubscriptionLag> subscriptionLags = ConcurrentHashMap.newKeySet();
   final SubscriptionHub hub;
   final PendingQueries queries;
   final Supplier<CompletableFuture<String>> statusSource;
@@ -96,6 +103,25 @@ public final class SessionServices implements AutoCloseable {
 
   public AdminCommands getAdminCommands() {
     return adminCommands;
+  }
+
+  /**
+   * Returns the live and the replaying subscriptions with the most lag, up to {@code maxCount} of
+   * each.
+   */
+  public List<SubscriptionLag.Status> listSlowestSubscriptions(int maxCount) {
+    long nowMillis = System.currentTimeMillis();
+    return Stream.of(true, false)
+        .flatMap(
+            live ->
+                subscriptionLags.stream()
+                    .filter(lag -> lag.isLive() == live)
+                    .map(lag -> Map.entry(lag, lag.computeLagMillis(nowMillis)))
+                    .sorted(Map.Entry.comparingByValue(Comparator.reverseOrder()))
+                    .limit(maxCount))
+        .map(entry -> entry.getKey().createStatus(entry.getValue()))
+        .sorted(Comparator.comparingLong(SubscriptionLag.Status::lagMillis).reversed())
+        .toList();
   }
 
   public Usage getUsage() {

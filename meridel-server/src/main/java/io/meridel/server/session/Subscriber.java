@@ -31,6 +31,7 @@ public final class Subscriber {
   private final Sink sink;
   private final String durableName;
   private final boolean withViews;
+  private final SubscriptionLag lag;
   private List<SubjectFilter> filters;
   private @Nullable Feed feed;
   private @Nullable Frontier cursor;
@@ -50,6 +51,9 @@ public final class Subscriber {
      * {@link #isReady}.
      */
     void accept(Delivery delivery);
+
+    /** Names the client for operators. Any thread may call it. */
+    String describeClient();
   }
 
   /**
@@ -82,6 +86,7 @@ public final class Subscriber {
     this.durableName = durableName;
     this.withViews = withViews;
     this.filters = List.of();
+    this.lag = new SubscriptionLag(sink::describeClient, durableName);
     if (start instanceof Subscription.Start.After after) {
       SessionException.checkLimit(
           "cursor entries", after.cursor().size(), SessionConfig.MAX_TOKEN_ENTRIES);
@@ -93,6 +98,7 @@ public final class Subscriber {
       services.subscriptions.release(1);
       throw e;
     }
+    services.subscriptionLags.add(lag);
     attach(start);
   }
 
@@ -126,6 +132,7 @@ public final class Subscriber {
         "filters in a subscription", newFilters.size(), SessionConfig.MAX_FILTERS_PER_SUBSCRIPTION);
     services.filters.acquire(newFilters.size() - filters.size());
     filters = List.copyOf(newFilters);
+    lag.setFilters(filters);
     if (feed != null) {
       feed.filters = filters;
       feed.changeListener.run();
@@ -150,6 +157,7 @@ public final class Subscriber {
 
   /** Notes that a delivery waited {@code millis} after the sink took it. */
   void reportLag(int millis) {
+    lag.recordClientLag(millis, System.currentTimeMillis());
     if (feed != null) {
       services.hub.reportLag(feed, millis);
     }
@@ -159,6 +167,7 @@ public final class Subscriber {
     if (!closed) {
       closed = true;
       detach();
+      services.subscriptionLags.remove(lag);
       services.filters.release(filters.size());
       services.subscriptions.release(1);
     }
@@ -192,6 +201,7 @@ public final class Subscriber {
           || next instanceof Delivery.Waiting
           || next instanceof Delivery.Failure
           || sink.isReady())) {
+        lag.recordBlocked(next, System.currentTimeMillis());
         scheduleStallCheck();
         return;
       }
@@ -200,6 +210,7 @@ public final class Subscriber {
         return;
       }
       feed.queue.poll();
+      lag.recordTaken(next, System.currentTimeMillis());
       drainedBytes += next.computeBytes();
       try {
         process(next);

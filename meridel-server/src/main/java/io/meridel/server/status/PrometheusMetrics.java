@@ -4,13 +4,16 @@ import io.meridel.core.NodeStatus;
 import io.meridel.core.NodeStatus.HeldStatus;
 import io.meridel.core.NodeStatus.SiteStatus;
 import io.meridel.server.session.SessionServices;
+import io.meridel.server.session.SubscriptionLag;
 import io.meridel.server.status.ServerStatus.LinkTraffic;
 import io.meridel.server.status.ServerStatus.ProcessStatus;
 import io.prometheus.metrics.expositionformats.PrometheusTextFormatWriter;
+import io.prometheus.metrics.model.snapshots.ClassicHistogramBuckets;
 import io.prometheus.metrics.model.snapshots.CounterSnapshot;
 import io.prometheus.metrics.model.snapshots.CounterSnapshot.CounterDataPointSnapshot;
 import io.prometheus.metrics.model.snapshots.GaugeSnapshot;
 import io.prometheus.metrics.model.snapshots.GaugeSnapshot.GaugeDataPointSnapshot;
+import io.prometheus.metrics.model.snapshots.HistogramSnapshot;
 import io.prometheus.metrics.model.snapshots.InfoSnapshot;
 import io.prometheus.metrics.model.snapshots.Labels;
 import io.prometheus.metrics.model.snapshots.MetricSnapshots;
@@ -23,6 +26,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.function.Function;
 import java.util.stream.Collectors;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /** Renders one status in the Prometheus text format. An unknown value has no sample. */
@@ -36,10 +40,13 @@ public final class PrometheusMetrics {
   public static String format(ServerStatus status) {
     PrometheusMetrics builder = new PrometheusMetrics();
     builder.addIdentity(status);
+    builder.addWarnings(status.warnings());
+    builder.addLatency(status);
     builder.addDelivery(status.node());
     builder.addSites(status.node().sites());
     builder.addLog(status.node().log());
     builder.addTraffic(status.traffic().links());
+    builder.addRetained(status.retained());
     builder.addProcess(status.process());
     builder.addClients(status.clients());
     ByteArrayOutputStream output = new ByteArrayOutputStream();
@@ -100,6 +107,66 @@ public final class PrometheusMetrics {
     addGauge("meridel_roster_servers", "Servers in the roster", node.roster().size());
   }
 
+  private void addWarnings(List<ServerStatus.Warning> warnings) {
+    addGauges(
+        "meridel_warning",
+        "1 for each warning of the status page, or 2 if it is critical",
+        "code",
+        warnings.stream()
+            .collect(
+                Collectors.toMap(
+                    ServerStatus.Warning::code, warning -> warning.critical() ? 2 : 1)));
+  }
+
+  private void addLatency(ServerStatus status) {
+    addHistogram(
+        "meridel_store_latency_seconds",
+        "Time from a message's arrival to its acknowledgement",
+        status.node().latency().store());
+    addHistogram(
+        "meridel_delivery_latency_seconds",
+        "Time from the sealing of a live message's batch to its delivery here",
+        status.node().latency().delivery());
+    addGauge(
+        "meridel_subscription_max_lag_seconds",
+        "The lag of the slowest live subscription",
+        status.slowestSubscriptions().stream()
+            .filter(subscription -> !subscription.replaying())
+            .mapToDouble(subscription -> subscription.lagMillis() / 1e3)
+            .max()
+            .orElse(0));
+    addGauges(
+        "meridel_durable_subscription_lag_seconds",
+        "The lag of the slowest attached durable subscriptions",
+        "name",
+        status.slowestSubscriptions().stream()
+            .filter(subscription -> !subscription.durableName().isEmpty())
+            .collect(
+                Collectors.toMap(
+                    SubscriptionLag.Status::durableName,
+                    subscription -> subscription.lagMillis() / 1e3,
+                    Math::max)));
+  }
+
+  private void addHistogram(String name, String help, NodeStatus.LatencyStatus latency) {
+    List<Double> bounds =
+        Stream.concat(
+                NodeStatus.LatencyStatus.BUCKET_BOUNDS_MILLIS.stream().map(millis -> millis / 1e3),
+                Stream.of(Double.POSITIVE_INFINITY))
+            .toList();
+    metrics.metricSnapshot(
+        HistogramSnapshot.builder()
+            .name(name)
+            .help(help)
+            .dataPoint(
+                HistogramSnapshot.HistogramDataPointSnapshot.builder()
+                    .classicHistogramBuckets(
+                        ClassicHistogramBuckets.of(bounds, latency.bucketCounts()))
+                    .sum(latency.sumMillis() / 1e3)
+                    .build())
+            .build());
+  }
+
   private void addDelivery(NodeStatus node) {
     addCounter(
         "meridel_delivered_messages",
@@ -137,6 +204,16 @@ public final class PrometheusMetrics {
         "1 if a path to the site exists",
         sites,
         site -> site.reachable() ? 1 : 0);
+    addSiteGauges(
+        "meridel_site_direct",
+        "1 if this server has a link to the site",
+        sites,
+        site -> site.direct() ? 1 : 0);
+    addSiteGauges(
+        "meridel_site_unreachable_seconds",
+        "Time since the last path to the site",
+        sites,
+        SiteStatus::unreachableSeconds);
     addSiteGauges(
         "meridel_site_backlog_messages",
         "The site's known messages that are not delivered here",
@@ -204,6 +281,20 @@ public final class PrometheusMetrics {
         "meridel_client_publish_bytes", "Published bytes without an outcome", usage.publishBytes());
     addGauge(
         "meridel_client_delivery_bytes", "Bytes queued for subscribers", usage.deliveryBytes());
+  }
+
+  private void addRetained(ServerStatus.RetainedStatus retained) {
+    addGauge(
+        "meridel_retained_messages", "Messages in the retained state", retained.messageCount());
+    addGauge("meridel_retained_bytes", "The size of the retained state", retained.bytes());
+    addGauge(
+        "meridel_retained_quota_bytes",
+        "The size at which growth of the retained state is refused",
+        retained.quotaBytes());
+    addGauge(
+        "meridel_retained_complete",
+        "1 if the server has the whole retained state",
+        retained.complete() ? 1 : 0);
   }
 
   private void addProcess(ProcessStatus process) {

@@ -3,6 +3,7 @@ package io.meridel.server.status;
 import com.fasterxml.jackson.annotation.JsonUnwrapped;
 import io.meridel.core.NodeStatus;
 import io.meridel.server.session.SessionServices;
+import io.meridel.server.session.SubscriptionLag;
 import java.util.List;
 import java.util.Map;
 import org.jspecify.annotations.Nullable;
@@ -15,10 +16,27 @@ import org.jspecify.annotations.Nullable;
 public record ServerStatus(
     @JsonUnwrapped NodeStatus node,
     String clusterId,
+    List<Warning> warnings,
+    List<SubscriptionLag.Status> slowestSubscriptions,
+    RetainedStatus retained,
     ProcessStatus process,
     TrafficStatus traffic,
     SessionServices.Usage clients,
     Map<String, String> clientAddresses) {
+
+  /**
+   * A condition that needs an operator's attention.
+   *
+   * @param code its entry in the runbook
+   */
+  public record Warning(String code, boolean critical, String text) {}
+
+  /**
+   * The retained state.
+   *
+   * @param complete false while it is read from disk or must be copied from another server
+   */
+  public record RetainedStatus(long messageCount, long bytes, long quotaBytes, boolean complete) {}
 
   /**
    * The server's process.

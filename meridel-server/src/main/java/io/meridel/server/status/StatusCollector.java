@@ -2,13 +2,18 @@ package io.meridel.server.status;
 
 import com.fasterxml.jackson.core.JsonProcessingException;
 import com.fasterxml.jackson.databind.ObjectMapper;
+import io.meridel.core.NodeStatus;
 import io.meridel.core.node.Node;
+import io.meridel.core.retained.RetainedSource;
+import io.meridel.core.retained.RetainedState;
 import io.meridel.server.config.LocalConfig;
 import io.meridel.server.loop.NodeLoop;
 import io.meridel.server.net.IoThreads;
 import io.meridel.server.peer.TrafficCounters;
 import io.meridel.server.security.Tls;
+import io.meridel.server.session.SessionConfig;
 import io.meridel.server.session.SessionServices;
+import io.meridel.server.session.SubscriptionLag;
 import io.meridel.server.status.ServerStatus.LinkTraffic;
 import io.meridel.server.status.ServerStatus.ProcessStatus;
 import io.meridel.server.status.ServerStatus.TrafficStatus;
@@ -27,12 +32,13 @@ import org.jspecify.annotations.Nullable;
 /** Collects a server's status from local state alone, so it works in any partition. Thread-safe. */
 public final class StatusCollector {
   private static final ObjectMapper MAPPER = new ObjectMapper();
+  private static final int MAX_LISTED_SUBSCRIPTIONS = 20;
 
   private final LocalConfig config;
   private final NodeLoop loop;
   private final IoThreads io;
   private final TrafficCounters traffic;
-  private final Supplier<SessionServices.Usage> clientUsage;
+  private final Supplier<SessionServices> sessions;
   private final @Nullable Tls tls;
   private final Map<String, String> clientAddresses = new LinkedHashMap<>();
 
@@ -42,12 +48,12 @@ public final class StatusCollector {
       IoThreads io,
       TrafficCounters traffic,
       @Nullable Tls tls,
-      Supplier<SessionServices.Usage> clientUsage) {
+      Supplier<SessionServices> sessions) {
     this.config = config;
     this.loop = loop;
     this.io = io;
     this.traffic = traffic;
-    this.clientUsage = clientUsage;
+    this.sessions = sessions;
     this.tls = tls;
     config
         .cluster()
@@ -57,16 +63,24 @@ public final class StatusCollector {
 
   /** Completes on a pool thread, so that formatting delays neither the node nor any socket. */
   public CompletableFuture<ServerStatus> collect() {
-    return loop.call(Node::getStatus)
-        .thenApplyAsync(
-            node ->
-                new ServerStatus(
-                    node,
-                    config.cluster().clusterId(),
-                    collectProcess(),
-                    collectTraffic(),
-                    clientUsage.get(),
-                    clientAddresses));
+    return loop.call(Node::getStatus).thenApplyAsync(this::createStatus);
+  }
+
+  private ServerStatus createStatus(NodeStatus node) {
+    ProcessStatus process = collectProcess();
+    ServerStatus.RetainedStatus retained = collectRetained();
+    List<SubscriptionLag.Status> subscriptions =
+        sessions.get().listSlowestSubscriptions(MAX_LISTED_SUBSCRIPTIONS);
+    return new ServerStatus(
+        node,
+        config.cluster().clusterId(),
+        Warnings.listWarnings(node, subscriptions, retained, process.certificateExpirySeconds()),
+        subscriptions,
+        retained,
+        process,
+        collectTraffic(),
+        sessions.get().getUsage(),
+        clientAddresses);
   }
 
   public CompletableFuture<String> collectJson() {
@@ -79,6 +93,16 @@ public final class StatusCollector {
     } catch (JsonProcessingException e) {
       throw new UncheckedIOException(e);
     }
+  }
+
+  private ServerStatus.RetainedStatus collectRetained() {
+    RetainedSource source = loop.getNode().getRetained();
+    RetainedState state = source.getLatestState();
+    return new ServerStatus.RetainedStatus(
+        state.getMessageCount(),
+        state.getByteCount(),
+        SessionConfig.computeRetainedQuota(config.settings()),
+        source.isComplete());
   }
 
   private ProcessStatus collectProcess() {

@@ -1,15 +1,28 @@
 // @ts-check
-// Renders the JSON status. Values enter the page only as text nodes, never as markup.
+// Renders the JSON status.
+
+import {createElement, createShape, createTable, fetchResource, updateContent} from './dom.js';
 
 /**
- * @typedef {{site: string, reachable: boolean, backlogCount: number, catchUpSeconds: ?number}} Site
+ * @typedef {{site: string, reachable: boolean, direct: boolean, relays: string[],
+ *   unreachableSeconds: ?number, backlogCount: number, catchUpSeconds: ?number}} Site
+ * @typedef {{id: string, site: string, deliveryP99Millis: ?number, backlogCount: number,
+ *   catchUpSeconds: ?number}} Neighbor
+ * @typedef {{client: string, durableName: string, filters: string[], lagMillis: number,
+ *   replaying: boolean}} Subscription
  * @typedef {{site: string, sentBytes: number, receivedBytes: number}} Link
  * @typedef {{site: string, count: number, reason: string, waitingFor: string, holders: string[]}} Held
  * @typedef {{usedBytes: number, budgetBytes: number, pinnedBytes: number, pinnedBy: string[],
- *   secondsUntilFull: ?number, underReplicatedBytes: number, custodyAudited: boolean}} Log
+ *   secondsUntilFull: ?number, underReplicatedBytes: number, custodyAudited: boolean,
+ *   damaged: string[]}} Log
+ * @typedef {{p99Millis: ?number}} Latency
  * @typedef {{id: string, site: string, clusterId: string, view: {id: string, members: string[]},
  *   deliveredCount: number, heldCount: number, stableCount: number, acceptingSends: boolean,
- *   refusalReason: ?string, roles: string[], log: Log, sites: Site[], held: Held[],
+ *   roles: string[], log: Log, sites: Site[], held: Held[], neighbors: Neighbor[],
+ *   warnings: {code: string, critical: boolean, text: string}[],
+ *   latency: {store: Latency, delivery: Latency}, slowestSubscriptions: Subscription[],
+ *   admission: {admittedBytesPerSecond: number, waitingProducerCount: number},
+ *   clients: {subscriptionCount: number},
  *   stabilityBlockers: string[], roster: {name: string, site: string}[],
  *   process: {pid: number, uptimeMillis: number}, traffic: {links: Link[]}}} Status
  * @typedef {'ok' | 'warning' | 'error'} State
@@ -19,6 +32,9 @@
 
 const POLL_INTERVAL_MILLIS = 1000;
 const REQUEST_TIMEOUT_MILLIS = 4000;
+const STALE_AFTER_MILLIS = 3000;
+const LATENCY_LIMIT_MILLIS = 1000;
+const MAX_SUBSCRIPTION_ROWS = 8;
 const MAX_HELD_ROWS = 50;
 const MAX_BADGES = 24;
 
@@ -30,36 +46,14 @@ const HELD_REASONS = {
   lost: 'No known server has a predecessor',
   second_copy: 'Not yet known to be durable on a second server',
   producer_gap: 'An earlier message of the producer is missing',
+  missing: 'No server sends the next batch',
 };
 
-/** @type {(tag: string, className: string, ...children: Content[]) => HTMLElement} */
-function createElement(tag, className, ...children) {
-  const element = document.createElement(tag);
-  element.className = className;
-  element.append(...children);
-  return element;
-}
-
-/** @type {(tag: string, attributes: Record<string, string | number>, text?: string) => SVGElement} */
-function createShape(tag, attributes, text = '') {
-  const shape = document.createElementNS('http://www.w3.org/2000/svg', tag);
-  for (const [name, value] of Object.entries(attributes)) shape.setAttribute(name, String(value));
-  shape.textContent = text;
-  return shape;
-}
-
-/** @type {(id: string, ...children: Content[]) => Element} */
-function replaceContent(id, ...children) {
-  const target = /** @type {Element} */ (document.getElementById(id));
-  target.replaceChildren(...children);
-  return target;
-}
-
-/** @type {(headings: string[], rows: Content[][]) => HTMLElement} */
-function createTable(headings, rows) {
-  return createElement('table', '',
-    createElement('tr', '', ...headings.map((heading) => createElement('th', '', heading))),
-    ...rows.map((row) => createElement('tr', '', ...row.map((cell) => createElement('td', '', cell)))));
+/** @type {(code: string, text: string) => HTMLElement} */
+function createRunbookLink(code, text) {
+  const link = createElement('a', '', text);
+  link.setAttribute('href', `runbook#${code}`);
+  return link;
 }
 
 /** @type {(names: string[], state: State | '') => HTMLElement} */
@@ -80,7 +74,7 @@ function formatCount(count) {
 function formatBytes(bytes) {
   const exponent = bytes < 1024 ? 0 : Math.min(5, Math.floor(Math.log2(bytes) / 10));
   const unit = ['B', 'KiB', 'MiB', 'GiB', 'TiB', 'PiB'][exponent];
-  return `${(bytes / 1024 ** exponent).toFixed(exponent === 0 ? 0 : 1)} ${unit}`;
+  return `${(bytes / 1024 ** exponent).toFixed(exponent === 0 || bytes >= 100 * 1024 ** exponent ? 0 : 1)} ${unit}`;
 }
 
 /** @type {(seconds: number) => string} */
@@ -89,6 +83,37 @@ function formatDuration(seconds) {
   if (seconds < 7200) return `${Math.round(seconds / 60)} min`;
   if (seconds < 172800) return `${(seconds / 3600).toFixed(1)} h`;
   return `${formatCount(seconds / 86400)} days`;
+}
+
+/** @type {(millis: ?number) => string} */
+function formatLatency(millis) {
+  if (millis === null) return 'idle';
+  if (millis < 1000) return `${millis} ms`;
+  return millis < 120_000 ? `${(millis / 1000).toFixed(1)} s` : formatDuration(millis / 1000);
+}
+
+/** @type {(millis: ?number) => State | ''} */
+function classifyLatency(millis) {
+  if (millis === null) return '';
+  return millis > LATENCY_LIMIT_MILLIS ? 'warning' : 'ok';
+}
+
+/** @type {(millis: ?number) => HTMLElement} */
+function createLatencyBadge(millis) {
+  return createElement('span', `badge ${classifyLatency(millis)}`, formatLatency(millis));
+}
+
+/** @type {(ageSeconds: number) => string} */
+function formatPastTime(ageSeconds) {
+  const time = new Date(Date.now() - 1000 * ageSeconds);
+  const date = ageSeconds > 43200 ? `${time.toLocaleDateString('en-GB', {day: 'numeric', month: 'short'})} ` : '';
+  return date + time.toLocaleTimeString('en-GB', {hour: '2-digit', minute: '2-digit'});
+}
+
+/** @type {(source: {backlogCount: number, catchUpSeconds: ?number}) => string} */
+function formatBacklog({backlogCount, catchUpSeconds}) {
+  if (backlogCount === 0) return 'level';
+  return `${formatCount(backlogCount)} · ${catchUpSeconds === null ? 'not shrinking' : formatDuration(catchUpSeconds)}`;
 }
 
 /** @type {(status: Status, previous: ?Status, getCounter: (status: Status) => number,
@@ -112,41 +137,39 @@ function computeSiteRows(status) {
   return rows.sort((first, second) => first.site.localeCompare(second.site, 'en', {numeric: true}));
 }
 
-/** @type {(state: State, text: string) => void} */
-function renderSummary(state, text) {
-  replaceContent('summary', text).className = state;
-}
-
-/** @type {(status: Status, sites: SiteRow[]) => void} */
-function renderHeader(status, sites) {
+/** @type {(status: Status) => void} */
+function renderHeader(status) {
   document.title = `${status.id} · Meridel`;
-  replaceContent('server', status.id);
+  updateContent('server', status.id);
   const uptime = `up ${formatDuration(status.process.uptimeMillis / 1000)}`;
-  replaceContent('identity', [`cluster ${status.clusterId}`, status.site, ...status.roles, uptime].join(' · '));
-  const unreachable = sites.filter((site) => !site.reachable).map((site) => site.site);
-  const partition = unreachable.length > 0 ? `No path to ${unreachable.join(', ')}. ` : '';
-  const view = `${status.view.members.length} of ${status.roster.length} servers are in this view.`;
-  if (!status.acceptingSends) {
-    renderSummary('error', `Sends are refused: ${status.refusalReason}. ${partition}${view}`);
-  } else {
-    const complete = status.view.members.length >= status.roster.length;
-    renderSummary(complete ? 'ok' : 'warning', `${partition}${view} Sends are accepted.`);
+  updateContent('identity', createElement('span', '', `cluster ${status.clusterId} · ${status.site}`),
+    ` · ${[uptime, ...status.roles].join(' · ')}`);
+  const lines = status.warnings.map(({code, text}) => createElement('p', '', text, ' ', createRunbookLink(code, 'Remedy')));
+  if (lines.length === 0) {
+    lines.push(createElement('p', '', `All ${status.roster.length} servers are in this view, and sends are accepted.`));
   }
+  const severity = status.warnings.some((warning) => warning.critical) ? 'error' : 'warning';
+  updateContent('summary', ...lines).className = status.warnings.length === 0 ? 'ok' : severity;
 }
 
 /** @type {(status: Status, previous: ?Status) => void} */
 function renderTiles(status, previous) {
+  const {store, delivery} = status.latency;
+  const slowest = status.slowestSubscriptions.find((subscription) => !subscription.replaying)?.lagMillis ?? null;
   const backlogCount = status.sites.reduce((sum, site) => sum + site.backlogCount, 0);
   const tiles = [
-    ['Delivered', status.deliveredCount, formatRate(status, previous, (sample) => sample.deliveredCount, formatCount), ''],
-    ['Stable', status.stableCount, 'on every server', ''],
-    ['Not yet stable', Math.max(0, status.deliveredCount - status.stableCount), 'kept for other servers', ''],
-    ['Held', status.heldCount, 'waiting for predecessors', status.heldCount > 0 ? 'warning' : ''],
-    ['Backlog', backlogCount, 'known, not delivered here', ''],
+    ['Delivery p99', formatLatency(delivery.p99Millis), 'limit 1 s', classifyLatency(delivery.p99Millis)],
+    ['Store p99', formatLatency(store.p99Millis), 'send to two disks', classifyLatency(store.p99Millis)],
+    ['Subscription lag', formatLatency(slowest), 'slowest live one', classifyLatency(slowest)],
+    ['Admitted', `${formatBytes(status.admission.admittedBytesPerSecond)}/s`, `${formatCount(status.admission.waitingProducerCount)} producers wait`, ''],
+    ['Delivered', formatRate(status, previous, (sample) => sample.deliveredCount, formatCount), `${formatCount(status.deliveredCount)} in all`, ''],
+    ['Not yet stable', formatCount(Math.max(0, status.deliveredCount - status.stableCount)), 'kept for others', ''],
+    ['Held', formatCount(status.heldCount), 'received, waiting', ''],
+    ['Backlog', formatCount(backlogCount), 'not yet delivered', ''],
   ];
-  replaceContent('tiles', ...tiles.map(([title, count, detail, state]) =>
-    createElement('div', `tile ${state}`, String(title),
-      createElement('strong', '', formatCount(Number(count))), createElement('span', '', String(detail)))));
+  updateContent('tiles', ...tiles.map(([title, value, detail, state]) =>
+    createElement('div', `tile ${state}`, createElement('div', '', title),
+      createElement('strong', '', value), createElement('div', 'muted', detail))));
 }
 
 /** @type {(status: Status, sites: SiteRow[]) => void} */
@@ -163,7 +186,7 @@ function renderMap(status, sites) {
       const angle = Math.PI * (1 + (2 * remoteIndex++) / remoteCount + (remoteCount > 2 ? 1 / remoteCount : 0));
       x += 170 * Math.cos(angle);
       y += 128 * Math.sin(angle);
-      shapes.unshift(createShape('line', {class: site.state, x1: center.x, y1: center.y, x2: x, y2: y}));
+      shapes.unshift(createShape('line', {class: `${site.state} ${site.direct ? '' : 'relayed'}`, x1: center.x, y1: center.y, x2: x, y2: y}));
     }
     shapes.push(
       createShape('circle', {class: site.state, cx: x, cy: y, r: radius}),
@@ -171,44 +194,74 @@ function renderMap(status, sites) {
       createShape('text', {class: 'label', x, y: y + radius + 12}, site.site));
   }
   // Up to two remote sites lie on a horizontal line with the local one.
-  replaceContent('map', ...shapes).setAttribute('viewBox', remoteCount > 2 ? '0 0 420 340' : '0 115 420 105');
+  updateContent('map', ...shapes).setAttribute('viewBox', remoteCount > 2 ? '0 0 420 340' : '0 115 420 105');
 }
 
 /** @type {(status: Status, previous: ?Status, sites: SiteRow[]) => void} */
 function renderSites(status, previous, sites) {
-  const stateLabels = {ok: 'in this view', warning: 'reachable', error: 'unreachable'};
   /** @type {(site: string, counter: 'sentBytes' | 'receivedBytes') => string} */
   const formatTraffic = (site, counter) => formatRate(status, previous, (sample) =>
     sample.traffic.links.reduce((sum, link) => sum + (link.site === site ? link[counter] : 0), 0), formatBytes);
   /** @type {(site: Site) => string} */
-  const formatBacklog = (site) => {
-    if (site.reachable) return formatCount(site.backlogCount);
-    return site.backlogCount === 0 ? 'unknown' : `at least ${formatCount(site.backlogCount)}`;
+  const formatPath = (site) => {
+    if (site.site === status.site) return 'local';
+    if (!site.reachable) {
+      const seconds = site.unreachableSeconds ?? 0;
+      return `none since ${formatPastTime(seconds)} (${formatDuration(seconds)})`;
+    }
+    if (site.direct) return 'direct';
+    return site.relays.length > 2 ? `via ${site.relays.length} sites` : `via ${site.relays.join(' or ') || 'other sites'}`;
+  };
+  /** @type {(site: SiteRow) => string} */
+  const formatLocalBacklog = (site) => {
+    if (!site.reachable) return site.backlogCount === 0 ? 'unknown' : `at least ${formatCount(site.backlogCount)}`;
+    return site.memberCount > 0 && site.catchUpSeconds === 0 ? 'level' : formatBacklog(site);
   };
   /** @type {(site: Site) => string} */
-  const formatCatchUp = (site) => {
-    if (!site.reachable) return 'unknown';
-    if (site.backlogCount === 0) return 'level';
-    return site.catchUpSeconds === null ? 'no estimate' : formatDuration(site.catchUpSeconds);
+  const formatRemoteBacklog = (site) => {
+    const [furthest] = status.neighbors.filter((neighbor) => neighbor.site === site.site)
+      .sort((first, second) => second.backlogCount - first.backlogCount);
+    return furthest === undefined ? 'unknown' : formatBacklog(furthest);
   };
-  replaceContent('sites', createTable(
-    ['Site', 'State', 'Servers in view', 'Backlog', 'Catch-up', 'Received', 'Sent'],
+  updateContent('sites', createTable(
+    ['Site', 'Path', 'In view', 'Backlog here', 'Backlog there', 'Received', 'Sent'],
     sites.map((site) => [
-      site.site === status.site ? `${site.site} (local)` : site.site,
-      createElement('span', `badge ${site.state}`, stateLabels[site.state]),
+      site.site,
+      createElement('span', `badge ${site.state}`, formatPath(site)),
       `${site.memberCount} of ${site.serverCount}`,
-      formatBacklog(site),
-      formatCatchUp(site),
+      formatLocalBacklog(site),
+      formatRemoteBacklog(site),
       formatTraffic(site.site, 'receivedBytes'),
       formatTraffic(site.site, 'sentBytes'),
     ])));
 }
 
 /** @type {(status: Status) => void} */
+function renderNeighbors({neighbors}) {
+  updateContent('neighbors', neighbors.length === 0
+    ? createElement('span', 'muted', 'No other server is reachable.')
+    : createTable(['Server', 'p99 up to', 'Backlog'], neighbors.map((neighbor) =>
+      [neighbor.id, createLatencyBadge(neighbor.deliveryP99Millis), formatBacklog(neighbor)])));
+}
+
+/** @type {(status: Status) => void} */
+function renderSubscriptions({slowestSubscriptions, clients}) {
+  const rows = slowestSubscriptions.slice(0, MAX_SUBSCRIPTION_ROWS).map((subscription) => [
+    subscription.durableName || subscription.client,
+    subscription.filters.join(', ') || '#',
+    subscription.replaying
+      ? createElement('span', 'badge', `replay, ${formatLatency(subscription.lagMillis)}`)
+      : createLatencyBadge(subscription.lagMillis),
+  ]);
+  updateContent('subscriptions', rows.length === 0 ? '' : createTable(['Subscriber', 'Filters', 'Lag'], rows),
+    createElement('span', 'muted', `${formatCount(clients.subscriptionCount)} open at this server`));
+}
+
+/** @type {(status: Status) => void} */
 function renderComponents(status) {
   const members = new Set(status.view.members);
   const outside = status.roster.map((server) => server.name).filter((name) => !members.has(name));
-  replaceContent('components',
+  updateContent('components',
     createElement('h3', '', 'This component, view ', createElement('code', '', status.view.id)),
     createBadges(status.view.members, 'ok'),
     createElement('h3', '', 'In other components, catching up, or down'),
@@ -217,66 +270,87 @@ function renderComponents(status) {
 
 /** @type {(status: Status) => void} */
 function renderLog({log, stabilityBlockers}) {
-  const pinned = createElement('div', 'pinned');
-  const reclaimable = createElement('div', 'reclaimable');
-  pinned.style.width = `${(100 * log.pinnedBytes) / log.budgetBytes}%`;
-  reclaimable.style.width = `${(100 * Math.max(0, log.usedBytes - log.pinnedBytes)) / log.budgetBytes}%`;
+  const bar = createShape('svg', {class: 'bar', role: 'img', 'aria-label': 'Used and pinned share of the budget'});
+  bar.append(
+    createShape('rect', {class: 'reclaimable', height: '100%', width: `${(100 * log.usedBytes) / log.budgetBytes}%`}),
+    createShape('rect', {class: 'pinned', height: '100%', width: `${(100 * log.pinnedBytes) / log.budgetBytes}%`}));
+  let forecast = 'not filling';
+  if (log.secondsUntilFull !== null) forecast = log.secondsUntilFull === 0 ? 'full now' : formatDuration(log.secondsUntilFull);
   /** @type {[string, Content][]} */
   const entries = [
-    ['Disk use', `${formatBytes(log.usedBytes)} of ${formatBytes(log.budgetBytes)}, ${formatBytes(log.pinnedBytes)} pinned`],
-    ['Full in', log.secondsUntilFull === null ? 'not filling' : formatDuration(log.secondsUntilFull)],
+    ['Used', `${formatBytes(log.usedBytes)} of ${formatBytes(log.budgetBytes)}`],
+    ['Pinned', formatBytes(log.pinnedBytes)],
+    ['Full in', forecast],
     ['Under-replicated', formatBytes(log.underReplicatedBytes) + (log.custodyAudited ? '' : ' so far')],
+    ['Damaged', createBadges(log.damaged, 'error')],
     ['Pinned by', createBadges(log.pinnedBy, '')],
-    ['Stability waits for', createBadges(stabilityBlockers, 'warning')],
+    ['Stability waits for', createBadges(stabilityBlockers, '')],
   ];
-  replaceContent('log', createElement('div', 'bar', pinned, reclaimable), createElement('dl', '',
+  updateContent('log', bar, createElement('dl', '',
     ...entries.flatMap(([term, value]) => [createElement('dt', '', term), createElement('dd', '', value)])));
 }
 
 /** @type {(status: Status) => void} */
 function renderHeld(status) {
-  const largest = [...status.held].sort((first, second) => second.count - first.count).slice(0, MAX_HELD_ROWS);
-  const omittedCount = status.held.length - largest.length;
-  replaceContent('held',
+  const levelSites = status.sites.filter((site) => site.catchUpSeconds === 0).map((site) => site.site);
+  const lasting = status.held.filter((held) => !levelSites.includes(held.site));
+  const largest = lasting.sort((first, second) => second.count - first.count).slice(0, MAX_HELD_ROWS);
+  const omittedCount = lasting.length - largest.length;
+  updateContent('held',
     largest.length === 0
-      ? createElement('span', 'muted', 'No message is held.')
+      ? createElement('span', 'muted', 'No message is held for over a second.')
       : createTable(['From site', 'Messages', 'Reason', 'Waiting for', 'Known holders'], largest.map((held) => [
         held.site,
         formatCount(held.count),
-        HELD_REASONS[held.reason] ?? held.reason,
+        createRunbookLink(held.reason, HELD_REASONS[held.reason] ?? held.reason),
         createElement('code', '', held.waitingFor),
         createBadges(held.holders, ''),
       ])),
     omittedCount > 0 ? `${omittedCount} more streams are in the JSON status.` : '');
 }
 
+const main = /** @type {HTMLElement} */ (document.querySelector('main'));
+let answeredAtMillis = Date.now();
+let failure = '';
+
+/** Runs by a timer of its own, since a request to a paused server takes until its timeout. */
+function renderStaleness() {
+  const ageMillis = Date.now() - answeredAtMillis;
+  if (failure !== '' || ageMillis > STALE_AFTER_MILLIS) {
+    const age = document.getElementById('tiles')?.hasChildNodes()
+      ? ` The values below are ${formatDuration(ageMillis / 1000)} old.`
+      : '';
+    updateContent('summary', createElement('p', '', `This server does not answer${failure}.${age}`)).className = 'error';
+    main.classList.add('stale');
+  }
+}
+
 /** @type {(previous: ?Status) => Promise<void>} */
 async function pollStatus(previous) {
-  const main = /** @type {HTMLElement} */ (document.querySelector('main'));
   let latest = previous;
   try {
-    // fetch rejects a URL with credentials, which the page's own URL may have.
-    const url = new URL('status', location.origin + location.pathname);
-    const response = await fetch(url, {signal: AbortSignal.timeout(REQUEST_TIMEOUT_MILLIS)});
-    if (!response.ok) throw new Error((await response.text()).trim());
     /** @type {Status} */
-    const status = await response.json();
+    const status = await (await fetchResource('status', REQUEST_TIMEOUT_MILLIS)).json();
     const sites = computeSiteRows(status);
-    renderHeader(status, sites);
+    renderHeader(status);
     renderTiles(status, previous);
     renderMap(status, sites);
     renderSites(status, previous, sites);
+    renderNeighbors(status);
     renderComponents(status);
     renderLog(status);
+    renderSubscriptions(status);
     renderHeld(status);
     main.classList.remove('stale');
+    answeredAtMillis = Date.now();
+    failure = '';
     latest = status;
   } catch (error) {
-    const cause = error instanceof Error ? error.message : error;
-    renderSummary('error', `This server does not answer (${cause}). The values below are stale. Retrying.`);
-    main.classList.add('stale');
+    failure = ` (${error instanceof Error ? error.message : error})`;
+    renderStaleness();
   }
   setTimeout(() => pollStatus(latest), POLL_INTERVAL_MILLIS);
 }
 
+setInterval(renderStaleness, POLL_INTERVAL_MILLIS);
 pollStatus(null);

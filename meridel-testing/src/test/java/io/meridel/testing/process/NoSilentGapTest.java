@@ -15,6 +15,7 @@ import io.meridel.devcluster.JavaCommands;
 import io.meridel.devcluster.LocalCluster;
 import io.meridel.examples.AuthorityState;
 import io.meridel.examples.TrackAuthority;
+import io.meridel.wire.CausalOrder;
 import io.meridel.wire.client.ErrorCode;
 import io.meridel.wire.client.Token;
 import java.io.IOException;
@@ -52,7 +53,8 @@ class NoSilentGapTest {
     startCluster(3);
     MeridelClient client = connect("site1-1");
     Process example = startExample();
-    publish(client, "tracks/7/hold", "coal-12");
+    waitUntil("the example has subscribed", () -> readExampleState().getCursor().isPresent());
+    publishHold(client, "tracks/7/holds/coal-12");
     RecordingSubscriber quiet = new RecordingSubscriber(client, createDurable("quiet", "tracks/#"));
     quiet.awaitEvents(1);
     quiet.acknowledgeLastMessage();
@@ -79,15 +81,17 @@ class NoSilentGapTest {
         () ->
             readExampleState()
                 .getCursor()
-                .filter(cursor -> cursor.frontier().covers(end.frontier()))
+                .map(cursor -> client.compareTokens(end, cursor).join())
+                .filter(order -> order == CausalOrder.BEFORE || order == CausalOrder.EQUAL)
                 .isPresent());
     example.destroyForcibly().waitFor();
     quiet.close();
     operator.restart("site1-1");
+    // A start from the retained state would not count this message, so the cursor must be valid.
+    publishHold(connect("site1-2"), "tracks/8/holds/coal-12");
     startExample();
-    publish(connect("site1-2"), "tracks/7/release", "coal-12");
     waitUntil(
-        "the restarted example applies the release",
+        "the restarted example applies the second hold",
         () -> readExampleState().getAppliedCount() == 2);
 
     try (RecordingSubscriber absent =
@@ -207,6 +211,12 @@ class NoSilentGapTest {
         client.publish(subject, payload.getBytes(StandardCharsets.UTF_8)).join();
     assertThat(outcome).isInstanceOf(PublishOutcome.Stored.class);
     return ((PublishOutcome.Stored) outcome).getToken();
+  }
+
+  private static void publishHold(MeridelClient client, String subject) {
+    OutgoingMessage hold =
+        OutgoingMessage.of(subject, "coal-12".getBytes(StandardCharsets.UTF_8)).withRetain();
+    assertThat(client.publish(hold).join()).isInstanceOf(PublishOutcome.Stored.class);
   }
 
   private static SubscriptionOptions createDurable(String name, String filter) {

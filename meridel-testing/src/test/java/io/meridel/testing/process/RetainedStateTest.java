@@ -89,6 +89,8 @@ class RetainedStateTest {
     }
     assertThat(outcome.toString()).contains("retained_quota");
     assertThat(storedCount).isGreaterThan(38);
+    assertThat(cluster.fetchStatus("site1-2").path("retained").path("quotaBytes").asLong())
+        .isEqualTo(4 << 20);
     client.resumePublishing();
     publishStored(client, createValue("big/0", padding));
     publishStored(client, OutgoingMessage.createDeletion("big/1"));

@@ -16,6 +16,7 @@ public sealed interface PeerFrame
         RetentionFrame,
         SequencingFrame,
         SessionFrame,
+        StatusReport,
         SubscriptionFrame {
   Codec<PeerFrame> CODEC = Codec.derive(PeerFrame.class);
 

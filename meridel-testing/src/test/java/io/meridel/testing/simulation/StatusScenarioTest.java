@@ -1,0 +1,113 @@
+package io.meridel.testing.simulation;
+
+import static io.meridel.core.runtime.Context.MILLISECOND;
+import static io.meridel.core.runtime.Context.SECOND;
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.within;
+
+import io.meridel.core.NodeStatus;
+import java.util.List;
+import java.util.TreeMap;
+import org.junit.jupiter.api.Test;
+
+/** Compares the latencies, paths and backlogs in the status with what really happens. */
+class StatusScenarioTest {
+  @Test
+  void deliveryLatencyIncludesTheDelayOfALink() {
+    Scenario scenario = new Scenario(2, 2);
+    SimulatedServer sender = scenario.getServer("site1-1");
+    SimulatedServer receiver = scenario.getServer("site2-1");
+    scenario.startTraffic(List.of(sender), 50);
+    scenario.runFor(3 * SECOND);
+    assertThat(receiver.getStatus().latency().delivery().p99Millis()).isBetween(20L, 100L);
+    assertThat(sender.getStatus().latency().store().p99Millis()).isBetween(1L, 50L);
+    assertThat(receiver.getStatus().latency().store().p99Millis()).isNull();
+
+    for (long delayMillis = 50; delayMillis <= 1200; delayMillis += 50) {
+      long delayMicros = delayMillis * MILLISECOND;
+      scenario.network.setPathDelay(
+          (source, target) -> isInSite1(source) && !isInSite1(target) ? delayMicros : 0);
+      scenario.runFor(500 * MILLISECOND);
+    }
+    scenario.runFor(3 * SECOND);
+    assertThat(receiver.getStatus().latency().delivery().p99Millis()).isBetween(1200L, 1500L);
+    assertThat(findNeighbor(sender, "site2").deliveryP99Millis()).isGreaterThan(1200);
+
+    scenario.stopTraffic();
+    scenario.runFor(15 * SECOND);
+    assertThat(receiver.getStatus().latency().delivery().p99Millis()).isNull();
+  }
+
+  @Test
+  void siteIsDirectOrRelayedOrUnreachableSinceTheCut() {
+    Scenario scenario = new Scenario(3, 2);
+    Simulation simulation = scenario.simulation;
+    SimulatedServer server = scenario.getServer("site1-2");
+    assertThat(findSite(server, "site3").direct()).isTrue();
+
+    scenario.network.cut(simulation.getSite(1), simulation.getSite(3));
+    scenario.runFor(10 * SECOND);
+    assertThat(findSite(server, "site3").direct()).isFalse();
+    assertThat(findSite(server, "site3").relays()).containsExactly("site2");
+    assertThat(findSite(server, "site3").unreachableSeconds()).isNull();
+
+    scenario.network.cut(simulation.getSite(2), simulation.getSite(3));
+    scenario.runFor(20 * SECOND);
+    assertThat(findSite(server, "site3").relays()).isEmpty();
+    assertThat(findSite(server, "site3").unreachableSeconds()).isCloseTo(20, within(3.0));
+  }
+
+  @Test
+  void sideThatIsAheadReportsTheOtherSidesBacklogAndNobodyCountsItAsLatency() {
+    Settings settings = Settings.createUniform(2, 2);
+    settings.bytesPerSecond = 500_000;
+    Scenario scenario = new Scenario(settings);
+    SimulatedServer ahead = scenario.getServer("site1-1");
+    SimulatedServer behind = scenario.getServer("site2-1");
+    Runnable heal = scenario.isolate(scenario.simulation.getSite(1));
+    SimulatedClient client = scenario.startTraffic(ahead, 50, 10, 2000);
+    scenario.runFor(8 * SECOND);
+    scenario.stopTraffic();
+    int messageCount = client.getMessages().size();
+    heal.run();
+    scenario.runFor(6 * SECOND);
+
+    TreeMap<Long, Double> estimatesByTime = new TreeMap<>();
+    while (behind.getStatus().deliveredCount() < messageCount) {
+      long remainingCount = messageCount - behind.getStatus().deliveredCount();
+      NodeStatus.NeighborStatus neighbor = findNeighbor(ahead, "site2");
+      assertThat(neighbor.backlogCount()).isBetween(remainingCount, remainingCount + 500);
+      assertThat(behind.getStatus().latency().delivery().p99Millis()).isNull();
+      estimatesByTime.put(scenario.simulation.getNowMicros(), neighbor.catchUpSeconds());
+      scenario.runFor(SECOND);
+    }
+
+    long endMicros = scenario.simulation.getNowMicros();
+    assertThat(estimatesByTime).hasSizeGreaterThan(5);
+    estimatesByTime.forEach(
+        (timeMicros, estimateSeconds) -> {
+          double actualSeconds = (double) (endMicros - timeMicros) / SECOND;
+          assertThat(estimateSeconds).isCloseTo(actualSeconds, within(0.25 * actualSeconds + 2));
+        });
+    scenario.runFor(2 * SECOND);
+    assertThat(findNeighbor(ahead, "site2").backlogCount()).isZero();
+  }
+
+  private static boolean isInSite1(SimulatedServer server) {
+    return server.toString().startsWith("site1");
+  }
+
+  private static NodeStatus.SiteStatus findSite(SimulatedServer server, String name) {
+    return server.getStatus().sites().stream()
+        .filter(site -> site.site().equals(name))
+        .findFirst()
+        .orElseThrow();
+  }
+
+  private static NodeStatus.NeighborStatus findNeighbor(SimulatedServer server, String site) {
+    return server.getStatus().neighbors().stream()
+        .filter(neighbor -> neighbor.site().equals(site))
+        .findFirst()
+        .orElseThrow();
+  }
+}
