@@ -34,7 +34,10 @@ public final class Links {
 
   private static final long IDLE_PING_INTERVAL_PER_SERVER_MICROS = 3 * MILLISECOND;
 
-  private record Alternate(long server, int offset, long since) {}
+  private static final int MAX_PROBE_BACKOFF_EXPONENT = 5;
+
+  /** {@code failureCount} counts the preceding alternates, since the site was last unreachable. */
+  private record Alternate(long server, int offset, long since, int failureCount) {}
 
   private final Context context;
   private final Network network;
@@ -288,14 +291,19 @@ public final class Links {
     return peer;
   }
 
-  /** Prefers the counterpart. While that is unfit, probes the site's other servers in turn. */
+  /**
+   * Prefers the counterpart. While that is unfit, probes the site's other servers in turn. Each
+   * probe costs both sides several handshakes, so in a site that is reachable, and whose servers
+   * may all be starting or overloaded, the probes back off.
+   */
   private void maintainSiteLink(String site, int rank) {
     List<Long> members = roster.getSiteMembers(site);
     Peer counterpart = require(members.get(rank % members.size()));
     if (counterpart != null && counterpart.isLive()) {
       siteLinks.put(site, counterpart);
     }
-    if (members.size() == 1 || (counterpart != null && isFit(counterpart))) {
+    if (members.size() == 1
+        || (counterpart != null && (isFit(counterpart) || isFoundingWith(counterpart)))) {
       alternates.remove(site);
       return;
     }
@@ -312,8 +320,14 @@ public final class Links {
     }
     if (peer != null && peer.isLive() && (isFit(peer) || !siteLinks.containsKey(site))) {
       siteLinks.put(site, peer);
-    } else if (alternate == null
-        || context.getAge(alternate.since()) > Timing.DISCOVERY_TIMEOUT_MICROS) {
+      return;
+    }
+    int failureCount =
+        alternate != null && siteLinks.containsKey(site) ? alternate.failureCount() : 0;
+    if (alternate == null
+        || context.getAge(alternate.since())
+            > Timing.DISCOVERY_TIMEOUT_MICROS
+                << Math.min(failureCount, MAX_PROBE_BACKOFF_EXPONENT)) {
       // Each site starts at another offset, so that no server takes over all links of a failed one.
       int previousOffset =
           alternate == null
@@ -322,8 +336,17 @@ public final class Links {
       int offset = previousOffset % (members.size() - 1) + 1;
       alternates.put(
           site,
-          new Alternate(members.get((rank + offset) % members.size()), offset, context.getNow()));
+          new Alternate(
+              members.get((rank + offset) % members.size()),
+              offset,
+              context.getNow(),
+              alternate == null ? 0 : failureCount + 1));
     }
+  }
+
+  /** No server is ready before the cluster is founded, so no alternate would be fitter. */
+  private boolean isFoundingWith(Peer peer) {
+    return peer.isLive() && !ownState.established() && !peer.getState().established();
   }
 
   /** Returns whether {@code peer} and its link are fit to carry streams between sites. */

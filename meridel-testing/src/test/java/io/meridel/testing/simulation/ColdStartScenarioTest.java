@@ -36,6 +36,27 @@ class ColdStartScenarioTest {
     assertThat(peakLeaderCount[0]).isLessThan(servers.size() / 2);
   }
 
+  @Test
+  void serversThatWaitForTheFoundingOpenNoMoreLinks() {
+    Simulation simulation = new Simulation(1, Settings.createUniform(4, 8));
+    List<SimulatedServer> servers = simulation.getServers();
+    servers.subList(1, servers.size()).forEach(SimulatedServer::start);
+    simulation.runFor(10 * SECOND);
+    long preconnectCount = countFrames(simulation, "Preconnect");
+
+    simulation.runFor(10 * SECOND);
+
+    assertThat(countFrames(simulation, "Preconnect")).isEqualTo(preconnectCount);
+    servers.getFirst().start();
+    simulation.waitForOneView(servers, 10 * SECOND);
+    simulation.runFor(2 * SECOND);
+    assertThat(servers).allMatch(server -> server.getStatus().ready());
+  }
+
+  private static long countFrames(Simulation simulation, String type) {
+    return simulation.getNetwork().getStatistics().getTotalsByType().get(type).frameCount;
+  }
+
   private static long countLeaders(List<SimulatedServer> servers) {
     return servers.stream()
         .filter(server -> server.isRunning() && server.getStatus().roles().contains("leader"))
