@@ -131,3 +131,14 @@ its journal index, and the required index was rounded up to a sample. One record
 Three servers at 50,000 msg/s of 2 KiB, with logs of 256 MiB, read 25,600 index blocks synchronously in 23 s: 84% for moved prefixes and 15%
 for the floor's bisection. They took 0.9 s in all, and one took 101 ms. A checkpoint had just dropped those entries from memory. It now puts its
 new blocks into the cache, and each prefix of the ledger waits for a background read of any other.
+
+## A cursor in recovered history
+
+In `--disk-faults` seed 18, three restarted servers of a site stopped for 27 s. The timeline has no samples of recovered history, so their
+peers' cursors stopped the floor with a lag of almost zero. The rules that end a wait, following a peer and the lease's 30 s, apply only
+to a cursor that lags. Counting all recovered history as lag would delay every restart by 30 s for one idle subscriber. Instead a
+cursor at the floor lags whenever backlog has no space. The first three scripted tests passed without the change: a restarted server knows
+no peer's lease for a second, and a paused gateway hides the case from its site.
+
+In seed 3974 a disk grew from 2,004,350 to 2,100,558 bytes at a power loss, which undid deletions. A directory sync after each deletion would
+cost about two more syncs for each segment, for a server that is off. The check of the budget now skips such a server until it starts.

@@ -268,7 +268,7 @@ public final class HistoryLeases {
    * Returns whether backlog waits for {@code reader}, which is null if it is out of the history.
    */
   private boolean updateLag(Lease lease, @Nullable Sample reader) {
-    long lagBytes = reader == null ? 0 : computeLagBytes(reader);
+    long lagBytes = reader == null ? 0 : computeReaderLagBytes(reader);
     long maxLagBytes = Math.max(budget.getUnitBytes(), budget.getUnpinnedBytes() / 4);
     if (lagBytes <= maxLagBytes / 2) {
       lease.laggingSince = 0;
@@ -307,6 +307,18 @@ public final class HistoryLeases {
   /** No sample names what the opening frontier of such a stream implies. */
   private boolean isKnownAtFirstSample(StreamState stream) {
     return stream.getFirstJournalIndex() < timeline.getFirst().index();
+  }
+
+  /**
+   * The timeline leaves out recovered history, and so can understate a lag. A reader for which the
+   * floor leaves no space to backlog lags by any measure, so that its lease runs out.
+   */
+  private long computeReaderLagBytes(Sample reader) {
+    return reader.index() <= journal.getFirstIndex()
+            && reader.index() < journal.getDurableEnd()
+            && !watermarks.hasBacklogSpace(budget.getMaxBatchBytes())
+        ? Long.MAX_VALUE
+        : computeLagBytes(reader);
   }
 
   private long computeLagBytes(Sample sample) {

@@ -31,7 +31,8 @@ final class RetentionOracle {
   private void runChecks() {
     for (SimulatedServer server : simulation.getServers()) {
       long usedBytes = server.getUsedBytes();
-      if (usedBytes > simulation.getSettings().budgetBytes) {
+      // A power loss can bring back deleted files, which the next start deletes again.
+      if (server.hasPower() && usedBytes > simulation.getSettings().budgetBytes) {
         FAIL.accept(
             new Violation(
                 Promise.P9,

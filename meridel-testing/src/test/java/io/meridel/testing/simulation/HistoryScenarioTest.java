@@ -152,6 +152,33 @@ class HistoryScenarioTest {
     scenario.finish();
   }
 
+  /** Each restart hides the lag so far, until the cursor has left no space for backlog. */
+  @Test
+  void cursorInRecoveredHistoryDelaysCatchUpOnlyForOneLease() {
+    Scenario scenario = new Scenario(new Settings(List.of(4, 1)).limitBudget(BUDGET_BYTES));
+    SimulatedServer origin = scenario.getServer("site1-1");
+    SimulatedServer server = scenario.getServer("site2-1");
+    server.kill();
+    publishBudgets(scenario, List.of(origin), 1, 2 * SECOND);
+    Subscription stalled = null;
+    for (int count = 0; count < 4; count++) {
+      server.kill();
+      server.start();
+      stalled = server.getNode().openSubscription(new Subscription.Start.Earliest(), false);
+      scenario.runFor(2 * SECOND);
+    }
+    long messageCount = origin.getStatus().deliveredCount();
+    assertThat(server.getStatus().deliveredCount()).isLessThan(messageCount);
+
+    scenario.simulation.waitUntil(
+        "the restarted server has caught up",
+        35 * SECOND,
+        () -> server.getStatus().deliveredCount() == messageCount);
+
+    stalled.close();
+    scenario.finish();
+  }
+
   /** Checks the oldest cursor that the rule protects. */
   private void checkHistory(Scenario scenario, SimulatedServer server) {
     NodeStatus status = server.getStatus();
