@@ -1,8 +1,5 @@
 # Retained state
 
-**Status: a design and draft classes. They are not wired in, do not compile and have never run.** Every result below is
-reasoning, not a measurement.
-
 ## Problem
 
 A new app cannot replay trimmed history. Each subject needs a multi-value register that converges in any delivery order.
@@ -11,6 +8,8 @@ copies first.
 
 ## What a message replaces
 
+These options were compared by reasoning, and only the last was built.
+
 | Option | Failure |
 |---|---|
 | The batch token of the first delivered copy | Servers that deliver different copies first diverge. |
@@ -18,41 +17,51 @@ copies first.
 | The same, but a copy that follows another copy replaces nothing | It needs the position of every earlier copy, which is unbounded. The two racing messages still delete each other. |
 | Each copy is a value | A late unacknowledged copy of a hold restores it after its deletion. |
 | A timestamp | Safety would depend on clocks. |
-| **A context for each run, fixed by the accepting server** (chosen) | See the limits. |
+| Only the client's token | An MQTT client or a new command has none, and could never replace a value. |
+| **A context for each run, fixed by the accepting server** (chosen) | See the limits in docs/retained.md. |
 
 The context is a frontier (what the server has delivered or acknowledged, and the client's token) and the producer's
-mark once that frontier is delivered. It stays the same when the run goes to another sequencer. A copy at or below the
-mark replaces nothing. A duplicate adds its position to the value, and never inserts it.
+mark. It is fixed at the run's first submission, when its predecessors have arrived, and stays the same when the run goes to another
+sequencer. A copy at or below the mark replaces nothing. A duplicate adds its position to the value, and never inserts it.
 
-Limits:
+A producer's pipelined messages are not in each other's contexts, so producer order replaces too. For a name with two messages under
+one number, that made the result depend on the order of delivery. A named message therefore replaces only what its batch depends on,
+except in a side stream, where a gap in the numbers has no dependency.
 
-- Two messages that race within milliseconds can both stay although their tokens are ordered.
-- Two clients that cross a split in opposite directions, each resending to one subject, delete each other's value.
-- A held resend whose token covers a successor of its first copy replaces that successor, since the mark is not known yet.
-- One producer name with different messages on both sides of a split makes the producer-order rule depend on delivery order.
+Not built: a resend could carry its age, and use the frontier that its server had at that time. That would keep both values when two
+clients cross a split in opposite directions. It needs a history of frontiers by time, and MQTT clients cannot send an age.
 
 ## Other decisions
 
-- **Format.** The header `meridel-retain: 1` marks a message, and an empty payload deletes. Contexts follow the payloads as a
-  zstd skippable frame, so such a batch cannot use LZ4. Bit 62 of `acknowledgedSequence` marks the batch, because clients
-  of 0.1.0 reject a longer header.
+- **Format.** Contexts follow the payloads as a zstd skippable frame, so such a batch cannot use LZ4. Bit 62 of a sequence number marks the
+  batch, because clients of 0.1.0 reject a longer header. The command of 0.1.0 read such batches from a running cluster.
+- **The flag is in the delivery record too.** The first design remembered the received batches with the flag in a range set, which each
+  checkpoint had to carry for replay. The same bit in `DeliveredBatch` removed that.
 - **Causal test.** `StreamTable.implies` reads every stream opened since an old value. `CausalPast` lists only the streams
-  that are concurrent with the context.
+  that are concurrent with the context. It relies on `maxImpliedSequence`, which an adoption did not raise for streams that it left alone.
 - **Threads.** The state is a persistent tree that disk threads update. The protocol thread handles batches only.
 - **Files.** State in checkpoints would cost the protocol thread time in proportion to its size. It has its own files, which a
   journal record commits. Unsaved deliveries pin the log for about one segment.
-- **One repair.** After an adopted baseline, a damaged file or an unreadable batch, a peer's snapshot replaces the state.
+- **One repair.** After an adopted baseline, a damaged file or an unreadable batch, a peer's snapshot replaces the state. The first design
+  pinned the log during that copy. A server that must pass many budgets of backlog to reach the snapshot's cursor would then never get there.
+- **Order.** Clients lack the opening frontiers to sort by tokens, and timestamps are not causal. Each value has the rank at which its
+  server applied it, which a copy from a peer keeps.
+- **Quota.** A check against the state alone lets a window of small messages overshoot tenfold, since each counts 256 bytes. A sum of the
+  bytes in flight refuses a pipeline of updates to a few new subjects. So each server reserves growth by subject.
 
-## Remaining work
+## MQTT
 
-1. Wire: `BatchHeader.hasRetained`; `RetainedBlocks.getContextLength`; envelopes and the trailer in `BatchAssembler`;
-   `RetainedFrame` in `PeerFrame`.
-2. Core: the journal records `RetainedSaved`, `RetainedUnsaved` and `RetainedDelivery`; `Log.getRetainedFiles`; the context in
-   `PublishSession`; the flag in `StreamWriter`; calls from delivery, recovery, checkpoints, adoption, readiness and the floor's pin.
-3. A known bug: `StateFiles` consumes its iterator inside `writeFile`, which repeats its content function on a full disk. It
-   would lose a page. Encode the page first.
-4. Quota: check a run's growth against the latest state in the server's `PublishSession`, so that replacements and deletions pass.
-5. Client: fetch the state as one request that restarts after a failover, and then subscribe after its cursor.
-6. MQTT: send the last value by `ACCEPTANCE_ORDER`. A resumed session rereads unfinished exchanges from the log, where it
-   would never find a retained value, so those need their own rule.
-7. The command line, the example, the simulator's oracle, tests, measurements and the manual.
+A session has one position, which trails the state by up to a second if its filters are quiet.
+
+| Option | Failure |
+|---|---|
+| Send the state, and continue from the position | A topic goes back to older values, and the newest arrives twice. |
+| Move the position to the state's cursor | The session's other filters skip messages. |
+| Drop what only the new filter matches up to the cursor | If the awaited value never appears in the log, the filter stays silent. |
+| **Send the values that the position covers, and each other one when the reader reaches it** (chosen) | The new filter can get messages that are not retained from just before its SUBSCRIBE. |
+
+A resumed session rereads unfinished exchanges from the log, which may lack a retained value. So the session stores only which filters
+still await their values. Its next connection ends such an exchange, with PUBREL at QoS 2, and sends the state again.
+
+The Paho suite's `test_retained_message` expects exactly the publisher's user properties. A value has no cursor to report, so it gets `id` and
+`token` only on request. That case, `test_retained_messages` and `test_subscribe_options` pass unchanged.
