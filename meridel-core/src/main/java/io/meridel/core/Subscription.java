@@ -1,6 +1,7 @@
 package io.meridel.core;
 
 import io.meridel.wire.Batch;
+import io.meridel.wire.message.MessageLimits;
 import io.meridel.wire.Frontier;
 import io.meridel.wire.ProducerId;
 import io.meridel.wire.client.LostRange;
@@ -21,6 +22,11 @@ public interface Subscription {
    * repaired.
    */
   void readBatch(Messages messages, Consumer<@Nullable Batch> callback);
+
+  /** Returns an upper bound of the size of the batch that {@link #readBatch} would pass. */
+  default int estimateBatchBytes(Messages messages) {
+    return MessageLimits.MAX_BATCH_BYTES;
+  }
 
   /** Returns whether the events so far amount to exactly what the server has delivered. */
   boolean isAtHead();

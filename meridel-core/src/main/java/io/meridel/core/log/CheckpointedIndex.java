@@ -31,8 +31,12 @@ final class CheckpointedIndex {
   /** A smaller cache drops a directory for its own block, so each lookup would load both twice. */
   private static final long MIN_PREFETCH_CACHE_BYTES = 256 << 10;
 
+  private static final long MAX_READ_AHEAD_BYTES = 512 << 10;
+  private static final int READ_AHEAD_CACHE_DIVISOR = 32;
+
   private final IndexFiles files;
   private final boolean prefetches;
+  private final long readAheadBytes;
   private final LongConsumer damagedIndexListener;
   private final NavigableMap<Long, SegmentSummary> summaries = new TreeMap<>();
   private final RangeIndex<SegmentSummary> segmentsByRange = new RangeIndex<>();
@@ -44,8 +48,12 @@ final class CheckpointedIndex {
 
   private final Map<BlockKey, List<Runnable>> prefetchCallbacks = new HashMap<>();
 
-  /** A block that is not cached. {@code reader} blocks, and returns nothing after damage. */
-  private record Miss(BlockKey key, boolean directory, Supplier<Optional<Block>> reader) {}
+  /**
+   * A block that is not cached, or a directory if {@code reference} is null. {@code reader} blocks,
+   * and returns nothing after damage.
+   */
+  private record Miss(
+      BlockKey key, @Nullable BlockReference reference, Supplier<Optional<Block>> reader) {}
 
   private record BlockKey(long indexId, long offset) {}
 
@@ -59,6 +67,7 @@ final class CheckpointedIndex {
   CheckpointedIndex(IndexFiles files, long cacheBytes, LongConsumer damagedIndexListener) {
     this.files = files;
     this.prefetches = cacheBytes >= MIN_PREFETCH_CACHE_BYTES;
+    this.readAheadBytes = Math.min(MAX_READ_AHEAD_BYTES, cacheBytes / READ_AHEAD_CACHE_DIVISOR);
     this.damagedIndexListener = damagedIndexListener;
     blockCache = new LruCache<>(cacheBytes, Block::weight);
   }
@@ -130,12 +139,44 @@ final class CheckpointedIndex {
     if (misses.isEmpty()) {
       return false;
     }
-    boolean lacksDirectory = misses.stream().anyMatch(Miss::directory);
+    boolean lacksDirectory = misses.stream().anyMatch(miss -> miss.reference() == null);
     loadMisses(
         disk,
         misses,
         () -> loadMisses(disk, lacksDirectory ? listMisses(range) : List.of(), callback));
+    BlockReference last = misses.getLast().reference();
+    if (last != null
+        && range.stream() == IndexFiles.JOURNAL_STREAM
+        && range.firstSequence() == last.range().firstSequence()) {
+      readJournalAhead(disk, last);
+    }
     return true;
+  }
+
+  /**
+   * Loads the blocks after {@code missed} if the one before it is cached. A sequential reader would
+   * otherwise get one block in each cycle.
+   */
+  private void readJournalAhead(Disk disk, BlockReference missed) {
+    long firstIndex = missed.range().firstSequence();
+    if (firstIndex > 0 && findJournalMiss(firstIndex - 1) != null) {
+      return;
+    }
+    long byteCount = missed.length();
+    for (BlockReference block = missed; block != null && byteCount < readAheadBytes; ) {
+      Miss next = findJournalMiss(block.range().lastSequence() + 1);
+      if (next == null) {
+        return;
+      }
+      loadMiss(disk, next, () -> {});
+      block = next.reference();
+      byteCount += block == null ? 0 : block.length();
+    }
+  }
+
+  private @Nullable Miss findJournalMiss(long index) {
+    List<Miss> misses = listMisses(new StreamRange(IndexFiles.JOURNAL_STREAM, index, index));
+    return misses.isEmpty() ? null : misses.getFirst();
   }
 
   /**
@@ -167,7 +208,7 @@ final class CheckpointedIndex {
           BlockKey directoryKey = getDirectoryKey(summary);
           Block directory = blockCache.get(directoryKey);
           if (directory == null) {
-            misses.add(new Miss(directoryKey, true, () -> readDirectory(summary)));
+            misses.add(new Miss(directoryKey, null, () -> readDirectory(summary)));
             return;
           }
           directory
@@ -177,7 +218,7 @@ final class CheckpointedIndex {
                   child -> {
                     BlockKey key = getKey(summary, child);
                     if (blockCache.get(key) == null) {
-                      misses.add(new Miss(key, false, () -> readBlock(summary, child)));
+                      misses.add(new Miss(key, child, () -> readBlock(summary, child)));
                     }
                   });
         });

@@ -18,7 +18,6 @@ import java.util.Map;
 final class BacklogCreditPool {
 
   private static final long STALL_DELAY = 500 * MILLISECOND;
-  private static final double MIN_BYTES = 1 << 20;
   private static final double INITIAL_BYTES = 4 << 20;
   private static final double MAX_BYTES = 64 << 20;
   private static final double RATE_WEIGHT_PER_TICK = 0.2;
@@ -35,7 +34,7 @@ final class BacklogCreditPool {
   private double bytesPerTick;
   private Map<Long, Progress> sampledProgress = Map.of();
   private long sampledAt;
-  private double minBytes = MIN_BYTES;
+  private double minBytes = SyncDelay.MIN_WINDOW_BYTES;
   private double windowBytes = INITIAL_BYTES;
   private boolean stalled;
   private boolean congested;
@@ -91,7 +90,7 @@ final class BacklogCreditPool {
     double factor =
         Math.clamp(
             DelayController.MIN_RATE_TO_GROWTH * grownCount / Math.max(1, receivedCount), 0.5, 4);
-    minBytes = Math.clamp(minBytes * factor, MIN_BYTES, MAX_BYTES);
+    minBytes = Math.clamp(minBytes * factor, SyncDelay.MIN_WINDOW_BYTES, MAX_BYTES);
     sampledAt = now;
     sampledProgress = progressByStream;
   }

@@ -78,11 +78,16 @@ final class BacklogWindow {
 
   void onAcknowledged(LinkController.Acknowledgement batch) {
     inFlightBytes -= batch.length();
-    long delay = peer.getQueueingDelay() + syncDelay.computeExcess();
+    long delay = peer.getQueueingDelay() + computeSyncExcess();
     controller.update(context.getNow(), batch, delay, computeRoundTrip());
   }
 
+  /** As for a receiver, a busy disk alone does not stop a stream that has ceased to grow. */
+  private long computeSyncExcess() {
+    return controller.getWindowBytes() > SyncDelay.MIN_WINDOW_BYTES ? syncDelay.computeExcess() : 0;
+  }
+
   private long computeRoundTrip() {
-    return peer.getRoundTrip() + syncDelay.computeExcess();
+    return peer.getRoundTrip() + computeSyncExcess();
   }
 }

@@ -27,7 +27,7 @@ final class Feed {
 
   private static final int MAX_UNPACED_BYTES = 2 << 20;
 
-  private static final int MAX_PARALLEL_READS = 32;
+  private static final int MAX_PARALLEL_READS = 256;
   private static final int MAX_READ_BYTES = 8 << 20;
 
   private record InFlight(BatchLocation location, long sentAt) {}

@@ -127,9 +127,12 @@ final class FetchRequest {
     return getOffered() > stream.getReceived();
   }
 
-  /** Returns whether backlog waits for the parent's disk. */
+  /** Returns whether backlog waits for a parent that is ejected, or whose disk is slow. */
   boolean isParentSlow() {
-    return session != null && session.parentSlow && backlog && isParentAhead();
+    return session != null
+        && (session.parentSlow || session.source.peer().getState().ejected())
+        && backlog
+        && isParentAhead();
   }
 
   /** Returns whether the last batch was backlog. */

@@ -30,6 +30,7 @@ final class ReceiveWindows {
 
   private final BacklogCreditPool creditPool;
   private int fetchCount;
+  private int receivingCount;
   private double equalWeight = 1;
   private double totalWeight;
   private long tickedAt;
@@ -75,6 +76,7 @@ final class ReceiveWindows {
       }
     }
     fetchCount = openCount;
+    receivingCount = receiving.size();
     equalWeight =
         1
             + EQUAL_SHARE_WEIGHT
@@ -130,6 +132,10 @@ final class ReceiveWindows {
     }
     double weight = computeWeight(fetch);
     double share = weight / Math.max(weight, totalWeight);
+    if (!creditPool.isCongested()) {
+      // A stream with a long lead may have a link of its own, which would stay idle.
+      share = Math.max(share, 1.0 / Math.max(1, receivingCount));
+    }
     long diskBytes =
         (long) (share * creditPool.computeBytes(fetch.getRequest().getParentRoundTrip()));
     return Math.min(diskBytes, gate.computeBacklogCreditBytes(fetch.getStream()));

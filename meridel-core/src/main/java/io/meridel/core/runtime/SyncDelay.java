@@ -10,6 +10,9 @@ import java.util.Arrays;
  * processors both lengthen them.
  */
 public final class SyncDelay {
+  /** This delay shrinks no window of backlog below this size. */
+  public static final int MIN_WINDOW_BYTES = 1 << 20;
+
   private static final long MIN_MARGIN = 15 * MILLISECOND;
   private static final long MAX_MARGIN = 40 * MILLISECOND;
 

@@ -7,6 +7,7 @@ import io.meridel.core.journal.Journal;
 import io.meridel.core.journal.JournalPosition;
 import io.meridel.core.journal.JournalRecord;
 import io.meridel.core.log.BatchLocation;
+import io.meridel.core.log.Log;
 import io.meridel.core.roster.Roster;
 import io.meridel.core.runtime.Context;
 import io.meridel.core.stream.StreamTable;
@@ -236,6 +237,16 @@ final class JournalSubscription implements Subscription {
     if (!context.getLog().prefetchLocation(read.stream(), read.sequence(), readBody)) {
       readBody.run();
     }
+  }
+
+  @Override
+  public int estimateBatchBytes(Messages messages) {
+    Log log = context.getLog();
+    BatchLocation location =
+        log.prefetchLocation(messages.stream(), messages.firstSequence(), () -> {})
+            ? null
+            : log.findBatch(messages.stream(), messages.firstSequence());
+    return location == null ? Subscription.super.estimateBatchBytes(messages) : location.length();
   }
 
   @Override

@@ -14,15 +14,20 @@ import org.jspecify.annotations.Nullable;
  * on the node's thread.
  */
 final class EventReader {
-  /** Reads complete once in a cycle, so these bound what a subscriber gets in one. */
-  private static final int MAX_PENDING_READS = 64;
-
+  /** Reads complete once in a cycle, so this bounds what a subscriber gets in one. */
   private static final int MAX_PENDING_BYTES = 8 << 20;
+
+  /** The least that an event counts for, which bounds the number of pending ones. */
+  private static final int MIN_EVENT_BYTES = 16 << 10;
+
+  /** The most that a read counts for: a full batch, unless that has one larger message. */
+  static final int MAX_READ_BYTES = 512 << 10;
+
   private static final int MAX_EVENTS_PER_POLL = 256;
 
   private final Subscription subscription;
   private final DeliveryQueue queue;
-  private final Quota totalReads;
+  private final Quota totalReadBytes;
   private final Selector selector;
   private final ArrayDeque<Slot> slots = new ArrayDeque<>();
   private String waitReason = "";
@@ -30,7 +35,7 @@ final class EventReader {
   private boolean readFromCache;
   private boolean stopping;
   private long queuedCount;
-  private int maxSlotCount = MAX_PENDING_READS / 4;
+  private long pendingBytes;
 
   /** Why {@link #poll} returned. */
   enum State {
@@ -60,14 +65,19 @@ final class EventReader {
   }
 
   private static final class Slot {
+    final int byteCount;
     @Nullable Delivery delivery;
+
+    Slot(int byteCount) {
+      this.byteCount = byteCount;
+    }
   }
 
-  EventReader(Subscription subscription, DeliveryQueue queue, Quota totalReads, Selector selector) {
+  EventReader(Subscription subscription, DeliveryQueue queue, Quota totalReadBytes, Selector selector) {
     this.selector = selector;
     this.subscription = subscription;
     this.queue = queue;
-    this.totalReads = totalReads;
+    this.totalReadBytes = totalReadBytes;
   }
 
   State poll() {
@@ -78,7 +88,7 @@ final class EventReader {
         return slots.isEmpty() ? State.STOPPED : State.READING;
       } else if (!queue.hasFreeSpace()) {
         return State.QUEUE_FULL;
-      } else if (slots.size() >= maxSlotCount || (totalReads.isExhausted() && mayNeedDisk())) {
+      } else if (pendingBytes >= MAX_PENDING_BYTES || (totalReadBytes.isExhausted() && mayNeedDisk())) {
         return State.READING;
       }
       Subscription.Event event = subscription.poll();
@@ -122,8 +132,7 @@ final class EventReader {
 
   /** Queues {@code marker} after the events that were polled so far. */
   void addMarker(Delivery marker) {
-    slots.add(new Slot());
-    complete(slots.getLast(), marker);
+    complete(addSlot(MIN_EVENT_BYTES), marker);
   }
 
   Frontier getCursor() {
@@ -163,34 +172,37 @@ final class EventReader {
   }
 
   private void load(Subscription.Event event) {
-    Slot slot = new Slot();
-    slots.add(slot);
     switch (event) {
       case Subscription.Messages range when !selector.mayMatch(range) ->
-          complete(slot, new Delivery.Progress(Delivery.computeCursorAfter(range)));
-      case Subscription.Messages range -> {
-        totalReads.charge(1);
-        subscription.readBatch(
-            range,
-            batch -> {
-              totalReads.release(1);
-              if (batch != null) {
-                maxSlotCount =
-                    Math.clamp(MAX_PENDING_BYTES / batch.bytes().size(), 1, MAX_PENDING_READS);
-              }
-              complete(slot, retainBatch(range, batch));
-            });
-        readFromCache = slot.delivery != null;
-      }
-      case Subscription.ViewChange change -> complete(slot, new Delivery.View(change));
-      case Subscription.Lost loss -> complete(slot, new Delivery.Lost(loss));
+          addMarker(new Delivery.Progress(Delivery.computeCursorAfter(range)));
+      case Subscription.Messages range -> readBatch(range);
+      case Subscription.ViewChange change -> addMarker(new Delivery.View(change));
+      case Subscription.Lost loss -> addMarker(new Delivery.Lost(loss));
       case Subscription.Trimmed _ ->
-          complete(
-              slot,
+          addMarker(
               createFailure(
                   ErrorCode.CURSOR_TRIMMED,
                   "messages after the cursor are no longer on this server"));
     }
+  }
+
+  private void readBatch(Subscription.Messages range) {
+    int estimatedBytes = mayNeedDisk() ? subscription.estimateBatchBytes(range) : MAX_READ_BYTES;
+    Slot slot = addSlot(Math.clamp(estimatedBytes, MIN_EVENT_BYTES, MAX_READ_BYTES));
+    totalReadBytes.charge(slot.byteCount);
+    subscription.readBatch(
+        range,
+        batch -> {
+          totalReadBytes.release(slot.byteCount);
+          complete(slot, retainBatch(range, batch));
+        });
+    readFromCache = slot.delivery != null;
+  }
+
+  private Slot addSlot(int byteCount) {
+    slots.add(new Slot(byteCount));
+    pendingBytes += byteCount;
+    return slots.getLast();
   }
 
   private void complete(Slot slot, Delivery delivery) {
@@ -204,7 +216,7 @@ final class EventReader {
       if (delivery == null) {
         return;
       }
-      slots.removeFirst();
+      pendingBytes -= slots.removeFirst().byteCount;
       if (ended) {
         delivery.release();
       } else {

@@ -28,7 +28,7 @@ final class SharedReader implements EventReader.Selector {
   /** The thread and the limits of a reader's matcher. */
   record Resources(
       EventExecutor executor,
-      Quota totalReads,
+      Quota totalReadBytes,
       Quota inputBytes,
       long maxOutputBytes,
       SubjectSummaries summaries) {}
@@ -72,7 +72,7 @@ final class SharedReader implements EventReader.Selector {
             resources.maxOutputBytes(),
             subscription.getCursor(),
             owner::onEvicted);
-    this.events = new EventReader(subscription, matcher.getQueue(), resources.totalReads(), this);
+    this.events = new EventReader(subscription, matcher.getQueue(), resources.totalReadBytes(), this);
   }
 
   long getNextIndex() {

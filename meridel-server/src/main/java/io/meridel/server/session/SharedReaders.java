@@ -42,7 +42,7 @@ final class SharedReaders implements SharedReader.Owner {
 
   private static final long RECHECK_DELAY_MILLIS = 5;
   private static final long MAX_OUTPUT_BYTES = 4 << 20;
-  private static final int MAX_TOTAL_READS = 64;
+  private static final int MAX_TOTAL_READ_BYTES = 64 * EventReader.MAX_READ_BYTES;
 
   /** {@code onAdmitted} runs when a reader takes the feed. */
   private record Pending(
@@ -64,7 +64,7 @@ final class SharedReaders implements SharedReader.Owner {
   private final NodeLoop loop;
 
   /** Apart from that of the feeds' own readers, which are polled first. */
-  private final Quota totalReads = new Quota("shared batch reads", MAX_TOTAL_READS);
+  private final Quota totalReadBytes = new Quota("shared batch reads", MAX_TOTAL_READ_BYTES);
 
   private final Quota replayInputBytes;
   private final long maxOutputBytes;
@@ -164,7 +164,7 @@ final class SharedReaders implements SharedReader.Owner {
               latest.getJournalIndex(),
               new SharedReader.Resources(
                   liveExecutor,
-                  totalReads,
+                  totalReadBytes,
                   new Quota("live bytes to match", Long.MAX_VALUE),
                   Long.MAX_VALUE,
                   summaries),
@@ -279,7 +279,7 @@ final class SharedReaders implements SharedReader.Owner {
                 .openSubscription(new Subscription.Start.After(first.position().prefix()), false),
             index,
             new SharedReader.Resources(
-                replayExecutors.next(), totalReads, replayInputBytes, maxOutputBytes, summaries),
+                replayExecutors.next(), totalReadBytes, replayInputBytes, maxOutputBytes, summaries),
             this);
     replays.add(new Replay(reader));
     admitFeeds(reader, index, index);

@@ -20,7 +20,7 @@ import java.util.function.Consumer;
  * starts again once its queue is empty.
  */
 final class SubscriptionHub implements NodeListener {
-  private static final int MAX_TOTAL_READS = 128;
+  private static final int MAX_TOTAL_READ_BYTES = 128 * EventReader.MAX_READ_BYTES;
 
   /**
    * Bounds the searches for cursors in one cycle, and separately the checks of cursors that are
@@ -31,7 +31,7 @@ final class SubscriptionHub implements NodeListener {
   private static final EventReader.Selector SELECT_ALL = new EventReader.Selector() {};
 
   private final NodeLoop loop;
-  private final Quota totalReads = new Quota("batch reads", MAX_TOTAL_READS);
+  private final Quota totalReadBytes = new Quota("batch reads", MAX_TOTAL_READ_BYTES);
   private final SharedReaders sharedReaders;
   private final Map<Feed, EventReader> ownReaders = new HashMap<>();
   private final ArrayDeque<Runnable> deferredOpens = new ArrayDeque<>();
@@ -133,7 +133,7 @@ final class SubscriptionHub implements NodeListener {
 
   private void pollOwnReader(Feed feed) {
     EventReader reader = Objects.requireNonNull(ownReaders.get(feed));
-    boolean hadTurn = !totalReads.isExhausted();
+    boolean hadTurn = !totalReadBytes.isExhausted();
     EventReader.State state = pollReader(reader);
     if (state == EventReader.State.STOPPED) {
       // Until a shared reader arrives, the feed's own subscription holds back trimming.
@@ -182,7 +182,7 @@ final class SubscriptionHub implements NodeListener {
           }
           EventReader reader =
               new EventReader(
-                  feed.openSubscription(loop.getNode(), start), feed.queue, totalReads, SELECT_ALL);
+                  feed.openSubscription(loop.getNode(), start), feed.queue, totalReadBytes, SELECT_ALL);
           if (feed.canShareReader()) {
             reader.stopAtRecordEnd();
           }

@@ -53,6 +53,22 @@ class BacklogScenarioTest {
     assertThat(merge.measureSeconds(List.of(paused))).isLessThan(MAX_SECONDS);
   }
 
+  /** Such a server stays ahead of its children, so only its ejection tells them to leave. */
+  @ParameterizedTest
+  @ValueSource(strings = {"site1-1", "site1-2", "site2-1", "site2-2"})
+  void serverThatStarvesDuringMergeLosesItsChildren(String name) {
+    Merge merge = new Merge(createSettings(2, Set.of()));
+    SimulatedServer starved = merge.scenario.getServer(name);
+    merge.simulation.schedule(
+        2 * SECOND,
+        () ->
+            merge.simulation.repeat(
+                () -> 250 * MILLISECOND,
+                () -> merge.simulation.schedule(240 * MILLISECOND, starved.pause())));
+
+    assertThat(merge.measureSeconds(List.of(starved))).isLessThan(MAX_SECONDS);
+  }
+
   /** Streams take turns by their timestamps, and the busiest one's are hours off. */
   @ParameterizedTest
   @ValueSource(ints = {-3, 3})

@@ -40,6 +40,31 @@ class CatchUpScenarioTest {
     scenario.checkLatency(clients, scenario.getSubscribers(healthy), interval, 250);
   }
 
+  @Test
+  void returningServerUsesTheSpareHalfOfItsLink() {
+    Settings settings = Settings.createUniform(2, 2);
+    settings.cacheBytes = 64 << 20;
+    settings.maxSegmentBytes = 4 << 20;
+    settings.bytesPerSecond = 2_000_000;
+    Scenario scenario = new Scenario(settings);
+    List<SimulatedServer> returning = scenario.simulation.getSite(2);
+    SimulatedClient client = scenario.startTraffic(scenario.getServer("site1-1"), 50, 2, 10_000);
+    returning.forEach(SimulatedServer::kill);
+    long absenceMicros = 20 * SECOND;
+    scenario.runFor(absenceMicros);
+
+    returning.forEach(SimulatedServer::start);
+
+    long startMicros = scenario.simulation.getNowMicros();
+    scenario.simulation.waitUntil(
+        "it lacks under half a second of traffic",
+        3 * absenceMicros,
+        () -> returning.getFirst().getStatus().deliveredCount() > client.getMessages().size() - 50);
+    // At half load, the spare capacity carries the backlog in the time of the absence.
+    assertThat(scenario.simulation.getNowMicros() - startMicros).isLessThan(absenceMicros * 5 / 4);
+    scenario.finish();
+  }
+
   @ParameterizedTest
   @ValueSource(ints = {1, 2})
   void serversWithoutReadySitePeerCatchUpWithOtherSites(int restartedCount) {
