@@ -5,6 +5,7 @@ import io.meridel.wire.BatchHeader;
 import io.meridel.wire.message.Compression;
 import io.meridel.wire.message.MessageBlock;
 import java.util.ArrayDeque;
+import java.util.List;
 import java.util.Queue;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CompletionException;
@@ -21,11 +22,14 @@ import java.util.concurrent.atomic.AtomicBoolean;
  * once and then {@link #removeNext} for each batch, in the same order.
  */
 final class BatchPrefetcher {
-  private static final int MAX_PREFETCH_COUNT =
+  private static final int MAX_TASK_COUNT =
       Math.min(12, Runtime.getRuntime().availableProcessors());
 
-  /** A smaller batch takes less time to decompress than to pass to another thread. */
-  private static final int MIN_PREFETCH_BYTES = 32 << 10;
+  private static final int MAX_BATCHES_PER_TASK = 8;
+  private static final int MAX_PREFETCH_COUNT = 48;
+
+  /** Less takes about as long to decompress as to pass to another thread. */
+  private static final int MIN_TASK_BYTES = 256 << 10;
 
   private final Executor threads;
   private final Queue<Entry> entries = new ConcurrentLinkedQueue<>();
@@ -54,9 +58,10 @@ final class BatchPrefetcher {
     } catch (CompletionException e) {
       throw e.getCause() instanceof RuntimeException cause ? cause : e;
     }
+    int batchesPerTask = (MIN_TASK_BYTES - 1) / Math.max(1, batch.block().getPayloadBytes()) + 1;
     if (batch.block().getCompression() != Compression.NONE
-        && batch.block().getPayloadBytes() >= MIN_PREFETCH_BYTES) {
-      entries.stream().skip(1).limit(MAX_PREFETCH_COUNT).forEach(this::startPrefetch);
+        && batchesPerTask <= MAX_BATCHES_PER_TASK) {
+      startPrefetches(batchesPerTask);
     }
     return batch;
   }
@@ -72,12 +77,20 @@ final class BatchPrefetcher {
     }
   }
 
-  private void startPrefetch(Entry entry) {
-    if (entry.assignBuffer()) {
+  private void startPrefetches(int batchesPerTask) {
+    List<Entry> unassigned =
+        entries.stream()
+            .skip(1)
+            .limit(Math.min(MAX_PREFETCH_COUNT, MAX_TASK_COUNT * batchesPerTask))
+            .filter(entry -> !entry.hasBuffer)
+            .toList();
+    for (int end = batchesPerTask; end <= unassigned.size(); end += batchesPerTask) {
+      List<Entry> group = unassigned.subList(end - batchesPerTask, end);
+      group.forEach(Entry::assignBuffer);
       try {
-        threads.execute(() -> entry.open(true));
+        threads.execute(() -> group.forEach(entry -> entry.open(true)));
       } catch (RejectedExecutionException clientIsClosed) {
-        // The listener's thread opens or removes the batch itself.
+        // The listener's thread opens or removes the batches itself.
       }
     }
   }
@@ -93,16 +106,11 @@ final class BatchPrefetcher {
       this.batch = batch;
     }
 
-    /** Returns false if an earlier call assigned one. */
-    boolean assignBuffer() {
-      if (hasBuffer) {
-        return false;
-      }
-      hasBuffer = true;
-      if (!freeBuffers.isEmpty()) {
+    void assignBuffer() {
+      if (!hasBuffer && !freeBuffers.isEmpty()) {
         buffer = freeBuffers.pop();
       }
-      return true;
+      hasBuffer = true;
     }
 
     void open(boolean decompress) {

@@ -26,6 +26,8 @@ import org.junit.jupiter.api.Timeout;
 class BatchPrefetcherTest {
   private static final int BATCH_COUNT = 50;
 
+  private int minPayloadBytes = 40_000;
+
   @Test
   void batchesKeepTheirOrderAndContentWhicheverThreadOpensThem() {
     assertAllPayloads(ForkJoinPool.commonPool());
@@ -38,9 +40,17 @@ class BatchPrefetcherTest {
 
   @Test
   void prefetchesEachBatchOnceAndDoesNotWaitForUnstartedTasks() {
+    minPayloadBytes = 300_000;
     List<Runnable> tasks = new ArrayList<>();
     assertAllPayloads(tasks::add);
     assertThat(tasks).hasSize(BATCH_COUNT - 1);
+  }
+
+  @Test
+  void smallBatchesShareATask() {
+    List<Runnable> tasks = new ArrayList<>();
+    assertAllPayloads(tasks::add);
+    assertThat(tasks).hasSizeBetween(BATCH_COUNT / 8, BATCH_COUNT / 3);
   }
 
   @Test
@@ -55,7 +65,7 @@ class BatchPrefetcherTest {
     batches.removeNext();
   }
 
-  private static void assertAllPayloads(Executor threads) {
+  private void assertAllPayloads(Executor threads) {
     BatchPrefetcher batches = new BatchPrefetcher(threads);
     for (int sequence = 1; sequence <= BATCH_COUNT; sequence++) {
       batches.add(createBatch(sequence));
@@ -68,13 +78,13 @@ class BatchPrefetcherTest {
     }
   }
 
-  private static byte[] createPayload(int sequence) {
-    byte[] payload = new byte[40_000 + 1_000 * sequence];
+  private byte[] createPayload(int sequence) {
+    byte[] payload = new byte[minPayloadBytes + 1_000 * sequence];
     Arrays.fill(payload, (byte) sequence);
     return payload;
   }
 
-  private static Batch createBatch(int sequence) {
+  private Batch createBatch(int sequence) {
     MessageBlockBuilder block = new MessageBlockBuilder();
     block.add("track/1", List.of(), createPayload(sequence));
     BatchHeader header =

@@ -1,11 +1,11 @@
 package io.meridel.core;
 
 import io.meridel.wire.Batch;
-import io.meridel.wire.message.MessageLimits;
 import io.meridel.wire.Frontier;
 import io.meridel.wire.ProducerId;
 import io.meridel.wire.client.LostRange;
 import io.meridel.wire.message.MessageId;
+import io.meridel.wire.message.MessageLimits;
 import java.util.List;
 import java.util.Map;
 import java.util.function.Consumer;

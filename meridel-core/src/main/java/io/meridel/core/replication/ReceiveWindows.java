@@ -118,14 +118,21 @@ final class ReceiveWindows {
   private double computeWeight(StreamFetch fetch) {
     ReadAhead readAhead = fetch.getRequest().getReadAhead();
     return (equalWeight + readAhead.getRecentAppendedBytes())
-        / (1 + readAhead.getLeadMillis() / HALF_SHARE_LEAD_MILLIS);
+        / (1 + getLeadMillis(fetch) / HALF_SHARE_LEAD_MILLIS);
+  }
+
+  /** While delivery is blocked any held batch is a long lead, which must not stop the stream. */
+  private int getLeadMillis(StreamFetch fetch) {
+    return deliverer.getHeldBytes(fetch.getStream()) > MIN_HELD_BYTES
+        ? fetch.getRequest().getReadAhead().getLeadMillis()
+        : 0;
   }
 
   /** Held backlog cannot be freed, so it must leave most of the log's space to live traffic. */
   private long computeBacklogBytes(StreamFetch fetch) {
 
     if (creditPool.isCongested()
-        && fetch.getRequest().getReadAhead().getLeadMillis() > ReadAhead.LONG_LEAD_MILLIS
+        && getLeadMillis(fetch) > ReadAhead.LONG_LEAD_MILLIS
         && !fetch.getStream().isSideStream()) {
       // Any credit admits a whole batch, which is an equal share of a small window.
       return 0;

@@ -73,7 +73,8 @@ final class EventReader {
     }
   }
 
-  EventReader(Subscription subscription, DeliveryQueue queue, Quota totalReadBytes, Selector selector) {
+  EventReader(
+      Subscription subscription, DeliveryQueue queue, Quota totalReadBytes, Selector selector) {
     this.selector = selector;
     this.subscription = subscription;
     this.queue = queue;
@@ -88,7 +89,8 @@ final class EventReader {
         return slots.isEmpty() ? State.STOPPED : State.READING;
       } else if (!queue.hasFreeSpace()) {
         return State.QUEUE_FULL;
-      } else if (pendingBytes >= MAX_PENDING_BYTES || (totalReadBytes.isExhausted() && mayNeedDisk())) {
+      } else if (pendingBytes >= MAX_PENDING_BYTES
+          || (totalReadBytes.isExhausted() && mayNeedDisk())) {
         return State.READING;
       }
       Subscription.Event event = subscription.poll();

@@ -72,7 +72,8 @@ final class SharedReader implements EventReader.Selector {
             resources.maxOutputBytes(),
             subscription.getCursor(),
             owner::onEvicted);
-    this.events = new EventReader(subscription, matcher.getQueue(), resources.totalReadBytes(), this);
+    this.events =
+        new EventReader(subscription, matcher.getQueue(), resources.totalReadBytes(), this);
   }
 
   long getNextIndex() {

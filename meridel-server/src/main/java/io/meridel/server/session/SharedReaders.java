@@ -279,7 +279,11 @@ final class SharedReaders implements SharedReader.Owner {
                 .openSubscription(new Subscription.Start.After(first.position().prefix()), false),
             index,
             new SharedReader.Resources(
-                replayExecutors.next(), totalReadBytes, replayInputBytes, maxOutputBytes, summaries),
+                replayExecutors.next(),
+                totalReadBytes,
+                replayInputBytes,
+                maxOutputBytes,
+                summaries),
             this);
     replays.add(new Replay(reader));
     admitFeeds(reader, index, index);

@@ -182,7 +182,10 @@ final class SubscriptionHub implements NodeListener {
           }
           EventReader reader =
               new EventReader(
-                  feed.openSubscription(loop.getNode(), start), feed.queue, totalReadBytes, SELECT_ALL);
+                  feed.openSubscription(loop.getNode(), start),
+                  feed.queue,
+                  totalReadBytes,
+                  SELECT_ALL);
           if (feed.canShareReader()) {
             reader.stopAtRecordEnd();
           }

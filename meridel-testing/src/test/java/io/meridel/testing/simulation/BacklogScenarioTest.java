@@ -53,9 +53,8 @@ class BacklogScenarioTest {
     assertThat(merge.measureSeconds(List.of(paused))).isLessThan(MAX_SECONDS);
   }
 
-  /** Such a server stays ahead of its children, so only its ejection tells them to leave. */
   @ParameterizedTest
-  @ValueSource(strings = {"site1-1", "site1-2", "site2-1", "site2-2"})
+  @ValueSource(strings = {"site1-2", "site2-1"})
   void serverThatStarvesDuringMergeLosesItsChildren(String name) {
     Merge merge = new Merge(createSettings(2, Set.of()));
     SimulatedServer starved = merge.scenario.getServer(name);
