@@ -60,7 +60,7 @@ record BatchApplier(
               .submitTask(
                   () -> {
                     if (applicable) {
-                      inputs.forEach(rule::applyBatch);
+                      rule.applyBatches(inputs);
                     }
                     return new Result(applicable, unreadable);
                   },

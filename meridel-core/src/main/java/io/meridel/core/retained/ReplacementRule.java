@@ -13,7 +13,9 @@ import io.meridel.wire.message.MessageReader;
 import io.meridel.wire.message.RetainedBlocks;
 import io.meridel.wire.message.RetainedMessage;
 import java.util.ArrayList;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.Set;
 import java.util.function.IntUnaryOperator;
 import org.jspecify.annotations.Nullable;
@@ -42,10 +44,13 @@ final class ReplacementRule {
       IntUnaryOperator duplicateCounts) {}
 
   private final Set<String> changedSubjects;
+  private final Map<String, List<RetainedMessage>> changes = new HashMap<>();
   private RetainedState state;
+  private long nextRank;
 
   ReplacementRule(RetainedState state, Set<String> changedSubjects) {
     this.state = state;
+    this.nextRank = state.getNextRank();
     this.changedSubjects = changedSubjects;
   }
 
@@ -53,7 +58,14 @@ final class ReplacementRule {
     return state;
   }
 
-  void applyBatch(Input input) {
+  void applyBatches(List<Input> inputs) {
+    inputs.forEach(this::applyBatch);
+    state = state.withMessages(changes);
+    changedSubjects.addAll(changes.keySet());
+    changes.clear();
+  }
+
+  private void applyBatch(Input input) {
     BatchHeader header = input.batch().header();
     RetainedMessage.Origin origin =
         new RetainedMessage.Origin(
@@ -83,7 +95,7 @@ final class ReplacementRule {
                   origin,
                   header.firstSequence() + reader.getIndex(),
                   Frontier.EMPTY,
-                  state.getNextRank(),
+                  nextRank++,
                   headers,
                   reader.copyPayload()),
               id.sequence() > context.producerMark()
@@ -103,7 +115,8 @@ final class ReplacementRule {
       @Nullable CausalPast batchPast,
       boolean duplicate) {
     List<RetainedMessage> kept = new ArrayList<>(2);
-    for (RetainedMessage message : state.getMessages(copy.subject())) {
+    List<RetainedMessage> changed = changes.get(copy.subject());
+    for (RetainedMessage message : changed != null ? changed : state.getMessages(copy.subject())) {
       if (message.id().equals(copy.id())) {
         kept.add(message.addCopy(copy));
       } else if (past == null
@@ -116,8 +129,7 @@ final class ReplacementRule {
       kept.add(copy);
     }
     kept.sort(RetainedMessage.ACCEPTANCE_ORDER);
-    state = state.withMessages(copy.subject(), kept);
-    changedSubjects.add(copy.subject());
+    changes.put(copy.subject(), kept);
   }
 
   /**

@@ -2,8 +2,10 @@ package io.meridel.core.retained;
 
 import io.meridel.wire.message.RetainedMessage;
 import java.util.ArrayDeque;
+import java.util.ArrayList;
 import java.util.Iterator;
 import java.util.List;
+import java.util.Map;
 import java.util.Objects;
 import org.jspecify.annotations.Nullable;
 
@@ -91,18 +93,73 @@ public final class RetainedState {
     };
   }
 
-  /** Returns the state in which {@code subject} has exactly {@code messages}. */
-  RetainedState withMessages(String subject, List<RetainedMessage> messages) {
-    List<RetainedMessage> previous = getMessages(subject);
-    long newNextRank = nextRank;
-    for (RetainedMessage message : messages) {
-      newNextRank = Math.max(newNextRank, message.deliveryRank() + 1);
+  /**
+   * Returns the state in which each subject of {@code changes} has exactly its messages there. The
+   * changes share the nodes that they copy, so adjacent subjects cost constant time each.
+   */
+  RetainedState withMessages(Map<String, List<RetainedMessage>> changes) {
+    List<Map.Entry<String, List<RetainedMessage>>> sorted = new ArrayList<>(changes.entrySet());
+    sorted.sort(Map.Entry.comparingByKey());
+    Update update = new Update(sorted, this);
+    Node newRoot = update.applyChanges(root, 0, sorted.size());
+    return new RetainedState(newRoot, update.messageCount, update.byteCount, update.nextRank);
+  }
+
+  /** Applies sorted changes to a tree, and keeps its totals. */
+  private static final class Update {
+    final List<Map.Entry<String, List<RetainedMessage>>> changes;
+    long messageCount;
+    long byteCount;
+    long nextRank;
+
+    Update(List<Map.Entry<String, List<RetainedMessage>>> changes, RetainedState state) {
+      this.changes = changes;
+      this.messageCount = state.messageCount;
+      this.byteCount = state.byteCount;
+      this.nextRank = state.nextRank;
     }
-    return new RetainedState(
-        replaceMessages(root, subject, List.copyOf(messages)),
-        messageCount + messages.size() - previous.size(),
-        byteCount + sumBytes(messages) - sumBytes(previous),
-        newNextRank);
+
+    /** Applies the changes {@code start..end - 1}, which are all that belong below {@code node}. */
+    @Nullable Node applyChanges(@Nullable Node node, int start, int end) {
+      if (start == end) {
+        return node;
+      }
+      int middle = (start + end) >>> 1;
+      Node top =
+          node != null ? node : new Node(changes.get(middle).getKey(), List.of(), null, null, 1);
+      int index = node == null ? middle : findFirstIndex(top.subject, start, end);
+      boolean changed = index < end && changes.get(index).getKey().equals(top.subject);
+      Node left = applyChanges(top.left, start, index);
+      Node right = applyChanges(top.right, changed ? index + 1 : index, end);
+      if (!changed) {
+        return joinTrees(left, top, right);
+      }
+      List<RetainedMessage> messages = List.copyOf(changes.get(index).getValue());
+      messageCount += messages.size() - top.messages.size();
+      byteCount += sumBytes(messages) - sumBytes(top.messages);
+      for (RetainedMessage message : messages) {
+        nextRank = Math.max(nextRank, message.deliveryRank() + 1);
+      }
+      if (!messages.isEmpty()) {
+        return joinTrees(
+            left, new Node(messages.getFirst().subject(), messages, null, null, 1), right);
+      }
+      return right == null ? left : joinTrees(left, findFirst(right), removeFirst(right));
+    }
+
+    /** Returns the first index whose subject is not below {@code subject}, or {@code end}. */
+    private int findFirstIndex(String subject, int start, int end) {
+      int low = start;
+      for (int high = end; low < high; ) {
+        int middle = (low + high) >>> 1;
+        if (changes.get(middle).getKey().compareTo(subject) < 0) {
+          low = middle + 1;
+        } else {
+          high = middle;
+        }
+      }
+      return low;
+    }
   }
 
   private static void pushPath(ArrayDeque<Node> path, @Nullable Node top, String firstSubject) {
@@ -116,27 +173,23 @@ public final class RetainedState {
     }
   }
 
-  private static @Nullable Node replaceMessages(
-      @Nullable Node node, String subject, List<RetainedMessage> messages) {
-    if (node == null) {
-      return messages.isEmpty() ? null : new Node(subject, messages, null, null, 1);
+  /** Returns a balanced tree of {@code left}, the content of {@code middle}, and {@code right}. */
+  private static Node joinTrees(@Nullable Node left, Node middle, @Nullable Node right) {
+    if (left != null && left.height > getHeight(right) + 1) {
+      return balanceNode(left, left.left, joinTrees(left.right, middle, right));
     }
-    int order = subject.compareTo(node.subject);
-    if (order < 0) {
-      return balanceNode(node, replaceMessages(node.left, subject, messages), node.right);
-    } else if (order > 0) {
-      return balanceNode(node, node.left, replaceMessages(node.right, subject, messages));
-    } else if (!messages.isEmpty()) {
-      return new Node(subject, messages, node.left, node.right, node.height);
-    } else if (node.right == null) {
-      return node.left;
+    if (right != null && right.height > getHeight(left) + 1) {
+      return balanceNode(right, joinTrees(left, middle, right.left), right.right);
     }
-    Node successor = node.right;
-    while (successor.left != null) {
-      successor = successor.left;
-    }
-    return balanceNode(
-        successor, node.left, replaceMessages(node.right, successor.subject, List.of()));
+    return middle.withChildren(left, right);
+  }
+
+  private static Node findFirst(Node node) {
+    return node.left == null ? node : findFirst(node.left);
+  }
+
+  private static @Nullable Node removeFirst(Node node) {
+    return node.left == null ? node.right : balanceNode(node, removeFirst(node.left), node.right);
   }
 
   private static Node balanceNode(Node node, @Nullable Node left, @Nullable Node right) {

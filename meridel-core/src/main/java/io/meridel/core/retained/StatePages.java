@@ -7,7 +7,9 @@ import io.meridel.wire.message.RetainedMessage;
 import io.meridel.wire.message.RetainedPage;
 import java.util.ArrayList;
 import java.util.Iterator;
+import java.util.LinkedHashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.Set;
 
 /**
@@ -45,19 +47,18 @@ final class StatePages {
 
   static RetainedState applyPage(RetainedState state, byte[] page) {
     List<RetainedMessage> messages = RetainedPage.decodeMessages(page);
-    RetainedState result = state;
+    Map<String, List<RetainedMessage>> changes = new LinkedHashMap<>();
     int start = 0;
     for (int end = 1; end <= messages.size(); end++) {
       RetainedMessage first = messages.get(start);
       if (end == messages.size() || !messages.get(end).subject().equals(first.subject())) {
-        result =
-            result.withMessages(
-                first.subject(),
-                first.payload().length == 0 ? List.of() : messages.subList(start, end));
+        changes.put(
+            first.subject(),
+            first.payload().length == 0 ? List.of() : messages.subList(start, end));
         start = end;
       }
     }
-    return result;
+    return state.withMessages(changes);
   }
 
   private static RetainedMessage createTombstone(String subject) {

@@ -8,8 +8,10 @@ import io.meridel.wire.message.MessageId;
 import io.meridel.wire.message.RetainedMessage;
 import io.meridel.wire.message.SubjectFilter;
 import java.util.ArrayList;
+import java.util.HashMap;
 import java.util.Iterator;
 import java.util.List;
+import java.util.Map;
 import java.util.Random;
 import java.util.TreeMap;
 import java.util.stream.Collectors;
@@ -17,6 +19,8 @@ import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 
 class RetainedStateTest {
+  private static final List<SubjectFilter> ALL = List.of(SubjectFilter.parse("#"));
+
   private final Random random = new Random(1);
 
   @Test
@@ -24,17 +28,21 @@ class RetainedStateTest {
     TreeMap<String, Long> expected = new TreeMap<>();
     RetainedState state = RetainedState.EMPTY;
     for (long rank = 0; rank < 3000; rank++) {
-      String subject = drawLevels("a", "ab", "b", "", "a-");
-      RetainedState previous = state;
-      List<RetainedMessage> previousMessages = previous.getMessages(subject);
-      if (random.nextInt(3) == 0) {
-        state = state.withMessages(subject, List.of());
-        expected.remove(subject);
-      } else {
-        state = state.withMessages(subject, List.of(createMessage(subject, rank)));
-        expected.put(subject, rank);
+      Map<String, List<RetainedMessage>> changes = new HashMap<>();
+      for (int count = 1 << random.nextInt(6); count > 0; count--) {
+        String subject = drawLevels("a", "ab", "b", "", "a-");
+        if (random.nextInt(3) == 0) {
+          changes.put(subject, List.of());
+          expected.remove(subject);
+        } else {
+          changes.put(subject, List.of(createMessage(subject, rank)));
+          expected.put(subject, rank);
+        }
       }
-      assertThat(previous.getMessages(subject)).isEqualTo(previousMessages);
+      RetainedState previous = state;
+      List<Long> previousRanks = scanRanks(previous, ALL);
+      state = state.withMessages(changes);
+      assertThat(scanRanks(previous, ALL)).isEqualTo(previousRanks);
       List<SubjectFilter> filters = Stream.generate(this::drawFilter).limit(3).toList();
       assertThat(scanRanks(rank % 100 == 0 ? copyByPages(state) : state, filters))
           .as("%s", filters)
@@ -46,6 +54,17 @@ class RetainedStateTest {
     }
     assertThat(state.getMessageCount()).isEqualTo(expected.size());
     assertThat(state.getByteCount()).isEqualTo(copyByPages(state).getByteCount());
+  }
+
+  /** An unbalanced tree would overflow the stack. */
+  @Test
+  void ascendingInsertionsKeepTheTreeShallow() {
+    RetainedState state = RetainedState.EMPTY;
+    for (long rank = 100_000; rank < 150_000; rank++) {
+      String subject = Long.toString(rank);
+      state = state.withMessages(Map.of(subject, List.of(createMessage(subject, rank))));
+    }
+    assertThat(scanRanks(state, ALL)).hasSize(50_000).isSorted();
   }
 
   private SubjectFilter drawFilter() {
