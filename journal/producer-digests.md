@@ -42,6 +42,9 @@ cache of marks was a third of the protocol thread's time, since each digest ente
 What remains is the table of marks: its sort at each checkpoint, its merges, and four hash operations for each message.
 A table of digest arrays would remove most of that, but baselines would need a second kind of merge, so it was not built.
 
+On a quiet machine, the result is 1.5 times the time of 0.1.0, and 2.2 times on cold servers ([figures](../docs/benchmarks.md#named-producers)).
+The real client of 0.1.0 and the new one alternated on overlapping ranges of one name, five times, and each of 41,000 messages was delivered once.
+
 A run is refused as a whole, but the messages before a conflict may be resends, which must not be reported as refused.
 A partial outcome would have changed the accounting of four layers. The client instead splits a run that is refused for a reused number.
 

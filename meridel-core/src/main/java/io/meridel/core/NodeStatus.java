@@ -106,7 +106,6 @@ public record NodeStatus(
    * @param damaged the first ranges that wait for repair, as {@code stream:first..last}
    * @param repairedCount the messages repaired since the server started
    * @param underReplicatedBytes the batches of which this server is the only known custodian
-   * @param underReplicatedSeconds for how long there have been such batches
    * @param custodyAudited false while {@code underReplicatedBytes} may be too low after a start
    */
   public record LogStatus(
@@ -119,7 +118,7 @@ public record NodeStatus(
       List<String> damaged,
       long repairedCount,
       long underReplicatedBytes,
-      long underReplicatedSeconds,
+      
       boolean custodyAudited) {}
 
   /**

@@ -130,6 +130,11 @@ final class CustodyInventory implements Custody.Listener {
         finishSegment(log.listBatches(segment.id()));
       }
     }
+    scanSynced();
+  }
+
+  /** Adds the newly synced batches in this server's custody. */
+  void scanSynced() {
     changes.drain(this::queueSynced);
     for (int count = 0; count < MAX_LOOKUPS_PER_TICK && !unscannedRanges.isEmpty(); count++) {
       StreamRange range = unscannedRanges.getFirst();

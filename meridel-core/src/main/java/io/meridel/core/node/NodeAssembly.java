@@ -220,8 +220,7 @@ public final class NodeAssembly implements ReplicatedState {
             replicator,
             control.exchange,
             new NeighborReports(context, links)),
-        new LogReporter(
-            context,
+        new LogReporter(context.getLog(),
             budget,
             retention.budgetAdjuster,
             new FillForecast(context, links, budget),

@@ -19,7 +19,7 @@ import java.util.TreeMap;
 
 /** Describes the space, the history and the damage of the log. */
 public final class LogReporter {
-  private final Context context;
+  
   private final Log log;
   private final Budget budget;
   private final BudgetAdjuster budgetAdjuster;
@@ -28,21 +28,17 @@ public final class LogReporter {
   private final DurablePins pins;
   private final DamageRepair repair;
   private final CustodyAudit custodyAudit;
-  private long replicatedAt;
-  private long sampledAt;
+  
 
   public LogReporter(
-      Context context,
-      Budget budget,
+      Log log, Budget budget,
       BudgetAdjuster budgetAdjuster,
       FillForecast forecast,
       HistoryFloor floor,
       DurablePins pins,
       DamageRepair repair,
       CustodyAudit custodyAudit) {
-    this.context = context;
-    this.log = context.getLog();
-    this.replicatedAt = context.getNow();
+    this.log = log;
     this.budget = budget;
     this.budgetAdjuster = budgetAdjuster;
     this.forecast = forecast;
@@ -54,10 +50,6 @@ public final class LogReporter {
 
   void tick() {
     forecast.tick();
-    if (context.getAge(sampledAt) >= Timing.REFRESH_INTERVAL_MICROS / 2) {
-      sampledAt = context.getNow();
-      replicatedAt = custodyAudit.countUnderReplicatedBytes() == 0 ? sampledAt : replicatedAt;
-    }
   }
 
   NodeStatus.LogStatus describeLog(List<String> blockers) {
@@ -79,7 +71,7 @@ public final class LogReporter {
         repair.listDamage(),
         repair.getRepairedCount(),
         custodyAudit.countUnderReplicatedBytes(),
-        (sampledAt - replicatedAt) / Context.SECOND,
+        
         custodyAudit.isAudited());
   }
 }

@@ -18,12 +18,6 @@ import org.jspecify.annotations.Nullable;
 /** The one definition of health, for the page, the command line and the alert rules. */
 final class Warnings {
   private static final long FORECAST_LIMIT_SECONDS = 3600;
-
-  /**
-   * A custodian whose sync is late misses one round of the custody audit, and confirms in the next.
-   */
-  private static final long MIN_UNDER_REPLICATED_SECONDS = 3;
-
   private static final int PINNED_LIMIT_PERCENT = 70;
   private static final int RETAINED_LIMIT_PERCENT = 90;
   private static final Duration CERTIFICATE_NOTICE = Duration.ofDays(30);
@@ -65,7 +59,7 @@ final class Warnings {
     if (!node.log().damaged().isEmpty()) {
       addCritical("damaged", "The log has damaged messages that are not yet repaired.");
     }
-    if (node.log().underReplicatedSeconds() >= MIN_UNDER_REPLICATED_SECONDS) {
+    if (node.log().underReplicatedBytes() > 0) {
       addCritical("under_replicated", "This server has the only known copy of some messages.");
     }
     node.held().stream()

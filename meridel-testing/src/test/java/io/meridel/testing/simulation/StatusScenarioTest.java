@@ -93,6 +93,22 @@ class StatusScenarioTest {
     assertThat(findNeighbor(ahead, "site2").backlogCount()).isZero();
   }
 
+  @Test
+  void healthyClusterIsNeverUnderReplicated() {
+    Scenario scenario = new Scenario(1, 2);
+    // Real servers do not tick at the same moments.
+    SimulatedServer restarted = scenario.getServer("site1-2");
+    restarted.kill();
+    scenario.runFor(1007 * MILLISECOND);
+    restarted.start();
+    scenario.runFor(5 * SECOND);
+    scenario.startTraffic(scenario.simulation.getServers(), 200);
+    for (int count = 0; count < 100; count++) {
+      scenario.runFor(200 * MILLISECOND);
+      assertThat(scenario.simulation.getServers()).allMatch(server -> server.getStatus().log().underReplicatedBytes() == 0);
+    }
+  }
+
   private static boolean isInSite1(SimulatedServer server) {
     return server.toString().startsWith("site1");
   }
