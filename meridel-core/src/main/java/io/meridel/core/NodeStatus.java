@@ -118,7 +118,6 @@ public record NodeStatus(
       List<String> damaged,
       long repairedCount,
       long underReplicatedBytes,
-      
       boolean custodyAudited) {}
 
   /**

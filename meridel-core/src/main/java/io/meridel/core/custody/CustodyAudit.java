@@ -116,9 +116,9 @@ public final class CustodyAudit {
 
   public CustodyFrame.CustodyAnswer answerQuery(CustodyFrame.CustodyQuery received) {
     // The sender may know of a sync here before the next tick.
- inventory.scanSynced();
- RangeSet kept = new RangeSet();
- decodeRanges(received.ranges())
+    inventory.scanSynced();
+    RangeSet kept = new RangeSet();
+    decodeRanges(received.ranges())
         .forEach(range -> inventory.reportKept(range).forEach(kept::add));
     return new CustodyFrame.CustodyAnswer(
         received.queryId(),

@@ -220,7 +220,8 @@ public final class NodeAssembly implements ReplicatedState {
             replicator,
             control.exchange,
             new NeighborReports(context, links)),
-        new LogReporter(context.getLog(),
+        new LogReporter(
+            context.getLog(),
             budget,
             retention.budgetAdjuster,
             new FillForecast(context, links, budget),

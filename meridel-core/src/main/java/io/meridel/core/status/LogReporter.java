@@ -9,8 +9,6 @@ import io.meridel.core.retention.Budget;
 import io.meridel.core.retention.BudgetAdjuster;
 import io.meridel.core.retention.FillForecast;
 import io.meridel.core.retention.HistoryFloor;
-import io.meridel.core.runtime.Context;
-import io.meridel.core.runtime.Timing;
 import io.meridel.wire.Ids;
 import java.util.ArrayList;
 import java.util.List;
@@ -19,7 +17,7 @@ import java.util.TreeMap;
 
 /** Describes the space, the history and the damage of the log. */
 public final class LogReporter {
-  
+
   private final Log log;
   private final Budget budget;
   private final BudgetAdjuster budgetAdjuster;
@@ -28,10 +26,10 @@ public final class LogReporter {
   private final DurablePins pins;
   private final DamageRepair repair;
   private final CustodyAudit custodyAudit;
-  
 
   public LogReporter(
-      Log log, Budget budget,
+      Log log,
+      Budget budget,
       BudgetAdjuster budgetAdjuster,
       FillForecast forecast,
       HistoryFloor floor,
@@ -71,7 +69,6 @@ public final class LogReporter {
         repair.listDamage(),
         repair.getRepairedCount(),
         custodyAudit.countUnderReplicatedBytes(),
-        
         custodyAudit.isAudited());
   }
 }

@@ -105,7 +105,8 @@ class StatusScenarioTest {
     scenario.startTraffic(scenario.simulation.getServers(), 200);
     for (int count = 0; count < 100; count++) {
       scenario.runFor(200 * MILLISECOND);
-      assertThat(scenario.simulation.getServers()).allMatch(server -> server.getStatus().log().underReplicatedBytes() == 0);
+      assertThat(scenario.simulation.getServers())
+          .allMatch(server -> server.getStatus().log().underReplicatedBytes() == 0);
     }
   }
 
