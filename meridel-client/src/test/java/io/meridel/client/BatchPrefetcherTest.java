@@ -55,6 +55,7 @@ class BatchPrefetcherTest {
 
   @Test
   void aDamagedBatchFailsOnlyInItsTurn() {
+    minPayloadBytes = 300_000;
     BatchPrefetcher batches = new BatchPrefetcher(Runnable::run);
     batches.add(createBatch(1));
     Batch intact = createBatch(2);
