@@ -80,3 +80,41 @@ bin/railway-run --apps 2800 --rate 150000 --warmup 40 steady:30 split:20 steady:
 - A server used 1.5 to 1.7 cores, more than the 1.3 to 1.5 of the previous run, although it ran 400 to 470 cycles a second. Some hosts had older
   processors, and sequencers now compress more thoroughly, so the run neither confirms nor refutes the gain of [longer cycles](cpu-on-machines.md).
 - The busiest relay sent 1.64 times what it received.
+
+## adb7475
+
+Slow hosts now lose their roles and do not pace merges. The verdict separates publishers, and the status was sampled every 2 s. One run:
+
+```
+bin/railway-run --apps 2800 --warmup 40 steady:30 split:20 steady:50 rate:20:300000 steady:20 rate:15:5000
+```
+
+The merge of 2.2 million took 104 s, and again ended only after the load fell. This time the samples showed why, and the guess about
+starved hosts was only a third of it:
+
+| Seconds | Observation in `held` | Cause |
+|---|---|---|
+| 126 to 140 | The hot site got one stream at 25 msg/s while it held 400,000 messages of nine others. The whole view of 52 waited. | Its servers kept a starved, ejected parent, because that was ahead of them. |
+| 114 to 160 | The small side got one stream at 11,000 msg/s while it held 1.4 million of the others. | Credit was shared equally among 35 streams, whatever their use. |
+| 182 to 186 | Hosts were 40% busy and had all data, yet `pacing` granted 1,000 msg/s of each stream. | One subscriber that was 2 s behind still paced. |
+
+Two subscribers fell out of the cache, then got only 100,000 msg/s with no thread busy, and one ended with `cursor_trimmed` after two
+minutes. A reader took 16 batches in each cycle. Here a batch has about 60 messages and a cycle takes about 10 ms; the merge benchmark, with
+large batches and short cycles, could not show that. One more host lost half of its CPU time to the hypervisor and was still
+catching up when the run was stopped.
+
+## The same with those four changes
+
+The run added a power loss of 7 hosts, a whole site among them, at second 143. One run, with **no violation and no ended subscription**. All 88 recorders finished.
+
+| Phase | Median server |
+|---|---|
+| 150,000 msg/s, seconds 40 to 70 | 126,000 to 157,000 msg/s. Over 1% was refused in each interval, and slow hosts left the view and returned. |
+| Split of 20 s | p99 659 and 363 ms |
+| Merge | 152,000 to 179,000 msg/s in all, at a live p99 of 510 to 942 ms. One view after 82 s. |
+| 300,000 offered | 208,000 to 239,000 msg/s, and normal 8 s after its end |
+
+- 21 hosts measured below 150,000 msg/s before the run, and the tenth percentile was 108,000. A host is saturated at about 80% busy.
+- The steady phase was the worst. The logs had not yet turned over, so each buffered write touched new memory: the log writer took 0.34
+  cores, against 0.07 later.
+- The merge no longer stalls, but it leaves capacity unused: the same hosts carried 230,000 msg/s in the overload.

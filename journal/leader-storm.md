@@ -43,3 +43,24 @@ In the simulator, with 3 sites of 20 servers whose links come up after 1 to 2 s:
 The first change probably gives all of this gain; the other two were not measured apart. **The run on 1,000 machines has not
 been repeated**, so it is unknown whether these suffice. The price is that a server which starts while its site is down
 leads up to 4 s later in a small cluster, and up to 15 s later among 1,000.
+
+## 1,000 servers on 250 machines (fad107f)
+
+Four servers on each machine of 2 cores, TLS on, no load. There was no leader storm: at most 27 of 250 sampled servers led. But **every host
+stayed 100% busy for the two minutes of the run**, the largest view had 906 members, and no server became ready. The JVMs alone took 12 s to start.
+
+| For each server, a second | |
+|---|---|
+| Control frames to other sites; to its own | 309; 212 |
+| Connections lost | 10 to 16 |
+| Cycles | 9 |
+
+Both loads came from nobody being ready, which lasts until the cluster is founded:
+
+1. A counterpart that was not ready was unfit, so each server tried another server of each site every 1.5 s. That is 9 new links a second, each with three TLS handshakes.
+   An overload, in which many servers are ejected, would start the same loop.
+2. Each server sent its summary to every neighbour that was not ready. Real wait times change each summary, so none was suppressed as a repetition.
+
+The simulator charges nothing for a handshake, and its idle summaries are equal. Now nobody probes, and nobody gets summaries, before the
+founding, and probes of a reachable site back off. Naming a fit substitute in each ping was considered; it does not help when the
+link is what is unfit.

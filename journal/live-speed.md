@@ -175,3 +175,14 @@ was a tenth of Kafka's, and that of 10,000 apps. Old and new code were not run a
 After [the changes to reclaiming](reclaiming-on-slow-disks.md), one run with 3 servers sustained 836,767 msg/s at 14.6 µs each, against Kafka's 471,933 at 29.8 µs.
 At 50,000 msg/s, p99 was 13.3 against 13.8 ms, and a message took 79 against 162 µs. Both systems used more CPU time there than in the three
 earlier runs, and our p99 had been 8.7 ms. Nothing on the live path was made faster, so we claim no gain.
+
+## With admission control (a22d77b)
+
+Three alternating runs on 32 idle cores, tmpfs, trials of 8 s:
+
+| | Sustained msg/s | p99 ms at 50,000 | p99 ms of cold servers that are offered 200,000 at once |
+|---|---|---|---|
+| 0.1.0 | 726,000; 749,000; 692,000 | 8.5; 8.6; 8.5 | 1,028; 532; 365 |
+| a22d77b | 753,000; 687,000; 745,000 | 9.2; 9.0; 8.9 | 2,040; 2,023; 2,114 |
+
+The last column was admission's slow start; see [admission](admission.md).
