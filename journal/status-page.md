@@ -31,12 +31,14 @@ coarse report when it changes: a latency bound, the backlog with its estimate, a
 - The first estimate of a merge was 25 s for a real 11 s. A heal reveals the backlog at once, and the smoothed rate took that step for growth. A step now restarts the rate.
 - A healthy cluster reported under-replicated bytes in 9 of 320 readings. We took that for late syncs, and required 3 s of it, which left 1 warning in 400 readings.
   The cause was that a custodian answered the audit from an inventory that it updated only at its tick. The simulator hid it, since its servers tick together
-  until one restarts. The answer now updates the inventory first, and the 3 s are gone.
+  until one restarts. The answer now updates the inventory first, and the 3 s are gone. None of 400 readings then had any warning.
 
 ## Checks on real processes
 
 Four sites of two servers ran with 96 MiB budgets and 400 messages of 4 KB a second. While healthy, none of 400 readings predicted a full log. After a cut, the
 forecast was 95 s at 98 s before the first refusal, and within 2 s in each later reading that we printed, one in eight.
+
+With a link at half of the offered rate and a queue of 5 s, the banner showed a p99 of 1.5 s after 10 s, while the view was still complete.
 
 Prometheus 2.42 accepted the metrics and the rules, and each of the dashboard's 12 queries returned data during a split. No Grafana was available, so the
 dashboard was never rendered.

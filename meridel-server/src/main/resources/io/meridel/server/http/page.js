@@ -34,6 +34,7 @@ const POLL_INTERVAL_MILLIS = 1000;
 const REQUEST_TIMEOUT_MILLIS = 4000;
 const STALE_AFTER_MILLIS = 3000;
 const LATENCY_LIMIT_MILLIS = 1000;
+const MAX_NEIGHBOR_ROWS = 6;
 const MAX_SUBSCRIPTION_ROWS = 8;
 const MAX_HELD_ROWS = 50;
 const MAX_BADGES = 24;
@@ -105,15 +106,18 @@ function createLatencyBadge(millis) {
 
 /** @type {(ageSeconds: number) => string} */
 function formatPastTime(ageSeconds) {
-  const time = new Date(Date.now() - 1000 * ageSeconds);
-  const date = ageSeconds > 43200 ? `${time.toLocaleDateString('en-GB', {day: 'numeric', month: 'short'})} ` : '';
-  return date + time.toLocaleTimeString('en-GB', {hour: '2-digit', minute: '2-digit'});
+  const date = new Date(Date.now() - 1000 * ageSeconds);
+  const time = date.toLocaleTimeString('en-GB', {hour: '2-digit', minute: '2-digit'});
+  return ageSeconds > 43200
+    ? `${date.toLocaleDateString('en-GB', {day: 'numeric', month: 'short'})} ${time}`
+    : `${time} (${formatDuration(ageSeconds)})`;
 }
 
 /** @type {(source: {backlogCount: number, catchUpSeconds: ?number}) => string} */
 function formatBacklog({backlogCount, catchUpSeconds}) {
   if (backlogCount === 0) return 'level';
-  return `${formatCount(backlogCount)} · ${catchUpSeconds === null ? 'not shrinking' : formatDuration(catchUpSeconds)}`;
+  const count = backlogCount < 100_000 ? formatCount(backlogCount) : backlogCount.toLocaleString('en-US', {notation: 'compact'});
+  return `${count} · ${catchUpSeconds === null ? 'not shrinking' : formatDuration(catchUpSeconds)}`;
 }
 
 /** @type {(status: Status, previous: ?Status, getCounter: (status: Status) => number,
@@ -207,7 +211,7 @@ function renderSites(status, previous, sites) {
     if (site.site === status.site) return 'local';
     if (!site.reachable) {
       const seconds = site.unreachableSeconds ?? 0;
-      return `none since ${formatPastTime(seconds)} (${formatDuration(seconds)})`;
+      return `none since ${formatPastTime(seconds)}`;
     }
     if (site.direct) return 'direct';
     return site.relays.length > 2 ? `via ${site.relays.length} sites` : `via ${site.relays.join(' or ') || 'other sites'}`;
@@ -238,10 +242,13 @@ function renderSites(status, previous, sites) {
 
 /** @type {(status: Status) => void} */
 function renderNeighbors({neighbors}) {
-  updateContent('neighbors', neighbors.length === 0
-    ? createElement('span', 'muted', 'No other server is reachable.')
-    : createTable(['Server', 'p99 up to', 'Backlog'], neighbors.map((neighbor) =>
-      [neighbor.id, createLatencyBadge(neighbor.deliveryP99Millis), formatBacklog(neighbor)])));
+  const rows = [...neighbors]
+    .sort((first, second) => second.backlogCount - first.backlogCount
+      || (second.deliveryP99Millis ?? 0) - (first.deliveryP99Millis ?? 0))
+    .slice(0, MAX_NEIGHBOR_ROWS)
+    .map((neighbor) => [neighbor.id, createLatencyBadge(neighbor.deliveryP99Millis), formatBacklog(neighbor)]);
+  updateContent('neighbors', rows.length === 0 ? '' : createTable(['Server', 'p99 up to', 'Backlog'], rows),
+    createElement('span', 'muted', `${neighbors.length} linked to this server`));
 }
 
 /** @type {(status: Status) => void} */
