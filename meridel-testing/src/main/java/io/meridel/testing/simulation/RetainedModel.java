@@ -1,5 +1,6 @@
 package io.meridel.testing.simulation;
 
+import java.util.stream.Collectors;
 import io.meridel.wire.Batch;
 import io.meridel.wire.BatchHeader;
 import io.meridel.wire.Frontier;
@@ -105,6 +106,28 @@ final class RetainedModel {
           }
         });
     return state;
+  }
+
+  /** Counts the resent messages that replace a message which replaces them too. */
+  long countMutualReplacements() {
+    long count = 0;
+    for (List<Copy> copies : copiesBySubject.values()) {
+      Map<MessageId, List<Copy>> copiesById =
+          copies.stream().collect(Collectors.groupingBy(Copy::id));
+      List<List<Copy>> resent =
+          copiesById.values().stream().filter(list -> list.size() > 1).toList();
+      for (List<Copy> first : resent) {
+        count +=
+            copiesById.values().stream()
+                .filter(second -> replacesAny(first, second) && replacesAny(second, first))
+                .count();
+      }
+    }
+    return count;
+  }
+
+  private static boolean replacesAny(List<Copy> successors, List<Copy> predecessors) {
+    return successors.stream().anyMatch(copy -> predecessors.stream().anyMatch(copy::replaces));
   }
 
   /** Returns {@code frontier} with the whole past of each entry. */

@@ -99,6 +99,8 @@ final class RetainedOracle {
       }
     }
     state.values().forEach(values -> count("retained conflicts", values.size() - 1));
+    count("retained messages", listSent().size());
+    count("retained mutual replacements", model.countMutualReplacements());
     return state;
   }
 
