@@ -28,7 +28,14 @@ A producer's pipelined messages are not in each other's contexts, so producer or
 one number, that made the result depend on the order of delivery. A named message therefore replaces only what its batch depends on,
 except in a side stream, where a gap in the numbers has no dependency.
 
-Not built: a resend could carry its age, and use the frontier that its server had at that time. That would keep both values when two
+**A bug that the model shared.** The model agreed with every snapshot in 800 seeds. A count of messages that replace each other then found
+860 among 197,000. Of a sample of 418, 358 were a producer's held resend whose token covered its own next message, so the subject lost its newest value.
+Between one producer's messages only the numbers decide now. A check that needs no model, that a subject with one writer ends with its last
+message, fails at seed 82 without that rule. 3 such pairs remain among 195,000 messages, in runs that lose up to a fifth of the acknowledgements and
+move clients across splits every second. They are the two limits on resends.
+
+Not built: a resend could replace only its first token and what is stable, which excludes every such pair. But an app that has not read the old value
+would then leave it in the state after any failover while a server is absent, and its deletion would do nothing. Or a resend could carry its age, and use the frontier that its server had at that time. That would keep both values when two
 clients cross a split in opposite directions. It needs a history of frontiers by time, and MQTT clients cannot send an age.
 
 ## Other decisions

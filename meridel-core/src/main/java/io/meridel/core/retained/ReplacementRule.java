@@ -119,9 +119,7 @@ final class ReplacementRule {
     for (RetainedMessage message : changed != null ? changed : state.getMessages(copy.subject())) {
       if (message.id().equals(copy.id())) {
         kept.add(message.addCopy(copy));
-      } else if (past == null
-          || !(past.containsAnyCopy(message)
-              || precedesInProducerOrder(message, copy.id(), batchPast))) {
+      } else if (past == null || !isReplaced(message, copy.id(), past, batchPast)) {
         kept.add(message);
       }
     }
@@ -133,14 +131,20 @@ final class ReplacementRule {
   }
 
   /**
-   * A name can have two messages with one number, from both sides of a split. Its next message is
+   * Within a producer the numbers decide, since the token of a resend can cover its successors. A
+   * name can have two messages with one number, from both sides of a split. Its next message is
    * delivered only after the one that its batch depends on.
    */
-  private static boolean precedesInProducerOrder(
-      RetainedMessage message, MessageId successor, @Nullable CausalPast batchPast) {
+  private static boolean isReplaced(
+      RetainedMessage message,
+      MessageId successor,
+      CausalPast past,
+      @Nullable CausalPast batchPast) {
     ProducerId producer = successor.producer();
+    if (!message.id().producer().getNumberingKey().equals(producer.getNumberingKey())) {
+      return past.containsAnyCopy(message);
+    }
     return message.id().sequence() < successor.sequence()
-        && message.id().producer().getNumberingKey().equals(producer.getNumberingKey())
         && (batchPast == null || !NamedIds.isNamed(producer) || batchPast.containsAnyCopy(message));
   }
 }

@@ -1,6 +1,5 @@
 package io.meridel.testing.simulation;
 
-import java.util.stream.Collectors;
 import io.meridel.wire.Batch;
 import io.meridel.wire.BatchHeader;
 import io.meridel.wire.Frontier;
@@ -18,6 +17,7 @@ import java.util.Map;
 import java.util.Objects;
 import java.util.Set;
 import java.util.TreeMap;
+import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -35,13 +35,13 @@ final class RetainedModel {
       @Nullable Frontier context,
       Frontier batchPast) {
     boolean replaces(Copy other) {
-      boolean followsInProducerOrder =
-          other.id.producer().getNumberingKey().equals(id.producer().getNumberingKey())
-              && other.id.sequence() < id.sequence()
-              && (!NamedIds.isNamed(id.producer()) || sideStream || other.isIn(batchPast));
-      return context != null
-          && !id.equals(other.id)
-          && (other.isIn(context) || followsInProducerOrder);
+      if (context == null) {
+        return false;
+      }
+      return other.id.producer().getNumberingKey().equals(id.producer().getNumberingKey())
+          ? other.id.sequence() < id.sequence()
+              && (!NamedIds.isNamed(id.producer()) || sideStream || other.isIn(batchPast))
+          : other.isIn(context);
     }
 
     boolean isIn(Frontier clock) {

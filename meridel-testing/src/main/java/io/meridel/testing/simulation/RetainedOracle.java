@@ -22,6 +22,7 @@ import java.util.Set;
 import java.util.TreeMap;
 import java.util.TreeSet;
 import java.util.function.Consumer;
+import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -48,7 +49,8 @@ final class RetainedOracle {
         message -> {
           if (message.payload.length <= MAX_RETAINED_PAYLOAD_BYTES && environment.drawChance(0.7)) {
             long subjectCount = 1L << environment.drawBetween(1, SUBJECT_BITS);
-            message.retainedSubject = "state/" + environment.random().nextLong(subjectCount);
+            String prefix = environment.drawChance(0.2) ? "own/" + message.client + "/" : "state/";
+            message.retainedSubject = prefix + environment.random().nextLong(subjectCount);
             message.deletion = environment.drawChance(0.2);
           }
         };
@@ -98,10 +100,26 @@ final class RetainedOracle {
             () -> value + " stays in the retained state after " + sent);
       }
     }
+    checkSingleWriterSubjects(state);
     state.values().forEach(values -> count("retained conflicts", values.size() - 1));
     count("retained messages", listSent().size());
     count("retained mutual replacements", model.countMutualReplacements());
     return state;
+  }
+
+  /** A subject that one client has written has exactly its last message, unless that deletes. */
+  private void checkSingleWriterSubjects(Map<String, List<SentMessage>> state) {
+    listSent().stream()
+        .collect(Collectors.groupingBy(sent -> Objects.requireNonNull(sent.retainedSubject)))
+        .forEach(
+            (subject, messages) -> {
+              SentMessage last = messages.getLast();
+              List<SentMessage> values = state.getOrDefault(subject, List.of());
+              require(
+                  last.client != messages.getFirst().client
+                      || values.equals(last.deletion ? List.of() : List.of(last)),
+                  () -> subject + " has " + values + " after " + last);
+            });
   }
 
   private List<SentMessage> listSent() {

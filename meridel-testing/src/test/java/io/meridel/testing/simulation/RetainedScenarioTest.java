@@ -19,7 +19,7 @@ class RetainedScenarioTest {
   private RetainedOracle oracle;
 
   @ParameterizedTest
-  @CsvSource({"BASIC, 1, 20", "DISK_FAULTS, 1, 2", "WIPES, 3, 3"})
+  @CsvSource({"BASIC, 1, 20", "BASIC, 82, 82", "DISK_FAULTS, 1, 2", "WIPES, 3, 3"})
   void randomRunsAgreeWithTheModel(RandomRun.Mix mix, long firstSeed, long lastSeed) {
     for (long seed = firstSeed; seed <= lastSeed; seed++) {
       RandomRun run = new RandomRun(seed, Set.of(), Trace.Level.OFF, mix).enableRetained();
