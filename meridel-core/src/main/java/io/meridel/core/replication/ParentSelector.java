@@ -142,7 +142,7 @@ final class ParentSelector {
                     && isEligible(source)
                     && (unreachable
                         ? live || hasLastingLead(source)
-                        : !isBehindFullLink(source)
+                        : !(mayBeInFlight() && isBehindFullLink(source))
                             && (parentSilent || isLeadExcessive(source, live))));
     if (standby == null) {
       moveCount = request.isParentAhead() || standbys.isAnyAhead() ? moveCount : 0;
@@ -215,6 +215,11 @@ final class ParentSelector {
     return siteQueues.isFull(source)
         && Math.min(request.getIdleDuration(), context.getAge(request.getStartedAt()))
             < 2 * HOLD_DOWN_MICROS;
+  }
+
+  /** Returns whether the next batch may be on its way to this server, or to its site's gateway. */
+  private boolean mayBeInFlight() {
+    return request.isParentAhead() || !(isGateway() || request.hasRemoteParent());
   }
 
   private @Nullable Source findPreferred() {

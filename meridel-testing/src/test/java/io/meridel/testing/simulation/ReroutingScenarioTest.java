@@ -145,6 +145,49 @@ class ReroutingScenarioTest {
         clients, scenario.getSubscribers(scenario.simulation.getSite(2)), interval, 1000);
   }
 
+  /**
+   * A longer round trip makes all links seem full. The gateway's parent in a third site stays connected to it,
+   * but gets no batches and reports no loss of its route, as in a cycle of parents.
+   */
+  @Test
+  void gatewayLeavesParentThatLacksBatchesDespiteFullLinks() {
+    Scenario scenario = createScenario(4, 16 << 20);
+    Simulation simulation = scenario.simulation;
+    List<SimulatedClient> clients = scenario.startTraffic(simulation.getSite(1), 25);
+    scenario.runFor(SECOND);
+    Runnable heal = scenario.network.cut(simulation.getSite(1), simulation.getSite(2));
+    Set<Integer> relaySiteIndexes = new HashSet<>();
+    scenario.network.setArrivalObserver(
+        (receiver, frame) -> {
+          if (receiver.getSiteIndex() > 1 && frame instanceof ReplicationFrame.Fetch) {
+            relaySiteIndexes.add(receiver.getSiteIndex());
+          }
+        });
+    long startMicros = scenario.runFor(SECOND).endMicros();
+    assertThat(relaySiteIndexes).hasSize(1);
+    int relaySiteIndex = relaySiteIndexes.iterator().next();
+    scenario.network.setPathDelay(
+        (source, target) ->
+            source.getSiteIndex() == target.getSiteIndex()
+                ? 0
+                : Math.min((simulation.getNowMicros() - startMicros) / 20, 40 * MILLISECOND));
+    scenario.runFor(SECOND);
+
+    Runnable resume =
+        scenario.network.dropFrames(
+            (server, frame) ->
+                frame instanceof ReplicationFrame.Offer offer
+                    ? offer.route() == ReplicationFrame.Route.NONE
+                    : server.getSiteIndex() == relaySiteIndex
+                        && frame instanceof ReplicationFrame.Transfer);
+    Scenario.Interval interval = scenario.runFor(3 * SECOND);
+    resume.run();
+    heal.run();
+    scenario.finish();
+
+    scenario.checkLatency(clients, scenario.getSubscribers(simulation.getSite(2)), interval, 1000);
+  }
+
   /** As behind a path that drops only large packets. Its site must fetch through another server. */
   @Test
   void gatewayThatGetsNoBatchesIsReplaced() {
@@ -175,11 +218,10 @@ class ReroutingScenarioTest {
     Simulation simulation = scenario.simulation;
     List<SimulatedClient> clients = scenario.startTraffic(simulation.getSite(1), 25);
     scenario.runFor(2 * SECOND);
-    SimulatedServer gateway = findGateways(simulation.getSite(2)).getFirst();
     List<PeerFrame> droppedFrames = new ArrayList<>();
     scenario.network.dropFrames(
         (server, frame) ->
-            server.equals(gateway)
+            server.getSiteIndex() == 1
                 && frame instanceof ReplicationFrame.Transfer
                 && droppedFrames.size() < droppedCount
                 && droppedFrames.add(frame));
@@ -189,7 +231,6 @@ class ReroutingScenarioTest {
     assertThat(droppedFrames).hasSize(droppedCount);
     List<SimulatedSubscriber> receivers = scenario.getSubscribers(simulation.getSite(2));
     assertThat(scenario.computeLatencyMillis(clients, receivers, interval, 1)).isLessThan(700);
-    assertThat(findGateways(simulation.getSite(2))).containsExactly(gateway);
   }
 
   /** No later batch shows the gap, so the request is repeated after its timeout of 1.5 s. */
@@ -199,16 +240,16 @@ class ReroutingScenarioTest {
     Simulation simulation = scenario.simulation;
     SimulatedClient client = simulation.addClient(scenario.getServer("site1-1"));
     scenario.waitForDelivery(client.publish(), simulation.getServers(), SECOND);
-    SimulatedServer gateway = findGateways(simulation.getSite(2)).getFirst();
     Runnable resume =
         scenario.network.dropFrames(
             (server, frame) ->
-                server.equals(gateway) && frame instanceof ReplicationFrame.Transfer);
+                server.getSiteIndex() == 1 && frame instanceof ReplicationFrame.Transfer);
     SentMessage message = client.publish();
     scenario.runFor(200 * MILLISECOND);
     resume.run();
 
-    assertThat(scenario.hasReceived(scenario.getSubscriber(gateway), message)).isFalse();
+    assertThat(scenario.getSubscribers(simulation.getSite(2)))
+        .noneMatch(subscriber -> scenario.hasReceived(subscriber, message));
     scenario.waitForDelivery(message, simulation.getServers(), 2 * SECOND);
     scenario.finish();
   }
