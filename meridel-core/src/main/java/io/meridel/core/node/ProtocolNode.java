@@ -171,8 +171,14 @@ public final class ProtocolNode implements Node {
           AdminFrame.LossAnswer _ ->
           parts.administration.onFrame(peer, frame);
       case ReplicationFrame.Locate locate -> {
-        parts.replicator.onFrame(peer, locate);
-        parts.retention.rangeServer.onLocate(locate);
+        Runnable answer =
+            () -> {
+              parts.replicator.onFrame(peer, locate);
+              parts.retention.rangeServer.onLocate(locate);
+            };
+        if (!context.getLog().prefetchLocation(locate.stream(), locate.sequence(), answer)) {
+          answer.run();
+        }
       }
       case ReplicationFrame.Holding holding -> {
         parts.replicator.onFrame(peer, holding);

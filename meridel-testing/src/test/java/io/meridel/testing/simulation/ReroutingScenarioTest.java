@@ -146,8 +146,9 @@ class ReroutingScenarioTest {
   }
 
   /**
-   * A longer round trip makes all links seem full. The gateway's parent in a third site stays connected to it,
-   * but gets no batches and reports no loss of its route, as in a cycle of parents.
+   * A longer round trip makes all links seem full. The gateway's parent in a third site stays
+   * connected to it, but gets no batches and reports no loss of its route, as in a cycle of
+   * parents.
    */
   @Test
   void gatewayLeavesParentThatLacksBatchesDespiteFullLinks() {
