@@ -142,3 +142,20 @@ no peer's lease for a second, and a paused gateway hides the case from its site.
 
 In seed 3974 a disk grew from 2,004,350 to 2,100,558 bytes at a power loss, which undid deletions. A directory sync after each deletion would
 cost about two more syncs for each segment, for a server that is off. The check of the budget now skips such a server until it starts.
+
+## Checkpoints larger than a segment
+
+`--disk-faults --retained` seed 159 had 15 checkpoints of up to 57 KB in 2 MiB. Their space was counted, but files that waited for reuse or
+deletion still occupied it. A limit of a 16th of the budget for the candidates of the next baseline did not suffice, and neither did a wait
+that counted only the state and the index. A checkpoint now waits for deletions by the same rule as a new segment, which leaves one segment free.
+
+## Slow merges that remain
+
+In 6,000 seeds of `--full-logs`, three took more than the simulator's 30 s. All had syncs of up to 20 ms and 13 to 26 servers. A segment of 32 KiB
+takes at least one sync, so such a disk stores about 1.5 to 3 MB/s.
+
+| Seed | Cause |
+|---|---|
+| 1840 | About 3,200 large messages passed at 80 to 170 a second, with no stall |
+| 756 | A durable subscription pinned one server's log, and its site waited for that server's subscriber |
+| 3858 | A merge of 20 s, and then the 10 s search for a damaged batch that no server had |

@@ -34,6 +34,9 @@ public final class Baselines implements BaselineCoverage {
 
   private static final int MAX_CANDIDATES = 12;
 
+  /** More than two candidates are kept only within this part of the budget. */
+  private static final int CANDIDATE_BUDGET_DIVISOR = 16;
+
   private record Candidate(long id, Frontier delivered, long capturedAt, long messageCount) {}
 
   final AdoptedBaselines adopted;
@@ -58,6 +61,7 @@ public final class Baselines implements BaselineCoverage {
   private boolean requested;
   private boolean retainedIdsOutdated = true;
   private boolean busy;
+  private long checkpointBytes = 1;
 
   public Baselines(
       Context context,
@@ -194,8 +198,10 @@ public final class Baselines implements BaselineCoverage {
     captured = snapshot.position().delivered();
     capturedAt = context.getNow();
     capturedPosition = log.getAppendedPosition();
+    byte[] state = NodeSnapshot.CODEC.encode(snapshot);
+    checkpointBytes = state.length;
     log.writeCheckpoint(
-        NodeSnapshot.CODEC.encode(snapshot),
+        state,
         id -> {
           busy = false;
           if (snapshot.retention().hasAllMarks()) {
@@ -211,9 +217,12 @@ public final class Baselines implements BaselineCoverage {
    */
   private void addCandidate(Candidate candidate) {
     candidates.add(candidate);
-    if (candidates.size() > MAX_CANDIDATES) {
+    long maxCount =
+        Math.clamp(
+            log.getBudgetBytes() / CANDIDATE_BUDGET_DIVISOR / checkpointBytes, 2, MAX_CANDIDATES);
+    while (candidates.size() > maxCount) {
       int closest =
-          IntStream.range(1, MAX_CANDIDATES)
+          IntStream.range(1, candidates.size() - 1)
               .boxed()
               .min(
                   Comparator.comparingLong(

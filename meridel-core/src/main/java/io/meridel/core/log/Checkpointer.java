@@ -17,6 +17,7 @@ final class Checkpointer {
   private final LogParts parts;
   private final List<RunTable<?, ?>> tables;
   private final GroupCommitter committer;
+  private final SegmentAllocator allocator;
   private final Deque<Request> requests = new ArrayDeque<>();
   private boolean writing;
   private SegmentObserver observer = SegmentObserver.NONE;
@@ -36,7 +37,12 @@ final class Checkpointer {
       int stateFileBytes,
       List<Runnable> cacheUpdates) {}
 
-  Checkpointer(LogParts parts, List<RunTable<?, ?>> tables, GroupCommitter committer) {
+  Checkpointer(
+      LogParts parts,
+      List<RunTable<?, ?>> tables,
+      GroupCommitter committer,
+      SegmentAllocator allocator) {
+    this.allocator = allocator;
     this.parts = parts;
     this.tables = tables;
     this.committer = committer;
@@ -76,13 +82,14 @@ final class Checkpointer {
             callback);
   }
 
-  /** Starts the oldest request once its position is durable and its segment has a file. */
+  /** Starts the oldest request once its position is durable, its segment has a file and it fits. */
   void startNext() {
     Request request = requests.peek();
     if (writing
         || request == null
         || request.position() > committer.getDurablePosition()
-        || request.activeSegment().output == null) {
+        || request.activeSegment().output == null
+        || allocator.awaitSpace(request.capture().indexBytes() + request.state().limit())) {
       return;
     }
     writing = true;

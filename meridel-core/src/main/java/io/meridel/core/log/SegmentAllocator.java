@@ -149,6 +149,17 @@ final class SegmentAllocator {
     }
   }
 
+  /**
+   * Deletes the free files that occupy the space of other files of {@code byteCount}, or the
+   * segment that is kept back for a copy. Returns whether those must wait for a deletion, after
+   * which the ready listener runs.
+   */
+  boolean awaitSpace(long byteCount) {
+    long missingBytes = disk.getUsedBytes() + byteCount + segmentBytes - budgetBytes;
+    deleteIdleFreeFiles(missingBytes);
+    return missingBytes > 0 && deletingBytes > 0;
+  }
+
   /** Their space is reserved, and a new file for one could precede the deletion of a free file. */
   private long countSegmentsAwaitingFile() {
     return unprepared.values().stream()
@@ -180,6 +191,7 @@ final class SegmentAllocator {
         () -> {
           deletingBytes -= size;
           prepareNext();
+          readyListener.run();
         });
   }
 

@@ -92,7 +92,7 @@ public final class SegmentedLog implements Log {
             StreamRun.FORMAT,
             new LruCache<>(ARCHIVE_CACHE_BYTES, state -> CACHE_ENTRY_OVERHEAD_BYTES + state.length),
             HashMap::newHashMap);
-    checkpointer = new Checkpointer(parts, List.of(marks, archivedStreams), committer);
+    checkpointer = new Checkpointer(parts, List.of(marks, archivedStreams), committer, allocator);
     rewriter = new SegmentRewriter(parts);
     scrubber = new Scrubber(parts, rewriter);
     spillFiles = new SpillFiles(".spill", disk, blocks, tasks);

@@ -3,6 +3,8 @@ package io.meridel.core.log;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.meridel.wire.ProducerId;
+import java.util.ArrayList;
+import java.util.List;
 import org.junit.jupiter.api.Test;
 
 /** The files stay within the budget if appends stay within {@link Log#getAppendableBytes}. */
@@ -33,6 +35,30 @@ final class LogBudgetTest {
         () -> {
           assertThat(fixture.disk.getUsedBytes()).isLessThanOrEqualTo(log.getBudgetBytes());
           return fixture.listFiles(".marks").size() == 1;
+        });
+  }
+
+  @Test
+  void checkpointWaitsForDeletionOfFreeFilesThatOccupyItsSpace() {
+    fixture.start();
+    Log log = fixture.log;
+    for (long sequence = 1; log.getAppendableBytes() > 2 * BODY_BYTES; sequence++) {
+      log.appendBatch(LogFixture.createBatch(1, sequence, 1, BODY_BYTES));
+      fixture.drainEvents();
+    }
+    fixture.writeCheckpoint(new byte[1]);
+    log.listSegments().stream()
+        .limit(20)
+        .forEach(segment -> log.compactSegment(segment.id(), _ -> false, () -> {}));
+    fixture.drainEvents();
+    List<Long> ids = new ArrayList<>();
+
+    log.writeCheckpoint(new byte[8 * LogFixture.SEGMENT_BYTES], ids::add);
+
+    fixture.runUntil(
+        () -> {
+          assertThat(fixture.disk.getUsedBytes()).isLessThanOrEqualTo(log.getBudgetBytes());
+          return !ids.isEmpty();
         });
   }
 

@@ -26,6 +26,8 @@ import java.util.stream.Stream;
 import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.extension.RegisterExtension;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** The smallest budget, on real processes and files. */
 @Tag("long")
@@ -78,8 +80,10 @@ class RetentionTest {
     }
   }
 
-  @Test
-  void subscribersOfPausedServerFailOverDuringMergeLargerThanBudget() throws IOException {
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void subscribersOfPausedServerFailOverDuringMergeLargerThanBudget(boolean pausesAfterHeal)
+      throws IOException {
     LocalCluster cluster = startCluster(2, 4);
     BulkLoad load = new BulkLoad(harness, List.of("site1-1"), 2048);
     load.addReader("site2-1,site2-2", false);
@@ -89,8 +93,16 @@ class RetentionTest {
     cluster.changeNetwork(network -> network.cut("site1", "site2"));
     load.publishBytes(BUDGET_BYTES * 11 / 8);
 
-    cluster.pauseServers("site2-1");
+    if (!pausesAfterHeal) {
+      cluster.pauseServers("site2-1");
+    }
     cluster.changeNetwork(network -> network.heal("site1", "site2"));
+    if (pausesAfterHeal) {
+      waitUntil(
+          "the merge has begun",
+          () -> cluster.fetchStatus("site2-1").path("deliveredCount").asLong() > 1);
+      cluster.pauseServers("site2-1");
+    }
     Polling.sleep(Duration.ofSeconds(5));
     cluster.resumeServers("site2-1");
 
