@@ -21,10 +21,15 @@ public final class CredentialsOption {
 
   /** Adds TLS and the user to {@code options} if a file is given, and returns {@code options}. */
   public ClientOptions applyTo(ClientOptions options) {
-    if (file == null || file.toString().isEmpty()) {
-      return options;
-    }
-    return apply(JsonFiles.read(file, Credentials.class), options);
+    Credentials credentials = readCredentials();
+    return credentials == null ? options : apply(credentials, options);
+  }
+
+  /** Returns null if no file is given. */
+  public @Nullable Credentials readCredentials() {
+    return file == null || file.toString().isEmpty()
+        ? null
+        : JsonFiles.read(file, Credentials.class);
   }
 
   /**

@@ -1,9 +1,13 @@
 package io.meridel.server;
 
+import io.meridel.core.admin.Administration;
 import io.meridel.core.log.LogConfig;
 import io.meridel.core.log.SegmentedLog;
+import io.meridel.core.node.Node;
 import io.meridel.core.node.ProtocolNode;
 import io.meridel.server.admin.OperatorCommands;
+import io.meridel.server.admin.SecurityCommands;
+import io.meridel.server.admin.ServerAddresses;
 import io.meridel.server.config.Address;
 import io.meridel.server.config.LocalConfig;
 import io.meridel.server.config.ServerConfig;
@@ -116,7 +120,9 @@ public final class MeridelServer implements AutoCloseable {
 
   private void open(boolean bootstrap, Consumer<Throwable> failureHandler) throws IOException {
     ServerConfig addresses = config.server();
-    Authenticator authenticator = openAuthenticator();
+    long diskBytes = config.checkDiskBytes();
+    ReloadingAuthenticator users = openUsers();
+    Authenticator authenticator = Objects.requireNonNullElse(users, Authenticator.ALLOW_ALL);
     if (tls != null) {
       resourceClosers.push(new CertificateReloader(tls)::close);
     }
@@ -136,14 +142,28 @@ public final class MeridelServer implements AutoCloseable {
     resourceClosers.push(encoder::close);
 
     PeerTransport transport = new PeerTransport(config, loop, peerIo, tls);
+    ServerAddresses serverAddresses = new ServerAddresses(config, transport::setAnnouncedAddress);
+    SecurityCommands security =
+        users == null || tls == null
+            ? null
+            : new SecurityCommands(loop, users, tls.getRevokedKeys());
     StatusCollector status =
         new StatusCollector(
-            config, loop, io, transport.getTraffic(), tls, () -> Objects.requireNonNull(sessions));
+            config,
+            loop,
+            io,
+            transport.getTraffic(),
+            serverAddresses::getClientAddresses,
+            tls,
+            () -> Objects.requireNonNull(sessions));
     SessionServices services =
         new SessionServices(loop, SessionConfig.from(config), authenticator, status::collectJson);
     sessions = services;
     OperatorCommands commands = new OperatorCommands(config, loop);
     commands.registerWith(services.getAdminCommands());
+    if (security != null) {
+      security.registerWith(services.getAdminCommands());
+    }
     commands.watchUsers(authenticator);
     resourceClosers.push(services::close);
     // The transport flushes before the sessions' hooks, for latency, and again for what they send.
@@ -162,15 +182,20 @@ public final class MeridelServer implements AutoCloseable {
     loop.setAppendedBytesCounter(log::getAppendedPosition);
     loop.setCommitTimer(disk::measureCommitMicros);
     loop.start(
-        (listener, nowMicros) ->
-            new ProtocolNode(
-                config.createNodeConfig(bootstrap),
-                log,
-                transport,
-                encoder,
-                random,
-                listener,
-                nowMicros));
+        (listener, nowMicros) -> {
+          Node node =
+              new ProtocolNode(
+                  config.createNodeConfig(bootstrap),
+                  log,
+                  transport,
+                  encoder,
+                  random,
+                  listener,
+                  nowMicros);
+          node.getAdministration().budget.setDiskBytes(diskBytes);
+          followConfig(node.getAdministration(), serverAddresses, security);
+          return node;
+        });
 
     listen(
         peerIo,
@@ -207,10 +232,25 @@ public final class MeridelServer implements AutoCloseable {
         tls == null ? "off" : "on");
   }
 
-  private Authenticator openAuthenticator() {
+  /** Runs before the node's first task, so that no client or peer passes a recovered change. */
+  private static void followConfig(
+      Administration administration,
+      ServerAddresses addresses,
+      @Nullable SecurityCommands security) {
+    administration.config.setListener(
+        (key, value) -> {
+          addresses.applyEntry(key, value);
+          if (security != null) {
+            security.applyEntry(key, value);
+          }
+        });
+    addresses.announce(administration);
+  }
+
+  private @Nullable ReloadingAuthenticator openUsers() {
     Path directory = config.getSecurityDirectory();
     if (directory == null) {
-      return Authenticator.ALLOW_ALL;
+      return null;
     }
     ReloadingAuthenticator authenticator =
         new ReloadingAuthenticator(new SecurityDirectory(directory));

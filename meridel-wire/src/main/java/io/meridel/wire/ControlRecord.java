@@ -150,6 +150,10 @@ public sealed interface ControlRecord {
   @Tag(30)
   record SessionUpdates(List<byte[]> updates) implements ControlRecord {}
 
+  /** Sets a key of the replicated configuration. The highest {@code version} of a key applies. */
+  @Tag(90)
+  record ConfigEntry(String key, String value, long version) implements ControlRecord {}
+
   /** Changes nothing. It lets a stream without traffic roll, which shortens the frontiers. */
   @Tag(80)
   record NoOp() implements ControlRecord {}

@@ -3,6 +3,7 @@ package io.meridel.cli.admin;
 import com.fasterxml.jackson.core.JsonProcessingException;
 import com.fasterxml.jackson.databind.JsonNode;
 import com.fasterxml.jackson.databind.ObjectMapper;
+import io.meridel.client.ClientOptions;
 import io.meridel.client.MeridelClient;
 import io.meridel.command.CommandException;
 import io.meridel.command.ConnectionOptions;
@@ -19,7 +20,7 @@ import java.util.concurrent.TimeoutException;
 import picocli.CommandLine;
 
 /** Sends administrative requests to one server, and follows those that take time. */
-final class AdminClient implements AutoCloseable {
+public final class AdminClient implements AutoCloseable {
   static final ObjectMapper MAPPER = new ObjectMapper();
   private static final long REPLY_TIMEOUT_SECONDS = 30;
   private static final Duration POLL_INTERVAL = Duration.ofMillis(200);
@@ -27,8 +28,12 @@ final class AdminClient implements AutoCloseable {
 
   private final MeridelClient client;
 
-  AdminClient(ConnectionOptions connection) {
-    client = MeridelClient.connect(connection.createClientOptions());
+  public AdminClient(ConnectionOptions connection) {
+    this(connection.createClientOptions());
+  }
+
+  public AdminClient(ClientOptions options) {
+    client = MeridelClient.connect(options);
   }
 
   /** Connects for a command that changes the server which it reaches, and so must not fail over. */
@@ -40,7 +45,7 @@ final class AdminClient implements AutoCloseable {
     return new AdminClient(connection);
   }
 
-  JsonNode send(String command, Map<String, ?> arguments) {
+  public JsonNode send(String command, Map<String, ?> arguments) {
     Map<String, Object> request = new HashMap<>(arguments);
     request.put("command", command);
     try {
@@ -58,7 +63,7 @@ final class AdminClient implements AutoCloseable {
   /**
    * Prints the progress to standard error and the result to standard output, or throws the refusal.
    */
-  void runOperation(CommandLine output, String command, Map<String, ?> arguments) {
+  public void runOperation(CommandLine output, String command, Map<String, ?> arguments) {
     Map<String, String> operation =
         Map.of("operation", send(command, arguments).path("operation").asText());
     PrintWriter errors = output.getErr();

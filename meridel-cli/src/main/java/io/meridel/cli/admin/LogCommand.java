@@ -63,10 +63,30 @@ public final class LogCommand {
 
   @Command(
       name = "set-budget",
-      description = "Change the log budget of the running server at --server.")
+      description = "Change the log budget of the running server at --server, or of others.")
   void setBudget(
       @Mixin ConnectionOptions connection,
+      @Option(names = "--all", description = "Change it at all servers, through the log.")
+          boolean all,
+      @Option(
+              names = "--id",
+              split = ",",
+              paramLabel = "ID",
+              description = "Change it at these servers, through the log.")
+          @Nullable List<String> ids,
       @Parameters(paramLabel = "SIZE", description = "Such as 500GiB.") ByteSize budget) {
+    if (all && ids != null) {
+      throw new CommandException("--all and --id exclude each other");
+    }
+    if (all || ids != null) {
+      try (AdminClient client = new AdminClient(connection)) {
+        client.runOperation(
+            spec.commandLine(),
+            "replicate-budget",
+            Map.of("budget", budget.toString(), "servers", ids == null ? List.of() : ids));
+      }
+      return;
+    }
     try (AdminClient client = AdminClient.connectToOne(connection)) {
       spec.commandLine()
           .getOut()

@@ -1,21 +1,39 @@
 package io.meridel.cli.setup;
 
+import io.meridel.cli.admin.AdminClient;
+import io.meridel.command.ConnectionOptions;
 import io.meridel.server.security.CertificateAuthority;
+import io.meridel.server.security.RevokedKeys;
 import io.meridel.server.security.SecurityDirectory;
 import java.io.IOException;
+import java.nio.file.Path;
 import java.security.GeneralSecurityException;
 import java.time.Duration;
+import java.util.Map;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Model.CommandSpec;
 import picocli.CommandLine.Option;
+import picocli.CommandLine.Parameters;
 import picocli.CommandLine.Spec;
 
-/** Commands that use the cluster's CA. */
-@Command(name = "certificate", description = "Issue server certificates.")
+/** Commands about the servers' certificates. */
+@Command(name = "certificate", description = "Issue and revoke server certificates.")
 public final class CertificateCommand {
   @Spec private CommandSpec spec;
+
+  @Command(name = "revoke", description = "Make all servers refuse the key of a certificate.")
+  void revokeKey(
+      @Mixin ConnectionOptions connection,
+      @Parameters(paramLabel = "FILE", description = "The certificate of the leaked key.")
+          Path certificateFile) {
+    Map<String, String> request =
+        Map.of("fingerprint", RevokedKeys.readFingerprint(certificateFile));
+    try (AdminClient client = new AdminClient(connection)) {
+      client.runOperation(spec.commandLine(), "revoke-key", request);
+    }
+  }
 
   @Command(
       name = "issue",

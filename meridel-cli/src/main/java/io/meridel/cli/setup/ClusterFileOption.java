@@ -23,6 +23,10 @@ final class ClusterFileOption {
   }
 
   SecurityDirectory readSecurityDirectory() {
+    return readSecurityDirectory(file);
+  }
+
+  static SecurityDirectory readSecurityDirectory(Path file) {
     String directory = ClusterConfig.read(file).security().directory();
     if (directory == null) {
       throw new CommandException(

@@ -29,7 +29,7 @@ public final class ConfigCommand {
               names = "--id",
               paramLabel = "ID",
               description =
-                  "Also check this server's certificate, key and users file, and print its settings.")
+                  "Also check this server's certificate, key, users file and disk size, and print its settings.")
           @Nullable String serverId)
       throws IOException {
     PrintWriter output = spec.commandLine().getOut();
@@ -42,6 +42,7 @@ public final class ConfigCommand {
         output.println("certificate valid until " + new Tls(security, serverId).getExpiry());
         output.println("users: " + UsersFile.read(security).users().size());
       }
+      config.checkDiskBytes();
       output.println("data directory: " + config.getDataDirectory());
       output.print("settings: " + JsonFiles.format(config.settings()));
     }

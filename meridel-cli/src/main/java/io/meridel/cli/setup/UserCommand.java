@@ -1,12 +1,16 @@
 package io.meridel.cli.setup;
 
+import io.meridel.cli.admin.AdminClient;
 import io.meridel.command.CommandException;
-import io.meridel.server.config.ByteSize;
-import io.meridel.server.security.Permissions;
+import io.meridel.command.ConnectionOptions;
+import io.meridel.server.config.JsonFiles;
+import io.meridel.server.security.Credentials;
 import io.meridel.server.security.SecurityDirectory;
 import io.meridel.server.security.UsersFile;
 import java.io.IOException;
-import java.util.List;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.Map;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
@@ -15,8 +19,10 @@ import picocli.CommandLine.Option;
 import picocli.CommandLine.Parameters;
 import picocli.CommandLine.Spec;
 
-/** Commands that edit the users file. */
-@Command(name = "user", description = "Add, list and remove the users of a secured cluster.")
+/** Commands that change the users of a running cluster, or edit the users file. */
+@Command(
+    name = "user",
+    description = "Add, list, change and remove the users of a secured cluster.")
 public final class UserCommand {
   private static final String DISTRIBUTION_HINT =
       "Copy %s to every server; each reloads it within 2 s.%n";
@@ -27,50 +33,40 @@ public final class UserCommand {
       name = "add",
       description = "Add a user with a generated password, and write its credentials file.")
   void addUser(
-      @Mixin ClusterFileOption clusterFile,
+      @Mixin UserTarget target,
       @Parameters(paramLabel = "NAME", description = "The user.") String name,
+      @Mixin PermissionOptions permissions,
       @Option(
-              names = "--publish",
-              paramLabel = "FILTER",
-              description = "Subjects that it may publish to. Repeatable.")
-          @Nullable List<String> publish,
-      @Option(
-              names = "--subscribe",
-              paramLabel = "FILTER",
-              description = "Subjects that it may receive. Repeatable.")
-          @Nullable List<String> subscribe,
-      @Option(names = "--admin", description = "Allow administration.") boolean admin,
-      @Option(
-              names = "--durable",
-              negatable = true,
-              description =
-                  "Allow it to create durable subscriptions (default: only with --admin or --subscribe '#').")
-          @Nullable Boolean durable,
-      @Option(
-              names = "--durable-limit",
-              paramLabel = "SIZE",
-              description = "End each of its new durable subscriptions that keeps more than this.")
-          @Nullable String durableLimit,
+              names = "--output",
+              paramLabel = "FILE",
+              description = "With --server: the new credentials file. Default: NAME.json.")
+          @Nullable Path outputFile,
       @Option(
               names = "--replace",
               description = "Replace the password and permissions of an existing user.")
           boolean replace)
       throws IOException {
-    SecurityDirectory security = clusterFile.readSecurityDirectory();
+    SecurityDirectory security = target.findSecurityDirectory();
+    if (security == null) {
+      Credentials credentials =
+          Credentials.generate(name, target.readCredentials().caCertificate());
+      UsersFile.User user = UsersFile.User.create(credentials, permissions.createPermissions());
+      addToCluster(
+          target,
+          user,
+          credentials,
+          outputFile == null ? Path.of(name + ".json") : outputFile,
+          replace);
+      return;
+    }
+    if (outputFile != null) {
+      throw new CommandException("--output needs --server");
+    }
     UsersFile users = UsersFile.read(security);
     if (!replace && users.findUser(name) != null) {
-      throw new CommandException(
-          "user " + name + " exists; --replace gives it a new password and permissions");
+      throw createExistsError(name);
     }
-    Permissions defaults =
-        new Permissions(
-            admin,
-            publish == null ? List.of() : publish,
-            subscribe == null ? List.of() : subscribe);
-    users.saveWith(
-        security,
-        name,
-        defaults.withDurable(durable, durableLimit == null ? null : ByteSize.parse(durableLimit)));
+    users.saveWith(security, name, permissions.createPermissions());
     spec.commandLine()
         .getOut()
         .printf(
@@ -79,19 +75,42 @@ public final class UserCommand {
             security.getUsersFile());
   }
 
+  @Command(
+      name = "set-permissions",
+      description =
+          "Replace the permissions of a user of a running cluster, and keep its password.")
+  void setPermissions(
+      @Mixin ConnectionOptions connection,
+      @Parameters(paramLabel = "NAME", description = "The user.") String name,
+      @Mixin PermissionOptions permissions) {
+    try (AdminClient client = new AdminClient(connection)) {
+      client.runOperation(
+          spec.commandLine(),
+          "set-permissions",
+          Map.of(
+              "name", name, "permissions", JsonFiles.formatLine(permissions.createPermissions())));
+    }
+  }
+
   @Command(name = "remove", description = "Remove a user. Servers close its open connections.")
   void removeUser(
-      @Mixin ClusterFileOption clusterFile,
+      @Mixin UserTarget target,
       @Parameters(paramLabel = "NAME", description = "The user.") String name)
       throws IOException {
-    SecurityDirectory security = clusterFile.readSecurityDirectory();
+    SecurityDirectory security = target.findSecurityDirectory();
+    if (security == null) {
+      try (AdminClient client = target.connect()) {
+        client.runOperation(spec.commandLine(), "remove-user", Map.of("name", name));
+      }
+      return;
+    }
     UsersFile.read(security).saveWithout(security, name);
     spec.commandLine().getOut().printf(DISTRIBUTION_HINT, security.getUsersFile());
   }
 
   @Command(name = "list", description = "List the users and their permissions.")
-  void listUsers(@Mixin ClusterFileOption clusterFile) {
-    for (UsersFile.User user : UsersFile.read(clusterFile.readSecurityDirectory()).users()) {
+  void listUsers(@Mixin UserTarget target) {
+    for (UsersFile.User user : readUsers(target).users()) {
       spec.commandLine()
           .getOut()
           .printf(
@@ -103,5 +122,45 @@ public final class UserCommand {
               user.getPermissions().durable() ? " durable" : "",
               user.durableLimit() == null ? "" : " durableLimit=" + user.durableLimit());
     }
+  }
+
+  /** The file is written first, so that no user exists whose password is lost. */
+  private void addToCluster(
+      UserTarget target, UsersFile.User user, Credentials credentials, Path file, boolean replace)
+      throws IOException {
+    if (Files.exists(file)) {
+      throw new CommandException(file + " exists; give a new file with --output");
+    }
+    try (AdminClient client = target.connect()) {
+      if (!replace && fetchUsers(client).findUser(user.name()) != null) {
+        throw createExistsError(user.name());
+      }
+      credentials.write(file);
+      spec.commandLine().getOut().printf("Wrote %s.%n", file);
+      client.runOperation(
+          spec.commandLine(),
+          "add-user",
+          Map.of("user", JsonFiles.formatLine(user), "replace", replace));
+    }
+  }
+
+  private static UsersFile readUsers(UserTarget target) {
+    SecurityDirectory security = target.findSecurityDirectory();
+    if (security != null) {
+      return UsersFile.read(security);
+    }
+    try (AdminClient client = target.connect()) {
+      return fetchUsers(client);
+    }
+  }
+
+  private static UsersFile fetchUsers(AdminClient client) {
+    return JsonFiles.parse(
+        client.send("list-users", Map.of()).path("users").asText(), UsersFile.class);
+  }
+
+  private static CommandException createExistsError(String name) {
+    return new CommandException(
+        "user " + name + " exists; --replace gives it a new password and permissions");
   }
 }

@@ -93,7 +93,8 @@ public final class StatusCommand implements Callable<Integer> {
             .put("reachable", false);
     JsonNode address = first.path("clientAddresses").path(id);
     if (address.isMissingNode()) {
-      return entry.put("error", "it is not in the cluster file of " + first.path("id").asText());
+      return entry.put(
+          "error", "it has not yet published its addresses to " + first.path("id").asText());
     }
     try {
       ObjectNode status =

@@ -1,11 +1,8 @@
 package io.meridel.core.admin;
 
 import io.meridel.core.durable.DurablePins;
-import io.meridel.core.journal.Journal;
 import io.meridel.core.journal.JournalRecord;
 import io.meridel.core.link.Peer;
-import io.meridel.core.retention.Budget;
-import io.meridel.core.retention.BudgetAdjuster;
 import io.meridel.core.runtime.Context;
 import io.meridel.core.runtime.Timing;
 import io.meridel.wire.ControlRecord;
@@ -18,6 +15,7 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.function.Function;
+import java.util.stream.Stream;
 
 /** The operator's commands, and the state that they keep in the log. */
 public final class Administration {
@@ -36,49 +34,52 @@ public final class Administration {
 
   public final DurableSubscriptions durableSubscriptions;
   public final Drain drain;
-  private final Journal journal;
-  private final Budget logBudget;
+  public final ReplicatedConfig config;
+  public final ConfigAnnouncer announcer;
+  public final BudgetSetting budget;
   private final DurablePins pins;
-  private final BudgetAdjuster budgetAdjuster;
   private final LossResponder lossResponder;
   private final Function<RosterChange.Request, Operation> rosterChangeFactory;
   private final Function<LossDeclaration.Request, Operation> lossDeclarationFactory;
+  private final Function<ConfigChange.Request, Operation> configChangeFactory;
   private final Context context;
   private final RetirementRisk risk;
-  private final long configuredBudgetBytes;
   private final Map<Long, Lease> leasesById = new LinkedHashMap<>();
-  private JournalRecord.BudgetChanged budget;
 
   public Administration(
       Context context,
-      Journal journal,
-      Budget logBudget,
+      ReplicatedConfig config,
+      ConfigAnnouncer announcer,
+      BudgetSetting budget,
       DurablePins pins,
-      BudgetAdjuster budgetAdjuster,
       DurableSubscriptions durableSubscriptions,
       Drain drain,
       RetirementRisk risk,
       LossResponder lossResponder,
       Function<RosterChange.Request, Operation> rosterChangeFactory,
-      Function<LossDeclaration.Request, Operation> lossDeclarationFactory) {
+      Function<LossDeclaration.Request, Operation> lossDeclarationFactory,
+      Function<ConfigChange.Request, Operation> configChangeFactory) {
     this.context = context;
-    this.journal = journal;
-    this.logBudget = logBudget;
+    this.config = config;
+    this.announcer = announcer;
+    this.budget = budget;
+    this.configChangeFactory = configChangeFactory;
     this.pins = pins;
-    this.budgetAdjuster = budgetAdjuster;
     this.lossResponder = lossResponder;
     this.rosterChangeFactory = rosterChangeFactory;
     this.lossDeclarationFactory = lossDeclarationFactory;
     this.durableSubscriptions = durableSubscriptions;
     this.drain = drain;
     this.risk = risk;
-    configuredBudgetBytes = context.getLog().getBudgetBytes();
-    budget = new JournalRecord.BudgetChanged(configuredBudgetBytes, configuredBudgetBytes);
   }
 
   /** Starts a roster change, and returns the id for {@link #pollOperation}. */
   public long startRosterChange(RosterChange.Request request) {
     return start(rosterChangeFactory.apply(request));
+  }
+
+  public long startConfigChange(ConfigChange.Request request) {
+    return start(configChangeFactory.apply(request));
   }
 
   public long startDrain() {
@@ -106,22 +107,6 @@ public final class Administration {
     return progress;
   }
 
-  /** Changes the budget, also for later starts until the configured budget is changed. */
-  public void changeBudget(long budgetBytes, Runnable onDurable) {
-    long pinnedBytes = logBudget.getPinnedBytes();
-    if (budgetBytes < context.getLog().getBudgetBytes() && pinnedBytes > budgetBytes / 4 * 3) {
-      throw AdminException.createConflict(
-          pinnedBytes
-              + " bytes cannot be freed, which is over 3/4 of a budget of "
-              + budgetBytes
-              + " bytes; see log.pinnedBy in the status");
-    }
-    budget = new JournalRecord.BudgetChanged(budgetBytes, configuredBudgetBytes);
-    budgetAdjuster.setTargetBytes(budgetBytes);
-    journal.append(budget, onDurable);
-    context.logInfo("the log budget is now " + budgetBytes + " bytes");
-  }
-
   public void onFrame(Peer sender, PeerFrame frame) {
     switch (frame) {
       case AdminFrame.DrainQuery query -> sender.send(drain.answer(query));
@@ -135,6 +120,8 @@ public final class Administration {
   }
 
   public void tick() {
+    announcer.tick();
+    budget.tick();
     drain.tick();
     risk.tick();
     durableSubscriptions.tick();
@@ -147,30 +134,37 @@ public final class Administration {
 
   /** Applies a delivered record. */
   public void apply(ControlRecord record) {
-    durableSubscriptions.apply(record);
+    if (record instanceof ControlRecord.ConfigEntry entry) {
+      config.apply(entry);
+    } else {
+      durableSubscriptions.apply(record);
+    }
   }
 
   /** Returns the records from which {@link #apply} restores the replicated state. */
   public List<ControlRecord> listRecords() {
-    return durableSubscriptions.listRecords();
+    return Stream.concat(config.listRecords().stream(), durableSubscriptions.listRecords().stream())
+        .toList();
   }
 
   /** Applies a journal record during recovery. Records of other parts have no effect. */
   public void replay(JournalRecord.Event event) {
     switch (event) {
       case JournalRecord.DrainChanged changed -> drain.restore(changed.leavingServers());
-      case JournalRecord.BudgetChanged changed -> budget = changed;
+      case JournalRecord.BudgetChanged changed -> budget.restore(changed);
+      case JournalRecord.BudgetEntryHandled handled -> budget.restore(handled);
       default -> durableSubscriptions.replay(event);
     }
   }
 
   /** Returns the events from which {@link #replay} restores the state outside the snapshot. */
   public List<JournalRecord.Event> listLocalEvents() {
-    return pins.listEvents();
+    return Stream.concat(pins.listEvents().stream(), Stream.of(budget.createHandledEvent()))
+        .toList();
   }
 
   public Snapshot createSnapshot() {
-    return new Snapshot(List.of(), drain.getLeavingServers(), budget);
+    return new Snapshot(List.of(), drain.getLeavingServers(), budget.getCurrent());
   }
 
   public void restore(Snapshot snapshot) {
@@ -178,19 +172,11 @@ public final class Administration {
         .durableCopies()
         .forEach(copy -> replay(new JournalRecord.UnfilteredDurableStored(copy)));
     drain.restore(snapshot.leavingServers());
-    budget = snapshot.budget();
+    budget.restore(snapshot.budget());
   }
 
   public void completeRecovery() {
-    if (budget.configuredBytes() != configuredBudgetBytes) {
-      budget = new JournalRecord.BudgetChanged(configuredBudgetBytes, configuredBudgetBytes);
-      journal.append(budget);
-    } else if (budget.budgetBytes() != configuredBudgetBytes) {
-
-      context.logInfo(
-          "the log budget is " + budget.budgetBytes() + " bytes, as an operator set it");
-      budgetAdjuster.restoreTargetBytes(budget.budgetBytes());
-    }
+    budget.completeRecovery();
     durableSubscriptions.completeRecovery();
     drain.tick();
   }

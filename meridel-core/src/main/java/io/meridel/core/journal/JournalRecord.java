@@ -170,4 +170,8 @@ public record JournalRecord(JournalPosition before, Event event) {
   /** {@code budgetBytes} applies for as long as the cluster file says {@code configuredBytes}. */
   @Tag(23)
   public record BudgetChanged(long budgetBytes, long configuredBytes) implements Event {}
+
+  /** This server has acted on the replicated budgets up to {@code version}. */
+  @Tag(90)
+  public record BudgetEntryHandled(long version) implements Event {}
 }

@@ -1,10 +1,14 @@
 package io.meridel.core.node;
 
 import io.meridel.core.admin.Administration;
+import io.meridel.core.admin.BudgetSetting;
+import io.meridel.core.admin.ConfigAnnouncer;
+import io.meridel.core.admin.ConfigChange;
 import io.meridel.core.admin.Drain;
 import io.meridel.core.admin.DurableSubscriptions;
 import io.meridel.core.admin.LossDeclaration;
 import io.meridel.core.admin.LossResponder;
+import io.meridel.core.admin.ReplicatedConfig;
 import io.meridel.core.admin.RetirementRisk;
 import io.meridel.core.admin.RosterChange;
 import io.meridel.core.link.Links;
@@ -53,12 +57,18 @@ record AdminWiring(Readiness readiness, Links links, Publishing publishing)
     LossResponder responder =
         new LossResponder(
             parts.context, parts.roster, parts.streams, parts.sequencer, parts.retention.baselines);
+    ReplicatedConfig config = new ReplicatedConfig();
     return new Administration(
         parts.context,
-        parts.journal,
-        parts.budget,
+        config,
+        new ConfigAnnouncer(
+            parts.context,
+            config,
+            parts.publishing,
+            () -> parts.admission.findSendBlockReason() == null),
+        new BudgetSetting(
+            parts.context, parts.journal, parts.budget, parts.retention.budgetAdjuster, config),
         parts.retention.pins,
-        parts.retention.budgetAdjuster,
         durableSubscriptions,
         drain,
         risk,
@@ -83,6 +93,15 @@ record AdminWiring(Readiness readiness, Links links, Publishing publishing)
                 parts.deliverer,
                 parts.publishing,
                 responder,
+                request),
+        request ->
+            new ConfigChange(
+                parts.context,
+                parts.roster,
+                parts.links,
+                parts.readiness,
+                parts.publishing,
+                config,
                 request));
   }
 

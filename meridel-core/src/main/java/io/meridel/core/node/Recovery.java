@@ -149,6 +149,7 @@ public final class Recovery implements Log.Replay {
           JournalRecord.SpillChanged _,
           JournalRecord.DurableDeleted _,
           JournalRecord.DrainChanged _,
+          JournalRecord.BudgetEntryHandled _,
           JournalRecord.BudgetChanged _ ->
           parts.administration.replay(event);
       case JournalRecord.RetainedSaved _, JournalRecord.RetainedUnsaved _ ->

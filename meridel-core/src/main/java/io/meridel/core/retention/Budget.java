@@ -295,6 +295,7 @@ public final class Budget {
 
   private static boolean isOperatorRecord(ControlRecord record) {
     return record instanceof ControlRecord.AddServer
+        || record instanceof ControlRecord.ConfigEntry
         || record instanceof ControlRecord.RetireServer
         || record instanceof ControlRecord.CustodyReplaced
         || record instanceof ControlRecord.LostStreamRange

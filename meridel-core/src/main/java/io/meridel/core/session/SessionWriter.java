@@ -12,7 +12,7 @@ import java.util.function.Consumer;
 
 /**
  * Publishes session updates by group commit: a record takes all that was queued while the previous
- * one was in flight, and a full record does not wait. The updates of one user keep their order.
+ * one was in flight, and a large record does not wait. The updates of one user keep their order.
  *
  * <p>A record pins the log until it is stable, and a client that may only read causes records too.
  * So a user's updates wait while its unstable bytes are over its share of a quota.
@@ -25,6 +25,7 @@ final class SessionWriter {
   private static final int BUDGET_DIVISOR = 8;
 
   private static final int MAX_RECORD_BYTES = 128 << 10;
+  private static final int MIN_PIPELINED_BYTES = 4 << 10;
   private static final int MAX_IN_FLIGHT_COUNT = 8;
 
   /** Smaller charges are merged, which bounds their number while stability is stalled. */
@@ -73,7 +74,7 @@ final class SessionWriter {
     while (published
         && queuedBytes > 0
         && (inFlightCount == 0
-            || (inFlightCount < MAX_IN_FLIGHT_COUNT && queuedBytes >= MAX_RECORD_BYTES))) {
+            || (inFlightCount < MAX_IN_FLIGHT_COUNT && queuedBytes >= MIN_PIPELINED_BYTES))) {
       published = tryPublishRecord();
     }
   }

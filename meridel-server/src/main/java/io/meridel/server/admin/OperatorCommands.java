@@ -1,7 +1,12 @@
 package io.meridel.server.admin;
 
+import static io.meridel.server.admin.AdminRequests.readList;
+import static io.meridel.server.admin.AdminRequests.readText;
+
 import com.fasterxml.jackson.databind.JsonNode;
 import io.meridel.core.admin.Administration;
+import io.meridel.core.admin.BudgetSetting;
+import io.meridel.core.admin.ConfigChange;
 import io.meridel.core.admin.DurableSubscriptions;
 import io.meridel.core.admin.LossDeclaration;
 import io.meridel.core.admin.RosterChange;
@@ -13,25 +18,23 @@ import io.meridel.server.loop.NodeLoop;
 import io.meridel.server.security.Authenticator;
 import io.meridel.server.session.AdminCommands;
 import io.meridel.wire.ControlRecord;
-import io.meridel.wire.Ids;
 import io.meridel.wire.ServerInfo;
 import io.meridel.wire.client.Token;
 import java.util.Comparator;
 import java.util.HexFormat;
+import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.SequencedMap;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Predicate;
 import java.util.function.ToLongFunction;
-import java.util.stream.Stream;
 
 /**
  * The administrative requests. One that takes time returns {@code {"operation": ID}}, which the
  * client passes to {@code poll} until the state is no longer {@code RUNNING}.
  */
 public final class OperatorCommands {
-  private static final int MAX_LIST_SIZE = 4096;
-
   private final LocalConfig config;
   private final NodeLoop loop;
 
@@ -58,6 +61,7 @@ public final class OperatorCommands {
     commands.register("declare-lost", this::declareLost);
     commands.register("poll", this::poll);
     commands.register("set-budget", this::setBudget);
+    commands.register("replicate-budget", this::replicateBudget);
     commands.register("list-subscriptions", _ -> listSubscriptions());
     commands.register("limit-subscription", this::limitSubscription);
   }
@@ -103,8 +107,7 @@ public final class OperatorCommands {
   }
 
   private CompletableFuture<?> start(ToLongFunction<Administration> starter) {
-    return loop.call(
-        node -> Map.of("operation", Ids.format(starter.applyAsLong(node.getAdministration()))));
+    return AdminRequests.startOperation(loop, starter);
   }
 
   private CompletableFuture<?> poll(JsonNode request) {
@@ -118,12 +121,39 @@ public final class OperatorCommands {
   }
 
   private CompletableFuture<?> setBudget(JsonNode request) {
-    ByteSize budget =
-        config.settings().override(Map.of("logBudget", readText(request, "budget"))).logBudget();
+    ByteSize budget = readBudget(request);
     return loop.callAndAwait(
-            (node, onDurable) -> node.getAdministration().changeBudget(budget.bytes(), onDurable))
+            (node, onDurable) ->
+                node.getAdministration().budget.changeBudget(budget.bytes(), onDurable))
         .thenApply(
             _ -> Map.of("message", "the log budget of " + config.server().id() + " is " + budget));
+  }
+
+  /** An empty list of {@code servers} stands for all. */
+  private CompletableFuture<?> replicateBudget(JsonNode request) {
+    ByteSize budget = readBudget(request);
+    List<String> names = readList(request, "servers").map(JsonNode::asText).toList();
+    SequencedMap<String, String> entries = new LinkedHashMap<>();
+    for (String name : names.isEmpty() ? List.of(BudgetSetting.ALL_SERVERS) : names) {
+      entries.put(BudgetSetting.formatKey(name), Long.toString(budget.bytes()));
+    }
+    String result =
+        "the log budget of "
+            + (names.isEmpty() ? "all servers" : String.join(", ", names))
+            + " becomes "
+            + budget
+            + "; a server that cannot adopt it logs why, so check status --cluster";
+    return start(
+        administration -> {
+          if (names.isEmpty() || names.contains(config.server().id())) {
+            administration.budget.checkBudget(budget.bytes());
+          }
+          return administration.startConfigChange(new ConfigChange.Request(entries, names, result));
+        });
+  }
+
+  private ByteSize readBudget(JsonNode request) {
+    return config.settings().override(Map.of("logBudget", readText(request, "budget"))).logBudget();
   }
 
   private CompletableFuture<?> listSubscriptions() {
@@ -182,21 +212,5 @@ public final class OperatorCommands {
   private static String requireName(String key, String name) {
     ClusterConfig.requireName(key, name);
     return name;
-  }
-
-  private static String readText(JsonNode object, String key) {
-    if (!object.path(key).isTextual()) {
-      throw new IllegalArgumentException("\"" + key + "\" must be a string");
-    }
-    return object.path(key).asText();
-  }
-
-  private static Stream<JsonNode> readList(JsonNode object, String key) {
-    JsonNode list = object.path(key);
-    if (!list.isMissingNode() && (!list.isArray() || list.size() > MAX_LIST_SIZE)) {
-      throw new IllegalArgumentException(
-          "\"" + key + "\" must be an array of at most " + MAX_LIST_SIZE + " elements");
-    }
-    return list.valueStream();
   }
 }

@@ -84,6 +84,24 @@ public final class JsonFiles {
     return MAPPER.writer(printer).writeValueAsString(value) + "\n";
   }
 
+  /** Formats {@code value} on one line, for {@link #parse}. */
+  public static String formatLine(Record value) {
+    return MAPPER.valueToTree(value).toString();
+  }
+
+  /** Throws a {@link ConfigException} that names the cause if {@code json} is no {@code type}. */
+  public static <T extends Record> T parse(String json, Class<T> type) {
+    try {
+      JsonNode tree = MAPPER.readTree(json);
+      if (!tree.isObject()) {
+        throw new ConfigException("expected a JSON object for " + type.getSimpleName());
+      }
+      return bind(tree, type);
+    } catch (JsonProcessingException e) {
+      throw new ConfigException("invalid JSON: " + e.getOriginalMessage());
+    }
+  }
+
   /** Jackson passes null for an absent key. */
   public static void requireKey(String key, @Nullable Object value) {
     if (value == null) {

@@ -2,7 +2,9 @@ package io.meridel.server.config;
 
 import io.meridel.core.NodeConfig;
 import io.meridel.wire.ServerInfo;
+import java.nio.file.Files;
 import java.nio.file.Path;
+import java.util.Objects;
 import java.util.Set;
 import org.jspecify.annotations.Nullable;
 
@@ -24,6 +26,28 @@ public record LocalConfig(
 
   public Path getDataDirectory() {
     return baseDirectory.resolve(server.dataDir());
+  }
+
+  /**
+   * Returns the size of the data directory's file system, or throws a {@link ConfigException} if
+   * the log budget exceeds it.
+   */
+  public long checkDiskBytes() {
+    Path directory = getDataDirectory().toAbsolutePath();
+    while (!Files.exists(directory)) {
+      directory = Objects.requireNonNull(directory.getParent());
+    }
+    long diskBytes = directory.toFile().getTotalSpace();
+    if (diskBytes == 0) {
+      // The file system does not report a size.
+      return Long.MAX_VALUE;
+    }
+    if (settings.logBudget().bytes() > diskBytes) {
+      throw new ConfigException(
+          "logBudget %s of %s exceeds the %d MiB of the file system at %s; lower it in the cluster file"
+              .formatted(settings.logBudget(), server.id(), diskBytes >> 20, directory));
+    }
+    return diskBytes;
   }
 
   /** Returns null if the cluster runs without TLS and authentication. */

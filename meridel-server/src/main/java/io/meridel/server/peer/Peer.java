@@ -6,6 +6,8 @@ import java.util.EnumMap;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.concurrent.ThreadLocalRandom;
+import org.jspecify.annotations.Nullable;
 
 /** The routes to one other server. Used on the node's thread only. */
 final class Peer {
@@ -17,6 +19,13 @@ final class Peer {
   private final Map<Route.Key, Route> routes = new HashMap<>();
   private final Map<Lane, RoutePool> pools = new EnumMap<>(Lane.class);
   private ServerInfo info;
+
+  /** The address that the peer has published, which the cluster file may lack or have replaced. */
+  private @Nullable String announcedAddress;
+
+  /** The address in the peer's last hello. */
+  private @Nullable String confirmedAddress;
+
   private long epoch;
   private long frameReceivedMicros;
   private long roundTripMillis;
@@ -34,6 +43,22 @@ final class Peer {
   /** Sets the address for later connections, which a roster change can move. */
   void setInfo(ServerInfo info) {
     this.info = info;
+  }
+
+  void setAnnouncedAddress(String address) {
+    announcedAddress = address;
+    confirmedAddress = address.equals(confirmedAddress) ? address : null;
+  }
+
+  /** Until the peer has been heard, each attempt takes one of its two known addresses at random. */
+  ServerInfo selectDestination() {
+    String address =
+        confirmedAddress != null
+            ? confirmedAddress
+            : announcedAddress != null && ThreadLocalRandom.current().nextBoolean()
+                ? announcedAddress
+                : info.address();
+    return new ServerInfo(info.name(), info.site(), address);
   }
 
   long getEpoch() {
@@ -111,6 +136,7 @@ final class Peer {
         }
       }
     }
+    confirmedAddress = hello.sender().address();
     return true;
   }
 }

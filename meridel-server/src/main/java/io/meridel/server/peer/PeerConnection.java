@@ -211,6 +211,9 @@ final class PeerConnection extends ChannelInboundHandlerAdapter {
         throw new MalformedDataException(
             "server " + hello.sender().name() + " presented the certificate of " + certifiedName);
       }
+      if (!context.revokedKeys().admitPeer(sslHandler, handlerContext.channel())) {
+        throw new MalformedDataException("server " + certifiedName + " presented a revoked key");
+      }
     }
     remoteHello = hello;
     counters = context.traffic().getCounters(hello.sender().site(), hello.lane());

@@ -4,6 +4,7 @@ import io.meridel.server.loop.NodeLoop;
 import io.meridel.server.net.FrameEncoder;
 import io.meridel.server.net.OutboundFrames;
 import io.meridel.server.net.ThrottledLog;
+import io.meridel.server.security.RevokedKeys;
 import io.meridel.wire.ServerInfo;
 import io.meridel.wire.peer.Lane;
 import java.util.Set;
@@ -21,7 +22,8 @@ record PeerContext(
     Set<Lane> nodeThreadLanes,
     FrameEncoder encoder,
     TrafficCounters traffic,
-    ThrottledLog warnings) {
+    ThrottledLog warnings,
+    RevokedKeys revokedKeys) {
   /** Encodes this server's hello, on the node's thread. */
   OutboundFrames encodeHello(String destination, long epoch, Route.Key key) {
     OutboundFrames frames = new OutboundFrames();

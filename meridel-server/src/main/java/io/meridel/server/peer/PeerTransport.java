@@ -6,6 +6,7 @@ import io.meridel.server.loop.NodeLoop;
 import io.meridel.server.net.FrameEncoder;
 import io.meridel.server.net.IoThreads;
 import io.meridel.server.net.ThrottledLog;
+import io.meridel.server.security.RevokedKeys;
 import io.meridel.server.security.Tls;
 import io.meridel.wire.ServerInfo;
 import io.meridel.wire.peer.Lane;
@@ -43,7 +44,8 @@ public final class PeerTransport implements Network {
             config.settings().cores() <= 2 ? Set.of(Lane.CONTROL, Lane.LIVE) : Set.of(Lane.CONTROL),
             new FrameEncoder(io.getAllocator(), SHARED_FRAME_BUFFER_BYTES),
             new TrafficCounters(),
-            new ThrottledLog("peer"));
+            new ThrottledLog("peer"),
+            tls == null ? new RevokedKeys() : tls.getRevokedKeys());
     connector = new PeerConnector(context, io, tls, config.site().peerProxies());
     // Several connections spread the frames over I/O threads.
     dataConnectionCount = config.settings().cores() == 1 ? 1 : MAX_CONNECTIONS_PER_LANE;
@@ -80,6 +82,11 @@ public final class PeerTransport implements Network {
   @Override
   public void disconnect(ServerInfo peer, long roundTripMicros) {
     getPeer(peer).disconnect(roundTripMicros);
+  }
+
+  /** Notes the peer address that {@code server} has published. Called on the node's thread. */
+  public void setAnnouncedAddress(ServerInfo server) {
+    getPeer(server).setAnnouncedAddress(server.address());
   }
 
   /** Hands the frames of this cycle to the I/O threads. */

@@ -213,7 +213,11 @@ final class Route implements PeerConnection.Listener {
     OutboundFrames hello = context.encodeHello(peer.getInfo().name(), peer.getEpoch(), key);
     connecting =
         connector.connect(
-            peer.getInfo(), hello, startMicros - now, computeConnectTimeoutMillis(), this);
+            peer.selectDestination(),
+            hello,
+            startMicros - now,
+            computeConnectTimeoutMillis(),
+            this);
   }
 
   /** A heal shows only to the next attempt. Some wait longer, in case the round trip has grown. */

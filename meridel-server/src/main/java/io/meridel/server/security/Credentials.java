@@ -6,6 +6,8 @@ import io.meridel.wire.client.ClusterTrust;
 import io.netty.handler.ssl.SslContext;
 import io.netty.handler.ssl.SslContextBuilder;
 import io.netty.handler.ssl.SslProvider;
+import java.io.IOException;
+import java.nio.file.Path;
 import java.security.SecureRandom;
 import java.util.HexFormat;
 import java.util.Objects;
@@ -27,10 +29,15 @@ public record Credentials(String user, String password, String caCertificate) {
     JsonFiles.requireKey("caCertificate", caCertificate);
   }
 
-  static Credentials generate(String user, String caCertificate) {
+  public static Credentials generate(String user, String caCertificate) {
     byte[] password = new byte[PASSWORD_BYTES];
     RANDOM.nextBytes(password);
     return new Credentials(user, HexFormat.of().formatHex(password), caCertificate);
+  }
+
+  /** Writes a credentials file. A new one has mode 0600. */
+  public void write(Path file) throws IOException {
+    SecretFiles.write(file, JsonFiles.format(this));
   }
 
   /** Returns a JDK client context that trusts only the cluster's CA. */

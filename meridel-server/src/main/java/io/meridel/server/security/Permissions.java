@@ -23,6 +23,12 @@ public record Permissions(
     long durableLimitBytes) {
   public static final Permissions ALL = new Permissions(true, List.of("#"), List.of("#"));
 
+  /** JSON omits empty lists. */
+  public Permissions {
+    publish = Objects.requireNonNullElse(publish, List.of());
+    subscribe = Objects.requireNonNullElse(subscribe, List.of());
+  }
+
   /**
    * Only an administrator or a user who may receive everything may create durable subscriptions.
    */

@@ -2,6 +2,7 @@ package io.meridel.server.security;
 
 import io.meridel.server.net.ThrottledLog;
 import java.util.Map;
+import java.util.Objects;
 import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.Executors;
@@ -13,8 +14,9 @@ import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
 /**
- * Authenticates against the users file, which it reads again so that changes need no restart. While
- * the file is unreadable or invalid, every user is refused.
+ * Authenticates against the users file and the replicated {@link UserChanges}. It reads the file
+ * again, so that edits need no restart. While the file is unreadable or invalid, every user is
+ * refused.
  */
 public final class ReloadingAuthenticator implements Authenticator, AutoCloseable {
   private static final Logger LOG = LoggerFactory.getLogger("security");
@@ -28,12 +30,15 @@ public final class ReloadingAuthenticator implements Authenticator, AutoCloseabl
   /** Null while the file is unreadable or invalid. */
   private volatile @Nullable Map<String, UsersFile.User> usersByName;
 
-  private boolean lastReadFailed;
+  private final UserChanges changes = new UserChanges();
+  private volatile Map<String, UsersFile.User> fileUsers;
+  private volatile boolean lastReadFailed;
 
   @SuppressWarnings("FutureReturnValueIgnored") // Closing the timer cancels the task.
   public ReloadingAuthenticator(SecurityDirectory directory) {
     this.directory = directory;
-    usersByName = readUsers();
+    fileUsers = readUsers();
+    usersByName = fileUsers;
     timer =
         Executors.newSingleThreadScheduledExecutor(
             Thread.ofPlatform().daemon().name("users").factory());
@@ -76,30 +81,53 @@ public final class ReloadingAuthenticator implements Authenticator, AutoCloseabl
     return () -> listeners.remove(listener);
   }
 
+  /** Applies an entry of the replicated configuration, if it is about a user. */
+  public synchronized void applyEntry(String key, String value) {
+    if (changes.applyEntry(key, value) && usersByName != null) {
+      usersByName = changes.mergeWith(fileUsers);
+      listeners.forEach(Runnable::run);
+    }
+  }
+
+  /** Returns the current users, which are none while the file is invalid. */
+  public Map<String, UsersFile.User> getUsers() {
+    return Objects.requireNonNullElse(usersByName, Map.of());
+  }
+
+  public UsersFile.@Nullable User findFileEntry(String name) {
+    return fileUsers.get(name);
+  }
+
   @Override
   public void close() {
     timer.close();
   }
 
   /** One failed read has no effect, since a file is invalid in the middle of a copy. */
-  synchronized void reload() {
+  void reload() {
     try {
+      // The node's thread takes the lock too, so it is not held while the file is read.
       Map<String, UsersFile.User> loaded = readUsers();
       lastReadFailed = false;
-      if (loaded.equals(usersByName)) {
+      if (usersByName != null && loaded.equals(fileUsers)) {
         return;
       }
-      usersByName = loaded;
+      setFileUsers(loaded);
       LOG.info("loaded {} users from {}", loaded.size(), directory.getUsersFile());
     } catch (RuntimeException e) {
       if (!lastReadFailed || usersByName == null) {
         lastReadFailed = true;
         return;
       }
-      usersByName = null;
+      setFileUsers(null);
       LOG.error("refusing all users until the users file is valid: {}", e.getMessage());
     }
     listeners.forEach(Runnable::run);
+  }
+
+  private synchronized void setFileUsers(@Nullable Map<String, UsersFile.User> loaded) {
+    fileUsers = Objects.requireNonNullElse(loaded, fileUsers);
+    usersByName = loaded == null ? null : changes.mergeWith(loaded);
   }
 
   private Map<String, UsersFile.User> readUsers() {

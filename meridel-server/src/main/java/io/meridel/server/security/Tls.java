@@ -37,6 +37,7 @@ public final class Tls {
   private final SecurityDirectory directory;
   private final String serverId;
   private final SslProvider provider;
+  private final RevokedKeys revokedKeys = new RevokedKeys();
   private List<X509Certificate> loadedCertificates;
   private volatile Contexts contexts;
 
@@ -136,9 +137,16 @@ public final class Tls {
 
   /** Returns the server id in the certificate that a completed handshake has verified. */
   public static String getCertifiedName(SslHandler handler) {
+    return getCommonName(getPeerCertificate(handler));
+  }
+
+  public RevokedKeys getRevokedKeys() {
+    return revokedKeys;
+  }
+
+  static X509Certificate getPeerCertificate(SslHandler handler) {
     try {
-      return getCommonName(
-          (X509Certificate) handler.engine().getSession().getPeerCertificates()[0]);
+      return (X509Certificate) handler.engine().getSession().getPeerCertificates()[0];
     } catch (SSLPeerUnverifiedException e) {
       throw new IllegalStateException("the peer presented no certificate", e);
     }

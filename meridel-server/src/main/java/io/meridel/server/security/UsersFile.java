@@ -10,9 +10,7 @@ import java.io.IOException;
 import java.nio.charset.StandardCharsets;
 import java.nio.file.Files;
 import java.security.MessageDigest;
-import java.security.NoSuchAlgorithmException;
 import java.util.HashSet;
-import java.util.HexFormat;
 import java.util.List;
 import java.util.Objects;
 import java.util.Set;
@@ -47,7 +45,7 @@ public record UsersFile(List<User> users) implements Authenticator {
       @Nullable ByteSize durableLimit) {
     public User {
       ClusterConfig.requireName("name", name);
-      if (passwordSha256 == null || !passwordSha256.matches("[0-9a-f]{64}")) {
+      if (passwordSha256 == null || !Sha256.isHash(passwordSha256)) {
         throw new ConfigException(
             "passwordSha256 of user " + name + " must be 64 lowercase hexadecimal digits");
       }
@@ -57,9 +55,26 @@ public record UsersFile(List<User> users) implements Authenticator {
       subscribe.forEach(SubjectFilter::parse);
     }
 
+    public static User create(Credentials credentials, Permissions permissions) {
+      return create(credentials.user(), Sha256.computeHex(credentials.password()), permissions);
+    }
+
+    public static User create(String name, String passwordSha256, Permissions permissions) {
+      return new User(
+          name,
+          passwordSha256,
+          permissions.admin(),
+          permissions.publish(),
+          permissions.subscribe(),
+          permissions.durable(),
+          permissions.durableLimitBytes() == 0
+              ? null
+              : new ByteSize(permissions.durableLimitBytes()));
+    }
+
     public boolean hasPassword(String password) {
       return MessageDigest.isEqual(
-          hashPassword(password).getBytes(StandardCharsets.US_ASCII),
+          Sha256.computeHex(password).getBytes(StandardCharsets.US_ASCII),
           passwordSha256.getBytes(StandardCharsets.US_ASCII));
     }
 
@@ -79,18 +94,8 @@ public record UsersFile(List<User> users) implements Authenticator {
       throws IOException {
     Credentials credentials =
         Credentials.generate(name, Files.readString(directory.getCaCertificate()));
-    User user =
-        new User(
-            name,
-            hashPassword(credentials.password()),
-            permissions.admin(),
-            permissions.publish(),
-            permissions.subscribe(),
-            permissions.durable(),
-            permissions.durableLimitBytes() == 0
-                ? null
-                : new ByteSize(permissions.durableLimitBytes()));
-    SecretFiles.write(directory.getCredentialsFile(name), JsonFiles.format(credentials));
+    User user = User.create(credentials, permissions);
+    credentials.write(directory.getCredentialsFile(name));
     save(directory, Stream.concat(streamOthers(name), Stream.of(user)));
     return credentials;
   }
@@ -120,16 +125,5 @@ public record UsersFile(List<User> users) implements Authenticator {
 
   private static void save(SecurityDirectory directory, Stream<User> users) throws IOException {
     SecretFiles.write(directory.getUsersFile(), JsonFiles.format(new UsersFile(users.toList())));
-  }
-
-  private static String hashPassword(String password) {
-    try {
-      return HexFormat.of()
-          .formatHex(
-              MessageDigest.getInstance("SHA-256")
-                  .digest(password.getBytes(StandardCharsets.UTF_8)));
-    } catch (NoSuchAlgorithmException e) {
-      throw new IllegalStateException("the Java platform requires SHA-256", e);
-    }
   }
 }

@@ -11,7 +11,7 @@ import org.jspecify.annotations.Nullable;
 /**
  * The JSON status: the node's fields and, beside them, those of the process around it.
  *
- * @param clientAddresses the native listener of each server in this server's cluster file
+ * @param clientAddresses the native listener of each server, from the log or the cluster file
  */
 public record ServerStatus(
     @JsonUnwrapped NodeStatus node,

@@ -20,7 +20,6 @@ import io.meridel.server.status.ServerStatus.TrafficStatus;
 import java.io.UncheckedIOException;
 import java.util.ArrayList;
 import java.util.Comparator;
-import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Locale;
 import java.util.Map;
@@ -40,13 +39,14 @@ public final class StatusCollector {
   private final TrafficCounters traffic;
   private final Supplier<SessionServices> sessions;
   private final @Nullable Tls tls;
-  private final Map<String, String> clientAddresses = new LinkedHashMap<>();
+  private final Supplier<Map<String, String>> clientAddresses;
 
   public StatusCollector(
       LocalConfig config,
       NodeLoop loop,
       IoThreads io,
       TrafficCounters traffic,
+      Supplier<Map<String, String>> clientAddresses,
       @Nullable Tls tls,
       Supplier<SessionServices> sessions) {
     this.config = config;
@@ -55,10 +55,7 @@ public final class StatusCollector {
     this.traffic = traffic;
     this.sessions = sessions;
     this.tls = tls;
-    config
-        .cluster()
-        .getServers()
-        .forEach(server -> clientAddresses.put(server.id(), server.client().toString()));
+    this.clientAddresses = clientAddresses;
   }
 
   /** Completes on a pool thread, so that formatting delays neither the node nor any socket. */
@@ -80,7 +77,7 @@ public final class StatusCollector {
         process,
         collectTraffic(),
         sessions.get().getUsage(),
-        clientAddresses);
+        clientAddresses.get());
   }
 
   public CompletableFuture<String> collectJson() {

@@ -119,10 +119,12 @@ class MaintenanceTest {
         .map(line -> line.path("type").asText())
         .contains("Batch", "Delivered", "Installed", "DrainChanged", "BudgetChanged");
     // Each resend after a timeout leaves another copy of the one message.
-    long copyCount =
-        records.stream().filter(line -> line.path("type").asText().equals("Batch")).count();
+    List<JsonNode> batches =
+        records.stream().filter(line -> line.path("type").asText().equals("Batch")).toList();
+    long copyCount = batches.stream().filter(line -> line.path("controlRecords").isEmpty()).count();
     assertThat(Operator.execute(0, "log verify " + directory))
-        .contains(copyCount + " intact batches with " + copyCount + " message copies", "no damage");
+        .contains(
+            batches.size() + " intact batches with " + copyCount + " message copies", "no damage");
     List<JsonNode> views =
         Operator.parseLines(
             Operator.execute(

@@ -20,16 +20,23 @@ import io.meridel.wire.client.ClusterTrust;
 import java.io.IOException;
 import java.net.URI;
 import java.nio.charset.StandardCharsets;
+import java.nio.file.Path;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.function.Consumer;
+import org.eclipse.paho.client.mqttv3.IMqttDeliveryToken;
+import org.eclipse.paho.client.mqttv3.MqttAsyncClient;
+import org.eclipse.paho.client.mqttv3.MqttConnectOptions;
+import org.eclipse.paho.client.mqttv3.MqttException;
+import org.eclipse.paho.client.mqttv3.persist.MemoryPersistence;
+import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.extension.RegisterExtension;
 
-/** The removal of a user, as a stock MQTT client sees it over TLS and secure WebSocket. */
+/** Changes to a user, as stock MQTT clients see them over TLS and secure WebSocket. */
 @Tag("long")
 class RevocationTest {
   private static final int WILL_DELAY_SECONDS = 6;
@@ -37,8 +44,8 @@ class RevocationTest {
   @RegisterExtension final ProcessCluster harness = new ProcessCluster();
   private LocalCluster cluster;
 
-  @Test
-  void removalClosesConnectionsAndDropsWills() throws IOException {
+  @BeforeEach
+  void startCluster() throws IOException {
     cluster =
         harness.start(
             new ClusterSpec(
@@ -50,6 +57,40 @@ class RevocationTest {
                 List.of(),
                 Map.of(),
                 true));
+  }
+
+  @Test
+  void pahoStoresAForbiddenHoldAndItsReleaseInOrderOnceItIsPermitted() throws MqttException {
+    setPermissions("--publish track/release --subscribe #");
+    Credentials app = readCredentials("app");
+    MqttConnectOptions options = new MqttConnectOptions();
+    options.setSocketFactory(app.createSslContext().getSocketFactory());
+    options.setUserName(app.user());
+    options.setPassword(app.password().toCharArray());
+    options.setCleanSession(false);
+    options.setAutomaticReconnect(true);
+    List<String> events = new CopyOnWriteArrayList<>();
+    String uri = "ssl://" + cluster.describeServer("site1-1").mqtt();
+    try (MqttAsyncClient paho = new MqttAsyncClient(uri, "paho", new MemoryPersistence())) {
+      paho.connect(options).waitForCompletion();
+      paho.subscribe("track/#", 1, (topic, _) -> events.add(topic)).waitForCompletion();
+      IMqttDeliveryToken hold = paho.publish("track/hold", new byte[1], 2, false);
+      waitUntil("the connection ends", () -> !paho.isConnected());
+      waitUntil("Paho has connected again", paho::isConnected);
+      IMqttDeliveryToken release = paho.publish("track/release", new byte[1], 2, false);
+      paho.subscribe("other", 1).waitForCompletion();
+      assertThat(List.of(hold, release))
+          .noneMatch(token -> token.isComplete() && token.getException() == null);
+
+      setPermissions("--publish track/# --subscribe #");
+      waitUntil("the release is delivered", () -> events.contains("track/release"));
+      assertThat(events).containsExactly("track/hold", "track/release");
+      paho.disconnect(0).waitForCompletion();
+    }
+  }
+
+  @Test
+  void removalClosesConnectionsAndDropsWills() {
     Credentials app = readCredentials("app");
     List<String> wills = new CopyOnWriteArrayList<>();
     harness
@@ -114,9 +155,22 @@ class RevocationTest {
     return client;
   }
 
+  private void setPermissions(String options) {
+    new Operator(cluster)
+        .run(
+            "site1-1",
+            "user set-permissions app "
+                + options
+                + " --credentials "
+                + getCredentialsFile("admin"));
+  }
+
   private Credentials readCredentials(String user) {
-    SecurityDirectory security =
-        new SecurityDirectory(cluster.getDirectory().root().resolve("security"));
-    return JsonFiles.read(security.getCredentialsFile(user), Credentials.class);
+    return JsonFiles.read(getCredentialsFile(user), Credentials.class);
+  }
+
+  private Path getCredentialsFile(String user) {
+    return new SecurityDirectory(cluster.getDirectory().root().resolve("security"))
+        .getCredentialsFile(user);
   }
 }

@@ -63,6 +63,6 @@ class BudgetChangeScenarioTest {
   }
 
   private static void changeBudget(SimulatedServer server, long budgetBytes) {
-    server.getNode().getAdministration().changeBudget(budgetBytes, () -> {});
+    server.getNode().getAdministration().budget.changeBudget(budgetBytes, () -> {});
   }
 }

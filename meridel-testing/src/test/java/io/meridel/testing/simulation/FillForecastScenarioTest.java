@@ -47,7 +47,7 @@ class FillForecastScenarioTest {
       scenario.getServer("site1-3").kill();
     }
     if (cause == Cause.SMALLER_PEER) {
-      server.getNode().getAdministration().changeBudget(2 * BUDGET_BYTES, () -> {});
+      server.getNode().getAdministration().budget.changeBudget(2 * BUDGET_BYTES, () -> {});
     }
     scenario.runFor(5 * SECOND);
     SimulatedClient client = scenario.startTraffic(server, 50, 1, 4000);
