@@ -166,7 +166,7 @@ public final class ProgressExchange {
     boolean leaderReportDue = isReportToLeaderDue(load);
     for (Peer peer : links.getLivePeers()) {
       boolean due =
-          !peer.getState().ready()
+          (peer.getState().established() && !peer.getState().ready())
               || (peer.isLocal()
                   && peer.isLeader()
                   && (leaderReportDue || !election.isLedBy(peer)));

@@ -10,13 +10,11 @@ import java.util.List;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Slow processors, floods of sends and crowds of clients that fail over together. Once all faults
- * have ended, the cluster must recover while its usual traffic continues.
+ * Slow processors, floods of sends and crowds of clients that fail over together.
  */
 final class OverloadFaults {
   private static final int CROWD_SIZE = 40;
-  private static final int PAYLOAD_BYTES = 300;
-  private static final long RECOVERY_TIMEOUT_MICROS = 10 * SECOND;
+  static final int PAYLOAD_BYTES = 300;
 
   private enum Kind {
     SLOW_CPU,
@@ -52,56 +50,6 @@ final class OverloadFaults {
           Kind kind = Settings.choose(environment.random(), Kind.values());
           faults.inject(kind, () -> begin(kind));
         });
-  }
-
-  /** Waits for a second with one view, one leader in each site, no refusal and no late message. */
-  void checkRecovery() {
-    long startMicros = simulation.getNowMicros();
-    long timeoutMicros = RECOVERY_TIMEOUT_MICROS + computeTransferMicros();
-    for (String problem = observeSecond(); problem != null; problem = observeSecond()) {
-      if (simulation.getNowMicros() - startMicros > timeoutMicros) {
-        throw new AssertionError("no recovery in " + timeoutMicros / SECOND + " s: " + problem);
-      }
-    }
-    environment.counters().increment("recoveries from overload");
-  }
-
-  /** Returns the time in which a link carries, and a disk reads, all that has been sent. */
-  private long computeTransferMicros() {
-    Settings settings = simulation.getSettings();
-    long pendingCount =
-        simulation.getClients().stream().mapToLong(SimulatedClient::getPendingCount).sum();
-    long byteCount = environment.counters().get("batch bytes") + pendingCount * PAYLOAD_BYTES;
-    long readCount = byteCount > settings.cacheBytes ? environment.counters().get("batches") : 0;
-    return byteCount * SECOND / settings.bytesPerSecond
-        + readCount * settings.maxDiskLatencyMicros / 2;
-  }
-
-  private @Nullable String observeSecond() {
-    long refusedCount = environment.counters().get("messages refused");
-    long dueCount =
-        simulation.getClients().stream().mapToLong(SimulatedClient::getUnrefusedCount).sum();
-    simulation.runFor(SECOND);
-    List<NodeStatus> statuses =
-        simulation.getServers().stream().map(SimulatedServer::getStatus).toList();
-    List<String> leaders =
-        statuses.stream()
-            .filter(status -> status.roles().contains("leader"))
-            .map(NodeStatus::id)
-            .toList();
-    if (leaders.size() != simulation.getSettings().siteSizes.size()) {
-      return "the leaders are " + leaders;
-    }
-    if (environment.counters().get("messages refused") > refusedCount) {
-      return "sends are refused";
-    }
-    for (NodeStatus status : statuses) {
-      if (status.deliveredCount() < dueCount) {
-        return "%s has delivered %d of %d messages"
-            .formatted(status.id(), status.deliveredCount(), dueCount);
-      }
-    }
-    return FinalChecks.findViewDisagreement(simulation.getServers());
   }
 
   private Runnable begin(Kind kind) {

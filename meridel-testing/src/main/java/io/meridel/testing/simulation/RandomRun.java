@@ -15,8 +15,12 @@ import org.jspecify.annotations.Nullable;
 public final class RandomRun {
   private static final long SMALL_BUDGET_BYTES = 2 << 20;
 
+  /** A run with overload costs several others, so only these seeds of the basic mix have it. */
+  private static final int OVERLOAD_SEED_INTERVAL = 4;
+
   /** What a run has besides the network and process faults. */
   public enum Mix {
+    /** Every fourth seed is that of {@link #OVERLOAD}. Each seed must recover under traffic. */
     BASIC,
     /** The budgets are small, the traffic exceeds them, and disks go bad. */
     DISK_FAULTS,
@@ -43,7 +47,7 @@ public final class RandomRun {
   public RandomRun(long seed, Set<Rule> disabledRules, Trace.Level traceLevel, Mix mix) {
     SplittableRandom random = new SplittableRandom(seed);
     this.seed = seed;
-    this.mix = mix;
+    this.mix = mix == Mix.BASIC && seed % OVERLOAD_SEED_INTERVAL == 0 ? Mix.OVERLOAD : mix;
     this.settings = Settings.draw(random);
     settings.changesRoster = mix == Mix.OPERATIONS;
     if (mix == Mix.DISK_FAULTS || mix == Mix.FULL_LOGS || mix == Mix.WIPES) {
@@ -51,7 +55,7 @@ public final class RandomRun {
       settings.compression = Compression.NONE;
       settings.bytesPerSecond = Math.max(settings.bytesPerSecond, 2 * SMALL_BUDGET_BYTES);
     }
-    if (mix == Mix.OVERLOAD) {
+    if (this.mix == Mix.OVERLOAD) {
       settings.cpuModel = CpuModel.CALIBRATED.multiplyCosts(Settings.choose(random, 1, 2, 5));
     }
     settings.disabledRules = disabledRules;
@@ -117,9 +121,8 @@ public final class RandomRun {
     RandomWorkload workload = new RandomWorkload(simulation, faults);
     workload.start();
     faults.start();
-    OverloadFaults overload = mix == Mix.OVERLOAD ? new OverloadFaults(simulation, faults) : null;
-    if (overload != null) {
-      overload.start();
+    if (mix == Mix.OVERLOAD) {
+      new OverloadFaults(simulation, faults).start();
     }
     RandomOperations operations = settings.changesRoster ? new RandomOperations(simulation) : null;
     if (settings.trimsHistory) {
@@ -139,8 +142,8 @@ public final class RandomRun {
       simulation.runFor(environment.drawBetween(2 * SECOND, 6 * SECOND));
     }
     faults.stop();
-    if (overload != null) {
-      overload.checkRecovery();
+    if (mix == Mix.BASIC || mix == Mix.OVERLOAD) {
+      new RecoveryCheck(simulation).run();
     }
     simulation.runFor(Settings.choose(environment.random(), 0L, SECOND));
     workload.stop();

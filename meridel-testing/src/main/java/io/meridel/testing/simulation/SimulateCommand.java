@@ -94,7 +94,7 @@ public final class SimulateCommand implements Callable<Integer> {
 
   @Option(
       names = "--overload",
-      description = "Charge CPU time, add slow CPUs, floods and crowds, and require recovery.")
+      description = "Charge CPU time and add slow CPUs, floods and crowds in every seed, not every fourth.")
   boolean overload;
 
   @Option(names = "--retained", description = "Publish retained messages, and check the state.")
