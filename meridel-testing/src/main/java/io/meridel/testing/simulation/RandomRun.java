@@ -143,6 +143,7 @@ public final class RandomRun {
     }
     faults.stop();
     if (mix == Mix.BASIC || mix == Mix.OVERLOAD) {
+      workload.stopFaults();
       new RecoveryCheck(simulation).run();
     }
     simulation.runFor(Settings.choose(environment.random(), 0L, SECOND));

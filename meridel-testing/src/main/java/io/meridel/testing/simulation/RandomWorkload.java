@@ -17,6 +17,7 @@ final class RandomWorkload {
   private final RandomGenerator random;
   private final RandomFaults faults;
   private final List<Runnable> stopActions = new ArrayList<>();
+  private boolean losingAcknowledgements = true;
   private boolean running = true;
 
   RandomWorkload(Simulation simulation, RandomFaults faults) {
@@ -51,6 +52,11 @@ final class RandomWorkload {
             simulation.getOracle().checkStatus(server);
           }
         });
+  }
+
+  /** Ends the loss of acknowledgements, each of which makes a client resend all later runs. */
+  void stopFaults() {
+    losingAcknowledgements = false;
   }
 
   void stop() {
@@ -102,7 +108,7 @@ final class RandomWorkload {
       return true;
     }
     faults.onAcknowledgement(stored);
-    boolean lost = environment.drawChance(lossProbability);
+    boolean lost = losingAcknowledgements && environment.drawChance(lossProbability);
     if (lost && random.nextBoolean()) {
       simulation.schedule(0, () -> client.moveTo(drawServer()));
     }
