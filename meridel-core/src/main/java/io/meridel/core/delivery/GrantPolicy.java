@@ -137,6 +137,7 @@ public final class GrantPolicy {
         usedRate += streamGrant.getUsedRate();
       }
     }
+    window.setViewSize(view.getMembers().size());
     window.update(
         context.getNow(),
         deliveredWork,

@@ -16,8 +16,13 @@ final class GrantWindow {
   private static final long MIN_TARGET_LAG_MICROS = 40 * MILLISECOND;
   private static final long MAX_BASELINE_LAG_MICROS = 300 * MILLISECOND;
 
-  /** The view's grant moves in steps that grow with the feedback delay, and each step queues. */
-  private static final double TARGET_LAG_PER_FEEDBACK_DELAY = 1.0 / 6;
+  /**
+   * The view's grant is the lowest of its members', so the highest of their noisy lags sets it. Each
+   * doubling of the members above {@link #SMALL_VIEW_SIZE} therefore adds this to the target.
+   */
+  private static final long TARGET_LAG_PER_DOUBLING_MICROS = 45 * MILLISECOND;
+
+  private static final int SMALL_VIEW_SIZE = 8;
 
   /** The baseline rises faster than it falls, and so settles near the peaks of the lag. */
   private static final double BASELINE_RISE_SECONDS = 0.3;
@@ -40,6 +45,7 @@ final class GrantWindow {
 
   private double windowWork = INITIAL_WORK;
   private double baselineLagMicros;
+  private double targetMicros = MIN_TARGET_LAG_MICROS;
   private long updatedAt;
 
   /**
@@ -66,8 +72,6 @@ final class GrantWindow {
       long feedbackMicros,
       boolean limiting) {
     double processedWork = updateQueue(now, deliveredWork, lagMicros);
-    double targetMicros =
-        Math.max(MIN_TARGET_LAG_MICROS, TARGET_LAG_PER_FEEDBACK_DELAY * feedbackMicros);
     double gain =
         controller.computeGain(
             now, lagMicros - baselineLagMicros, targetMicros, (double) feedbackMicros);
@@ -86,6 +90,12 @@ final class GrantWindow {
         Math.min(
             Math.max(0, windowWork - queuedWork),
             Math.max(-windowWork, leadWork - deliveredWork) + stepWork);
+  }
+
+  void setViewSize(int memberCount) {
+    double doublingCount = Math.log((double) memberCount / SMALL_VIEW_SIZE) / Math.log(2);
+    targetMicros =
+        MIN_TARGET_LAG_MICROS + TARGET_LAG_PER_DOUBLING_MICROS * Math.max(0, doublingCount);
   }
 
   /** Returns how far the grant may run ahead of delivery. */
