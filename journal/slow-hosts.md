@@ -43,7 +43,7 @@ The first four changes were measured together, and did not make the first 30 s p
 ## A cold start
 
 Three cold servers that are offered 200,000 msg/s had a p99 of 2 s. The compiler's first stall cut the limit, and it then grew by 10% in each
-250 ms with an empty queue. Slow start now returns once the queue stays empty, and a single site uses no propagation delay. The ramp from 8 to 70 MB/s fell from 2.2 to 0.6 s.
+250 ms with an empty queue. Slow start now returns once the queue stays empty, and a single site uses no propagation delay. The ramp from 8 to 70 MB/s fell from 2.0 to 0.4 s.
 
 The rest is not admission, at least on 12 cores, where a build without it did no better. Two alternating runs each:
 

@@ -17,8 +17,8 @@ final class GrantWindow {
   private static final long MAX_BASELINE_LAG_MICROS = 300 * MILLISECOND;
 
   /**
-   * The view's grant is the lowest of its members', so the highest of their noisy lags sets it. Each
-   * doubling of the members above {@link #SMALL_VIEW_SIZE} therefore adds this to the target.
+   * The view's grant is the lowest of its members', so the highest of their noisy lags sets it.
+   * Each doubling of the members above {@link #SMALL_VIEW_SIZE} therefore adds this to the target.
    */
   private static final long TARGET_LAG_PER_DOUBLING_MICROS = 45 * MILLISECOND;
 

@@ -3,15 +3,11 @@ package io.meridel.testing.simulation;
 import static io.meridel.testing.simulation.EventQueue.MILLISECOND;
 import static io.meridel.testing.simulation.EventQueue.SECOND;
 
-import io.meridel.core.NodeStatus;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.List;
-import org.jspecify.annotations.Nullable;
 
-/**
- * Slow processors, floods of sends and crowds of clients that fail over together.
- */
+/** Slow processors, floods of sends and crowds of clients that fail over together. */
 final class OverloadFaults {
   private static final int CROWD_SIZE = 40;
   static final int PAYLOAD_BYTES = 300;

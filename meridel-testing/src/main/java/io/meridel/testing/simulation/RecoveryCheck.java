@@ -1,11 +1,8 @@
 package io.meridel.testing.simulation;
 
-import static io.meridel.testing.simulation.EventQueue.MILLISECOND;
 import static io.meridel.testing.simulation.EventQueue.SECOND;
 
 import io.meridel.core.NodeStatus;
-import java.util.ArrayList;
-import java.util.Collections;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 
@@ -38,7 +35,8 @@ final class RecoveryCheck {
     Settings settings = simulation.getSettings();
     long pendingCount =
         simulation.getClients().stream().mapToLong(SimulatedClient::getPendingCount).sum();
-    long byteCount = environment.counters().get("batch bytes") + pendingCount * OverloadFaults.PAYLOAD_BYTES;
+    long byteCount =
+        environment.counters().get("batch bytes") + pendingCount * OverloadFaults.PAYLOAD_BYTES;
     long readCount = byteCount > settings.cacheBytes ? environment.counters().get("batches") : 0;
     return byteCount * SECOND / settings.bytesPerSecond
         + readCount * settings.maxDiskLatencyMicros / 2;
@@ -70,5 +68,4 @@ final class RecoveryCheck {
     }
     return FinalChecks.findViewDisagreement(simulation.getServers());
   }
-
 }

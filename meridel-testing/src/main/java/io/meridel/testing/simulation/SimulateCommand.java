@@ -94,7 +94,8 @@ public final class SimulateCommand implements Callable<Integer> {
 
   @Option(
       names = "--overload",
-      description = "Charge CPU time and add slow CPUs, floods and crowds in every seed, not every fourth.")
+      description =
+          "Charge CPU time and add slow CPUs, floods and crowds in every seed, not every fourth.")
   boolean overload;
 
   @Option(names = "--retained", description = "Publish retained messages, and check the state.")
