@@ -7,7 +7,6 @@ import io.meridel.server.config.ClusterConfig;
 import io.meridel.server.config.ConfigException;
 import io.meridel.server.config.SecurityConfig;
 import io.meridel.server.config.ServerConfig;
-import io.meridel.server.config.Settings;
 import io.meridel.server.config.SiteConfig;
 import io.meridel.server.security.SecurityDirectory;
 import io.meridel.server.security.SecuritySetup;
@@ -87,8 +86,9 @@ public final class InitCommand implements Callable<Integer> {
   @Option(
       names = "--log-budget",
       paramLabel = "SIZE",
-      description = "The limit of each data directory. Default: 64GiB.")
-  private ByteSize logBudget = Settings.DEFAULTS.logBudget();
+      description =
+          "The limit of each data directory. Default: 64GiB, and at most 3/4 of its file system.")
+  private @Nullable ByteSize logBudget;
 
   @Option(
       names = "--insecure",
@@ -135,7 +135,7 @@ public final class InitCommand implements Callable<Integer> {
         ClusterConfig.VERSION,
         clusterId != null ? clusterId : "meridel-" + Ids.format(Ids.generate(new SecureRandom())),
         insecure ? new SecurityConfig(null, true) : new SecurityConfig(SECURITY_DIRECTORY, null),
-        Map.of("logBudget", logBudget.toString()),
+        logBudget == null ? Map.of() : Map.of("logBudget", logBudget.toString()),
         sites);
   }
 

@@ -75,8 +75,10 @@ public record ClusterConfig(
     for (SiteConfig site : sites) {
       for (ServerConfig server : site.servers()) {
         if (server.id().equals(serverId)) {
-          Settings effective =
-              Settings.DEFAULTS.override(ClusterRules.merge(settings, server.settings()));
+          long diskBytes = LocalConfig.readDiskBytes(baseDirectory.resolve(server.dataDir()));
+          Map<String, Object> overrides = ClusterRules.merge(settings, server.settings());
+          overrides.putIfAbsent("logBudget", Settings.computeDefaultBudget(diskBytes).toString());
+          Settings effective = Settings.DEFAULTS.override(overrides);
           return new LocalConfig(this, site, server, effective, baseDirectory);
         }
       }

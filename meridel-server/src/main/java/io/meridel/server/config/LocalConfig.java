@@ -33,21 +33,24 @@ public record LocalConfig(
    * the log budget exceeds it.
    */
   public long checkDiskBytes() {
-    Path directory = getDataDirectory().toAbsolutePath();
-    while (!Files.exists(directory)) {
-      directory = Objects.requireNonNull(directory.getParent());
-    }
-    long diskBytes = directory.toFile().getTotalSpace();
-    if (diskBytes == 0) {
-      // The file system does not report a size.
-      return Long.MAX_VALUE;
-    }
+    Path directory = getDataDirectory();
+    long diskBytes = readDiskBytes(directory);
     if (settings.logBudget().bytes() > diskBytes) {
       throw new ConfigException(
           "logBudget %s of %s exceeds the %d MiB of the file system at %s; lower it in the cluster file"
               .formatted(settings.logBudget(), server.id(), diskBytes >> 20, directory));
     }
     return diskBytes;
+  }
+
+  /** {@code path} need not exist. A file system that reports no size counts as unlimited. */
+  static long readDiskBytes(Path path) {
+    Path existing = path.toAbsolutePath();
+    while (!Files.exists(existing)) {
+      existing = Objects.requireNonNull(existing.getParent());
+    }
+    long diskBytes = existing.toFile().getTotalSpace();
+    return diskBytes == 0 ? Long.MAX_VALUE : diskBytes;
   }
 
   /** Returns null if the cluster runs without TLS and authentication. */

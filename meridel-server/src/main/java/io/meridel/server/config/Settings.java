@@ -75,6 +75,14 @@ public record Settings(
     }
   }
 
+  /**
+   * Returns the default log budget, or three quarters of a file system that is too small for it.
+   */
+  static ByteSize computeDefaultBudget(long diskBytes) {
+    long mebibytes = Math.clamp((diskBytes >> 20) / 4 * 3, 64, DEFAULTS.logBudget.bytes() >> 20);
+    return new ByteSize(mebibytes << 20);
+  }
+
   /** Returns these settings with the values of {@code overrides}, as a cluster file spells them. */
   public Settings override(Map<String, Object> overrides) {
     return overrides.isEmpty() ? this : JsonFiles.override(this, overrides, Settings.class);

@@ -45,6 +45,14 @@ class ClusterConfigTest {
   }
 
   @Test
+  void budgetAboveTheFileSystemIsRefusedAndIsNeverTheDefault() throws IOException {
+    LocalConfig config = LocalConfig.read(writeFile(VALID.replace("1.5GiB", "1000PiB")), "a");
+    assertThatThrownBy(config::checkDiskBytes).hasMessageContainingAll("1000PiB", "file system");
+    assertThat(Settings.computeDefaultBudget(8L << 30)).isEqualTo(ByteSize.parse("6GiB"));
+    assertThat(Settings.computeDefaultBudget(Long.MAX_VALUE)).isEqualTo(ByteSize.parse("64GiB"));
+  }
+
+  @Test
   void readsWhatItWritesAndWhatEditorsSave() throws IOException {
     ClusterConfig expected = ClusterConfig.read(writeFile(VALID));
     assertThat(ClusterConfig.read(writeFile("\uFEFF\r\n" + VALID.replace("\n", "\r\n"))))
