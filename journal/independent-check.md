@@ -137,3 +137,4 @@ The following runs came after those changes. The others than the first took 5 mi
 | 1325008311 | Shared, then 12 of its own | `P6` failed in 1 of 246 intervals, with 1,013 ms. The same code and seed passed on cores of its own, with 333,523 messages and a worst p99 of 404 ms. The first run's records were not kept, so starved processors are the likely cause and not a proven one. |
 | 943929825 | 12 of its own | The worst p99 was 381 ms. `SESSIONS` failed for one CONNECT that arrived as a split healed, during a merge of 5.7 s with full logs. The recorder was at fault: its HiveMQ clients waited 5 s for CONNACK, and a server refuses a session that it cannot resume after exactly 5 s. They now wait 7 s, like its other MQTT client. |
 | 943929825 | 12 of its own, while the other 20 had a load of 150 | `P6` failed in 8 of 226 intervals, with up to 1,899 ms, and the examples are all from the first 20 s. The view had lost members before any fault, and the fault command took 4 s instead of 2.5 s. The cores share their disk with the others, so they are not quiet enough for `P6`. |
+| 943929825 | 12 of its own, on later code | All 31 checks passed, with 333,667 messages and a worst p99 of 429 ms. |
