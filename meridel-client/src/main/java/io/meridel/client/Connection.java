@@ -226,6 +226,9 @@ final class Connection {
       List<ByteBuffer> sections,
       List<ByteBuffer> buffers) {
     ProducerState.Run<PendingRun> run = transmission.run();
+    if (transmission.continuesProducer()) {
+      buffers.add(encodeFrame(new ClientFrame.ContinueProducer(transmission.session()), 0));
+    }
     ClientFrame fields =
         named
             ? new ClientFrame.PublishNamed(

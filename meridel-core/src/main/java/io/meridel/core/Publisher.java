@@ -53,6 +53,14 @@ public interface Publisher {
      */
     default void onWaiting(int windowBytes) {}
 
+    /**
+     * Returns whether the client states that the token of the session's first run covers the
+     * producer's previous message. No server can verify that while the message is unreachable.
+     */
+    default boolean isPredecessorInToken() {
+      return false;
+    }
+
     /** Returns how long a run waits for admission before it is refused as overloaded. */
     default long getAdmissionTimeoutMicros() {
       return 2_000_000;

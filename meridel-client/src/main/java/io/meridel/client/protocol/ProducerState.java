@@ -55,6 +55,7 @@ public final class ProducerState<T> {
 
   private long nextSequence;
   private Frontier lastAcknowledgedToken = Frontier.EMPTY;
+  private long lastAcknowledgedSequence = -1;
   private @Nullable Refusal refusal;
   private int refusingServerCount;
 
@@ -129,7 +130,8 @@ public final class ProducerState<T> {
             session,
             unsent.removeFirst(),
             run.token().join(lastAcknowledgedToken),
-            getHistory(run));
+            getHistory(run),
+            !sessionAcknowledged && run.firstSequence() == lastAcknowledgedSequence + 1);
     inFlight.addLast(transmission);
     inFlightBytes += run.blockBytes();
     return transmission;
@@ -166,6 +168,7 @@ public final class ProducerState<T> {
         stored
             .dependencies()
             .advance(stored.stream(), stored.streamSequence() + stored.count() - 1);
+    lastAcknowledgedSequence = oldest.run().getLastSequence();
     context.replace(oldest.token(), lastAcknowledgedToken);
     listener.onStored(oldest.run(), stored);
   }
@@ -325,8 +328,13 @@ public final class ProducerState<T> {
     }
   }
 
-  /** The fields of one {@code ClientFrame.Publish}. */
-  public record Transmission<T>(long session, Run<T> run, Frontier token, SendHistory history) {}
+  /**
+   * The fields of one {@code ClientFrame.Publish}.
+   *
+   * @param continuesProducer whether the run starts its session, and {@code token} covers the
+   *     producer's previous message
+   */
+  public record Transmission<T>(long session, Run<T> run, Frontier token, SendHistory history, boolean continuesProducer) {}
 
   /** A reason code such as {@code budget_full}, and a description. */
   public record Refusal(String reason, String detail) {

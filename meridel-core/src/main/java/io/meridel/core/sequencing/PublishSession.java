@@ -43,6 +43,7 @@ final class PublishSession implements Publisher {
   private final Context context;
   private final Admission admission;
   private final ProducerId producer;
+  private final boolean predecessorInToken;
   private final Listener listener;
   private final ArrayDeque<Entry> submitted = new ArrayDeque<>();
   private final ArrayDeque<Entry> queued = new ArrayDeque<>();
@@ -69,12 +70,14 @@ final class PublishSession implements Publisher {
       Context context,
       Admission admission,
       ProducerId producer,
+      boolean predecessorInToken,
       Listener listener) {
     this.publishing = publishing;
     this.router = router;
     this.context = context;
     this.admission = admission;
     this.producer = producer;
+    this.predecessorInToken = predecessorInToken;
     this.listener = listener;
   }
 
@@ -265,7 +268,7 @@ final class PublishSession implements Publisher {
       return true;
     }
     boolean skipsNumbers =
-        admission.isShareable(entry.token()) && hasProducerGap() && admission.hasWholeHistory();
+        admission.isShareable(entry.token()) && hasProducerGap() && admission.hasWholeHistory() && admission.isLinkedToAllSites();
     if (!skipsNumbers && !publishing.getHeldRouter().isAtLimit()) {
       return submitHeld(entry);
     }
@@ -299,7 +302,8 @@ final class PublishSession implements Publisher {
             submissions,
             admission.getDependencies(token.subtract(missing)),
             missing,
-            producerGap && lastStoredToken.isEmpty());
+            // A token that lacks nothing disproves the client's statement.
+            producerGap && lastStoredToken.isEmpty() && (!predecessorInToken || missing.isEmpty()));
     boolean startsHolding = !holding;
     heldToken = heldToken.join(startsHolding ? missing : missing.subtract(lastStoredToken));
     holding = true;

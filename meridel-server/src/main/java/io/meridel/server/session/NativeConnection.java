@@ -33,6 +33,7 @@ public final class NativeConnection extends SimpleChannelInboundHandler<ByteBuf>
   private @Nullable Session session;
   private @Nullable PublishSession publishSession;
   private long sessionNumber;
+  private long continuingSessionNumber;
   private boolean named;
   private boolean pacedByClient;
 
@@ -83,6 +84,8 @@ public final class NativeConnection extends SimpleChannelInboundHandler<ByteBuf>
               publish.token(),
               publish.block());
       updateBackpressure();
+    } else if (frame instanceof ClientFrame.ContinueProducer continuation) {
+      continuingSessionNumber = continuation.session();
     } else if (frame instanceof ClientFrame.Ping) {
       client.recordRequest();
       client.runAfterNodeCycle(() -> output.send(new ServerFrame.Pong()));
@@ -228,6 +231,11 @@ public final class NativeConnection extends SimpleChannelInboundHandler<ByteBuf>
 
   /** A closed session reports nothing, so every outcome belongs to {@code sessionNumber}. */
   private final class OutcomeWriter implements PublishSession.Listener {
+    @Override
+    public boolean isPredecessorInToken() {
+      return sessionNumber == continuingSessionNumber;
+    }
+
     @Override
     public boolean isPacedByClient() {
       return pacedByClient;

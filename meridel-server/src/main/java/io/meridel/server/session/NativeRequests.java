@@ -139,6 +139,7 @@ final class NativeRequests {
       case ClientFrame.Hello _,
           ClientFrame.Ping _,
           ClientFrame.Publish _,
+          ClientFrame.ContinueProducer _,
           ClientFrame.PublishNamed _ ->
           throw new MalformedDataException(
               "unexpected " + frame.getClass().getSimpleName() + " frame after the handshake");

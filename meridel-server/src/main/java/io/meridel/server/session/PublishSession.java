@@ -34,6 +34,7 @@ public final class PublishSession {
 
   private final SessionServices services;
   private final boolean pacedByClient;
+  private final boolean predecessorInToken;
   private final NodeLoop loop;
   private final Executor executor;
   private final ProducerId producer;
@@ -63,6 +64,11 @@ public final class PublishSession {
       return false;
     }
 
+    /** See {@link Publisher.Listener#isPredecessorInToken}. */
+    default boolean isPredecessorInToken() {
+      return false;
+    }
+
     /** See {@link Publisher.Listener#onWaiting}. Called only if {@link #isPacedByClient}. */
     default void onWaiting(int windowBytes) {}
   }
@@ -78,6 +84,7 @@ public final class PublishSession {
     this.producer = producer;
     this.listener = listener;
     this.pacedByClient = listener.isPacedByClient();
+    this.predecessorInToken = listener.isPredecessorInToken();
     loop.execute(() -> publisher = loop.getNode().openPublisher(producer, new OutcomeForwarder()));
   }
 
@@ -253,6 +260,11 @@ public final class PublishSession {
     @Override
     public void onWaiting(int newWindowBytes) {
       Tasks.post(executor, () -> handleWaiting(newWindowBytes));
+    }
+
+    @Override
+    public boolean isPredecessorInToken() {
+      return predecessorInToken;
     }
 
     @Override

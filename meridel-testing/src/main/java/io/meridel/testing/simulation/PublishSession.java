@@ -29,6 +29,7 @@ final class PublishSession implements Publisher.Listener {
   private final IntConsumer waitingHandler;
   private @Nullable Publisher publisher;
   private long sessionId;
+  private boolean predecessorInToken;
   private boolean closed;
 
   PublishSession(
@@ -49,6 +50,7 @@ final class PublishSession implements Publisher.Listener {
 
   void transmit(ProducerState.Transmission<List<SentMessage>> transmission, boolean named) {
     sessionId = transmission.session();
+    predecessorInToken |= transmission.continuesProducer();
     ProducerState.Run<List<SentMessage>> run = transmission.run();
     MessageBlockBuilder builder = new MessageBlockBuilder();
     run.messages().forEach(message -> message.appendTo(builder));
@@ -108,6 +110,11 @@ final class PublishSession implements Publisher.Listener {
   public void onRefused(long firstSequence, RefusalReason reason) {
     sendToClient(
         () -> refusedHandler.accept(new ServerFrame.Refused(sessionId, firstSequence, reason)));
+  }
+
+  @Override
+  public boolean isPredecessorInToken() {
+    return predecessorInToken;
   }
 
   @Override

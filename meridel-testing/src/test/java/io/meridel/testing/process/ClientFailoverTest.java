@@ -65,6 +65,28 @@ class ClientFailoverTest {
   }
 
   @Test
+  void producersThatFailOverAcrossASplitShareSideStreams() throws IOException {
+    LocalCluster cluster = harness.start(2, 2);
+    List<String> received = harness.collectPayloads("site2-2", "track/+");
+    List<MeridelClient> clients =
+        Stream.generate(() -> harness.connectClient(harness.createClientOptions("site1-1,site2-1").setFailoverTimeout(TIMEOUT)))
+            .limit(8)
+            .toList();
+    cluster.changeNetwork(network -> network.cut("site1", "site2"));
+    clients.forEach(client -> Operator.publishStored(client, "first"));
+    cluster.killServers("site1-1");
+
+    clients.forEach(client -> Operator.publishStored(client, "second"));
+
+    waitUntil("8 messages are held", () -> cluster.fetchStatus("site2-1").path("heldCount").asInt() == 8);
+    assertThat(cluster.fetchStatus("site2-1").path("held")).hasSizeLessThan(clients.size());
+    cluster.changeNetwork(network -> network.healAll());
+    waitUntil("all messages arrive", () -> received.size() == 16);
+    assertThat(received.getFirst()).isEqualTo("first");
+    assertThat(received).filteredOn("second"::equals).hasSize(8);
+  }
+
+  @Test
   void messagesInFlightAtFailedServerAreDeliveredOnce() throws IOException {
     LocalCluster cluster = harness.start(1, 4);
     Workload workload =

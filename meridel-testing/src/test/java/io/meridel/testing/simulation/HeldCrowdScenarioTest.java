@@ -20,8 +20,10 @@ class HeldCrowdScenarioTest {
   enum Cause {
     /** Each is given the token of another message of the next site, in random order. */
     PASSED_TOKENS,
-    /** Each has failed over from the next site, and so needs a side stream of its own. */
-    FAILOVER
+    /** Each has failed over from the next site, with the token of its previous message. */
+    FAILOVER,
+    /** Each has restarted at another site with no token, and so needs a side stream of its own. */
+    RESTART
   }
 
   record Round(long convergenceMicros, long sideStreamCount, int maxCursorSize, long visitCount) {}
@@ -41,6 +43,14 @@ class HeldCrowdScenarioTest {
 
     assertThat(rounds.getLast().visitCount()).isLessThan(rounds.getFirst().visitCount() * 3 / 2);
     absent.start();
+    scenario.finish();
+  }
+
+  @Test
+  void producersThatFailOverShareSideStreams() {
+    Scenario scenario = createScenario(Settings.createUniform(2, 2), 100);
+
+    assertThat(runRound(scenario, Cause.FAILOVER, 100).sideStreamCount()).isLessThanOrEqualTo(2 * 8);
     scenario.finish();
   }
 
@@ -72,11 +82,11 @@ class HeldCrowdScenarioTest {
   }
 
   @Test
-  void cursorsShrinkAfterAFailoverOfManyProducersWithNoFurtherTraffic() {
+  void cursorsShrinkAfterARestartOfManyProducersWithNoFurtherTraffic() {
     Scenario scenario = new Scenario(2, 2);
     Simulation simulation = scenario.simulation;
     Runnable heal = scenario.isolate(simulation.getSite(1));
-    List<SentMessage> held = publishHeld(simulation, Cause.FAILOVER, 30);
+    List<SentMessage> held = publishHeld(simulation, Cause.RESTART, 30);
     heal.run();
     held.forEach(message -> scenario.waitForDelivery(message, simulation.getServers(), 5 * SECOND));
 
@@ -100,7 +110,7 @@ class HeldCrowdScenarioTest {
     Runnable heal = scenario.isolate(simulation.getSite(1));
     scenario.runFor(2 * SECOND);
     long visitsWithoutHeld = countVisitsInOneSecond(simulation);
-    publishHeld(simulation, Cause.FAILOVER, 200);
+    publishHeld(simulation, Cause.RESTART, 200);
     scenario.runFor(12 * SECOND);
 
     assertThat(countVisitsInOneSecond(simulation)).isLessThan(2 * visitsWithoutHeld);
@@ -209,12 +219,14 @@ class HeldCrowdScenarioTest {
         SimulatedServer server = site.get(index % site.size());
         SimulatedClient producer = simulation.addClient(server);
         producer.moveTo(origin);
-        SentMessage message = (cause == Cause.FAILOVER ? producer : tokenSource).publish();
+        SentMessage message = (cause == Cause.PASSED_TOKENS ? tokenSource : producer).publish();
         causes.add(message);
         publications.add(
             () -> {
               if (cause == Cause.PASSED_TOKENS) {
                 producer.observe(message, message.getToken());
+              } else if (cause == Cause.RESTART) {
+                producer.restartWithoutToken(0);
               }
               producer.moveTo(server);
               return producer.publish();

@@ -65,6 +65,13 @@ public sealed interface ClientFrame {
   }
 
   /**
+   * May precede the first run of {@code session}. It states that the run's token includes the token
+   * of the producer's previous message, so a held run needs no side stream of its own.
+   */
+  @Tag(45)
+  record ContinueProducer(long session) implements ClientFrame {}
+
+  /**
    * A run of a named producer, whose messages are duplicates only if their content is the same too.
    * The rules of {@link Publish} apply, and {@link ServerFrame.NamedStored} answers it. At most
    * {@link NamedIds#MIN_RETAINED_DIGESTS} messages lack an outcome.
