@@ -334,7 +334,8 @@ public final class ProducerState<T> {
    * @param continuesProducer whether the run starts its session, and {@code token} covers the
    *     producer's previous message
    */
-  public record Transmission<T>(long session, Run<T> run, Frontier token, SendHistory history, boolean continuesProducer) {}
+  public record Transmission<T>(
+      long session, Run<T> run, Frontier token, SendHistory history, boolean continuesProducer) {}
 
   /** A reason code such as {@code budget_full}, and a description. */
   public record Refusal(String reason, String detail) {

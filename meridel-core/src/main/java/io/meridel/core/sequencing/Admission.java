@@ -161,8 +161,10 @@ public final class Admission {
    * outlasts a cut by some hundred milliseconds, so it alone does not prove that.
    */
   boolean isLinkedToAllSites() {
-    return links.getSiteLinks().stream().filter(Peer::isLive).count() == roster.getSites().size() - 1
-        && links.getLiveSitePeers().stream().filter(Peer::isLive).count() == roster.getSiteMembers(context.getSelf().site()).size() - 1;
+    return links.getSiteLinks().stream().filter(Peer::isLive).count()
+            == roster.getSites().size() - 1
+        && links.getLiveSitePeers().stream().filter(Peer::isLive).count()
+            == roster.getSiteMembers(context.getSelf().site()).size() - 1;
   }
 
   /** Returns whether the journal records before {@code index} are durable. */

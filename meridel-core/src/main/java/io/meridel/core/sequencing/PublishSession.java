@@ -268,7 +268,10 @@ final class PublishSession implements Publisher {
       return true;
     }
     boolean skipsNumbers =
-        admission.isShareable(entry.token()) && hasProducerGap() && admission.hasWholeHistory() && admission.isLinkedToAllSites();
+        admission.isShareable(entry.token())
+            && hasProducerGap()
+            && admission.hasWholeHistory()
+            && admission.isLinkedToAllSites();
     if (!skipsNumbers && !publishing.getHeldRouter().isAtLimit()) {
       return submitHeld(entry);
     }

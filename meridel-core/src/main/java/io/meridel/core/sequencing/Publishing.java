@@ -97,21 +97,35 @@ public final class Publishing {
     this.controlProducer = ProducerId.generateControl(context.getRandom());
     this.controlSession =
         new PublishSession(
-            this, routers.getFirst(), context, admission, controlProducer, false, new ControlListener());
+            this,
+            routers.getFirst(),
+            context,
+            admission,
+            controlProducer,
+            false,
+            new ControlListener());
   }
 
   public Publisher open(ProducerId producer, Publisher.Listener listener) {
-    return admissionControl.openPublisher(listener, outcomes -> openSession(producer, listener.isPredecessorInToken(), outcomes));
+    return admissionControl.openPublisher(
+        listener, outcomes -> openSession(producer, listener.isPredecessorInToken(), outcomes));
   }
 
   public NodeStatus.AdmissionStatus createAdmissionStatus() {
     return admissionControl.createStatus();
   }
 
-  private Publisher openSession(ProducerId producer, boolean predecessorInToken, Publisher.Listener listener) {
+  private Publisher openSession(
+      ProducerId producer, boolean predecessorInToken, Publisher.Listener listener) {
     nextRouterIndex = (nextRouterIndex + 1) % routers.size();
     return new PublishSession(
-        this, routers.get(nextRouterIndex), context, admission, producer, predecessorInToken, listener);
+        this,
+        routers.get(nextRouterIndex),
+        context,
+        admission,
+        producer,
+        predecessorInToken,
+        listener);
   }
 
   /**

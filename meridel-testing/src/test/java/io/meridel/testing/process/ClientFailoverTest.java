@@ -69,7 +69,10 @@ class ClientFailoverTest {
     LocalCluster cluster = harness.start(2, 2);
     List<String> received = harness.collectPayloads("site2-2", "track/+");
     List<MeridelClient> clients =
-        Stream.generate(() -> harness.connectClient(harness.createClientOptions("site1-1,site2-1").setFailoverTimeout(TIMEOUT)))
+        Stream.generate(
+                () ->
+                    harness.connectClient(
+                        harness.createClientOptions("site1-1,site2-1").setFailoverTimeout(TIMEOUT)))
             .limit(8)
             .toList();
     cluster.changeNetwork(network -> network.cut("site1", "site2"));
@@ -78,7 +81,8 @@ class ClientFailoverTest {
 
     clients.forEach(client -> Operator.publishStored(client, "second"));
 
-    waitUntil("8 messages are held", () -> cluster.fetchStatus("site2-1").path("heldCount").asInt() == 8);
+    waitUntil(
+        "8 messages are held", () -> cluster.fetchStatus("site2-1").path("heldCount").asInt() == 8);
     assertThat(cluster.fetchStatus("site2-1").path("held")).hasSizeLessThan(clients.size());
     cluster.changeNetwork(network -> network.healAll());
     waitUntil("all messages arrive", () -> received.size() == 16);

@@ -97,6 +97,8 @@ class HeldProducersRun {
       workload.waitForProgress(String.join(",", sites));
       ProcessCluster.keepFaultFor(Duration.ofSeconds(2));
       merged.end();
+      // The next cut must not catch a message of this window in flight.
+      workload.waitForProgress(String.join(",", sites));
       System.out.printf(
           "  the longest cursor had %d entries, and a new token has %d%n",
           checkers.stream().mapToInt(OrderChecker::takeMaxCursorSize).max().orElseThrow(),

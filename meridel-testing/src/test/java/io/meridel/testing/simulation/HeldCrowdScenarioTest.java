@@ -50,7 +50,8 @@ class HeldCrowdScenarioTest {
   void producersThatFailOverShareSideStreams() {
     Scenario scenario = createScenario(Settings.createUniform(2, 2), 100);
 
-    assertThat(runRound(scenario, Cause.FAILOVER, 100).sideStreamCount()).isLessThanOrEqualTo(2 * 8);
+    assertThat(runRound(scenario, Cause.FAILOVER, 100).sideStreamCount())
+        .isLessThanOrEqualTo(2 * 8);
     scenario.finish();
   }
 
