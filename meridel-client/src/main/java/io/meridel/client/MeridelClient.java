@@ -142,7 +142,8 @@ public final class MeridelClient implements AutoCloseable {
 
   /**
    * Returns the retained messages that match any of {@code filters}, or all if there is none. The
-   * state covers what the server's component has acknowledged, except messages that are held.
+   * state covers what the sites of the server's view have acknowledged, except messages that are
+   * held.
    *
    * @throws MeridelException if the server declines, or none sends a part within the connect
    *     timeout

@@ -16,6 +16,8 @@ import io.meridel.wire.message.BatchAssembler;
 import io.meridel.wire.message.Compression;
 import io.meridel.wire.message.MessageBlockBuilder;
 import io.meridel.wire.message.MessageId;
+import io.meridel.wire.message.RetainedMessage;
+import io.meridel.wire.message.RetainedPage;
 import java.io.IOException;
 import java.net.Socket;
 import java.nio.ByteBuffer;
@@ -71,6 +73,46 @@ class SubscribingTest {
     assertThat(first.getId()).isEqualTo(new MessageId(PRODUCER, 2));
     assertThat(first.getCursor().frontier()).isEqualTo(START.advance(STREAM, 11));
     assertThat(messages).extracting(Message::getSubject).containsExactly("track/2");
+  }
+
+  @Test
+  void aStateThatIsInterruptedStartsAgainAndArrivesInCausalOrder() throws Exception {
+    CompletableFuture<ClientSubscription> subscription =
+        CompletableFuture.supplyAsync(
+            () -> client.subscribe(new SubscriptionOptions().startAtState(), messages::add));
+    long id = server.takeFrame(ClientFrame.GetRetained.class).id();
+    server.sendFrame(
+        new ServerFrame.RetainedValues(id, false, Frontier.EMPTY, createPage("old", 1)));
+    server.closeConnection();
+    server.takeFrame(ClientFrame.GetRetained.class);
+    server.sendFrame(new ServerFrame.RetainedValues(id, false, Frontier.EMPTY, createPage("a", 9)));
+    server.sendFrame(new ServerFrame.RetainedValues(id, true, START, createPage("b", 8)));
+    ClientFrame.Subscribe request = server.takeFrame(ClientFrame.Subscribe.class);
+    assertThat(request.start()).isEqualTo(ClientFrame.StartPosition.AFTER_CURSOR);
+    assertThat(request.cursor()).isEqualTo(START);
+    server.sendFrame(new ServerFrame.Subscribed(request.id(), START));
+    subscription.get();
+    server.sendFrame(createDelivery(request.id(), Frontier.EMPTY));
+
+    List<Message> received = List.of(messages.take(), messages.take(), messages.take());
+    assertThat(received).extracting(Message::getSubject).containsExactly("b", "a", "track/1");
+    assertThat(received)
+        .extracting(message -> message.getCursor().frontier())
+        .containsExactly(Frontier.EMPTY, START, START.advance(STREAM, 11));
+  }
+
+  private static byte[] createPage(String subject, long rank) {
+    return RetainedPage.encodeMessages(
+        List.of(
+            new RetainedMessage(
+                subject,
+                new MessageId(PRODUCER, 1),
+                new RetainedMessage.Origin(3, "site", Frontier.EMPTY, 0),
+                1,
+                Frontier.EMPTY,
+                rank,
+                new byte[0],
+                new byte[1])));
   }
 
   @Test

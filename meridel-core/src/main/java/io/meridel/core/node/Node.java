@@ -86,6 +86,9 @@ public interface Node {
    */
   void awaitComponent(Consumer<Boolean> action);
 
+  /** Like {@link #awaitComponent} for the sites of the view, so it does not wait for a merge. */
+  void awaitViewSites(Consumer<Boolean> action);
+
   RetainedSource getRetained();
 
   /** Returns the client sessions that all servers share. */

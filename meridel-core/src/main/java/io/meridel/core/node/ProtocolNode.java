@@ -295,6 +295,12 @@ public final class ProtocolNode implements Node {
   }
 
   @Override
+  public void awaitViewSites(Consumer<Boolean> action) {
+    parts.barrier.add(
+        site -> parts.roster.getSiteMembers(site).stream().anyMatch(parts.view::contains), action);
+  }
+
+  @Override
   public RetainedSource getRetained() {
     return parts.retained;
   }

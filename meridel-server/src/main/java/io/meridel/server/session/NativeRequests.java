@@ -3,6 +3,7 @@ package io.meridel.server.session;
 import io.meridel.core.Subscription;
 import io.meridel.core.admin.AdminException;
 import io.meridel.core.admin.DurableSubscriptions;
+import io.meridel.core.node.Node;
 import io.meridel.server.loop.NodeLoop;
 import io.meridel.server.security.Permissions;
 import io.meridel.wire.Frontier;
@@ -188,7 +189,10 @@ final class NativeRequests {
     reserveRequest(id);
     awaitResult(
         id,
-        services.queries.awaitComponent().thenCompose(_ -> services.readRetainedSnapshot()),
+        services
+            .queries
+            .awaitBarrier(Node::awaitViewSites)
+            .thenCompose(_ -> services.readRetainedSnapshot()),
         snapshot -> {
           RetainedTransfer transfer =
               new RetainedTransfer(id, client, output, snapshot, filters, () -> endRequest(id));

@@ -15,7 +15,9 @@ import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.BiConsumer;
 import java.util.function.BooleanSupplier;
+import java.util.function.Consumer;
 import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
 
@@ -61,20 +63,20 @@ final class PendingQueries implements NodeListener {
   /** Answers once this server has delivered what its component has acknowledged by now. */
   CompletableFuture<Long> findLastSequence(ProducerId name) {
     return submit(comparisons, node -> node.findLastSequence(name))
-        .thenCompose(_ -> awaitComponent())
+        .thenCompose(_ -> awaitBarrier(Node::awaitComponent))
         .thenCompose(_ -> submit(comparisons, node -> node.findLastSequence(name)));
   }
 
-  /** Completes once this server has delivered what its component has acknowledged by now. */
-  CompletableFuture<Boolean> awaitComponent() {
+  /** Completes once {@code barrier} has passed, and fails if this server is too far behind. */
+  CompletableFuture<Boolean> awaitBarrier(BiConsumer<Node, Consumer<Boolean>> barrier) {
     CompletableFuture<Boolean> result = new CompletableFuture<>();
     loop.execute(
         () ->
-            loop.getNode()
-                .awaitComponent(
-                    passed ->
-                        completeOrFail(
-                            result, passed ? true : null, "this server is behind its component")));
+            barrier.accept(
+                loop.getNode(),
+                passed ->
+                    completeOrFail(
+                        result, passed ? true : null, "this server is behind its component")));
     return result;
   }
 

@@ -3,7 +3,9 @@ package io.meridel.testing.simulation;
 import static io.meridel.testing.simulation.EventQueue.SECOND;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.meridel.core.node.Node;
 import java.util.ArrayList;
+import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
@@ -62,6 +64,25 @@ class RetainedScenarioTest {
     client.setAcknowledgementFilter(_ -> true);
     client.moveTo(scenario.getServer("site2-2"));
     assertThat(finish()).isEqualTo(Map.of("track/7", List.of(successor)));
+  }
+
+  @Test
+  void barrierOfStateReadsPassesDuringALongMerge() {
+    Settings settings = Settings.createUniform(2, 2);
+    settings.bytesPerSecond = 100_000;
+    scenario = new Scenario(settings);
+    Runnable heal = scenario.isolate(scenario.simulation.getSite(1));
+    scenario.startTraffic(scenario.getServer("site2-1"), 100, 1, 4000);
+    scenario.runFor(5 * SECOND);
+    scenario.stopTraffic();
+    heal.run();
+    scenario.runFor(2 * SECOND);
+    Map<String, Boolean> results = new HashMap<>();
+    Node node = scenario.getServer("site1-1").getNode();
+    node.awaitComponent(passed -> results.put("component", passed));
+    node.awaitViewSites(passed -> results.put("view", passed));
+    scenario.runFor(4 * SECOND);
+    assertThat(results).isEqualTo(Map.of("component", false, "view", true));
   }
 
   /** The state has the size of its quota, and the space oracle checks the budget all along. */
