@@ -19,6 +19,7 @@ import io.meridel.wire.WorkCounter;
 import java.lang.reflect.Proxy;
 import java.util.Collection;
 import java.util.List;
+import java.util.Locale;
 import java.util.Set;
 import java.util.SplittableRandom;
 import org.junit.jupiter.api.Tag;
@@ -94,6 +95,8 @@ final class ReclaimerTest {
       node.appendSegments(2);
     }
     long visitCount = WorkCounter.getVisitCount() - startCount;
+    System.out.printf(
+        Locale.ROOT, "%d segments: %d visits to clean 64%n", segmentCount, visitCount);
     assertThat(node.parts.retention.reclaimer.getMissingBytes()).isNotPositive();
     assertThat(node.fixture.log.listSegments()).hasSizeGreaterThan(segmentCount * 2 / 3);
     return visitCount;

@@ -95,7 +95,11 @@ class ProducerChurnRun {
       BadInputTest.send(socket, new ClientFrame.Hello(ClientProtocol.VERSION, 0, producer, "", ""));
       assertThat(BadInputTest.receive(socket)).isInstanceOf(ServerFrame.Welcome.class);
       BadInputTest.send(socket, BadInputTest.createPublish(1, 1, 16));
-      assertThat(BadInputTest.receive(socket)).isInstanceOf(ServerFrame.Stored.class);
+      ServerFrame reply = BadInputTest.receive(socket);
+      while (reply instanceof ServerFrame.PublishWaiting) {
+        reply = BadInputTest.receive(socket);
+      }
+      assertThat(reply).isInstanceOf(ServerFrame.Stored.class);
     }
   }
 }

@@ -83,6 +83,34 @@ class HistoryScenarioTest {
   }
 
   @Test
+  void halfOfUnpinnedBudgetStaysReadableThroughMergeOfThreeBudgetsUnderLiveTraffic() {
+    Scenario scenario = new Scenario(new Settings(List.of(10, 3)).limitBudget(BUDGET_BYTES));
+    Simulation simulation = scenario.simulation;
+    List<SimulatedServer> site = simulation.getSite(2);
+    SimulatedSubscriber moving = simulation.addSubscriber(site.getFirst(), false);
+    moving.setMessagesPerSecond(300);
+    Runnable heal = scenario.isolate(site);
+    publishBudgets(scenario, List.of(scenario.getServer("site1-1")), 3, 4 * SECOND);
+    scenario.startTraffic(site.getLast(), 20, 1, PAYLOAD_BYTES);
+    Runnable stopChecks =
+        simulation.repeat(
+            () -> 50 * MILLISECOND, () -> site.forEach(server -> checkHistory(scenario, server)));
+
+    heal.run();
+    for (int count = 1; count <= 8; count++) {
+      scenario.runFor(SECOND);
+      moving.moveTo(site.get(count % site.size()));
+    }
+
+    simulation.waitForOneView(simulation.getServers(), 10 * SECOND);
+    scenario.runFor(2 * SECOND);
+    stopChecks.run();
+    scenario.finish();
+    assertThat(site).noneMatch(server -> server.getStatus().log().historyStartsAfter().isEmpty());
+    assertThat(moving.getTrimCount()).isZero();
+  }
+
+  @Test
   void shortPauseIsSafeEvenIfLiveTrafficTurnsLogOver() {
     Scenario scenario = new Scenario(Settings.createUniform(1, 3).limitBudget(BUDGET_BYTES));
     SimulatedServer server = scenario.getServer("site1-1");
