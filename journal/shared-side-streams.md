@@ -69,9 +69,40 @@ random arrivals give about 2√n, as in patience sorting: 42 for each site in th
   about the grant's minimum of 1 MiB/s, most likely because all subscribers lagged. Three rounds took 19 to 24 s, and two had a
   live p99 of 2.9 and 5.7 s, which misses both limits. That was before the change to compaction, and was not repeated.
 
+## Producers that fail over
+
+The case of 10,000 producers that failed over had not finished, and the protocol was not the cause: the final replay kept every cursor of up to 5,000
+entries, and exhausted 16 GB. It then converged in 2.6 and 2.9 s at two commits, with a live p99 of 864 and 1,237 ms. Frontier visits explain only
+0.13 s of a server's time, so the rest is presumably the frames of 10,000 streams.
+
+| Option | Verdict |
+|---|---|
+| Trust every token of an unnamed producer | A client that keeps its id and loses its token would lose a message, without having promised anything. |
+| The client states that its token covers its previous message | Chosen: 68 streams, 1.86 s and a live p99 of 187 ms. |
+
+The tests that need a stream for each producer now restart them without a token. That exposed a wrong refusal: for about 400 ms between the failure
+of the links and the next view, such a producer got `sequence_gap`. The refusal now also needs live links to all sites.
+
+## Real processes
+
+`bin/fault-runs held --rate 200 --log-budget 256MiB`, with 22 servers. The clients take 15 to 18 s to connect, so a site has about 40 side streams.
+
+| Machine | Seconds from the heal, by round | Worst live p99 of a round |
+|---|---|---|
+| 12 cores, C1 only | 37.7, 21.5, 15.3, 15.1 | 2.8 to 4.5 s after the first round |
+| 32 idle cores | 12.3, 7.1, 4.7, 5.6, 3.7, 4.1, 4.0, 4.5, 4.2, 4.7 | 3.2 s, then 0.7 to 1.6 s; 6 of 10 rounds over 1 s |
+| The same again | 9.5, 5.9, 4.5, 4.4, 4.1, 4.1, 4.2, 3.8, 4.3, 3.7 | 1.9 s, then 0.6 to 1.2 s; 4 of 10 rounds over 1 s |
+
+A third run on 32 cores reached the 300 s allowed for it and gave no figures. On 12 cores the live traffic alone takes about 85% of the CPU, so the earlier guess about the
+grant's minimum was wrong. A merge cost a server 13 s of CPU time with a flat profile: 15% received frames, 9% the choice among standbys, 7% reads for subscribers,
+3% their cursors of 360 entries, 6% garbage collection. Cycles took up to 200 ms. The inventory now searches a stream's upstream server once for all neighbours, which
+had 6% of the samples; the gain was not measured apart. The first rounds are slower most likely because the JIT has not seen a merge. The cause of the
+remaining live latency on 32 cores was not found.
+
 ## Limits
 
 - Runs with different blockers cannot share a batch, so 10,000 tokens cost 10,000 batches.
 - A producer mark or an index block that is not cached is still read on the protocol thread.
-- A delivered stream stays in memory until it is stable.
+- A delivered stream stays in memory until it is stable; see [long absences](long-absence.md).
+- A producer that has lost its token, an MQTT client and a client of 0.1.0 still need a stream each after a failover across a split.
 - A producer's range cannot be declared lost while over 4,096 batches of streams with several producers are held.
