@@ -31,6 +31,7 @@ final class BacklogWindow {
   private final SyncDelay syncDelay;
   private final LinkController controller;
   private long inFlightBytes;
+  private int lastBatchBytes;
   private long nextSendAt;
   private long usedAt;
 
@@ -54,7 +55,7 @@ final class BacklogWindow {
     if (Math.floorMod(context.getWallMillis(), DRAIN_PERIOD_MILLIS) < DRAIN_MILLIS) {
       return false;
     }
-    if (inFlightBytes < controller.getWindowBytes() && context.getNow() >= nextSendAt) {
+    if (inFlightBytes < controller.getWindowBytes() && isSendDue()) {
       return true;
     }
     controller.markLimiting(context.getNow());
@@ -64,11 +65,23 @@ final class BacklogWindow {
     return false;
   }
 
+  /**
+   * A batch that exceeds the window stands for many round trips, in which the window gets no
+   * sample. So the rest of that wait applies only while the path has a queue.
+   */
+  private boolean isSendDue() {
+    return context.getNow() >= nextSendAt
+        || (inFlightBytes == 0
+            && controller.getWindowBytes() < lastBatchBytes
+            && computeDelay() < LinkController.BUSY_DELAY);
+  }
+
   void onSent(int length) {
     syncDelay.markBacklog();
     inFlightBytes += length;
+    lastBatchBytes = length;
     nextSendAt =
-        Math.max(nextSendAt, context.getNow() - MAX_BURST)
+        Math.clamp(nextSendAt, context.getNow() - MAX_BURST, context.getNow())
             + (long) (length / controller.getWindowBytes() * computeRoundTrip());
   }
 
@@ -78,8 +91,11 @@ final class BacklogWindow {
 
   void onAcknowledged(LinkController.Acknowledgement batch) {
     inFlightBytes -= batch.length();
-    long delay = peer.getQueueingDelay() + computeSyncExcess();
-    controller.update(context.getNow(), batch, delay, computeRoundTrip());
+    controller.update(context.getNow(), batch, computeDelay(), computeRoundTrip());
+  }
+
+  private long computeDelay() {
+    return peer.getQueueingDelay() + computeSyncExcess();
   }
 
   /** As for a receiver, a busy disk alone does not stop a stream that has ceased to grow. */

@@ -9,8 +9,7 @@ import static io.meridel.core.runtime.Context.MILLISECOND;
  */
 final class LinkController {
   static final long TARGET_DELAY = 30 * MILLISECOND;
-
-  private static final long BUSY_DELAY = 12 * MILLISECOND;
+  static final long BUSY_DELAY = 12 * MILLISECOND;
   private static final double YIELD_PER_LONG_LEAD = 0.1;
   private static final double MAX_YIELD = 0.3;
   private static final double GAIN = 0.12;

@@ -58,7 +58,8 @@ final class ReceiveWindows {
             .max()
             .orElse(0));
     long horizonMillis =
-        receiving.stream()
+        backlogFetches.stream()
+            .filter(fetch -> fetch.isReceivingBacklog() || isStarved(fetch.getRequest()))
             .mapToLong(fetch -> fetch.getRequest().getReadAhead().getTimestampMillis())
             .min()
             .orElse(Long.MAX_VALUE);
@@ -112,6 +113,11 @@ final class ReceiveWindows {
     Log log = context.getLog();
     boolean diskBehind = log.getAppendedPosition() - log.getDurablePosition() > MAX_UNSYNCED_BYTES;
     return diskBehind || gate.hasWaiting(stream) ? 0 : Math.clamp(freeBytes, 0, MAX_WINDOW_BYTES);
+  }
+
+  /** Such a stream must hold back the horizon, so that the others yield the link to it. */
+  private static boolean isStarved(FetchRequest request) {
+    return request.isParentAhead() && request.getWindowBytes() > 0;
   }
 
   /** Streams differ in rate, so a share follows recent use, and shrinks as the lead grows. */

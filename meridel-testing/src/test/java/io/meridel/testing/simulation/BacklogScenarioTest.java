@@ -68,6 +68,27 @@ class BacklogScenarioTest {
     assertThat(merge.measureSeconds(List.of(starved))).isLessThan(MAX_SECONDS);
   }
 
+  /** Each batch fills the link's queue by itself, which shrinks the window far below one batch. */
+  @Test
+  void batchesLargerThanTheWindowStillFillTheLink() {
+    Settings settings = createSettings(2, Set.of());
+    settings.bytesPerSecond = CAPACITY / 4;
+    Scenario scenario = new Scenario(settings);
+    Runnable heal = scenario.isolate(scenario.simulation.getSite(1));
+    SimulatedClient client = scenario.startTraffic(scenario.getServer("site1-1"), 5, 1, 250_000);
+    scenario.runFor(5 * SECOND);
+    scenario.stopTraffic();
+    scenario.runFor(2 * SECOND);
+    long limitMicros = client.getMessages().size() * 250_000L * SECOND / settings.bytesPerSecond;
+
+    heal.run();
+
+    long healedMicros = scenario.simulation.getNowMicros();
+    scenario.waitForDelivery(
+        client.getMessages().getLast(), scenario.simulation.getServers(), 120 * SECOND);
+    assertThat(scenario.simulation.getNowMicros() - healedMicros).isLessThan(limitMicros * 3 / 2);
+  }
+
   /** Streams take turns by their timestamps, and the busiest one's are hours off. */
   @ParameterizedTest
   @ValueSource(ints = {-3, 3})
