@@ -159,3 +159,9 @@ takes at least one sync, so such a disk stores about 1.5 to 3 MB/s.
 | 1840 | About 3,200 large messages passed at 80 to 170 a second, with no stall |
 | 756 | A durable subscription pinned one server's log, and its site waited for that server's subscriber |
 | 3858 | A merge of 20 s, and then the 10 s search for a damaged batch that no server had |
+
+## Result of the background reads
+
+The run above then made no synchronous read after recovery. On 8 quiet cores and tmpfs, three runs of 30 s had a p99 of 144, 137 and 138 ms before, and
+62, 34 and 45 ms after. The two commits also differ by other changes, and ran on different machines of one type. The floor's bisection still reads
+synchronously where the indexes exceed the cache: its probes depend on each other, so each miss would restart it.
