@@ -23,6 +23,7 @@ public final class Message {
   private byte @Nullable [] subject;
   private byte @Nullable [] payload;
   private @Nullable List<Header> headers;
+  private byte @Nullable [] encodedHeaders;
 
   Message(Origin origin, MessageId id, long streamSequence, MessageReader reader) {
     this.origin = origin;
@@ -48,7 +49,7 @@ public final class Message {
     this.id = value.id();
     this.streamSequence = value.streamSequence();
     this.subject = value.subject().getBytes(StandardCharsets.UTF_8);
-    this.headers = Header.decodeAll(ByteBuffer.wrap(value.encodedHeaders()));
+    this.encodedHeaders = value.encodedHeaders();
     this.payload = value.payload();
     this.fromState = true;
   }
@@ -73,6 +74,9 @@ public final class Message {
   }
 
   public List<Header> getHeaders() {
+    if (encodedHeaders != null) {
+      return Header.decodeAll(ByteBuffer.wrap(encodedHeaders));
+    }
     return headers != null ? headers : requireReader().getHeaders();
   }
 

@@ -1,5 +1,7 @@
 package io.meridel.client;
 
+import java.util.HashMap;
+import java.util.Map;
 import io.meridel.client.protocol.CausalContext;
 import io.meridel.wire.Frontier;
 import io.meridel.wire.client.ClientFrame;
@@ -49,8 +51,9 @@ final class RetainedRequest implements Exchange {
   /** Consumes the pages, and adds the state to {@code context}. */
   RetainedState decodeState(long clusterId, CausalContext context) {
     List<RetainedMessage> values = new ArrayList<>();
+    Map<RetainedMessage.Origin, RetainedMessage.Origin> origins = new HashMap<>();
     while (!pages.isEmpty()) {
-      values.addAll(RetainedPage.decodeMessages(pages.remove()));
+      values.addAll(RetainedPage.decodeMessages(pages.remove(), origins));
     }
     values.sort(Comparator.comparingLong(RetainedMessage::deliveryRank));
     List<Message> messages = new ArrayList<>(values.size());

@@ -1,5 +1,6 @@
 package io.meridel.wire;
 
+import java.util.HashMap;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
@@ -122,7 +123,7 @@ class ParserFuzzTest {
     assertThat(
             countRejections(
                 RetainedPage.encodeMessages(List.of(message, message)),
-                page -> RetainedPage.decodeMessages(copyBytes(page))))
+                page -> RetainedPage.decodeMessages(copyBytes(page), new HashMap<>())))
         .isPositive();
     SharedBuffer envelope =
         RetainedBlocks.createEnvelope(createBlock(), new RetainedBlocks.Context(FRONTIER, 1));

@@ -1,5 +1,6 @@
 package io.meridel.core.retained;
 
+import java.util.Arrays;
 import io.meridel.core.stream.CausalPast;
 import io.meridel.wire.Batch;
 import io.meridel.wire.BatchHeader;
@@ -47,6 +48,7 @@ final class ReplacementRule {
   private final Map<String, List<RetainedMessage>> changes = new HashMap<>();
   private RetainedState state;
   private long nextRank;
+  private byte[] lastHeaders = new byte[0];
 
   ReplacementRule(RetainedState state, Set<String> changedSubjects) {
     this.state = state;
@@ -88,6 +90,7 @@ final class ReplacementRule {
           MessageId id = new MessageId(run.producer(), run.firstSequence() + offset);
           byte[] headers = new byte[reader.getHeadersLength()];
           reader.getHeadersView().get(headers);
+          lastHeaders = Arrays.equals(headers, lastHeaders) ? lastHeaders : headers;
           applyCopy(
               new RetainedMessage(
                   reader.getSubject(),
@@ -96,7 +99,7 @@ final class ReplacementRule {
                   header.firstSequence() + reader.getIndex(),
                   Frontier.EMPTY,
                   nextRank++,
-                  headers,
+                  lastHeaders,
                   reader.copyPayload()),
               id.sequence() > context.producerMark()
                   ? input.pasts().get(context.frontierIndex())

@@ -1,5 +1,6 @@
 package io.meridel.core.retained;
 
+import io.meridel.wire.message.RetainedMessage;
 import io.meridel.core.link.Links;
 import io.meridel.core.link.Peer;
 import io.meridel.core.runtime.Context;
@@ -26,10 +27,13 @@ final class StateDownload {
   private final Context context;
   private final Links links;
   private final Supplier<Frontier> required;
+  private final long startedAt;
   private final LinkedHashSet<Long> unasked = new LinkedHashSet<>();
 
   /** The size of the state of each server that has called it incomplete in this round. */
   private final Map<Long, Long> incompleteBytes = new HashMap<>();
+
+  private final Map<RetainedMessage.Origin, RetainedMessage.Origin> origins = new HashMap<>();
 
   private @Nullable Peer source;
   private @Nullable RetainedSnapshot result;
@@ -46,6 +50,7 @@ final class StateDownload {
     this.context = context;
     this.links = links;
     this.required = required;
+    this.startedAt = context.getNow();
   }
 
   @Nullable RetainedSnapshot getResult() {
@@ -117,7 +122,7 @@ final class StateDownload {
         .getLog()
         .getRetainedFiles()
         .submitTask(
-            () -> StatePages.applyPage(previous, page.messages()),
+            () -> StatePages.applyPage(previous, page.messages(), origins),
             state -> {
               decoding = false;
               received = state;
@@ -135,7 +140,8 @@ final class StateDownload {
     links.getLivePeers().forEach(peer -> unasked.add(peer.getId()));
     incompleteBytes.clear();
     askedCount = 0;
-    if (!unasked.isEmpty() || links.getIsolationDuration() > RETRY_INTERVAL_MICROS) {
+    long isolationMicros = Math.min(links.getIsolationDuration(), context.getAge(startedAt));
+    if (!unasked.isEmpty() || isolationMicros > RETRY_INTERVAL_MICROS) {
       askNextServer();
     }
   }

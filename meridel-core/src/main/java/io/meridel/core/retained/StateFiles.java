@@ -1,5 +1,7 @@
 package io.meridel.core.retained;
 
+import java.util.HashMap;
+import java.util.Map;
 import io.meridel.core.journal.Journal;
 import io.meridel.core.journal.JournalRecord.RetainedSaved;
 import io.meridel.core.log.Log;
@@ -29,6 +31,7 @@ final class StateFiles {
   /** {@code damaged} is whether any file was unreadable and is left out. */
   record Loaded(RetainedState state, boolean damaged) {}
 
+  /** Only a disk thread may use {@code subjects}, which sorts at its first call. */
   private record Save(Iterator<List<RetainedMessage>> subjects, RetainedSaved result) {}
 
   private final Log log;
@@ -38,6 +41,7 @@ final class StateFiles {
   private final IntPredicate hasReserve;
   private @Nullable Save save;
   private byte @Nullable [] encodedPage;
+  private boolean allEncoded;
   private boolean writing;
   private long lastFileId;
 
@@ -93,6 +97,7 @@ final class StateFiles {
       subjects = StatePages.iterateChanges(state, changedSubjects);
     }
     savedPosition = log.getAppendedPosition();
+    allEncoded = false;
     save = new Save(subjects, new RetainedSaved(ids, snapshot.cursor(), endIndex));
   }
 
@@ -103,19 +108,20 @@ final class StateFiles {
     }
     byte[] page = encodedPage;
     if (page != null) {
-      if ((hasReserve.test(page.length) || isBlockingFloor()) && !isFreeingSpace(page.length)) {
+      if (hasSpace(page.length)) {
         writing = true;
         encodedPage = null;
         current.result().fileIds().add(++lastFileId);
         files.writeBlockFile(lastFileId, page, () -> writing = false);
       }
-    } else if (current.subjects().hasNext()) {
+    } else if (!allEncoded) {
       writing = true;
       int pageBytes = getPageBytes();
       files.submitTask(
           () -> StatePages.encodePage(current.subjects(), pageBytes),
           encoded -> {
-            encodedPage = encoded;
+            allEncoded = encoded.length == 0;
+            encodedPage = allEncoded ? null : encoded;
             writing = false;
           });
     } else {
@@ -131,9 +137,16 @@ final class StateFiles {
     }
   }
 
-  private boolean isFreeingSpace(int pageBytes) {
-    long missingBytes = pageBytes - log.getCopyableBytes();
-    return missingBytes > 0 && log.deleteFreeFiles(missingBytes);
+  /**
+   * A page leaves the segment that the log keeps back for copies and checkpoints. Once the floor
+   * waits for the save, no more space can be freed without it.
+   */
+  private boolean hasSpace(int pageBytes) {
+    if (!hasReserve.test(pageBytes) && !isBlockingFloor()) {
+      return false;
+    }
+    long missingBytes = pageBytes + log.getNominalSegmentBytes() - log.getCopyableBytes();
+    return missingBytes <= 0 || (!log.deleteFreeFiles(missingBytes) && isBlockingFloor());
   }
 
   private boolean isBlockingFloor() {
@@ -148,10 +161,11 @@ final class StateFiles {
   private Loaded readFiles(List<Long> ids) {
     RetainedState state = RetainedState.EMPTY;
     boolean damaged = false;
+    Map<RetainedMessage.Origin, RetainedMessage.Origin> origins = new HashMap<>();
     for (long id : ids) {
       byte[] page = files.readBlock(id, 0);
       damaged |= page == null;
-      state = page == null ? state : StatePages.applyPage(state, page);
+      state = page == null ? state : StatePages.applyPage(state, page, origins);
     }
     return new Loaded(state, damaged);
   }

@@ -25,7 +25,9 @@ final class StatePages {
 
   /** Returns the present messages of {@code subjects}. */
   static Iterator<List<RetainedMessage>> iterateChanges(RetainedState state, Set<String> subjects) {
+    // Sorted pages are cheaper to build and to apply.
     return subjects.stream()
+        .sorted()
         .map(
             subject -> {
               List<RetainedMessage> messages = state.getMessages(subject);
@@ -45,8 +47,8 @@ final class StatePages {
     return RetainedPage.encodeMessages(messages);
   }
 
-  static RetainedState applyPage(RetainedState state, byte[] page) {
-    List<RetainedMessage> messages = RetainedPage.decodeMessages(page);
+  static RetainedState applyPage(RetainedState state, byte[] page, Map<RetainedMessage.Origin, RetainedMessage.Origin> knownOrigins) {
+    List<RetainedMessage> messages = RetainedPage.decodeMessages(page, knownOrigins);
     Map<String, List<RetainedMessage>> changes = new LinkedHashMap<>();
     int start = 0;
     for (int end = 1; end <= messages.size(); end++) {

@@ -61,12 +61,21 @@ public final class StateScan {
       String subject = messages.getFirst().subject();
       if (!subject.startsWith(range.getKey())) {
         subjects = Collections.emptyIterator();
-      } else if (range.getValue().stream().anyMatch(filter -> filter.matches(subject))) {
+      } else if (matchesAny(range.getValue(), subject)) {
         matches.add(messages);
         byteCount += RetainedState.sumBytes(messages);
       }
     }
     return matches;
+  }
+
+  private static boolean matchesAny(List<SubjectFilter> filters, String subject) {
+    for (SubjectFilter filter : filters) {
+      if (filter.matches(subject)) {
+        return true;
+      }
+    }
+    return false;
   }
 
   /** The prefix of {@code a/#} is {@code a}, which that filter matches too. */

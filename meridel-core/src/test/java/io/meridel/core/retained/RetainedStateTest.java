@@ -82,7 +82,7 @@ class RetainedStateTest {
   private static RetainedState copyByPages(RetainedState state) {
     RetainedState copy = RetainedState.EMPTY;
     for (Iterator<List<RetainedMessage>> subjects = state.iterateFrom(""); subjects.hasNext(); ) {
-      copy = StatePages.applyPage(copy, StatePages.encodePage(subjects, 2000));
+      copy = StatePages.applyPage(copy, StatePages.encodePage(subjects, 2000), new HashMap<>());
     }
     return copy;
   }

@@ -153,6 +153,7 @@ class RetainedScenarioTest {
     server.start();
     scenario.simulation.waitUntil(
         server + " is ready", 20 * SECOND, () -> server.getStatus().ready());
+    assertThat(server.getNode().getRetained().isComplete()).isTrue();
   }
 
   private SimulatedClient addClient(String server) {

@@ -3,67 +3,88 @@ package io.meridel.wire.message;
 import io.meridel.wire.Codec;
 import io.meridel.wire.Frontier;
 import io.meridel.wire.MalformedDataException;
+import io.meridel.wire.ProducerId;
+import io.meridel.wire.WireReader;
+import io.meridel.wire.WireWriter;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.IdentityHashMap;
 import java.util.List;
+import java.util.Map;
 
-/** The encoding of consecutive retained messages, in files and for peers and clients. */
-public record RetainedPage(List<RetainedMessage.Origin> origins, List<Entry> entries) {
-  private static final Codec<RetainedPage> CODEC = Codec.derive(RetainedPage.class);
+/**
+ * The encoding of consecutive retained messages, in files and for peers and clients. Each has its
+ * subject, the index of its origin, its id, its stream sequence number, its other copies, its rank,
+ * its headers and its payload. An origin follows the first use of its index.
+ *
+ * <p>A state has millions of messages, so they are coded without reflection, and decoded neighbours
+ * share equal producers and headers.
+ */
+public final class RetainedPage {
+  private static final Codec<RetainedMessage.Origin> ORIGIN_CODEC =
+      Codec.derive(RetainedMessage.Origin.class);
+  private static final Codec<Frontier> FRONTIER_CODEC = Codec.derive(Frontier.class);
 
-  /** A {@link RetainedMessage} that refers to its origin by index. */
-  @SuppressWarnings("ArrayRecordComponent")
-  public record Entry(
-      String subject,
-      MessageId id,
-      int originIndex,
-      long streamSequence,
-      Frontier otherCopies,
-      long deliveryRank,
-      byte[] encodedHeaders,
-      byte[] payload) {}
+  private RetainedPage() {}
 
   public static byte[] encodeMessages(List<RetainedMessage> messages) {
-    RetainedPage page = new RetainedPage(new ArrayList<>(), new ArrayList<>());
+    WireWriter writer = new WireWriter();
     IdentityHashMap<RetainedMessage.Origin, Integer> originIndexes = new IdentityHashMap<>();
     for (RetainedMessage message : messages) {
-      int originIndex =
-          originIndexes.computeIfAbsent(message.origin(), absent -> page.origins.size());
-      if (originIndex == page.origins.size()) {
-        page.origins.add(message.origin());
+      writer.writeString(message.subject());
+      Integer knownIndex = originIndexes.get(message.origin());
+      writer.writeVarint(knownIndex == null ? originIndexes.size() : knownIndex);
+      if (knownIndex == null) {
+        originIndexes.put(message.origin(), originIndexes.size());
+        ORIGIN_CODEC.write(writer, message.origin());
       }
-      page.entries.add(
-          new Entry(
-              message.subject(),
-              message.id(),
-              originIndex,
-              message.streamSequence(),
-              message.otherCopies(),
-              message.deliveryRank(),
-              message.encodedHeaders(),
-              message.payload()));
+      writer.writeFixedLong(message.id().producer().high());
+      writer.writeFixedLong(message.id().producer().low());
+      writer.writeVarint(message.id().sequence());
+      writer.writeVarint(message.streamSequence());
+      FRONTIER_CODEC.write(writer, message.otherCopies());
+      writer.writeVarint(message.deliveryRank());
+      writer.writeBytes(message.encodedHeaders());
+      writer.writeBytes(message.payload());
     }
-    return CODEC.encode(page);
+    return writer.toByteArray();
   }
 
-  public static List<RetainedMessage> decodeMessages(byte[] bytes) {
-    RetainedPage page = CODEC.decode(bytes);
-    return page.entries.stream().map(page::createMessage).toList();
-  }
-
-  private RetainedMessage createMessage(Entry entry) {
-    if (entry.originIndex >= origins.size()) {
-      throw new MalformedDataException(
-          "originIndex " + entry.originIndex + " is not below " + origins.size());
+  /** The messages share their origins with those in {@code knownOrigins}, and add the others. */
+  public static List<RetainedMessage> decodeMessages(
+      byte[] bytes, Map<RetainedMessage.Origin, RetainedMessage.Origin> knownOrigins) {
+    List<RetainedMessage> messages = new ArrayList<>();
+    List<RetainedMessage.Origin> origins = new ArrayList<>();
+    ProducerId producer = new ProducerId(0, 0);
+    byte[] headers = new byte[0];
+    for (WireReader reader = new WireReader(bytes); reader.hasRemaining(); ) {
+      String subject = reader.readString();
+      int originIndex = reader.readInt();
+      if (originIndex > origins.size()) {
+        throw new MalformedDataException(
+            "originIndex " + originIndex + " exceeds " + origins.size());
+      } else if (originIndex == origins.size()) {
+        origins.add(knownOrigins.computeIfAbsent(ORIGIN_CODEC.read(reader), origin -> origin));
+      }
+      ProducerId nextProducer = new ProducerId(reader.readFixedLong(), reader.readFixedLong());
+      producer = nextProducer.equals(producer) ? producer : nextProducer;
+      MessageId id = new MessageId(producer, reader.readVarint());
+      long streamSequence = reader.readVarint();
+      Frontier otherCopies = FRONTIER_CODEC.read(reader);
+      long rank = reader.readVarint();
+      byte[] nextHeaders = reader.readBytes();
+      headers = Arrays.equals(nextHeaders, headers) ? headers : nextHeaders;
+      messages.add(
+          new RetainedMessage(
+              subject,
+              id,
+              origins.get(originIndex),
+              streamSequence,
+              otherCopies.isEmpty() ? Frontier.EMPTY : otherCopies,
+              rank,
+              headers,
+              reader.readBytes()));
     }
-    return new RetainedMessage(
-        entry.subject,
-        entry.id,
-        origins.get(entry.originIndex),
-        entry.streamSequence,
-        entry.otherCopies.isEmpty() ? Frontier.EMPTY : entry.otherCopies,
-        entry.deliveryRank,
-        entry.encodedHeaders,
-        entry.payload);
+    return messages;
   }
 }
