@@ -1,6 +1,5 @@
 package io.meridel.benchmarks;
 
-import java.util.ArrayList;
 import io.meridel.client.ClientOptions;
 import io.meridel.client.MeridelClient;
 import io.meridel.client.Message;
@@ -17,6 +16,7 @@ import java.nio.file.DirectoryStream;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
+import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Locale;
@@ -60,7 +60,14 @@ final class RetainedCommand implements Callable<Integer> {
     Map<String, Object> settings = new HashMap<>(Map.of("logBudget", "8GiB"));
     settings.putAll(common.settings);
     // The collector of `meridel server`. A local cluster would choose another on a small machine.
-    List<String> jvmOptions = new ArrayList<>(List.of("-XX:-UseSerialGC", "-XX:+UseG1GC", "-Xms2g", "-Xmx2g", "-XX:+UseTransparentHugePages"));
+    List<String> jvmOptions =
+        new ArrayList<>(
+            List.of(
+                "-XX:-UseSerialGC",
+                "-XX:+UseG1GC",
+                "-Xms2g",
+                "-Xmx2g",
+                "-XX:+UseTransparentHugePages"));
     jvmOptions.addAll(common.jvmOptions);
     Path directory = common.createRunDirectory();
     try (Cleanup _ = new Cleanup(() -> Cleanup.deleteDirectory(directory));
@@ -68,14 +75,7 @@ final class RetainedCommand implements Callable<Integer> {
             new RunningCluster(
                 directory.resolve("cluster"),
                 new ClusterSpec(
-                    1,
-                    3,
-                    LinkSettings.UNIMPAIRED,
-                    false,
-                    settings,
-                    jvmOptions,
-                    Map.of(),
-                    false))) {
+                    1, 3, LinkSettings.UNIMPAIRED, false, settings, jvmOptions, Map.of(), false))) {
       LocalCluster cluster = running.getCluster();
       publishValues(cluster, 0);
       publishValues(cluster, 1);

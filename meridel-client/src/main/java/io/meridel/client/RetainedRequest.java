@@ -1,7 +1,5 @@
 package io.meridel.client;
 
-import java.util.HashMap;
-import java.util.Map;
 import io.meridel.client.protocol.CausalContext;
 import io.meridel.wire.Frontier;
 import io.meridel.wire.client.ClientFrame;
@@ -16,7 +14,9 @@ import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.Comparator;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 
 /** Collects the pages of one server's retained state. A new connection starts again. */

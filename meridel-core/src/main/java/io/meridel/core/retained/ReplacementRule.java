@@ -1,6 +1,5 @@
 package io.meridel.core.retained;
 
-import java.util.Arrays;
 import io.meridel.core.stream.CausalPast;
 import io.meridel.wire.Batch;
 import io.meridel.wire.BatchHeader;
@@ -14,6 +13,7 @@ import io.meridel.wire.message.MessageReader;
 import io.meridel.wire.message.RetainedBlocks;
 import io.meridel.wire.message.RetainedMessage;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;

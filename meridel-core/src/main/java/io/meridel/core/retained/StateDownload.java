@@ -1,11 +1,11 @@
 package io.meridel.core.retained;
 
-import io.meridel.wire.message.RetainedMessage;
 import io.meridel.core.link.Links;
 import io.meridel.core.link.Peer;
 import io.meridel.core.runtime.Context;
 import io.meridel.core.runtime.Timing;
 import io.meridel.wire.Frontier;
+import io.meridel.wire.message.RetainedMessage;
 import io.meridel.wire.peer.RetainedFrame.StatePage;
 import io.meridel.wire.peer.RetainedFrame.StateRefusal;
 import io.meridel.wire.peer.RetainedFrame.StateRequest;

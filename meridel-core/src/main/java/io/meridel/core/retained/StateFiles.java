@@ -1,15 +1,15 @@
 package io.meridel.core.retained;
 
-import java.util.HashMap;
-import java.util.Map;
 import io.meridel.core.journal.Journal;
 import io.meridel.core.journal.JournalRecord.RetainedSaved;
 import io.meridel.core.log.Log;
 import io.meridel.core.log.SpillFiles;
 import io.meridel.wire.message.RetainedMessage;
 import java.util.ArrayList;
+import java.util.HashMap;
 import java.util.Iterator;
 import java.util.List;
+import java.util.Map;
 import java.util.Set;
 import java.util.function.Consumer;
 import java.util.function.IntPredicate;

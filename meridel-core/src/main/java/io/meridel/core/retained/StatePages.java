@@ -47,7 +47,10 @@ final class StatePages {
     return RetainedPage.encodeMessages(messages);
   }
 
-  static RetainedState applyPage(RetainedState state, byte[] page, Map<RetainedMessage.Origin, RetainedMessage.Origin> knownOrigins) {
+  static RetainedState applyPage(
+      RetainedState state,
+      byte[] page,
+      Map<RetainedMessage.Origin, RetainedMessage.Origin> knownOrigins) {
     List<RetainedMessage> messages = RetainedPage.decodeMessages(page, knownOrigins);
     Map<String, List<RetainedMessage>> changes = new LinkedHashMap<>();
     int start = 0;
