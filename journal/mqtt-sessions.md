@@ -132,3 +132,30 @@ retained notification on the same topic at each connect.
   Each message takes up to four writes of a whole session, which every server decodes. Deltas, and records inside data batches, are not tried.
 - Killing one of three servers under 10,000 sessions at 10,000 msg/s lost and misordered nothing. On overloaded shared cores the p99 was
   16.7 s at QoS 1 and 6.8 s at QoS 2. Each resumed session reads the log by itself until it reaches the head.
+
+
+## The cost of QoS 2
+
+10,000 sessions, three servers and the generator on the same cores. Each figure is one run with steps of 8 s, and each row includes those above.
+
+| Change | Cores | p50 and p99 in ms |
+|---|---|---|
+| Whole states, one record in flight | 16 | 930 and 1,416 at 30,000 msg/s |
+| A write of an attached session has only its exchanges, under a lease id; full records are pipelined | 16 | 151 and 349 at 30,000; 585 and 1,099 at 40,000 |
+| Checkpoints keep the encoded updates. Encoding them was 14% of the node's thread. Not measured alone. | 12 | 310 and 652 at 24,000; 479 and 1,158 at 32,000 |
+| Records are pipelined from 4 KiB | 12 | 99 and 330 at 24,000; 399 and 677 at 32,000; 720 and 1,229 at 36,000 |
+
+- The first guess was the node's thread. At 32,000 msg/s on 12 cores it ran 47% of the time, with all cores busy and 8% of each server's time in collector pauses.
+- Clean sessions saturate the cores too, and survive since several messages then share a packet. That needs a round trip near 100 ms, which a
+  persistent session pays three times, plus the waits for its previous write.
+- With 30 s at one rate on 12 cores, persistent sessions had a p99 of 837 ms at 28,000 msg/s, and clean ones 649 ms at 70,000.
+- On 8-core machines, both kinds failed their first 30 s at 30,000 msg/s and QoS 1, in three of three runs: p99 was 1.6 to 2.2 s clean and 1.0 to
+  2.5 s persistent, at 140 to 151 µs. Compilation is the likely cause. At QoS 2, clean sessions failed at 20,000 and persistent ones at 15,000.
+- Not built: storing a message while its receipt is written. It removes one round trip. But after a crash, a client that has lost its state and
+  resends a new first message would get the id of a stored one, and lose it. Putting the record before the message in one stream would be safe.
+
+**The overloaded runs found a wrong answer.** Two of three on 8 cores delivered 55 and 108 messages twice, with no disconnection. The first guesses were
+the suspension of a session's reader and the resends of a sequencer's failover. A trace of each feed showed the cause in the shared readers, which serve
+native filtered subscribers too. A paced replay returned no event in the middle of a journal record, and its reader took that for the record's end. It admitted
+the feeds that waited behind the record, and then sent them its remaining batches. The pacer now stops only between records.
+`--apps 2000 --qos 2 --rate 18000 --set cores=1` showed it in two of three runs.

@@ -13,7 +13,10 @@ import org.jspecify.annotations.Nullable;
 
 /** Reads what a server has delivered, once and in causal order. The caller filters by subject. */
 public interface Subscription {
-  /** Returns the next event, or null until {@link NodeListener#onDelivered} is next called. */
+  /**
+   * Returns the next event, or null until {@link NodeListener#onDelivered} is next called. Null
+   * means that all events of the records before {@link #getJournalIndex} have been returned.
+   */
   @Nullable Event poll();
 
   /**

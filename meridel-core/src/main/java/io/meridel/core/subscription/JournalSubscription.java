@@ -188,7 +188,7 @@ final class JournalSubscription implements Subscription {
 
   @Override
   public @Nullable Event poll() {
-    if ((prefetching || replayPacer.isBlocked()) && !ended) {
+    if ((prefetching || replayPacer.isBlocked()) && !ended && events.isEmpty()) {
       return null;
     }
 

@@ -7,12 +7,15 @@ import static org.assertj.core.api.Assertions.assertThat;
 import io.meridel.core.NodeConfig;
 import io.meridel.core.NodeListener;
 import io.meridel.core.Subscription;
+import io.meridel.core.journal.DeliveredBatch;
 import io.meridel.core.journal.JournalRecord;
 import io.meridel.core.log.LogFixture;
 import io.meridel.core.node.NodeAssembly;
 import io.meridel.core.runtime.Context;
 import io.meridel.wire.Batch;
 import io.meridel.wire.Frontier;
+import io.meridel.wire.ProducerId;
+import io.meridel.wire.ProducerRun;
 import io.meridel.wire.ServerInfo;
 import java.util.ArrayList;
 import java.util.List;
@@ -138,8 +141,34 @@ final class SubscriptionsTest {
     assertThat(measureLagAfter(0)).isEqualTo(Subscriptions.NO_LIVE_SUBSCRIPTION);
   }
 
+  /** A shared reader admits the subscribers of a journal index when a poll there returns null. */
+  @Test
+  void pacerStopsASubscriptionOnlyBetweenRecords() {
+    JournalSubscription subscription =
+        (JournalSubscription) subscriptions.open(new Subscription.Start.Latest(), false);
+    appendRecord(new JournalRecord.Delivered(List.of(createBatch(1), createBatch(101))));
+    appendRecord(new JournalRecord.Delivered(List.of(createBatch(201))));
+    subscription.getReplayPacer().update(true, 0);
+
+    assertThat(subscription.poll()).isNotNull();
+    assertThat(subscription.getReplayPacer().isBlocked()).isTrue();
+    assertThat(subscription.poll()).isNotNull();
+    assertThat(subscription.poll()).isNull();
+    assertThat(subscription.getCursor()).isEqualTo(Frontier.of(7, 200));
+  }
+
+  private static DeliveredBatch createBatch(long firstSequence) {
+    ProducerRun run = new ProducerRun(new ProducerId(1, 1), firstSequence, 100);
+    return new DeliveredBatch(
+        7, firstSequence, firstSequence + 99, Frontier.EMPTY, List.of(run), List.of(), List.of());
+  }
+
   private void appendRecord() {
-    parts.journal.append(new JournalRecord.Established());
+    appendRecord(new JournalRecord.Established());
+  }
+
+  private void appendRecord(JournalRecord.Event event) {
+    parts.journal.append(event);
     fixture.drainEvents();
     parts.syncQueue.runDue();
   }
