@@ -33,6 +33,18 @@ with 37 against 36 after the change. It now allows two streams for each restart,
 
 ## Results
 
+The soak of 60 minutes, on cores shared with other work, passed: 185 restarts, 1,856 views and 3,267 migrations, of which 940 were held. 703 MiB of payload
+passed through budgets of 438 MiB.
+
+| Minute | 5 | 15 | 30 | 45 | 60 |
+|---|---|---|---|---|---|
+| Live heap, MiB | 28.0 | 36.7 | 48.7 | 49.2 | 49.4 |
+| Streams in memory | 21 | 42 | 99 | 157 | 219 |
+| Longest token, entries | 7 | 7 | 9 | 9 | 8 |
+| p99 of the 5 minutes before, ms | 91 | 223 | 69 | 72 | 121 |
+
+The heap levels off when the log is full. The absent server delivered all 365,301 messages 78.5 s after its start.
+
 Eight simulated hours with a restart every 10 s: the mean cycle stayed at 133 µs and the longest at 16 to 19 ms. The heap grew from 1.7 MB
 after one hour to 4.6 MB at 2,886 streams, and the absent server caught up in 44 s. Two days would be 17,000 streams and about 21 MB.
 

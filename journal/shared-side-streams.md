@@ -97,7 +97,8 @@ A third run on 32 cores reached the 300 s allowed for it and gave no figures. On
 grant's minimum was wrong. A merge cost a server 13 s of CPU time with a flat profile: 15% received frames, 9% the choice among standbys, 7% reads for subscribers,
 3% their cursors of 360 entries, 6% garbage collection. Cycles took up to 200 ms. The inventory now searches a stream's upstream server once for all neighbours, which
 had 6% of the samples; the gain was not measured apart. The first rounds are slower most likely because the JIT has not seen a merge. The cause of the
-remaining live latency on 32 cores was not found.
+remaining live latency on 32 cores was not found. With `--sites 4 --rate 100` on 12 cores, four rounds of 4,000 passed in 3.7, 2.5, 1.7 and 1.6 s with a live p99 of
+794, 552, 282 and 209 ms. Even there the merge left under one core idle, and C2 took 27% of a server's samples in the second round.
 
 ## Limits
 
