@@ -164,8 +164,12 @@ public final class Peer {
    * servers' task queues. The round trip's queueing delay bounds the error that clock drift adds.
    */
   public long getQueueingDelay() {
-    long measuredMicros = Math.min(outboundDelay.getQueueingDelay(), roundTrip.getQueueingDelay());
-    return Math.max(0, measuredMicros - ownQueueDelayMicros - peerQueueDelayMicros);
+    return Math.max(0, getTotalQueueingDelay() - ownQueueDelayMicros - peerQueueDelayMicros);
+  }
+
+  /** Like {@link #getQueueingDelay}, with the time in the two task queues. */
+  public long getTotalQueueingDelay() {
+    return Math.min(outboundDelay.getQueueingDelay(), roundTrip.getQueueingDelay());
   }
 
   public void send(PeerFrame frame) {

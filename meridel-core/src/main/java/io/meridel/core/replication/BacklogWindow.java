@@ -14,6 +14,7 @@ import io.meridel.core.runtime.SyncDelay;
  */
 final class BacklogWindow {
   private static final long MAX_BURST = 2 * MILLISECOND;
+  private static final long MAX_UNEXPLAINED_LATENCY = 200 * MILLISECOND;
 
   /** The window outlives short outages, so that each short connection starts at full speed. */
   private static final long RETENTION = 30 * SECOND;
@@ -91,7 +92,12 @@ final class BacklogWindow {
 
   void onAcknowledged(LinkController.Acknowledgement batch) {
     inFlightBytes -= batch.length();
-    controller.update(context.getNow(), batch, computeDelay(), computeRoundTrip());
+    long delay = computeDelay();
+    if (batch.latencyMicros() > computeRoundTrip() + MAX_UNEXPLAINED_LATENCY) {
+      // Subtracting a busy server's task queue can hide a full link, so the window stops growing.
+      delay = Math.max(delay, Math.min(LinkController.TARGET_DELAY, peer.getTotalQueueingDelay()));
+    }
+    controller.update(context.getNow(), batch, delay, computeRoundTrip());
   }
 
   private long computeDelay() {
