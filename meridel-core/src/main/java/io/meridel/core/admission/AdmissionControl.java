@@ -31,7 +31,7 @@ public final class AdmissionControl {
   private static final long SEAL_DELAY_MICROS = 40 * MILLISECOND;
 
   /** What each doubling of the servers above {@link #SMALL_CLUSTER_SIZE} adds to the target. */
-  private static final long RELAY_DELAY_MICROS = 30 * MILLISECOND;
+  private static final long RELAY_DELAY_MICROS = 45 * MILLISECOND;
 
   private static final int SMALL_CLUSTER_SIZE = 16;
 
@@ -44,10 +44,10 @@ public final class AdmissionControl {
   private static final int LAG_PER_DELAY = 2;
 
   /**
-   * A server's own queues may be this many times the target. Most of its work is the others' load,
+   * A server's own queues get this many more relay delays. In a large cluster most of its work is the others' load,
    * so if it alone is slow, throttling its producers would only starve them.
    */
-  private static final int OWN_DELAY_RATIO = 2;
+  private static final int OWN_RELAY_DELAY_COUNT = 2;
 
   /** A producer is light if the view's heaviest send this many times as much. */
   private static final int LIGHT_PRODUCER_RATIO = 16;
@@ -131,8 +131,7 @@ public final class AdmissionControl {
                 (controller.getIntegratedLimit()
                     * (double)
                         (RateController.TARGET_DELAY_MICROS
-                            + computeRelayDelayMicros()
-                            + SEAL_DELAY_MICROS
+                            + OWN_RELAY_DELAY_COUNT * computeRelayDelayMicros()
                             + fixedDelayMicros)
                     / SECOND);
     if (context.getAge(reportedAt) >= REPORT_INTERVAL_MICROS) {
@@ -224,7 +223,7 @@ public final class AdmissionControl {
             / LAG_PER_DELAY;
     long delayMicros =
         Math.max(
-                Math.max(sequencingMicros, load.getQueueDelayMicros()) / OWN_DELAY_RATIO, lagMicros)
+                Math.max(sequencingMicros, load.getQueueDelayMicros()) - OWN_RELAY_DELAY_COUNT * computeRelayDelayMicros(), lagMicros)
             - computeRelayDelayMicros();
     // Fairness lets a limit grow, but never by slow start.
     return Math.max(

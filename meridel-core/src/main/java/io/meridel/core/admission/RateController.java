@@ -12,7 +12,7 @@ import static io.meridel.core.runtime.Context.SECOND;
  * journal/admission.md.
  */
 final class RateController {
-  static final long TARGET_DELAY_MICROS = 200 * MILLISECOND;
+  static final long TARGET_DELAY_MICROS = 150 * MILLISECOND;
 
   /** The time constant with which a limit that is not used shrinks. */
   private static final long UNUSED_DECAY_MICROS = 10 * SECOND;
