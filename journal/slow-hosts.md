@@ -39,6 +39,12 @@ One run of each version at 150,000 msg/s, on different hosts. The hot site's hos
 | In the next run the larger side merged at exactly the floor with all data received, while the same hosts carried 230,000 msg/s in an overload. | The grant's target lag grows with the view. We infer that one of 53 subscribers was always above 45 ms. |
 
 The first four changes were measured together, and did not make the first 30 s pass: the median server still had 43 to 61% of the messages over 400 ms.
+With `directIo=true` a third run had no refusal and a p99 of 450 to 475 ms at the median server. Its merge ran at about 172,000 msg/s in place of 165,000, so
+the larger target lag gained little. Three subscribers fell behind at that rate, which suggests that it was the slowest hosts' limit.
+
+**The three changes to admission were wrong for small clusters.** With 9 simulated servers the onset of an overload split the view in two of four seeds, and
+16 real ones gained no throughput. The target is 150 ms again, and all three allowances now grow with the number of servers, to about the same values at 88.
+That version has not run on 88 machines.
 
 ## A cold start
 
@@ -61,3 +67,4 @@ In such an overload the servers' lag stays under 300 ms. So the p99 of 3 s from 
 | No cache, and a disk that serves one read in 10 ms. Each subscriber reads each batch, and the time limit allows for one reader. | 10 | These runs now have a cache. Parallel reads in the simulated subscriber made it 23 of 394, since they only fill the disk's queue. |
 | The workload kept losing a fifth of the acknowledgements after the faults, and each loss resent 900 messages. | 1 of 1,500 | That loss ends with the other faults. |
 | A batch of 300 KB delays a link of 500 KB/s whatever the window, which falls to 16 KB and idles the link half of the time. | 3 | Open. A floor at the batch's own transfer rate fixed one, and was dropped. |
+| On such a link, copies of one batch delay the pings. Each new parent then seems unreachable, and one server requested a batch 98 times. | Seen in the same class | Open. A backoff after three copies fixed one of two seeds, and was dropped. |

@@ -44,8 +44,8 @@ public final class AdmissionControl {
   private static final int LAG_PER_DELAY = 2;
 
   /**
-   * A server's own queues get this many more relay delays. In a large cluster most of its work is the others' load,
-   * so if it alone is slow, throttling its producers would only starve them.
+   * A server's own queues get this many more relay delays. In a large cluster most of its work is
+   * the others' load, so if it alone is slow, throttling its producers would only starve them.
    */
   private static final int OWN_RELAY_DELAY_COUNT = 2;
 
@@ -223,7 +223,9 @@ public final class AdmissionControl {
             / LAG_PER_DELAY;
     long delayMicros =
         Math.max(
-                Math.max(sequencingMicros, load.getQueueDelayMicros()) - OWN_RELAY_DELAY_COUNT * computeRelayDelayMicros(), lagMicros)
+                Math.max(sequencingMicros, load.getQueueDelayMicros())
+                    - OWN_RELAY_DELAY_COUNT * computeRelayDelayMicros(),
+                lagMicros)
             - computeRelayDelayMicros();
     // Fairness lets a limit grow, but never by slow start.
     return Math.max(
