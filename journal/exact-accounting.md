@@ -165,3 +165,9 @@ takes at least one sync, so such a disk stores about 1.5 to 3 MB/s.
 The run above then made no synchronous read after recovery. On 8 quiet cores and tmpfs, three runs of 30 s had a p99 of 144, 137 and 138 ms before, and
 62, 34 and 45 ms after. The two commits also differ by other changes, and ran on different machines of one type. The floor's bisection still reads
 synchronously where the indexes exceed the cache: its probes depend on each other, so each miss would restart it.
+
+## Open: a checkpoint that outgrows the free space
+
+With `--disk-faults --retained`, seeds 238, 321 and 1141 of the first 1,200 exceed the budget by 2 to 20 KB. In seed 238 the checkpoints grew from 4 to 66 KB
+and the indexes by 64 KB within 20 ms. In the other two, checkpoints of about a segment followed each other with no free space left. Waiting for deletions did not
+suffice, and cleaning needs the checkpoint. The reserve would have to follow the size of the next checkpoint, which is known only once it is encoded.
