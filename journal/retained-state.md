@@ -31,8 +31,12 @@ except in a side stream, where a gap in the numbers has no dependency.
 **A bug that the model shared.** The model agreed with every snapshot in 800 seeds. A count of messages that replace each other then found
 860 among 197,000. Of a sample of 418, 358 were a producer's held resend whose token covered its own next message, so the subject lost its newest value.
 Between one producer's messages only the numbers decide now. A check that needs no model, that a subject with one writer ends with its last
-message, fails at seed 82 without that rule. 3 such pairs remain among 195,000 messages, in runs that lose up to a fifth of the acknowledgements and
-move clients across splits every second. They are the two limits on resends.
+message, fails at seed 82 without that rule. 
+
+**What remains.** The runs lose up to a fifth of the acknowledgements, move clients across splits every second, and put half of the messages on a few subjects.
+The count, in which a pair of two resends appears twice, is then 3 among 195,000 messages, and 2,160 among 451,000 with the long splits of `--disk-faults`. Of a
+sample of 86, 40 were clients that crossed a split, and 46 a token that covered the resend's own first copy. Sending a resend with the token of its first
+transmission would remove the second kind. It needs a second frontier in `Publish`, and is the next step.
 
 Not built: a resend could replace only its first token and what is stable, which excludes every such pair. But an app that has not read the old value
 would then leave it in the state after any failover while a server is absent, and its deletion would do nothing. Or a resend could carry its age, and use the frontier that its server had at that time. That would keep both values when two
@@ -72,3 +76,31 @@ still await their values. Its next connection ends such an exchange, with PUBREL
 
 The Paho suite's `test_retained_message` expects exactly the publisher's user properties. A value has no cursor to report, so it gets `id` and
 `token` only on request. That case, `test_retained_messages` and `test_subscribe_options` pass unchanged.
+
+## Speed
+
+A million subjects, as in docs/retained.md, on the same 12 cores.
+
+| Version | Load, s | Restart from files, s | Publishing, s |
+|---|---|---|---|
+| One tree update for each message; pages coded by reflection | 3.9 to 9.9 | 17 to 18 | 8.4 to 11, until one server had applied all |
+| Bulk updates; sorted pages, coded by hand, that share origins; a fixed heap | 3.4 to 10.0 | 3.5 to 4.3 | 13.6 to 14.5, until all three had |
+
+- Wrong guess: that the reflective codec bounds a load. Loads did not get faster. Their variation of three times is unexplained; young collections paused the
+  servers for up to 0.6 s and the client for 0.8 s, and a value is about seven objects.
+- Bulk updates alone, on 8 cores with the serial collector and a heap that grows from 48 MiB, gave restarts of 16 to 22 s against 18 to 22 s, and loads of 6 to 21 s
+  against 3 to 22 s. The benchmark now uses the server's own collector. The other changes were not measured separately.
+- Leaves that keep their values encoded would remove most objects. That is not built.
+- The first benchmark showed a server as ready 2 s after it lost its files. Its links had been down "for ever" at its start, so it gave up on its peers at once.
+
+## Simulations
+
+| `bin/simulate --retained` | Seeds | Failures |
+|---|---|---|
+| alone | 1,000; 6,000 before the rule on a producer's numbers | None |
+| `--full-logs`, `--overload` | 500, 100 | None |
+| `--disk-faults` | 1,000 | Seed 66 exceeds the budget of 2 MiB by 30 KB. Seed 228 keeps the buffer of a peer frame after an adoption. |
+| `--wipes` | 500 | Seed 66, as above |
+
+No snapshot differed from the model. While a page could take the segment that the log keeps back, 5 of 1,000 seeds of `--disk-faults` and 2 of 500 of
+`--full-logs` exceeded the budget; other changes to the accounting fell between the two sweeps.
