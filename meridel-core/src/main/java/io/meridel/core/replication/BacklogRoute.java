@@ -88,7 +88,7 @@ final class BacklogRoute {
       return false;
     }
     boolean complete = request.getStartedAt() <= sampledAt && elapsed < 2 * SAMPLE_INTERVAL;
-    long appendedBytes = request.getReadAhead().getAppendedBytes();
+    long appendedBytes = request.getLeadEstimator().getAppendedBytes();
     gainedCount = complete ? stream.getReceived() - sampledSequence : -1;
     bytesPerSecond = (double) (appendedBytes - sampledBytes) * SECOND / elapsed;
     sampledSequence = stream.getReceived();
@@ -96,7 +96,7 @@ final class BacklogRoute {
     sampledAt = context.getNow();
     // The rate of a stream that yields, or that waits for its parent, is not that of the link.
     if (gainedCount > 0
-        && request.getReadAhead().hasShortLead()
+        && request.getLeadEstimator().hasShortLead()
         && isFarAhead(request.getOffered())) {
       linkRates.recordRate(parent, bytesPerSecond);
     }
@@ -107,7 +107,7 @@ final class BacklogRoute {
    * Nobody knows the capacity of an unused link, so an idle one counts as fast until it is tried.
    */
   private boolean isBetterLink(Peer parent, Peer holder) {
-    boolean idleLink = linkRates.isIdle(holder, request.getReadAhead().hasShortLead());
+    boolean idleLink = linkRates.isIdle(holder, request.getLeadEstimator().hasShortLead());
     boolean startsRelay = idleLink && isOrigin(parent);
     double holderRate =
         linkRates
@@ -119,7 +119,7 @@ final class BacklogRoute {
             : bytesPerSecond;
     return startsRelay
         ? MIN_SPEEDUP * holderRate > parentRate
-        : request.getReadAhead().hasShortLead() && holderRate > MIN_SPEEDUP * parentRate;
+        : request.getLeadEstimator().hasShortLead() && holderRate > MIN_SPEEDUP * parentRate;
   }
 
   private boolean isOrigin(Peer peer) {

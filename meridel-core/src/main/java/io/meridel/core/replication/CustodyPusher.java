@@ -41,19 +41,19 @@ final class CustodyPusher {
 
   private final Context context;
   private final Links links;
-  private final Feeder feeder;
+  private final ReplicationSender replicationSender;
   private final Map<Long, ArrayDeque<Unconfirmed>> batchesByStream = new LinkedHashMap<>();
 
-  CustodyPusher(Context context, Links links, Feeder feeder) {
+  CustodyPusher(Context context, Links links, ReplicationSender replicationSender) {
     this.context = context;
     this.links = links;
-    this.feeder = feeder;
+    this.replicationSender = replicationSender;
   }
 
   void addBatch(StreamState stream, BatchHeader header) {
     List<Long> custodians = new ArrayList<>(header.custodians());
     custodians.removeIf(
-        server -> server == context.getSelfId() || feeder.isFeeding(stream, server));
+        server -> server == context.getSelfId() || replicationSender.isSending(stream, server));
     if (!custodians.isEmpty()) {
       batchesByStream
           .computeIfAbsent(stream.getId(), _ -> new ArrayDeque<>())

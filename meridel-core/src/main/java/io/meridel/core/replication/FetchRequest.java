@@ -27,7 +27,7 @@ final class FetchRequest {
 
   private final Context context;
   private final StreamState stream;
-  private final ReadAhead readAhead = new ReadAhead();
+  private final TransferLeadEstimator leadEstimator = new TransferLeadEstimator();
   private final ReorderBuffer reorderBuffer = new ReorderBuffer();
   private @Nullable Session session;
 
@@ -163,8 +163,8 @@ final class FetchRequest {
     return context.getAge(appendedAt);
   }
 
-  ReadAhead getReadAhead() {
-    return readAhead;
+  TransferLeadEstimator getLeadEstimator() {
+    return leadEstimator;
   }
 
   ReorderBuffer getReorderBuffer() {
@@ -225,7 +225,7 @@ final class FetchRequest {
 
   /** Notes an appended batch, from any sender. */
   void recordAppend(Batch batch) {
-    readAhead.recordAppend(batch.bytes().size(), batch.header().timestampMillis());
+    leadEstimator.recordAppend(batch.bytes().size(), batch.header().timestampMillis());
     appendedAt = context.getNow();
     retryCount = 0;
   }
@@ -255,7 +255,7 @@ final class FetchRequest {
       awaitPreviousParent();
     }
     session.offered = knownPrefix;
-    session.startBytes = readAhead.getAppendedBytes();
+    session.startBytes = leadEstimator.getAppendedBytes();
     session.creditedBytes = session.startBytes;
     source.peer().requireFastPings();
     source
@@ -297,7 +297,7 @@ final class FetchRequest {
     long timeout =
         (backlog ? 2L : 1L) * (queued ? 3 : 1) * (RETRY_TIMEOUT_MICROS << Math.min(retryCount, 3));
     if (Math.min(getOpenDuration(), getIdleDuration()) > timeout + computeLocalDelay()
-        && !(queued && session.creditedLeadMillis > ReadAhead.LONG_LEAD_MILLIS)) {
+        && !(queued && session.creditedLeadMillis > TransferLeadEstimator.LONG_LEAD_MILLIS)) {
       retryCount++;
       if (silent && session.parentRoute != null) {
         parent.reconnect();
@@ -326,14 +326,14 @@ final class FetchRequest {
     }
     int leadMillis =
         backlog && hasRemoteParent() && context.isEnabled(Rule.STREAMS_ADVANCE_TOGETHER)
-            ? readAhead.getLeadMillis()
+            ? leadEstimator.getLeadMillis()
             : 0;
     boolean keepaliveDue = context.getAge(session.creditSentAt) > KEEPALIVE_MICROS;
     boolean syncDue =
         parentNeedsCopy
             || keepaliveDue
             || session.pacedSequence > session.creditedDurable
-            || readAhead.getAppendedBytes() - session.creditedBytes
+            || leadEstimator.getAppendedBytes() - session.creditedBytes
                 >= Math.min(
                     Math.min(MAX_UNCREDITED_BYTES, windowBytes / 4),
                     session.creditedBytes - session.startBytes);
@@ -348,7 +348,7 @@ final class FetchRequest {
       session.creditedWaiting = waiting;
       session.creditedLeadMillis = leadMillis;
       if (stream.getDurable() == stream.getReceived()) {
-        session.creditedBytes = readAhead.getAppendedBytes();
+        session.creditedBytes = leadEstimator.getAppendedBytes();
       }
       session
           .source

@@ -44,7 +44,7 @@ final class Forwarder {
   void open(Peer child, ReplicationFrame.Fetch fetch) {
     Peer upstream = links.find(fetch.upstream());
     if (upstream == null || upstream.equals(child) || !upstream.isResponsive()) {
-      child.send(new ReplicationFrame.FeedEnded(fetch.stream(), fetch.requestId(), 0));
+      child.send(new ReplicationFrame.SessionEnded(fetch.stream(), fetch.requestId(), 0));
       return;
     }
     Key key = new Key(fetch.stream(), fetch.requestId());
@@ -97,7 +97,7 @@ final class Forwarder {
                 credit.leadMillis(),
                 true));
       }
-      case ReplicationFrame.FeedEnded ended when ended.missingSequence() > 0 ->
+      case ReplicationFrame.SessionEnded ended when ended.missingSequence() > 0 ->
           tunnel.child.send(ended);
       case ReplicationFrame.Resend resend -> tunnel.upstream.send(resend);
       default -> {
@@ -125,7 +125,7 @@ final class Forwarder {
       }
       if (tunnel.upstream.isResponsive()
           && tunnel.child.isUsable()
-          && context.getAge(tunnel.usedAt) < Feed.CREDIT_TIMEOUT_MICROS) {
+          && context.getAge(tunnel.usedAt) < ReplicationSession.CREDIT_TIMEOUT_MICROS) {
         tunnel.child.requireFastPings();
         tunnel.upstream.requireFastPings();
         timers.schedule(key, context.getNow() + 2 * Links.TICK_INTERVAL);
@@ -137,7 +137,7 @@ final class Forwarder {
 
   private void close(Key key) {
     Tunnel tunnel = Objects.requireNonNull(tunnels.remove(key));
-    tunnel.child.send(new ReplicationFrame.FeedEnded(key.stream(), key.requestId(), 0));
+    tunnel.child.send(new ReplicationFrame.SessionEnded(key.stream(), key.requestId(), 0));
     tunnel.upstream.send(new ReplicationFrame.Cancel(key.stream(), key.requestId()));
   }
 }

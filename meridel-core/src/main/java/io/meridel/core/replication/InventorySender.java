@@ -179,7 +179,7 @@ final class InventorySender {
     neighbours.keySet().removeIf(peer -> !peer.isLive() && !peer.equals(links.find(peer.getId())));
     neighbours.forEach(
         (peer, neighbour) -> {
-          if (context.getAge(neighbour.watchedAt) > Feed.CREDIT_TIMEOUT_MICROS) {
+          if (context.getAge(neighbour.watchedAt) > ReplicationSession.CREDIT_TIMEOUT_MICROS) {
             neighbour.watch = Watches.EMPTY;
           }
         });

@@ -61,14 +61,16 @@ final class LinkController {
       congestedAt = now;
       if (windowBytes > peakBytes / 16) {
         change -=
-            Math.min(MAX_YIELD, YIELD_PER_LONG_LEAD * leadMillis / ReadAhead.LONG_LEAD_MILLIS);
+            Math.min(
+                MAX_YIELD,
+                YIELD_PER_LONG_LEAD * leadMillis / TransferLeadEstimator.LONG_LEAD_MILLIS);
       }
-    } else if (leadMillis < ReadAhead.LONG_LEAD_MILLIS
+    } else if (leadMillis < TransferLeadEstimator.LONG_LEAD_MILLIS
         && now - congestedAt > 4 * (Math.max(roundTrip, feedbackDelay) + TARGET_DELAY)) {
       change = Math.max(change, 1 - (double) delay / BUSY_DELAY);
     }
     if (delay < TARGET_DELAY
-        && leadMillis < ReadAhead.LONG_LEAD_MILLIS / 4
+        && leadMillis < TransferLeadEstimator.LONG_LEAD_MILLIS / 4
         && (delay < BUSY_DELAY || windowBytes < peakBytes / 4)) {
       // Delivery waits for this stream, so it takes what the others yield.
       change += RECOVERY_GAIN;

@@ -36,7 +36,7 @@ final class LinkRates {
             fetch ->
                 !shortLead
                     || (fetch.isReceivingBacklog()
-                        && fetch.getRequest().getReadAhead().hasShortLead()))
+                        && fetch.getRequest().getLeadEstimator().hasShortLead()))
         .noneMatch(fetch -> fetch.getStream().getSite().equals(link.getInfo().site()));
   }
 

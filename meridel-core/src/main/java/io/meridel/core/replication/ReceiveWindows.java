@@ -60,7 +60,7 @@ final class ReceiveWindows {
     long horizonMillis =
         backlogFetches.stream()
             .filter(fetch -> fetch.isReceivingBacklog() || isStarved(fetch.getRequest()))
-            .mapToLong(fetch -> fetch.getRequest().getReadAhead().getTimestampMillis())
+            .mapToLong(fetch -> fetch.getRequest().getLeadEstimator().getTimestampMillis())
             .min()
             .orElse(Long.MAX_VALUE);
     Map<Long, BacklogCreditPool.Progress> backlogProgress = new HashMap<>();
@@ -68,7 +68,7 @@ final class ReceiveWindows {
       StreamState stream = fetch.getStream();
       fetch
           .getRequest()
-          .getReadAhead()
+          .getLeadEstimator()
           .update(horizonMillis, deliverer.getHeldBytes(stream), context.getAge(tickedAt));
       if (fetch.isReceivingBacklog()) {
         backlogProgress.put(
@@ -83,7 +83,7 @@ final class ReceiveWindows {
             + EQUAL_SHARE_WEIGHT
                 * receiving.stream()
                     .mapToDouble(
-                        fetch -> fetch.getRequest().getReadAhead().getRecentAppendedBytes())
+                        fetch -> fetch.getRequest().getLeadEstimator().getRecentAppendedBytes())
                     .average()
                     .orElse(0);
     totalWeight = receiving.stream().mapToDouble(this::computeWeight).sum();
@@ -122,15 +122,15 @@ final class ReceiveWindows {
 
   /** Streams differ in rate, so a share follows recent use, and shrinks as the lead grows. */
   private double computeWeight(StreamFetch fetch) {
-    ReadAhead readAhead = fetch.getRequest().getReadAhead();
-    return (equalWeight + readAhead.getRecentAppendedBytes())
+    TransferLeadEstimator leadEstimator = fetch.getRequest().getLeadEstimator();
+    return (equalWeight + leadEstimator.getRecentAppendedBytes())
         / (1 + getLeadMillis(fetch) / HALF_SHARE_LEAD_MILLIS);
   }
 
   /** While delivery is blocked any held batch is a long lead, which must not stop the stream. */
   private int getLeadMillis(StreamFetch fetch) {
     return deliverer.getHeldBytes(fetch.getStream()) > MIN_HELD_BYTES
-        ? fetch.getRequest().getReadAhead().getLeadMillis()
+        ? fetch.getRequest().getLeadEstimator().getLeadMillis()
         : 0;
   }
 
@@ -138,7 +138,7 @@ final class ReceiveWindows {
   private long computeBacklogBytes(StreamFetch fetch) {
 
     if (creditPool.isCongested()
-        && getLeadMillis(fetch) > ReadAhead.LONG_LEAD_MILLIS
+        && getLeadMillis(fetch) > TransferLeadEstimator.LONG_LEAD_MILLIS
         && !fetch.getStream().isSideStream()) {
       // Any credit admits a whole batch, which is an equal share of a small window.
       return 0;

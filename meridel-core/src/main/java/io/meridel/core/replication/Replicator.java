@@ -33,7 +33,7 @@ public final class Replicator {
   private final Deliverer deliverer;
   private final ReserveGate gate;
   private final Fetcher fetcher;
-  private final Feeder feeder;
+  private final ReplicationSender replicationSender;
   private final Forwarder forwarder;
   private final SearchResponder searchResponder;
   private final InventorySender inventorySender;
@@ -69,9 +69,10 @@ public final class Replicator {
     ReceiveWindows windows = new ReceiveWindows(context, syncQueue.getSyncDelay(), deliverer, gate);
     this.fetcher = new Fetcher(context, streams, links, gate, windows, this::onRouteChanged);
     ReadLatency readLatency = new ReadLatency(context);
-    this.feeder =
-        new Feeder(context, fetcher::getRoute, view, syncQueue.getSyncDelay(), readLatency);
-    this.custodyPusher = new CustodyPusher(context, links, feeder);
+    this.replicationSender =
+        new ReplicationSender(
+            context, fetcher::getRoute, view, syncQueue.getSyncDelay(), readLatency);
+    this.custodyPusher = new CustodyPusher(context, links, replicationSender);
     this.forwarder = new Forwarder(context, links);
     this.searchResponder = new SearchResponder(context, streams, links, fetcher, readLatency);
     this.inventorySender = new InventorySender(context, links, streams.openChangeFeed(), fetcher);
@@ -129,17 +130,17 @@ public final class Replicator {
         if (!credit.forwarded()) {
           recordCopy(sender, credit.stream(), credit.durable(), credit.custodySequence());
         }
-        feeder.onCredit(sender, credit);
+        replicationSender.onCredit(sender, credit);
       }
       case ReplicationFrame.Offer offer -> {
         recordSecondCopy(sender, offer.stream(), offer.durable());
         streams.get(offer.stream()).advanceAcknowledged(offer.acknowledged());
         fetcher.onOffer(sender, offer);
       }
-      case ReplicationFrame.Resend resend -> feeder.onResend(sender, resend);
-      case ReplicationFrame.Cancel cancel -> feeder.onCancel(sender, cancel);
-      case ReplicationFrame.FeedEnded ended ->
-          fetcher.applyEvent(ended.stream(), fetch -> fetch.onFeedEnded(sender, ended));
+      case ReplicationFrame.Resend resend -> replicationSender.onResend(sender, resend);
+      case ReplicationFrame.Cancel cancel -> replicationSender.onCancel(sender, cancel);
+      case ReplicationFrame.SessionEnded ended ->
+          fetcher.applyEvent(ended.stream(), fetch -> fetch.onSessionEnded(sender, ended));
       case ReplicationFrame.Locate locate -> searchResponder.onLocate(sender, locate);
       case ReplicationFrame.Referral referral -> searchResponder.onReferral(sender, referral);
       case ReplicationFrame.Holding holding -> onHolding(sender, holding);
@@ -171,7 +172,7 @@ public final class Replicator {
    * With {@code allPresent}, the view is the whole roster, so what nobody offers does not exist.
    */
   public void tick(boolean allPresent) {
-    disconnectedPeers.forEach(feeder::closeAll);
+    disconnectedPeers.forEach(replicationSender::closeAll);
     disconnectedPeers.forEach(forwarder::closeAll);
     disconnectedPeers.forEach(fetcher::restartAll);
     disconnectedPeers.clear();
@@ -184,7 +185,7 @@ public final class Replicator {
           }
         });
     fetcher.tick(allPresent);
-    feeder.tick();
+    replicationSender.tick();
     forwarder.tick();
     custodyPusher.tick();
     inventoryReceiver.tick();
@@ -195,7 +196,7 @@ public final class Replicator {
   /** Reports this cycle's finished syncs to parents, children and sequencers. */
   public void runCycle() {
     for (StreamState stream : syncedStreams) {
-      feeder.sendOffers(stream);
+      replicationSender.sendOffers(stream);
       fetcher.scheduleCredit(stream);
       copyListener.onCopy(context.getSelfId(), stream.getId(), stream.getCustodySequence());
     }
@@ -212,7 +213,7 @@ public final class Replicator {
     if (fetcher.runCycle()) {
       updateWatches();
     }
-    feeder.runCycle();
+    replicationSender.runCycle();
     inventorySender.runCycle();
   }
 
@@ -245,7 +246,7 @@ public final class Replicator {
   }
 
   public boolean isRelay() {
-    return feeder.isFeeding();
+    return replicationSender.isSending();
   }
 
   private void updateWatches() {
@@ -253,12 +254,12 @@ public final class Replicator {
   }
 
   private void onRouteChanged(StreamState stream) {
-    feeder.sendOffers(stream);
+    replicationSender.sendOffers(stream);
   }
 
   private void onFetch(Peer child, ReplicationFrame.Fetch fetch) {
     if (fetch.upstream() == Ids.NONE) {
-      feeder.open(child, streams.get(fetch.stream()), fetch);
+      replicationSender.open(child, streams.get(fetch.stream()), fetch);
     } else {
       forwarder.open(child, fetch);
     }
@@ -325,7 +326,7 @@ public final class Replicator {
     streams.advanceReceived(stream, lastSequence);
     StreamFetch fetch = fetcher.activate(stream);
     deliverer.add(stream, batch, backlog && !fetch.wasLiveRecently());
-    feeder.onAppended(stream, batch, backlog);
+    replicationSender.onAppended(stream, batch, backlog);
     inventorySender.assignVersion(stream);
     // Backlog follows a heal, after which this server may be another site's only source.
     if (fetcher.isIdle(stream) || (backlog && fetch.getRequest().getIdleDuration() > SECOND)) {

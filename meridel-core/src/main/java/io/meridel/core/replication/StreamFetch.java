@@ -158,7 +158,7 @@ final class StreamFetch {
     }
   }
 
-  void onFeedEnded(Peer sender, ReplicationFrame.FeedEnded ended) {
+  void onSessionEnded(Peer sender, ReplicationFrame.SessionEnded ended) {
     Source source = request.getSource();
     if (source == null || !request.isCurrent(sender, ended.requestId())) {
       return;

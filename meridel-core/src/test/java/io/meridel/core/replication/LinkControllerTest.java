@@ -77,7 +77,7 @@ final class LinkControllerTest {
   @Test
   void senderWithLongLeadYieldsTheLink() {
     Sender awaited = new Sender(0);
-    Sender ahead = new Sender(ReadAhead.LONG_LEAD_MILLIS);
+    Sender ahead = new Sender(TransferLeadEstimator.LONG_LEAD_MILLIS);
 
     runSeconds(2, 25e6, List.of(ahead));
     ahead.acknowledgedBytes = 0;

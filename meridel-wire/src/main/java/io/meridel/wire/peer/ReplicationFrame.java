@@ -119,7 +119,7 @@ public sealed interface ReplicationFrame extends PeerFrame {
    *     longer knows the request. Earlier batches may still be in flight.
    */
   @Tag(7)
-  record FeedEnded(long stream, long requestId, long missingSequence)
+  record SessionEnded(long stream, long requestId, long missingSequence)
       implements ReplicationFrame, RequestFrame {}
 
   /** Asks who has {@code sequence}. With {@code relay} the receiver also asks its site. */

@@ -10,7 +10,7 @@ import java.util.ArrayDeque;
  * the slowest backlog stream has reached. The streams of one backlog depend on each other, so the
  * link goes first to the stream with the shortest lead.
  */
-final class ReadAhead {
+final class TransferLeadEstimator {
   /** A stream with this lead gets only the capacity that no other stream takes. */
   static final int LONG_LEAD_MILLIS = 2000;
 

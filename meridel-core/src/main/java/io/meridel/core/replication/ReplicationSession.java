@@ -17,12 +17,12 @@ import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
 /** Serves one stream to one child, from memory or disk, within the child's credit. */
-final class Feed {
-  /** Ends a feed whose cancellation was lost. */
+final class ReplicationSession {
+  /** Ends a session whose cancellation was lost. */
   static final long CREDIT_TIMEOUT_MICROS =
       StreamFetch.IDLE_TIMEOUT_MICROS + FetchRequest.KEEPALIVE_MICROS;
 
-  /** What a feed has sent cannot be recalled if the child moves on, so it starts small. */
+  /** What a session has sent cannot be recalled if the child moves on, so it starts small. */
   private static final int INITIAL_WINDOW_BYTES = 256 << 10;
 
   private static final int MAX_UNPACED_BYTES = 2 << 20;
@@ -41,13 +41,13 @@ final class Feed {
   private final long requester;
   private final BacklogWindow backlogWindow;
   private final ReadLatency readLatency;
-  private final Consumer<Feed> readListener;
+  private final Consumer<ReplicationSession> readListener;
   private final ArrayDeque<InFlight> inFlight = new ArrayDeque<>();
 
   /** The batches in flight that take a part of the link's backlog window. */
   private final ArrayDeque<InFlight> pacedInFlight = new ArrayDeque<>();
 
-  /** Set from the first old batch until the feed has caught up. */
+  /** Set from the first old batch until the session has caught up. */
   private boolean backlog;
 
   private boolean closed;
@@ -66,8 +66,8 @@ final class Feed {
   private long offeredAt;
   private long offeredAcknowledged;
 
-  /** {@code readListener} gets the feed when the end of a read may let it send more. */
-  Feed(
+  /** {@code readListener} gets the session when the end of a read may let it send more. */
+  ReplicationSession(
       Context context,
       CurrentView view,
       Peer child,
@@ -75,7 +75,7 @@ final class Feed {
       ReplicationFrame.Fetch fetch,
       BacklogWindow backlogWindow,
       ReadLatency readLatency,
-      Consumer<Feed> readListener) {
+      Consumer<ReplicationSession> readListener) {
     this.context = context;
     this.view = view;
     this.child = child;
@@ -116,15 +116,15 @@ final class Feed {
   }
 
   /**
-   * Lets a paced feed send more than its stream grows, whatever the link's delay. Delay from busy
-   * processors would otherwise keep a feed that once fell behind from catching up. A stream that is
-   * far ahead of the others needs no such minimum. Backlog that enters the site has been paced
-   * once, and counts as growth inside it.
+   * Lets a paced session send more than its stream grows, whatever the link's delay. Delay from
+   * busy processors would otherwise keep a session that once fell behind from catching up. A stream
+   * that is far ahead of the others needs no such minimum. Backlog that enters the site has been
+   * paced once, and counts as growth inside it.
    */
   void onAppended(int length, boolean appendedBacklog) {
     if (backlog
         && (!appendedBacklog || child.isLocal())
-        && leadMillis < ReadAhead.LONG_LEAD_MILLIS / 2) {
+        && leadMillis < TransferLeadEstimator.LONG_LEAD_MILLIS / 2) {
       unpacedBytes =
           Math.min(
               unpacedBytes + (long) (length * DelayController.MIN_RATE_TO_GROWTH),
@@ -181,7 +181,7 @@ final class Feed {
 
   /**
    * Sends what the credit allows. Batches up to {@code backlogSequence} are backlog, which takes
-   * the link's window only with {@code hasTurn}. Returns whether the feed waits for that window.
+   * the link's window only with {@code hasTurn}. Returns whether the session waits for that window.
    */
   boolean sendBatches(long backlogSequence, boolean hasTurn) {
     while (!closed
@@ -207,7 +207,7 @@ final class Feed {
     return false;
   }
 
-  /** Runs the timers. Returns false once the feed is closed. */
+  /** Runs the timers. Returns false once the session is closed. */
   boolean runTimers(Route route) {
     if (context.getAge(creditedAt) > CREDIT_TIMEOUT_MICROS
         || !child.isUsable()
@@ -230,7 +230,7 @@ final class Feed {
   /** Makes the child repeat its request. */
   void end() {
     if (!closed) {
-      child.send(new ReplicationFrame.FeedEnded(stream.getId(), requestId, 0));
+      child.send(new ReplicationFrame.SessionEnded(stream.getId(), requestId, 0));
       close();
     }
   }
@@ -293,7 +293,7 @@ final class Feed {
   private void reportMissing(long sequence) {
     if (sequence < unreadableSequence) {
       unreadableSequence = sequence;
-      child.send(new ReplicationFrame.FeedEnded(stream.getId(), requestId, sequence));
+      child.send(new ReplicationFrame.SessionEnded(stream.getId(), requestId, sequence));
     }
   }
 
