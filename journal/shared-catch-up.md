@@ -24,6 +24,8 @@ rose from 10 ms to between 48 and 69 ms meanwhile; the cause was not profiled. S
 a reader with 1,000 filters skips nothing. Skipping by itself reduced 301 reads to under 10 in `SubscriberTest`. The event cache, the
 background loads of the journal and the dormant subscriptions were not measured apart.
 
+Later runs, one on 12 cores and two on 8, took 2.7, 4.5 and 5.5 s, with a live p99 of 69, 131 and 255 ms. That rise over the earlier runs was not profiled.
+
 | Skipping batches by | Verdict |
 |---|---|
 | Reading only the subjects from disk | One checksum covers the whole body, so a flipped bit would skip a message silently. |
