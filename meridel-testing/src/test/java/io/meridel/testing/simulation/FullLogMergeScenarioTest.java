@@ -35,6 +35,8 @@ class FullLogMergeScenarioTest {
       SimulatedClient client = simulation.addClient(servers.get(index % 2));
       client.publish();
       scenario.runFor(20 * MILLISECOND);
+      // Without the token of its previous message, a producer needs a side stream of its own.
+      client.restartWithoutToken(0);
       client.moveTo(servers.get(1 - index % 2));
     }
     List<SimulatedClient> clients = simulation.getClients();
