@@ -2,7 +2,7 @@
 
 **Durations.** `grep -rE 'static final long \w+ = .*SECOND' meridel-core/src/main | wc -l` gave 173 for 0.1.0, and 137 after the redesigns of routing,
 backlog and retention, which removed timers. Many of the rest were copies of one value with one meaning, such as ten intervals of 1 s for repeating
-state. Eight constants in `Timing` replace 36 of them, and the count is 112. No value changed, so this step removed choices and no timer. Other lines
+state. Eight constants in `Timing` replace 36 of them, and the count is 113. No value changed, so this step removed choices and no timer. Other lines
 that name `SECOND` or `MILLISECOND` rose from 41 to 71 since 0.1.0: about half convert units, and the rest are literals, mostly in `replication` and `link`.
 
 Scaling all durations from two parameters, as etcd does, was not tried. The values were tuned against latency limits one by one.
