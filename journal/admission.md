@@ -56,6 +56,22 @@ set the signal for excess load, and a load that starts with a ramp counts as exc
 sites. And a standing delay of half the target all but stops slow start, so the tolerated delay now grows by 30 ms for each doubling above 16 servers.
 Neither change affects the runs above.
 
+## Later runs
+
+The same load with `--rate 15000`, the servers on 6 cores and the clients on 6, while the machine's other cores were busy. The rows ran one after
+another, so the host's speed and other commits differ too. Figures are for intervals of 10 s in overload, at the worst server. [Slow hosts](slow-hosts.md) has the reasons for the versions.
+
+| Version | Passed | Delivered msg/s | Highest p99 from acceptance | Light apps' p99 |
+|---|---|---|---|---|
+| Target 150 ms, own queues twice that, a wider window | 3 of 3 | 14,788 to 24,616 | 614 ms | 449 to 627 ms |
+| Target 150 ms, and neither allowance at 16 servers | **0 of 3** | 12,090 to 16,866 | 639 ms | 481 to 754 ms |
+| Target 200 ms with both, directly afterwards; an hour earlier it had 20,233 to 22,362 | 1 of 1 | 14,881 to 18,944 | 602 ms | 619 ms |
+
+No view changed. In the second row, two runs had intervals under 13,500 msg/s and a p99 over 1 s five seconds after an overload, and the third
+lost 406 of the light apps' messages to refusal or lateness. The versions with both allowances split the view of `AdmissionScenarioTest` at the onset.
+
+On 4 slower cores, which sustained 2,700 to 6,400 msg/s, the version with 200 ms passed none of three runs. Each had an interval of 1.0 to 1.15 s, and one changed its view.
+
 ## What remains
 
 - Only one of the four runs passed every check. At 10 times, the view changed and returned to all 16 servers; in the one log that was read, one server
