@@ -83,3 +83,17 @@ alternately. The machine's other cores were less busy in the third pair, which s
 
 We expected more than 4 to 11%: with half the cycles, the thread's time fell only by a quarter. The price is 12 ms at the median,
 where bursts already decide the p99. It is the default because a server at such a rate is short of CPU time, not of latency.
+
+## Contended hosts
+
+A saturated host gains more from fewer cycles than it loses by their delay. The signal is by how much the thread's timed wait overruns. The interval
+is a multiple of its mean above 200 µs, while a cycle appends under 300 KB. `bin/fault-runs flapping --sites 9 --seed 7 --duration 25s` on 12 cores of a busy machine, one run each:
+
+| Multiple; highest interval | Servers' cores | Their threads that wait for a core | p50; p99, ms | Worst interval, ms |
+|---|---|---|---|---|
+| None; 3 ms | 8.9 | 15.6 | 96; 860 | 958 |
+| 16; 8 ms | 8.7 | 13.8 | 104; 346 | 446 |
+| 32; 14 ms | 8.2 | 10.5 | 103; 311 | 434 |
+
+We chose 32 and 12 ms. The tails of single runs vary more than these differences, so only the first two columns show a gain. With 14 sites the median was 25 ms above that of 0.1.0.
+Its effect at high rates was not measured.

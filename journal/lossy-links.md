@@ -43,3 +43,16 @@ Cold connections and cold JVMs were not separated. With a warm-up of 20 s, but o
 the load generator could not keep up with random payloads.
 
 Expiring all flows fails the link, so the views split for about a second. The unit's `modprobe` was not run under systemd.
+
+## Cold JVMs and loss, apart
+
+`bin/lossy-run` now repeats these runs; `docs/routing.md` has their figures. On 12 cores of a busy machine, a step from idle to 30,000 msg/s of JSON on new JVMs, one run each:
+
+| Loss | Refused | Seconds until p99 stays under 1 s |
+|---|---|---|
+| None | 66,831 | 8 |
+| 1% | 87,270 | 9 |
+
+So the slow start is mostly not the loss. On quiet machines, the same step on warm servers passed twice at 1% loss, and a ramp of 20 s on new ones once in three.
+In `ss`, one connection of a pool reached 12 MB/s only after 12 s, and the others stayed at 1 to 3. At 1% loss the detector also replaces a connection about three times in 35 s, although no flow
+has expired, and p99 then reaches about 600 ms. Neither was changed.

@@ -88,3 +88,47 @@ parents soon after each heal, which pauses it each time. The last row addresses 
 removed again: it raised the peak of held messages by a third, and limited to third sites it failed the simulated flapping test. The cause is not isolated, and may not be routing alone.
 
 An earlier build on a 32-core virtual machine, from which the host took up to 23% of the time, had 2 of 10 intervals over 1 s, with a median of 309 ms.
+
+## The 4 s intervals were not processor time
+
+We guessed that the new code cost more CPU time. Profiles of both versions were flat and had the same shape. With 16 servers on 12 busy cores,
+the protocol threads took 5.1 cores against 4.5. After [longer cycles](cycle-moderation.md#contended-hosts), 28 servers on 16 otherwise idle cores gave (seed 7, 25 s):
+
+| Code | Servers' cores | Worst interval, ms |
+|---|---|---|
+| 0.1.0 | 10.8, 10.4, 10.7 | 561, 528, 602 |
+| Longer cycles | 11.1, 11.1, 11.1 | 487, 4,095, 1,679 |
+| Also the fix of the first cause below | not measured | 3,932, 598, 573 |
+
+The last code also had 3,964 and 3,194 ms in two of three runs on 32 cores. Two causes showed:
+
+- **A cycle of parents behind links that seemed full (fixed).** The simulator had shown nothing, because its round trips were constant. With up to 120 ms of jitter,
+  one of 12 seeds stalled for 6.7 s. Two servers of a site fetched from each other, and every standby's link counted as full, which forbids a move for 10 s.
+  A gateway whose parent has nothing in flight now moves anyway, since that repeats no batch. The slowest message of 42 further seeds took 1,527 ms, and with 200 ms of jitter that of 65 took 2,990 ms.
+- **The grant paces a short backlog (open).** In a trace of 28 servers on busy cores, the backlog of a split of 4.1 s arrived in 2 to 4 s, but was delivered at about the
+  floor of 1.5 times its growth. The test counts a pair from 5 s after the heal. The initial window of 768 KiB is only about 64 small batches for all streams together. The runs on
+  idle cores had no trace, so that they have this cause is an inference. An initial window of 3 MiB failed two cases of `GrantScenarioTest`, and was not measured with real processes. A later change gave large views
+  a higher target lag; the flapping run has not been repeated with it.
+
+We also suspected the backlog window of the link, since its learned tolerance had been removed. In the trace it was at least 131 KB in nine of ten samples.
+
+## Even rotations
+
+A gateway had to be the counterpart of its source. That tied each site's rotation to the source's rank, so the rotations were uneven even between sites of equal size.
+A model gave these highest ratios of sent to received bytes, over 30 choices of sequencers, with 14 sites of 23:
+
+| Streams of the hot site | 1 | 2 | 4 | 6 | 10 |
+|---|---|---|---|---|---|
+| Gateway tied to its source | 1.85 | 1.69 | 1.69 | 1.50 | 1.67 |
+| Free rotation, offsets by the golden ratio | 1.54 | 1.54 | 1.54 | 1.46 | 1.39 |
+| Free rotation, van der Corput offsets (chosen) | 1.54 | 1.54 | 1.46 | 1.46 | 1.39 |
+
+The price is a link to the source where the two are not counterparts, and 1.5 s of duplicate traffic when it opens. Fan-out 4 had 2.57 to 2.75 in the simulator with the old rotation, for 3 ms less at p99.
+
+With arbitrary sequencers the median is 1.49 to 1.57 under either rotation. The earlier test had such a choice, and passed by chance: a third to a half of the choices did. Not built: a tree index that the
+sequencer encodes in the stream's id, and renews by a roll. Shorter branching would lower the variance too, but deepens the trees. The model omits forwarded runs, which add about 0.08 for JSON.
+
+## Inventories
+
+They were 58% of the control bytes of 1,000 simulated servers. Naming a stream's sequencer only once for each neighbour took the busiest server from 103,346 to 91,557 bytes/s, together with the new rotation.
+The measurement starts 2 s after the cold start, while links to alternates are still open, so it overstates the steady rate.
