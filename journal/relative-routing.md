@@ -132,3 +132,8 @@ sequencer encodes in the stream's id, and renews by a roll. Shorter branching wo
 
 They were 58% of the control bytes of 1,000 simulated servers. Naming a stream's sequencer only once for each neighbour took the busiest server from 103,346 to 91,557 bytes/s, together with the new rotation.
 The measurement starts 2 s after the cold start, while links to alternates are still open, so it overstates the steady rate.
+
+## A server with jitter kept its own wide-area copy
+
+With 2 s of jitter, its links in the site were up too briefly to answer a probe, and it fetched from the other site in 149 of 150 samples. Returning to any site peer that is known to be ahead changed nothing.
+A server that is in sync with none of its site now returns without a probe, at most once a second: 1 of 150. Seeds 3 and 4 of `degradedServerLosesItsRolesAndSlowsNobody` still fail, on 1 to 4 samples; that was not traced.

@@ -116,7 +116,8 @@ final class ParentSelector {
     Source current = request.getSource();
     Source preferred = findPreferred();
     if (preferred != null
-        && (current == null || (!current.peer().isResponsive() && !preferred.isRemote()))) {
+        && (current == null
+            || (!preferred.isRemote() && (!current.peer().isResponsive() || isPrivateCopy())))) {
       moveTo(preferred);
       return;
     }
@@ -220,6 +221,16 @@ final class ParentSelector {
   /** Returns whether the next batch may be on its way to this server, or to its site's gateway. */
   private boolean mayBeInFlight() {
     return request.isParentAhead() || !(isGateway() || request.hasRemoteParent());
+  }
+
+  /**
+   * Returns whether this server fetches from another site while it is in sync with none of its own.
+   * Its links in the site may not last until a probe is answered, so it returns without one.
+   */
+  private boolean isPrivateCopy() {
+    return request.hasRemoteParent()
+        && links.getState(context.getSelfId()).singleton()
+        && context.getAge(request.getStartedAt()) > BACKLOG_STALL_MICROS;
   }
 
   private @Nullable Source findPreferred() {
