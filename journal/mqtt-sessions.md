@@ -150,7 +150,7 @@ retained notification on the same topic at each connect.
   persistent session pays three times, plus the waits for its previous write.
 - With 30 s at one rate on 12 cores, persistent sessions had a p99 of 837 ms at 28,000 msg/s, and clean ones 649 ms at 70,000.
 - On 8-core machines, both kinds failed their first 30 s at 30,000 msg/s and QoS 1, in three of three runs: p99 was 1.6 to 2.2 s clean and 1.0 to
-  2.5 s persistent, at 140 to 151 µs. Compilation is the likely cause. At QoS 2, clean sessions failed at 20,000 and persistent ones at 15,000.
+  2.5 s persistent, at 140 to 151 µs. We guessed compilation, but with a warm-up of 50 s they also failed at 20,000, at 189 to 212 µs: those machines were saturated. At QoS 2, clean sessions failed at 20,000 and persistent ones at 15,000.
 - Not built: storing a message while its receipt is written. It removes one round trip. But after a crash, a client that has lost its state and
   resends a new first message would get the id of a stored one, and lose it. Putting the record before the message in one stream would be safe.
 
@@ -158,4 +158,5 @@ retained notification on the same topic at each connect.
 the suspension of a session's reader and the resends of a sequencer's failover. A trace of each feed showed the cause in the shared readers, which serve
 native filtered subscribers too. A paced replay returned no event in the middle of a journal record, and its reader took that for the record's end. It admitted
 the feeds that waited behind the record, and then sent them its remaining batches. The pacer now stops only between records.
-`--apps 2000 --qos 2 --rate 18000 --set cores=1` showed it in two of three runs.
+`--apps 2000 --qos 2 --rate 18000 --set cores=1` showed it in two of three runs on a very busy machine, and in none of three on a quieter one.
+With the fix, the 8-core command had no duplicate in eight runs, at a p99 of 5 to 23 s.

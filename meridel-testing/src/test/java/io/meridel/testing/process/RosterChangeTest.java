@@ -183,7 +183,9 @@ class RosterChangeTest {
           String id = held.path("waitingFor").asText();
           if (held.path("reason").asText().equals("lost") && declaredIds.add(id)) {
             String output = operator.run("site2-1", formatDeclaration(operator.cluster(), id));
-            Matcher range = Pattern.compile("declared stream \\w+:(1\\.\\.\\d+)").matcher(output);
+            // The records with the servers' addresses may precede the hold in its stream.
+            Matcher range =
+                Pattern.compile("declared stream \\w+:(\\d+\\.\\.\\d+)").matcher(output);
             assertThat(range.find()).as(output).isTrue();
             events.add("lost " + range.group(1));
           }
