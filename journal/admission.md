@@ -70,6 +70,9 @@ another, so the host's speed and other commits differ too. Figures are for inter
 No view changed. In the second row, two runs had intervals under 13,500 msg/s and a p99 over 1 s five seconds after an overload, and the third
 lost 406 of the light apps' messages to refusal or lateness. The versions with both allowances split the view of `AdmissionScenarioTest` at the onset.
 
+Longer own queues with the narrow window were tried last and dropped. They split the simulated view in two of four seeds, and a real run delivered 13,611 to
+15,296 msg/s and failed too. So the own queues alone do not explain the first row; the window, the host's speed or other commits must.
+
 On 4 slower cores, which sustained 2,700 to 6,400 msg/s, the version with 200 ms passed none of three runs. Each had an interval of 1.0 to 1.15 s, and one changed its view.
 
 ## What remains
