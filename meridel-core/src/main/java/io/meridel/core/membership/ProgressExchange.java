@@ -166,7 +166,7 @@ public final class ProgressExchange {
     boolean leaderReportDue = isReportToLeaderDue(load);
     for (Peer peer : links.getLivePeers()) {
       boolean due =
-          (peer.getState().established() && !peer.getState().ready())
+          !peer.getState().ready()
               || (peer.isLocal()
                   && peer.isLeader()
                   && (leaderReportDue || !election.isLedBy(peer)));
@@ -211,14 +211,19 @@ public final class ProgressExchange {
     return due;
   }
 
+  /**
+   * Only a leader uses the load. Its changes would make each summary to a starting peer a new one,
+   * and at a cold start all peers are starting.
+   */
   private MembershipFrame.Summary createSummary(Peer peer, LoadReport load, ProgressDelta delta) {
+    boolean omitsLoad = !peer.isLeader() && !peer.getState().ready();
     return new MembershipFrame.Summary(
         reports.isInSyncWith(peer),
         view.getId(),
         view.getDigest(),
         links.getRoster().getSiteDigest(),
-        load,
-        ejection.computeMeanWaitMillis(),
+        omitsLoad ? LoadReport.IDLE : load,
+        omitsLoad ? 0 : ejection.computeMeanWaitMillis(),
         ejection.getOwnSubscriberState(),
         reachability.computeDigest(),
         delta);
