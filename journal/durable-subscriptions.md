@@ -65,3 +65,16 @@ A cursor from another server can cover a message by its duplicate. The index the
 
 A default timeout would end every subscriber that fails over across a split, which may last for hours. So the wait fails by
 itself only when it is provably useless: all servers are in the view, and none knows the messages.
+
+## A subscription that is deleted and created again
+
+One audit run on 8 saturated cores (seed 1325008311) failed `P5` and `P7`: a detached subscriber's second subscription, created at the history floor after
+`cursor_trimmed` and a deletion, lacked 8,277 messages from about 101 to 130 s. Its records were not kept, and six repeats had no gap, so **the cause is inferred**.
+Its server was killed at about 130 s, where the gap ends, so the new subscription probably took the old one's cursor. In four repeats, that subscription was deleted
+while its server was catching up: three times at that server, and each of those needed a second deletion 20 s later.
+
+Such a server does not know the copies that were created during its outage, and so its deletion missed them. It also attached its own copy before it had delivered that copy's
+deletion. It now refuses both until it is ready.
+
+A deletion can still miss a copy across a split, within the delivery lag, or on a restored backup. A new subscription with the same name, owner and filters then follows that copy,
+and skips what the old one had acknowledged. An id for each creation would prevent it, but two creations on both sides of a split would then never merge, and one would pin its log for ever.

@@ -138,3 +138,6 @@ The following runs came after those changes. The others than the first took 5 mi
 | 943929825 | 12 of its own | The worst p99 was 381 ms. `SESSIONS` failed for one CONNECT that arrived as a split healed, during a merge of 5.7 s with full logs. The recorder was at fault: its HiveMQ clients waited 5 s for CONNACK, and a server refuses a session that it cannot resume after exactly 5 s. They now wait 7 s, like its other MQTT client. |
 | 943929825 | 12 of its own, while the other 20 had a load of 150 | `P6` failed in 8 of 226 intervals, with up to 1,899 ms, and the examples are all from the first 20 s. The view had lost members before any fault, and the fault command took 4 s instead of 2.5 s. The cores share their disk with the others, so they are not quiet enough for `P6`. |
 | 943929825 | 12 of its own, on later code | All 31 checks passed, with 333,667 messages and a worst p99 of 429 ms. |
+
+Nine runs of 5 minutes on virtual machines of 8 cores, each with all nine servers and the recorder, failed `P6`, with up to 17 s in the three whose summaries we read. Most also failed other checks with time limits.
+One had [a gap](durable-subscriptions.md#a-subscription-that-is-deleted-and-created-again). Two failed `P4_ONCE` for an MQTT subscriber, which was not traced.

@@ -147,8 +147,10 @@ public final class DurableSubscriptions {
 
   /** Attaches to a subscription, which is created if no server is known to have it. */
   public void attach(String name, Caller caller, Request request, Attachment attachment) {
-    List<DurableCopy> known = listKnownCopies(name, caller);
-    List<DurableCopy> matching =
+    if (!(request.start() instanceof Subscription.Start.After)) {
+      checkReady(name);
+    }
+    List<DurableCopy> known = listKnownCopies(name, caller); List<DurableCopy> matching =
         known.stream().filter(copy -> copy.acceptsFilters(request.filters())).toList();
     if (matching.isEmpty() && !known.isEmpty()) {
       throw AdminException.createConflict(
@@ -210,7 +212,8 @@ public final class DurableSubscriptions {
 
   /** Deletes this server's copy, and the other known copies once their servers are reachable. */
   public void delete(String name, Caller caller, Runnable onDurable) {
-    deleteCopies(name, listCopyIds(name, caller));
+    checkReady(name);
+ deleteCopies(name, listCopyIds(name, caller));
     syncQueue.runWhenDurable(onDurable);
   }
 
@@ -526,9 +529,6 @@ public final class DurableSubscriptions {
               + MAX_NAME_CHARACTERS
               + " characters and no control character");
     }
-    if (!(request.start() instanceof Subscription.Start.After)) {
-      checkReady(name);
-    }
     if (!caller.mayCreate()) {
       throw new AdminException(
           ErrorCode.NOT_AUTHORIZED,
@@ -604,7 +604,11 @@ public final class DurableSubscriptions {
     return compact;
   }
 
-  /** A server that is catching up may not have delivered the subscription's record yet. */
+  /**
+   * A server that is catching up may lack the records of the subscription's creation, of its other
+   * copies or of its deletion. A copy that outlives a deletion would give its cursor to a new
+   * subscription of the same name.
+   */
   private void checkReady(String name) {
     if (!peers.isReady()) {
       throw new AdminException(
