@@ -20,7 +20,7 @@ These options were compared by reasoning, and only the last was built.
 | Only the client's token | An MQTT client or a new command has none, and could never replace a value. |
 | **A context for each run, fixed by the accepting server** (chosen) | See the limits in docs/retained.md. |
 
-The context is a frontier (what the server has delivered or acknowledged, and the client's token) and the producer's
+The context of a first transmission is a frontier (what the server has delivered or acknowledged, and the client's token) and the producer's
 mark. It is fixed at the run's first submission, when its predecessors have arrived, and stays the same when the run goes to another
 sequencer. A copy at or below the mark replaces nothing. A duplicate adds its position to the value, and never inserts it.
 
@@ -33,14 +33,32 @@ except in a side stream, where a gap in the numbers has no dependency.
 Between one producer's messages only the numbers decide now. A check that needs no model, that a subject with one writer ends with its last
 message, fails at seed 82 without that rule. 
 
-**What remains.** The runs lose up to a fifth of the acknowledgements, move clients across splits every second, and put half of the messages on a few subjects.
-The count, in which a pair of two resends appears twice, is then 3 among 195,000 messages, and 2,160 among 451,000 with the long splits of `--disk-faults`. Of a
-sample of 86, 40 were clients that crossed a split, and 46 a token that covered the resend's own first copy. Sending a resend with the token of its first
-transmission would remove the second kind. It needs a second frontier in `Publish`, and is the next step.
+## Resends that replaced each other
 
-Not built: a resend could replace only its first token and what is stable, which excludes every such pair. But an app that has not read the old value
-would then leave it in the state after any failover while a server is absent, and its deletion would do nothing. Or a resend could carry its age, and use the frontier that its server had at that time. That would keep both values when two
-clients cross a split in opposite directions. It needs a history of frontiers by time, and MQTT clients cannot send an age.
+The runs lose up to a fifth of the acknowledgements, move clients across splits every second, and put half of the messages on a few subjects.
+While a resend took its new server's frontier, the count, in which a pair of two resends appears twice, was 3 among 195,000 messages, and 2,160 among
+451,000 with the long splits of `--disk-faults`. Of a sample of 86, 40 were clients that crossed a split, and 46 a token that covered the resend's own first copy.
+
+A cycle needs a context that was fixed after a copy of its message was stored. So a resend must use a context from before its first transmission.
+The options were compared by reasoning, and only the last was built.
+
+| A resend replaces | Failure |
+|---|---|
+| Its first token and its new server's frontier | Clients that cross a split still delete each other's values. |
+| Its first token and what is stable | X follows M at server A. X's resend at B depends on neither, and can become stable while M is still in a backlog. M's resend at B then replaces X. |
+| The frontier that its new server had at the first transmission | It needs a history of frontiers by time, and trusts clocks. |
+| Only its producer's earlier values | A release would not remove the hold that its client had received. |
+| **Its first token and its producer's earlier values** (chosen) | If the first copy is lost, a value that the client had not seen stays, even after a deletion. |
+
+That cost had first ruled the option out. It is accepted because an extra value is safe, and a missing one is not. The first token travels in
+its own frame, `ResendRetained`, so other runs are unchanged on the wire. It is stored as the run's context, so the order of delivery still does not matter.
+
+The simulator now fails on any such pair. It found none in 300 seeds (147,155 messages), or in 300 with `--disk-faults` (135,750). With the
+server ignoring the first token, seeds 2, 10 and 11 of the first 16 with `--disk-faults` fail.
+
+**What remains** is a copy that its server cannot tell from a first transmission; docs/retained.md lists the cases. They follow from reasoning, and those
+seeds had none, although they restart named producers. By default any message of a named producer or with a named MQTT id may be the resend of
+an earlier process. Treating all of them as resends would stop those producers from ever replacing a value that they have not read.
 
 ## Other decisions
 

@@ -2,6 +2,7 @@ package io.meridel.client;
 
 import io.meridel.client.protocol.ProducerState;
 import io.meridel.wire.MalformedDataException;
+import io.meridel.wire.SendHistory;
 import io.meridel.wire.SharedBuffer;
 import io.meridel.wire.WireWriter;
 import io.meridel.wire.client.ClientFrame;
@@ -228,6 +229,10 @@ final class Connection {
     ProducerState.Run<PendingRun> run = transmission.run();
     if (transmission.continuesProducer()) {
       buffers.add(encodeFrame(new ClientFrame.ContinueProducer(transmission.session()), 0));
+    }
+    if (transmission.history() == SendHistory.SENT && run.messages().hasRetained()) {
+      buffers.add(
+          encodeFrame(new ClientFrame.ResendRetained(transmission.session(), run.token()), 0));
     }
     ClientFrame fields =
         named

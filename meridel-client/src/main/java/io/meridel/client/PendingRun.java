@@ -26,6 +26,7 @@ final class PendingRun {
   private final List<Consumer<PublishOutcome>> callbacks = new ArrayList<>();
   private final long startNanos;
   private long chargedBytes;
+  private boolean hasRetained;
   private @Nullable List<CompletableFuture<PublishOutcome>> finalOutcomes;
 
   PendingRun(int capacity) {
@@ -51,6 +52,14 @@ final class PendingRun {
     chargedBytes += subject.length + MESSAGE_OVERHEAD_BYTES;
   }
 
+  void markRetained() {
+    hasRetained = true;
+  }
+
+  boolean hasRetained() {
+    return hasRetained;
+  }
+
   /** Copies each message to a run of its own. {@link #passFinalOutcomes} must follow. */
   List<PendingRun> split() {
     List<PendingRun> parts = new ArrayList<>();
@@ -58,6 +67,7 @@ final class PendingRun {
     while (reader.advance()) {
       PendingRun part =
           new PendingRun(reader.getHeadersLength() + reader.getPayloadLength(), startNanos);
+      part.hasRetained = reader.isRetained();
       part.block.add(reader);
       part.callbacks.add(callbacks.get(reader.getIndex()));
       part.chargedBytes += reader.copySubject().length + MESSAGE_OVERHEAD_BYTES;

@@ -127,6 +127,7 @@ final class PublishPipeline {
           enqueue(
               subject,
               headers,
+              message.isRetained(),
               message.payload(),
               after == null ? Frontier.EMPTY : after.requireCluster(welcome.clusterId()),
               callback);
@@ -325,6 +326,7 @@ final class PublishPipeline {
   private @Nullable Refusal enqueue(
       byte[] subject,
       byte[] headers,
+      boolean retained,
       ByteBuffer payload,
       Frontier after,
       Consumer<PublishOutcome> callback) {
@@ -361,6 +363,9 @@ final class PublishPipeline {
       }
       bufferedBytes -= run.getChargedBytes();
       run.add(subject, headers, payload, callback);
+      if (retained) {
+        run.markRetained();
+      }
       bufferedBytes += run.getChargedBytes();
 
       return null;

@@ -53,6 +53,29 @@ class PublishingTest {
   }
 
   @Test
+  void resendsARetainedMessageWithTheTokenOfItsFirstTransmission() throws Exception {
+    try (MeridelClient client =
+        MeridelClient.connect(server.getAddress() + "," + standby.getAddress())) {
+      CompletableFuture<PublishOutcome> earlier = client.publish("earlier", PAYLOAD);
+      ClientFrame.Publish earlierRun = server.takeFrame(ClientFrame.Publish.class);
+      CompletableFuture<PublishOutcome> outcome =
+          client.publish(OutgoingMessage.of("hold", PAYLOAD).withRetain());
+      ClientFrame.Publish original = server.takeFrame(ClientFrame.Publish.class);
+      server.sendStored(earlierRun);
+      assertThat(earlier.get()).isInstanceOf(PublishOutcome.Stored.class);
+      server.stopResponding();
+
+      standby.takeFrame(ClientFrame.ContinueProducer.class);
+      assertThat(standby.takeFrame(ClientFrame.ResendRetained.class).firstToken())
+          .isEqualTo(original.token());
+      ClientFrame.Publish resent = standby.takeFrame(ClientFrame.Publish.class);
+      assertThat(resent.token()).isNotEqualTo(original.token());
+      standby.sendStored(resent);
+      assertThat(outcome.get()).isInstanceOf(PublishOutcome.Stored.class);
+    }
+  }
+
+  @Test
   void staysWithAWaitingServerAndRefusesItsOwnBacklogAsOverloaded() throws Exception {
     try (MeridelClient client =
         MeridelClient.connect(

@@ -44,6 +44,7 @@ class ParserFuzzTest {
         List.of(
             new ClientFrame.Hello(1, 2, new ProducerId(3, 4), "user", "password"),
             new ClientFrame.Publish(1, 2, 3, FRONTIER, createBlock()),
+            new ClientFrame.ResendRetained(1, FRONTIER),
             new ClientFrame.Subscribe(
                 1,
                 List.of("a/+", "b/#"),
@@ -126,7 +127,8 @@ class ParserFuzzTest {
                 page -> RetainedPage.decodeMessages(copyBytes(page), new HashMap<>())))
         .isPositive();
     SharedBuffer envelope =
-        RetainedBlocks.createEnvelope(createBlock(), new RetainedBlocks.Context(FRONTIER, 1));
+        RetainedBlocks.createEnvelope(
+            createBlock(), new RetainedBlocks.Context(FRONTIER, 1, false));
     assertThatThrownBy(() -> MessageBlock.validate(envelope, 3, MessageLimits.DEFAULT))
         .isInstanceOf(MalformedDataException.class);
   }

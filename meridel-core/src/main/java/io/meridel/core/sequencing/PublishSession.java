@@ -359,22 +359,23 @@ final class PublishSession implements Publisher {
   }
 
   /**
-   * Decides at a run's first submission what its retained messages replace. That becomes the run's
-   * token, so each copy is delivered after it.
+   * Decides at a run's first submission what its retained messages replace. The run's token then
+   * covers that, so each copy is delivered after it.
    */
   private Entry fixRetainedContext(Entry entry) {
     if (entry.run().firstSequence() <= highestSubmittedSequence
         || !RetainedBlocks.isEnvelope(entry.block())) {
       return entry;
     }
-    Frontier predecessors = admission.getDependencies().join(entry.token());
+    Frontier token = admission.getDependencies().join(entry.token());
+    RetainedBlocks.Context received = RetainedBlocks.decodeContext(entry.block());
+    Frontier predecessors = received.resent() ? received.predecessors() : token;
     long mark = publishing.getNamedProducers().findLastDelivered(entry.runs());
     SharedBuffer envelope =
         RetainedBlocks.createEnvelope(
-            entry.block(), new RetainedBlocks.Context(predecessors, mark));
+            entry.block(), new RetainedBlocks.Context(predecessors, mark, received.resent()));
     entry.block().release();
-    return new Entry(
-        entry.run(), entry.runs(), predecessors, List.of(), envelope, entry.acceptedAt(), 0);
+    return new Entry(entry.run(), entry.runs(), token, List.of(), envelope, entry.acceptedAt(), 0);
   }
 
   private void complete(Submission.Receipt receipt) {

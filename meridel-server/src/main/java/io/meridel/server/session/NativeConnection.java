@@ -86,6 +86,8 @@ public final class NativeConnection extends SimpleChannelInboundHandler<ByteBuf>
       updateBackpressure();
     } else if (frame instanceof ClientFrame.ContinueProducer continuation) {
       continuingSessionNumber = continuation.session();
+    } else if (frame instanceof ClientFrame.ResendRetained resend) {
+      selectSession(session, resend.session()).markNextRunResent(resend.firstToken());
     } else if (frame instanceof ClientFrame.Ping) {
       client.recordRequest();
       client.runAfterNodeCycle(() -> output.send(new ServerFrame.Pong()));

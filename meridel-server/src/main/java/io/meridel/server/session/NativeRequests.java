@@ -141,6 +141,7 @@ final class NativeRequests {
           ClientFrame.Ping _,
           ClientFrame.Publish _,
           ClientFrame.ContinueProducer _,
+          ClientFrame.ResendRetained _,
           ClientFrame.PublishNamed _ ->
           throw new MalformedDataException(
               "unexpected " + frame.getClass().getSimpleName() + " frame after the handshake");

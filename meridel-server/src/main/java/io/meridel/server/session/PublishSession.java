@@ -40,6 +40,7 @@ public final class PublishSession {
   private final ProducerId producer;
   private final Listener listener;
   private final ArrayDeque<Run> runs = new ArrayDeque<>();
+  private RetainedBlocks.Context nextRetainedContext = RetainedBlocks.Context.EMPTY;
   private long nextSequence;
   private long blockBytes;
   private int windowBytes = SessionConfig.PUBLISH_WINDOW_BYTES;
@@ -116,6 +117,11 @@ public final class PublishSession {
     }
   }
 
+  /** Limits what the next run replaces. Its token must cover {@code firstToken}. */
+  public void markNextRunResent(Frontier firstToken) {
+    nextRetainedContext = RetainedBlocks.Context.createForResend(firstToken);
+  }
+
   private void passToNode(SharedBuffer block, Consumer<Publisher> action) {
     block.retain();
     loop.execute(
@@ -138,6 +144,13 @@ public final class PublishSession {
       throw new SessionException(
           ErrorCode.MALFORMED_FRAME,
           "run starts at sequence " + firstSequence + ", expected " + nextSequence);
+    }
+    RetainedBlocks.Context retainedContext = nextRetainedContext;
+    nextRetainedContext = RetainedBlocks.Context.EMPTY;
+    if (!token.covers(retainedContext.predecessors())) {
+      throw new SessionException(
+          ErrorCode.MALFORMED_FRAME,
+          "the token of the run at sequence " + firstSequence + " does not cover its firstToken");
     }
     Runnable releaseQuota;
     try {
@@ -162,9 +175,7 @@ public final class PublishSession {
     runs.add(run);
     blockBytes += run.blockBytes;
     services.publishBytes.charge(run.chargedBytes);
-    return releaseQuota == null
-        ? block
-        : RetainedBlocks.createEnvelope(block, RetainedBlocks.Context.EMPTY);
+    return releaseQuota == null ? block : RetainedBlocks.createEnvelope(block, retainedContext);
   }
 
   /**

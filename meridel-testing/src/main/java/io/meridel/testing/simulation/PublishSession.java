@@ -4,6 +4,7 @@ import io.meridel.client.protocol.ProducerState;
 import io.meridel.core.Publisher;
 import io.meridel.wire.ProducerId;
 import io.meridel.wire.RefusalReason;
+import io.meridel.wire.SendHistory;
 import io.meridel.wire.SharedBuffer;
 import io.meridel.wire.client.ServerFrame;
 import io.meridel.wire.message.MessageBlockBuilder;
@@ -56,6 +57,10 @@ final class PublishSession implements Publisher.Listener {
     run.messages().forEach(message -> message.appendTo(builder));
     boolean hasRetained =
         run.messages().stream().anyMatch(message -> message.retainedSubject != null);
+    RetainedBlocks.Context retainedContext =
+        transmission.history() == SendHistory.SENT
+            ? RetainedBlocks.Context.createForResend(run.token())
+            : RetainedBlocks.Context.EMPTY;
     ByteBuffer bytes = ByteBuffer.allocate(builder.size());
     builder.writeTo(bytes);
     sendToServer(
@@ -68,7 +73,7 @@ final class PublishSession implements Publisher.Listener {
                     block -> {
                       SharedBuffer accepted =
                           hasRetained
-                              ? RetainedBlocks.createEnvelope(block, RetainedBlocks.Context.EMPTY)
+                              ? RetainedBlocks.createEnvelope(block, retainedContext)
                               : block;
                       if (named) {
                         getPublisher()

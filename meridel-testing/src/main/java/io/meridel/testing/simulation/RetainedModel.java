@@ -108,22 +108,21 @@ final class RetainedModel {
     return state;
   }
 
-  /** Counts the resent messages that replace a message which replaces them too. */
-  long countMutualReplacements() {
-    long count = 0;
+  /** Returns the pairs of a resent message and another one that replace each other. */
+  List<List<MessageId>> findMutualReplacements() {
+    List<List<MessageId>> pairs = new ArrayList<>();
     for (List<Copy> copies : copiesBySubject.values()) {
       Map<MessageId, List<Copy>> copiesById =
           copies.stream().collect(Collectors.groupingBy(Copy::id));
       List<List<Copy>> resent =
           copiesById.values().stream().filter(list -> list.size() > 1).toList();
       for (List<Copy> first : resent) {
-        count +=
-            copiesById.values().stream()
-                .filter(second -> replacesAny(first, second) && replacesAny(second, first))
-                .count();
+        copiesById.values().stream()
+            .filter(second -> replacesAny(first, second) && replacesAny(second, first))
+            .forEach(second -> pairs.add(List.of(first.getFirst().id, second.getFirst().id)));
       }
     }
-    return count;
+    return pairs;
   }
 
   private static boolean replacesAny(List<Copy> successors, List<Copy> predecessors) {

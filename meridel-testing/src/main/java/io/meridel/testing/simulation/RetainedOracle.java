@@ -22,6 +22,7 @@ import java.util.Set;
 import java.util.TreeMap;
 import java.util.TreeSet;
 import java.util.function.Consumer;
+import java.util.function.Function;
 import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
 
@@ -69,13 +70,10 @@ final class RetainedOracle {
           requestSnapshot(server, results::add);
           return !results.isEmpty();
         });
-    Map<MessageId, SentMessage> sentById = new HashMap<>();
-    listSent()
-        .forEach(sent -> sentById.put(new MessageId(sent.producer, sent.producerSequence), sent));
+    Function<MessageId, SentMessage> sentById = indexSentMessages();
     Map<String, List<SentMessage>> state = new TreeMap<>();
     for (RetainedMessage value : results.getFirst()) {
-      MessageId id = new MessageId(value.id().producer().getNumberingKey(), value.id().sequence());
-      SentMessage sent = Objects.requireNonNull(sentById.get(id));
+      SentMessage sent = sentById.apply(value.id());
       require(
           Arrays.equals(sent.payload, value.payload()),
           () -> sent + " has a changed payload in the state of " + server);
@@ -103,8 +101,26 @@ final class RetainedOracle {
     checkSingleWriterSubjects(state);
     state.values().forEach(values -> count("retained conflicts", values.size() - 1));
     count("retained messages", listSent().size());
-    count("retained mutual replacements", model.countMutualReplacements());
+    checkMutualReplacements();
     return state;
+  }
+
+  private void checkMutualReplacements() {
+    List<List<MessageId>> pairs = model.findMutualReplacements();
+    require(
+        pairs.isEmpty(),
+        () ->
+            pairs.getFirst().stream().map(indexSentMessages()).toList()
+                + " replace each other in the retained state");
+  }
+
+  private Function<MessageId, SentMessage> indexSentMessages() {
+    Map<MessageId, SentMessage> sentById = new HashMap<>();
+    listSent()
+        .forEach(sent -> sentById.put(new MessageId(sent.producer, sent.producerSequence), sent));
+    return id ->
+        Objects.requireNonNull(
+            sentById.get(new MessageId(id.producer().getNumberingKey(), id.sequence())));
   }
 
   /** A subject that one client has written has exactly its last message, unless that deletes. */

@@ -13,7 +13,16 @@ import io.meridel.client.SubscriptionOptions;
 import io.meridel.devcluster.ClusterSpec;
 import io.meridel.devcluster.LocalCluster;
 import io.meridel.devcluster.proxy.NetworkFaults;
+import io.meridel.server.config.Address;
+import io.meridel.wire.Frontier;
+import io.meridel.wire.ProducerId;
+import io.meridel.wire.client.ClientFrame;
+import io.meridel.wire.client.ClientProtocol;
+import io.meridel.wire.client.ServerFrame;
+import io.meridel.wire.message.MessageBlockBuilder;
+import io.meridel.wire.message.RetainedBlocks;
 import java.io.IOException;
+import java.net.Socket;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
@@ -52,6 +61,9 @@ class RetainedStateTest {
         harness.connectClient(harness.createClientOptions("site2")),
         createValue("tracks/7", "new"));
     assertThat(readValues(north, "tracks/#")).containsExactly("new");
+
+    resendValue(cluster, "tracks/7", "resent");
+    assertThat(readValues(north, "tracks/#")).containsExactly("new", "resent");
 
     // Each subject is written once, so the state and the live messages must add up to all of them.
     List<List<String>> subscribers = new ArrayList<>();
@@ -117,6 +129,26 @@ class RetainedStateTest {
     for (String server : cluster.getTopology().getServers()) {
       assertThat(readSubjects(harness.connectClient(harness.createClientOptions(server))))
           .isEqualTo(expected);
+    }
+  }
+
+  /** Sends the frames of a resend whose first transmission had the empty token. */
+  private static void resendValue(LocalCluster cluster, String subject, String text)
+      throws IOException {
+    MessageBlockBuilder block = new MessageBlockBuilder();
+    block.add(subject, List.of(RetainedBlocks.MARKER), text.getBytes(UTF_8));
+    try (Socket socket =
+        BadInputTest.connect(Address.parse(cluster.describeServer("site1-1").client()))) {
+      BadInputTest.send(
+          socket, new ClientFrame.Hello(ClientProtocol.VERSION, 0, new ProducerId(3, 4), "", ""));
+      assertThat(BadInputTest.receive(socket)).isInstanceOf(ServerFrame.Welcome.class);
+      BadInputTest.send(socket, new ClientFrame.ResendRetained(1, Frontier.EMPTY));
+      BadInputTest.send(socket, new ClientFrame.Publish(1, 1, 1, Frontier.EMPTY, block.build()));
+      ServerFrame reply = BadInputTest.receive(socket);
+      while (reply instanceof ServerFrame.PublishWaiting) {
+        reply = BadInputTest.receive(socket);
+      }
+      assertThat(reply).isInstanceOf(ServerFrame.Stored.class);
     }
   }
 

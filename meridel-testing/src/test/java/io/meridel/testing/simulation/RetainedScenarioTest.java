@@ -67,6 +67,50 @@ class RetainedScenarioTest {
   }
 
   @Test
+  void resendsThatCrossASplitInOppositeDirectionsKeepBothValues() {
+    start(2, 2);
+    Runnable heal = scenario.isolate(scenario.simulation.getSite(1));
+    SimulatedClient northClient = addClient("site1-1");
+    SimulatedClient southClient = addClient("site2-1");
+    SentMessage north = publishWithoutAcknowledgement(northClient, 1);
+    SentMessage south = publishWithoutAcknowledgement(southClient, 2);
+    resendAt(northClient, "site2-1", north);
+    resendAt(southClient, "site1-1", south);
+    heal.run();
+    assertThat(finish().get("track/7")).containsExactlyInAnyOrder(north, south);
+  }
+
+  @Test
+  void resendWhoseTokenCoversItsSuccessorKeepsTheSuccessor() {
+    start(2, 2);
+    Runnable heal = scenario.isolate(scenario.simulation.getSite(1));
+    SimulatedClient client = addClient("site1-1");
+    SentMessage first = publishWithoutAcknowledgement(client, 1);
+    SentMessage successor = publishValue(addClient("site1-2"), "track/7");
+    client.observe(successor, successor.getToken());
+    resendAt(client, "site2-1", first);
+    heal.run();
+    assertThat(finish()).isEqualTo(Map.of("track/7", List.of(successor)));
+  }
+
+  @Test
+  void resendWithoutAFirstCopyReplacesOnlyWhatItsClientHadObserved() {
+    start(2, 2);
+    Runnable heal = scenario.isolate(scenario.simulation.getSite(1));
+    SentMessage observed = publishValue(addClient("site1-1"), "track/7");
+    SentMessage unobserved = publishValue(addClient("site2-1"), "track/7");
+    heal.run();
+    scenario.waitForDelivery(unobserved, scenario.simulation.getServers(), 10 * SECOND);
+    SimulatedClient client = addClient("site1-1");
+    client.observe(observed, observed.getToken());
+    SentMessage deletion = sendMessage(client, "track/7", true, 0);
+    scenario.getServer("site1-1").losePower();
+    resendAt(client, "site2-1", deletion);
+    scenario.getServer("site1-1").start();
+    assertThat(finish()).isEqualTo(Map.of("track/7", List.of(unobserved)));
+  }
+
+  @Test
   void barrierOfStateReadsPassesDuringALongMerge() {
     Settings settings = Settings.createUniform(2, 2);
     settings.bytesPerSecond = 100_000;
@@ -162,6 +206,19 @@ class RetainedScenarioTest {
 
   private SentMessage publishValue(SimulatedClient client, String subject) {
     return waitUntilStored(sendMessage(client, subject, false, 0));
+  }
+
+  private SentMessage publishWithoutAcknowledgement(SimulatedClient client, int site) {
+    client.setAcknowledgementFilter(_ -> false);
+    SentMessage message = sendMessage(client, "track/7", false, 0);
+    scenario.waitForDelivery(message, scenario.simulation.getSite(site), 5 * SECOND);
+    return message;
+  }
+
+  private void resendAt(SimulatedClient client, String server, SentMessage message) {
+    client.setAcknowledgementFilter(_ -> true);
+    client.moveTo(scenario.getServer(server));
+    waitUntilStored(message);
   }
 
   private SentMessage publishDeletion(SimulatedClient client, String subject) {

@@ -72,6 +72,16 @@ public sealed interface ClientFrame {
   record ContinueProducer(long session) implements ClientFrame {}
 
   /**
+   * States that the next run of {@code session} was transmitted before. Its retained messages
+   * replace only the values that {@code firstToken} covers and their producer's earlier ones.
+   *
+   * @param firstToken the client's token from before the run's first transmission. The token of the
+   *     run covers each of its entries.
+   */
+  @Tag(61)
+  record ResendRetained(long session, Frontier firstToken) implements ClientFrame {}
+
+  /**
    * A run of a named producer, whose messages are duplicates only if their content is the same too.
    * The rules of {@link Publish} apply, and {@link ServerFrame.NamedStored} answers it. At most
    * {@link NamedIds#MIN_RETAINED_DIGESTS} messages lack an outcome.

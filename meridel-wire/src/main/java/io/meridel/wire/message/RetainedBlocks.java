@@ -34,9 +34,15 @@ public final class RetainedBlocks {
    * @param predecessors a causally closed frontier
    * @param producerMark the accepting server had delivered the producer's messages up to this
    *     number, so these copies of them replace nothing
+   * @param resent whether the client gave {@code predecessors} for a resend. The server adds
+   *     nothing to them, since its frontier can cover successors of the run's first copy.
    */
-  public record Context(Frontier predecessors, long producerMark) {
-    public static final Context EMPTY = new Context(Frontier.EMPTY, 0);
+  public record Context(Frontier predecessors, long producerMark, boolean resent) {
+    public static final Context EMPTY = new Context(Frontier.EMPTY, 0, false);
+
+    public static Context createForResend(Frontier firstToken) {
+      return new Context(firstToken, 0, true);
+    }
   }
 
   /** The contexts of a batch, ascending by run, with each distinct frontier once. */
@@ -61,6 +67,10 @@ public final class RetainedBlocks {
             .put(encoded)
             .put(content.getView())
             .flip());
+  }
+
+  public static Context decodeContext(SharedBuffer envelope) {
+    return CONTEXT_CODEC.decode(envelope.slice(Integer.BYTES, getContextLength(envelope)));
   }
 
   /** Decodes the trailer from the body of a batch whose header says that it has one. */
@@ -102,7 +112,7 @@ public final class RetainedBlocks {
         remainingCount -= headerRuns.get(runIndex).count();
       }
       if (isEnvelope(block)) {
-        Context context = CONTEXT_CODEC.decode(block.slice(Integer.BYTES, getContextLength(block)));
+        Context context = decodeContext(block);
         int frontierIndex =
             frontierIndexes.computeIfAbsent(
                 context.predecessors(), absent -> frontierIndexes.size());
