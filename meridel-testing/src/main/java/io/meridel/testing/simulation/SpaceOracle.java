@@ -12,6 +12,7 @@ import io.meridel.core.stream.StreamState;
 import java.util.EnumMap;
 import java.util.List;
 import java.util.Map;
+import java.util.regex.Pattern;
 
 /**
  * Recomputes one server's byte counters after another from its indexes and the keep rule, and
@@ -22,6 +23,8 @@ final class SpaceOracle {
   private static final double MIN_PINNED_SHARE_OF_SMALLEST_LOG = 0.7;
 
   private static final double MIN_PINNED_SHARE = 0.8;
+
+  private static final Pattern METADATA_FILE = Pattern.compile("(?!.*(segment|index|free)).*");
 
   private final Simulation simulation;
   private int checkCount;
@@ -80,12 +83,24 @@ final class SpaceOracle {
         log.getBudgetBytes() <= 64 * log.getNominalSegmentBytes()
             ? MIN_PINNED_SHARE_OF_SMALLEST_LOG
             : MIN_PINNED_SHARE;
-    long pinnedBytes = parts.budget.getPinnedBytes();
+    if (!parts.budget.isFull() || log.isDiskFull()) {
+      return;
+    }
+    long pinnedBytes = parts.budget.getPinnedBytes() - computeReservedMetadataBytes(server, log);
     require(
-        !parts.budget.isFull()
-            || log.isDiskFull()
-            || pinnedBytes >= minShare * log.getBudgetBytes(),
+        pinnedBytes >= minShare * log.getBudgetBytes(),
         () -> server + " refuses sends with only " + pinnedBytes + " pinned bytes");
+  }
+
+  /** Returns the metadata bytes that {@code log} counts beyond its files and a second manifest. */
+  private static long computeReservedMetadataBytes(SimulatedServer server, Log log) {
+    Map<String, Long> fileSizes = server.getObservedDisk().listFiles();
+    long fileBytes =
+        fileSizes.entrySet().stream()
+            .filter(file -> METADATA_FILE.matcher(file.getKey()).matches())
+            .mapToLong(Map.Entry::getValue)
+            .sum();
+    return Math.max(0, log.getMetadataBytes() - fileBytes - fileSizes.getOrDefault("manifest", 0L));
   }
 
   private static void requireEqual(
