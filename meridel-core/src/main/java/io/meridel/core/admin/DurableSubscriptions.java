@@ -150,7 +150,8 @@ public final class DurableSubscriptions {
     if (!(request.start() instanceof Subscription.Start.After)) {
       checkReady(name);
     }
-    List<DurableCopy> known = listKnownCopies(name, caller); List<DurableCopy> matching =
+    List<DurableCopy> known = listKnownCopies(name, caller);
+    List<DurableCopy> matching =
         known.stream().filter(copy -> copy.acceptsFilters(request.filters())).toList();
     if (matching.isEmpty() && !known.isEmpty()) {
       throw AdminException.createConflict(
@@ -213,7 +214,7 @@ public final class DurableSubscriptions {
   /** Deletes this server's copy, and the other known copies once their servers are reachable. */
   public void delete(String name, Caller caller, Runnable onDurable) {
     checkReady(name);
- deleteCopies(name, listCopyIds(name, caller));
+    deleteCopies(name, listCopyIds(name, caller));
     syncQueue.runWhenDurable(onDurable);
   }
 
