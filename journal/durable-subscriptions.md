@@ -14,7 +14,7 @@ was by reasoning about failures.
 acknowledged cursors, so a forgotten one advances by itself, and any server lists them all.
 
 - Only a copy's own server adds it to or removes it from the shared list, as for groups. A deletion by name would need
-  tombstones forever, or could delete a subscription that was created again. A deletion names copy ids instead.
+  tombstones forever, or could delete a subscription that was created again. A deletion names copy ids instead. That proved too little; see the last section.
 - A start position is not an acknowledgement. A copy created after a failover starts at what the client had *received*.
   Joining that into the first copy would skip messages that were never processed, so only acknowledged cursors spread.
 - What remains: up to a second of repeats at a server that had no copy, and a fresh start across a split.
@@ -76,5 +76,16 @@ while its server was catching up: three times at that server, and each of those 
 Such a server does not know the copies that were created during its outage, and so its deletion missed them. It also attached its own copy before it had delivered that copy's
 deletion. It now refuses both until it is ready.
 
-A deletion can still miss a copy across a split, within the delivery lag, or on a restored backup. A new subscription with the same name, owner and filters then follows that copy,
-and skips what the old one had acknowledged. An id for each creation would prevent it, but two creations on both sides of a split would then never merge, and one would pin its log for ever.
+That only narrowed the fault. A deletion still missed a copy that was made across a split or within the delivery lag. A new subscription with the same name, owner and filters
+then followed that copy, and skipped what the old one had acknowledged. These options were compared by reasoning:
+
+| Option | Verdict |
+|---|---|
+| Follow only a contiguous range of acknowledgements | The old subscription has acknowledged 0 to 100 and the new one starts at 0. That is contiguous, and is the fault. |
+| An id for each creation | Two creations on both sides of a split never merge, and one pins its log for ever. |
+| A counter for each name | It cannot be forgotten: a server that has dropped it creates generation 0, which a server that has not then deletes. |
+| The wall time of each creation | A creation that has not heard of the deletion survives it, and follows the old cursors, which a merge delivers first. |
+| **Tombstones with one logical clock for all names** | Chosen. A creation takes the highest known generation, and a deletion a higher one. A tombstone deletes every lower copy, wherever it appears. The newest tombstone is the clock, so old ones can be dropped. |
+
+A client that fails over with a cursor may create a copy at a server that is catching up. That server would then deliver older tombstones and older cursors of the name, and apply them
+to the new copy. So such a copy gets its generation only when the server is ready, and follows no record until then.

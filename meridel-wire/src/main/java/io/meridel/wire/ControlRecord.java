@@ -58,6 +58,7 @@ public sealed interface ControlRecord {
           server,
           name,
           owner,
+          0,
           List.of(),
           cursor,
           acknowledged ? CursorOrigin.ACKNOWLEDGEMENT : CursorOrigin.START,
@@ -77,6 +78,7 @@ public sealed interface ControlRecord {
   /**
    * One server's copy of a durable subscription.
    *
+   * @param generation the highest of any {@link DurableTombstone} at the subscription's creation
    * @param filters sorted. They are empty in a copy of release 0.1.0 until its next attachment.
    * @param limitBytes the most that the copy may keep, or 0
    * @param limitExceeded whether it has therefore ended, and keeps nothing
@@ -87,6 +89,7 @@ public sealed interface ControlRecord {
       long server,
       String name,
       String owner,
+      long generation,
       List<String> filters,
       Frontier cursor,
       CursorOrigin origin,
@@ -112,17 +115,49 @@ public sealed interface ControlRecord {
 
     public DurableCopy withFilters(List<String> newFilters) {
       return new DurableCopy(
-          id, server, name, owner, newFilters, cursor, origin, limitBytes, limitExceeded);
+          id,
+          server,
+          name,
+          owner,
+          generation,
+          newFilters,
+          cursor,
+          origin,
+          limitBytes,
+          limitExceeded);
     }
 
     public DurableCopy withCursor(Frontier newCursor, CursorOrigin newOrigin) {
       return new DurableCopy(
-          id, server, name, owner, filters, newCursor, newOrigin, limitBytes, limitExceeded);
+          id,
+          server,
+          name,
+          owner,
+          generation,
+          filters,
+          newCursor,
+          newOrigin,
+          limitBytes,
+          limitExceeded);
     }
 
     public DurableCopy withLimit(long newLimitBytes, boolean exceeded) {
       return new DurableCopy(
-          id, server, name, owner, filters, cursor, origin, newLimitBytes, exceeded);
+          id, server, name, owner, generation, filters, cursor, origin, newLimitBytes, exceeded);
+    }
+
+    public DurableCopy withGeneration(long newGeneration) {
+      return new DurableCopy(
+          id,
+          server,
+          name,
+          owner,
+          newGeneration,
+          filters,
+          cursor,
+          origin,
+          limitBytes,
+          limitExceeded);
     }
   }
 
@@ -145,6 +180,10 @@ public sealed interface ControlRecord {
   /** Asks the servers of the copies {@code ids} to delete them. */
   @Tag(10)
   record DeleteDurableCopies(String name, List<Long> ids) implements ControlRecord {}
+
+  /** Deletes every copy of {@code name} and {@code owner} that has a lower generation. */
+  @Tag(53)
+  record DurableTombstone(String name, String owner, long generation) implements ControlRecord {}
 
   /** Changes to client sessions. They stay encoded, since few readers of a record need them. */
   @Tag(30)

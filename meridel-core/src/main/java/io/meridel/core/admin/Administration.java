@@ -1,6 +1,5 @@
 package io.meridel.core.admin;
 
-import io.meridel.core.durable.DurablePins;
 import io.meridel.core.journal.JournalRecord;
 import io.meridel.core.link.Peer;
 import io.meridel.core.runtime.Context;
@@ -37,7 +36,6 @@ public final class Administration {
   public final ReplicatedConfig config;
   public final ConfigAnnouncer announcer;
   public final BudgetSetting budget;
-  private final DurablePins pins;
   private final LossResponder lossResponder;
   private final Function<RosterChange.Request, Operation> rosterChangeFactory;
   private final Function<LossDeclaration.Request, Operation> lossDeclarationFactory;
@@ -51,7 +49,6 @@ public final class Administration {
       ReplicatedConfig config,
       ConfigAnnouncer announcer,
       BudgetSetting budget,
-      DurablePins pins,
       DurableSubscriptions durableSubscriptions,
       Drain drain,
       RetirementRisk risk,
@@ -64,7 +61,6 @@ public final class Administration {
     this.announcer = announcer;
     this.budget = budget;
     this.configChangeFactory = configChangeFactory;
-    this.pins = pins;
     this.lossResponder = lossResponder;
     this.rosterChangeFactory = rosterChangeFactory;
     this.lossDeclarationFactory = lossDeclarationFactory;
@@ -159,7 +155,8 @@ public final class Administration {
 
   /** Returns the events from which {@link #replay} restores the state outside the snapshot. */
   public List<JournalRecord.Event> listLocalEvents() {
-    return Stream.concat(pins.listEvents().stream(), Stream.of(budget.createHandledEvent()))
+    return Stream.concat(
+            durableSubscriptions.listEvents().stream(), Stream.of(budget.createHandledEvent()))
         .toList();
   }
 

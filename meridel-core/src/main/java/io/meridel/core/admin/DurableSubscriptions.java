@@ -8,6 +8,7 @@ import io.meridel.core.durable.CopyReplicator;
 import io.meridel.core.durable.DurablePins;
 import io.meridel.core.durable.LogSpace;
 import io.meridel.core.durable.SharedCopies;
+import io.meridel.core.durable.Tombstones;
 import io.meridel.core.journal.Journal;
 import io.meridel.core.journal.JournalRecord;
 import io.meridel.core.roster.Roster;
@@ -19,6 +20,7 @@ import io.meridel.core.subscription.CursorLocator;
 import io.meridel.wire.ControlRecord;
 import io.meridel.wire.ControlRecord.CursorOrigin;
 import io.meridel.wire.ControlRecord.DurableCopy;
+import io.meridel.wire.ControlRecord.DurableTombstone;
 import io.meridel.wire.Frontier;
 import io.meridel.wire.Ids;
 import io.meridel.wire.ServerInfo;
@@ -46,7 +48,7 @@ import java.util.stream.Stream;
  * Durable subscriptions. Each server at which one was attached has a <em>copy</em>: filters and a
  * cursor in its journal, which pin its history. Servers publish their copies as control records, so
  * every server lists all copies, a copy that its client has left follows the acknowledgements of
- * the others, and a deletion reaches them all.
+ * the others, and {@link Tombstones} let a deletion reach them all.
  *
  * <p>A published cursor outlives its server's disk, until it is deleted. A wiped server restores
  * its copies from the shared list, and each copy of a retired server is taken over by one
@@ -59,6 +61,12 @@ public final class DurableSubscriptions {
   private static final int MAX_FILTER_CHARACTERS = 8192;
 
   private static final int MAX_TAKEOVERS_PER_TICK = 64;
+
+  /**
+   * Marks a copy that was created while this server was catching up. The deletions and cursors that
+   * the server then delivers may precede the creation, so they do not apply to the copy.
+   */
+  private static final long UNASSIGNED_GENERATION = Long.MAX_VALUE;
 
   /**
    * A client's user. An administrator may use the subscriptions of every user.
@@ -112,6 +120,7 @@ public final class DurableSubscriptions {
   private final LogSpace space;
   private final Peers peers;
   private final SharedCopies shared = new SharedCopies();
+  private final Tombstones tombstones = new Tombstones();
   private final CopyReplicator replicator;
   private final Map<String, Attachment> attachmentsByName = new HashMap<>();
 
@@ -125,6 +134,7 @@ public final class DurableSubscriptions {
 
   private Predicate<String> isOwnerRemoved = _ -> false;
   private long queriedAtMicros;
+  private boolean mayHaveUnassignedGenerations = true;
 
   public DurableSubscriptions(
       Context context,
@@ -211,10 +221,21 @@ public final class DurableSubscriptions {
     syncQueue.runWhenDurable(onDurable);
   }
 
-  /** Deletes this server's copy, and the other known copies once their servers are reachable. */
+  /** Deletes this server's copy, and the other copies once their servers are reachable. */
   public void delete(String name, Caller caller, Runnable onDurable) {
     checkReady(name);
-    deleteCopies(name, listCopyIds(name, caller));
+    assignGenerations();
+    List<Long> ids = listCopyIds(name, caller);
+    long knownGeneration =
+        streamCopies(name)
+            .mapToLong(DurableCopy::generation)
+            .reduce(tombstones.getMaxGeneration(), Math::max);
+    // The wall clock only orders this deletion against unknown creations across a split.
+    long generation = Math.max(knownGeneration + 1, context.getWallMillis());
+    for (String owner : streamCopies(name).map(DurableCopy::owner).distinct().toList()) {
+      storeTombstone(new DurableTombstone(name, owner, generation));
+    }
+    deleteCopies(name, ids);
     syncQueue.runWhenDurable(onDurable);
   }
 
@@ -282,6 +303,10 @@ public final class DurableSubscriptions {
           }
         }
       }
+      case DurableTombstone tombstone -> {
+        tombstones.addDelivered(tombstone);
+        applyTombstones(tombstone.name());
+      }
       case ControlRecord.LimitDurableCopies(String name, List<Long> ids, long limitBytes) ->
           findLocalCopy(name, ids)
               .ifPresent(
@@ -302,6 +327,10 @@ public final class DurableSubscriptions {
               new JournalRecord.DurableStored(old.copy().upgradeFormat(), 0, 0, Frontier.EMPTY));
       case JournalRecord.DurableStored stored -> pins.replayCopy(stored);
       case JournalRecord.SpillChanged change -> pins.replaySpillChange(change);
+      case JournalRecord.DurableTombstoneStored(DurableTombstone tombstone) -> {
+        tombstones.addUndelivered(tombstone);
+        applyTombstones(tombstone.name());
+      }
       case JournalRecord.DurableDeleted deleted -> {
         removeLocalCopy(deleted.name());
         deleted.remoteIds().forEach(shared::markDeleted);
@@ -312,12 +341,22 @@ public final class DurableSubscriptions {
 
   /** Returns the records from which {@link #apply} restores the shared list. */
   List<ControlRecord> listRecords() {
-    return shared.listRecords();
+    return Stream.concat(tombstones.listDelivered().stream(), shared.listRecords().stream())
+        .toList();
+  }
+
+  /** Returns the events from which {@link #replay} restores this server's own state. */
+  List<JournalRecord.Event> listEvents() {
+    return Stream.concat(
+            pins.listEvents().stream(),
+            tombstones.listUndelivered().stream().map(JournalRecord.DurableTombstoneStored::new))
+        .toList();
   }
 
   /** Publishes again what a restart may have interrupted. */
   void completeRecovery() {
     pins.completeRecovery();
+    tombstones.listUndelivered().forEach(replicator::publishTombstone);
     pins.listCopies().forEach(copy -> replicator.markChanged(copy.name()));
     shared.getNames().forEach(replicator::markChanged);
   }
@@ -334,7 +373,8 @@ public final class DurableSubscriptions {
         queried.name(),
         queried.id(),
         queried.cursor().covers(cursor) ? Frontier.EMPTY : streams.expand(cursor),
-        shared.isDeleted(queried.id()));
+        shared.isDeleted(queried.id()) || tombstones.isDeleted(queried),
+        tombstones.getGeneration(queried));
   }
 
   void onAnswer(SubscriptionFrame.CursorAnswer answer) {
@@ -342,6 +382,11 @@ public final class DurableSubscriptions {
         .ifPresent(
             local -> {
               if (answer.deleted()) {
+                if (answer.tombstoneGeneration() > tombstones.getGeneration(local)) {
+                  storeTombstone(
+                      new DurableTombstone(
+                          local.name(), local.owner(), answer.tombstoneGeneration()));
+                }
                 deleteCopies(answer.name(), List.of());
               } else {
                 followCursor(local, answer.cursor());
@@ -350,6 +395,7 @@ public final class DurableSubscriptions {
   }
 
   void tick() {
+    assignGenerations();
     pins.tick(this::endAtLimit);
     queryPinningCursors();
     if (!roster.contains(context.getSelfId())) {
@@ -365,9 +411,43 @@ public final class DurableSubscriptions {
 
   private void applyCopy(DurableCopy copy) {
     shared.putCopy(copy);
+    if (tombstones.isDeleted(copy)) {
+      shared.markDeleted(copy.id());
+    }
     noteIfOrphaned(copy);
+    followCopy(copy);
+  }
+
+  private void applyTombstones(String name) {
+    DurableCopy local = pins.findCopy(name);
+    if (local != null && tombstones.isDeleted(local)) {
+      removeLocalCopy(name);
+    }
+    for (DurableCopy copy : shared.getCopies(name).values()) {
+      if (tombstones.isDeleted(copy)) {
+        shared.markDeleted(copy.id());
+        noteIfOrphaned(copy);
+      }
+    }
+  }
+
+  private void assignGenerations() {
+    if (!mayHaveUnassignedGenerations || !peers.isReady()) {
+      return;
+    }
+    mayHaveUnassignedGenerations = false;
+    for (DurableCopy copy : pins.listCopies()) {
+      if (copy.generation() == UNASSIGNED_GENERATION) {
+        storeChange(copy.withGeneration(tombstones.getMaxGeneration()));
+        shared.listUndeleted(copy.name()).forEach(this::followCopy);
+      }
+    }
+  }
+
+  private void followCopy(DurableCopy copy) {
     DurableCopy local = pins.findCopy(copy.name());
     if (local != null
+        && local.generation() != UNASSIGNED_GENERATION
         && copy.isAcknowledged()
         && copy.isSameSubscription(local)
         && !shared.isDeleted(copy.id())) {
@@ -513,6 +593,7 @@ public final class DurableSubscriptions {
             context.getSelfId(),
             template.name(),
             template.owner(),
+            copies.stream().mapToLong(DurableCopy::generation).max().orElseThrow(),
             template.filters(),
             streams.compactFully(acknowledged.orElseGet(() -> shared.computeCursor(earliest))),
             acknowledged.isPresent() ? CursorOrigin.ACKNOWLEDGEMENT : earliest.origin(),
@@ -548,12 +629,14 @@ public final class DurableSubscriptions {
     if (afterGap && !request.acceptsGap()) {
       throw new AdminException(ErrorCode.CURSOR_TRIMMED, Subscription.Start.GAP_MESSAGE);
     }
+    mayHaveUnassignedGenerations |= !peers.isReady();
     return storeChange(
         new DurableCopy(
             context.generateId(),
             context.getSelfId(),
             name,
             caller.user(),
+            peers.isReady() ? tombstones.getMaxGeneration() : UNASSIGNED_GENERATION,
             request.filters(),
             cursor,
             afterGap ? CursorOrigin.GAP : CursorOrigin.START,
@@ -571,6 +654,13 @@ public final class DurableSubscriptions {
     AdminException error = createLimitError(storeChange(copy.withLimit(copy.limitBytes(), true)));
     context.logWarning(String.valueOf(error.getMessage()));
     endAttachment(copy.name(), error);
+  }
+
+  private void storeTombstone(DurableTombstone tombstone) {
+    JournalRecord.Event event = new JournalRecord.DurableTombstoneStored(tombstone);
+    replay(event);
+    journal.append(event);
+    replicator.publishTombstone(tombstone);
   }
 
   private void deleteCopies(String name, List<Long> ids) {
@@ -607,8 +697,7 @@ public final class DurableSubscriptions {
 
   /**
    * A server that is catching up may lack the records of the subscription's creation, of its other
-   * copies or of its deletion. A copy that outlives a deletion would give its cursor to a new
-   * subscription of the same name.
+   * copies or of its deletion.
    */
   private void checkReady(String name) {
     if (!peers.isReady()) {

@@ -7,6 +7,7 @@ import io.meridel.core.runtime.Context;
 import io.meridel.core.runtime.Timing;
 import io.meridel.wire.ControlRecord;
 import io.meridel.wire.ControlRecord.DurableCopy;
+import java.util.ArrayDeque;
 import java.util.HashMap;
 import java.util.HashSet;
 import java.util.LinkedHashSet;
@@ -36,6 +37,7 @@ public final class CopyReplicator {
   private final Set<String> advancedNames = new LinkedHashSet<>();
   private final LinkedHashSet<String> dueNames = new LinkedHashSet<>();
   private final Map<String, ControlRecord> limitChangesByName = new HashMap<>();
+  private final ArrayDeque<ControlRecord.DurableTombstone> dueTombstones = new ArrayDeque<>();
   private final Set<Long> publishingIds = new HashSet<>();
   private long nextCursorsAtMicros;
   private long progressLogPosition;
@@ -74,8 +76,19 @@ public final class CopyReplicator {
     markChanged(change.name());
   }
 
+  public void publishTombstone(ControlRecord.DurableTombstone tombstone) {
+    dueTombstones.add(tombstone);
+  }
+
   /** The caller has checked that this server may publish. */
   public void publishChanges() {
+    for (int count = Math.min(dueTombstones.size(), MAX_NAMES_PER_TICK); count > 0; count--) {
+      publisher.publishRecord(dueTombstones.remove(), () -> {});
+    }
+    // A server that delivered a removal first could create a copy that the tombstone then deletes.
+    if (!dueTombstones.isEmpty()) {
+      return;
+    }
     if (!advancedNames.isEmpty() && context.getNow() >= nextCursorsAtMicros) {
       nextCursorsAtMicros =
           context.getNow()

@@ -163,6 +163,10 @@ public record JournalRecord(JournalPosition before, Event event) {
   @Tag(21)
   public record DurableDeleted(String name, List<Long> remoteIds) implements Event {}
 
+  /** This server has deleted a subscription, and must publish {@code tombstone}. */
+  @Tag(52)
+  public record DurableTombstoneStored(ControlRecord.DurableTombstone tombstone) implements Event {}
+
   /** This server drains together with {@code leavingServers}, or no longer if that is empty. */
   @Tag(22)
   public record DrainChanged(List<Long> leavingServers) implements Event {}

@@ -68,7 +68,6 @@ record AdminWiring(Readiness readiness, Links links, Publishing publishing)
             () -> parts.admission.findSendBlockReason() == null),
         new BudgetSetting(
             parts.context, parts.journal, parts.budget, parts.retention.budgetAdjuster, config),
-        parts.retention.pins,
         durableSubscriptions,
         drain,
         risk,

@@ -148,6 +148,7 @@ public final class Recovery implements Log.Replay {
           JournalRecord.UnfilteredDurableStored _,
           JournalRecord.SpillChanged _,
           JournalRecord.DurableDeleted _,
+          JournalRecord.DurableTombstoneStored _,
           JournalRecord.DrainChanged _,
           JournalRecord.BudgetEntryHandled _,
           JournalRecord.BudgetChanged _ ->

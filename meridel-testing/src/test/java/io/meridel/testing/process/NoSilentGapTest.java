@@ -13,6 +13,7 @@ import io.meridel.client.PublishOutcome;
 import io.meridel.client.SubscriptionOptions;
 import io.meridel.devcluster.JavaCommands;
 import io.meridel.devcluster.LocalCluster;
+import io.meridel.devcluster.proxy.NetworkFaults;
 import io.meridel.examples.AuthorityState;
 import io.meridel.examples.TrackAuthority;
 import io.meridel.wire.CausalOrder;
@@ -138,6 +139,29 @@ class NoSilentGapTest {
         () -> !listCopies("site1-2").findValuesAsText("server").contains("site1-1"));
     assertThat(listCopies("site1-2")).hasSize(1);
     assertThat(new RecordingSubscriber(publisher, options).awaitEvents(1)).containsExactly("4");
+  }
+
+  @Test
+  void recreatedSubscriptionTakesNoCursorFromCopyAcrossSplit() throws IOException {
+    cluster = harness.start(RetentionTest.createSpec(2, 1));
+    operator = new Operator(cluster);
+    MeridelClient local = connect("site1-1");
+    Stream.of("1", "2").forEach(payload -> publish(local, "track/1", payload));
+    SubscriptionOptions options = createDurable("billing", "track/#");
+    new RecordingSubscriber(local, options).close();
+    waitUntil("site2-1 knows the subscription", () -> listCopies("site2-1").size() == 1);
+
+    cluster.changeNetwork(network -> network.cut("site1", "site2"));
+    RecordingSubscriber remote = new RecordingSubscriber(connect("site2-1"), options);
+    remote.awaitEvents(2);
+    remote.acknowledgeLastMessage();
+    operator.run("site1-1", "subscriptions delete billing");
+    new RecordingSubscriber(local, options).close();
+    cluster.changeNetwork(NetworkFaults::healAll);
+
+    remote.awaitError(ErrorCode.NOT_FOUND);
+    waitUntil("the lists agree", () -> listCopies("site2-1").equals(listCopies("site1-1")));
+    assertThat(new RecordingSubscriber(local, options).awaitEvents(2)).containsExactly("1", "2");
   }
 
   @Test

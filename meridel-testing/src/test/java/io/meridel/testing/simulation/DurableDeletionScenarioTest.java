@@ -11,8 +11,10 @@ import io.meridel.core.admin.DurableSubscriptions;
 import io.meridel.wire.Frontier;
 import java.util.List;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
-/** A restarted server does not act on its outdated list of a durable subscription's copies. */
+/** A deletion reaches every copy, so a later subscription of that name takes no cursor from one. */
 class DurableDeletionScenarioTest {
   private static final String NAME = "billing";
 
@@ -36,8 +38,91 @@ class DurableDeletionScenarioTest {
   @Test
   void copyThatWasDeletedMeanwhileIsNotAttached() {
     restartAfter(() -> deleteAt(other));
+    assertThatThrownBy(() -> attachAt(restarted, new Subscription.Start.Latest()))
+        .hasMessageContaining("catching up");
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void deletionCoversCopyThatWasCreatedAcrossSplit(boolean losesPower) {
+    durable.visit(restarted);
+    scenario.runFor(3 * SECOND);
+    Runnable heal = scenario.isolate(List.of(restarted));
+    acknowledgeNewMessage();
+    deleteAt(restarted);
+    attachAt(restarted, new Subscription.Start.Earliest());
+    scenario.runFor(SECOND);
+    if (losesPower) {
+      restarted.losePower();
+      restarted.start();
+    }
+
+    heal.run();
+    assertOnlyNewCopy(restarted);
+  }
+
+  @Test
+  void deletionCoversCopyThatIsNotYetPublished() {
+    durable.visit(restarted);
+    scenario.runFor(3 * SECOND);
+    scenario.publishAndWait(scenario.simulation.addClient(other));
+    durable.visit(other);
+    deleteAt(restarted);
+    attachAt(restarted, new Subscription.Start.Earliest());
+
+    assertOnlyNewCopy(restarted);
+  }
+
+  @Test
+  void deletionCoversCopyInRestoredBackup() {
+    acknowledgeNewMessage();
+    other.kill();
+    Runnable restoreBackup = other.createBackup();
+    other.start();
+    scenario.runFor(5 * SECOND);
+    deleteAt(other);
+    scenario.runFor(3 * SECOND);
+    attachAt(restarted, new Subscription.Start.Earliest());
+
+    other.kill();
+    restoreBackup.run();
+    other.start();
+    assertOnlyNewCopy(restarted);
+  }
+
+  @Test
+  void copyThatIsCreatedDuringCatchUpIgnoresTheDeletedSubscription() {
+    restartAfter(
+        () -> {
+          deleteAt(other);
+          acknowledgeNewMessage();
+          deleteAt(other);
+          restarted.wipeDisk();
+        });
+    attachAt(restarted, new Subscription.Start.After(Frontier.EMPTY));
+
+    assertOnlyNewCopy(restarted);
+  }
+
+  private void acknowledgeNewMessage() {
+    scenario.publishAndWait(scenario.simulation.addClient(other));
+    scenario.runFor(SECOND);
+    durable.visit(other);
+    scenario.runFor(3 * SECOND);
+  }
+
+  private void assertOnlyNewCopy(SimulatedServer holder) {
+    scenario.runFor(15 * SECOND);
+    for (SimulatedServer server : scenario.simulation.getServers()) {
+      List<DurableSubscriptions.Listing> listings = getSubscriptions(server).listCopies();
+      assertThat(listings).map(listing -> listing.copy().cursor()).containsExactly(Frontier.EMPTY);
+      assertThat(listings.getFirst().server()).isEqualTo(holder.getName());
+    }
+  }
+
+  private static void attachAt(SimulatedServer server, Subscription.Start start) {
     DurableSubscriptions.Request request =
-        new DurableSubscriptions.Request(new Subscription.Start.Latest(), List.of("#"), true);
+        new DurableSubscriptions.Request(start, List.of("#"), true);
     DurableSubscriptions.Attachment attachment =
         new DurableSubscriptions.Attachment() {
           @Override
@@ -46,8 +131,7 @@ class DurableDeletionScenarioTest {
           @Override
           public void onEnded(AdminException cause) {}
         };
-    assertThatThrownBy(() -> getSubscriptions(restarted).attach(NAME, CALLER, request, attachment))
-        .hasMessageContaining("catching up");
+    getSubscriptions(server).attach(NAME, CALLER, request, attachment);
   }
 
   private void restartAfter(Runnable actionDuringOutage) {

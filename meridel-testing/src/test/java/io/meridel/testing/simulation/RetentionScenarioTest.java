@@ -275,7 +275,7 @@ class RetentionScenarioTest {
     Scenario.injectFrame(
         scenario.getServer("site1-2"),
         server,
-        new SubscriptionFrame.CursorAnswer("billing", copyId, cursor, false));
+        new SubscriptionFrame.CursorAnswer("billing", copyId, cursor, false, 0));
 
     scenario.runFor(SECOND / 10);
     assertThat(getCursor(server)).isEqualTo(cursor);

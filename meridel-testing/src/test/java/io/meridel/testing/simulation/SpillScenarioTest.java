@@ -193,6 +193,8 @@ class SpillScenarioTest {
     if (restarts) {
       server.kill();
       server.start();
+      simulation.waitUntil(
+          "the server is ready", 10 * SECOND, () -> server.getStatus().acceptingSends());
     }
 
     app.readAndAcknowledge(1);

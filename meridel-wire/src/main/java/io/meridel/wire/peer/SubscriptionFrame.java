@@ -10,8 +10,13 @@ public sealed interface SubscriptionFrame extends PeerFrame {
   @Tag(58)
   record CursorQuery(ControlRecord.DurableCopy copy) implements SubscriptionFrame {}
 
-  /** The copy {@code id} is {@code deleted}, or some copy has the acknowledged {@code cursor}. */
+  /**
+   * The copy {@code id} is {@code deleted}, or some copy has the acknowledged {@code cursor}.
+   *
+   * @param tombstoneGeneration that of the subscription's last deletion, or 0
+   */
   @Tag(59)
-  record CursorAnswer(String name, long id, Frontier cursor, boolean deleted)
+  record CursorAnswer(
+      String name, long id, Frontier cursor, boolean deleted, long tombstoneGeneration)
       implements SubscriptionFrame {}
 }
