@@ -32,7 +32,11 @@ enum Check {
   QUIET("a filtered cursor advances without matches", "conditions"),
   MQTT_RESUME("a persistent session resumes at any server", "connections"),
   TAKEOVER("a move ends the client's previous connection", "moves"),
-  WILLS("a client that has moved has no will published", "moves");
+  WILLS("a client that has moved has no will published", "moves"),
+  HELD("a send after an unreachable token is stored as held", "producers"),
+  OVERLOAD("a flood does not stop a producer below its share", "messages"),
+  STATE("a retained state is the result of its messages", "conditions"),
+  ROSTER("an added server joins all views, and leaves when retired", "conditions");
 
   final String description;
   final String unit;

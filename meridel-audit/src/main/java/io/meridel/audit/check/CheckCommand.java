@@ -37,9 +37,16 @@ public final class CheckCommand implements Callable<Integer> {
       paramLabel = "FILE",
       description = {
         "The fault log, with lines of START END KIND SERVERS [PEERS].",
-        "Times are Unix seconds, or seconds since --start. KIND is kill, power, wipe, pause, disk-full, disk-slow, clock, cut, flap or unknown. SERVERS and PEERS are comma-separated servers and sites, or *."
+        "Times are Unix seconds, or seconds since --start. KIND is kill, power, wipe, pause, disk-full, disk-slow, clock, damage, cut, flap or unknown. SERVERS and PEERS are comma-separated servers and sites, or *."
       })
   @Nullable Path faultFile;
+
+  @Option(
+      names = "--temporary-servers",
+      split = ",",
+      paramLabel = "ID",
+      description = "Servers without a recorder that were added and retired during the load.")
+  List<String> temporaryServers = new ArrayList<>();
 
   @Option(
       names = "--tolerance",
@@ -81,7 +88,8 @@ public final class CheckCommand implements Callable<Integer> {
                   readErrors.add(path + ": " + error.getMessage());
                 }
               }
-            });
+            },
+            temporaryServers);
     Report report = new Report(exampleCount);
     readErrors.forEach(error -> report.addCase(Check.RECORDS, false, () -> error));
     List<Fault> faults = new ArrayList<>(Fault.parseLog(faultLines, history.parameters));
@@ -137,8 +145,16 @@ public final class CheckCommand implements Callable<Integer> {
     new SubscriptionChecker(history, topology, report).checkSubscriptions();
     new CausalChecker(history, topology, report).checkSubscriptions();
     new ViewChecker(history, topology, report).checkViews();
+    List<Fault> fullLogs = new FullLogExemptions(history, topology, report).findExemptions();
+    OverloadChecker overloadChecker =
+        new OverloadChecker(history, topology.withExemptions(fullLogs), report);
+    overloadChecker.checkPeriods();
     Topology exemptTopology =
-        topology.withExemptions(new FullLogExemptions(history, topology, report).findExemptions());
+        topology.withExemptions(
+            Stream.concat(fullLogs.stream(), overloadChecker.findPeriods().stream()).toList());
+    new HeldChecker(history, exemptTopology, report).checkProducers();
+    new StateChecker(history, exemptTopology, report).checkReads();
+    new RosterChecker(history, report).checkTemporaryServers();
     new StatusChecker(history, topology, report).checkServers();
     new MembershipChecker(history, topology, exemptTopology, report).checkSamples();
     new ProducerChecker(history, topology, report).checkReusedNames();

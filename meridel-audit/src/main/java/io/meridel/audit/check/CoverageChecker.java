@@ -1,9 +1,11 @@
 package io.meridel.audit.check;
 
 import io.meridel.audit.record.Event.IdleResumed;
+import io.meridel.audit.record.Event.Overloaded;
 import io.meridel.audit.record.Event.QuietPeriod;
 import io.meridel.audit.record.Event.Result;
 import io.meridel.audit.record.Event.Stable;
+import io.meridel.audit.record.Event.StateRead;
 import io.meridel.audit.record.Event.Status;
 import io.meridel.audit.record.Event.WillDelivered;
 import io.meridel.audit.record.PublisherKind;
@@ -22,7 +24,8 @@ record CoverageChecker(History history, Topology topology, Report report) {
     for (int server = 0; server < history.getServerCount(); server++) {
       for (PublisherKind kind : PublisherKind.values()) {
         requireEvent(
-            publishers.get(kind.getPublisherIndex(server)),
+            publishers.get(kind.getPublisherIndex(server))
+                || (kind == PublisherKind.FLOOD && history.getEvents(Overloaded.class).isEmpty()),
             server,
             "acknowledgement for the publisher " + kind);
       }
@@ -35,6 +38,7 @@ record CoverageChecker(History history, Topology topology, Report report) {
       }
       checkStatusGaps(server);
       checkQuietSubscribers(server);
+      checkStateReads(server);
     }
     report.addCase(
         Check.COVERAGE,
@@ -56,6 +60,15 @@ record CoverageChecker(History history, Topology topology, Report report) {
         history.getEvents(IdleResumed.class).stream().anyMatch(idle -> idle.server() == server),
         server,
         "attachment to the idle durable subscription");
+  }
+
+  private void checkStateReads(int server) {
+    requireEvent(
+        history.getEvents(StateRead.class).stream()
+            .anyMatch(
+                read -> read.server() == server && read.converged() && !read.values().isEmpty()),
+        server,
+        "final retained state");
   }
 
   private boolean hasDelivery(int server, SubscriberKind kind) {

@@ -27,6 +27,8 @@ record Fault(int start, int end, Kind kind, BitSet servers, BitSet peers) {
     DISK_FULL,
     DISK_SLOW,
     CLOCK,
+    /** Bytes in the files of the servers were overwritten. It exempts them from nothing. */
+    DAMAGE,
     CUT,
     FLAP;
 
@@ -106,6 +108,6 @@ record Fault(int start, int end, Kind kind, BitSet servers, BitSet peers) {
           && ((servers.get(first) && peers.get(second))
               || (servers.get(second) && peers.get(first)));
     }
-    return kind != Kind.CLOCK && (servers.get(first) || servers.get(second));
+    return kind != Kind.CLOCK && kind != Kind.DAMAGE && (servers.get(first) || servers.get(second));
   }
 }

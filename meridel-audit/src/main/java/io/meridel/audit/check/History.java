@@ -62,6 +62,9 @@ final class History {
 
   final Started parameters;
 
+  /** The ids of servers without a record, which were added and retired during the load. */
+  final List<String> temporaryServers;
+
   /** In the order of their scheduled times. */
   final List<Burst> bursts = new ArrayList<>();
 
@@ -83,7 +86,8 @@ final class History {
   private final int[][] deliveryTimes;
 
   /** {@code source} passes all events to its argument, and is called twice. */
-  History(Consumer<Consumer<Event>> source) {
+  History(Consumer<Consumer<Event>> source, List<String> temporaryServers) {
+    this.temporaryServers = temporaryServers;
     source.accept(
         event -> {
           if (event instanceof Sent sent) {
@@ -189,6 +193,10 @@ final class History {
     return servers.stream()
         .mapToObj(this::getServerId)
         .collect(Collectors.toCollection(TreeSet::new));
+  }
+
+  List<String> excludeTemporaryServers(List<String> serverIds) {
+    return serverIds.stream().filter(id -> !temporaryServers.contains(id)).toList();
   }
 
   Burst getBurst(int message) {

@@ -48,7 +48,7 @@ record LivenessChecker(History history, Topology topology, Report report) {
       Outcome outcome = history.getOutcome(burst.getEndMessage() - 1);
       if (outcome != null
           && outcome.reason().equals("budget_full")
-          && isRefusalAllowed(withoutExemptions, burst.getOrigin(), outcome.time())) {
+          && isRefusalAllowed(history, withoutExemptions, burst.getOrigin(), outcome.time())) {
         refusalTimes.computeIfAbsent(burst.getOrigin(), _ -> new TreeSet<>()).add(outcome.time());
       }
     }
@@ -70,7 +70,7 @@ record LivenessChecker(History history, Topology topology, Report report) {
   }
 
   /** A send needs space at {@code server} and at one of its peers. */
-  private boolean isRefusalAllowed(Topology topology, int server, int time) {
+  static boolean isRefusalAllowed(History history, Topology topology, int server, int time) {
     Topology.Graph healthy = topology.getHealthyGraph(time, time);
     return hasTimeNear(history.halfPinnedTimes.get(server), time)
         || IntStream.range(0, history.halfPinnedTimes.size())
@@ -139,7 +139,7 @@ record LivenessChecker(History history, Topology topology, Report report) {
     }
   }
 
-  private static String formatLatency(int millis) {
+  static String formatLatency(int millis) {
     return millis == History.NEVER ? "infinite (refused or missing)" : millis + " ms";
   }
 

@@ -44,7 +44,7 @@ record MembershipChecker(
         members -> permitted.containsAll(members) && members.containsAll(required);
     report.addCase(
         Check.MEMBERSHIP,
-        isValid.test(status.viewMembers()),
+        isValid.test(history.excludeTemporaryServers(status.viewMembers())),
         () -> "expected the view " + required + " in " + status);
     // Recorders leave the group at different times after the load.
     if (status.time() < history.parameters.durationMillis()) {

@@ -61,11 +61,12 @@ record OutcomeChecker(History history, Topology topology, Report report) {
     return origins.anyMatch(
         origin ->
             graph.getComponent(origin).stream()
-                    .filter(
-                        server ->
-                            !namesServers
-                                || outcome.storedOn().contains(history.getServerId(server)))
-                    .count()
+                        .filter(
+                            server ->
+                                !namesServers
+                                    || outcome.storedOn().contains(history.getServerId(server)))
+                        .count()
+                    + history.temporaryServers.stream().filter(outcome.storedOn()::contains).count()
                 >= 2);
   }
 

@@ -149,6 +149,9 @@ record StatusChecker(History history, Topology topology, Report report) {
   private boolean hasRejoined(NavigableMap<Integer, Status> samples, Fault wipe, Status status) {
     return samples.tailMap(wipe.end() + topology.toleranceMillis).values().stream()
         .takeWhile(sample -> sample.time() <= status.time())
-        .anyMatch(sample -> sample.viewMembers().size() == history.getServerCount());
+        .anyMatch(
+            sample ->
+                history.excludeTemporaryServers(sample.viewMembers()).size()
+                    == history.getServerCount());
   }
 }

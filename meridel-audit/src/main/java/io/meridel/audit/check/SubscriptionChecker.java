@@ -125,7 +125,7 @@ record SubscriptionChecker(History history, Topology topology, Report report) {
       case Closed.SESSION_LOST ->
           opened.kind() == SubscriberKind.MOVING_SESSION
               ? history.hasAnyTrimmed()
-              : history.hasTrimmed(server);
+              : new TrimmingRule(history, topology).isPermitted(subscription, closed.time());
       case Closed.CURSOR_TRIMMED ->
           switch (opened.kind()) {
             case DURABLE ->
@@ -135,7 +135,8 @@ record SubscriptionChecker(History history, Topology topology, Report report) {
                 history.hasAnyTrimmed()
                     && !topology.isHealthy(server, subscription.getLastTime(), closed.time());
             case FAILOVER, ROAMING, MQTT5 -> history.hasAnyTrimmed();
-            default -> history.hasTrimmed(server);
+            case REPLAY -> history.hasTrimmed(server);
+ default -> new TrimmingRule(history, topology).isPermitted(subscription, closed.time());
           };
       default -> false;
     };

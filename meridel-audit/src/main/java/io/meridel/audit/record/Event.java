@@ -179,6 +179,43 @@ public sealed interface Event {
 
   record WillDelivered(int time, String connection) implements Event {}
 
+  /** The flood publisher of one server offered its load from {@code start} to {@code end}. */
+  record Overloaded(int start, int end) implements Event {}
+
+  /**
+   * A retained message, with its outcome at {@code end}. Keys of retained messages have their own
+   * range of publishers.
+   *
+   * @param server the accepting server, or -1 if the writer fails over
+   * @param seen each writer's last message that this one's client had received
+   */
+  record Retained(
+      int start,
+      int end,
+      MessageKey key,
+      int server,
+      int subject,
+      boolean deletion,
+      Result result,
+      List<MessageKey> seen)
+      implements Event {}
+
+  /**
+   * The retained {@code values} that were requested at {@code time}, and the {@code live} messages
+   * that followed them.
+   *
+   * @param converged whether the request followed the convergence of all servers
+   * @param error empty if a state arrived
+   */
+  record StateRead(
+      int time,
+      int server,
+      boolean converged,
+      List<MessageKey> values,
+      List<MessageKey> live,
+      String error)
+      implements Event {}
+
   /** Content that no publisher sent, or a notice of lost messages. */
   record Anomaly(int time, String subscription, String detail) implements Event {}
 

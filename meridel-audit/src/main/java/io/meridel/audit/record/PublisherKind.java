@@ -17,7 +17,13 @@ public enum PublisherKind {
   /** A persistent MQTT 3.1.1 session at QoS 2 that moves to a random server every few seconds. */
   MOVING_SESSION,
   /** Sends its own content under a producer name and numbers that all recorders use. */
-  REUSED_NAME;
+  REUSED_NAME,
+  /** New producers that each send once, after a token from a server outside the view. */
+  CROWD,
+  /** Sends large messages during the periods of overload only. */
+  FLOOD;
+
+  public static final int FLOOD_PAYLOAD_BYTES = 64 * 1024;
 
   private static final List<PublisherKind> KINDS = List.of(values());
 

@@ -3,6 +3,7 @@ package io.meridel.audit.recorder;
 import io.meridel.audit.record.Event.Closed;
 import io.meridel.client.MeridelException;
 import io.meridel.client.Message;
+import io.meridel.client.RetainedState;
 import io.meridel.client.SubscriptionListener;
 import io.meridel.wire.client.ErrorCode;
 import io.meridel.wire.client.Token;
@@ -14,6 +15,7 @@ import org.jspecify.annotations.Nullable;
 final class BufferingListener implements SubscriptionListener {
   final Queue<Message> messages = new LinkedBlockingQueue<>();
   volatile @Nullable Token progressCursor;
+  volatile @Nullable RetainedState state;
 
   /** Empty unless the subscription has failed. */
   volatile String error = "";
@@ -25,6 +27,11 @@ final class BufferingListener implements SubscriptionListener {
   @Override
   public void onMessage(Message message) {
     messages.add(message);
+  }
+
+  @Override
+  public void onState(RetainedState retainedState) {
+    state = retainedState;
   }
 
   @Override

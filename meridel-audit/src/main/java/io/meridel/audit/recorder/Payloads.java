@@ -23,7 +23,11 @@ final class Payloads {
   /** Returns a payload of log-normal size. Two in three are compressible. */
   static byte[] createPayload(String subject, MessageKey key, SplittableRandom random) {
     long size = Math.round(Math.exp(random.nextGaussian(LOG_SIZE_MEAN, LOG_SIZE_DEVIATION)));
-    byte[] payload = new byte[Math.clamp(size, MIN_BYTES, MAX_BYTES)];
+    return createPayload(subject, key, random, Math.clamp(size, MIN_BYTES, MAX_BYTES));
+  }
+
+  static byte[] createPayload(String subject, MessageKey key, SplittableRandom random, int size) {
+    byte[] payload = new byte[size];
     random.nextBytes(payload);
     if (random.nextInt(3) > 0) {
       Arrays.fill(payload, payload.length / 4, payload.length, (byte) ' ');

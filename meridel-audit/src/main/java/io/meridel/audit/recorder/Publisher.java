@@ -14,6 +14,7 @@ import io.meridel.wire.client.Token;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.SplittableRandom;
+import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.atomic.AtomicInteger;
 import org.jspecify.annotations.Nullable;
 
@@ -34,9 +35,12 @@ abstract class Publisher {
     }
   }
 
+  record Cause(MessageKey key, Token token) {}
+
   final Recording recording;
   final PublisherKind kind;
   final SplittableRandom random;
+  private final SplittableRandom contentRandom;
   private final AtomicInteger unresolvedCount = new AtomicInteger();
   private int nextSerial = 1;
   private int scheduledTime;
@@ -47,6 +51,7 @@ abstract class Publisher {
     this.recording = recording;
     this.kind = kind;
     random = recording.createRandom("publisher " + kind);
+    contentRandom = random.split();
   }
 
   /** Sends the result of at most one call of {@link #createBurst}. */
@@ -55,7 +60,11 @@ abstract class Publisher {
   /** Connects or reconnects, if the client library does not. */
   void maintainConnection() throws InterruptedException {}
 
-  void closeConnection() {}
+  void closeConnection() throws InterruptedException {}
+
+  byte[] createPayload(String subject, MessageKey key, SplittableRandom source) {
+    return Payloads.createPayload(subject, key, source);
+  }
 
   /** Publishes for the run's duration, then waits for outcomes until the time {@code deadline}. */
   final void runSchedule(double messagesPerSecond, int deadline) throws InterruptedException {
@@ -76,14 +85,23 @@ abstract class Publisher {
 
   final List<Outgoing> createBurst(
       int session, @Nullable Context context, NativeSubscriber.@Nullable Received after) {
+    return createMessages(
+        scheduledTime,
+        Math.max(1, (int) Math.round(random.nextExponential() * meanBurstSize)),
+        session,
+        context,
+        after == null ? null : new Cause(after.key(), after.message().getToken()));
+  }
+
+  final synchronized List<Outgoing> createMessages(
+      int time, int count, int session, @Nullable Context context, @Nullable Cause after) {
     int publisher = kind.getPublisherIndex(recording.server);
-    int count = Math.max(1, (int) Math.round(random.nextExponential() * meanBurstSize));
-    int channel = random.nextInt(SubscriberKind.CHANNEL_COUNT);
+    int channel = contentRandom.nextInt(SubscriberKind.CHANNEL_COUNT);
     String subject = recording.getSubjectPrefix() + channel + "/" + publisher;
-    Token token = after == null ? null : after.message().getToken();
+    Token token = after == null ? null : after.token();
     recording.writeEvent(
         new Sent(
-            scheduledTime,
+            time,
             new MessageKey(publisher, nextSerial),
             count,
             channel,
@@ -98,10 +116,26 @@ abstract class Publisher {
           new Outgoing(
               key,
               channel,
-              OutgoingMessage.of(subject, Payloads.createPayload(subject, key, random))
+              OutgoingMessage.of(subject, createPayload(subject, key, contentRandom))
                   .withAfter(token)));
     }
     return burst;
+  }
+
+  /** Returns a future that completes with {@code Stored} or {@code Refused}. */
+  static CompletableFuture<PublishOutcome> awaitFinalOutcome(
+      CompletableFuture<PublishOutcome> future) {
+    return future.thenCompose(
+        outcome ->
+            outcome instanceof PublishOutcome.Unknown unknown ? unknown.finalOutcome() : future);
+  }
+
+  final void recordFinalOutcome(MessageKey key, PublishOutcome outcome) {
+    if (outcome instanceof PublishOutcome.Stored stored) {
+      recordStored(key, stored);
+    } else if (outcome instanceof PublishOutcome.Refused refusal) {
+      recordOutcome(key, Result.REFUSED, refusal.reason(), List.of());
+    }
   }
 
   final void recordStored(MessageKey key, PublishOutcome.Stored stored) {

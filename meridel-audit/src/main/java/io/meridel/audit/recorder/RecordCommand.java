@@ -53,13 +53,7 @@ public final class RecordCommand implements Callable<Integer> {
       description = "The length of the load. The same for all recorders.")
   Duration duration;
 
-  @Option(
-      names = "--rate",
-      defaultValue = "100",
-      paramLabel = "N",
-      description =
-          "Messages a second for each server, of 2 KiB on average. Moving sessions and reused names add about a fifth. Default: ${DEFAULT-VALUE}.")
-  int rate;
+  @Mixin LoadOptions load;
 
   @Option(
       names = "--drain-timeout",
@@ -96,8 +90,8 @@ public final class RecordCommand implements Callable<Integer> {
       throw new IllegalArgumentException(
           "--start, --duration and --drain-timeout must end the run within 7 days");
     }
-    if (rate <= 0) {
-      throw new IllegalArgumentException("--rate must be positive, but is " + rate);
+    if (load.rate <= 0) {
+      throw new IllegalArgumentException("--rate must be positive, but is " + load.rate);
     }
     Cluster cluster = clusterOptions.readCluster();
     BitSet servers =
@@ -133,7 +127,7 @@ public final class RecordCommand implements Callable<Integer> {
                   server),
               file);
       new ServerRecorder(recording, executor)
-          .recordRun(rate, (int) duration.plus(drainTimeout).toMillis());
+          .recordRun(load, (int) duration.plus(drainTimeout).toMillis());
     }
     return path;
   }

@@ -75,6 +75,11 @@ final class Recording {
     return subjectPrefix + "will";
   }
 
+  /** Returns the prefix of retained subjects, which the other subscribers ignore. */
+  String getStatePrefix() {
+    return "audit-state/" + parameters.startSeconds() + "/";
+  }
+
   /** Returns the time at which a request that is made now is abandoned. */
   int getRequestDeadline() {
     return getTime() + Cluster.TIMEOUT_SECONDS * 1000;
@@ -109,8 +114,12 @@ final class Recording {
 
   /** Logs an error that faults are expected to cause, and delays the retry. */
   void delayRetry(Object client, Exception error) throws InterruptedException {
-    System.err.printf("%.1f s %s %s: %s%n", getTime() / 1000.0, getServerId(), client, error);
+    logError(client, error);
     Thread.sleep(RETRY_MILLIS);
+  }
+
+  void logError(Object client, Exception error) {
+    System.err.printf("%.1f s %s %s: %s%n", getTime() / 1000.0, getServerId(), client, error);
   }
 
   /** Records the answer to a request. A request that fails promises nothing. */

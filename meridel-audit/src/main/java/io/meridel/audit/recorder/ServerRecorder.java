@@ -40,8 +40,7 @@ final class ServerRecorder {
   }
 
   /** Records the run. {@code deadline} is the time at which the wait for convergence ends. */
-  void recordRun(double messagesPerSecond, int deadline)
-      throws InterruptedException, ExecutionException {
+  void recordRun(LoadOptions load, int deadline) throws InterruptedException, ExecutionException {
     Duration connectTimeout = Duration.ofSeconds(30);
     ClientOptions options =
         recording.cluster.createPinnedOptions(recording.server).setConnectTimeout(connectTimeout);
@@ -76,15 +75,24 @@ final class ServerRecorder {
               new RoamingPublisher(recording, pinned),
               new Mqtt5Publisher(recording, pinned),
               new MovingSessionPublisher(recording),
-              new ReusedNamePublisher(recording));
+              new ReusedNamePublisher(recording),
+              new CrowdPublisher(recording, sampler, load.heldProducerCount),
+              new FloodPublisher(recording, load));
+      StateReader stateReader = new StateReader(recording);
+      List<Future<?>> stateTasks =
+          List.of(
+              startTask(() -> new StateWriter(recording, true).runSchedule(deadline)),
+              startTask(() -> new StateWriter(recording, false).runSchedule(deadline)),
+              startTask(stateReader::runReadLoop));
       awaitTasks(
           publishers.stream()
               .map(
                   publisher ->
                       startTask(
-                          () -> publisher.runSchedule(messagesPerSecond / RATE_DIVISOR, deadline)))
+                          () -> publisher.runSchedule((double) load.rate / RATE_DIVISOR, deadline)))
               .toList());
 
+      awaitTasks(stateTasks);
       publishEndMarker(publishingClient, deadline);
       recording.waitUntil(
           deadline,
@@ -92,6 +100,7 @@ final class ServerRecorder {
               sampler.isConverged()
                   && hasEnded(pinned.log)
                   && logs.stream().allMatch(log -> log.getIdleMillis() > IDLE_MILLIS));
+      stateReader.readFinalState();
       DeliveryLog replayLog = createLog(SubscriberKind.REPLAY);
       new NativeSubscriber(recording, replayLog)
           .followClient(publishingClient, () -> hasEnded(replayLog));

@@ -7,11 +7,13 @@ import io.meridel.client.GroupMembership;
 import io.meridel.client.MeridelClient;
 import io.meridel.wire.client.GroupMember;
 import java.io.IOException;
+import java.util.stream.IntStream;
 
 /** Once a second, records a server's status, its group members and one comparison of tokens. */
 final class StatusSampler {
   private final Recording recording;
   private volatile boolean converged;
+  private volatile int[] absentServers = {};
 
   StatusSampler(Recording recording) {
     this.recording = recording;
@@ -20,6 +22,11 @@ final class StatusSampler {
   /** Returns whether the last status had a full view, and every known message stable. */
   boolean isConverged() {
     return converged;
+  }
+
+  /** Returns the servers that the view of the last status lacked. */
+  int[] getAbsentServers() {
+    return absentServers;
   }
 
   void runSampling(MeridelClient client, NativeSubscriber subscriber) throws InterruptedException {
@@ -64,9 +71,15 @@ final class StatusSampler {
             json.requiredAt("/view/members").valueStream().map(JsonNode::asText).toList(),
             group.getMembers().stream().map(GroupMember::name).toList());
     recording.writeEvent(status);
+    absentServers =
+        IntStream.range(0, recording.cluster.getServerCount())
+            .filter(
+                server ->
+                    !status.viewMembers().contains(recording.parameters.servers().get(server).id()))
+            .toArray();
     converged =
         status.heldCount() == 0
             && status.stableCount() == status.deliveredCount()
-            && status.viewMembers().size() == recording.cluster.getServerCount();
+            && absentServers.length == 0;
   }
 }

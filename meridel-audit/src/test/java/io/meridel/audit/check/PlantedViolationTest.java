@@ -54,7 +54,8 @@ class PlantedViolationTest {
 
   private Report checkCoverage() {
     Report report = new Report(100);
-    new CoverageChecker(new History(run.buildEvents()::forEach), run.createTopology(), report)
+    new CoverageChecker(
+            new History(run.buildEvents()::forEach, List.of()), run.createTopology(), report)
         .checkClients();
     return report;
   }

@@ -43,6 +43,7 @@ final class SampleRun {
 
   final List<Event> extraEvents = new ArrayList<>();
   final List<String> faultLog = new ArrayList<>();
+  final List<String> temporaryServers = new ArrayList<>();
   final int[] deliveryTimes = {SEND_TIME + 100, SEND_TIME + 100, SEND_TIME + 100};
   UnaryOperator<Event> eventEditor = UnaryOperator.identity();
   boolean promptAcknowledgements;
@@ -196,7 +197,8 @@ final class SampleRun {
 
   List<Check> findFailedChecks() {
     Report report = new Report(1);
-    CheckCommand.checkHistory(new History(buildEvents()::forEach), createTopology(), report);
+    CheckCommand.checkHistory(
+        new History(buildEvents()::forEach, temporaryServers), createTopology(), report);
     return report.getFailedChecks();
   }
 }
