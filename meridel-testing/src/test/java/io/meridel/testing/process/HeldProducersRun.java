@@ -91,14 +91,12 @@ class HeldProducersRun {
         cluster.killServers(absentServer);
         System.out.println(absentServer + " is down");
       }
-      durations.add(runRound("round " + round));
+      durations.add(runRound("round " + round, workload));
       LatencyWindow merged =
           harness.expectPromisedLatency("round " + round + ", merged", String.join(",", sites));
       workload.waitForProgress(String.join(",", sites));
       ProcessCluster.keepFaultFor(Duration.ofSeconds(2));
       merged.end();
-      // The next cut must not catch a message of this window in flight.
-      workload.waitForProgress(String.join(",", sites));
       System.out.printf(
           "  the longest cursor had %d entries, and a new token has %d%n",
           checkers.stream().mapToInt(OrderChecker::takeMaxCursorSize).max().orElseThrow(),
@@ -116,7 +114,7 @@ class HeldProducersRun {
   }
 
   /** Returns the time from the heal until every server has delivered every release. */
-  private Duration runRound(String name) throws InterruptedException, ExecutionException {
+  private Duration runRound(String name, Workload workload) throws InterruptedException, ExecutionException {
     Topology topology = cluster.getTopology();
     LatencyWindow local =
         harness.expectLatency(
@@ -126,6 +124,8 @@ class HeldProducersRun {
             (sender, receiver, _, _) ->
                 sites.contains(topology.getSite(sender))
                     && topology.getSite(sender).equals(topology.getSite(receiver)));
+    // Each message that is in flight at the cut must belong to this window, not to the previous one.
+    workload.waitForProgress(String.join(",", sites));
     cluster.changeNetwork(
         faults -> {
           for (int index = 1; index <= SITE_COUNT; index++) {

@@ -95,8 +95,9 @@ class ProducerChurnRun {
       BadInputTest.send(socket, new ClientFrame.Hello(ClientProtocol.VERSION, 0, producer, "", ""));
       assertThat(BadInputTest.receive(socket)).isInstanceOf(ServerFrame.Welcome.class);
       BadInputTest.send(socket, BadInputTest.createPublish(1, 1, 16));
+      long deadlineNanos = System.nanoTime() + ProcessCluster.TIMEOUT.toNanos();
       ServerFrame reply = BadInputTest.receive(socket);
-      while (reply instanceof ServerFrame.PublishWaiting) {
+      while (reply instanceof ServerFrame.PublishWaiting && System.nanoTime() < deadlineNanos) {
         reply = BadInputTest.receive(socket);
       }
       assertThat(reply).isInstanceOf(ServerFrame.Stored.class);

@@ -187,6 +187,7 @@ class RosterChangeTest {
             Matcher range =
                 Pattern.compile("declared stream \\w+:(\\d+\\.\\.\\d+)").matcher(output);
             assertThat(range.find()).as(output).isTrue();
+            assertThat(range.group()).startsWith("declared stream " + id + "..");
             events.add("lost " + range.group(1));
           }
           return status.path("deliveredCount").asLong() > 0;

@@ -54,7 +54,7 @@ class BacklogScenarioTest {
   }
 
   @ParameterizedTest
-  @ValueSource(strings = {"site1-2", "site2-1"})
+  @ValueSource(strings = {"site1-1", "site1-2", "site2-1", "site2-2"})
   void serverThatStarvesDuringMergeLosesItsChildren(String name) {
     Merge merge = new Merge(createSettings(2, Set.of()));
     SimulatedServer starved = merge.scenario.getServer(name);

@@ -140,7 +140,7 @@ class FailoverScenarioTest {
         .allSatisfy(roles -> assertThat(roles).isSubsetOf("leader", "gateway"));
     // With no link in its site, a server must fetch from another site for itself.
     assertThat(linkedRoleSamples)
-        .hasSizeGreaterThanOrEqualTo(degradation == Degradation.JITTER ? 0 : 10)
+        .hasSizeGreaterThanOrEqualTo(degradation == Degradation.JITTER ? 5 : 10)
         .filteredOn(roles -> roles.contains("gateway"))
         .as("samples as a gateway despite a link in its site")
         .hasSizeLessThanOrEqualTo(

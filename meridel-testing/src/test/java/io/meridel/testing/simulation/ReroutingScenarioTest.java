@@ -219,6 +219,7 @@ class ReroutingScenarioTest {
     Simulation simulation = scenario.simulation;
     List<SimulatedClient> clients = scenario.startTraffic(simulation.getSite(1), 25);
     scenario.runFor(2 * SECOND);
+    List<SimulatedServer> gateways = findGateways(simulation.getSite(2));
     List<PeerFrame> droppedFrames = new ArrayList<>();
     scenario.network.dropFrames(
         (server, frame) ->
@@ -232,6 +233,7 @@ class ReroutingScenarioTest {
     assertThat(droppedFrames).hasSize(droppedCount);
     List<SimulatedSubscriber> receivers = scenario.getSubscribers(simulation.getSite(2));
     assertThat(scenario.computeLatencyMillis(clients, receivers, interval, 1)).isLessThan(700);
+    assertThat(findGateways(simulation.getSite(2))).isEqualTo(gateways).isNotEmpty();
   }
 
   /** No later batch shows the gap, so the request is repeated after its timeout of 1.5 s. */
