@@ -52,12 +52,17 @@ record Fault(int start, int end, Kind kind, BitSet servers, BitSet peers) {
 
   /** Parses lines of {@code START END KIND SERVERS [PEERS]}. {@code #} begins a comment. */
   static List<Fault> parseLog(List<String> lines, Started run) {
+    return parseLog(lines, run, List.of());
+  }
+
+  /** Omits {@code unrecordedIds} from the servers and peers of each fault. */
+  static List<Fault> parseLog(List<String> lines, Started run, List<String> unrecordedIds) {
     List<Fault> faults = new ArrayList<>();
     for (int index = 0; index < lines.size(); index++) {
       String line = lines.get(index).replaceAll("#.*|\uFEFF", "").strip();
       try {
         if (!line.isEmpty()) {
-          faults.add(parseFields(line.split("\\s+", -1), run));
+          faults.add(parseFields(line.split("\\s+", -1), run, unrecordedIds));
         }
       } catch (IllegalArgumentException error) {
         throw new IllegalArgumentException(
@@ -67,7 +72,7 @@ record Fault(int start, int end, Kind kind, BitSet servers, BitSet peers) {
     return faults;
   }
 
-  private static Fault parseFields(String[] fields, Started run) {
+  private static Fault parseFields(String[] fields, Started run, List<String> unrecordedIds) {
     if (fields.length < 4 || fields.length > 5) {
       throw new IllegalArgumentException("expected START END KIND SERVERS [PEERS]");
     }
@@ -76,13 +81,16 @@ record Fault(int start, int end, Kind kind, BitSet servers, BitSet peers) {
       throw new IllegalArgumentException("KIND '" + fields[2] + "' is not one of " + labels);
     }
     Kind kind = Kind.values()[labels.indexOf(fields[2])];
-    BitSet servers = ServerName.selectServers(run.servers(), List.of(fields[3].split(",", -1)));
+    BitSet servers = parseServers(fields[3], run, unrecordedIds);
     BitSet peers = new BitSet();
     if (fields.length == 5) {
       if (!kind.affectsLinks() && kind != Kind.UNKNOWN) {
         throw new IllegalArgumentException("KIND '" + fields[2] + "' takes no PEERS");
       }
-      peers = ServerName.selectServers(run.servers(), List.of(fields[4].split(",", -1)));
+      peers = parseServers(fields[4], run, unrecordedIds);
+      if (peers.isEmpty()) {
+        servers.clear();
+      }
     } else if (kind.affectsLinks()) {
       peers.set(0, run.servers().size());
       peers.andNot(servers);
@@ -93,6 +101,12 @@ record Fault(int start, int end, Kind kind, BitSet servers, BitSet peers) {
       throw new IllegalArgumentException("END " + fields[1] + " is before START " + fields[0]);
     }
     return new Fault(start, end, kind, servers, peers);
+  }
+
+  private static BitSet parseServers(String field, Started run, List<String> unrecordedIds) {
+    return ServerName.selectServers(
+        run.servers(),
+        Stream.of(field.split(",", -1)).filter(name -> !unrecordedIds.contains(name)).toList());
   }
 
   private static int parseTime(String text, Started run) {

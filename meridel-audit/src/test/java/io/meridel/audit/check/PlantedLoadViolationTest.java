@@ -35,7 +35,7 @@ class PlantedLoadViolationTest {
   void requiresTimelyHeldOutcome(Result result, String reason, int delayMillis, boolean accepted) {
     MessageKey cause = new MessageKey(PublisherKind.CROWD.getPublisherIndex(1), 1);
     MessageKey dependent = new MessageKey(cause.publisher(), 2);
-    run.faultLog.add("40 70 cut a");
+    run.faultLog.add("40 70 cut a,d");
     // A side of one recorded server stores with the temporary one.
     addTemporaryServer();
     run.sends.put(cause, new Sent(49_000, cause, 1, 0, 1, null, null));
