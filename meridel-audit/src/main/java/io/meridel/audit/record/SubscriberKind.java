@@ -32,7 +32,7 @@ public enum SubscriberKind {
   }
 
   public boolean matchesChannel(int channel) {
-    return (channelMask & (1 << channel)) != 0;
+    return !isFiltered() || (channelMask & (1 << channel)) != 0;
   }
 
   public boolean isFiltered() {

@@ -96,7 +96,8 @@ abstract class Publisher {
   final synchronized List<Outgoing> createMessages(
       int time, int count, int session, @Nullable Context context, @Nullable Cause after) {
     int publisher = kind.getPublisherIndex(recording.server);
-    int channel = contentRandom.nextInt(SubscriberKind.CHANNEL_COUNT);
+    // No filter matches a flood, which would otherwise saturate the recorders before the servers.
+    int channel = kind == PublisherKind.FLOOD ? SubscriberKind.CHANNEL_COUNT : contentRandom.nextInt(SubscriberKind.CHANNEL_COUNT);
     String subject = recording.getSubjectPrefix() + channel + "/" + publisher;
     Token token = after == null ? null : after.token();
     recording.writeEvent(
