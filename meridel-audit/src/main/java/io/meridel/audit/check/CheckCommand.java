@@ -92,7 +92,8 @@ public final class CheckCommand implements Callable<Integer> {
             temporaryServers);
     Report report = new Report(exampleCount);
     readErrors.forEach(error -> report.addCase(Check.RECORDS, false, () -> error));
-    List<Fault> faults = new ArrayList<>(Fault.parseLog(faultLines, history.parameters, temporaryServers));
+    List<Fault> faults =
+        new ArrayList<>(Fault.parseLog(faultLines, history.parameters, temporaryServers));
     // No JVM is warm when the load begins, so that counts as a start of all servers.
     faults.addAll(Fault.parseLog(List.of("0 0 unknown *"), history.parameters));
     Topology topology =

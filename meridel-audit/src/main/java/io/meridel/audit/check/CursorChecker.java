@@ -80,7 +80,8 @@ record CursorChecker(History history, Topology topology, Report report) {
             .filter(
                 status ->
                     status.pinnedBy().size() == 1
-                        && status.pinnedBy().getFirst().contains(idle.name()))
+                        && status.pinnedBy().getFirst().contains(idle.name())
+                        && !history.isLoweringBudget(status))
             .toList();
     report.addCase(
         Check.QUIET,

@@ -283,6 +283,17 @@ final class History {
     return times;
   }
 
+  /** Returns whether the server had a higher budget in the 5 s before {@code status}. */
+  boolean isLoweringBudget(Status status) {
+    return getStatuses(status.server()).stream()
+        .filter(earlier -> earlier.time() < status.time())
+        .filter(earlier -> status.requestTime() - earlier.time() <= LivenessChecker.TIMEOUT_MILLIS)
+        .anyMatch(
+            earlier ->
+                earlier.budgetBytes() > status.budgetBytes()
+                    && earlier.budgetBytes() >= status.usedBytes());
+  }
+
   boolean hasTrimmed(int server) {
     return getStatuses(server).stream().anyMatch(Status::trimmed);
   }

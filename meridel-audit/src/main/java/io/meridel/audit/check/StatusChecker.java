@@ -27,7 +27,7 @@ record StatusChecker(History history, Topology topology, Report report) {
         samples.put(status.requestTime(), status);
         report.addCase(
             Check.P9_BUDGET,
-            status.usedBytes() <= status.budgetBytes()
+            (status.usedBytes() <= status.budgetBytes() || history.isLoweringBudget(status))
                 && (!status.trimmed()
                     || halfUsedTimes.floor(status.time() + LivenessChecker.TIMEOUT_MILLIS) != null),
             status::toString);

@@ -136,7 +136,7 @@ record SubscriptionChecker(History history, Topology topology, Report report) {
                     && !topology.isHealthy(server, subscription.getLastTime(), closed.time());
             case FAILOVER, ROAMING, MQTT5 -> history.hasAnyTrimmed();
             case REPLAY -> history.hasTrimmed(server);
- default -> new TrimmingRule(history, topology).isPermitted(subscription, closed.time());
+            default -> new TrimmingRule(history, topology).isPermitted(subscription, closed.time());
           };
       default -> false;
     };

@@ -27,7 +27,9 @@ record TrimmingRule(History history, Topology topology) {
         .anyMatch(status -> 2 * lagBytes >= status.budgetBytes() - status.pinnedBytes());
   }
 
-  /** Sums what each publisher sent between its last message in the subscription and {@code time}. */
+  /**
+   * Sums what each publisher sent between its last message in the subscription and {@code time}.
+   */
   private long estimateLagBytes(Subscription subscription, int time) {
     Map<Integer, Integer> lastMessages = new HashMap<>();
     for (int offset = 0; offset < subscription.getCount(); offset++) {
@@ -42,7 +44,8 @@ record TrimmingRule(History history, Topology topology) {
             burst
                     .getMessages()
                     .filter(
-                        message -> message > lastMessage && history.getResult(message) != Result.REFUSED)
+                        message ->
+                            message > lastMessage && history.getResult(message) != Result.REFUSED)
                     .count()
                 * (PublisherKind.getKind(burst.getPublisher()) == PublisherKind.FLOOD
                     ? PublisherKind.FLOOD_PAYLOAD_BYTES

@@ -97,7 +97,10 @@ abstract class Publisher {
       int time, int count, int session, @Nullable Context context, @Nullable Cause after) {
     int publisher = kind.getPublisherIndex(recording.server);
     // No filter matches a flood, which would otherwise saturate the recorders before the servers.
-    int channel = kind == PublisherKind.FLOOD ? SubscriberKind.CHANNEL_COUNT : contentRandom.nextInt(SubscriberKind.CHANNEL_COUNT);
+    int channel =
+        kind == PublisherKind.FLOOD
+            ? SubscriberKind.CHANNEL_COUNT
+            : contentRandom.nextInt(SubscriberKind.CHANNEL_COUNT);
     String subject = recording.getSubjectPrefix() + channel + "/" + publisher;
     Token token = after == null ? null : after.token();
     recording.writeEvent(

@@ -8,6 +8,7 @@ import io.meridel.audit.record.Event.Outcome;
 import io.meridel.audit.record.Event.Overloaded;
 import io.meridel.audit.record.Event.Result;
 import io.meridel.audit.record.Event.Sent;
+import io.meridel.audit.record.Event.Status;
 import io.meridel.audit.record.MessageKey;
 import io.meridel.audit.record.PublisherKind;
 import io.meridel.audit.record.SubscriberKind;
@@ -85,6 +86,16 @@ class PlantedLoadViolationTest {
     run.faultLog.add("19 21 damage c");
     run.deliveryTimes[2] = SEND_TIME + 1000;
     assertFailedChecks(Check.P6);
+  }
+
+  @ParameterizedTest
+  @CsvSource({"5000, 100, true", "5001, 100, false", "5000, 101, false"})
+  void requiresLoweredBudgetAfterFiveSeconds(int time, int usedBytes, boolean accepted) {
+    List<String> members = SampleRun.SERVER_IDS;
+    run.extraEvents.add(
+        new Status(
+            time, time, 0, 0, 0, 0, usedBytes, 50, 0, List.of(), false, false, members, members));
+    assertThat(run.findFailedChecks()).isEqualTo(accepted ? List.of() : List.of(Check.P9_BUDGET));
   }
 
   @Test

@@ -114,7 +114,8 @@ class HeldProducersRun {
   }
 
   /** Returns the time from the heal until every server has delivered every release. */
-  private Duration runRound(String name, Workload workload) throws InterruptedException, ExecutionException {
+  private Duration runRound(String name, Workload workload)
+      throws InterruptedException, ExecutionException {
     Topology topology = cluster.getTopology();
     LatencyWindow local =
         harness.expectLatency(
@@ -124,7 +125,8 @@ class HeldProducersRun {
             (sender, receiver, _, _) ->
                 sites.contains(topology.getSite(sender))
                     && topology.getSite(sender).equals(topology.getSite(receiver)));
-    // Each message that is in flight at the cut must belong to this window, not to the previous one.
+    // Each message that is in flight at the cut must belong to this window, not to the previous
+    // one.
     workload.waitForProgress(String.join(",", sites));
     cluster.changeNetwork(
         faults -> {
