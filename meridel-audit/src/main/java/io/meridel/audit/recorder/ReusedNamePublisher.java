@@ -85,13 +85,7 @@ final class ReusedNamePublisher extends Publisher {
   /** Returns the final outcome. */
   private static CompletableFuture<PublishOutcome> publishMessage(
       MeridelClient sender, Outgoing outgoing) {
-    return sender
-        .publish(outgoing.message())
-        .thenCompose(
-            outcome ->
-                outcome instanceof PublishOutcome.Unknown unknown
-                    ? unknown.finalOutcome()
-                    : CompletableFuture.completedFuture(outcome));
+    return awaitFinalOutcome(sender.publish(outgoing.message()));
   }
 
   private void recordRound(MeridelClient sender) throws InterruptedException {

@@ -192,7 +192,8 @@ final class SampleRun {
   }
 
   Topology createTopology() {
-    return new Topology(Fault.parseLog(faultLog, PARAMETERS), SERVER_IDS.size(), 2000, 10_000);
+    return new Topology(
+        Fault.parseLog(faultLog, PARAMETERS, temporaryServers), SERVER_IDS.size(), 2000, 10_000);
   }
 
   List<Check> findFailedChecks() {
