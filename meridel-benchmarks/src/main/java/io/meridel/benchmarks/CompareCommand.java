@@ -40,7 +40,8 @@ import picocli.CommandLine.Spec;
       ClientsCommand.class,
       SubscribersCommand.class,
       RetainedCommand.class,
-      CopiesCommand.class
+      CopiesCommand.class,
+      CompressionCommand.class
     },
     description =
         "Measure the sustained rate, CPU time and latency of Meridel and its peers on this machine.")

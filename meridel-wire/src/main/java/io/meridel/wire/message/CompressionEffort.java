@@ -15,7 +15,8 @@ public enum CompressionEffort {
 
   private static final int ZSTD_STRATEGY_LAZY2 = 5;
 
-  ZstdCompressCtx createContext() {
+  /** Returns a new context, which the caller closes. */
+  public ZstdCompressCtx createContext() {
     ZstdCompressCtx context = new ZstdCompressCtx().setMinMatch(MIN_MATCH_BYTES);
     return switch (this) {
       case FAST -> context.setLevel(1);
