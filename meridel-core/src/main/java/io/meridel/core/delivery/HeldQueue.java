@@ -9,11 +9,13 @@ import io.meridel.wire.Frontier;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
  * The received batches of one stream that have no delivery record. Only a bounded number of headers
- * stay in memory; the others are read back from the log in the background.
+ * stay in memory; the others are read back from the log ahead of their delivery, since
+ * the streams of a backlog depend on each other and would all wait for each read.
  */
 final class HeldQueue {
   private static final int MAX_CACHED_HEADERS = 512;
@@ -26,7 +28,13 @@ final class HeldQueue {
   private final StreamState stream;
   private final Log log;
   private final Runnable onHeadersRead;
+
+  /** The next batches to deliver, without a gap. */
   private final ArrayDeque<Entry> entries = new ArrayDeque<>();
+
+  /** The newest batches while a gap precedes them, so that reads catch up with a growing stream. */
+  private final ArrayDeque<Entry> tailEntries = new ArrayDeque<>(0);
+
   private long byteCount;
   private long urgentSequence;
   private long awaitedSequence;
@@ -80,7 +88,7 @@ final class HeldQueue {
   long countMessages() {
     return stream.getReceived()
         - stream.getDeliveryAppended()
-        - entries.stream()
+        - Stream.concat(entries.stream(), tailEntries.stream())
             .filter(entry -> entry.lastSequence() > stream.getDeliveryAppended())
             .mapToLong(entry -> entry.header().controlRecords().size())
             .sum();
@@ -113,8 +121,11 @@ final class HeldQueue {
 
   void add(Entry entry) {
     byteCount += entry.length();
-    if (entries.size() < MAX_CACHED_HEADERS) {
-      entries.add(entry);
+    tailEntries.add(entry);
+    moveAdjacentTailEntries();
+    if (tailEntries.size() > HEADERS_PER_READ) {
+      // Dropping only the oldest entry would extend the gap during each read.
+      tailEntries.clear();
     }
   }
 
@@ -123,31 +134,55 @@ final class HeldQueue {
    * damaged.
    */
   @Nullable Entry peek() {
-    long next = stream.getDeliveryAppended() + 1;
-    while (!entries.isEmpty() && entries.element().lastSequence() < next) {
-      byteCount = Math.max(0, byteCount - entries.remove().length());
+    do {
+      moveAdjacentTailEntries();
+    } while (removeDeliveredEntry());
+    if (!reading && entries.size() <= MAX_CACHED_HEADERS - HEADERS_PER_READ) {
+      readHeaders();
     }
-    if (!reading && next < getUncachedEnd()) {
-      readHeaders(next);
-    }
-    return next < getUncachedEnd() ? null : entries.peek();
+    return entries.peek();
   }
 
-  /** Returns the sequence number after the leading batches whose headers are not in memory. */
-  private long getUncachedEnd() {
-    return entries.isEmpty()
+  private boolean removeDeliveredEntry() {
+    if (entries.isEmpty() || entries.element().lastSequence() > stream.getDeliveryAppended()) {
+      return false;
+    }
+    byteCount = Math.max(0, byteCount - entries.remove().length());
+    return true;
+  }
+
+  private void moveAdjacentTailEntries() {
+    while (!tailEntries.isEmpty()
+        && entries.size() < MAX_CACHED_HEADERS
+        && getGapEnd() <= getGapStart()) {
+      entries.add(tailEntries.remove());
+    }
+  }
+
+  /** Returns the first undelivered sequence number after {@link #entries}. */
+  private long getGapStart() {
+    return 1
+        + Math.max(
+            stream.getDeliveryAppended(), entries.isEmpty() ? 0 : entries.getLast().lastSequence());
+  }
+
+  /** Returns the sequence number after the batches whose headers are not in memory. */
+  private long getGapEnd() {
+    return tailEntries.isEmpty()
         ? stream.getReceived() + 1
-        : entries.element().header().firstSequence();
+        : tailEntries.element().header().firstSequence();
   }
 
-  private void readHeaders(long firstSequence) {
+  private void readHeaders() {
     List<BatchLocation> locations = new ArrayList<>();
-    for (BatchLocation location = log.findBatch(stream.getId(), firstSequence);
-        location != null
-            && location.lastSequence() < getUncachedEnd()
-            && locations.size() < HEADERS_PER_READ;
-        location = log.findBatch(stream.getId(), location.lastSequence() + 1)) {
+    long sequence = getGapStart();
+    while (sequence < getGapEnd() && locations.size() < HEADERS_PER_READ) {
+      BatchLocation location = log.findBatch(stream.getId(), sequence);
+      if (location == null) {
+        break;
+      }
       locations.add(location);
+      sequence = location.lastSequence() + 1;
     }
     if (locations.isEmpty()) {
       return;
@@ -157,10 +192,14 @@ final class HeldQueue {
         locations,
         headers -> {
           reading = false;
-          for (int index = headers.size() - 1; index >= 0; index--) {
+          for (int index = 0; index < headers.size(); index++) {
             BatchLocation location = locations.get(index);
-            entries.addFirst(
-                new Entry(headers.get(index), location.lastSequence(), location.length(), 0, true));
+            // A baseline or a declared loss may have advanced the stream during the read.
+            if (location.lastSequence() >= getGapStart()) {
+              entries.add(
+                  new Entry(
+                      headers.get(index), location.lastSequence(), location.length(), 0, true));
+            }
           }
           onHeadersRead.run();
         });
