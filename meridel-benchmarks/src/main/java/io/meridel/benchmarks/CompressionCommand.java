@@ -55,7 +55,9 @@ final class CompressionCommand implements Runnable {
               "fast, window", CompressionEffort.FAST::createContext, History.EARLIER_BATCHES),
           new Variant("thorough", CompressionEffort.THOROUGH::createContext, History.NONE),
           new Variant(
-              "thorough, dictionary", CompressionEffort.THOROUGH::createContext, History.DICTIONARY),
+              "thorough, dictionary",
+              CompressionEffort.THOROUGH::createContext,
+              History.DICTIONARY),
           new Variant(
               "thorough, window",
               CompressionEffort.THOROUGH::createContext,
@@ -67,7 +69,8 @@ final class CompressionCommand implements Runnable {
   @Override
   public void run() {
     System.out.println("seed " + seed);
-    System.out.println("payload | batch bytes | variant | ratio | compression MB/s | decompression MB/s");
+    System.out.println(
+        "payload | batch bytes | variant | ratio | compression MB/s | decompression MB/s");
     for (PayloadKind kind : List.of(PayloadKind.JSON, PayloadKind.FEED)) {
       PayloadBodies bodies = PayloadBodies.create(kind, seed);
       byte[] dictionary = trainDictionary(bodies);

@@ -14,8 +14,8 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * The received batches of one stream that have no delivery record. Only a bounded number of headers
- * stay in memory; the others are read back from the log ahead of their delivery, since
- * the streams of a backlog depend on each other and would all wait for each read.
+ * stay in memory; the others are read back from the log ahead of their delivery, since the streams
+ * of a backlog depend on each other and would all wait for each read.
  */
 final class HeldQueue {
   private static final int MAX_CACHED_HEADERS = 512;

@@ -134,6 +134,18 @@ class HeldQueueTest {
   private static BatchHeader createHeader(long sequence) {
     List<ProducerRun> runs = List.of(new ProducerRun(new ProducerId(1, 1), sequence, 1));
     return new BatchHeader(
-        STREAM_ID, sequence, 1, "site1", false, 1, List.of(), 0, Frontier.EMPTY, List.of(), 0, runs, List.of());
+        STREAM_ID,
+        sequence,
+        1,
+        "site1",
+        false,
+        1,
+        List.of(),
+        0,
+        Frontier.EMPTY,
+        List.of(),
+        0,
+        runs,
+        List.of());
   }
 }
