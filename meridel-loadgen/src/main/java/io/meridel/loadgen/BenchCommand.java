@@ -9,12 +9,12 @@ import io.meridel.loadgen.load.LoadRun;
 import io.meridel.loadgen.report.Analysis;
 import io.meridel.loadgen.report.RateSearch;
 import io.meridel.loadgen.report.Report;
+import io.meridel.loadgen.report.ReportOptions;
 import io.meridel.loadgen.report.Timeline;
 import io.meridel.loadgen.workload.PayloadWriter;
 import io.meridel.loadgen.workload.Workload;
 import java.io.IOException;
 import java.io.PrintWriter;
-import java.nio.file.Path;
 import java.time.Duration;
 import java.util.HashMap;
 import java.util.List;
@@ -88,14 +88,7 @@ public final class BenchCommand implements Callable<Integer> {
           "Use at least N connections that each publish on one subject and subscribe to another.")
   @Nullable Integer connectionCount;
 
-  @Option(
-      names = "--timeline",
-      paramLabel = "FILE",
-      description = "Write p99 and backlog for each second as CSV.")
-  @Nullable Path timelineFile;
-
-  @Option(names = "--json", description = "Print one JSON object.")
-  boolean isJson;
+  @Mixin ReportOptions reportOptions = new ReportOptions();
 
   private final Map<Long, Timeline> timelinesBySeed = new HashMap<>();
 
@@ -129,8 +122,9 @@ public final class BenchCommand implements Callable<Integer> {
     double compressionRatio = PayloadWriter.measureCompressionRatio(plan.workload(), plan.seed());
     json.put("compressionRatio", compressionRatio).putPOJO("workload", plan.workload());
     printResult(report, json, compressionRatio);
-    if (timelineFile != null) {
-      Objects.requireNonNull(timelinesBySeed.get(report.seed())).writeCsv(timelineFile);
+    if (reportOptions.timelineFile != null) {
+      Objects.requireNonNull(timelinesBySeed.get(report.seed()))
+          .writeCsv(reportOptions.timelineFile);
     }
     return violationCount == 0 && report.deliveredPerSecond() > 0 ? 0 : 1;
   }
@@ -163,7 +157,7 @@ public final class BenchCommand implements Callable<Integer> {
   private Report runTrial(LoadPlan plan, Driver driver)
       throws InterruptedException, ExecutionException {
     Analysis analysis = new Analysis(plan, LoadRun.runPlan(plan, driver), Set.of());
-    if (timelineFile != null) {
+    if (reportOptions.timelineFile != null) {
       timelinesBySeed.put(plan.seed(), analysis.createTimeline());
     }
     return analysis.createReport();
@@ -172,7 +166,7 @@ public final class BenchCommand implements Callable<Integer> {
   private void printResult(Report report, ObjectNode json, double compressionRatio)
       throws IOException {
     PrintWriter output = command.commandLine().getOut();
-    if (isJson) {
+    if (reportOptions.isJson) {
       output.println(StateFiles.MAPPER.writeValueAsString(json));
     } else {
       output.println(report.formatText());

@@ -6,8 +6,6 @@ import io.meridel.client.ClientOptions;
 import io.meridel.client.MeridelClient;
 import io.meridel.client.MeridelException;
 import io.meridel.client.Message;
-import io.meridel.client.OutgoingMessage;
-import io.meridel.client.PublishOutcome;
 import io.meridel.client.SubscriptionOptions;
 import io.meridel.core.Publisher;
 import io.meridel.loadgen.load.Driver;
@@ -18,7 +16,6 @@ import io.meridel.wire.client.Token;
 import io.meridel.wire.message.MessageId;
 import java.io.IOException;
 import java.io.UncheckedIOException;
-import java.nio.ByteBuffer;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
@@ -27,8 +24,6 @@ import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.ExecutionException;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.TimeoutException;
-import java.util.concurrent.atomic.AtomicLong;
-import java.util.function.Consumer;
 import java.util.function.Function;
 import java.util.function.Supplier;
 import java.util.stream.IntStream;
@@ -163,7 +158,7 @@ public final class MeridelDriver implements Driver, AutoCloseable {
     return optionsFactory.apply(List.of(servers.get(serverIndex).address()));
   }
 
-  private static void openSubscription(
+  static void openSubscription(
       MeridelClient client, SubscriptionOptions options, Receiver receiver) {
     client.subscribe(
         options.setBorrowMessages(true),
@@ -211,72 +206,6 @@ public final class MeridelDriver implements Driver, AutoCloseable {
     @Override
     public String getCursor() {
       return message.getCursor().toString();
-    }
-  }
-
-  /** Outcomes arrive in order, so one callback serves all messages by counting them. */
-  private static final class ClientPublisher implements Publisher, Consumer<PublishOutcome> {
-    private final MeridelClient client;
-    private final OutcomeListener listener;
-    private final AtomicLong completedCounter = new AtomicLong();
-    private volatile boolean hasRefusal;
-    private long lastCounter;
-
-    ClientPublisher(MeridelClient client, OutcomeListener listener) {
-      this.client = client;
-      this.listener = listener;
-    }
-
-    @Override
-    public void publish(
-        String subject, byte[] payload, int length, long counter, @Nullable Object token)
-        throws InterruptedException {
-      lastCounter = counter;
-      if (token != null) {
-        // Unlike a message's own "after", this stays in the context if the message is refused.
-        client.includeToken((Token) token);
-      }
-      client.publish(OutgoingMessage.of(subject, ByteBuffer.wrap(payload, 0, length)), this);
-      if (Thread.interrupted()) {
-        throw new InterruptedException();
-      }
-    }
-
-    @Override
-    public void accept(PublishOutcome outcome) {
-      switch (outcome) {
-        case PublishOutcome.Stored stored ->
-            listener.onStored(
-                completedCounter.incrementAndGet(), stored.getStoredOn(), stored.isHeld());
-        case PublishOutcome.Refused _ -> hasRefusal = true;
-        case PublishOutcome.Unknown unknown -> {
-          var _ = unknown.finalOutcome().thenAccept(this);
-        }
-      }
-    }
-
-    @Override
-    public long getRefusedCounter() throws InterruptedException {
-      // The client can refuse a message while earlier ones still have no outcome.
-      return hasRefusal && client.awaitOutcomes(Duration.ZERO) ? completedCounter.get() + 1 : 0;
-    }
-
-    @Override
-    public void resume() {
-      completedCounter.set(lastCounter);
-      hasRefusal = false;
-      client.resumePublishing();
-    }
-
-    @Override
-    public void subscribe(String subject, Receiver receiver) {
-      openSubscription(
-          client, new SubscriptionOptions().addFilter(subject).startAtLatest(), receiver);
-    }
-
-    @Override
-    public void close() {
-      client.close(Duration.ZERO);
     }
   }
 }

@@ -1,6 +1,8 @@
 package io.meridel.benchmarks.clients;
 
 import io.meridel.command.Polling;
+import io.meridel.loadgen.load.OpenLoop;
+import io.meridel.loadgen.load.RunClock;
 import java.nio.ByteBuffer;
 import java.time.Duration;
 import java.util.ArrayList;
@@ -12,8 +14,8 @@ import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
 import java.util.concurrent.atomic.LongAdder;
-import java.util.concurrent.locks.LockSupport;
 import java.util.function.Consumer;
+import java.util.function.LongUnaryOperator;
 import java.util.stream.IntStream;
 import org.HdrHistogram.Histogram;
 import org.HdrHistogram.Recorder;
@@ -21,7 +23,7 @@ import org.HdrHistogram.Recorder;
 /**
  * Open-loop load from apps in a ring: each publishes to the subject that only the next one
  * receives, and neighbours use different servers. A payload starts with its due time and its
- * sequence number.
+ * sequence number, since a stamp does not fit into the smallest payloads.
  */
 final class RingLoad implements AutoCloseable {
   static final int MIN_PAYLOAD_BYTES = 2 * Long.BYTES;
@@ -30,11 +32,7 @@ final class RingLoad implements AutoCloseable {
   private static final int PUBLISHING_THREAD_COUNT = 4;
   private static final Duration DRAIN_TIMEOUT = Duration.ofSeconds(20);
 
-  /**
-   * A wake-up for each message would take cores from the servers. Oversleeping counts as latency.
-   */
-  private static final long MIN_SLEEP_NANOS = 500_000;
-
+  private final RunClock clock = RunClock.createStarted();
   private final boolean atLeastOnce;
   private final List<App> apps;
   private final List<String> subjects;
@@ -69,15 +67,12 @@ final class RingLoad implements AutoCloseable {
 
   /** Publishes {@code rate} messages a second in total, and waits for their delivery. */
   Result run(long rate, Duration duration, int payloadBytes) {
-    long startNanos = System.nanoTime();
+    long startMicros = clock.getMicros();
     long messageCount = rate * duration.toMillis() / 1000;
-    try (ExecutorService executor = Executors.newFixedThreadPool(PUBLISHING_THREAD_COUNT)) {
-      for (int index = 0; index < PUBLISHING_THREAD_COUNT; index++) {
-        int threadIndex = index;
-        executor.execute(
-            () -> publishShare(threadIndex, startNanos, 1e9 / rate, messageCount, payloadBytes));
-      }
-    }
+    IntStream.range(0, Math.min(PUBLISHING_THREAD_COUNT, apps.size()))
+        .mapToObj(index -> startPublisher(index, startMicros, rate, messageCount, payloadBytes))
+        .toList()
+        .forEach(CompletableFuture::join);
     long sentCount = Arrays.stream(sentCounts).sum();
     Polling.waitUntil(DRAIN_TIMEOUT, () -> receivedCount.sum() >= sentCount);
     return new Result(
@@ -91,22 +86,32 @@ final class RingLoad implements AutoCloseable {
     apps.forEach(App::close);
   }
 
-  private void publishShare(
-      int threadIndex, long startNanos, double intervalNanos, long messageCount, int payloadBytes) {
+  /**
+   * Message {@code n} of the run belongs to app {@code n mod appCount}, and each app to one thread.
+   */
+  private CompletableFuture<Void> startPublisher(
+      int threadIndex, long startMicros, long rate, long messageCount, int payloadBytes) {
     SplittableRandom random = new SplittableRandom();
-    for (long index = 0; index < messageCount; index++) {
-      int appIndex = (int) (index % apps.size());
-      if (appIndex % PUBLISHING_THREAD_COUNT == threadIndex) {
-        long dueNanos = startNanos + (long) (index * intervalNanos);
-        while (dueNanos - System.nanoTime() > 0) {
-          LockSupport.parkNanos(Math.max(MIN_SLEEP_NANOS, dueNanos - System.nanoTime()));
-        }
-        byte[] payload = new byte[payloadBytes];
-        random.nextBytes(payload);
-        ByteBuffer.wrap(payload).putLong(dueNanos).putLong(++sentCounts[appIndex]);
-        apps.get(appIndex).publish(subjects.get((appIndex + 1) % apps.size()), payload);
-      }
-    }
+    int ownAppCount = Math.ceilDiv(apps.size() - threadIndex, PUBLISHING_THREAD_COUNT);
+    LongUnaryOperator toRunIndex =
+        index ->
+            index / ownAppCount * apps.size()
+                + index % ownAppCount * PUBLISHING_THREAD_COUNT
+                + threadIndex;
+    return new OpenLoop(
+            clock,
+            index -> startMicros + toRunIndex.applyAsLong(index) * 1_000_000 / rate,
+            OpenLoop.COARSE_SLEEP_MICROS)
+        .startThread(
+            "publisher-" + threadIndex,
+            index -> toRunIndex.applyAsLong(index) < messageCount,
+            (index, scheduledMicros, _) -> {
+              int appIndex = (int) (toRunIndex.applyAsLong(index) % apps.size());
+              byte[] payload = new byte[payloadBytes];
+              random.nextBytes(payload);
+              ByteBuffer.wrap(payload).putLong(scheduledMicros).putLong(++sentCounts[appIndex]);
+              apps.get(appIndex).publish(subjects.get((appIndex + 1) % apps.size()), payload);
+            });
   }
 
   private final class Receiver implements Consumer<ByteBuffer> {
@@ -114,12 +119,12 @@ final class RingLoad implements AutoCloseable {
 
     @Override
     public void accept(ByteBuffer payload) {
-      long dueNanos = payload.getLong();
+      long scheduledMicros = payload.getLong();
       long sequence = payload.getLong();
       if (atLeastOnce && sequence <= lastSequence) {
         return;
       }
-      latencyMicros.recordValue((System.nanoTime() - dueNanos) / 1000);
+      latencyMicros.recordValue(clock.getMicros() - scheduledMicros);
       if (sequence != lastSequence + 1) {
         misorderedCount.increment();
       }

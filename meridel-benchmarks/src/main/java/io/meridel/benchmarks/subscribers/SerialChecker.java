@@ -1,8 +1,10 @@
 package io.meridel.benchmarks.subscribers;
 
+import io.meridel.checker.Stamp;
 import io.meridel.client.MeridelException;
 import io.meridel.client.Message;
 import io.meridel.client.SubscriptionListener;
+import io.meridel.loadgen.workload.PayloadReader;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.TimeUnit;
@@ -16,6 +18,8 @@ final class SerialChecker implements SubscriptionListener {
   private static final long MAX_LIVE_LATENCY_NANOS = TimeUnit.SECONDS.toNanos(1);
 
   private final SerialLoad load;
+  private final PayloadReader reader;
+  private final Stamp stamp = new Stamp();
   private final long firstSerial;
   private final int step;
   private final List<Long> latencyNanos = new ArrayList<>();
@@ -24,6 +28,7 @@ final class SerialChecker implements SubscriptionListener {
 
   SerialChecker(SerialLoad load, long firstSerial, int step) {
     this.load = load;
+    reader = load.format.createReader();
     this.firstSerial = firstSerial;
     this.step = step;
   }
@@ -32,8 +37,11 @@ final class SerialChecker implements SubscriptionListener {
   public synchronized void onMessage(Message message) {
     long nowNanos = System.nanoTime();
     long expectedSerial = getNextSerial();
-    errorCount += load.parseSerial(message.getPayloadView()) == expectedSerial ? 0 : 1;
-    latencyNanos.add(nowNanos - load.computeScheduledNanos(expectedSerial));
+    boolean isExpected =
+        reader.readPayload(message.getPayloadView(), stamp) == PayloadReader.Result.VALID
+            && stamp.getCounter() == expectedSerial + 1;
+    errorCount += isExpected ? 0 : 1;
+    latencyNanos.add(load.computeAgeNanos(expectedSerial));
     if (latencyNanos.getLast() < MAX_LIVE_LATENCY_NANOS) {
       inSyncNanos = Math.min(inSyncNanos, nowNanos);
     }

@@ -1,47 +1,65 @@
 package io.meridel.benchmarks.subscribers;
 
+import io.meridel.checker.Stamp;
 import io.meridel.client.MeridelClient;
-import io.meridel.client.OutgoingMessage;
 import io.meridel.client.PublishOutcome;
-import io.meridel.command.Polling;
-import java.nio.ByteBuffer;
+import io.meridel.loadgen.ClientPublisher;
+import io.meridel.loadgen.load.LoadClient;
+import io.meridel.loadgen.load.OpenLoop;
+import io.meridel.loadgen.load.RunClock;
+import io.meridel.loadgen.workload.PayloadBodies;
+import io.meridel.loadgen.workload.PayloadFormat;
+import io.meridel.loadgen.workload.PayloadWriter;
 import java.nio.charset.StandardCharsets;
-import java.time.Duration;
 import java.util.HexFormat;
 import java.util.SplittableRandom;
+import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicLong;
-import java.util.concurrent.locks.LockSupport;
 
 /**
- * Publishes numbered messages in an open loop. Message {@code n} has the subject {@code app/(n mod
- * subjectCount)}, and a payload of its number and hexadecimal text that follows from it, which
- * compresses to about half.
+ * Publishes numbered messages in an open loop. Message {@code n}, counted from 0, has the subject
+ * {@code app/(n mod subjectCount)} and a body of hexadecimal text, which compresses to about half.
  */
 final class SerialLoad implements AutoCloseable {
   private static final int TEXT_OFFSET_COUNT = 16 << 20;
 
   final int subjectCount;
-  private final MeridelClient client;
-  private final int payloadBytes;
-  private final long intervalNanos;
-  private final byte[] text;
-  private final long startNanos;
+  final PayloadFormat format;
+  private final int rate;
+  private final RunClock clock;
   private final AtomicLong failureCount = new AtomicLong();
-  private final Thread thread;
-  private volatile boolean stopped;
+  private final OpenLoop loop;
+  private final CompletableFuture<Void> completion;
   private volatile long sentCount;
 
   SerialLoad(MeridelClient client, int rate, int payloadBytes, int subjectCount) {
-    this.client = client;
-    this.payloadBytes = payloadBytes;
+    this.rate = rate;
     this.subjectCount = subjectCount;
-    intervalNanos = TimeUnit.SECONDS.toNanos(1) / rate;
-    byte[] random = new byte[(TEXT_OFFSET_COUNT + payloadBytes) / 2 + 1];
-    new SplittableRandom().nextBytes(random);
-    text = HexFormat.of().formatHex(random).getBytes(StandardCharsets.US_ASCII);
-    startNanos = System.nanoTime();
-    thread = Thread.ofPlatform().daemon().start(this::publishMessages);
+    format = new PayloadFormat(payloadBytes, createTextBodies(payloadBytes));
+    PayloadWriter writer = format.createWriter();
+    Stamp stamp = new Stamp();
+    LoadClient<ClientPublisher> sender =
+        new LoadClient<>(
+            0,
+            1,
+            _ -> failureCount.incrementAndGet(),
+            listener -> new ClientPublisher(client, listener));
+    sender
+        .getPublisher()
+        .setObserver(
+            outcome -> failureCount.addAndGet(outcome instanceof PublishOutcome.Stored ? 0 : 1));
+    clock = RunClock.createStarted();
+    loop = new OpenLoop(clock, this::computeScheduledMicros, 0);
+    completion =
+        loop.startThread(
+            "publisher",
+            _ -> true,
+            (serial, scheduledMicros, _) -> {
+              sender.publishMessage(
+                  formatSubject(serial % subjectCount), scheduledMicros, stamp, writer);
+              sentCount = serial + 1;
+            });
   }
 
   static String formatSubject(long subjectIndex) {
@@ -57,40 +75,35 @@ final class SerialLoad implements AutoCloseable {
     return failureCount.get();
   }
 
-  long computeScheduledNanos(long serial) {
-    return startNanos + serial * intervalNanos;
-  }
-
-  /** Returns the number in {@code payload}, or -1 if the rest is not the text of that number. */
-  long parseSerial(ByteBuffer payload) {
-    long serial = payload.getLong();
-    return payload.equals(selectText(serial)) ? serial : -1;
+  /** Returns the time since message {@code serial} was scheduled. */
+  long computeAgeNanos(long serial) {
+    return (clock.getMicros() - computeScheduledMicros(serial)) * 1000;
   }
 
   @Override
   public void close() {
-    stopped = true;
-    Polling.waitUntil(Duration.ofMinutes(1), () -> !thread.isAlive());
+    loop.stop();
+    completion.orTimeout(1, TimeUnit.MINUTES).join();
   }
 
-  private ByteBuffer selectText(long serial) {
-    return ByteBuffer.wrap(
-        text,
-        Math.floorMod(serial * (payloadBytes + 1), TEXT_OFFSET_COUNT),
-        payloadBytes - Long.BYTES);
+  private long computeScheduledMicros(long serial) {
+    return serial * 1_000_000 / rate;
   }
 
-  private void publishMessages() {
-    byte[] payload = new byte[payloadBytes];
-    for (long serial = 0; !stopped; serial++) {
-      while (System.nanoTime() < computeScheduledNanos(serial)) {
-        LockSupport.parkNanos(computeScheduledNanos(serial) - System.nanoTime());
-      }
-      ByteBuffer.wrap(payload).putLong(serial).put(selectText(serial));
-      client.publish(
-          OutgoingMessage.of(formatSubject(serial % subjectCount), payload),
-          outcome -> failureCount.addAndGet(outcome instanceof PublishOutcome.Stored ? 0 : 1));
-      sentCount = serial + 1;
-    }
+  private static PayloadBodies createTextBodies(int payloadBytes) {
+    byte[] random = new byte[(TEXT_OFFSET_COUNT + payloadBytes) / 2 + 1];
+    new SplittableRandom().nextBytes(random);
+    byte[] text = HexFormat.of().formatHex(random).getBytes(StandardCharsets.US_ASCII);
+    AtomicLong textOffset = new AtomicLong();
+    return (target, offset, end, _) -> {
+      int length = Math.max(0, end - offset);
+      System.arraycopy(
+          text,
+          Math.floorMod(textOffset.getAndAdd(payloadBytes + 1), TEXT_OFFSET_COUNT),
+          target,
+          offset,
+          length);
+      return offset + length;
+    };
   }
 }

@@ -11,8 +11,8 @@ import io.meridel.devcluster.TemporaryCluster;
 import io.meridel.devcluster.proxy.LinkSettings;
 import io.meridel.devcluster.proxy.NetworkFaults;
 import io.meridel.loadgen.dispatch.DispatchApp;
-import io.meridel.loadgen.dispatch.Workload;
-import io.meridel.loadgen.dispatch.WorkloadOptions;
+import io.meridel.loadgen.dispatch.DispatchLoad;
+import io.meridel.loadgen.dispatch.DispatchOptions;
 import java.io.IOException;
 import java.time.Duration;
 import java.util.List;
@@ -33,7 +33,7 @@ public final class DemoCommand implements Callable<Integer> {
       ClusterSpec.create(3, 3)
           .withLink(LinkSettings.UNIMPAIRED.withRtt(Duration.ofMillis(40)))
           .withSettings(Map.of("logBudget", "256MiB"));
-  private static final int MESSAGES_PER_SECOND = WorkloadOptions.LIGHT_RATE;
+  private static final int MESSAGES_PER_SECOND = DispatchOptions.LIGHT_RATE;
   private static final Duration PHASE_DURATION = Duration.ofSeconds(3);
   private static final String ISOLATED_SITE = "site1";
   private static final String OTHER_SITES = "site2,site3";
@@ -45,8 +45,9 @@ public final class DemoCommand implements Callable<Integer> {
   public Integer call() throws IOException {
     printLine("1. Starting 3 sites of 3 server processes, with 40 ms round trips between sites.");
     try (TemporaryCluster temporary = TemporaryCluster.start(SPEC);
-        Workload workload =
-            Workload.start(temporary.getCluster(), WorkloadOptions.create(MESSAGES_PER_SECOND))) {
+        DispatchLoad workload =
+            DispatchLoad.start(
+                temporary.getCluster(), DispatchOptions.create(MESSAGES_PER_SECOND))) {
       LocalCluster cluster = temporary.getCluster();
       printLine(
           "\n2. An app at each server publishes track holds and releases the holds of another site"
@@ -77,7 +78,7 @@ public final class DemoCommand implements Callable<Integer> {
     }
   }
 
-  private void runPhase(LocalCluster cluster, Workload workload, List<String> components) {
+  private void runPhase(LocalCluster cluster, DispatchLoad workload, List<String> components) {
     Polling.sleep(PHASE_DURATION);
     waitForViews(cluster, components);
     components.forEach(workload::waitForProgress);
@@ -85,11 +86,11 @@ public final class DemoCommand implements Callable<Integer> {
   }
 
   private static void waitForViews(LocalCluster cluster, List<String> components) {
-    components.forEach(component -> cluster.waitForView(component, Workload.TIMEOUT));
+    components.forEach(component -> cluster.waitForView(component, DispatchLoad.TIMEOUT));
   }
 
-  private void printMessage(Workload workload, String name, DispatchApp.Sent sent) {
-    PublishOutcome.Stored stored = Workload.requireStored(sent);
+  private void printMessage(DispatchLoad workload, String name, DispatchApp.Sent sent) {
+    PublishOutcome.Stored stored = DispatchLoad.requireStored(sent);
     int receiverCount = workload.findReceivers(sent).size();
     printLine(
         "   %-8s stored on %s, delivered at %d servers%s"

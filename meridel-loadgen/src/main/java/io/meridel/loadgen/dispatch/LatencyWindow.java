@@ -13,10 +13,10 @@ import org.HdrHistogram.Histogram;
 
 /**
  * The publish-to-delivery latency of the messages that are scheduled while the window is open.
- * Results are complete only after {@link Workload#finish}, when every message has arrived.
+ * Results are complete only after {@link DispatchLoad#finish}, when every message has arrived.
  */
 public final class LatencyWindow {
-  /** Decides whether a delivery counts. Times are {@link Workload#getElapsedMicros}. */
+  /** Decides whether a delivery counts. Times are {@link DispatchLoad#getElapsedMicros}. */
   @FunctionalInterface
   public interface Filter {
     boolean includesDelivery(
@@ -36,7 +36,7 @@ public final class LatencyWindow {
     }
   }
 
-  private final Workload workload;
+  private final DispatchLoad workload;
   private final Filter filter;
   private final Duration limit;
   private final boolean withViews;
@@ -44,7 +44,7 @@ public final class LatencyWindow {
   private final Map<String, Samples> samplesByServer = new ConcurrentHashMap<>();
   private volatile long endMicros = Long.MAX_VALUE;
 
-  LatencyWindow(Workload workload, boolean withViews, Duration limit, Filter filter) {
+  LatencyWindow(DispatchLoad workload, boolean withViews, Duration limit, Filter filter) {
     this.workload = workload;
     this.withViews = withViews;
     this.limit = limit;

@@ -9,24 +9,25 @@ import io.meridel.client.MeridelException;
 import io.meridel.client.Message;
 import io.meridel.client.SubscriptionListener;
 import io.meridel.client.View;
-import java.nio.ByteBuffer;
+import io.meridel.loadgen.workload.PayloadReader;
 import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
-import java.util.zip.CRC32C;
 
 /** A subscription to everything, which feeds the history checker and the latency windows. */
 final class Subscriber implements SubscriptionListener {
-  private final Workload workload;
+  private final DispatchLoad workload;
   private final DispatchApp app;
   private final boolean withViews;
   private final SubscriberHistory history;
+  private final PayloadReader reader;
   private final Stamp stamp = new Stamp();
   private final Set<String> viewIds = ConcurrentHashMap.newKeySet();
 
-  Subscriber(Workload workload, DispatchApp app, boolean withViews) {
+  Subscriber(DispatchLoad workload, DispatchApp app, boolean withViews) {
     this.workload = workload;
     this.app = app;
     this.withViews = withViews;
+    reader = workload.getPayloadFormat().createReader();
     String name = "the subscriber at " + app.getServer() + (withViews ? " with views" : "");
     history =
         SubscriberHistory.createComplete(name, workload.getMaxAppCount(), workload.violations);
@@ -38,15 +39,12 @@ final class Subscriber implements SubscriptionListener {
     if (!subject.startsWith(DispatchApp.SUBJECT_PREFIX)) {
       return;
     }
-    ByteBuffer payload = message.getPayloadView().slice();
-    if (!stamp.parse(payload, 0)) {
+    if (reader.readPayload(message.getPayloadView().slice(), stamp) != PayloadReader.Result.VALID) {
       workload.violations.accept(
           new Violation(Promise.P4, history.getName() + " got a damaged payload in " + message));
       return;
     }
-    CRC32C checksum = new CRC32C();
-    checksum.update(payload);
-    history.recordDelivery(stamp, checksum.getValue());
+    history.recordDelivery(stamp, reader.getChecksum());
     workload.recordLatency(
         stamp.getClient(), this, stamp.getSendMicros(), workload.getElapsedMicros());
     if (!withViews) {

@@ -9,6 +9,7 @@ import io.meridel.loadgen.load.ServerCounters;
 import io.meridel.loadgen.report.Analysis;
 import io.meridel.loadgen.report.LateShares;
 import io.meridel.loadgen.report.Report;
+import io.meridel.loadgen.report.ReportOptions;
 import io.meridel.loadgen.workload.PayloadWriter;
 import java.io.IOException;
 import java.io.PrintWriter;
@@ -24,8 +25,8 @@ import java.util.TreeSet;
 import java.util.concurrent.Callable;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
-import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
+import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Model.CommandSpec;
 import picocli.CommandLine.Option;
 import picocli.CommandLine.Parameters;
@@ -63,14 +64,7 @@ final class VerdictCommand implements Callable<Integer> {
           "Servers or sites whose records were lost with their hosts. Their messages are checked only at the others.")
   Set<String> lostNames = new TreeSet<>();
 
-  @Option(
-      names = "--timeline",
-      paramLabel = "FILE",
-      description = "Write p99 and backlog for each second as CSV.")
-  @Nullable Path timelineFile;
-
-  @Option(names = "--json", description = "Print one JSON object.")
-  boolean isJson;
+  @Mixin ReportOptions reportOptions = new ReportOptions();
 
   @Override
   public Integer call() throws IOException {
@@ -102,7 +96,7 @@ final class VerdictCommand implements Callable<Integer> {
         .forEach(server -> omittedIds.add(server.id()));
     List<LateShares> lateShares = LateShares.computeIntervals(plan, agents, omittedIds);
     PrintWriter output = command.commandLine().getOut();
-    if (isJson) {
+    if (reportOptions.isJson) {
       ObjectNode json = StateFiles.MAPPER.valueToTree(report);
       json.put("passed", hasPassed)
           .put("compressionRatio", compressionRatio)
@@ -128,8 +122,8 @@ final class VerdictCommand implements Callable<Integer> {
           hasPassed ? "pass" : "FAIL");
     }
     output.flush();
-    if (timelineFile != null) {
-      analysis.createTimeline().writeCsv(timelineFile);
+    if (reportOptions.timelineFile != null) {
+      analysis.createTimeline().writeCsv(reportOptions.timelineFile);
     }
     return hasPassed ? 0 : 1;
   }

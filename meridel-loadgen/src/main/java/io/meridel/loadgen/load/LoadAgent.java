@@ -15,6 +15,7 @@ final class LoadAgent implements Driver.Resource {
   private static final int SHARED_THREAD_COUNT = 2;
 
   private static final int MAX_DEDICATED_THREAD_COUNT = 32;
+  private static final int MAX_HOLDS_PER_STAMP = 2;
 
   private final LoadContext context;
   private final AgentRecord earlier;
@@ -55,13 +56,14 @@ final class LoadAgent implements Driver.Resource {
               () -> recorder.createReceiver(DeliveryRecorder.ANY_CLIENT)));
     }
     int clientCount = plan.publishersPerServer();
-    List<LoadClient> clients = IntStream.range(0, clientCount).mapToObj(this::openClient).toList();
+    List<LoadClient<?>> clients =
+        IntStream.range(0, clientCount).<LoadClient<?>>mapToObj(this::openClient).toList();
     int threadCount =
         plan.isFiltered() || clientCount > MAX_DEDICATED_THREAD_COUNT
             ? Math.min(SHARED_THREAD_COUNT, clientCount)
             : clientCount;
     for (int thread = 0; thread < threadCount; thread++) {
-      List<LoadClient> share =
+      List<LoadClient<?>> share =
           clients.subList(
               thread * clientCount / threadCount, (thread + 1) * clientCount / threadCount);
       double rate = plan.computeServerRate(serverIndex) * share.size() / clientCount;
@@ -110,10 +112,15 @@ final class LoadAgent implements Driver.Resource {
     connections.forEach(Driver.Resource::close);
   }
 
-  private LoadClient openClient(int publisherIndex) {
+  private LoadClient<?> openClient(int publisherIndex) {
     LoadPlan plan = context.plan;
     int clientIndex = plan.computeClientIndex(serverIndex, publisherIndex, startIndex);
-    LoadClient client = new LoadClient(context.driver, serverIndex, clientIndex, violations);
+    LoadClient<?> client =
+        new LoadClient<>(
+            clientIndex,
+            MAX_HOLDS_PER_STAMP,
+            violations,
+            listener -> context.driver.openPublisher(serverIndex, clientIndex, listener));
     connections.add(client);
     if (plan.isFiltered()) {
       int source = plan.computeClientIndex(plan.computeSourceIndex(serverIndex), publisherIndex, 0);

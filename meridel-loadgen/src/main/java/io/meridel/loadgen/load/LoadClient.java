@@ -3,32 +3,36 @@ package io.meridel.loadgen.load;
 import io.meridel.checker.HistoryRecord;
 import io.meridel.checker.SenderHistory;
 import io.meridel.checker.Stamp;
-import io.meridel.checker.Violations;
+import io.meridel.checker.Violation;
 import io.meridel.loadgen.workload.PayloadWriter;
 import java.util.List;
 import java.util.Objects;
+import java.util.function.Consumer;
+import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
 
 /** One publishing connection with its history. One thread publishes; any may read the counts. */
-final class LoadClient implements Driver.Resource {
+public final class LoadClient<P extends Driver.Publisher> implements Driver.Resource {
   /** Stands for the two servers of a system that does not name them. */
   private static final List<String> UNNAMED_SERVERS = List.of("first", "second");
 
   private final SenderHistory history;
-  private final Driver.Publisher publisher;
+  private final P publisher;
   private final String filteredSubject;
   private volatile long refusedCount;
   private long lastCounter;
 
-  LoadClient(Driver driver, int serverIndex, int clientIndex, Violations violations) {
-    SenderHistory senderHistory =
-        new SenderHistory(clientIndex, PayloadWriter.MAX_OBSERVATIONS, violations);
+  /** {@code maxObservations} is at most {@link PayloadWriter#MAX_OBSERVATIONS}. */
+  public LoadClient(
+      int clientIndex,
+      int maxObservations,
+      Consumer<Violation> violations,
+      Function<Driver.OutcomeListener, P> publisherFactory) {
+    SenderHistory senderHistory = new SenderHistory(clientIndex, maxObservations, violations);
     history = senderHistory;
     filteredSubject = formatFilteredSubject(clientIndex);
     publisher =
-        driver.openPublisher(
-            serverIndex,
-            clientIndex,
+        publisherFactory.apply(
             (counter, storedOn, isHeld) ->
                 senderHistory.recordStored(
                     counter, Objects.requireNonNullElse(storedOn, UNNAMED_SERVERS), isHeld));
@@ -43,12 +47,19 @@ final class LoadClient implements Driver.Resource {
     return filteredSubject;
   }
 
-  int getClientIndex() {
-    return history.getClient();
+  public SenderHistory getHistory() {
+    return history;
   }
 
-  Driver.Publisher getPublisher() {
+  public P getPublisher() {
     return publisher;
+  }
+
+  /** Publishes one message, and returns its counter. */
+  public long publishMessage(String subject, long sendMicros, Stamp stamp, PayloadWriter writer)
+      throws InterruptedException {
+    publishMessage(subject, sendMicros, null, stamp, writer);
+    return lastCounter;
   }
 
   /**
@@ -74,7 +85,7 @@ final class LoadClient implements Driver.Resource {
 
   /** Records a refusal, which covers every message since the refused one, and resumes. */
   @SuppressWarnings("NonAtomicVolatileUpdate")
-  void handleRefusal() throws InterruptedException {
+  public void handleRefusal() throws InterruptedException {
     long refusedCounter = publisher.getRefusedCounter();
     if (refusedCounter != 0) {
       history.recordRefused(refusedCounter);

@@ -11,27 +11,23 @@ import org.HdrHistogram.Histogram;
 import org.jspecify.annotations.Nullable;
 
 /** One thread of open-loop load. It follows one schedule and uses its clients in rotation. */
-final class PublisherLoop {
+final class PublisherLoop implements OpenLoop.Sender {
   /**
    * A message that cannot be sent this long after the end of the run is counted as missing. With
-   * rate steps so is one that is this late, or an overload would outlast its step.
+   * rate steps one that is this late is dropped from the schedule, or an overload would outlast its
+   * step.
    */
   private static final long SEND_GRACE_MICROS = 1_000_000;
 
-  /**
-   * Above this rate a thread would spend more time going to sleep and waking than publishing, and
-   * take cores from the servers. It then oversleeps, which counts as latency.
-   */
+  /** Above this rate a thread would spend more time sleeping and waking than publishing. */
   private static final double MAX_PRECISE_RATE = 15_000;
-
-  private static final long COARSE_SLEEP_MICROS = 500;
 
   /** A longer warm-up begins with a ramp, so that cold JVMs leave no queue behind. */
   private static final int FULL_RATE_WARMUP_SECONDS = 10;
 
-  private final long minSleepMicros;
+  private final OpenLoop loop;
   private final LoadContext context;
-  private final List<LoadClient> clients;
+  private final List<LoadClient<?>> clients;
   private final DeliveryRecorder recorder;
   private final SplittableRandom random;
   private final Schedule schedule;
@@ -41,23 +37,24 @@ final class PublisherLoop {
   private final Histogram slip = Histograms.createHistogram();
   private DeliveryRecorder.@Nullable RemoteHold releasedHold;
   private int nextClientIndex;
+  private long firstUnsentIndex;
   private long backlogCount;
   private long messageCount;
   private long payloadBytes;
 
   PublisherLoop(
       LoadContext context,
-      List<LoadClient> clients,
+      List<LoadClient<?>> clients,
       double ratePerSecond,
       DeliveryRecorder recorder) {
     this.context = context;
     this.clients = clients;
     this.recorder = recorder;
-    minSleepMicros = ratePerSecond > MAX_PRECISE_RATE ? COARSE_SLEEP_MICROS : 0;
     LoadPlan plan = context.plan;
     random =
         new SplittableRandom(
-            plan.seed() ^ new SplittableRandom(clients.getFirst().getClientIndex()).nextLong());
+            plan.seed()
+                ^ new SplittableRandom(clients.getFirst().getHistory().getClient()).nextLong());
     schedule =
         new Schedule(
             ratePerSecond,
@@ -66,6 +63,11 @@ final class PublisherLoop {
             plan.seed(),
             Math.max(0, plan.warmupSeconds() - FULL_RATE_WARMUP_SECONDS),
             plan.rateSteps());
+    loop =
+        new OpenLoop(
+            context.clock,
+            schedule::computeMicros,
+            ratePerSecond > MAX_PRECISE_RATE ? OpenLoop.COARSE_SLEEP_MICROS : 0);
     writer = new PayloadWriter(plan.workload(), plan.seed(), context.bodies, random.split());
   }
 
@@ -74,35 +76,40 @@ final class PublisherLoop {
     for (long index = 0; index < count; index++) {
       publishMessage(DeliveryRecorder.UNSCHEDULED, 0);
     }
-    flushClients();
+    flush();
     waitForOutcomes();
   }
 
   /** Publishes from {@code firstSecond} to the end of the run, and waits for the outcomes. */
   void runSchedule(int firstSecond) throws InterruptedException {
-    long index = schedule.countBefore(firstSecond);
+    firstUnsentIndex = schedule.countBefore(firstSecond);
     try {
-      while (index < schedule.countBefore(context.endSecond)) {
-        long scheduledMicros = schedule.computeMicros(index);
-        long nowMicros = context.clock.getMicros();
-        if (nowMicros < scheduledMicros) {
-          flushClients();
-          context.clock.sleepUntil(Math.max(scheduledMicros, nowMicros + minSleepMicros));
-          nowMicros = context.clock.getMicros();
-        } else if (nowMicros > context.endSecond * 1_000_000L + SEND_GRACE_MICROS) {
-          break;
-        }
-        if (context.plan.rateSteps().isEmpty()
-            || nowMicros - scheduledMicros <= SEND_GRACE_MICROS) {
-          publishMessage(scheduledMicros + 1, nowMicros - scheduledMicros);
-        }
-        index++;
-      }
+      loop.sendMessages(
+          firstUnsentIndex, index -> index < schedule.countBefore(context.endSecond), this);
     } finally {
-      countUnsent(index);
+      countUnsent(firstUnsentIndex);
     }
-    flushClients();
+    flush();
     waitForOutcomes();
+  }
+
+  @Override
+  public void sendMessage(long index, long scheduledMicros, long slipMicros)
+      throws InterruptedException {
+    if (scheduledMicros + slipMicros > context.endSecond * 1_000_000L + SEND_GRACE_MICROS) {
+      loop.stop();
+      return;
+    }
+    if (context.plan.rateSteps().isEmpty() || slipMicros <= SEND_GRACE_MICROS) {
+      publishMessage(scheduledMicros + 1, slipMicros);
+    }
+    firstUnsentIndex = index + 1;
+  }
+
+  /** Only a driver without a sender thread needs this, and it has one client for each loop. */
+  @Override
+  public void flush() throws InterruptedException {
+    clients.getFirst().getPublisher().flush();
   }
 
   synchronized long countAccepted() {
@@ -122,7 +129,7 @@ final class PublisherLoop {
 
   @SuppressWarnings("ReferenceEquality")
   private void publishMessage(long sendMicros, long slipMicros) throws InterruptedException {
-    LoadClient client = clients.get(nextClientIndex);
+    LoadClient<?> client = clients.get(nextClientIndex);
     nextClientIndex = nextClientIndex + 1 == clients.size() ? 0 : nextClientIndex + 1;
     DeliveryRecorder.RemoteHold hold = null;
     String subject;
@@ -166,13 +173,8 @@ final class PublisherLoop {
     return clients.stream().mapToLong(LoadClient::getRefusedCount).sum();
   }
 
-  /** Only a driver without a sender thread needs this, and it has one client for each loop. */
-  private void flushClients() throws InterruptedException {
-    clients.getFirst().getPublisher().flush();
-  }
-
   private void waitForOutcomes() throws InterruptedException {
-    for (LoadClient client : clients) {
+    for (LoadClient<?> client : clients) {
       for (client.handleRefusal(); !client.hasAllOutcomes(); client.handleRefusal()) {
         Thread.sleep(LoadRun.POLL_PERIOD);
       }

@@ -14,6 +14,13 @@ public final class RunClock {
 
   private volatile long startMillis;
 
+  /** Creates a clock that starts now. */
+  public static RunClock createStarted() {
+    RunClock clock = new RunClock();
+    clock.setStart(Instant.now());
+    return clock;
+  }
+
   void setStart(Instant start) {
     startMillis = start.toEpochMilli();
     Instant now = Instant.now();

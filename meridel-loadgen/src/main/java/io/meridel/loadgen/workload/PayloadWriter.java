@@ -15,8 +15,8 @@ import java.util.zip.CRC32C;
  * header: about 30 bytes, or 65 in JSON.
  */
 public final class PayloadWriter {
-  /** The most holds that one stamp can name. */
-  public static final int MAX_OBSERVATIONS = 2;
+  /** The most observations that one stamp can have. */
+  public static final int MAX_OBSERVATIONS = 16;
 
   private static final int SAMPLE_BATCH_BYTES = 64 << 10;
   private static final int SAMPLE_BATCH_COUNT = 64;

@@ -46,6 +46,11 @@ public final class Schedule {
     this.seed = seed;
   }
 
+  /** Creates a schedule of evenly spaced messages. */
+  public static Schedule createUniform(double ratePerSecond, double phase) {
+    return new Schedule(ratePerSecond, phase, false, 0, 0, List.of());
+  }
+
   /** Counts the messages that are scheduled before the start of {@code second}. */
   public long countBefore(long second) {
     return (long) Math.ceil(computeFullRateSeconds(second) * ratePerSecond - phase);

@@ -5,7 +5,7 @@ import static org.assertj.core.api.Assertions.contentOf;
 
 import io.meridel.client.MeridelClient;
 import io.meridel.devcluster.LocalCluster;
-import io.meridel.loadgen.dispatch.Workload;
+import io.meridel.loadgen.dispatch.DispatchLoad;
 import io.meridel.server.config.Address;
 import io.meridel.server.config.ClusterConfig;
 import io.meridel.wire.Frontier;
@@ -40,7 +40,7 @@ class BadInputTest {
   @Test
   void badInputIsAnsweredWithItsCauseAndHarmsNoOtherClient() throws IOException {
     LocalCluster cluster = harness.start(1, 3);
-    Workload workload = harness.startWorkload();
+    DispatchLoad workload = harness.startWorkload();
     for (String server : cluster.getTopology().getServers()) {
       Address address = Address.parse(cluster.describeServer(server).client());
       try (Socket socket = connect(address)) {

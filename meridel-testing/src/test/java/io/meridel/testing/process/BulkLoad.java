@@ -4,7 +4,6 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import io.meridel.checker.HistoryRecord;
 import io.meridel.checker.PromiseChecks;
-import io.meridel.checker.SenderHistory;
 import io.meridel.checker.Stamp;
 import io.meridel.checker.SubscriberHistory;
 import io.meridel.checker.Violations;
@@ -13,16 +12,19 @@ import io.meridel.client.ClientSubscription;
 import io.meridel.client.MeridelClient;
 import io.meridel.client.MeridelException;
 import io.meridel.client.Message;
-import io.meridel.client.OutgoingMessage;
 import io.meridel.client.PublishOutcome;
 import io.meridel.client.SubscriptionListener;
 import io.meridel.client.SubscriptionOptions;
+import io.meridel.loadgen.ClientPublisher;
+import io.meridel.loadgen.load.LoadClient;
+import io.meridel.loadgen.workload.PayloadFormat;
+import io.meridel.loadgen.workload.PayloadReader;
+import io.meridel.loadgen.workload.PayloadWriter;
 import io.meridel.wire.client.Token;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
-import java.util.concurrent.ThreadLocalRandom;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.stream.Stream;
 
@@ -32,6 +34,7 @@ final class BulkLoad {
 
   private final ProcessCluster harness;
   private final int payloadBytes;
+  private final PayloadFormat format;
   private final Violations violations = new Violations();
   private final List<Sender> senders = new ArrayList<>();
   private final List<Reader> readers = new ArrayList<>();
@@ -41,6 +44,7 @@ final class BulkLoad {
   BulkLoad(ProcessCluster harness, List<String> servers, int payloadBytes) {
     this.harness = harness;
     this.payloadBytes = payloadBytes;
+    format = PayloadFormat.createIncompressible(Math.max(payloadBytes, Stamp.computeMaxLength(0)));
     for (String server : servers) {
       senders.add(new Sender(senders.size(), server));
     }
@@ -55,14 +59,12 @@ final class BulkLoad {
 
   /** Lets the publisher at {@code index} continue as a new producer with the same causal token. */
   void replaceClient(int index, ClientOptions options) {
-    Token token = senders.get(index).client.getToken();
-    senders.get(index).client = harness.connectClient(options);
-    senders.get(index).client.includeToken(token);
+    senders.get(index).publisher.replaceClient(harness.connectClient(options));
   }
 
   /** Waits until all that the publisher at {@code index} has sent is stable. */
   void waitUntilStable(int index) {
-    MeridelClient client = senders.get(index).client;
+    MeridelClient client = senders.get(index).publisher.getClient();
     assertThat(client.awaitStable(client.getToken())).succeedsWithin(ProcessCluster.TIMEOUT);
   }
 
@@ -103,60 +105,53 @@ final class BulkLoad {
         .checkFinalRecord(
             HistoryRecord.merge(
                 Stream.concat(
-                        senders.stream().map(sender -> sender.history.toRecord()),
+                        senders.stream().map(sender -> sender.client.getHistory().toRecord()),
                         readers.stream().map(reader -> reader.history.toRecord()))
                     .toList()));
     assertThat(violations.getExamples()).isEmpty();
   }
 
   private final class Sender {
-    final SenderHistory history;
-    MeridelClient client;
-    final AtomicLong firstRefusedCounter = new AtomicLong();
+    final LoadClient<ClientPublisher> client;
+    final ClientPublisher publisher;
     volatile String refusalReason = "";
 
     Sender(int index, String server) {
-      history = new SenderHistory(index, 1, violations);
+      ClientOptions options =
+          harness.createClientOptions(server).setMaxBufferedBytes(MAX_BUFFERED_BYTES);
       client =
-          harness.connectClient(
-              harness.createClientOptions(server).setMaxBufferedBytes(MAX_BUFFERED_BYTES));
+          new LoadClient<>(
+              index,
+              1,
+              violations,
+              listener -> new ClientPublisher(harness.connectClient(options), listener));
+      publisher = client.getPublisher();
+      publisher.setObserver(this::recordOutcome);
     }
 
     Optional<String> publishMessages(long messageCount) {
       Stamp stamp = new Stamp();
-      byte[] payload = new byte[Math.max(payloadBytes, Stamp.computeMaxLength(0))];
-      firstRefusedCounter.set(Long.MAX_VALUE);
+      PayloadWriter writer = format.createWriter();
       refusalReason = "";
-      client.resumePublishing();
-      for (long count = 0; count < messageCount && refusalReason.isEmpty(); count++) {
-        long counter = history.recordSend(0, stamp);
-        ThreadLocalRandom.current().nextBytes(payload);
-        stamp.write(payload, 0);
-        client.publish(OutgoingMessage.of("bulk", payload), outcome -> record(counter, outcome));
-      }
       try {
-        assertThat(client.awaitOutcomes(ProcessCluster.TIMEOUT))
+        for (long count = 0; count < messageCount && refusalReason.isEmpty(); count++) {
+          client.publishMessage("bulk", 0, stamp, writer);
+        }
+        assertThat(publisher.getClient().awaitOutcomes(ProcessCluster.TIMEOUT))
             .as("all sends have an outcome")
             .isTrue();
+        client.handleRefusal();
       } catch (InterruptedException e) {
-        throw new IllegalStateException("interrupted while waiting for outcomes", e);
-      }
-      if (!refusalReason.isEmpty()) {
-        history.recordRefused(firstRefusedCounter.get());
+        throw new IllegalStateException("interrupted while publishing", e);
       }
       return Optional.of(refusalReason).filter(reason -> !reason.isEmpty());
     }
 
-    private void record(long counter, PublishOutcome outcome) {
+    private void recordOutcome(PublishOutcome outcome) {
       switch (outcome) {
-        case PublishOutcome.Stored stored -> {
-          history.recordStored(counter, stored.getStoredOn(), stored.isHeld());
-          storedCount.incrementAndGet();
-        }
-        case PublishOutcome.Refused refused -> {
-          firstRefusedCounter.accumulateAndGet(counter, Math::min);
-          refusalReason = refusalReason.isEmpty() ? refused.reason() : refusalReason;
-        }
+        case PublishOutcome.Stored _ -> storedCount.incrementAndGet();
+        case PublishOutcome.Refused refused ->
+            refusalReason = refusalReason.isEmpty() ? refused.reason() : refusalReason;
         case PublishOutcome.Unknown unknown -> refusalReason = "unknown: " + unknown.reason();
       }
     }
@@ -165,6 +160,7 @@ final class BulkLoad {
   /** One checked subscriber. */
   private final class Reader implements SubscriptionListener {
     private final SubscriberHistory history;
+    private final PayloadReader payloadReader = format.createReader();
     private final Stamp stamp = new Stamp();
     private final boolean durable;
     private final CompletableFuture<ClientSubscription> subscription = new CompletableFuture<>();
@@ -186,8 +182,9 @@ final class BulkLoad {
     @Override
     @SuppressWarnings("NonAtomicVolatileUpdate") // One thread makes all callbacks.
     public void onMessage(Message message) {
-      assertThat(stamp.parse(message.getPayloadView(), 0)).isTrue();
-      history.recordDelivery(stamp, 0);
+      assertThat(payloadReader.readPayload(message.getPayloadView(), stamp))
+          .isEqualTo(PayloadReader.Result.VALID);
+      history.recordDelivery(stamp, payloadReader.getChecksum());
       cursor = message.getCursor();
       messageCount++;
       if (messageCount % 256 == 0) {

@@ -16,8 +16,9 @@ import io.meridel.client.PublishOutcome;
 import io.meridel.client.SubscriptionOptions;
 import io.meridel.devcluster.LocalCluster;
 import io.meridel.loadgen.dispatch.DispatchApp;
-import io.meridel.loadgen.dispatch.Workload;
-import io.meridel.loadgen.dispatch.WorkloadOptions;
+import io.meridel.loadgen.dispatch.DispatchLoad;
+import io.meridel.loadgen.dispatch.DispatchOptions;
+import io.meridel.loadgen.workload.PayloadReader;
 import io.meridel.wire.client.Token;
 import java.io.IOException;
 import java.nio.charset.StandardCharsets;
@@ -41,7 +42,7 @@ class ClientFailoverTest {
   @Test
   void outboxResentAtAnyServerIsDeliveredOnce() throws IOException {
     LocalCluster cluster = harness.start(2, 2);
-    Workload workload = harness.startWorkload();
+    DispatchLoad workload = harness.startWorkload();
     cluster.changeNetwork(network -> network.cut("site1", "site2"));
 
     // No client remembers an acknowledgement, so each sends the whole outbox and one new entry.
@@ -93,15 +94,15 @@ class ClientFailoverTest {
   @Test
   void messagesInFlightAtFailedServerAreDeliveredOnce() throws IOException {
     LocalCluster cluster = harness.start(1, 4);
-    Workload workload =
-        harness.startWorkload(WorkloadOptions.create(ProcessCluster.DEFAULT_RATE).enableFailover());
+    DispatchLoad workload =
+        harness.startWorkload(DispatchOptions.create(ProcessCluster.DEFAULT_RATE).enableFailover());
     for (ServerFault fault : List.of(ServerFault.KILL, ServerFault.PAUSE)) {
       for (int round = 0; round < 2; round++) {
         DispatchApp app = workload.getApp("site1-1");
         String server = app.getClient().getServerName();
         IntStream.range(0, 1_000).forEach(_ -> app.publishHold());
         fault.applyDuring(
-            harness, cluster, server, () -> Workload.requireStored(app.publishHold()));
+            harness, cluster, server, () -> DispatchLoad.requireStored(app.publishHold()));
         cluster.waitForView("site1", TIMEOUT);
       }
     }
@@ -138,7 +139,7 @@ class ClientFailoverTest {
   @Test
   void cursorMovesBetweenServersThatOrderedMessagesDifferently() throws IOException {
     LocalCluster cluster = harness.start(2, 2);
-    Workload workload = harness.startWorkload();
+    DispatchLoad workload = harness.startWorkload();
     cluster.changeNetwork(network -> network.cut("site1", "site2"));
     keepFaultFor(Duration.ofSeconds(2));
     workload.waitForProgress("site1");
@@ -159,13 +160,15 @@ class ClientFailoverTest {
     SubscriberHistory history =
         SubscriberHistory.createComplete(
             "moving subscriber", workload.getMaxAppCount(), violations);
+    PayloadReader reader = workload.getPayloadFormat().createReader();
     Stamp stamp = new Stamp();
     Token cursor = null;
     long stepCount = Math.ceilDiv(messageCount, 23);
     for (int step = 0; step * stepCount < messageCount; step++) {
       long count = Math.min(stepCount, messageCount - step * stepCount);
       for (Message message : readMessages(clients.get(step % clients.size()), cursor, count)) {
-        assertThat(stamp.parse(message.getPayloadView(), 0)).isTrue();
+        assertThat(reader.readPayload(message.getPayloadView(), stamp))
+            .isEqualTo(PayloadReader.Result.VALID);
         history.recordDelivery(stamp, 0);
         cursor = message.getCursor();
       }

@@ -11,9 +11,9 @@ import io.meridel.devcluster.proxy.LinkSettings;
 import io.meridel.devcluster.proxy.NetworkFaults;
 import io.meridel.devcluster.topology.Topology;
 import io.meridel.loadgen.dispatch.DispatchApp;
+import io.meridel.loadgen.dispatch.DispatchLoad;
+import io.meridel.loadgen.dispatch.DispatchOptions;
 import io.meridel.loadgen.dispatch.LatencyWindow;
-import io.meridel.loadgen.dispatch.Workload;
-import io.meridel.loadgen.dispatch.WorkloadOptions;
 import io.meridel.testing.FlappingSchedule;
 import java.io.IOException;
 import java.nio.file.Path;
@@ -57,8 +57,8 @@ class FlappingRun {
                 .withSettings(Map.of("logBudget", ProcessCluster.LONG_RUN_LOG_BUDGET))
                 // By default, a full collection may leave dead objects in 5% of the old generation.
                 .addJvmOptions(List.of("-XX:TieredStopAtLevel=1", "-XX:MarkSweepDeadRatio=0")));
-    Workload workload =
-        harness.startWorkload(new WorkloadOptions(ProcessCluster.DEFAULT_RATE, 0, true, false));
+    DispatchLoad workload =
+        harness.startWorkload(new DispatchOptions(ProcessCluster.DEFAULT_RATE, 0, true, false));
     Topology topology = cluster.getTopology();
     FlappingSchedule schedule = new FlappingSchedule(topology.getSites(), SEED);
     LatencyWindow.Filter linked = filterBySite(topology, schedule::hasStayedLinked);
@@ -115,7 +115,7 @@ class FlappingRun {
             topology.getSite(sender), topology.getSite(receiver), sendMicros, deliveryMicros);
   }
 
-  private static List<Sample> takeSamples(LocalCluster cluster, Workload workload) {
+  private static List<Sample> takeSamples(LocalCluster cluster, DispatchLoad workload) {
     List<Sample> samples = new ArrayList<>();
     for (int index = 0; index < SAMPLE_COUNT; index++) {
       ProcessCluster.keepFaultFor(DURATION.dividedBy(SAMPLE_COUNT));
@@ -124,7 +124,7 @@ class FlappingRun {
           new Sample(
               measureLiveHeapKib(cluster.describeServer(SAMPLED_SERVER).pid()),
               app.getClient().getToken().toString().length(),
-              Workload.requireStored(app.publishHold()).getToken().frontier().size()));
+              DispatchLoad.requireStored(app.publishHold()).getToken().frontier().size()));
       System.out.printf("%4d s: %s%n", workload.getElapsedMicros() / 1_000_000, samples.getLast());
     }
     return samples;

@@ -16,8 +16,8 @@ import io.meridel.devcluster.LocalCluster;
 import io.meridel.devcluster.proxy.LinkSettings;
 import io.meridel.devcluster.proxy.NetworkFaults;
 import io.meridel.devcluster.topology.Topology;
+import io.meridel.loadgen.dispatch.DispatchLoad;
 import io.meridel.loadgen.dispatch.LatencyWindow;
-import io.meridel.loadgen.dispatch.Workload;
 import io.meridel.wire.client.Token;
 import java.nio.ByteBuffer;
 import java.time.Duration;
@@ -82,7 +82,7 @@ class HeldProducersRun {
             .subscribe(new SubscriptionOptions().addFilter("crowd/#"), checkers.getLast());
       }
     }
-    Workload workload = harness.startWorkload();
+    DispatchLoad workload = harness.startWorkload();
     String absentServer = cluster.getTopology().getServers().getLast();
 
     List<Duration> durations = new ArrayList<>();
@@ -100,7 +100,7 @@ class HeldProducersRun {
       System.out.printf(
           "  the longest cursor had %d entries, and a new token has %d%n",
           checkers.stream().mapToInt(OrderChecker::takeMaxCursorSize).max().orElseThrow(),
-          Workload.requireStored(workload.getApp("site1-1").publishHold())
+          DispatchLoad.requireStored(workload.getApp("site1-1").publishHold())
               .getToken()
               .frontier()
               .size());
@@ -114,7 +114,7 @@ class HeldProducersRun {
   }
 
   /** Returns the time from the heal until every server has delivered every release. */
-  private Duration runRound(String name, Workload workload)
+  private Duration runRound(String name, DispatchLoad workload)
       throws InterruptedException, ExecutionException {
     Topology topology = cluster.getTopology();
     LatencyWindow local =

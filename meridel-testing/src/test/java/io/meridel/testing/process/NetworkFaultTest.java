@@ -8,8 +8,8 @@ import static org.assertj.core.api.Assertions.assertThat;
 import io.meridel.devcluster.LocalCluster;
 import io.meridel.devcluster.proxy.NetworkFaults;
 import io.meridel.loadgen.dispatch.DispatchApp;
+import io.meridel.loadgen.dispatch.DispatchLoad;
 import io.meridel.loadgen.dispatch.LatencyWindow;
-import io.meridel.loadgen.dispatch.Workload;
 import java.io.IOException;
 import java.time.Duration;
 import java.util.List;
@@ -38,7 +38,7 @@ class NetworkFaultTest {
       int siteCount, int serversPerSite, String first, String second, boolean isOneWay)
       throws IOException {
     LocalCluster cluster = harness.start(siteCount, serversPerSite);
-    Workload workload = harness.startWorkload();
+    DispatchLoad workload = harness.startWorkload();
     LatencyWindow window = harness.expectPromisedLatency("partial cut", harness.getAllSites());
     harness.publishBurst();
     cluster.changeNetwork(
@@ -63,12 +63,12 @@ class NetworkFaultTest {
   @Test
   void resetsAtRandomOffsetsLeaveNoGap() throws IOException {
     LocalCluster cluster = harness.start(2, 3);
-    Workload workload = harness.startWorkload();
+    DispatchLoad workload = harness.startWorkload();
     cluster.changeNetwork(network -> network.cut("site1", "site2"));
     for (String server : List.of("site1-1", "site2-1")) {
       DispatchApp app = workload.addApp(server);
       IntStream.range(0, 5_000).forEach(_ -> app.publishHold());
-      Workload.requireStored(app.publishHold());
+      DispatchLoad.requireStored(app.publishHold());
     }
     cluster.waitForView("site1", TIMEOUT);
 
@@ -96,7 +96,7 @@ class NetworkFaultTest {
   @Test
   void silentLossShorterAndLongerThanFailureTimeoutDeliversOnce() throws IOException {
     LocalCluster cluster = harness.start(2, 3);
-    Workload workload = harness.startWorkload();
+    DispatchLoad workload = harness.startWorkload();
     for (String isolated : List.of("site1", "site2-1")) {
       for (int millis : List.of(50, 250, 700, 3_000)) {
         harness.publishBurst();

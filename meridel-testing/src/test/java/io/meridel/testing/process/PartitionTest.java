@@ -8,8 +8,8 @@ import static org.assertj.core.api.Assertions.assertThat;
 import io.meridel.devcluster.LocalCluster;
 import io.meridel.devcluster.proxy.NetworkFaults;
 import io.meridel.loadgen.dispatch.DispatchApp;
+import io.meridel.loadgen.dispatch.DispatchLoad;
 import io.meridel.loadgen.dispatch.LatencyWindow;
-import io.meridel.loadgen.dispatch.Workload;
 import java.io.IOException;
 import java.time.Duration;
 import org.junit.jupiter.api.Test;
@@ -22,7 +22,7 @@ class PartitionTest {
   @Test
   void allServersConvergeAfterSplitWithCrashesOnBothSides() throws IOException {
     LocalCluster cluster = harness.start(3, 3);
-    Workload workload = harness.startWorkload();
+    DispatchLoad workload = harness.startWorkload();
 
     harness.publishBurst();
     cluster.changeNetwork(network -> network.cut("site1", "site2,site3"));
@@ -50,7 +50,7 @@ class PartitionTest {
   @Test
   void historyReachesSiteThatNeverMeetsItsOrigin() throws IOException {
     LocalCluster cluster = harness.start(3, 2);
-    Workload workload = harness.startWorkload();
+    DispatchLoad workload = harness.startWorkload();
     cluster.changeNetwork(network -> network.cut("site3", "site1,site2"));
     DispatchApp.Sent hold = workload.addApp("site1-1").publishHold();
     workload.waitForDelivery(hold, "site2");
@@ -72,13 +72,13 @@ class PartitionTest {
   @Test
   void messageWithUnreachablePredecessorIsHeldAndBlocksNobody() throws IOException {
     LocalCluster cluster = harness.start(2, 2);
-    Workload workload = harness.startWorkload();
+    DispatchLoad workload = harness.startWorkload();
     cluster.changeNetwork(network -> network.cut("site1", "site2"));
     LatencyWindow window = harness.expectPromisedLatency("beside a held message", "site2");
     DispatchApp.Sent hold = workload.addApp("site1-1").publishHold();
     DispatchApp.Sent release = workload.addApp("site2-1").publishRelease(hold);
 
-    assertThat(Workload.requireStored(release).isHeld()).isTrue();
+    assertThat(DispatchLoad.requireStored(release).isHeld()).isTrue();
     waitUntil(
         "status counts the held message",
         () -> cluster.fetchStatus("site2-1").path("heldCount").asLong() > 0);

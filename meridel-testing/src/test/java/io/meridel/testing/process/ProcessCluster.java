@@ -14,9 +14,9 @@ import io.meridel.devcluster.LocalCluster;
 import io.meridel.devcluster.TemporaryCluster;
 import io.meridel.devcluster.proxy.LinkSettings;
 import io.meridel.devcluster.proxy.NetworkFaults;
+import io.meridel.loadgen.dispatch.DispatchLoad;
+import io.meridel.loadgen.dispatch.DispatchOptions;
 import io.meridel.loadgen.dispatch.LatencyWindow;
-import io.meridel.loadgen.dispatch.Workload;
-import io.meridel.loadgen.dispatch.WorkloadOptions;
 import java.io.IOException;
 import java.nio.charset.StandardCharsets;
 import java.nio.file.Files;
@@ -46,12 +46,12 @@ import org.junit.jupiter.api.extension.ExtensionContext;
  */
 public final class ProcessCluster implements AfterEachCallback {
   public static final boolean IS_TIMED = Boolean.getBoolean("meridel.timed");
-  public static final Duration TIMEOUT = Workload.TIMEOUT;
+  public static final Duration TIMEOUT = DispatchLoad.TIMEOUT;
 
   /** The rate of {@link #startWorkload()} in messages a second. */
   public static final int DEFAULT_RATE =
       Integer.getInteger(
-          "meridel.rate", IS_TIMED ? 2_000 : Math.min(200, WorkloadOptions.LIGHT_RATE));
+          "meridel.rate", IS_TIMED ? 2_000 : Math.min(200, DispatchOptions.LIGHT_RATE));
 
   /** The {@code logBudget} of each server in a long run. */
   static final String LONG_RUN_LOG_BUDGET = System.getProperty("meridel.log-budget", "1GiB");
@@ -64,7 +64,7 @@ public final class ProcessCluster implements AfterEachCallback {
   private SlowDisk slowDisk;
   private TemporaryCluster temporaryCluster;
   private LocalCluster cluster;
-  private Workload workload;
+  private DispatchLoad workload;
 
   /** Starts a cluster with 20 ms round trips between sites. */
   public LocalCluster start(int siteCount, int serversPerSite) throws IOException {
@@ -87,13 +87,13 @@ public final class ProcessCluster implements AfterEachCallback {
     return cluster;
   }
 
-  public Workload startWorkload() {
-    return startWorkload(WorkloadOptions.create(DEFAULT_RATE));
+  public DispatchLoad startWorkload() {
+    return startWorkload(DispatchOptions.create(DEFAULT_RATE));
   }
 
   /** Returns once every app's messages have reached every server. */
-  public Workload startWorkload(WorkloadOptions options) {
-    workload = Workload.start(cluster, options);
+  public DispatchLoad startWorkload(DispatchOptions options) {
+    workload = DispatchLoad.start(cluster, options);
     if (IS_TIMED) {
       // Lets the JIT compile the data path before latency is measured.
       Polling.sleep(WARM_UP_DURATION);
@@ -244,7 +244,7 @@ public final class ProcessCluster implements AfterEachCallback {
   @Override
   public void afterEach(ExtensionContext context) throws IOException {
     try (TemporaryCluster _ = temporaryCluster;
-        Workload _ = workload) {
+        DispatchLoad _ = workload) {
       if (cluster != null && context.getExecutionException().isPresent()) {
         saveDiagnostics(
             Path.of("target/failed-clusters", context.getRequiredTestMethod().getName()));

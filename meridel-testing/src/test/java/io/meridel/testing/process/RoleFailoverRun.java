@@ -8,8 +8,8 @@ import io.meridel.command.Units;
 import io.meridel.devcluster.ClusterSpec;
 import io.meridel.devcluster.LocalCluster;
 import io.meridel.devcluster.proxy.LinkSettings;
+import io.meridel.loadgen.dispatch.DispatchLoad;
 import io.meridel.loadgen.dispatch.LatencyWindow;
-import io.meridel.loadgen.dispatch.Workload;
 import java.io.IOException;
 import java.time.Duration;
 import java.util.LinkedHashMap;
@@ -38,7 +38,7 @@ class RoleFailoverRun {
             ClusterSpec.create(SITE_COUNT, SERVERS_PER_SITE)
                 .withLink(LinkSettings.UNIMPAIRED.withRtt(Duration.ofMillis(40)))
                 .withSettings(Map.of("logBudget", ProcessCluster.LONG_RUN_LOG_BUDGET)));
-    Workload workload = harness.startWorkload();
+    DispatchLoad workload = harness.startWorkload();
     Map<String, LatencyWindow> windowByRole = new LinkedHashMap<>();
     for (String role : harness.findRoleHolders("site1").keySet()) {
       String holder = harness.waitForRoleHolder("site1", role);

@@ -4,9 +4,9 @@ import static io.meridel.testing.process.ProcessCluster.TIMEOUT;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.meridel.devcluster.LocalCluster;
+import io.meridel.loadgen.dispatch.DispatchLoad;
+import io.meridel.loadgen.dispatch.DispatchOptions;
 import io.meridel.loadgen.dispatch.LatencyWindow;
-import io.meridel.loadgen.dispatch.Workload;
-import io.meridel.loadgen.dispatch.WorkloadOptions;
 import java.io.IOException;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.extension.RegisterExtension;
@@ -25,8 +25,8 @@ class RollingRestartTest {
   void noMessageIsLostOrRefused() throws IOException {
     LocalCluster cluster = harness.start(SITE_COUNT, SERVERS_PER_SITE);
     Operator operator = new Operator(cluster);
-    Workload workload =
-        harness.startWorkload(WorkloadOptions.create(ProcessCluster.DEFAULT_RATE).enableFailover());
+    DispatchLoad workload =
+        harness.startWorkload(DispatchOptions.create(ProcessCluster.DEFAULT_RATE).enableFailover());
     LatencyWindow window = harness.expectPromisedLatency("rolling restart", harness.getAllSites());
     for (String server : cluster.getTopology().getServers()) {
       operator.run(server, "drain");

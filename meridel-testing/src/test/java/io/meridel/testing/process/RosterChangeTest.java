@@ -12,8 +12,8 @@ import io.meridel.client.SubscriptionListener;
 import io.meridel.client.SubscriptionOptions;
 import io.meridel.devcluster.LocalCluster;
 import io.meridel.devcluster.proxy.NetworkFaults;
-import io.meridel.loadgen.dispatch.Workload;
-import io.meridel.loadgen.dispatch.WorkloadOptions;
+import io.meridel.loadgen.dispatch.DispatchLoad;
+import io.meridel.loadgen.dispatch.DispatchOptions;
 import io.meridel.wire.client.ErrorCode;
 import io.meridel.wire.client.LostRange;
 import io.meridel.wire.client.Token;
@@ -38,15 +38,15 @@ class RosterChangeTest {
   void eachSideOfASplitAddsOneServerAndRetiresAnother() throws IOException {
     LocalCluster cluster = harness.start(2, 3);
     Operator operator = new Operator(cluster);
-    Workload workload =
-        harness.startWorkload(WorkloadOptions.create(ProcessCluster.DEFAULT_RATE).enableFailover());
+    DispatchLoad workload =
+        harness.startWorkload(DispatchOptions.create(ProcessCluster.DEFAULT_RATE).enableFailover());
     cluster.changeNetwork(network -> network.cut("site1", "site2"));
     cluster.waitForView("site1", TIMEOUT);
     cluster.waitForView("site2", TIMEOUT);
     MeridelClient client = harness.connectClient(harness.createClientOptions("site1-1"));
     CompletableFuture<Void> stable =
         client.awaitStable(
-            Workload.requireStored(workload.getApp("site1-1").publishHold()).getToken());
+            DispatchLoad.requireStored(workload.getApp("site1-1").publishHold()).getToken());
 
     assertThat(operator.run("site1-1", "roster add " + operator.startNewServer("site1")))
         .contains("added site1-4");

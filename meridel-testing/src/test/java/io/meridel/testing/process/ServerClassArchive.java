@@ -4,8 +4,8 @@ import io.meridel.cli.Main;
 import io.meridel.devcluster.ClusterSpec;
 import io.meridel.devcluster.LocalCluster;
 import io.meridel.devcluster.TemporaryCluster;
-import io.meridel.loadgen.dispatch.Workload;
-import io.meridel.loadgen.dispatch.WorkloadOptions;
+import io.meridel.loadgen.dispatch.DispatchLoad;
+import io.meridel.loadgen.dispatch.DispatchOptions;
 import java.io.File;
 import java.io.IOException;
 import java.nio.file.Files;
@@ -47,7 +47,7 @@ final class ServerClassArchive {
             .addJvmOptions(createOptions("-XX:ArchiveClassesAtExit=" + file));
     try (TemporaryCluster temporaryCluster = TemporaryCluster.start(spec)) {
       LocalCluster cluster = temporaryCluster.getCluster();
-      try (Workload workload = Workload.start(cluster, WorkloadOptions.create(10))) {
+      try (DispatchLoad workload = DispatchLoad.start(cluster, DispatchOptions.create(10))) {
         workload.waitForProgress("site1");
       }
       // A server writes the archive only after SIGTERM, so the file has one writer.

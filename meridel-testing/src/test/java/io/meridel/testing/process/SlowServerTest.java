@@ -6,8 +6,8 @@ import static io.meridel.testing.process.ProcessCluster.keepFaultFor;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.meridel.devcluster.LocalCluster;
+import io.meridel.loadgen.dispatch.DispatchLoad;
 import io.meridel.loadgen.dispatch.LatencyWindow;
-import io.meridel.loadgen.dispatch.Workload;
 import java.io.IOException;
 import java.time.Duration;
 import java.util.Set;
@@ -28,7 +28,7 @@ class SlowServerTest {
   @EnumSource(names = {"JITTER", "SLOW_DISK", "REPEATED_PAUSES"})
   void otherServersKeepDelivering(ServerFault fault) throws IOException {
     LocalCluster cluster = harness.start(2, 3);
-    Workload workload = harness.startWorkload();
+    DispatchLoad workload = harness.startWorkload();
     Set<String> roles = harness.findRoleHolders("site1").keySet();
     assertThat(roles).contains("leader", "sequencer");
     for (String role : roles) {

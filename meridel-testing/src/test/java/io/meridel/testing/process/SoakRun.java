@@ -12,9 +12,9 @@ import io.meridel.devcluster.LocalCluster;
 import io.meridel.devcluster.proxy.LinkSettings;
 import io.meridel.devcluster.proxy.NetworkFaults;
 import io.meridel.devcluster.topology.Topology;
+import io.meridel.loadgen.dispatch.DispatchLoad;
+import io.meridel.loadgen.dispatch.DispatchOptions;
 import io.meridel.loadgen.dispatch.LatencyWindow;
-import io.meridel.loadgen.dispatch.Workload;
-import io.meridel.loadgen.dispatch.WorkloadOptions;
 import io.meridel.testing.FlappingSchedule;
 import java.io.IOException;
 import java.nio.file.Path;
@@ -80,7 +80,7 @@ class SoakRun {
   private volatile boolean injectingFaults = true;
   private LocalCluster cluster;
   private Topology topology;
-  private Workload workload;
+  private DispatchLoad workload;
   private FlappingSchedule schedule;
   private String absentServer;
 
@@ -159,7 +159,7 @@ class SoakRun {
     topology = cluster.getTopology();
     absentServer = topology.getServers().getLast();
     schedule = new FlappingSchedule(topology.getSites(), SEED);
-    workload = harness.startWorkload(new WorkloadOptions(RATE, PAYLOAD_BYTES, true, true));
+    workload = harness.startWorkload(new DispatchOptions(RATE, PAYLOAD_BYTES, true, true));
   }
 
   /** Repeats {@code fault} on a thread of its own. A failure ends all faults. */

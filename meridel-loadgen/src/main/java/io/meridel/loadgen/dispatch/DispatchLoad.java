@@ -2,6 +2,7 @@ package io.meridel.loadgen.dispatch;
 
 import io.meridel.checker.HistoryRecord;
 import io.meridel.checker.PromiseChecks;
+import io.meridel.checker.Stamp;
 import io.meridel.checker.Violations;
 import io.meridel.client.ClientOptions;
 import io.meridel.client.MeridelClient;
@@ -11,6 +12,11 @@ import io.meridel.command.CommandException;
 import io.meridel.command.Polling;
 import io.meridel.devcluster.LocalCluster;
 import io.meridel.devcluster.topology.Topology;
+import io.meridel.loadgen.load.OpenLoop;
+import io.meridel.loadgen.load.RunClock;
+import io.meridel.loadgen.workload.PayloadFormat;
+import io.meridel.loadgen.workload.PayloadWriter;
+import io.meridel.loadgen.workload.Schedule;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.LinkedHashSet;
@@ -18,12 +24,13 @@ import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.TreeMap;
+import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.concurrent.ExecutionException;
+import java.util.concurrent.ThreadLocalRandom;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.TimeoutException;
-import java.util.concurrent.locks.LockSupport;
 import java.util.function.BooleanSupplier;
 import java.util.stream.Stream;
 
@@ -31,33 +38,39 @@ import java.util.stream.Stream;
  * Background traffic for a local cluster, checked as it arrives. Each server gets an app that
  * subscribes to everything, publishes holds, and releases the holds of an app in the next site.
  */
-public final class Workload implements AutoCloseable {
+public final class DispatchLoad implements AutoCloseable {
   /** Bounds every wait. It is far above any promised time, so that a slow machine passes too. */
   public static final Duration TIMEOUT = Duration.ofSeconds(90);
 
   private static final int MAX_ADDED_APPS = 16;
+  private static final long MIN_SLEEP_MICROS = 1000;
 
   final Violations violations = new Violations();
 
   private final LocalCluster cluster;
-  private final WorkloadOptions options;
+  private final DispatchOptions options;
   private final List<String> servers;
-  private final long startNanos = System.nanoTime();
+  private final PayloadFormat payloadFormat;
+  private final RunClock clock = RunClock.createStarted();
   private final List<DispatchApp> apps = new CopyOnWriteArrayList<>();
   private final List<Subscriber> subscribers = new CopyOnWriteArrayList<>();
   private final List<LatencyWindow> windows = new CopyOnWriteArrayList<>();
-  private final List<Thread> publishers = new ArrayList<>();
+  private final List<OpenLoop> loops = new ArrayList<>();
+  private final List<CompletableFuture<Void>> loopCompletions = new ArrayList<>();
   private final Map<String, Long> refusalCountByReason = new ConcurrentHashMap<>();
-  private volatile boolean isPublishing = true;
 
-  private Workload(LocalCluster cluster, WorkloadOptions options) {
+  private DispatchLoad(LocalCluster cluster, DispatchOptions options) {
     this.cluster = cluster;
     this.options = options;
     servers = cluster.getTopology().getServers();
+    payloadFormat =
+        PayloadFormat.createIncompressible(
+            Math.max(
+                options.payloadBytes(), Stamp.computeMaxLength(PayloadWriter.MAX_OBSERVATIONS)));
   }
 
-  public static Workload start(LocalCluster cluster, WorkloadOptions options) {
-    Workload workload = new Workload(cluster, options);
+  public static DispatchLoad start(LocalCluster cluster, DispatchOptions options) {
+    DispatchLoad workload = new DispatchLoad(cluster, options);
     try {
       workload.startApps();
     } catch (RuntimeException e) {
@@ -98,7 +111,7 @@ public final class Workload implements AutoCloseable {
     MeridelClient client =
         MeridelClient.connect(
             new ClientOptions(addresses).setConnectTimeout(TIMEOUT).setPublishTimeout(TIMEOUT));
-    DispatchApp app = new DispatchApp(this, apps.size(), server, client, options.payloadBytes());
+    DispatchApp app = new DispatchApp(this, apps.size(), server, client);
     apps.add(app);
     return app;
   }
@@ -113,8 +126,12 @@ public final class Workload implements AutoCloseable {
     return servers.size() + MAX_ADDED_APPS;
   }
 
+  public PayloadFormat getPayloadFormat() {
+    return payloadFormat;
+  }
+
   public long getElapsedMicros() {
-    return (System.nanoTime() - startNanos) / 1_000;
+    return clock.getMicros();
   }
 
   public Map<String, Long> getRefusalCountByReason() {
@@ -176,15 +193,15 @@ public final class Workload implements AutoCloseable {
         cluster.getTopology().resolveServers(names).stream()
             .map(server -> getApp(server).publishHold())
             .toList();
-    holds.forEach(Workload::requireStored);
+    holds.forEach(DispatchLoad::requireStored);
     holds.forEach(hold -> waitForDelivery(hold, names));
   }
 
   /** Stops the background traffic and waits for its outcomes. */
   public void stopPublishing() {
-    isPublishing = false;
-    publishers.forEach(LockSupport::unpark);
-    Polling.waitUntil(TIMEOUT, () -> publishers.stream().noneMatch(Thread::isAlive));
+    loops.forEach(OpenLoop::stop);
+    loopCompletions.forEach(
+        completion -> completion.orTimeout(TIMEOUT.toSeconds(), TimeUnit.SECONDS).join());
     for (DispatchApp app : apps) {
       if (!app.awaitOutcomes(TIMEOUT)) {
         throw new CommandException(
@@ -209,7 +226,7 @@ public final class Workload implements AutoCloseable {
 
   @Override
   public void close() {
-    isPublishing = false;
+    loops.forEach(OpenLoop::stop);
     apps.forEach(app -> app.getClient().close(Duration.ZERO));
   }
 
@@ -234,13 +251,19 @@ public final class Workload implements AutoCloseable {
         subscribe(app, true);
       }
     }
+    long startMicros = clock.getMicros();
     double rate = options.messagesPerSecond() / servers.size();
     for (DispatchApp app : apps) {
-      publishers.add(
-          Thread.ofPlatform()
-              .daemon()
-              .name("publisher-" + app.getServer())
-              .start(() -> app.publishAtRate(rate, () -> isPublishing)));
+      Schedule schedule = Schedule.createUniform(rate, ThreadLocalRandom.current().nextDouble());
+      OpenLoop loop =
+          new OpenLoop(
+              clock, index -> startMicros + schedule.computeMicros(index), MIN_SLEEP_MICROS);
+      loops.add(loop);
+      loopCompletions.add(
+          loop.startThread(
+              "publisher-" + app.getServer(),
+              _ -> true,
+              (_, scheduledMicros, _) -> app.publishScheduled(scheduledMicros)));
     }
   }
 
