@@ -115,7 +115,7 @@ function formatPastTime(ageSeconds) {
 
 /** @type {(source: {backlogCount: number, catchUpSeconds: ?number}) => string} */
 function formatBacklog({backlogCount, catchUpSeconds}) {
-  if (backlogCount === 0) return 'level';
+  if (backlogCount === 0 || catchUpSeconds === 0) return 'level';
   const count = backlogCount < 100_000 ? formatCount(backlogCount) : backlogCount.toLocaleString('en-US', {notation: 'compact'});
   return `${count} · ${catchUpSeconds === null ? 'not shrinking' : formatDuration(catchUpSeconds)}`;
 }
@@ -219,7 +219,7 @@ function renderSites(status, previous, sites) {
   /** @type {(site: SiteRow) => string} */
   const formatLocalBacklog = (site) => {
     if (!site.reachable) return site.backlogCount === 0 ? 'unknown' : `at least ${formatCount(site.backlogCount)}`;
-    return site.memberCount > 0 && site.catchUpSeconds === 0 ? 'level' : formatBacklog(site);
+    return formatBacklog(site);
   };
   /** @type {(site: Site) => string} */
   const formatRemoteBacklog = (site) => {
