@@ -95,8 +95,24 @@ public final class InitCommand implements Callable<Integer> {
       description = "Use no TLS and no authentication. For private test networks only.")
   private boolean insecure;
 
+  @Option(
+      names = "--ca-certificate",
+      paramLabel = "FILE",
+      description =
+          "The PEM certificate of an existing CA that serves this cluster alone. Default: a new CA.")
+  private @Nullable Path caCertificate;
+
+  @Option(
+      names = "--ca-key",
+      paramLabel = "FILE",
+      description = "Its PEM key. Without it, you supply the servers' certificates and keys.")
+  private @Nullable Path caKey;
+
   @Override
   public Integer call() throws IOException, GeneralSecurityException {
+    if (caCertificate == null ? caKey != null : insecure) {
+      throw new CommandException("--ca-key needs --ca-certificate, which excludes --insecure");
+    }
     ClusterConfig cluster = createCluster();
     Path clusterFile = outputDirectory.resolve("cluster.json");
     if (Files.exists(clusterFile)) {
@@ -106,7 +122,9 @@ public final class InitCommand implements Callable<Integer> {
     }
     Files.createDirectories(outputDirectory);
     SecurityDirectory security = new SecurityDirectory(outputDirectory.resolve(SECURITY_DIRECTORY));
-    if (!insecure) {
+    if (caCertificate != null) {
+      SecuritySetup.writeFilesWithCa(cluster, security, caCertificate, caKey);
+    } else if (!insecure) {
       SecuritySetup.writeFiles(cluster, security);
     }
     cluster.write(clusterFile);
@@ -171,6 +189,11 @@ public final class InitCommand implements Callable<Integer> {
     output.printf(
         "Wrote %s: cluster %s with %d servers.%n%n",
         clusterFile, cluster.clusterId(), cluster.getServers().size());
+    boolean hasCaKey = Files.exists(security.getCaKey());
+    if (caCertificate != null && !hasCaKey) {
+      output.println(
+          "Have your CA issue each server's ID.crt and ID.key, as docs/security.md describes.");
+    }
     output.println("Copy to the host of each server ID, with the same relative paths:");
     output.println(
         insecure
@@ -183,9 +206,10 @@ public final class InitCommand implements Callable<Integer> {
         "  meridel status --cluster --server %s%s%n",
         first.client(), insecure ? "" : " --credentials " + security.getCredentialsFile("monitor"));
     if (!insecure) {
-      output.printf(
-          "%nThe users are admin, app (all subjects) and monitor (status only). Keep %s off the servers.%n",
-          security.getCaKey());
+      output.printf("%nThe users are admin, app (all subjects) and monitor (status only).%n");
+    }
+    if (hasCaKey) {
+      output.printf("Keep %s off the servers.%n", security.getCaKey());
     }
     output.flush();
   }

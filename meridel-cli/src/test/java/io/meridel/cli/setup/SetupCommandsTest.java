@@ -74,6 +74,54 @@ class SetupCommandsTest {
   }
 
   @Test
+  void issuesCertificatesFromAnExistingCa() {
+    runInitWithCa(security.getCaCertificate(), security.getCaKey()).requireSuccess();
+
+    runCommand("config", "check", directory.resolve("second/cluster.json"), "--id", "north-2")
+        .requireSuccess();
+    assertThat(directory.resolve("second/security/ca.crt"))
+        .hasSameTextualContentAs(security.getCaCertificate());
+  }
+
+  @Test
+  void usersTrustAnExistingCaWhoseKeyIsNotGiven() throws IOException {
+    Path output = directory.resolve("second");
+    runCommand(
+            "init",
+            "--dir",
+            output,
+            "--site",
+            "north=a,b",
+            "--ca-certificate",
+            security.getCaCertificate())
+        .requireSuccess();
+    SecurityDirectory second = new SecurityDirectory(output.resolve("security"));
+    Files.move(security.root().resolve("servers"), second.root().resolve("servers"));
+
+    runCommand("config", "check", output.resolve("cluster.json"), "--id", "north-2")
+        .requireSuccess();
+    assertThat(second.getCaKey()).doesNotExist();
+    assertThat(UsersFile.read(second).findUser("admin").getPermissions())
+        .isEqualTo(Permissions.ALL);
+    assertThat(
+            JsonFiles.read(second.getCredentialsFile("admin"), Credentials.class).caCertificate())
+        .isEqualTo(readCredentials("admin").caCertificate());
+  }
+
+  @Test
+  void refusesAServersCertificateOrKeyAsTheCaAndWritesNothing() {
+    assertThat(
+            runInitWithCa(
+                    security.getServerCertificate("north-1"), security.getServerKey("north-1"))
+                .errors())
+        .contains("CA:true");
+    assertThat(
+            runInitWithCa(security.getCaCertificate(), security.getServerKey("north-1")).errors())
+        .contains("north-1.key must be");
+    assertThat(directory.resolve("second")).isEmptyDirectory();
+  }
+
+  @Test
   void issuesACertificateForAServerAddedLater() throws IOException {
     Files.writeString(clusterFile, Files.readString(clusterFile).replace("south-2", "south-9"));
     assertThat(runCommand("config", "check", clusterFile, "--id", "south-9").errors())
@@ -119,6 +167,19 @@ class SetupCommandsTest {
     assertThat(runCommand("user", "list", "--config", clusterFile).requireSuccess())
         .hasLineCount(3)
         .doesNotContain("crew");
+  }
+
+  private CommandResult runInitWithCa(Path certificateFile, Path keyFile) {
+    return runCommand(
+        "init",
+        "--dir",
+        directory.resolve("second"),
+        "--site",
+        "north=a,b",
+        "--ca-certificate",
+        certificateFile,
+        "--ca-key",
+        keyFile);
   }
 
   private Credentials readCredentials(String user) {

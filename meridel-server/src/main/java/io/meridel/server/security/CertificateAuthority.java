@@ -42,6 +42,7 @@ import org.bouncycastle.openssl.jcajce.JcaPEMWriter;
 import org.bouncycastle.openssl.jcajce.JcaPKCS8Generator;
 import org.bouncycastle.operator.OperatorCreationException;
 import org.bouncycastle.operator.jcajce.JcaContentSignerBuilder;
+import org.jspecify.annotations.Nullable;
 
 /** A cluster's CA, which issues ECDSA P-256 certificates into its security directory. */
 public final class CertificateAuthority {
@@ -65,12 +66,10 @@ public final class CertificateAuthority {
     key = PemFiles.readKey(directory.getCaKey(), certificate);
   }
 
-  /** Creates a CA. An existing one is never replaced, because every certificate depends on it. */
+  /** Creates a self-signed CA. */
   public static CertificateAuthority create(SecurityDirectory directory, String clusterId)
       throws IOException, GeneralSecurityException {
-    if (Files.exists(directory.getCaKey()) || Files.exists(directory.getCaCertificate())) {
-      throw new ConfigException(directory.root() + " already contains a CA");
-    }
+    requireNoAuthority(directory);
     KeyPair keys = generateKeys();
     X500Principal name = new X500Principal("CN=Meridel CA,O=" + clusterId);
     X509v3CertificateBuilder builder =
@@ -79,6 +78,28 @@ public final class CertificateAuthority {
             .addExtension(Extension.keyUsage, true, new KeyUsage(KeyUsage.keyCertSign));
     write(builder, keys.getPrivate(), keys, "", directory.getCaCertificate(), directory.getCaKey());
     return new CertificateAuthority(directory);
+  }
+
+  /** Copies the first certificate of {@code certificateFile}, and its key if one is given. */
+  static void importFiles(SecurityDirectory directory, Path certificateFile, @Nullable Path keyFile)
+      throws IOException {
+    requireNoAuthority(directory);
+    X509Certificate imported = PemFiles.readCertificate(certificateFile);
+    if (imported.getBasicConstraints() < 0) {
+      throw new ConfigException(
+          certificateFile + " must begin with a certificate that has basicConstraints CA:true");
+    }
+    if (keyFile != null) {
+      SecretFiles.write(
+          directory.getCaKey(),
+          formatPem(new JcaPKCS8Generator(PemFiles.readKey(keyFile, imported), null)));
+    }
+    FileDisk.createDirectories(directory.root());
+    Files.writeString(
+        directory.getCaCertificate(),
+        formatPem(imported),
+        StandardOpenOption.CREATE_NEW,
+        StandardOpenOption.SYNC);
   }
 
   /** Writes a new key and certificate for a server that clients reach at {@code hosts}. */
@@ -119,6 +140,13 @@ public final class CertificateAuthority {
         server.getListeners().stream().filter(address -> !address.isWildcard()).map(Address::host);
     issue(
         server.id(), Stream.concat(hosts, Stream.of("localhost", "127.0.0.1")).toList(), validity);
+  }
+
+  /** A CA is never replaced, because every certificate depends on it. */
+  private static void requireNoAuthority(SecurityDirectory directory) {
+    if (Files.exists(directory.getCaKey()) || Files.exists(directory.getCaCertificate())) {
+      throw new ConfigException(directory.root() + " already contains a CA");
+    }
   }
 
   private boolean isIntermediate() {
