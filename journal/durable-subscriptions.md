@@ -61,6 +61,20 @@ while other servers are sure to keep only about half, and a move sometimes got `
 
 A cursor from another server can cover a message by its duplicate. The index therefore lists the duplicates that match.
 
+### The scan's rate
+
+Audits on saturated cores failed `QUIET`: an idle filtered subscription was named as the only pin of half of the log. In the one whose records were kept (seed 996733852), all three
+such samples came while a restarted server caught up at about 10 MB/s, and the pinned bytes were back at a quarter within 6 s. The scan passed about 8 MB/s, in steps of 64 small batches
+that each wait for a disk thread twice. A simulation with 500 batches a second and disk tasks of up to 200 ms showed the same limit:
+
+| Batches in a step | Pinned MB of 8.4, after 30 s |
+|---|---|
+| 64 | 2.6 and rising |
+| **256** | 1.4, steady |
+| 1,024 | 1.4, with longer cycles of the node |
+
+A burst can still outrun the scan. Sends then wait, and are not refused. Omitting the name from `pinnedBy` while the scan advances was rejected, since it would only hide the lag.
+
 ## A cursor that is ahead
 
 A default timeout would end every subscriber that fails over across a split, which may last for hours. So the wait fails by

@@ -77,3 +77,5 @@ for the session of any producer of which it has delivered one. A server that has
 |---|---|
 | Digests for all runs of protocol version 1 | That client computes the id of a stored message itself, so its ids would differ from the delivered ones, also for unnamed producers. |
 | Compare by number at delivery if either copy has no digest | It drops different content again, and the result depends on the order of delivery. |
+
+So the upgrade procedure excludes the case: a name moves from the old client to the new one and never back. An app that is rolled back takes a new name.

@@ -31,8 +31,11 @@ import org.jspecify.annotations.Nullable;
  */
 final class SpillScanner {
   private static final int MAX_CHUNK_BYTES = 4 << 20;
-  private static final int MAX_BATCHES_PER_STEP = 64;
-  private static final int MAX_RECORDS_PER_STEP = 256;
+
+  /** A step waits for a disk thread twice, so this bounds the scan's rate with small batches. */
+  private static final int MAX_BATCHES_PER_STEP = 256;
+
+  private static final int MAX_RECORDS_PER_STEP = 1024;
 
   private final Context context;
   private final Journal journal;

@@ -202,6 +202,23 @@ class SpillScenarioTest {
     assertThat(app.trimmed).isTrue();
   }
 
+  @Test
+  void scanKeepsUpWithSmallBatchesOnASlowDisk() {
+    Settings settings = Settings.createUniform(1, 4).limitBudget(2 * BUDGET_BYTES);
+    settings.cacheBytes = 16 * BUDGET_BYTES;
+    simulation = new Simulation(1, settings);
+    simulation.startCluster();
+    server = simulation.getServer("site1-4");
+    new App("idle", "none/#");
+    server.slowDisk(200 * MILLISECOND);
+    simulation.addClient(simulation.getServer("site1-1")).startTraffic(500, 1, 20);
+
+    for (int second = 0; second < 30; second++) {
+      simulation.runFor(SECOND);
+      assertThat(server.getStatus().log().pinnedBytes()).isLessThan(settings.budgetBytes / 4);
+    }
+  }
+
   private void startCluster(long seed, int siteCount, int serversPerSite) {
     simulation =
         new Simulation(
