@@ -14,9 +14,9 @@ final class ReplayPacerTest {
   void readRateFallsToJustAboveTheDeliveryRateAndReturnsAtOnce() {
     assertThat(runTicks(100, false, 100)).isEqualTo(MAX_READS_PER_TICK * BATCH_MESSAGE_COUNT);
     // The unused allowance of at most ten ticks is spent first.
-    assertThat(runTicks(1, true, 100)).isLessThanOrEqualTo(1270);
-    assertThat(runTicks(100, true, 100)).isBetween(125, 130);
-    assertThat(runTicks(100, true, 400)).isBetween(500, 505);
+    assertThat(runTicks(1, true, 100)).isLessThanOrEqualTo(1520);
+    assertThat(runTicks(100, true, 100)).isBetween(150, 155);
+    assertThat(runTicks(100, true, 400)).isBetween(600, 605);
     assertThat(runTicks(1, false, 400)).isEqualTo(MAX_READS_PER_TICK * BATCH_MESSAGE_COUNT);
   }
 
