@@ -8,10 +8,16 @@ import io.meridel.core.Subscription;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.List;
+import java.util.concurrent.atomic.AtomicInteger;
 import java.util.random.RandomGenerator;
 
 /** The apps of a random run: holds, releases that react to them, failovers, moves and groups. */
 final class RandomWorkload {
+  /**
+   * Each move costs a disk read, so moves throughout a flood's backlog would exceed the timeout.
+   */
+  private static final int MAX_SUBSCRIBER_MOVES_AFTER_STOP = 200;
+
   private final Simulation simulation;
   private final Environment environment;
   private final RandomGenerator random;
@@ -150,9 +156,11 @@ final class RandomWorkload {
         simulation.addSubscriber(drawServer(), start, random.nextBoolean());
     // It stays in motion through the final merge, where servers' orders differ most.
     double moveProbability = Settings.choose(random, 0.02, 0.1, 0.3);
+    AtomicInteger remainingMoves = new AtomicInteger(MAX_SUBSCRIBER_MOVES_AFTER_STOP);
     subscriber.setListener(
         delivery -> {
-          if (environment.drawChance(moveProbability)) {
+          if (environment.drawChance(moveProbability)
+              && (running || remainingMoves.getAndDecrement() > 0)) {
             subscriber.moveTo(drawServer());
           }
         });
