@@ -142,17 +142,13 @@ public record JournalRecord(JournalPosition before, Event event) {
       implements Event {}
 
   /**
-   * The delivery of a batch with retained messages.
-   *
-   * @param duplicateCounts as in {@link DeliveredBatch}
-   * @param duplicates the messages that those counts name
+   * The delivery of a batch with retained messages. Only its journal record lists the duplicates, so that the size of a checkpoint does not depend on their number.
    */
   public record RetainedDelivery(
       long journalIndex,
       long stream,
       long firstSequence,
-      List<Integer> duplicateCounts,
-      List<ProducerRun> duplicates) {}
+      boolean hasDuplicates) {}
 
   /** A spill file, and the offset of its index block. */
   public record SpillFile(long id, long indexOffset) {}

@@ -132,11 +132,9 @@ record Manifest(
     return checkpoints.isEmpty() ? List.of() : checkpoints.getLast().runs();
   }
 
-  /** Returns the size of the newest checkpoint's state and runs. */
-  long sumNewestCheckpointBytes() {
-    return (checkpoints.isEmpty() ? 0 : checkpoints.getLast().fileBytes())
-        + getNewestRuns().stream().mapToLong(Run::fileBytes).sum();
-  }
+  static long sumRunBytes(List<Run> runs) {
+ return runs.stream().mapToLong(Run::fileBytes).sum();
+ }
 
   Manifest withReplayStart(ReplayStart start) {
     return new Manifest(owner, start, journalStart, segments, checkpoints);

@@ -35,8 +35,9 @@ final class ManifestStore {
    * @param checkpointedBytes the size of its files and of their replacements, without the segment
    *     in which replay starts
    * @param metadataBytes the part of that outside segments and their indexes
+   * @param newestRunBytes the size of the runs of the newest checkpoint
    */
-  record Totals(long checkpointedBytes, long metadataBytes) {}
+  record Totals(long checkpointedBytes, long metadataBytes, long newestRunBytes) {}
 
   private record Written(Manifest manifest, Change change, Totals totals) {}
 
@@ -138,8 +139,7 @@ final class ManifestStore {
   }
 
   /**
-   * The manifest, the newest checkpoint and its runs count twice, because the next checkpoint or a
-   * merge writes their replacement beside them.
+   * The manifest and the newest checkpoint file count twice, because the next checkpoint writes their replacement beside them.
    */
   private static Totals computeTotals(
       Manifest manifest, Map<String, Long> files, long manifestBytes) {
@@ -147,13 +147,13 @@ final class ManifestStore {
     long totalBytes =
         files.values().stream().mapToLong(Long::longValue).sum()
             + 2 * manifestBytes
-            + manifest.sumNewestCheckpointBytes();
+            + (manifest.checkpoints().isEmpty() ? 0 : manifest.checkpoints().getLast().fileBytes());
     long segmentBytes =
         manifest.segments().stream()
             .mapToLong(segment -> segment.fileBytes() + segment.index().fileBytes())
             .sum();
     return new Totals(
-        totalBytes - files.getOrDefault(replaySegment, 0L), totalBytes - segmentBytes);
+        totalBytes - files.getOrDefault(replaySegment, 0L), totalBytes - segmentBytes, Manifest.sumRunBytes(manifest.getNewestRuns()));
   }
 
   private void requireOwner(Manifest.Owner expected) {

@@ -50,7 +50,8 @@ final class RunTable<K extends Comparable<K>, V> {
 
   private final LogParts parts;
   private final ManifestStore manifests;
-  private final Format<K, V> format;
+  private final MergeSpace mergeSpace;
+private final Format<K, V> format;
   private final Map<Manifest.Run, SortedRun<K, V>> openRuns = new HashMap<>();
   private final Deque<Map<K, V>> captured = new ArrayDeque<>();
 
@@ -114,13 +115,12 @@ final class RunTable<K extends Comparable<K>, V> {
   }
 
   RunTable(
-      LogParts parts,
-      Format<K, V> format,
+      LogParts parts, MergeSpace mergeSpace, Format<K, V> format,
       LruCache<K, V> cache,
       IntFunction<Map<K, V>> mapFactory) {
     this.parts = parts;
     this.manifests = parts.manifests();
-    this.format = format;
+    this.mergeSpace = mergeSpace; this.format = format;
     this.cache = cache;
     this.mapFactory = mapFactory;
     this.dirty = mapFactory.apply(0);
@@ -210,20 +210,19 @@ final class RunTable<K extends Comparable<K>, V> {
 
   /**
    * Merges the newest runs that are of similar size, which keeps their number logarithmic, or all
-   * runs if half of their entries are obsolete.
+   * runs if half of their entries are obsolete. It takes no more runs than fit the {@link MergeSpace}.
    */
   private void startMerge() {
     List<Manifest.Run> runs = selectOwn(manifests.get().getNewestRuns());
-    boolean mergesAll =
-        !runs.isEmpty()
+    long availableBytes = mergeSpace.getAvailableBytes();
+boolean mergesAll = !runs.isEmpty() && Manifest.sumRunBytes(runs) <= availableBytes
             && 2 * obsoleteCount > runs.stream().mapToLong(Manifest.Run::entryCount).sum();
     int first = runs.size();
     long total = 0;
-    while (first > 0
-        && (mergesAll
+    while (first > 0 && runs.get(first - 1).fileBytes() <= availableBytes && (mergesAll
             || total == 0
             || runs.get(first - 1).entryCount() <= MAX_SIZE_RATIO * total)) {
-      total += runs.get(--first).entryCount();
+      total += runs.get(--first).entryCount(); availableBytes -= runs.get(first).fileBytes();
     }
     if (merging || (!mergesAll && runs.size() - first < MIN_MERGED_RUNS)) {
       return;
@@ -233,7 +232,7 @@ final class RunTable<K extends Comparable<K>, V> {
     List<Manifest.Run> inputs = runs.subList(first, runs.size());
     List<SortedRun<K, V>> inputRuns = getRuns(inputs);
     long id = manifests.allocateFileId();
-    long maxCount = total;
+    long maxCount = total; mergeSpace.addMergingBytes(Manifest.sumRunBytes(inputs));
     parts
         .tasks()
         .submit(
@@ -247,7 +246,7 @@ final class RunTable<K extends Comparable<K>, V> {
                   manifest ->
                       manifest.mapCheckpoints(old -> replaceRuns(old, inputs, merged.describe())),
                   () -> {
-                    merging = false;
+                    merging = false; mergeSpace.addMergingBytes(-Manifest.sumRunBytes(inputs));
                     startMerge();
                   });
             });

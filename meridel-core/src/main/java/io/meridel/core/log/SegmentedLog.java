@@ -39,6 +39,7 @@ public final class SegmentedLog implements Log {
   private final SegmentAllocator allocator;
   private final GroupCommitter committer;
   private final BatchReader reader;
+private final MergeSpace mergeSpace;
   private final RunTable<ProducerId, Long> marks;
   private final RunTable<Long, byte[]> archivedStreams;
   private final Checkpointer checkpointer;
@@ -80,16 +81,14 @@ public final class SegmentedLog implements Log {
     allocator = new SegmentAllocator(disk, blocks.diskId(), config, this::onSegmentReady);
     committer = new GroupCommitter(disk, this::onDurable);
     reader = new BatchReader(disk, catalog, config);
-    marks =
-        new RunTable<>(
-            parts,
-            MarkRun.FORMAT,
+    mergeSpace = new MergeSpace(manifests, () -> Math.max(0, -getCopyableBytes()));
+marks = new RunTable<>(
+            parts, mergeSpace, MarkRun.FORMAT,
             new LruCache<>(config.checkpointRecordCount(), _ -> 1),
             size -> new MarkMap(size, blocks.diskId()));
     archivedStreams =
         new RunTable<>(
-            parts,
-            StreamRun.FORMAT,
+            parts, mergeSpace, StreamRun.FORMAT,
             new LruCache<>(ARCHIVE_CACHE_BYTES, state -> CACHE_ENTRY_OVERHEAD_BYTES + state.length),
             HashMap::newHashMap);
     checkpointer = new Checkpointer(parts, List.of(marks, archivedStreams), committer, allocator);
@@ -295,7 +294,16 @@ public final class SegmentedLog implements Log {
   }
 
   @Override
-  public long getNominalSegmentBytes() {
+  public long getMergeSpaceBytes() { return mergeSpace.getReservedBytes(); }
+
+@Override
+public long getNewestRunBytes() { return parts.manifests().getTotals().newestRunBytes(); }
+
+@Override
+public void limitMergeSpace(long limitBytes) { mergeSpace.setLimitBytes(limitBytes); }
+
+@Override
+public long getNominalSegmentBytes() {
     return config.computeNominalSegmentBytes(budgetBytes);
   }
 
@@ -484,7 +492,7 @@ public final class SegmentedLog implements Log {
         - baselineFiles.getTotalBytes()
         - retainedFiles.getTotalBytes()
         - parts.manifests().getTotals().checkpointedBytes()
-        - tail.computeReservedBytes()
+        - mergeSpace.getReservedBytes() - tail.computeReservedBytes()
         - 2 * MarkRun.computeFileBytes(marks.countUnwrittenEntries())
         - allocator.sumSpareBytes(false)
         - allocator.getDeletingBytes()

@@ -1,7 +1,6 @@
 package io.meridel.core.retained;
 
 import io.meridel.core.journal.Journal;
-import io.meridel.core.journal.JournalRecord.RetainedDelivery;
 import io.meridel.core.log.Log;
 import io.meridel.core.stream.CausalPast;
 import io.meridel.core.stream.StreamTable;
@@ -30,21 +29,21 @@ record BatchApplier(
     BatchSource batchSource,
     BooleanSupplier isAdopting) {
   /** Nothing is applied if a batch is unreadable, or while the stream table lacks a baseline. */
-  record Result(boolean applied, List<RetainedDelivery> unreadable) {}
+  record Result(boolean applied, List<UnsavedDelivery> unreadable) {}
 
   /**
    * Applies all of {@code deliveries} or none. The state of {@code rule} has seen each producer's
    * messages up to {@code seenMarks}.
    */
   void applyDeliveries(
-      List<RetainedDelivery> deliveries,
+      List<UnsavedDelivery> deliveries,
       Map<ProducerId, Long> seenMarks,
       ReplacementRule rule,
       Consumer<Result> callback) {
     readBatches(
         deliveries,
         batches -> {
-          List<RetainedDelivery> unreadable = new ArrayList<>();
+          List<UnsavedDelivery> unreadable = new ArrayList<>();
           List<ReplacementRule.Input> inputs = new ArrayList<>();
           Map<Frontier, CausalPast> pasts = new HashMap<>();
           for (int index = 0; index < deliveries.size(); index++) {
@@ -72,11 +71,11 @@ record BatchApplier(
   }
 
   private void readBatches(
-      List<RetainedDelivery> deliveries, Consumer<List<Optional<Batch>>> callback) {
+      List<UnsavedDelivery> deliveries, Consumer<List<Optional<Batch>>> callback) {
     Map<Integer, Optional<Batch>> batchesByIndex = new TreeMap<>();
     for (int next = 0; next < deliveries.size(); next++) {
       int index = next;
-      RetainedDelivery delivery = deliveries.get(index);
+      UnsavedDelivery delivery = deliveries.get(index);
       Runnable read =
           () ->
               batchSource.readBatch(
@@ -98,7 +97,7 @@ record BatchApplier(
   }
 
   private ReplacementRule.Input createInput(
-      RetainedDelivery delivery,
+      UnsavedDelivery delivery,
       Batch batch,
       Map<ProducerId, Long> seenMarks,
       Map<Frontier, CausalPast> pasts) {

@@ -1,8 +1,10 @@
 package io.meridel.core.retained;
+import org.jspecify.annotations.Nullable;
+import io.meridel.core.journal.JournalRecord.RetainedDelivery;
+import io.meridel.core.journal.Journal;
 
 import io.meridel.core.journal.DeliveredBatch;
 import io.meridel.core.journal.JournalRecord;
-import io.meridel.core.journal.JournalRecord.RetainedDelivery;
 import io.meridel.core.journal.JournalRecord.RetainedSaved;
 import io.meridel.core.journal.JournalRecord.RetainedUnsaved;
 import io.meridel.wire.Frontier;
@@ -22,33 +24,21 @@ public final class RetainedBatches {
   private static final RetainedSaved NOTHING_SAVED =
       new RetainedSaved(List.of(), Frontier.EMPTY, 0);
 
-  final ArrayDeque<RetainedDelivery> unsaved = new ArrayDeque<>();
+  final ArrayDeque<UnsavedDelivery> unsaved = new ArrayDeque<>();
 
   /** The unsaved deliveries that the state in memory lacks too. */
-  final ArrayDeque<RetainedDelivery> unapplied = new ArrayDeque<>();
+  final ArrayDeque<UnsavedDelivery> unapplied = new ArrayDeque<>();
 
-  private RetainedSaved saved = NOTHING_SAVED;
+  /** The unsaved deliveries before the replayed ones, until recovery ends. */
+private final List<RetainedDelivery> checkpointEntries = new ArrayList<>();
+
+private RetainedSaved saved = NOTHING_SAVED;
   private Frontier missing = Frontier.EMPTY;
 
   /** Notes the delivery of a batch with retained messages. */
   public void onDelivered(DeliveredBatch batch, long journalIndex) {
-    List<ProducerRun> duplicates = new ArrayList<>();
-    if (!batch.duplicateCounts().isEmpty()) {
-      batch.forEachRun(
-          (run, _, duplicateCount) -> {
-            if (duplicateCount > 0) {
-              duplicates.add(new ProducerRun(run.producer(), run.firstSequence(), duplicateCount));
-            }
-          });
-    }
-    RetainedDelivery delivery =
-        new RetainedDelivery(
-            journalIndex,
-            batch.stream(),
-            batch.firstSequence(),
-            batch.duplicateCounts(),
-            duplicates);
-    unsaved.add(delivery);
+    UnsavedDelivery delivery = UnsavedDelivery.create(batch, journalIndex);
+unsaved.add(delivery);
     unapplied.add(delivery);
   }
 
@@ -56,7 +46,7 @@ public final class RetainedBatches {
   public List<JournalRecord.Event> listLocalEvents() {
     return saved.equals(NOTHING_SAVED) && unsaved.isEmpty() && missing.isEmpty()
         ? List.of()
-        : List.of(saved, new RetainedUnsaved(List.copyOf(unsaved), missing));
+        : List.of(saved, new RetainedUnsaved(unsaved.stream().map(UnsavedDelivery::toCheckpointEntry).toList(), missing));
   }
 
   /** Applies an event of the journal or of a checkpoint. Other kinds have no effect. */
@@ -67,12 +57,38 @@ public final class RetainedBatches {
         unsaved.remove();
       }
     } else if (event instanceof RetainedUnsaved rest) {
-      unsaved.addAll(rest.deliveries());
+      checkpointEntries.addAll(rest.deliveries());
       addMissing(rest.missing());
     }
   }
 
-  RetainedSaved getSaved() {
+  /** Restores the deliveries of the checkpoint that are still unsaved after the replay. */
+public void completeRecovery(Journal journal) {
+ for (RetainedDelivery entry : checkpointEntries.reversed()) {
+  if (entry.journalIndex() < saved.endIndex()) { break; }
+  UnsavedDelivery delivery = readDelivery(journal, entry);
+  if (delivery == null) { addMissing(Frontier.of(entry.stream(), entry.firstSequence())); } else { unsaved.addFirst(delivery); }
+ }
+ checkpointEntries.clear();
+}
+
+/** Returns null if {@code entry} has duplicates and its journal record is freed or damaged. */
+private static @Nullable UnsavedDelivery readDelivery(Journal journal, RetainedDelivery entry) {
+ if (!entry.hasDuplicates()) {
+  return new UnsavedDelivery(entry.journalIndex(), entry.stream(), entry.firstSequence(), List.of(), List.of());
+ }
+ JournalRecord record = journal.read(entry.journalIndex());
+ if (record != null && record.event() instanceof JournalRecord.Delivered delivered) {
+  for (DeliveredBatch batch : delivered.batches()) {
+   if (batch.stream() == entry.stream() && batch.firstSequence() == entry.firstSequence()) {
+    return UnsavedDelivery.create(batch, entry.journalIndex());
+   }
+  }
+ }
+ return null;
+}
+
+RetainedSaved getSaved() {
     return saved;
   }
 
@@ -89,7 +105,7 @@ public final class RetainedBatches {
   }
 
   /** Gives up a delivery whose batch cannot be read. */
-  void markMissing(RetainedDelivery delivery) {
+  void markMissing(UnsavedDelivery delivery) {
     unsaved.remove(delivery);
     unapplied.remove(delivery);
     addMissing(Frontier.of(delivery.stream(), delivery.firstSequence()));

@@ -2,7 +2,6 @@ package io.meridel.core.retained;
 
 import io.meridel.core.journal.Journal;
 import io.meridel.core.journal.JournalRecord;
-import io.meridel.core.journal.JournalRecord.RetainedDelivery;
 import io.meridel.core.link.Links;
 import io.meridel.core.link.Peer;
 import io.meridel.core.runtime.Context;
@@ -234,7 +233,7 @@ public final class RetainedStore implements RetainedSource {
     }
     Map<ProducerId, Long> marks = new HashMap<>();
     batches.unapplied.clear();
-    for (RetainedDelivery delivery : batches.unsaved) {
+    for (UnsavedDelivery delivery : batches.unsaved) {
       if (streams.implies(
           base.cursor(), Frontier.of(delivery.stream(), delivery.firstSequence()))) {
         delivery
@@ -281,7 +280,7 @@ public final class RetainedStore implements RetainedSource {
     if (!hasUnappliedBefore(endIndex)) {
       return;
     }
-    List<RetainedDelivery> deliveries = new ArrayList<>();
+    List<UnsavedDelivery> deliveries = new ArrayList<>();
     while (deliveries.size() < MAX_BATCHES_PER_STEP && hasUnappliedBefore(endIndex)) {
       deliveries.add(batches.unapplied.remove());
     }

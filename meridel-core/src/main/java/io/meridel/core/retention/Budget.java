@@ -58,7 +58,7 @@ public final class Budget {
 
   /** Returns the bytes that cannot be freed. */
   public long getPinnedBytes() {
-    return segments.getPinnedBytes() + log.getMetadataBytes();
+    return segments.getPinnedBytes() + log.getMetadataBytes() + log.getMergeSpaceBytes();
   }
 
   /**
@@ -263,8 +263,17 @@ public final class Budget {
   /** Ends a cycle. {@code rosterInView} is whether the view has every server of the roster. */
   public void update(boolean rosterInView) {
     this.rosterInView = rosterInView;
-    full = isAtLimit();
-  }
+    log.limitMergeSpace(computeMergeSpaceLimitBytes());
+full = isAtLimit(); }
+
+/**
+ * The space for merges yields to pinned batches, so that it causes no refusal. It never yields to the runs themselves, because only a merge of all runs drops their expired marks.
+ */
+private long computeMergeSpaceLimitBytes() {
+ long resumeBytes = getLimitBytes() - (MIN_BACKLOG_UNITS + 1) * getUnitBytes();
+ long sharedBytes = Math.max(resumeBytes - log.getMetadataBytes(), log.getNewestRunBytes());
+ return Math.max(getUnitBytes() / 2, sharedBytes - segments.getPinnedBytes());
+}
 
   /**
    * The admission rule. Sends resume once the held backlog of a merge cannot fill the log again.
