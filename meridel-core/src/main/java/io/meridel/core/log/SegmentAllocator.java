@@ -24,14 +24,13 @@ final class SegmentAllocator {
   private final Disk disk;
   private final long diskId;
   private final LogConfig config;
-  private final Runnable readyListener;
+  private final Runnable readyListener; private final DeletionQueue deletions;
   private final Deque<OpenSegment> spares = new ArrayDeque<>();
   private final NavigableMap<Long, OpenSegment> unprepared = new TreeMap<>();
   private final Deque<String> freeFiles = new ArrayDeque<>();
   private long budgetBytes;
   private int segmentBytes;
   private long lastSegment;
-  private long deletingBytes;
   private @Nullable OpenSegment preparing;
   private boolean diskFull;
 
@@ -41,7 +40,7 @@ final class SegmentAllocator {
     this.config = config;
     this.budgetBytes = config.budgetBytes();
     this.segmentBytes = config.computeSegmentBytes(budgetBytes);
-    this.readyListener = readyListener;
+    this.readyListener = readyListener; this.deletions = new DeletionQueue(disk, this::onFilesDeleted);
   }
 
   int getSegmentBytes() {
@@ -119,7 +118,7 @@ final class SegmentAllocator {
     if (FileNames.parseAppendedSegment(name) != 0 && size == segmentBytes) {
       freeFiles.add(name);
     } else {
-      deleteLater(name, size);
+      deletions.addFile(name, size);
     }
   }
 
@@ -129,7 +128,7 @@ final class SegmentAllocator {
    */
   void limitFreeFiles(long unreservedBytes) {
     // A queued deletion counts as done, or each one would cause the next.
-    long fileCount = (unreservedBytes + deletingBytes) / segmentBytes;
+    long fileCount = (unreservedBytes + deletions.getPendingBytes()) / segmentBytes;
 
     deleteFreeFiles(Math.max(0, fileCount - 1) + countSegmentsAwaitingFile());
   }
@@ -141,7 +140,7 @@ final class SegmentAllocator {
 
   /** Deletes free files for a copy of {@code byteCount}, which cannot reuse one. */
   void deleteIdleFreeFiles(long byteCount) {
-    long fileCount = Math.ceilDiv(byteCount - deletingBytes, segmentBytes);
+    long fileCount = Math.ceilDiv(byteCount - deletions.getPendingBytes(), segmentBytes);
     if (fileCount > 0) {
       deleteFreeFiles(
           Math.max(
@@ -157,7 +156,7 @@ final class SegmentAllocator {
   boolean awaitSpace(long byteCount) {
     long missingBytes = disk.getUsedBytes() + byteCount + segmentBytes - budgetBytes;
     deleteIdleFreeFiles(missingBytes);
-    return missingBytes > 0 && deletingBytes > 0;
+    return missingBytes > 0 && deletions.getPendingBytes() > 0;
   }
 
   /** Their space is reserved, and a new file for one could precede the deletion of a free file. */
@@ -174,26 +173,19 @@ final class SegmentAllocator {
   /** Deletes the files that wait for reuse, except for {@code keptFileCount}. */
   void deleteFreeFiles(long keptFileCount) {
     while (freeFiles.size() > keptFileCount) {
-      deleteLater(freeFiles.remove(), segmentBytes);
+      deletions.addFile(freeFiles.remove(), segmentBytes);
     }
   }
 
   /** Returns the size of the files whose deletion is queued. */
   long getDeletingBytes() {
-    return deletingBytes;
+    return deletions.getPendingBytes();
   }
 
-  private void deleteLater(String name, long size) {
-    deletingBytes += size;
-    disk.execute(
-        Disk.Queue.DELETE,
-        () -> disk.delete(name),
-        () -> {
-          deletingBytes -= size;
-          prepareNext();
-          readyListener.run();
-        });
-  }
+/** Runs {@code callback} when the files released so far are deleted or wait for reuse. */
+void runAfterDeletions(Runnable callback) { deletions.runAfterDeletions(callback); }
+
+private void onFilesDeleted() { prepareNext(); readyListener.run(); }
 
   private void addSpares() {
     int spareCount = computeSpareCount();
@@ -228,7 +220,7 @@ final class SegmentAllocator {
     }
     OpenSegment segment = unprepared.firstEntry().getValue();
     if (freeFiles.isEmpty()
-        && deletingBytes > 0
+        && deletions.getPendingBytes() > 0
         && disk.getUsedBytes() + segment.capacity + segmentBytes > budgetBytes) {
       // A new file would take the space that is kept back for a copy.
       return;

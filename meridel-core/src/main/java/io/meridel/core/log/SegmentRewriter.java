@@ -16,7 +16,7 @@ import org.jspecify.annotations.Nullable;
  * files and then replaces the manifest. The jobs of one segment run in order.
  */
 final class SegmentRewriter {
-  private final LogParts parts;
+  private final LogParts parts; private final SegmentAllocator allocator;
   private final Map<Long, Deque<Job>> jobsBySegment = new HashMap<>();
 
   private SegmentObserver observer = SegmentObserver.NONE;
@@ -27,8 +27,7 @@ final class SegmentRewriter {
   private record Copied(
       SegmentSummary summary, List<BatchLocation> batches, List<BatchLocation> damaged) {}
 
-  SegmentRewriter(LogParts parts) {
-    this.parts = parts;
+  SegmentRewriter(LogParts parts, SegmentAllocator allocator) { this.parts = parts; this.allocator = allocator;
   }
 
   void setObserver(SegmentObserver observer) {
@@ -141,8 +140,7 @@ final class SegmentRewriter {
                 observer.onSegmentRewritten(
                     SegmentInfo.describe(copied.summary()), copied.batches());
               }
-              // The queue runs in order, so the callback finds the old files deleted.
-              parts.disk().execute(Disk.Queue.DELETE, () -> {}, () -> finish(job));
+              allocator.runAfterDeletions(() -> finish(job));
             });
   }
 

@@ -92,7 +92,7 @@ marks = new RunTable<>(
             new LruCache<>(ARCHIVE_CACHE_BYTES, state -> CACHE_ENTRY_OVERHEAD_BYTES + state.length),
             HashMap::newHashMap);
     checkpointer = new Checkpointer(parts, List.of(marks, archivedStreams), committer, allocator);
-    rewriter = new SegmentRewriter(parts);
+    rewriter = new SegmentRewriter(parts, allocator);
     scrubber = new Scrubber(parts, rewriter);
     spillFiles = new SpillFiles(".spill", disk, blocks, tasks);
     baselineFiles = new SpillFiles(".baseline", disk, blocks, tasks);
