@@ -111,7 +111,7 @@ public final class CustodyAudit {
 
   /** The partners request a damaged range again, which returns it to the inventory. */
   public void onDamage(StreamRange range) {
-    inventory.onEnded(range);
+    custody.onDamage(range);
   }
 
   public CustodyFrame.CustodyAnswer answerQuery(CustodyFrame.CustodyQuery received) {

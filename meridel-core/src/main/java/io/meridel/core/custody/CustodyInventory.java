@@ -162,11 +162,12 @@ final class CustodyInventory implements Custody.Listener {
 
   private void queueSynced(StreamState stream) {
     long prefix = Math.max(queuedPrefixes.getOrDefault(stream.getId(), 0L), stream.getBaseline());
-    if (stream.getReceived() < prefix) {
-      // A damaged batch that was never acknowledged is forgotten with its successors.
-      onEnded(new StreamRange(stream.getId(), stream.getReceived() + 1, prefix));
-      queuedPrefixes.put(stream.getId(), stream.getReceived());
-    } else if (stream.getDurable() > prefix) {
+    StreamRange unreceived = new StreamRange(stream.getId(), stream.getReceived() + 1, Long.MAX_VALUE - 1);
+if (stream.getReceived() < prefix || kept.intersects(unreceived)) {
+      // A damaged batch that was never acknowledged is forgotten with its successors. Grants can have added those above the scanned prefix.
+onEnded(unreceived); queuedPrefixes.put(stream.getId(), Math.min(prefix, stream.getReceived()));
+    }
+if (stream.getDurable() > prefix) {
       unscannedRanges.add(new StreamRange(stream.getId(), prefix + 1, stream.getDurable()));
       queuedPrefixes.put(stream.getId(), stream.getDurable());
     }
