@@ -162,12 +162,15 @@ final class CustodyInventory implements Custody.Listener {
 
   private void queueSynced(StreamState stream) {
     long prefix = Math.max(queuedPrefixes.getOrDefault(stream.getId(), 0L), stream.getBaseline());
-    StreamRange unreceived = new StreamRange(stream.getId(), stream.getReceived() + 1, Long.MAX_VALUE - 1);
-if (stream.getReceived() < prefix || kept.intersects(unreceived)) {
-      // A damaged batch that was never acknowledged is forgotten with its successors. Grants can have added those above the scanned prefix.
-onEnded(unreceived); queuedPrefixes.put(stream.getId(), Math.min(prefix, stream.getReceived()));
+    StreamRange unreceived =
+        new StreamRange(stream.getId(), stream.getReceived() + 1, Long.MAX_VALUE - 1);
+    if (stream.getReceived() < prefix || kept.intersects(unreceived)) {
+      // A damaged batch that was never acknowledged is forgotten with its successors. Grants can
+      // have added those above the scanned prefix.
+      onEnded(unreceived);
+      queuedPrefixes.put(stream.getId(), Math.min(prefix, stream.getReceived()));
     }
-if (stream.getDurable() > prefix) {
+    if (stream.getDurable() > prefix) {
       unscannedRanges.add(new StreamRange(stream.getId(), prefix + 1, stream.getDurable()));
       queuedPrefixes.put(stream.getId(), stream.getDurable());
     }

@@ -5,7 +5,6 @@ import io.meridel.core.stream.StreamState;
 import io.meridel.wire.Codec;
 import io.meridel.wire.ControlRecord;
 import io.meridel.wire.Frontier;
-import io.meridel.wire.ProducerRun;
 import io.meridel.wire.Tag;
 import io.meridel.wire.peer.RepairFrame;
 import java.util.List;
@@ -142,13 +141,11 @@ public record JournalRecord(JournalPosition before, Event event) {
       implements Event {}
 
   /**
-   * The delivery of a batch with retained messages. Only its journal record lists the duplicates, so that the size of a checkpoint does not depend on their number.
+   * The delivery of a batch with retained messages. Only its journal record lists the duplicates,
+   * so that the size of a checkpoint does not depend on their number.
    */
   public record RetainedDelivery(
-      long journalIndex,
-      long stream,
-      long firstSequence,
-      boolean hasDuplicates) {}
+      long journalIndex, long stream, long firstSequence, boolean hasDuplicates) {}
 
   /** A spill file, and the offset of its index block. */
   public record SpillFile(long id, long indexOffset) {}

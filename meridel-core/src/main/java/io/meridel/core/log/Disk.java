@@ -65,6 +65,8 @@ public interface Disk extends DiskReader {
     CHECKPOINT,
     /** Freeing a segment replaces the manifest, and must not wait for a checkpoint's syncs. */
     MANIFEST,
+    /** The index of a segment that is being freed must not wait behind the reads of batches. */
+    CLEANING,
     /** Compaction, merging and scrubbing. */
     BULK
   }

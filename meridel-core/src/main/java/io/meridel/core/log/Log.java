@@ -121,14 +121,14 @@ public interface Log extends StreamArchive {
   /** Returns the size of all files other than segments and their indexes. */
   long getMetadataBytes();
 
-/** Returns the space that is reserved for merging runs of producer marks and archived streams. */
-long getMergeSpaceBytes();
+  /** Returns the space that is reserved for merging runs of producer marks and archived streams. */
+  long getMergeSpaceBytes();
 
-/** Returns the size of the newest checkpoint's runs, which is the most that merges can need. */
-long getNewestRunBytes();
+  /** Returns the size of the newest checkpoint's runs, which is the most that merges can need. */
+  long getNewestRunBytes();
 
-/** Limits {@link #getMergeSpaceBytes}, except for merges in progress. Larger ones wait. */
-void limitMergeSpace(long limitBytes);
+  /** Limits {@link #getMergeSpaceBytes}, except for merges in progress. Larger ones wait. */
+  void limitMergeSpace(long limitBytes);
 
   /** Returns the usual size of a segment under the current budget. */
   long getNominalSegmentBytes();

@@ -133,8 +133,8 @@ record Manifest(
   }
 
   static long sumRunBytes(List<Run> runs) {
- return runs.stream().mapToLong(Run::fileBytes).sum();
- }
+    return runs.stream().mapToLong(Run::fileBytes).sum();
+  }
 
   Manifest withReplayStart(ReplayStart start) {
     return new Manifest(owner, start, journalStart, segments, checkpoints);

@@ -139,7 +139,8 @@ final class ManifestStore {
   }
 
   /**
-   * The manifest and the newest checkpoint file count twice, because the next checkpoint writes their replacement beside them.
+   * The manifest and the newest checkpoint file count twice, because the next checkpoint writes
+   * their replacement beside them.
    */
   private static Totals computeTotals(
       Manifest manifest, Map<String, Long> files, long manifestBytes) {
@@ -153,7 +154,9 @@ final class ManifestStore {
             .mapToLong(segment -> segment.fileBytes() + segment.index().fileBytes())
             .sum();
     return new Totals(
-        totalBytes - files.getOrDefault(replaySegment, 0L), totalBytes - segmentBytes, Manifest.sumRunBytes(manifest.getNewestRuns()));
+        totalBytes - files.getOrDefault(replaySegment, 0L),
+        totalBytes - segmentBytes,
+        Manifest.sumRunBytes(manifest.getNewestRuns()));
   }
 
   private void requireOwner(Manifest.Owner expected) {

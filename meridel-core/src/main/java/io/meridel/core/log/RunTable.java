@@ -51,7 +51,7 @@ final class RunTable<K extends Comparable<K>, V> {
   private final LogParts parts;
   private final ManifestStore manifests;
   private final MergeSpace mergeSpace;
-private final Format<K, V> format;
+  private final Format<K, V> format;
   private final Map<Manifest.Run, SortedRun<K, V>> openRuns = new HashMap<>();
   private final Deque<Map<K, V>> captured = new ArrayDeque<>();
 
@@ -115,12 +115,15 @@ private final Format<K, V> format;
   }
 
   RunTable(
-      LogParts parts, MergeSpace mergeSpace, Format<K, V> format,
+      LogParts parts,
+      MergeSpace mergeSpace,
+      Format<K, V> format,
       LruCache<K, V> cache,
       IntFunction<Map<K, V>> mapFactory) {
     this.parts = parts;
     this.manifests = parts.manifests();
-    this.mergeSpace = mergeSpace; this.format = format;
+    this.mergeSpace = mergeSpace;
+    this.format = format;
     this.cache = cache;
     this.mapFactory = mapFactory;
     this.dirty = mapFactory.apply(0);
@@ -210,19 +213,25 @@ private final Format<K, V> format;
 
   /**
    * Merges the newest runs that are of similar size, which keeps their number logarithmic, or all
-   * runs if half of their entries are obsolete. It takes no more runs than fit the {@link MergeSpace}.
+   * runs if half of their entries are obsolete. It takes no more runs than fit the {@link
+   * MergeSpace}.
    */
   private void startMerge() {
     List<Manifest.Run> runs = selectOwn(manifests.get().getNewestRuns());
     long availableBytes = mergeSpace.getAvailableBytes();
-boolean mergesAll = !runs.isEmpty() && Manifest.sumRunBytes(runs) <= availableBytes
+    boolean mergesAll =
+        !runs.isEmpty()
+            && Manifest.sumRunBytes(runs) <= availableBytes
             && 2 * obsoleteCount > runs.stream().mapToLong(Manifest.Run::entryCount).sum();
     int first = runs.size();
     long total = 0;
-    while (first > 0 && runs.get(first - 1).fileBytes() <= availableBytes && (mergesAll
+    while (first > 0
+        && runs.get(first - 1).fileBytes() <= availableBytes
+        && (mergesAll
             || total == 0
             || runs.get(first - 1).entryCount() <= MAX_SIZE_RATIO * total)) {
-      total += runs.get(--first).entryCount(); availableBytes -= runs.get(first).fileBytes();
+      total += runs.get(--first).entryCount();
+      availableBytes -= runs.get(first).fileBytes();
     }
     if (merging || (!mergesAll && runs.size() - first < MIN_MERGED_RUNS)) {
       return;
@@ -232,7 +241,8 @@ boolean mergesAll = !runs.isEmpty() && Manifest.sumRunBytes(runs) <= availableBy
     List<Manifest.Run> inputs = runs.subList(first, runs.size());
     List<SortedRun<K, V>> inputRuns = getRuns(inputs);
     long id = manifests.allocateFileId();
-    long maxCount = total; mergeSpace.addMergingBytes(Manifest.sumRunBytes(inputs));
+    long maxCount = total;
+    mergeSpace.addMergingBytes(Manifest.sumRunBytes(inputs));
     parts
         .tasks()
         .submit(
@@ -246,7 +256,8 @@ boolean mergesAll = !runs.isEmpty() && Manifest.sumRunBytes(runs) <= availableBy
                   manifest ->
                       manifest.mapCheckpoints(old -> replaceRuns(old, inputs, merged.describe())),
                   () -> {
-                    merging = false; mergeSpace.addMergingBytes(-Manifest.sumRunBytes(inputs));
+                    merging = false;
+                    mergeSpace.addMergingBytes(-Manifest.sumRunBytes(inputs));
                     startMerge();
                   });
             });

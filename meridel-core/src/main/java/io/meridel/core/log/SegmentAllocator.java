@@ -24,7 +24,8 @@ final class SegmentAllocator {
   private final Disk disk;
   private final long diskId;
   private final LogConfig config;
-  private final Runnable readyListener; private final DeletionQueue deletions;
+  private final Runnable readyListener;
+  private final DeletionQueue deletions;
   private final Deque<OpenSegment> spares = new ArrayDeque<>();
   private final NavigableMap<Long, OpenSegment> unprepared = new TreeMap<>();
   private final Deque<String> freeFiles = new ArrayDeque<>();
@@ -40,7 +41,8 @@ final class SegmentAllocator {
     this.config = config;
     this.budgetBytes = config.budgetBytes();
     this.segmentBytes = config.computeSegmentBytes(budgetBytes);
-    this.readyListener = readyListener; this.deletions = new DeletionQueue(disk, this::onFilesDeleted);
+    this.readyListener = readyListener;
+    this.deletions = new DeletionQueue(disk, this::onFilesDeleted);
   }
 
   int getSegmentBytes() {
@@ -182,10 +184,15 @@ final class SegmentAllocator {
     return deletions.getPendingBytes();
   }
 
-/** Runs {@code callback} when the files released so far are deleted or wait for reuse. */
-void runAfterDeletions(Runnable callback) { deletions.runAfterDeletions(callback); }
+  /** Runs {@code callback} when the files released so far are deleted or wait for reuse. */
+  void runAfterDeletions(Runnable callback) {
+    deletions.runAfterDeletions(callback);
+  }
 
-private void onFilesDeleted() { prepareNext(); readyListener.run(); }
+  private void onFilesDeleted() {
+    prepareNext();
+    readyListener.run();
+  }
 
   private void addSpares() {
     int spareCount = computeSpareCount();

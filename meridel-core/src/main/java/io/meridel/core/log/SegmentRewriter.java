@@ -16,7 +16,8 @@ import org.jspecify.annotations.Nullable;
  * files and then replaces the manifest. The jobs of one segment run in order.
  */
 final class SegmentRewriter {
-  private final LogParts parts; private final SegmentAllocator allocator;
+  private final LogParts parts;
+  private final SegmentAllocator allocator;
   private final Map<Long, Deque<Job>> jobsBySegment = new HashMap<>();
 
   private SegmentObserver observer = SegmentObserver.NONE;
@@ -27,7 +28,9 @@ final class SegmentRewriter {
   private record Copied(
       SegmentSummary summary, List<BatchLocation> batches, List<BatchLocation> damaged) {}
 
-  SegmentRewriter(LogParts parts, SegmentAllocator allocator) { this.parts = parts; this.allocator = allocator;
+  SegmentRewriter(LogParts parts, SegmentAllocator allocator) {
+    this.parts = parts;
+    this.allocator = allocator;
   }
 
   void setObserver(SegmentObserver observer) {
@@ -66,7 +69,7 @@ final class SegmentRewriter {
     parts
         .disk()
         .submit(
-            Disk.Queue.READ,
+            Disk.Queue.CLEANING,
             () -> parts.indexFiles().load(summary),
             loaded -> rewrite(job, summary, loaded));
   }

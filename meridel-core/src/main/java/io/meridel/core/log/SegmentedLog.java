@@ -39,7 +39,7 @@ public final class SegmentedLog implements Log {
   private final SegmentAllocator allocator;
   private final GroupCommitter committer;
   private final BatchReader reader;
-private final MergeSpace mergeSpace;
+  private final MergeSpace mergeSpace;
   private final RunTable<ProducerId, Long> marks;
   private final RunTable<Long, byte[]> archivedStreams;
   private final Checkpointer checkpointer;
@@ -82,13 +82,18 @@ private final MergeSpace mergeSpace;
     committer = new GroupCommitter(disk, this::onDurable);
     reader = new BatchReader(disk, catalog, config);
     mergeSpace = new MergeSpace(manifests, () -> Math.max(0, -getCopyableBytes()));
-marks = new RunTable<>(
-            parts, mergeSpace, MarkRun.FORMAT,
+    marks =
+        new RunTable<>(
+            parts,
+            mergeSpace,
+            MarkRun.FORMAT,
             new LruCache<>(config.checkpointRecordCount(), _ -> 1),
             size -> new MarkMap(size, blocks.diskId()));
     archivedStreams =
         new RunTable<>(
-            parts, mergeSpace, StreamRun.FORMAT,
+            parts,
+            mergeSpace,
+            StreamRun.FORMAT,
             new LruCache<>(ARCHIVE_CACHE_BYTES, state -> CACHE_ENTRY_OVERHEAD_BYTES + state.length),
             HashMap::newHashMap);
     checkpointer = new Checkpointer(parts, List.of(marks, archivedStreams), committer, allocator);
@@ -294,16 +299,22 @@ marks = new RunTable<>(
   }
 
   @Override
-  public long getMergeSpaceBytes() { return mergeSpace.getReservedBytes(); }
+  public long getMergeSpaceBytes() {
+    return mergeSpace.getReservedBytes();
+  }
 
-@Override
-public long getNewestRunBytes() { return parts.manifests().getTotals().newestRunBytes(); }
+  @Override
+  public long getNewestRunBytes() {
+    return parts.manifests().getTotals().newestRunBytes();
+  }
 
-@Override
-public void limitMergeSpace(long limitBytes) { mergeSpace.setLimitBytes(limitBytes); }
+  @Override
+  public void limitMergeSpace(long limitBytes) {
+    mergeSpace.setLimitBytes(limitBytes);
+  }
 
-@Override
-public long getNominalSegmentBytes() {
+  @Override
+  public long getNominalSegmentBytes() {
     return config.computeNominalSegmentBytes(budgetBytes);
   }
 
@@ -492,7 +503,8 @@ public long getNominalSegmentBytes() {
         - baselineFiles.getTotalBytes()
         - retainedFiles.getTotalBytes()
         - parts.manifests().getTotals().checkpointedBytes()
-        - mergeSpace.getReservedBytes() - tail.computeReservedBytes()
+        - mergeSpace.getReservedBytes()
+        - tail.computeReservedBytes()
         - 2 * MarkRun.computeFileBytes(marks.countUnwrittenEntries())
         - allocator.sumSpareBytes(false)
         - allocator.getDeletingBytes()

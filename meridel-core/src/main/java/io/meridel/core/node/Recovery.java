@@ -31,7 +31,7 @@ public final class Recovery implements Log.Replay {
     parts.streams.completeRecovery(parts.context.isEnabled(Rule.RECOVERED_BATCH_IS_COPY));
     parts.counts.setDeliveredCount(parts.counts.getAppendedCount());
     parts.journal.completeRecovery();
-parts.retainedBatches.completeRecovery(parts.journal);
+    parts.retainedBatches.completeRecovery(parts.journal);
     parts.deliverer.completeRecovery();
     parts.retention.completeRecovery();
     for (StreamRange range : recovery.missingBatches.listRanges()) {

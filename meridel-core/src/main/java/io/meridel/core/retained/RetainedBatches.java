@@ -1,17 +1,16 @@
 package io.meridel.core.retained;
-import org.jspecify.annotations.Nullable;
-import io.meridel.core.journal.JournalRecord.RetainedDelivery;
-import io.meridel.core.journal.Journal;
 
 import io.meridel.core.journal.DeliveredBatch;
+import io.meridel.core.journal.Journal;
 import io.meridel.core.journal.JournalRecord;
+import io.meridel.core.journal.JournalRecord.RetainedDelivery;
 import io.meridel.core.journal.JournalRecord.RetainedSaved;
 import io.meridel.core.journal.JournalRecord.RetainedUnsaved;
 import io.meridel.wire.Frontier;
-import io.meridel.wire.ProducerRun;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.List;
+import org.jspecify.annotations.Nullable;
 
 /**
  * What the files of the retained state lack. It changes in the same way while running and during
@@ -30,15 +29,15 @@ public final class RetainedBatches {
   final ArrayDeque<UnsavedDelivery> unapplied = new ArrayDeque<>();
 
   /** The unsaved deliveries before the replayed ones, until recovery ends. */
-private final List<RetainedDelivery> checkpointEntries = new ArrayList<>();
+  private final List<RetainedDelivery> checkpointEntries = new ArrayList<>();
 
-private RetainedSaved saved = NOTHING_SAVED;
+  private RetainedSaved saved = NOTHING_SAVED;
   private Frontier missing = Frontier.EMPTY;
 
   /** Notes the delivery of a batch with retained messages. */
   public void onDelivered(DeliveredBatch batch, long journalIndex) {
     UnsavedDelivery delivery = UnsavedDelivery.create(batch, journalIndex);
-unsaved.add(delivery);
+    unsaved.add(delivery);
     unapplied.add(delivery);
   }
 
@@ -46,7 +45,10 @@ unsaved.add(delivery);
   public List<JournalRecord.Event> listLocalEvents() {
     return saved.equals(NOTHING_SAVED) && unsaved.isEmpty() && missing.isEmpty()
         ? List.of()
-        : List.of(saved, new RetainedUnsaved(unsaved.stream().map(UnsavedDelivery::toCheckpointEntry).toList(), missing));
+        : List.of(
+            saved,
+            new RetainedUnsaved(
+                unsaved.stream().map(UnsavedDelivery::toCheckpointEntry).toList(), missing));
   }
 
   /** Applies an event of the journal or of a checkpoint. Other kinds have no effect. */
@@ -63,32 +65,39 @@ unsaved.add(delivery);
   }
 
   /** Restores the deliveries of the checkpoint that are still unsaved after the replay. */
-public void completeRecovery(Journal journal) {
- for (RetainedDelivery entry : checkpointEntries.reversed()) {
-  if (entry.journalIndex() < saved.endIndex()) { break; }
-  UnsavedDelivery delivery = readDelivery(journal, entry);
-  if (delivery == null) { addMissing(Frontier.of(entry.stream(), entry.firstSequence())); } else { unsaved.addFirst(delivery); }
- }
- checkpointEntries.clear();
-}
-
-/** Returns null if {@code entry} has duplicates and its journal record is freed or damaged. */
-private static @Nullable UnsavedDelivery readDelivery(Journal journal, RetainedDelivery entry) {
- if (!entry.hasDuplicates()) {
-  return new UnsavedDelivery(entry.journalIndex(), entry.stream(), entry.firstSequence(), List.of(), List.of());
- }
- JournalRecord record = journal.read(entry.journalIndex());
- if (record != null && record.event() instanceof JournalRecord.Delivered delivered) {
-  for (DeliveredBatch batch : delivered.batches()) {
-   if (batch.stream() == entry.stream() && batch.firstSequence() == entry.firstSequence()) {
-    return UnsavedDelivery.create(batch, entry.journalIndex());
-   }
+  public void completeRecovery(Journal journal) {
+    for (RetainedDelivery entry : checkpointEntries.reversed()) {
+      if (entry.journalIndex() < saved.endIndex()) {
+        break;
+      }
+      UnsavedDelivery delivery = readDelivery(journal, entry);
+      if (delivery == null) {
+        addMissing(Frontier.of(entry.stream(), entry.firstSequence()));
+      } else {
+        unsaved.addFirst(delivery);
+      }
+    }
+    checkpointEntries.clear();
   }
- }
- return null;
-}
 
-RetainedSaved getSaved() {
+  /** Returns null if {@code entry} has duplicates and its journal record is freed or damaged. */
+  private static @Nullable UnsavedDelivery readDelivery(Journal journal, RetainedDelivery entry) {
+    if (!entry.hasDuplicates()) {
+      return new UnsavedDelivery(
+          entry.journalIndex(), entry.stream(), entry.firstSequence(), List.of(), List.of());
+    }
+    JournalRecord record = journal.read(entry.journalIndex());
+    if (record != null && record.event() instanceof JournalRecord.Delivered delivered) {
+      for (DeliveredBatch batch : delivered.batches()) {
+        if (batch.stream() == entry.stream() && batch.firstSequence() == entry.firstSequence()) {
+          return UnsavedDelivery.create(batch, entry.journalIndex());
+        }
+      }
+    }
+    return null;
+  }
+
+  RetainedSaved getSaved() {
     return saved;
   }
 

@@ -264,16 +264,18 @@ public final class Budget {
   public void update(boolean rosterInView) {
     this.rosterInView = rosterInView;
     log.limitMergeSpace(computeMergeSpaceLimitBytes());
-full = isAtLimit(); }
+    full = isAtLimit();
+  }
 
-/**
- * The space for merges yields to pinned batches, so that it causes no refusal. It never yields to the runs themselves, because only a merge of all runs drops their expired marks.
- */
-private long computeMergeSpaceLimitBytes() {
- long resumeBytes = getLimitBytes() - (MIN_BACKLOG_UNITS + 1) * getUnitBytes();
- long sharedBytes = Math.max(resumeBytes - log.getMetadataBytes(), log.getNewestRunBytes());
- return Math.max(getUnitBytes() / 2, sharedBytes - segments.getPinnedBytes());
-}
+  /**
+   * The space for merges yields to pinned batches, so that it causes no refusal. It never yields to
+   * the runs themselves, because only a merge of all runs drops their expired marks.
+   */
+  private long computeMergeSpaceLimitBytes() {
+    long resumeBytes = getLimitBytes() - (MIN_BACKLOG_UNITS + 1) * getUnitBytes();
+    long sharedBytes = Math.max(resumeBytes - log.getMetadataBytes(), log.getNewestRunBytes());
+    return Math.max(getUnitBytes() / 2, sharedBytes - segments.getPinnedBytes());
+  }
 
   /**
    * The admission rule. Sends resume once the held backlog of a merge cannot fill the log again.

@@ -174,9 +174,12 @@ public final class Custody {
   }
 
   /** Ends {@code range} for the listener, also if its grant is waiting for a sync. */
-public void onDamage(StreamRange range) { loggedRanges.remove(range); listener.onEnded(range); }
+  public void onDamage(StreamRange range) {
+    loggedRanges.remove(range);
+    listener.onEnded(range);
+  }
 
-/** Notes a batch that names this server and is about to be appended. */
+  /** Notes a batch that names this server and is about to be appended. */
   public void recordArrival(StreamRange range) {
     if (range.lastSequence() <= streams.get(range.stream()).getAcknowledged()) {
       lateRanges.add(range);

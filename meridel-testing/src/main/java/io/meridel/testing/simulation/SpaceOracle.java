@@ -86,7 +86,10 @@ final class SpaceOracle {
     if (!parts.budget.isFull() || log.isDiskFull()) {
       return;
     }
-    long pinnedBytes = parts.budget.getPinnedBytes() - computeReservedMetadataBytes(server, log);
+    long pinnedBytes =
+        parts.budget.getPinnedBytes()
+            - log.getMergeSpaceBytes()
+            - computeReservedMetadataBytes(server, log);
     require(
         pinnedBytes >= minShare * log.getBudgetBytes(),
         () -> server + " refuses sends with only " + pinnedBytes + " pinned bytes");

@@ -5,6 +5,8 @@ import static io.meridel.testing.simulation.EventQueue.SECOND;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.meridel.core.NodeStatus;
+import io.meridel.core.log.Log;
+import io.meridel.core.node.ProtocolNode;
 import java.util.List;
 import java.util.Locale;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -45,6 +47,33 @@ class RefusalScenarioTest {
     assertThat(custodyBytes).isGreaterThan(log.budgetBytes() * minPinnedPercent / 100);
     heal.run();
     scenario.finish();
+  }
+
+  /** The space oracle leaves the space for merges out of the pinned bytes. */
+  @ParameterizedTest
+  @ValueSource(ints = {64, 128})
+  void spaceForMergingProducerMarksCausesNoRefusal(int segmentCount) {
+    Scenario scenario = createScenario(segmentCount);
+    SimulatedServer server = scenario.getServer("site1-1");
+    Log log = ((ProtocolNode) server.getNode()).getParts().context.getLog();
+    Runnable heal = scenario.isolate(scenario.simulation.getSite(1));
+    scenario.runFor(2 * SECOND);
+    SimulatedClient named = scenario.simulation.addClient(server);
+    named.useDigests();
+    Runnable stopTraffic = named.startTraffic(50, 50, 0);
+    scenario.simulation.waitUntil(
+        "the digests take a 16th of the budget",
+        30 * SECOND,
+        () -> log.getNewestRunBytes() > log.getBudgetBytes() / 16);
+    stopTraffic.run();
+
+    RetentionScenarioTest.publishUntilFull(scenario, server);
+    scenario.runFor(SECOND);
+
+    assertThat(log.getMergeSpaceBytes()).isLessThan(SEGMENT_BYTES);
+    heal.run();
+    scenario.finish();
+    assertThat(log.getMergeSpaceBytes()).isGreaterThanOrEqualTo(log.getNewestRunBytes());
   }
 
   @ParameterizedTest

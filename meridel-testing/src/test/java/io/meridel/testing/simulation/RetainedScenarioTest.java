@@ -3,7 +3,13 @@ package io.meridel.testing.simulation;
 import static io.meridel.testing.simulation.EventQueue.SECOND;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.meridel.core.checkpoint.NodeSnapshot;
+import io.meridel.core.journal.JournalRecord.RetainedDelivery;
+import io.meridel.core.journal.JournalRecord.RetainedUnsaved;
+import io.meridel.core.log.Log;
 import io.meridel.core.node.Node;
+import io.meridel.core.node.NodeAssembly;
+import io.meridel.core.node.ProtocolNode;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
@@ -108,6 +114,37 @@ class RetainedScenarioTest {
     resendAt(client, "site2-1", deletion);
     scenario.getServer("site1-1").start();
     assertThat(finish()).isEqualTo(Map.of("track/7", List.of(unobserved)));
+  }
+
+  @Test
+  void restartReadsUnsavedDuplicatesFromJournal() {
+    start(2, 2);
+    SimulatedServer server = scenario.getServer("site1-1");
+    Runnable heal = scenario.isolate(scenario.simulation.getSite(1));
+    SimulatedClient client = addClient("site1-1");
+    SentMessage first = publishWithoutAcknowledgement(client, 1);
+    SentMessage successor = publishValue(addClient("site1-2"), "track/7");
+    resendAt(client, "site2-1", first);
+    heal.run();
+    scenario.simulation.waitForOneView(scenario.simulation.getServers(), 10 * SECOND);
+    NodeAssembly parts = ((ProtocolNode) server.getNode()).getParts();
+    parts.retention.baselines.requestCheckpoint(true);
+    scenario.runFor(SECOND);
+    Log log = parts.context.getLog();
+    assertThat(
+            NodeSnapshot.CODEC
+                .decode(log.readCheckpoint(log.listCheckpoints().getLast()))
+                .localEvents())
+        .anyMatch(
+            event ->
+                event instanceof RetainedUnsaved unsaved
+                    && unsaved.deliveries().stream().anyMatch(RetainedDelivery::hasDuplicates));
+
+    server.losePower();
+    restartServer(server);
+
+    assertThat(finish()).isEqualTo(Map.of("track/7", List.of(successor)));
+    assertThat(scenario.simulation.getCounters().get("retained downloads")).isZero();
   }
 
   @Test
