@@ -38,6 +38,19 @@ every stall.
 message id, as a release names whichever hold arrived last. Checked with six real servers by killing one server and
 one of two recorders with SIGKILL: all six subscribers ended with the same 94,135 messages.
 
+## One generator in place of five
+
+`meridel bench`, the dispatch load of the process tests, their bulk load, and the benchmarks of clients and of subscribers had four
+open loops, four outcome handlers and five ways to fill a payload between them. The options were compared by reasoning.
+
+| Option | Verdict |
+|---|---|
+| Express every load as a `LoadPlan` | A plan has a fixed length and fixed clients, since separate processes must agree on it. A test adds apps, publishes single messages and runs until a condition holds. Each of those would be a mode of the plan. |
+| Share the parts below the plan | Chosen. There is one `OpenLoop`, one `LoadClient` with its `ClientPublisher`, and one payload format. A user keeps its subjects, its clients and its report. |
+
+The benchmark of clients shares only the loop. It measures payloads of 16 bytes, and the shared header needs about 30. The bulk load
+gained a checksum, where it had compared no content. Rates, sizes and limits are as before.
+
 ## Wrong guesses
 
 - One 2 s overload seemed enough to estimate capacity. It mostly measured the JIT compiler: Kafka delivered

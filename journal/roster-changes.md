@@ -40,3 +40,8 @@ leaving server now counts only the copies of servers that remain.
 
 One of 100,000 seeds acknowledged a message with an id in place of a custodian's name: the sequencer knew a new server that the accepting
 server did not. The sequencer now sends the names.
+
+## Rolling restarts under load
+
+In `bin/fault-runs rolling` with 6 servers at 2,000 msg/s on 16 cores, p99 was 245 ms and the maximum 423 ms. Beside heavy other work
+they were 423 and 1,036 ms.

@@ -43,3 +43,5 @@ The first guess was 50 µs a cycle and 0.5 µs a KiB. Waking up costs more than 
 - **A connection sent one frame in each turn on a full link.** A control connection then carried a few pings a second, links between leaders failed, and followers became bridges.
   TCP shares by bytes, and so does the simulator now.
 - **The first recovery limit was 10 s for every seed.** A flood of 4 MB needs 8 s on a link of 500 KB/s. The limit now adds the time in which the link carries, and the disk reads, what was sent.
+
+With overload in the default faults, 3 of 2,000 seeds still recovered too late, all on links of 500 KB/s.

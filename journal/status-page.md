@@ -42,3 +42,31 @@ With a link at half of the offered rate and a queue of 5 s, the banner showed a 
 
 Prometheus 2.42 accepted the metrics and the rules, and each of the dashboard's 12 queries returned data during a split. No Grafana was available, so the
 dashboard was never rendered.
+
+## An operator's run from the release archive
+
+Seven servers at three sites (3, 2 and 2) had budgets of 256 MiB, and one of the last site 160 MiB. They took 2,000 messages of 2 KB a
+second while Chromium read all seven pages, at a load average of up to 220.
+
+| Check | Result |
+|---|---|
+| Healthy, 538 readings | No amber and no forecast. On a screen of 360 pixels, no panel moved in 77 readings. |
+| The last site is cut off; both its servers refuse after 148 s | The forecast was 110 s at 105 s before, 56 s at 59 s and 10 s at 11 s. The server with the larger budget followed its peer's log. |
+| The hot site refuses after 179 s | Mostly within 20%. The worst printed readings were 46 s and 19 s, both at 31 s before. |
+| The first 13 to 23 s after the cut | "not filling", until the growth exceeds the allowance for jitter |
+| A link is narrowed to 3 Mbit/s | The banner showed a p99 over 1 s after 3 s, and then the smaller view. |
+| One custodian is wiped, and the other's segments are damaged | The banner named both within 2 s of the restart. |
+
+Two things were wrong. "Admitted" showed about 400 KiB/s for a minute in which every send was refused as `budget_full`, because
+admission precedes that refusal; the status now subtracts refused runs. During a merge, a backlog of live messages in flight
+flickered between "level" and "3 · 0 s".
+
+The same run followed the manual, and two of its procedures failed as written:
+
+- For an existing CA it said to run `user add --replace` for each user. That also replaces the permissions, so it left no
+  administrator. `init` now takes the CA, and no user needs replacing.
+- The backup ran `drain --cancel` directly after the server's start. On a busy machine the start took longer than the connect
+  timeout of 5 s, and the server stayed drained. The procedure now sets the timeout.
+
+Two servers on Debian's aarch64 JDK 25 under QEMU and one on x86-64 delivered the same 3,000 messages, with TLS, zstd, LZ4 and a
+`noexec` temporary directory. Each had mapped its four libraries from `lib/native`.
