@@ -154,6 +154,18 @@ retained notification on the same topic at each connect.
 - Not built: storing a message while its receipt is written. It removes one round trip. But after a crash, a client that has lost its state and
   resends a new first message would get the id of a stored one, and lose it. Putting the record before the message in one stream would be safe.
 
+A later profile at 45,000 msg/s on 16 cores found no single cost. The I/O threads had 56% of the servers' CPU time, a third of it in socket reads and flushes. The nodes' threads had 16% and each ran half of
+the time, and the collector had 14%. Encoding a session was 4%. A replicated write then had a p99 of 230 to 380 ms, and a message waits for three in a row, and twice for its session's previous write.
+Each cell is p50 and p99 in ms of one step of 10 or 12 s, while other work loaded the machine's other cores:
+
+| Variant | 30,000 msg/s | 45,000 | 60,000 |
+|---|---|---|---|
+| Budget of 1 GiB, with the profiler at 45,000. Checkpoints take 13% of the node's thread. | 176 and 585 | 717 and 1,333 | |
+| Budget of 3 GiB | 164 and 379 | 507 and 941 | 633 and 1,131 |
+| The same, with three writes of a session in flight | 93 and 235 | 559 and 1,213 | |
+
+Pipelining a session's writes removes the two waits, but adds writes, and so lowers the highest rate. It was not kept. The target needs fewer replicated writes in a row, not cheaper ones.
+
 **The overloaded runs found a wrong answer.** Two of three on 8 cores delivered 55 and 108 messages twice, with no disconnection. The first guesses were
 the suspension of a session's reader and the resends of a sequencer's failover. A trace of each feed showed the cause in the shared readers, which serve
 native filtered subscribers too. A paced replay returned no event in the middle of a journal record, and its reader took that for the record's end. It admitted

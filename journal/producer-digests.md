@@ -42,7 +42,18 @@ cache of marks was a third of the protocol thread's time, since each digest ente
 What remains is the table of marks: its sort at each checkpoint, its merges, and four hash operations for each message.
 A table of digest arrays would remove most of that, but baselines would need a second kind of merge, so it was not built.
 
-On a quiet machine, the result is 1.5 times the time of 0.1.0, and 2.2 times on cold servers ([figures](../docs/benchmarks.md#named-producers)).
+On a quiet machine, the result was 1.5 times the time of 0.1.0, and 2.2 times on cold servers. Blaming the table of marks for that was wrong. A profile showed each node's
+thread busy for only 1.3 to 1.7 s of 3.9 s. The limit was the window: a named producer had at most 4,096 messages in flight, which is 0.8 MB of this load.
+
+| Window, and digests kept for each name | Named, s | Resend, s | Unnamed in the same cluster, s | Cold servers, one run, s |
+|---|---|---|---|---|
+| 4,096 | 2.9 to 3.1 | 2.6 to 3.0 | 2.2 to 2.5 | 4.1 |
+| **8,192** | 2.5 to 2.6 | 2.5 | 2.0 to 2.6 | 5.4 |
+| 16,384 | 2.4 to 2.6 | 2.4 to 2.6 | 2.0 to 2.1 | 4.3 |
+
+Each range is three runs on 16 exclusive cores. Every name that has sent so many messages keeps that many digests on each server, 197 KB instead of 98 KB, so the smaller sufficient window was chosen.
+The servers still use three times the CPU time of an unnamed load, most of it for the table of marks.
+
 The real client of 0.1.0 and the new one alternated on overlapping ranges of one name, five times, and each of 41,000 messages was delivered once.
 
 A run is refused as a whole, but the messages before a conflict may be resends, which must not be reported as refused.
@@ -64,7 +75,7 @@ Making `sequence_gap` final on the same evidence was wrong: a random run refused
 
 A first guess was to drop a digest once its message is stable. That is wrong in an uneven merge: the small side's
 messages are stable while their rivals are still in the large side's backlog. Expiry therefore also needs all servers in one view
-and nothing held. It keeps 4,096 numbers more, and no server accepts an unknown digest that is older than that.
+and nothing held. It keeps 8,192 numbers more, and no server accepts an unknown digest that is older than that.
 
 ## Data of 0.1.0
 

@@ -11,7 +11,7 @@ package io.meridel.wire;
  */
 public final class NamedIds {
   /** A server keeps at least the digests of this many numbers below a name's highest. */
-  public static final int MIN_RETAINED_DIGESTS = 4096;
+  public static final int MIN_RETAINED_DIGESTS = 8192;
 
   /** Bounds a named run, since a batch header lists each of its messages. */
   public static final int MAX_RUN_MESSAGES = 512;
