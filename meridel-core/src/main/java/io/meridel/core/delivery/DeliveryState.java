@@ -13,6 +13,7 @@ import io.meridel.wire.Frontier;
 import io.meridel.wire.Ids;
 import io.meridel.wire.NamedIds;
 import io.meridel.wire.ProducerRun;
+import io.meridel.wire.ProducerRuns;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.List;
@@ -115,6 +116,11 @@ public final class DeliveryState {
       retainedHandler.accept(batch, journalIndex);
     }
     boolean control = !batch.controlRecords().isEmpty();
+    if (!control && batch.duplicateCounts().isEmpty()) {
+      int messageCount = ProducerRuns.copyOf(batch.runs()).getMessageCount();
+      counts.addRun(batch.stream(), batch.firstSequence(), messageCount, 0);
+      return;
+    }
     batch.forEachRun(
         (run, sequence, duplicateCount) -> {
           counts.addRun(

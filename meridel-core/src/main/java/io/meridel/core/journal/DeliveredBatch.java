@@ -62,8 +62,9 @@ public record DeliveredBatch(
   public void forEachRun(RunVisitor visitor) {
     long sequence = firstSequence();
     for (int index = 0; index < runs.size(); index++) {
-      visitor.visit(runs.get(index), sequence, getDuplicateCount(index));
-      sequence += runs.get(index).count();
+      ProducerRun run = runs.get(index);
+      visitor.visit(run, sequence, getDuplicateCount(index));
+      sequence += run.count();
     }
   }
 

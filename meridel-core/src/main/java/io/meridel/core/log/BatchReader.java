@@ -46,7 +46,7 @@ final class BatchReader {
     this.disk = disk;
     this.catalog = catalog;
     maxRecentBytes = config.cacheBytes();
-    maxRecentHeapBytes = config.computeReadCacheBytes() / 2;
+    maxRecentHeapBytes = config.cacheBytes() / 8;
     loaded =
         new LruCache<>(
             config.computeReadCacheBytes(), BatchReader::weigh, batch -> batch.bytes().release());
