@@ -118,3 +118,16 @@ The run added a power loss of 7 hosts, a whole site among them, at second 143. O
 - The steady phase was the worst. The logs had not yet turned over, so each buffered write touched new memory: the log writer took 0.34
   cores, against 0.07 later.
 - The merge no longer stalls, but it leaves capacity unused: the same hosts carried 230,000 msg/s in the overload.
+
+## Direct writes
+
+One run on 6b1ff26 with a later admission change, `directIo=true`, and the phases `steady:40 split:20 steady:60 flap:10 steady:20 rate:20:300000 steady:10 rate:10:5000`.
+It had no violation and no ended subscription, and failed on latency.
+
+| Phase | Median server |
+|---|---|
+| 150,000 msg/s | One view, no refusal, p99 450 to 475 ms (4 s at the worst server). 1.35 to 1.4 cores, against 1.6 to 1.65 with buffered writes. |
+| Merge | 126,000 to 130,000 msg/s for 16 s, then 168,000 to 177,000, at a live p99 of 0.8 to 1.15 s. Unfinished after 60 s. Disk readers took 0.31 cores. |
+| 300,000 offered | 207,000 to 232,000 msg/s |
+
+The tenth percentile of the hosts' limits was 112,000 msg/s.

@@ -68,3 +68,22 @@ link is what is unfit.
 A first version sent no summaries at all before the founding. It shifted the simulator's random sequence, and four scenarios then failed at their
 fixed seeds. That shows weaknesses which the present version does not remove. One was traced: in `absentServerCatchesUpInsideItsOwnSite` the
 keeper of the first chunk no longer had its third copy, probably because the hash gave it more chunks than its 8 MiB could hold.
+
+## The same with those two changes (5bb7ae3)
+
+One run, with no delay between sites and `-XX:TieredStopAtLevel=1 -Xms128m -Xmx1g`. The first server of each machine was sampled.
+
+| Seconds after the start | State | Median host busy | Control KB/s, median and highest |
+|---|---|---|---|
+| 0 to 24 | The JVMs start and open about 85 links each | 96 to 100% | up to 16 and 704 |
+| 28, 32, 42 | Views of 946, 996 and 1,000. All become ready. | 41 to 44% | 9 and 471 |
+| 48 to 82 | Up to 95 sampled servers fall into views of their own, and whole sites leave twice | 99%, then 45% | up to 151 and 1,338 |
+| 90 to 105 | An even split: two views of 500 | 48% | 6 and 102 |
+| 108 | One view | 44% | 7 and 281 |
+| From 120 | Idle | 29% | 4 and 36 |
+
+Fifteen probes between seconds 68 and 90 became stable in 1.1 to 2.7 s.
+
+The second peak follows the founding, when every server publishes its addresses. One token then had 114 entries. We infer that these 1,000
+records, and the first live connections that they open, are the cause; no profile was taken. Not built: publishing the first addresses in roster order over time.
+It could not shorten the 42 s, of which the JVMs and their TLS handshakes take most.
