@@ -37,6 +37,8 @@ final class FetchRequest {
    */
   private @Nullable Session previousSession;
 
+  private long cancelledRequestId;
+  private long cancelledAt;
   private boolean backlog;
   private int windowBytes;
   private int maxWindowBytes;
@@ -177,6 +179,17 @@ final class FetchRequest {
 
   boolean isCurrent(Peer sender, long requestId) {
     return session != null && session.requestId == requestId && hasParent(sender);
+  }
+
+  /** Returns whether {@code requestId} is cancelled, and an idle link would carry no more of it. */
+  boolean isOverdueAfterCancel(Peer sender, long requestId) {
+    if (requestId == 0
+        || isCurrent(sender, requestId)
+        || (previousSession != null && previousSession.requestId == requestId)) {
+      return false;
+    }
+    return requestId != cancelledRequestId
+        || context.getAge(cancelledAt) > sender.getRoundTrip() + ParentSelector.LIVE_LEAD_MICROS + computeLocalDelay();
   }
 
   void onTransfer(Peer sender, ReplicationFrame.Transfer transfer) {
@@ -424,6 +437,8 @@ final class FetchRequest {
           .source
           .peer()
           .send(new ReplicationFrame.Cancel(stream.getId(), previousSession.requestId));
+      cancelledRequestId = previousSession.requestId;
+      cancelledAt = context.getNow();
       previousSession = null;
     }
   }

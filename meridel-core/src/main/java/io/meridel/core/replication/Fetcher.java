@@ -146,6 +146,9 @@ final class Fetcher implements InventorySender.Upstreams {
     BatchHeader header = transfer.batch().header();
     StreamFetch fetch = activate(stream);
     FetchRequest request = fetch.getRequest();
+    if (request.isOverdueAfterCancel(sender, transfer.requestId())) {
+      siteQueues.recordOverdueBatch(sender);
+    }
     request.onTransfer(sender, transfer);
     ReserveGate.Arrival arrival =
         new ReserveGate.Arrival(sender, transfer.batch(), transfer.backlog());

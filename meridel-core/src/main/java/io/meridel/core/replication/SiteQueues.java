@@ -39,6 +39,16 @@ final class SiteQueues {
   }
 
   /**
+   * Notes a batch that has arrived long after its request was cancelled. No window counts such
+   * batches and pings overtake them, so nothing else shows that each request adds to their queue.
+   */
+  void recordOverdueBatch(Peer sender) {
+    if (!sender.isLocal()) {
+      queuedAtBySite.put(sender.getInfo().site(), context.getNow());
+    }
+  }
+
+  /**
    * Returns whether the link over which {@code source} enters this site was full in the last
    * second.
    */
