@@ -25,7 +25,9 @@ import org.jspecify.annotations.Nullable;
  *
  * <p>Runs that add no blocker to a stream are appended at once. The others are assigned in rounds,
  * in ascending order of their blockers, so that one stream takes as many of them as {@link
- * SideStream}'s invariant allows. Only a round opens streams.
+ * SideStream}'s invariant allows. Only a round blocks further streams. Each blocked stream costs every
+ * server a fetch and a row in each report after the heal, so such rounds become rarer as they
+ * accumulate, and each then sorts more runs into one stream.
  *
  * <p>A stream of several producers is used again once it is delivered. Every server keeps state for
  * a stream until that is stable, so flapping links must not add streams while a server is absent.
@@ -33,6 +35,7 @@ import org.jspecify.annotations.Nullable;
 final class SideStreams {
   private static final long ROUND_INTERVAL_MICROS = 200 * MILLISECOND;
   private static final int MAX_NEW_STREAMS_PER_ROUND = 64;
+  private static final int MAX_ROUNDS_BETWEEN_NEW_STREAMS = 10;
   private static final int MAX_REUSED_STREAMS = 64;
 
   /** Extends the partial order of {@link Frontier#covers}. */
@@ -55,6 +58,7 @@ final class SideStreams {
   private final ArrayDeque<Request> newRequests = new ArrayDeque<>();
   private final ArrayDeque<Request> roundRequests = new ArrayDeque<>();
   private long roundAt;
+  private long streamBlockedAt;
 
   /** {@code writerFactory} creates the writer of a side stream with a stripe index. */
   SideStreams(Context context, StreamTable streams, IntFunction<StreamWriter> writerFactory) {
@@ -108,6 +112,7 @@ final class SideStreams {
   private void runRound() {
     List<Assignment> assignments = takeAssignable(roundRequests);
     assignments.sort(Comparator.comparing(Assignment::blockers, BLOCKER_ORDER));
+    boolean canBlockStream = context.getAge(streamBlockedAt) >= computeBlockingIntervalMicros();
     int openedCount = 0;
     for (Assignment assignment : assignments) {
       if (openedCount == MAX_NEW_STREAMS_PER_ROUND) {
@@ -115,12 +120,34 @@ final class SideStreams {
         continue;
       }
       SideStream stream = selectStream(assignment);
+      if (blocksFurtherStream(assignment, stream)) {
+        if (!canBlockStream) {
+          roundRequests.add(assignment.request());
+          continue;
+        }
+        streamBlockedAt = context.getNow();
+      }
       if (stream == null) {
         stream = openStream(assignment.runs());
         openedCount++;
       }
       append(stream, assignment);
     }
+  }
+
+  /** A producer gap needs a stream of its own however long it waits, and so does not count. */
+  private static boolean blocksFurtherStream(Assignment assignment, @Nullable SideStream selected) {
+    return !assignment.runs().producerGap()
+        && !assignment.blockers().isEmpty()
+        && (selected == null || selected.getBlockers().isEmpty());
+  }
+
+  private long computeBlockingIntervalMicros() {
+    return ROUND_INTERVAL_MICROS
+        * multiProducerStreams.stream()
+            .filter(stream -> !stream.getBlockers().isEmpty())
+            .limit(MAX_ROUNDS_BETWEEN_NEW_STREAMS)
+            .count();
   }
 
   /**

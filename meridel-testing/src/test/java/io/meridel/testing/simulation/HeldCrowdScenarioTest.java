@@ -47,6 +47,32 @@ class HeldCrowdScenarioTest {
   }
 
   @Test
+  void producersThatArriveSlowlyOpenFewSideStreams() {
+    Scenario scenario = createScenario(Settings.createUniform(2, 2), 100);
+    Simulation simulation = scenario.simulation;
+    Runnable heal = scenario.isolate(simulation.getSite(1));
+    SimulatedClient tokenSource = simulation.addClient(scenario.getServer("site2-1"));
+    List<SentMessage> causes = Stream.generate(tokenSource::publish).limit(100).toList();
+    waitUntilStored(simulation, causes);
+
+    // In descending order, no run can follow an earlier one in its stream.
+    List<SentMessage> held = new ArrayList<>();
+    for (SentMessage cause : causes.reversed()) {
+      SimulatedClient producer = simulation.addClient(scenario.getServer("site1-1"));
+      producer.observe(cause, cause.getToken());
+      held.add(producer.publish());
+      scenario.runFor(100 * MILLISECOND);
+    }
+    scenario.runFor(3 * SECOND);
+
+    assertThat(held).allMatch(message -> message.isStored() && message.isHeld());
+    assertThat(simulation.getCounters().get("side streams")).isLessThanOrEqualTo(12);
+    assertThat(simulation.getCounters().get("client timeouts")).isZero();
+    heal.run();
+    scenario.finish();
+  }
+
+  @Test
   void producersThatFailOverShareSideStreams() {
     Scenario scenario = createScenario(Settings.createUniform(2, 2), 100);
 
