@@ -98,7 +98,10 @@ public final class JavaCommands {
     options.add("-XX:MaxDirectMemorySize=" + Math.max(512, heapMib) + "m");
     if (cores < 4) {
       // G1's threads and tables cost more than they gain on so few cores.
-      options.addAll(List.of("-XX:+UseSerialGC", "-Xms48m"));
+      options.add("-XX:+UseSerialGC");
+      // This collector grows its heap by full collections. On contended cores those outlast the
+      // lease of a link, and so change the view.
+      options.add("-Xms" + heapMib / 4 + "m");
     } else {
       options.add("-XX:+UseTransparentHugePages");
     }
