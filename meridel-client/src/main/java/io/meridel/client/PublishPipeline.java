@@ -332,11 +332,10 @@ final class PublishPipeline {
       Consumer<PublishOutcome> callback) {
     lock.lock();
     try {
-      if (state.findRefusableHead() != null) {
-        long expiredStartNanos = System.nanoTime() - options.overloadTimeout.toNanos();
-        if (blockedAtNanos - expiredStartNanos < 0) {
-          refuseIfThrottled(expiredStartNanos);
-        }
+      Run<PendingRun> head = state.findRefusableHead();
+      // An app that has blocked behind a message follows backpressure, however long that waits.
+      if (head != null && blockedAtNanos - head.messages().getStartNanos() <= 0) {
+        refuseIfThrottled(System.nanoTime() - options.overloadTimeout.toNanos());
       }
       Refusal refusal =
           bufferedBytes >= options.maxBufferedBytes ? awaitBufferSpace() : state.getRefusal();
