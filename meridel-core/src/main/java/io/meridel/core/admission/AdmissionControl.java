@@ -49,6 +49,12 @@ public final class AdmissionControl {
    */
   private static final int OWN_RELAY_DELAY_COUNT = 2;
 
+  /** Excess load yields before a relay's queue gets it ejected, since each move stalls delivery. */
+  private static final double EXCESS_LAG_WEIGHT = 1.5;
+
+  /** The share of the limit for which the delivery window is sized when nothing is delivered. */
+  private static final double MIN_WINDOW_SHARE = 0.25;
+
   /** A producer is light if the view's heaviest send this many times as much. */
   private static final int LIGHT_PRODUCER_RATIO = 16;
 
@@ -62,6 +68,8 @@ public final class AdmissionControl {
   /** Light producers cannot relieve a congestion, so only the limit's slow term applies to them. */
   private final FairQueue lightQueue = new FairQueue();
 
+  private final DeliveryWindow deliveryWindow =
+      new DeliveryWindow(LAG_PER_DELAY * RateController.TARGET_DELAY_MICROS);
   private final ProducerRates rates = new ProducerRates();
   private final Set<QueuedPublisher> busyPublishers = new LinkedHashSet<>();
   private long windowBytes = Long.MAX_VALUE;
@@ -114,16 +122,15 @@ public final class AdmissionControl {
         sequencingDelayMicros.getAsLong() - fixedDelayMicros - SEAL_DELAY_MICROS;
     boolean acknowledging = canAcknowledge.getAsBoolean();
     context.getLoad().setSequencingLagMicros(acknowledging ? LAG_PER_DELAY * sequencingMicros : 0);
+    long delayMicros = acknowledging ? computeDelayMicros(sequencingMicros, fixedDelayMicros) : 0;
     controller.update(
         new RateController.Sample(
-            acknowledging ? computeDelayMicros(sequencingMicros, fixedDelayMicros) : 0,
-            computePropagationMicros(),
-            computeUsedRate(),
-            Math.max(
-                MIN_INITIAL_BYTES_PER_SECOND,
-                INITIAL_CLUSTER_BYTES_PER_SECOND
-                    / Math.max(1, links.getRoster().getMembers().size()))),
+            delayMicros, computePropagationMicros(), computeUsedRate(), computeInitialRate()),
         elapsedMicros);
+    deliveryWindow.update(
+        context.getNow(),
+        LAG_PER_DELAY * delayMicros,
+        controller.getIntegratedLimit() * MIN_WINDOW_SHARE);
     windowBytes =
         !acknowledging || sequencingMicros < RateController.TARGET_DELAY_MICROS / 3
             ? Long.MAX_VALUE
@@ -142,7 +149,7 @@ public final class AdmissionControl {
 
   public NodeStatus.AdmissionStatus createStatus() {
     return new NodeStatus.AdmissionStatus(
-        (long) rates.getTotalRate(),
+        (long) rates.getAcceptedRate(),
         (long) controller.getLimit(),
         context.getLoad().getMedianLagMicros() / MILLISECOND,
         sequencingDelayMicros.getAsLong() / MILLISECOND,
@@ -173,6 +180,11 @@ public final class AdmissionControl {
   void onAdmitted(QueuedPublisher publisher, int costBytes) {
     rates.addBytes(publisher, costBytes);
     inFlightBytes += costBytes;
+    deliveryWindow.addBytes(costBytes);
+  }
+
+  void onRefused(int costBytes) {
+    rates.addRefusedBytes(costBytes);
   }
 
   void onCompleted(int costBytes) {
@@ -184,7 +196,7 @@ public final class AdmissionControl {
    * meanwhile. It applies only while sequencing is slow, since runs also wait for predecessors.
    */
   private boolean isWindowOpen() {
-    return inFlightBytes < windowBytes;
+    return inFlightBytes < windowBytes && deliveryWindow.isOpen();
   }
 
   private void admitRuns() {
@@ -240,10 +252,28 @@ public final class AdmissionControl {
         : context.getLoad().getPropagationDelayMicros();
   }
 
-  /** A minority of sites can limit excess load, but never the rate that was flowing before it. */
   private long computeBusyLagMicros() {
+    return Math.max(context.getLoad().getBusyLagMicros(), computeExcessLagMicros());
+  }
+
+  /**
+   * A minority of sites, or most subscribers, can limit excess load, but never the rate that was
+   * flowing before it. Nor can subscribers reduce the initial limit: the log absorbs a slow app.
+   */
+  private long computeExcessLagMicros() {
+    if (!rates.hasExcessLoad()) {
+      return 0;
+    }
     LoadSignals load = context.getLoad();
-    return Math.max(load.getBusyLagMicros(), rates.hasExcessLoad() ? load.getSiteLagMicros() : 0);
+    long subscriberLagMicros =
+        controller.getLimit() > computeInitialRate() ? load.getCommonSubscriberLagMicros() : 0;
+    return (long) (EXCESS_LAG_WEIGHT * Math.max(load.getSiteLagMicros(), subscriberLagMicros));
+  }
+
+  private int computeInitialRate() {
+    return Math.max(
+        MIN_INITIAL_BYTES_PER_SECOND,
+        INITIAL_CLUSTER_BYTES_PER_SECOND / Math.max(1, links.getRoster().getMembers().size()));
   }
 
   /** Returns the delay that the deeper relay trees of a large cluster add at any load. */

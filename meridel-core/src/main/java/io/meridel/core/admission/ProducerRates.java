@@ -12,7 +12,9 @@ final class ProducerRates {
   private final Map<FairQueue.Flow, long[]> bytesByProducer = new LinkedHashMap<>();
   private long intervalMicros;
   private long stepBytes;
+  private long refusedStepBytes;
   private double totalRate;
+  private double refusedRate;
   private double producerRate;
   private double waitingShare;
   private double unthrottledRate;
@@ -20,6 +22,16 @@ final class ProducerRates {
   void addBytes(FairQueue.Flow producer, int byteCount) {
     bytesByProducer.computeIfAbsent(producer, _ -> new long[1])[0] += byteCount;
     stepBytes += byteCount;
+  }
+
+  /** Counts admitted bytes that were then refused, for the status only. */
+  void addRefusedBytes(int byteCount) {
+    refusedStepBytes += byteCount;
+  }
+
+  /** Returns the part of {@link #getTotalRate} that was not refused. */
+  double getAcceptedRate() {
+    return Math.max(0, totalRate - refusedRate);
   }
 
   /** Returns the bytes a second of all producers, averaged over most of a feedback delay. */
@@ -53,18 +65,24 @@ final class ProducerRates {
             / (double) (timeConstantMicros + elapsedMicros);
   }
 
+  private static double computeRate(
+      double rate, long byteCount, long elapsedMicros, long feedbackMicros) {
+    return computeAverage(
+        rate,
+        (double) byteCount * SECOND / (double) Math.max(1, elapsedMicros),
+        elapsedMicros,
+        2 * feedbackMicros / 3);
+  }
+
   void advanceTime(long elapsedMicros, long feedbackMicros, boolean hasWaitingProducer) {
-    totalRate =
-        computeAverage(
-            totalRate,
-            (double) stepBytes * SECOND / (double) Math.max(1, elapsedMicros),
-            elapsedMicros,
-            2 * feedbackMicros / 3);
+    totalRate = computeRate(totalRate, stepBytes, elapsedMicros, feedbackMicros);
+    refusedRate = computeRate(refusedRate, refusedStepBytes, elapsedMicros, feedbackMicros);
     waitingShare = computeAverage(waitingShare, hasWaitingProducer ? 1 : 0, elapsedMicros, SECOND);
     if (!hasWaitingProducer && waitingShare < 0.5) {
       unthrottledRate = computeAverage(unthrottledRate, totalRate, elapsedMicros, 3 * SECOND);
     }
     stepBytes = 0;
+    refusedStepBytes = 0;
     intervalMicros += elapsedMicros;
     if (intervalMicros >= SECOND) {
       double sum = 0;

@@ -82,6 +82,9 @@ final class QueuedPublisher implements Publisher, Publisher.Listener, FairQueue.
 
   @Override
   public void onRefused(long firstSequence, RefusalReason reason) {
+    admitted.stream()
+        .filter(run -> run.firstSequence() >= firstSequence)
+        .forEach(run -> control.onRefused(run.costBytes()));
     dropRuns(firstSequence);
     listener.onRefused(firstSequence, reason);
   }

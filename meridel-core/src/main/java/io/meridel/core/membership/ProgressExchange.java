@@ -11,6 +11,7 @@ import io.meridel.core.progress.ProgressAggregator;
 import io.meridel.core.progress.ProgressTable;
 import io.meridel.core.progress.ReportSender;
 import io.meridel.core.runtime.Context;
+import io.meridel.core.runtime.LoadSignals;
 import io.meridel.core.runtime.Timing;
 import io.meridel.core.stream.StreamState;
 import io.meridel.core.stream.StreamTable;
@@ -129,14 +130,7 @@ public final class ProgressExchange {
     }
     if (context.getAge(reportedAt) >= reports.getIntervalMicros()) {
       reportedAt = context.getNow();
-      sendReports(
-          new LoadReport(
-              toCoarseMillis(lagMicros),
-              toCoarseMillis(
-                  links.getState(context.getSelfId()).ejected()
-                      ? 0
-                      : context.getLoad().computeOwnBusyLagMicros(lagMicros)),
-              context.getLoad().getOwnProducerRate()));
+      sendReports(createLoadReport(lagMicros));
     }
     if (context.getAge(refreshedAt) >= Timing.REFRESH_INTERVAL_MICROS) {
       refreshedAt = context.getNow();
@@ -154,6 +148,19 @@ public final class ProgressExchange {
             componentTable, context.getLoad().getPropagationDelayMicros(), context.getNow());
     Peer leader = election.getLeader();
     return leader != null && election.isSingleton() ? reports.getLagMicros(leader) : lagMicros;
+  }
+
+  private LoadReport createLoadReport(long lagMicros) {
+    LoadSignals load = context.getLoad();
+    boolean ejected = links.getState(context.getSelfId()).ejected();
+    long queueLagMicros = ejected ? 0 : load.computeOwnQueueLagMicros(lagMicros);
+    return new LoadReport(
+        toCoarseMillis(lagMicros),
+        toCoarseMillis(ejected ? 0 : Math.max(queueLagMicros, load.getSequencingLagMicros())),
+        0,
+        toCoarseMillis(queueLagMicros),
+        toCoarseMillis(load.getSubscriberLagMicros()),
+        load.getOwnProducerRate());
   }
 
   private void sendReports(LoadReport load) {

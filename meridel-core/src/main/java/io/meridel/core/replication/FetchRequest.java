@@ -189,7 +189,8 @@ final class FetchRequest {
       return false;
     }
     return requestId != cancelledRequestId
-        || context.getAge(cancelledAt) > sender.getRoundTrip() + ParentSelector.LIVE_LEAD_MICROS + computeLocalDelay();
+        || context.getAge(cancelledAt)
+            > sender.getRoundTrip() + ParentSelector.LIVE_LEAD_MICROS + computeLocalDelay();
   }
 
   void onTransfer(Peer sender, ReplicationFrame.Transfer transfer) {

@@ -113,11 +113,13 @@ public final class LoadSignals {
     sequencingLagMicros = micros;
   }
 
-  /** Returns the part of {@code lagMicros} that the queue delay explains, or the sequencing lag. */
-  public long computeOwnBusyLagMicros(long lagMicros) {
-    return Math.max(
-        sequencingLagMicros,
-        Math.min(lagMicros, CYCLES_PER_DELIVERY * getRecentQueueDelayMicros()));
+  public long getSequencingLagMicros() {
+    return sequencingLagMicros;
+  }
+
+  /** Returns the part of {@code lagMicros} that the queue delay explains. */
+  public long computeOwnQueueLagMicros(long lagMicros) {
+    return Math.min(lagMicros, CYCLES_PER_DELIVERY * getRecentQueueDelayMicros());
   }
 
   /**
@@ -128,9 +130,14 @@ public final class LoadSignals {
     return viewLoad.busyLagMillis() * Context.MILLISECOND;
   }
 
-  /** Returns the lag of the minority of sites that busy CPUs or sequencers delay most. */
+  /** Returns the delivery lag of the minority of sites that busy CPUs delay most. */
   public long getSiteLagMicros() {
-    return viewLoad.siteLagMillis() * Context.MILLISECOND;
+    return viewLoad.queueLagMillis() * Context.MILLISECOND;
+  }
+
+  /** Returns the lag of live subscribers that half of the servers of half of the sites reach. */
+  public long getCommonSubscriberLagMicros() {
+    return viewLoad.subscriberLagMillis() * Context.MILLISECOND;
   }
 
   /** Returns the longest time that a member's report takes to reach all other members. */

@@ -25,8 +25,8 @@ import org.jspecify.annotations.Nullable;
  *
  * <p>Runs that add no blocker to a stream are appended at once. The others are assigned in rounds,
  * in ascending order of their blockers, so that one stream takes as many of them as {@link
- * SideStream}'s invariant allows. Only a round blocks further streams. Each blocked stream costs every
- * server a fetch and a row in each report after the heal, so such rounds become rarer as they
+ * SideStream}'s invariant allows. Only a round blocks further streams. Each blocked stream costs
+ * every server a fetch and a row in each report after the heal, so such rounds become rarer as they
  * accumulate, and each then sorts more runs into one stream.
  *
  * <p>A stream of several producers is used again once it is delivered. Every server keeps state for

@@ -44,6 +44,7 @@ public final class SimulatedSubscriber {
   private Consumer<Delivery> listener = delivery -> {};
   private long microsPerMessage;
   private long busyUntilMicros;
+  private long readAheadMicros;
   private int trimCount;
 
   /**
@@ -95,6 +96,11 @@ public final class SimulatedSubscriber {
   /** Limits the speed at which the app consumes, which it applies between batches. */
   public void setMessagesPerSecond(long rate) {
     microsPerMessage = EventQueue.SECOND / rate;
+  }
+
+  /** Lets the app queue {@code micros} of its work, as a client's credit window does. */
+  public void setReadAheadMicros(long micros) {
+    readAheadMicros = micros;
   }
 
   public SubscriberHistory getHistory() {
@@ -204,8 +210,9 @@ public final class SimulatedSubscriber {
     private void pollEvents() {
       polling = true;
       while (subscription != null && !closed && !waiting) {
-        if (busyUntilMicros > environment.getNowMicros()) {
-          resumeAfter(busyUntilMicros - environment.getNowMicros(), () -> waiting = false);
+        long waitMicros = busyUntilMicros - readAheadMicros - environment.getNowMicros();
+        if (waitMicros > 0) {
+          resumeAfter(waitMicros, () -> waiting = false);
           break;
         }
         Subscription.Event event = subscription.poll();

@@ -58,7 +58,7 @@ class AdmissionScenarioTest {
   }
 
   @Test
-  void bulkPublisherCausesNoRefusalOfLightOnesAndNoDelayInItsSite() {
+  void bulkPublisherCausesNoRefusalOrDelayOfLightOnes() {
     List<SimulatedClient> apps = scenario.startTraffic(servers, 15);
     SimulatedClient bulk = addClient(servers.getFirst());
     Runnable stopBulk = bulk.startTraffic(400, 8, PAYLOAD_BYTES);
@@ -69,8 +69,38 @@ class AdmissionScenarioTest {
     assertThat(countStored(bulk)).isGreaterThan(1000);
     scenario.finish();
     assertThat(apps).allMatch(app -> app.getMessages().stream().allMatch(SentMessage::isStored));
-    // The other sites' saturated gateways can exceed the limit; see journal/admission.md.
-    scenario.checkLatency(apps, scenario.getSubscribers(simulation.getSite(1)), interval, 1000);
+    scenario.checkLatency(apps, scenario.getSubscribers(servers), interval, 1000);
+  }
+
+  @Test
+  void excessLoadIsLimitedToWhatMostSubscribersTake() {
+    for (SimulatedSubscriber subscriber : scenario.getSubscribers(servers)) {
+      subscriber.setMessagesPerSecond(1000);
+      subscriber.setReadAheadMicros(SECOND / 10);
+    }
+    List<SimulatedClient> apps = scenario.startTraffic(servers, 15);
+    Runnable stopBulk = addClient(servers.getFirst()).startTraffic(400, 8, PAYLOAD_BYTES);
+
+    Scenario.Interval interval = scenario.runFor(8 * SECOND);
+
+    stopBulk.run();
+    scenario.finish();
+    scenario.checkLatency(apps, scenario.getSubscribers(servers), interval, 1000);
+  }
+
+  @Test
+  void slowSubscribersCauseNoRefusalOfTheLoadThatWasFlowing() {
+    SimulatedClient publisher = addClient(servers.getFirst());
+    Runnable stopTraffic = publisher.startTraffic(100, 6, PAYLOAD_BYTES);
+    scenario.runFor(5 * SECOND);
+
+    scenario.getSubscribers(servers).forEach(subscriber -> subscriber.setMessagesPerSecond(450));
+    scenario.runFor(8 * SECOND);
+
+    stopTraffic.run();
+    scenario.runFor(SECOND / 2);
+    assertThat(publisher.getMessages()).allMatch(SentMessage::isStored);
+    scenario.finish();
   }
 
   private SimulatedClient addClient(SimulatedServer server) {

@@ -9,17 +9,21 @@ import java.util.function.ToIntFunction;
  * @param lagMillis the delivery lag of live traffic; aggregated by the lower median
  * @param busyLagMillis the lag that a busy CPU or sequencer explains, and a narrow link does not. A
  *     site has that of its highest tenth, and a view the one that half of its sites reach.
- * @param siteLagMillis of a site, the busy lag that delays half of it; of a view, the higher of
- *     these two lags that just under half of its sites reach, and at least one
+ * @param siteLagMillis of a site only, the busy lag that delays half of it
+ * @param queueLagMillis the delivery lag that a busy CPU explains. A site has that of its highest
+ *     tenth, and a view the one that just under half of its sites reach, and at least one.
+ * @param subscriberLagMillis the lag of the slowest live subscriber behind its server. A site has
+ *     the one that half of its servers reach, and a view the one that half of its sites reach.
  * @param producerRate kibibytes a second of the heaviest producers; aggregated by the maximum
  */
-public record LoadReport(int lagMillis, int busyLagMillis, int siteLagMillis, int producerRate) {
-  public static final LoadReport IDLE = new LoadReport(0, 0, 0);
-
-  /** Creates the report of one server. */
-  public LoadReport(int lagMillis, int busyLagMillis, int producerRate) {
-    this(lagMillis, busyLagMillis, 0, producerRate);
-  }
+public record LoadReport(
+    int lagMillis,
+    int busyLagMillis,
+    int siteLagMillis,
+    int queueLagMillis,
+    int subscriberLagMillis,
+    int producerRate) {
+  public static final LoadReport IDLE = new LoadReport(0, 0, 0, 0, 0, 0);
 
   public static LoadReport aggregateServers(List<LoadReport> servers) {
     int lagMillis = selectMedianLag(servers);
@@ -29,7 +33,11 @@ public record LoadReport(int lagMillis, int busyLagMillis, int siteLagMillis, in
     return new LoadReport(
         lagMillis,
         selectHighest(servers, LoadReport::busyLagMillis, 1 + servers.size() / 10),
-        Math.max(gatewayLagMillis, selectCommonBusyLag(servers)),
+        Math.max(gatewayLagMillis, selectCommon(servers, LoadReport::busyLagMillis)),
+        Math.max(
+            gatewayLagMillis,
+            selectHighest(servers, LoadReport::queueLagMillis, 1 + servers.size() / 10)),
+        selectCommon(servers, LoadReport::subscriberLagMillis),
         selectHighest(servers, LoadReport::producerRate, 1));
   }
 
@@ -37,11 +45,10 @@ public record LoadReport(int lagMillis, int busyLagMillis, int siteLagMillis, in
   public static LoadReport aggregateSites(List<LoadReport> sites, LoadReport ownSite) {
     return new LoadReport(
         selectMedianLag(sites),
-        Math.max(selectCommonBusyLag(sites), ownSite.siteLagMillis),
-        selectHighest(
-            sites,
-            site -> Math.max(site.siteLagMillis, site.busyLagMillis),
-            Math.max(1, sites.size() / 2 - 1)),
+        Math.max(selectCommon(sites, LoadReport::busyLagMillis), ownSite.siteLagMillis),
+        0,
+        selectHighest(sites, LoadReport::queueLagMillis, Math.max(1, sites.size() / 2 - 1)),
+        selectHighest(sites, LoadReport::subscriberLagMillis, Math.max(1, (sites.size() + 1) / 2)),
         selectHighest(sites, LoadReport::producerRate, 1));
   }
 
@@ -49,9 +56,9 @@ public record LoadReport(int lagMillis, int busyLagMillis, int siteLagMillis, in
     return selectHighest(reports, LoadReport::lagMillis, reports.size() / 2 + 1);
   }
 
-  /** Returns the busy lag that half of {@code reports} reach, and at least two. */
-  private static int selectCommonBusyLag(List<LoadReport> reports) {
-    return selectHighest(reports, LoadReport::busyLagMillis, Math.max(2, (reports.size() + 1) / 2));
+  /** Returns the value that half of {@code reports} reach, and at least two. */
+  private static int selectCommon(List<LoadReport> reports, ToIntFunction<LoadReport> value) {
+    return selectHighest(reports, value, Math.max(2, (reports.size() + 1) / 2));
   }
 
   /** Returns the value at {@code rank}, where 1 is the highest, or 0 if there are fewer. */
