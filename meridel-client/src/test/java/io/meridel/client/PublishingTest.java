@@ -21,6 +21,7 @@ import java.util.HashMap;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.AutoClose;
@@ -96,6 +97,45 @@ class PublishingTest {
       assertRefused(queued, "overloaded");
       server.sendStored(resent);
       assertThat(sent.get()).isInstanceOf(PublishOutcome.Stored.class);
+    }
+  }
+
+  @Test
+  void refusesNoMessageBehindWhichTheAppHasBlocked() throws Exception {
+    Duration overloadTimeout = Duration.ofSeconds(1);
+    try (MeridelClient client =
+        MeridelClient.connect(
+            new ClientOptions(server.getAddress())
+                .setOverloadTimeout(overloadTimeout)
+                .setMaxBufferedBytes(2 << 20))) {
+      client.publish(OutgoingMessage.of("sent", new byte[200_000]), outcome -> {});
+      ClientFrame.Publish run = server.takeFrame(ClientFrame.Publish.class);
+      server.sendFrame(new ServerFrame.PublishWaiting(1));
+      server.sendFrame(new ServerFrame.Refused(run.session(), 1, RefusalReason.OVERLOADED));
+      ClientFrame.Publish resent = server.takeFrame(ClientFrame.Publish.class);
+      AtomicBoolean publishing = new AtomicBoolean(true);
+      Thread app =
+          new Thread(
+              () -> {
+                while (publishing.get()) {
+                  client.publish(OutgoingMessage.of("queued", new byte[8000]), outcome -> {});
+                }
+              });
+      app.start();
+      while (app.getState() != Thread.State.TIMED_WAITING) {
+        Thread.sleep(1);
+      }
+      publishing.set(false);
+      server.sendStored(resent);
+      app.join();
+
+      for (int count = 0; count < 60; count++) {
+        server.sendFrame(new ServerFrame.PublishWaiting(1));
+        Thread.sleep(overloadTimeout.toMillis() / 50);
+      }
+
+      assertThat(client.publish("later", PAYLOAD)).isNotDone();
+      client.close(Duration.ZERO);
     }
   }
 
