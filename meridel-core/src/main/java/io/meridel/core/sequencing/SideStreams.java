@@ -113,6 +113,7 @@ final class SideStreams {
     List<Assignment> assignments = takeAssignable(roundRequests);
     assignments.sort(Comparator.comparing(Assignment::blockers, BLOCKER_ORDER));
     boolean canBlockStream = context.getAge(streamBlockedAt) >= computeBlockingIntervalMicros();
+    boolean hasBlockedStream = false;
     int openedCount = 0;
     for (Assignment assignment : assignments) {
       if (openedCount == MAX_NEW_STREAMS_PER_ROUND) {
@@ -125,13 +126,17 @@ final class SideStreams {
           roundRequests.add(assignment.request());
           continue;
         }
-        streamBlockedAt = context.getNow();
+        hasBlockedStream = true;
       }
       if (stream == null) {
         stream = openStream(assignment.runs());
         openedCount++;
       }
       append(stream, assignment);
+    }
+    // The next round continues one that has reached its limit.
+    if (hasBlockedStream && openedCount < MAX_NEW_STREAMS_PER_ROUND) {
+      streamBlockedAt = context.getNow();
     }
   }
 
