@@ -8,6 +8,7 @@ import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;
+import java.util.Locale;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Supplier;
@@ -94,12 +95,30 @@ class InstallationTest {
   private static void assertLinksResolve(Path installation) throws IOException {
     try (Stream<Path> files = Files.walk(installation)) {
       for (Path page : files.filter(file -> file.toString().endsWith(".md")).toList()) {
-        Matcher link = Pattern.compile("]\\(([^):#]+)[)#]").matcher(Files.readString(page));
+        Matcher link =
+            Pattern.compile("]\\(([^):#]*)(?:#([^)]*))?\\)").matcher(Files.readString(page));
         while (link.find()) {
-          assertThat(page.resolveSibling(link.group(1))).as("link in " + page).exists();
+          Path target = link.group(1).isEmpty() ? page : page.resolveSibling(link.group(1));
+          assertThat(target).as("link in " + page).exists();
+          if (link.group(2) != null) {
+            assertThat(listAnchors(target)).as("link in " + page).contains(link.group(2));
+          }
         }
       }
     }
+  }
+
+  private static List<String> listAnchors(Path page) throws IOException {
+    return Files.readAllLines(page).stream()
+        .filter(line -> line.startsWith("#"))
+        .map(
+            heading ->
+                heading
+                    .toLowerCase(Locale.ROOT)
+                    .replaceAll("[^\\w -]", "")
+                    .strip()
+                    .replace(' ', '-'))
+        .toList();
   }
 
   private void runDemoThroughSymlink(Path installation) throws IOException {
