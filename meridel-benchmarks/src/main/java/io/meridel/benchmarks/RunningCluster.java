@@ -32,9 +32,7 @@ public final class RunningCluster implements AutoCloseable {
   }
 
   public List<LoadPlan.Server> listServers() {
-    return cluster.listServers().stream()
-        .map(server -> new LoadPlan.Server(server.id(), server.site(), server.client()))
-        .toList();
+    return MeridelDriver.describeServers(cluster);
   }
 
   public MeridelDriver createDriver(LoadPlan plan) {

@@ -8,6 +8,7 @@ import io.meridel.client.MeridelException;
 import io.meridel.client.Message;
 import io.meridel.client.SubscriptionOptions;
 import io.meridel.core.Publisher;
+import io.meridel.devcluster.LocalCluster;
 import io.meridel.loadgen.load.Driver;
 import io.meridel.loadgen.load.LoadPlan;
 import io.meridel.loadgen.load.ServerCounters;
@@ -61,6 +62,12 @@ public final class MeridelDriver implements Driver, AutoCloseable {
     this.servers = servers;
     this.optionsFactory = optionsFactory;
     this.mode = mode;
+  }
+
+  public static List<LoadPlan.Server> describeServers(LocalCluster cluster) {
+    return cluster.listServers().stream()
+        .map(server -> new LoadPlan.Server(server.id(), server.site(), server.client()))
+        .toList();
   }
 
   /** Asks each of {@code addresses} for its name and site. */

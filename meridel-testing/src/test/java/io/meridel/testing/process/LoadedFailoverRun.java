@@ -62,10 +62,7 @@ class LoadedFailoverRun {
                 .withLink(LinkSettings.UNIMPAIRED.withRtt(Duration.ofMillis(80)))
                 .withSettings(
                     Map.of("logBudget", System.getProperty("meridel.log-budget", "4GiB"))));
-    servers =
-        cluster.listServers().stream()
-            .map(server -> new LoadPlan.Server(server.id(), server.site(), server.client()))
-            .toList();
+    servers = MeridelDriver.describeServers(cluster);
     try (MeridelDriver driver =
         new MeridelDriver(servers, ClientOptions::new, MeridelDriver.Mode.FAULT_TOLERANT)) {
       double rate =

@@ -72,10 +72,7 @@ class OverloadRun {
                         ? List.of("-XX:TieredStopAtLevel=1")
                         : List.of()));
     CoreAssignment.separateServers(cluster, SERVER_CORE_COUNT);
-    servers =
-        cluster.listServers().stream()
-            .map(server -> new LoadPlan.Server(server.id(), server.site(), server.client()))
-            .toList();
+    servers = MeridelDriver.describeServers(cluster);
     try (MeridelDriver driver =
         new MeridelDriver(servers, ClientOptions::new, MeridelDriver.Mode.MANY_FAULT_TOLERANT)) {
       // Lets the JIT compile the data path, without which the search would end too low.
