@@ -51,6 +51,11 @@ open loops, four outcome handlers and five ways to fill a payload between them. 
 The benchmark of clients shares only the loop. It measures payloads of 16 bytes, and the shared header needs about 30. The bulk load
 gained a checksum, where it had compared no content. Rates, sizes and limits are as before.
 
+`bin/benchmark --system generator --servers 3 --size 2KiB` gives the generator's own limit, here from overloads of 2 s. Alternating on 8
+exclusive cores of a busy machine, six of each gave 1.28 to 1.64 million msg/s before (mean 1.49) and 1.04 to 1.82 million after (mean 1.30).
+With both at once on shared cores, the new one was ahead in 10 of 12. So a loss of about a tenth is neither shown nor excluded. At
+50,000 msg/s the slip's p99 was 0.34 to 1.03 ms before, and 0.30 to 0.34 ms after.
+
 ## Wrong guesses
 
 - One 2 s overload seemed enough to estimate capacity. It mostly measured the JIT compiler: Kafka delivered
