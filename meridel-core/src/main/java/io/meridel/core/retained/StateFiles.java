@@ -25,7 +25,10 @@ final class StateFiles {
   /** Bounds the size of a checkpoint, and the batches that a restart applies again. */
   private static final int MAX_UNSAVED_DELIVERIES = 4096;
 
-  /** The files beyond those that a full save needs. */
+  /** Bounds the time for which reads wait after a restart, at about 14 microseconds a subject. */
+private static final int MAX_UNSAVED_SUBJECTS = 65_536;
+
+/** The files beyond those that a full save needs. */
   private static final int MAX_SURPLUS_FILES = 64;
 
   /** {@code damaged} is whether any file was unreadable and is left out. */
@@ -73,12 +76,12 @@ final class StateFiles {
   }
 
   /** Unsaved deliveries pin the log, so they may last for about one segment. */
-  boolean isSaveDue() {
+  boolean isSaveDue(int changedSubjectCount) {
     if (batches.unsaved.isEmpty()) {
       savedPosition = log.getAppendedPosition();
       return false;
     }
-    return batches.unsaved.size() > MAX_UNSAVED_DELIVERIES
+    return batches.unsaved.size() > MAX_UNSAVED_DELIVERIES || changedSubjectCount > MAX_UNSAVED_SUBJECTS
         || log.getAppendedPosition() - savedPosition > log.getNominalSegmentBytes()
         || isBlockingFloor();
   }
