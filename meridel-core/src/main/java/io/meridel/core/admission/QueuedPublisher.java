@@ -18,18 +18,28 @@ final class QueuedPublisher implements Publisher, Publisher.Listener, FairQueue.
 
   private static final int MESSAGE_COST_BYTES = 32;
 
+  private static final Publisher.Listener CLOSED_LISTENER =
+      new Publisher.Listener() {
+        @Override
+        public void onStored(Stored stored) {}
+
+        @Override
+        public void onRefused(long firstSequence, RefusalReason reason) {}
+      };
+
   private record Run(
       long firstSequence, int costBytes, long queuedAt, SharedBuffer block, Runnable submission) {}
 
   private final AdmissionControl control;
   private final Context context;
-  private final Publisher.Listener listener;
+
   private final Publisher target;
   private final ArrayDeque<Run> queued = new ArrayDeque<>();
 
   /** The admitted runs that have no outcome. Their blocks are released. */
   private final ArrayDeque<Run> admitted = new ArrayDeque<>();
 
+  private Publisher.Listener listener;
   private long admittedBytes;
   private long progressAt;
   private boolean ended;
@@ -65,6 +75,8 @@ final class QueuedPublisher implements Publisher, Publisher.Listener, FairQueue.
   public void close() {
     dropRuns(0);
     target.close();
+    // ProducerRates keeps this object for its window, and the listener refers to a connection.
+    listener = CLOSED_LISTENER;
   }
 
   @Override

@@ -304,7 +304,9 @@ public final class RetainedStore implements RetainedSource {
   }
 
   private void requestSaveIfDue() {
-    if (saveRequested || files.isSaving() || (baseSaved && !files.isSaveDue(changedSubjects.size()))) {
+    if (saveRequested
+        || files.isSaving()
+        || (baseSaved && !files.isSaveDue(changedSubjects.size()))) {
       return;
     }
     saveRequested = true;

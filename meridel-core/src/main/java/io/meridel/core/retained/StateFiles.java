@@ -26,9 +26,9 @@ final class StateFiles {
   private static final int MAX_UNSAVED_DELIVERIES = 4096;
 
   /** Bounds the time for which reads wait after a restart, at about 14 microseconds a subject. */
-private static final int MAX_UNSAVED_SUBJECTS = 65_536;
+  private static final int MAX_UNSAVED_SUBJECTS = 65_536;
 
-/** The files beyond those that a full save needs. */
+  /** The files beyond those that a full save needs. */
   private static final int MAX_SURPLUS_FILES = 64;
 
   /** {@code damaged} is whether any file was unreadable and is left out. */
@@ -81,7 +81,8 @@ private static final int MAX_UNSAVED_SUBJECTS = 65_536;
       savedPosition = log.getAppendedPosition();
       return false;
     }
-    return batches.unsaved.size() > MAX_UNSAVED_DELIVERIES || changedSubjectCount > MAX_UNSAVED_SUBJECTS
+    return batches.unsaved.size() > MAX_UNSAVED_DELIVERIES
+        || changedSubjectCount > MAX_UNSAVED_SUBJECTS
         || log.getAppendedPosition() - savedPosition > log.getNominalSegmentBytes()
         || isBlockingFloor();
   }

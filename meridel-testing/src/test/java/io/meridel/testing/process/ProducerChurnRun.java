@@ -5,10 +5,12 @@ import static org.assertj.core.api.Assertions.assertThat;
 import io.meridel.devcluster.ClusterSpec;
 import io.meridel.devcluster.LocalCluster;
 import io.meridel.server.config.Address;
+import io.meridel.wire.Frontier;
 import io.meridel.wire.ProducerId;
 import io.meridel.wire.client.ClientFrame;
 import io.meridel.wire.client.ClientProtocol;
 import io.meridel.wire.client.ServerFrame;
+import io.meridel.wire.message.MessageBlockBuilder;
 import java.io.IOException;
 import java.net.Socket;
 import java.nio.file.Files;
@@ -28,6 +30,8 @@ import org.junit.jupiter.api.extension.RegisterExtension;
 /** A long run of {@code bin/fault-runs producers}: a million producers each send once and leave. */
 class ProducerChurnRun {
   private static final int PRODUCER_COUNT = 1_000_000;
+  private static final int MESSAGE_COUNT = PRODUCER_COUNT / 5 * 9;
+  private static final long MAX_GROWTH_BYTES = 12 << 20;
   private static final int CONNECTION_COUNT = 512;
   private static final String SERVER = "site1-1";
 
@@ -38,10 +42,13 @@ class ProducerChurnRun {
     LocalCluster cluster =
         harness.start(ClusterSpec.create(1, 3).withSettings(Map.of("logBudget", "256MiB")));
     Address address = Address.parse(cluster.describeServer(SERVER).client());
-    publishOnceEach(address, 0, PRODUCER_COUNT / 5);
+    // The log's caches fill with messages, whatever the number of their producers.
+    for (int sequence = 1; sequence <= 5; sequence++) {
+      publishOnceEach(address, 0, PRODUCER_COUNT / 5, sequence);
+    }
     long earlyHeapBytes = RestartRun.measureLiveHeap(cluster, SERVER);
     long startNanos = System.nanoTime();
-    publishOnceEach(address, PRODUCER_COUNT / 5, PRODUCER_COUNT);
+    publishOnceEach(address, PRODUCER_COUNT / 5, PRODUCER_COUNT, 1);
     double seconds = (System.nanoTime() - startNanos) / 1e9;
     long lateHeapBytes = RestartRun.measureLiveHeap(cluster, SERVER);
     System.out.printf(
@@ -58,16 +65,18 @@ class ProducerChurnRun {
     Files.move(directory, directory.resolveSibling("replaced"));
     startNanos = System.nanoTime();
     cluster.startServers("site1-3");
-    RetentionTest.waitUntilStable(cluster, PRODUCER_COUNT + load.getStoredCount());
+    RetentionTest.waitUntilStable(cluster, MESSAGE_COUNT + load.getStoredCount());
     System.out.printf(
         "a wiped server caught up in %.1f s%n", (System.nanoTime() - startNanos) / 1e9);
-    publishOnceEach(Address.parse(cluster.describeServer("site1-3").client()), 0, CONNECTION_COUNT);
+    publishOnceEach(
+        Address.parse(cluster.describeServer("site1-3").client()), 0, CONNECTION_COUNT, 1);
     load.publishBytes(1);
-    RetentionTest.waitUntilStable(cluster, PRODUCER_COUNT + load.getStoredCount());
-    assertThat(lateHeapBytes).isLessThan(earlyHeapBytes * 3 / 2);
+    RetentionTest.waitUntilStable(cluster, MESSAGE_COUNT + load.getStoredCount());
+    assertThat(lateHeapBytes).isLessThan(earlyHeapBytes + MAX_GROWTH_BYTES);
   }
 
-  private static void publishOnceEach(Address address, long firstIndex, long endIndex)
+  private static void publishOnceEach(
+      Address address, long firstIndex, long endIndex, long sequence)
       throws InterruptedException, ExecutionException {
     AtomicLong nextIndex = new AtomicLong(firstIndex);
     Callable<Void> worker =
@@ -75,7 +84,7 @@ class ProducerChurnRun {
           for (long index = nextIndex.getAndIncrement();
               index < endIndex;
               index = nextIndex.getAndIncrement()) {
-            publishOnce(address, ProducerId.hashName("producer " + index));
+            publishOnce(address, ProducerId.hashName("producer " + index), sequence);
           }
           return null;
         };
@@ -87,14 +96,18 @@ class ProducerChurnRun {
     }
   }
 
-  private static void publishOnce(Address address, ProducerId producer) throws IOException {
+  private static void publishOnce(Address address, ProducerId producer, long sequence)
+      throws IOException {
     try (Socket socket = BadInputTest.connect(address)) {
       // A reset leaves no port in TIME_WAIT, of which there are far fewer than producers.
       socket.setSoLinger(true, 0);
       socket.setTcpNoDelay(true);
       BadInputTest.send(socket, new ClientFrame.Hello(ClientProtocol.VERSION, 0, producer, "", ""));
       assertThat(BadInputTest.receive(socket)).isInstanceOf(ServerFrame.Welcome.class);
-      BadInputTest.send(socket, BadInputTest.createPublish(1, 1, 16));
+      MessageBlockBuilder builder = new MessageBlockBuilder();
+      builder.add("track/1", List.of(), new byte[16]);
+      BadInputTest.send(
+          socket, new ClientFrame.Publish(1, sequence, 1, Frontier.EMPTY, builder.build()));
       long deadlineNanos = System.nanoTime() + ProcessCluster.TIMEOUT.toNanos();
       ServerFrame reply = BadInputTest.receive(socket);
       while (reply instanceof ServerFrame.PublishWaiting && System.nanoTime() < deadlineNanos) {
