@@ -30,15 +30,19 @@ final class ReorderBuffer {
    * consumer}. Returns false if that has not arrived.
    */
   boolean pollNext(long nextSequence, Consumer<ReserveGate.Arrival> consumer) {
-    while (!arrivals.isEmpty() && arrivals.firstKey() < nextSequence) {
-      release(arrivals.pollFirstEntry().getValue());
-    }
+    dropBefore(nextSequence);
     ReserveGate.Arrival next = arrivals.remove(nextSequence);
     if (next != null) {
       consumer.accept(next);
       release(next);
     }
     return next != null;
+  }
+
+  void dropBefore(long sequence) {
+    while (!arrivals.isEmpty() && arrivals.firstKey() < sequence) {
+      release(arrivals.pollFirstEntry().getValue());
+    }
   }
 
   /** Requires that the buffer is not empty. */

@@ -222,6 +222,8 @@ final class StreamFetch {
 
   /** Chooses the parent, and searches if no neighbour is known to have the next batch. */
   void updateRoute() {
+    // An adopted baseline moves the received prefix with no arrival.
+    request.getReorderBuffer().dropBefore(stream.getReceived() + 1);
     if (resumeCondition != null && !resumeCondition.getAsBoolean()) {
       route = Route.NONE;
       return;
