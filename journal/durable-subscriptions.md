@@ -73,6 +73,7 @@ that each wait for a disk thread twice. A simulation with 500 batches a second a
 | **256** | 1.4, steady |
 | 1,024 | 1.4, with longer cycles of the node |
 
+The same audit seed then passed `QUIET`, with at most 34 MB pinned against 89 MB before, on shared cores whose load differed.
 A burst can still outrun the scan. Sends then wait, and are not refused. Omitting the name from `pinnedBy` while the scan advances was rejected, since it would only hide the lag.
 
 ## A cursor that is ahead

@@ -172,3 +172,7 @@ native filtered subscribers too. A paced replay returned no event in the middle 
 the feeds that waited behind the record, and then sent them its remaining batches. The pacer now stops only between records.
 `--apps 2000 --qos 2 --rate 18000 --set cores=1` showed it in two of three runs on a very busy machine, and in none of three on a quieter one.
 With the fix, the 8-core command had no duplicate in eight runs, at a p99 of 5 to 23 s.
+Three audits on saturated cores had none either. Two of nine earlier ones had, but their records are gone, so the same cause is likely and not proven.
+
+Two of those three audits had refusals that `MQTT_RESUME` does not allow. In one, four came while the view lacked a site. In the other, one CONNECT of 920 got `catching_up` at the session's own server
+while another site flapped. We suspect the barrier for the owner's site, which also waits for streams of an unknown site and is not retried. 720 simulated resumptions under flapping did not reproduce it.
