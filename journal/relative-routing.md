@@ -137,3 +137,17 @@ The measurement starts 2 s after the cold start, while links to alternates are s
 
 With 2 s of jitter, its links in the site were up too briefly to answer a probe, and it fetched from the other site in 149 of 150 samples. Returning to any site peer that is known to be ahead changed nothing.
 A server that is in sync with none of its site now returns without a probe, at most once a second: 1 of 150. Seeds 3 and 4 of `degradedServerLosesItsRolesAndSlowsNobody` still fail, on 1 to 4 samples; that was not traced.
+
+## The 4 s intervals were a lost notice
+
+Two of three flapping runs on an idle 32-core machine still had an interval near 4 s, and the value hardly varied: 3,964, 4,030, 4,063 ms. That points to a timer, not to
+pacing, as we had inferred above. Four simulations with the same cuts stayed under 600 ms. Debug logs of real servers showed this chain inside one site:
+
+1. After a heal, the parent's offer of a stream that had been silent for 5 s overtook the batch. The retry timeout ran from the last append, so it had already expired.
+2. No batch had come on that lane lately, so the child replaced all connections to a healthy parent.
+3. The transport reports no loss to a server that disconnects. The child therefore repeated only that one request.
+4. The parent ended all its sessions, and its notices probably went into the old control connection.
+5. The child learned of each ended session with its next credit. For a stream with no new batch, that is the keepalive after 4 s.
+
+A server that replaces the connections of a live link now handles that as any lost connection, and a parent must have been ahead for half of the timeout.
+Counting the whole timeout from the offer delayed the repair of a dropped last batch by up to 1 s, since offers follow a timer.

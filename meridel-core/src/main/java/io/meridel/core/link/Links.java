@@ -46,6 +46,7 @@ public final class Links {
   private final Map<String, Peer> peersByName = new HashMap<>();
   private final Map<String, Alternate> alternates = new HashMap<>();
   private final Map<String, Peer> siteLinks = new TreeMap<>();
+  private final List<Peer> reconnectedPeers = new ArrayList<>();
   private List<Peer> livePeers = List.of();
   private List<Peer> liveSitePeers = List.of();
   private List<Long> servingSiteMembers = List.of();
@@ -199,6 +200,13 @@ public final class Links {
     return liveSitePeers;
   }
 
+  /** Returns the live peers whose connections this server has replaced since the previous call. */
+  public List<Peer> pollReconnectedPeers() {
+    List<Peer> reconnected = List.copyOf(reconnectedPeers);
+    reconnectedPeers.clear();
+    return reconnected;
+  }
+
   /** Returns one live link to each other site that has one. */
   public Collection<Peer> getSiteLinks() {
     return siteLinks.values();
@@ -284,7 +292,7 @@ public final class Links {
   private Peer getOrCreate(ServerInfo info) {
     Peer peer = peersByName.get(info.name());
     if (peer == null) {
-      peer = new Peer(context, network, info);
+      peer = new Peer(context, network, info, reconnectedPeers::add);
       peersByName.put(info.name(), peer);
       peers.put(peer.getId(), peer);
     }

@@ -10,6 +10,7 @@ import io.meridel.wire.peer.Lane;
 import io.meridel.wire.peer.LinkFrame;
 import io.meridel.wire.peer.PeerFrame;
 import io.meridel.wire.peer.ServerState;
+import java.util.function.Consumer;
 
 /** The link to one other server, with its failure detector. */
 public final class Peer {
@@ -22,6 +23,7 @@ public final class Peer {
   private final Context context;
   private final Network network;
   private final ServerInfo info;
+  private final Consumer<Peer> reconnectListener;
   private final long id;
   private final boolean local;
   private long incarnation;
@@ -53,7 +55,9 @@ public final class Peer {
   private final DelayEstimator roundTrip = new DelayEstimator();
   private DelayEstimator outboundDelay = new DelayEstimator();
 
-  Peer(Context context, Network network, ServerInfo info) {
+  /** {@code reconnectListener} gets this peer when a live link's connections are replaced. */
+  Peer(Context context, Network network, ServerInfo info, Consumer<Peer> reconnectListener) {
+    this.reconnectListener = reconnectListener;
     this.context = context;
     this.network = network;
     this.info = info;
@@ -198,6 +202,9 @@ public final class Peer {
     network.disconnect(info, getRoundTrip());
     // The transport repeats its own attempts, and another call would end a handshake in progress.
     reconnectAt = context.getNow() + RECONNECT_INTERVAL_MICROS;
+    if (live) {
+      reconnectListener.accept(this);
+    }
   }
 
   /** A running peer sees the loss too and pings at once, if necessary over a new connection. */

@@ -111,6 +111,7 @@ public final class ProtocolNode implements Node {
   private void tick() {
     parts.syncQueue.tick();
     parts.links.tick(describeState());
+    parts.links.pollReconnectedPeers().forEach(peer -> onConnectionLost(peer.getInfo()));
     parts.control.tick();
     parts.readiness.tick();
     parts.subscriptions.paceReplays(

@@ -60,6 +60,13 @@ final class FetchRequest {
     boolean parentSlow;
     long forwardedRoundTrip;
     long offered;
+
+    /**
+     * Since when the parent is known to be ahead. An offer can overtake its batch, or follow it by
+     * a timer.
+     */
+    long aheadSince;
+
     long creditedDurable;
     long creditedWaiting;
     long startBytes;
@@ -196,7 +203,7 @@ final class FetchRequest {
   void onTransfer(Peer sender, ReplicationFrame.Transfer transfer) {
     if (session != null && isCurrent(sender, transfer.requestId())) {
       long lastSequence = transfer.batch().header().computeLastSequence();
-      session.offered = Math.max(session.offered, lastSequence);
+      setOffered(session, Math.max(session.offered, lastSequence));
       if (transfer.backlog()) {
         session.pacedSequence = Math.max(session.pacedSequence, lastSequence);
       }
@@ -223,7 +230,7 @@ final class FetchRequest {
     if (current.parentRoute == null && current.source.isForwarded()) {
       current.forwardedRoundTrip = context.getAge(current.startedAt);
     }
-    current.offered = offer.received();
+    setOffered(current, offer.received());
     current.parentRoute = offer.route();
     current.parentSlow = offer.slow();
   }
@@ -311,6 +318,7 @@ final class FetchRequest {
     long timeout =
         (backlog ? 2L : 1L) * (queued ? 3 : 1) * (RETRY_TIMEOUT_MICROS << Math.min(retryCount, 3));
     if (Math.min(getOpenDuration(), getIdleDuration()) > timeout + computeLocalDelay()
+        && context.getAge(session.aheadSince) > timeout / 2
         && !(queued && session.creditedLeadMillis > TransferLeadEstimator.LONG_LEAD_MILLIS)) {
       retryCount++;
       if (silent && session.parentRoute != null) {
@@ -442,6 +450,13 @@ final class FetchRequest {
       cancelledAt = context.getNow();
       previousSession = null;
     }
+  }
+
+  private void setOffered(Session current, long sequence) {
+    if (!isParentAhead()) {
+      current.aheadSince = context.getNow();
+    }
+    current.offered = sequence;
   }
 
   private void setWindow(int newWindowBytes) {

@@ -92,6 +92,7 @@ final class Transport implements Network {
         .trace()
         .record(Trace.Level.FRAMES, getServer().getName(), () -> "disconnects " + peer.name());
     SimulatedServer server = Objects.requireNonNull(serversByName.get(peer.name()), peer.name());
+    environment.counters().increment("disconnections");
     epochs.merge(server, 1L, Long::sum);
     copyConnections(server).forEach(connection -> connection.close(this, true));
   }

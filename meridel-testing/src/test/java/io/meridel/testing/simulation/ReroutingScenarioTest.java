@@ -5,6 +5,7 @@ import static io.meridel.testing.simulation.EventQueue.SECOND;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.meridel.checker.LatencyHistory;
+import io.meridel.core.node.ProtocolNode;
 import io.meridel.testing.FlappingSchedule;
 import io.meridel.wire.Frontier;
 import io.meridel.wire.peer.PeerFrame;
@@ -254,6 +255,78 @@ class ReroutingScenarioTest {
     assertThat(scenario.getSubscribers(simulation.getSite(2)))
         .noneMatch(subscriber -> scenario.hasReceived(subscriber, message));
     scenario.waitForDelivery(message, simulation.getServers(), 2 * SECOND);
+    scenario.finish();
+  }
+
+  /** The parent's notices that its sessions have ended are lost with the old connections. */
+  @Test
+  void replacingConnectionsRepeatsAllRequestsToTheParent() {
+    Scenario scenario = createScenario(1, 16 << 20);
+    List<SimulatedServer> servers = scenario.simulation.getServers();
+    SimulatedClient client = scenario.simulation.addClient(servers.getFirst());
+    Set<Long> requestIds = new HashSet<>();
+    scenario.network.setArrivalObserver(
+        (_, frame) -> {
+          if (frame instanceof ReplicationFrame.Fetch fetch) {
+            requestIds.add(fetch.requestId());
+          }
+        });
+    scenario.waitForDelivery(client.publish(), servers, SECOND);
+    scenario.runFor(SECOND);
+    Set<Long> oldRequestIds = Set.copyOf(requestIds);
+    int parentIndex = servers.getFirst().getStatus().roles().contains("sequencer") ? 0 : 1;
+    long parentId = servers.get(parentIndex).getInfo().computeId();
+    Runnable resume =
+        scenario.network.dropFrames(
+            (_, frame) ->
+                frame instanceof ReplicationFrame.SessionEnded ended
+                    && oldRequestIds.contains(ended.requestId()));
+    ((ProtocolNode) servers.get(1 - parentIndex).getNode())
+        .getParts()
+        .links
+        .find(parentId)
+        .reconnect();
+    scenario.runFor(200 * MILLISECOND);
+
+    assertThat(requestIds).hasSizeGreaterThan(oldRequestIds.size());
+    scenario.waitForDelivery(client.publish(), servers, 100 * MILLISECOND);
+    resume.run();
+    scenario.finish();
+  }
+
+  /** The parent's offer overtakes the batch that ends the stream's silence. */
+  @Test
+  void silenceBeforeAnOfferIsNoStall() {
+    Scenario scenario = createScenario(2, 16 << 20);
+    Simulation simulation = scenario.simulation;
+    scenario.runFor(12 * SECOND);
+    SimulatedClient client = simulation.addClient(scenario.getServer("site1-1"));
+    scenario.waitForDelivery(client.publish(), simulation.getServers(), SECOND);
+    scenario.runFor(6 * SECOND);
+    List<PeerFrame> offers = new ArrayList<>();
+    scenario.network.setArrivalObserver(
+        (receiver, frame) -> {
+          if (receiver.getSiteIndex() == 1
+              && frame instanceof ReplicationFrame.Offer offer
+              && offer.received() == 2) {
+            offers.add(frame);
+          }
+        });
+    Runnable resume =
+        scenario.network.dropFrames(
+            (server, frame) ->
+                server.getSiteIndex() == 1 && frame instanceof ReplicationFrame.Transfer);
+    Counters counters = simulation.getEnvironment().counters();
+    long disconnectionCount = counters.get("disconnections");
+    client.publish();
+    for (int step = 0; step < 100 && offers.isEmpty(); step++) {
+      scenario.runFor(20 * MILLISECOND);
+    }
+    scenario.runFor(200 * MILLISECOND);
+
+    assertThat(offers).isNotEmpty();
+    assertThat(counters.get("disconnections")).isEqualTo(disconnectionCount);
+    resume.run();
     scenario.finish();
   }
 
