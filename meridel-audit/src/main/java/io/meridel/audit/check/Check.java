@@ -36,6 +36,7 @@ enum Check {
   HELD("a send after an unreachable token is stored as held", "producers"),
   OVERLOAD("a flood does not stop a producer below its share", "messages"),
   STATE("a retained state is the result of its messages", "conditions"),
+  STATE_AGE("a healthy server has a current retained state", "conditions"),
   ROSTER("an added server joins all views, and leaves when retired", "conditions");
 
   final String description;

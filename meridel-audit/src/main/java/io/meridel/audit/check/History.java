@@ -80,6 +80,7 @@ final class History {
   final List<NavigableSet<Integer>> halfPinnedTimes;
 
   private final List<Event> otherEvents = new ArrayList<>();
+  private final Map<Class<?>, List<Event>> eventsByType = new HashMap<>();
   private final List<Burst> burstByMessage = new ArrayList<>();
   private final Map<Integer, List<Integer>> messagesByPublisher = new HashMap<>();
   private final @Nullable Outcome[] outcomes;
@@ -246,7 +247,11 @@ final class History {
 
   /** Returns events that belong to no burst and no subscription, in each record's order. */
   <T extends Event> List<T> getEvents(Class<T> type) {
-    return otherEvents.stream().filter(type::isInstance).map(type::cast).toList();
+    return eventsByType
+        .computeIfAbsent(type, _ -> otherEvents.stream().filter(type::isInstance).toList())
+        .stream()
+        .map(type::cast)
+        .toList();
   }
 
   List<Status> getStatuses(int server) {

@@ -92,15 +92,24 @@ final class MqttSessionChecker {
       return;
     }
     int timeout = LivenessChecker.TIMEOUT_MILLIS;
+    // A power loss ends the connection at the server, but sends the idle client no packet.
+    boolean lostPower =
+        topology
+            .findFaults(previous.server(), previous.time(), next.time() + timeout)
+            .anyMatch(
+                fault ->
+                    fault.kind() == Fault.Kind.POWER && fault.start() > previous.requestTime());
     report.addCase(
         Check.TAKEOVER,
-        IntStream.iterate(next.time(), time -> time + timeout < closeTime, time -> time + 1000)
-            .noneMatch(
-                time ->
-                    exemptTopology
-                        .getHealthyGraph(time, time + timeout)
-                        .getComponent(next.server())
-                        .get(previous.server())),
+        lostPower
+            || IntStream.iterate(
+                    next.time(), time -> time + timeout < closeTime, time -> time + 1000)
+                .noneMatch(
+                    time ->
+                        exemptTopology
+                            .getHealthyGraph(time, time + timeout)
+                            .getComponent(next.server())
+                            .get(previous.server())),
         () -> previous + " was open until " + closeTime + " ms, despite " + next);
     if (!mayBeSplit(previous.server(), next, closeTime)) {
       report.addCase(

@@ -51,6 +51,7 @@ final class StateChecker {
     for (StateRead read : history.getEvents(StateRead.class)) {
       int deadline = read.time() + LivenessChecker.TIMEOUT_MILLIS;
       addCase(
+          Check.STATE_AGE,
           read,
           read.error().isEmpty()
               || (!read.converged() && !topology.isHealthy(read.server(), read.time(), deadline)),
@@ -71,8 +72,12 @@ final class StateChecker {
   }
 
   private void addCase(StateRead read, boolean passed, Supplier<String> violation) {
+    addCase(Check.STATE, read, passed, violation);
+  }
+
+  private void addCase(Check check, StateRead read, boolean passed, Supplier<String> violation) {
     report.addCase(
-        Check.STATE,
+        check,
         passed,
         () ->
             "the state of %s at %d ms %s"
@@ -151,7 +156,15 @@ final class StateChecker {
 
     private void checkAbsentValues(List<Retained> writes, Set<MessageKey> values) {
       List<Retained> candidates = writes.stream().filter(this::mayCover).toList().reversed();
-      for (Retained value : candidates) {
+      // A writer's own last message replaces its earlier ones.
+      Map<Integer, Retained> lastByWriter = new HashMap<>();
+      for (Retained write : candidates) {
+        lastByWriter.merge(
+            write.key().publisher(),
+            write,
+            (first, second) -> first.key().serial() > second.key().serial() ? first : second);
+      }
+      for (Retained value : lastByWriter.values()) {
         if (!value.deletion() && mustCover(value) && value.result() == Result.STORED) {
           addCase(
               read,
@@ -172,6 +185,7 @@ final class StateChecker {
             expected != null && expected.getKey() == key.serial(),
             () -> "was followed by " + key + " instead of " + expected);
         addCase(
+            Check.STATE_AGE,
             read,
             expected == null || !isAcknowledgedEarlier(expected.getValue()),
             () -> "does not cover the acknowledged " + expected);
@@ -184,7 +198,11 @@ final class StateChecker {
           && topology
               .getHealthyGraph(write.start(), read.time() + LivenessChecker.TIMEOUT_MILLIS)
               .getComponent(read.server())
-              .get(write.server());
+              .get(write.server())
+          && history.getStatuses(read.server()).stream()
+              .filter(status -> Math.abs(status.time() - read.time()) <= topology.toleranceMillis)
+              .allMatch(
+                  status -> status.viewMembers().contains(history.getServerId(write.server())));
     }
   }
 }

@@ -216,6 +216,15 @@ class PlantedClientViolationTest {
   }
 
   @Test
+  void acceptsUnclosedConnectionOnlyAfterPowerLoss() {
+    moveSession(SESSION_PRESENT, 90_000);
+    run.faultLog.add("27 29 kill a");
+    assertFailedChecks(Check.TAKEOVER);
+    run.faultLog.add("27 29 power a");
+    assertFailedChecks();
+  }
+
+  @Test
   void detectsWillOfMovedClient() {
     moveSession(SESSION_PRESENT, 30_050);
     assertFailedChecks();

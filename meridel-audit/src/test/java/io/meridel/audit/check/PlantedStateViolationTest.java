@@ -101,8 +101,8 @@ class PlantedStateViolationTest {
   void detectsStaleOrUnavailableStateAtHealthyServer() {
     StateRead stale = createRead(READ_TIME, addValue(1, 1), addValue(1, 2));
     StateRead unavailable = new StateRead(READ_TIME, 0, false, List.of(), List.of(), "unavailable");
-    assertFailedChecks(stale, Check.STATE);
-    assertFailedChecks(unavailable, Check.STATE);
+    assertFailedChecks(stale, Check.STATE_AGE);
+    assertFailedChecks(unavailable, Check.STATE_AGE);
     run.faultLog.add("30 39 kill a");
     assertFailedChecks(stale);
     assertFailedChecks(unavailable);
