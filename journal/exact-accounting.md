@@ -166,8 +166,59 @@ The run above then made no synchronous read after recovery. On 8 quiet cores and
 62, 34 and 45 ms after. The two commits also differ by other changes, and ran on different machines of one type. The floor's bisection still reads
 synchronously where the indexes exceed the cache: its probes depend on each other, so each miss would restart it.
 
-## Open: a checkpoint that outgrows the free space
+## A checkpoint that outgrows the free space
 
 With `--disk-faults --retained`, seeds 238, 321 and 1141 of the first 1,200 exceed the budget by 2 to 20 KB. In seed 238 the checkpoints grew from 4 to 66 KB
 and the indexes by 64 KB within 20 ms. In the other two, checkpoints of about a segment followed each other with no free space left. Waiting for deletions did not
 suffice, and cleaning needs the checkpoint. The reserve would have to follow the size of the next checkpoint, which is known only once it is encoded.
+
+That diagnosis stopped too early. In seed 195 the state grew from 1.2 to 47.7 KB with only 21 unsaved retained deliveries: each listed its duplicates,
+one run for each resent named message. A checkpoint now has a flag instead, and recovery reads the list from the journal record, which is pinned anyway.
+Reserving the tail's journal bytes twice more would also have bounded it, at the cost of a full log's small window. Seeds 195, 1871 and 1921 passed afterwards,
+though any change also moves a seed's schedule.
+
+## Space for merges is not pinned data
+
+A stricter `SpaceOracle` left the second copy of the checkpoint and its runs out of the pinned bytes. At 64 segments only 1.9% of the budget lies between
+the point at which sends resume and the promised 70%, so a few thousand marks could break the promise.
+
+| Option | Verdict |
+|---|---|
+| Take the space from the history | It breaks the rule of half of the unpinned budget. |
+| Reserve nothing, and skip merges that do not fit | Marks of over half the budget could never expire. |
+| **Let the space yield to pinned batches, down to half a segment, and postpone larger merges** | Chosen. It does not yield to the marks themselves, so they alone can still cause an early refusal. |
+
+## The disk queues of a full log
+
+Samples of the queue lengths in slow `--full-logs` seeds showed the deletion queue busy for 75% of the time, and with no cache the read queue for 90%.
+Cleaning waited in both. The rows are the 15 seeds of 1..1000 with syncs of up to 20 ms and at least 10 servers. Each adds to the one above.
+
+| Change | Mean convergence, s | Worst, s |
+|---|---|---|
+| Before | 17.4 | 25.1 |
+| Files that are released together share one deletion task | 16.4 | 24.3 |
+| Cleaning reads its indexes on a queue of its own | 14.0 | 22.1 |
+
+The first guess, too few free segments, was wrong: servers with half of their log free were as slow. The simulator charges each task one latency and has one
+reader, so a real disk gains less. That was not measured.
+
+## Custody of forgotten batches
+
+In `--full-logs` seed 1444 a server forgot damaged, unacknowledged batches 45 to 47 with their successors. Its inventory ended custody only up to its scanned
+prefix, 47, while grants had added 48 to 53. It asked for a second custodian of those for ever, and its peer reported them as backlog. The inventory now ends
+all custody above the received prefix. The same trace showed a grant, delayed by a sync, putting a damaged range back into the inventory.
+
+## Third copies in a site with an absent server
+
+`absentServerCatchesUpInsideItsOwnSite` fails at 17 of 79 other seeds. It hashes 11 chunks of 1 MB to four servers whose quota is about 3.2 MB. In 8 traced
+seeds every dropped copy was at a server with 3.8 MB or more. The custodians still have those batches, so no promise is broken.
+
+## The heap with a million producers
+
+`bin/fault-runs producers` failed its limit of 1.5 times: 43 MiB after 200,000 producers and 75 MiB after a million. Heap dumps showed two causes.
+
+- Admission keeps each publisher for a second, and through its listener the closed connection: up to 30 MB at 8,000 connections a second. A closed publisher now drops its listener.
+- The caches of batches and of index blocks fill with messages, to 61 and 32 MB there. The test had assumed that they are full after a fifth of the run.
+  It now selects the smallest caches, fills them with a million messages from the first fifth, and allows 12 MiB of growth.
+
+Only the Bloom filters grew with the producers, by 1 MB. A smaller cache for newly written index blocks would have passed the old test, and brought back synchronous reads.

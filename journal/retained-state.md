@@ -122,3 +122,23 @@ A million subjects, as in docs/retained.md, on the same 12 cores.
 
 No snapshot differed from the model. While a page could take the segment that the log keeps back, 5 of 1,000 seeds of `--disk-faults` and 2 of 500 of
 `--full-logs` exceeded the budget; other changes to the accounting fell between the two sweeps.
+
+The buffer of seed 228 was not reproduced. By reading, a reordered batch that an adopted baseline covers stayed until its fetch had been idle for 10 s. It is now dropped at once.
+
+## A slow load after a restart
+
+On 8 exclusive cores, the load after a restart from files took 14.2 and 10.2 s, and the others about 4 s. The first guess was the client's collector. The server's log of
+collections showed 6 s of tree updates instead: a save was due after one segment, 64 MiB or 400,000 messages, and a read waits until those are applied again.
+A save is now also due after 65,536 changed subjects. That load then took 3.1, 3.5 and 3.1 s, and the restart no longer than before.
+
+## Copies that are taken for first transmissions
+
+`--disk-faults --retained` produced the first such pair, in about 3,000 seeds. A restarted named producer resent M at a merging server that had not delivered M's first copy.
+That server had acknowledged other sends whose tokens covered X, a successor of M. So M and X replaced each other. None of these options is built.
+
+| Option | Failure |
+|---|---|
+| Leave acknowledged, undelivered tokens out of a named message's context | It removes this case but not that of a split, and a named message no longer replaces what its server has just acknowledged. |
+| Treat an MQTT packet with DUP as a resend | A deletion whose first copy was lost then deletes nothing, which needs only one failover. |
+| Replace only what every copy replaces | A later copy can restore a value, so each replaced value must stay for a whole split. |
+| Give each value the highest number that it has replaced of each named producer, and ignore a copy that such a value covers | The most promising. It needs a new page format, and does not cover two resends that cross. |

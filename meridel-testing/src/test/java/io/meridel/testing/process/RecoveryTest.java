@@ -53,11 +53,12 @@ class RecoveryTest {
     String present = harness.getServersExcept("site1-4");
     List<String> presentServers = cluster.getTopology().resolveServers(present);
     BulkLoad load = new BulkLoad(harness, presentServers, 16 << 10);
-    load.addReader("site1-4", true);
-    load.publishBytes(1);
-    load.checkHistory();
-    cluster.killServers("site1-4");
+    // No batch may have site1-4 as a custodian, since the wipes destroy every other copy.
+    cluster.changeNetwork(network -> network.cut("site1-4", present));
     cluster.waitForView(present, ProcessCluster.TIMEOUT);
+    load.addReader("site1-4", true);
+    cluster.killServers("site1-4");
+    cluster.changeNetwork(network -> network.heal("site1-4", present));
     assertThat(load.publishUntilRefused(6 * RetentionTest.BUDGET_BYTES))
         .containsOnly("budget_full");
 
