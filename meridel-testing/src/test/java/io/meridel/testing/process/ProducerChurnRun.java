@@ -40,8 +40,9 @@ class ProducerChurnRun {
   @Test
   void heapStaysBoundedAndWipedServerGetsAllMarks() throws Exception {
     // One core selects the smallest caches, which the first million messages fill.
-LocalCluster cluster =
-        harness.start(ClusterSpec.create(1, 3).withSettings(Map.of("logBudget", "256MiB", "cores", 1)));
+    LocalCluster cluster =
+        harness.start(
+            ClusterSpec.create(1, 3).withSettings(Map.of("logBudget", "256MiB", "cores", 1)));
     Address address = Address.parse(cluster.describeServer(SERVER).client());
     // The log's caches fill with messages, whatever the number of their producers.
     for (int sequence = 1; sequence <= 5; sequence++) {
