@@ -1,6 +1,7 @@
 package io.meridel.server.disk;
 
 import io.meridel.core.log.Disk;
+import io.meridel.core.runtime.Timing;
 import java.util.EnumMap;
 import java.util.Map;
 
@@ -19,12 +20,15 @@ public final class CommitTimer {
     }
   }
 
-  /** A finished task counts for as long again as it took, unless a longer one ends. */
+  /**
+   * A finished task counts for as long again as it took, unless a longer one ends. That time has a
+   * limit, since a task's duration includes any pause of the process.
+   */
   public synchronized void finishTask(Disk.Queue queue, long nowMicros) {
     Long startMicros = startMicrosByQueue.remove(queue);
     if (startMicros != null && nowMicros - startMicros > getFinishedMicros(nowMicros)) {
       durationMicros = nowMicros - startMicros;
-      expiryMicros = nowMicros + durationMicros;
+      expiryMicros = nowMicros + Math.min(durationMicros, Timing.MAX_MEMBER_LAG_MICROS);
     }
   }
 
