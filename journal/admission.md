@@ -75,12 +75,42 @@ Longer own queues with the narrow window were tried last and dropped. They split
 
 On 4 slower cores, which sustained 2,700 to 6,400 msg/s, the version with 200 ms passed none of three runs. Each had an interval of 1.0 to 1.15 s, and one changed its view.
 
+## Where accepted messages waited
+
+Each server wrote its signals to a file every 120 ms, beside its collector's log and the scheduler's run and wait times. Servers had 6 cores and the
+load 10, on a machine whose other cores were busy. The failures had four causes, and none was the controller's gain.
+
+| Observation | Cause | Change |
+|---|---|---|
+| p99 from acceptance was 2 to 14 s while no server lagged by 500 ms. | The servers delivered 50,000 msg/s, and the subscribers' process got too little CPU time for that. Nothing closed this loop. | Most subscribers' lag limits excess load. |
+| A server left the view three times in 8 s, and its limit fell to a quarter of the others'. | Full collections took 260 to 506 ms on contended cores, as a heap of 48 MiB grew. | A local server starts with a quarter of its heap. The longest pause in an overload was then 116 ms. |
+| An overload delivered less than the sustained rate. | The signal for excess load was the highest sequencing delay of all 16 servers, 1.4 times the signal that defines the sustained rate. | It is now delivery lag only. A slow sequencer still limits its own site. |
+| A bulk publisher that `publish` had blocked was refused. | It had not blocked in the last 2 s, and its buffer held over 2 s of messages. | A message behind which the app has blocked is not refused early. |
+
+Subscribers limit only excess load, and not below the initial limit. Otherwise a slow database behind the apps would refuse the railway's
+normal traffic, which the log exists to absorb. The price is that a load which the servers carry with no wait can still outrun the subscribers.
+
+A rate controller answers a stall late: at twice the target lag it had cut the rate by 30%. `DeliveryWindow` therefore bounds the bytes of the last lag, which are
+the undelivered ones. `AdmissionScenarioTest`, with the light apps' p99 at the worst of all servers:
+
+| Version | p99 by seed, ms | Seeds that fail the test of an overload's onset |
+|---|---|---|
+| No window | 1,026; 999; 1,117; 987 | 2 of 6 |
+| A window of 300 ms at the limit | 856; 739; 671; 672; 805; 979 | 1 of 6 |
+| Also no sequencing delay in the signal for excess load | 935; 1,162; 1,145; 847; 918; 911 | 4 of 6 |
+| The window follows the delivered rate, since at an onset the limit was 2.3 times too high | 997; 1,024; 791; 800; 1,179; 807 | 1 of 6 |
+| Also a target of 200 ms for excess load (chosen) | 641; 649; 581; 674; 608; 540 | 0 of 6 |
+| The same with 150 ms | 610; 573; 465; 571; 606; 493 | 0 of 6 |
+
+At 300 ms a saturated gateway's mean wait reached the threshold of ejection, so its role moved every few seconds, and each move stalled delivery. We did not take
+150 ms because the highest lag among the 16 real servers averaged 155 to 187 ms in five of six overloads. The bulk publisher's throughput fell by 10% in all.
+
+One real run of the chosen version, with cases of 20 s, passed every check. It sustained 26,240 msg/s, and delivered 38,242 to 50,042 in the overloads with a p99 of at
+most 492 ms from acceptance. All was normal 2 s after each, and the light apps had a p99 of 520 ms. Its subscribers never lagged, so it does not test
+their signal; the host's speed varied by a factor of about 2 between these runs.
+
 ## What remains
 
-- Only one of the four runs passed every check. At 10 times, the view changed and returned to all 16 servers; in the one log that was read, one server
-  had left it. Pauses of a starved process are the likely cause, which was not confirmed.
-- Just above the sustained rate, less is delivered than far above it, where more servers sequence for themselves. The lowest was 86% of that rate.
+- Just above the sustained rate, less is delivered than far above it, where more servers sequence for themselves.
 - Producers at different servers get shares that differ by a factor of up to 3.
-- In `AdmissionScenarioTest` a bulk publisher saturates the other sites' gateways. Light messages took up to 1.5 s there, and over 1% were late
-  in two of three seeds, so the test asserts the latency in the publisher's site only. With the simulator's 1 MiB cache they took up to 8 s.
-- Subscribers' lag is no signal, because one slow app could then throttle all publishers.
+- The refusal of 406 light messages did not recur in five runs, so its cause is not known.

@@ -185,4 +185,5 @@ Three alternating runs on 32 idle cores, tmpfs, trials of 8 s:
 | 0.1.0 | 726,000; 749,000; 692,000 | 8.5; 8.6; 8.5 | 1,028; 532; 365 |
 | a22d77b | 753,000; 687,000; 745,000 | 9.2; 9.0; 8.9 | 2,040; 2,023; 2,114 |
 
-The last column was admission's slow start; see [admission](admission.md).
+We first blamed the last column on admission's slow start. That was wrong: a build without admission [had the same 2 s](slow-hosts.md#a-cold-start).
+The cause of the difference to 0.1.0 is not known.

@@ -49,4 +49,5 @@ Eight simulated hours with a restart every 10 s: the mean cycle stayed at 133 µ
 after one hour to 4.6 MB at 2,886 streams, and the absent server caught up in 44 s. Two days would be 17,000 streams and about 21 MB.
 
 The two days were never run because `SpaceOracle` recounted a whole log every 110 ms, which is quadratic. With one recount a minute, eight hours
-take 23 minutes of CPU time.
+take 23 minutes of CPU time. A later attempt at two days was stopped after 40 minutes on shared cores, in its second period of six hours: most stack samples were in
+restarts and in parsing batch headers. The first period had 2,166 streams, a mean cycle of 133 µs and 3.8 MB.

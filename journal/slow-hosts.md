@@ -66,5 +66,20 @@ In such an overload the servers' lag stays under 300 ms. So the p99 of 3 s from 
 |---|---|---|
 | No cache, and a disk that serves one read in 10 ms. Each subscriber reads each batch, and the time limit allows for one reader. | 10 | These runs now have a cache. Parallel reads in the simulated subscriber made it 23 of 394, since they only fill the disk's queue. |
 | The workload kept losing a fifth of the acknowledgements after the faults, and each loss resent 900 messages. | 1 of 1,500 | That loss ends with the other faults. |
-| A batch of 300 KB delays a link of 500 KB/s whatever the window, which falls to 16 KB and idles the link half of the time. | 3 | Open. A floor at the batch's own transfer rate fixed one, and was dropped. |
-| On such a link, copies of one batch delay the pings. Each new parent then seems unreachable, and one server requested a batch 98 times. | Seen in the same class | Open. A backoff after three copies fixed one of two seeds, and was dropped. |
+| A batch of 300 KB delays a link of 500 KB/s whatever the window, which falls to 16 KB and idles the link half of the time. | 3 | See below. A floor at the batch's own transfer rate fixed one, and was dropped. |
+| On such a link, copies of one batch delay the pings. Each new parent then seems unreachable, and one server requested a batch 98 times. | Seen in the same class | See below. A backoff after three copies fixed one of two seeds, and was dropped. |
+
+The last two rows were one feedback loop, which a count of the bytes on the link showed. In seed 430 over 90% of them were repeats, and one batch was sent 43 times.
+A cancelled request frees the link's window, but its batches stay in the connections. Pings overtake them, so the link did not count as full, each
+new parent seemed silent, and each move added a copy. A batch that arrives over a round trip and 100 ms after its cancellation now marks the link as full.
+
+| A link is full after | Seed 430 | 1005 | 1299 |
+|---|---|---|---|
+| A queue in the pings' round trip only | Fails | Fails | Fails |
+| Also backlog of an earlier request | Fails | 66% of the time limit | Fails |
+| The same, for 5 s in place of 1 s | 81% | 58% | 101%, in the last allowed second |
+| Also live batches of an earlier request of a stalled stream | 74% | 66% | 47% |
+| Any overdue batch of a cancelled request (chosen) | 9% | 9% | 9% |
+
+The chosen rule acts earlier, and so changes the faults that these seeds draw: its row proves little. All 455 of the first 2,000 seeds that have such
+a link pass with it, the slowest at 98% and 79% of its limit. Before, three failed and the next took 70%.
