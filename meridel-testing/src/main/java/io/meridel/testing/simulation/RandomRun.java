@@ -58,7 +58,9 @@ public final class RandomRun {
     if (this.mix == Mix.OVERLOAD) {
       settings.cpuModel = CpuModel.CALIBRATED.multiplyCosts(Settings.choose(random, 1, 2, 5));
       // A server has at least 32 MiB. With none, the subscribers' reads alone saturate a slow disk.
-      settings.cacheBytes = 1 << 20;
+      if (settings.maxDiskLatencyMicros >= 20 * MILLISECOND) {
+        settings.cacheBytes = 1 << 20;
+      }
     }
     settings.disabledRules = disabledRules;
     settings.traceLevel = traceLevel;
