@@ -396,3 +396,39 @@ were also run with their earlier workload or control; the other verdicts come fr
 Four servers of 0.1.0 were killed under load in a split, once with trimmed logs, and started with 0.2.0. Each kept its history in order,
 and resends of five named producers were delivered once. One fault is open: numbers 21 to 25 of a name, first sent by the new client
 and then resent by that of 0.1.0, were delivered twice. The old client does not say that its producer is named, so its ids have no digest.
+
+## The last changes of 0.2.0
+
+This review read each change since commit 380006a that removes or alters a line of a test, an oracle or a checker.
+
+### Less strict
+
+| Change | State |
+|---|---|
+| `AdmissionScenarioTest` checked P6 only in the bulk publisher's site | For all sites it failed, with 22 of 1,350 messages late. Admission was changed, and the test covers all sites. |
+| `serverThatStarvesDuringMergeLosesItsChildren` lost two of its four servers | Restored; passes |
+| `gatewayFetchesDroppedBatchesAgain` no longer required the same gateway | Restored; passes |
+| `RosterChangeTest` accepted a lost range with any start | It must start at the awaited message; passes |
+| A server with jitter is sampled for 30 s in place of 5 | Stricter for views, but its share as a gateway could still have no samples. It needs 5; passes |
+| `ProducerChurnRun` skipped `PublishWaiting` without a limit | The socket's timeout applies to the whole wait again. |
+| `HeldProducersRun` drained its messages before it opened the cut's window | The window opens first. Not run for this review. |
+| Runs with overload always have a cache of 1 MiB | **Open.** With the drawn caches, 4 more of 600 seeds miss the time for recovery, and none a safety promise. Three have disks of 20 ms, the stated reason. Seed 189 has 5 ms, and ended with two leaders in one site. |
+| `fullLogsSurviveSuccessiveWipes` keeps the absent server from being a custodian | **Open.** The other case blocks until that server returns, which the manual now states, and this test omits. |
+| `SoakRun` allows two streams for each restart, in place of a flat count | Accepted: a restart opens a stream, and none is archived while a server is absent. |
+| `RetentionOracle` skips a disk without power | Accepted: a power loss restores deleted files, and the budget applies again from the start. |
+| `FlappingRun` has no limit of 250 ms | Accepted as before: all four windows assert P6. Direct links that stay up have the lower limit only in the simulator. |
+| A moving subscriber makes at most 200 moves after the workload stops | Accepted: its moves during faults and its checks are unchanged. |
+
+### As strict, or stricter
+
+| Change | Reason |
+|---|---|
+| The audit waits 7 s for CONNACK | A refusal after 5 s now arrives, and `MQTT_RESUME` fails it. |
+| Acknowledgements are not lost during the check of recovery | That check is new for most seeds, and begins when all faults end. |
+| `HeldCrowdScenarioTest` and `FullLogMergeScenarioTest` restart producers without a token | That keeps one side stream for each, which a failover no longer gives. |
+| `ClientFailoverTest` expects under 8 streams for 8 clients | A new case. It is weak, but the simulator allows only 16 for 100 producers a site. |
+| `OutlierDetectorTest`, `ReplayPacerTest` | They follow changed constants, with exact expectations. |
+| `MaintenanceTest`, `NoSilentGapTest`, `TrackAuthorityTest`, `SpillScenarioTest` | They follow control records, the example's retained subjects and readiness. The expected counts are unchanged. |
+| The MQTT tests | Retained messages are valid now, so oversized ones replace them. Nothing may be stored behind a rejected message. |
+| `SpaceOracle` subtracts reserved space from the pinned bytes | A refusal needs more pinned data. |
+| `ProducerChurnRun` fills the smallest caches first, and allows 12 MiB of growth | The earlier limit was about 40 MiB. Larger caches are no longer covered. |

@@ -77,7 +77,7 @@ HiveMQ client's queued callbacks went into the new subscription's record. For on
 | Run | Result |
 |---|---|
 | 23 minutes, 1,255,886 messages | P6 passed with a worst interval of 744 ms. `MEMBERSHIP` and `GROUPS` failed in one sample, which led to their 3 s allowance. The full disk refused nothing, since segments are preallocated. |
-| 32 minutes, with a disk filled in the first seconds | `docs/verification.md` has the table. Three small fixes from the simulator and one to backlog pacing came after it. |
+| 32 minutes, with a disk filled in the first seconds | See the runs of 0.1.0 below. Three small fixes from the simulator and one to backlog pacing came after it. |
 | 6 minutes with full logs | Also there. We had blamed starved processors for the slow recovery on one machine, but it took 94 s on separate ones too. |
 
 The P6 failure of the second run was not traced. The router's timeout had just been made to grow with recent gaps between
@@ -127,7 +127,7 @@ Each run took 4 minutes on shared cores, without TLS, disk faults or clock jumps
 |---|---|---|
 | 943929825 | Old | `SESSIONS` failed on refused CONNECTs, whose code was 0x05 instead of the documented 0x03. `P7` failed on a last status with `heldCount` 1, 22 s after the last message. We suspect a control record, and did not trace it. |
 | 1039024128 | New; `--faults process split wipe` | Passed, with 263,453 messages and a worst p99 of 715 ms. `P11` had no cases. |
-| 1783086593 | New; `--log-budget 128MiB` | Passed; `docs/verification.md` has the table. |
+| 1783086593 | New; `--log-budget 128MiB` | Passed, with 267,453 messages, nine trimmed logs and a worst p99 of 345 ms. |
 
 The following runs came after those changes. The others than the first took 5 minutes with `--cut-seconds 15 --log-budget 128MiB`.
 
@@ -141,3 +141,44 @@ The following runs came after those changes. The others than the first took 5 mi
 
 Nine runs of 5 minutes on virtual machines of 8 cores, each with all nine servers and the recorder, failed `P6`, with up to 17 s in the three whose summaries we read. Most also failed other checks with time limits.
 One had [a gap](durable-subscriptions.md#a-subscription-that-is-deleted-and-created-again). Two failed `P4_ONCE` for an MQTT subscriber, which was not traced.
+
+Another run of 5 minutes with seed 1325008311 failed `P7` alone: two servers' last status had `heldCount` 1, although all messages were stable.
+
+## Retained state, held producers, overload and the roster
+
+| Question | Rejected | Chosen |
+|---|---|---|
+| Which messages a retained state covers | Its cursor, which is under test | Each writer's first live message ends that writer's prefix. A value must be gone if a covered write had seen it, and present if none can have. |
+| Thousands of held producers | As many open connections | Each connects, sends once and closes, up to 300 for each server and split |
+| Overload | More small messages, which the checker must all hold | Messages of 64 KiB that no filter matches, so that recorders do not saturate first |
+| Roster changes under load | A changing roster in every check | A server without a record, which the comparisons of views omit |
+| Trimmed subscribers | Any trimmed log excused them | One that stays at its server must lag by half of the unpinned budget. The estimate uses payload bytes, about twice the stored ones. |
+
+None of the three exemptions for full logs could go: the manual still describes each behaviour. That of a healed link is wide. In the run below, one
+server with a small budget exempted four heals for the whole cluster.
+
+### The run on separate machines
+
+`docs/verification.md` has the result, for commit 7a3edec4. Its first check differed in these respects:
+
+| First result | Cause | Change |
+|---|---|---|
+| No result in 400 s | `STATE` compared each read with every earlier write | Only each writer's last write to a subject can be missing |
+| `STATE` failed 670 times | 659 reads lacked messages of connected servers outside the view, which the manual does not promise. The other 11 requests failed. | `STATE_AGE` takes the view, and is separate from the content |
+| `TAKEOVER` failed 8 times | Six old connections were to a server that lost power, which sends an idle client nothing | Exempt after a power loss, but not after a kill |
+
+- The budget was to fall to 1 GiB everywhere, so that the long split would fill the logs. The change came during a split, and eight servers
+  refused it with 1.1 to 1.2 GB pinned. No send was refused as `budget_full`.
+- Earlier runs had 1,000 msg/s, at which merges fit into the 10 s of recovery. At 5,300 msg/s, servers delivered only 3,000 to 12,000 msg/s for most
+  of the long merge, with up to 190,000 messages held. Pacing by the slow subscribers is a guess; the records lack the reason for holding.
+- The QoS 2 sessions that move read 400 to 1,700 msg/s in means of 150 s. MQTT 5 subscribers with cursors moved as often, and kept up.
+- Servers logged three errors, `epoll_ctl(..) failed with error(-2)`, when resuming the reads of an MQTT connection.
+- All nine servers warned of `log_filling` 14 s into the load, with 221 MiB of 6 GB used and no fault.
+
+### Later runs on one machine
+
+These used `bin/audit-local --minutes 5 --cut-seconds 15 --log-budget 128MiB` on shared cores, without floods or added servers.
+
+| Commit | Seed | Result |
+|---|---|---|
+| 93b7334a | 1124964168 | `P6` failed in 5 of 238 intervals, with up to 1,298 ms, at a load average of about 80. No other check failed. |
