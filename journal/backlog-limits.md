@@ -79,5 +79,6 @@ second rises from 1.05 to 1.4 million, with 18 cores busy and no saturated threa
 
 - **A bound on transfer ahead of delivery.** On machines the first 10 to 16 s of a merge prefetch up to 2 million messages, which take
   processor time from delivery and are read again. A bound would hide slow members and narrow links from the rules that look for servers far ahead.
+  A fixed one was [measured later](held-backlog-reads.md).
 - **Prefetching the slots of producer marks.** Their cache misses are 14% of the protocol thread.
 - **Both links of unequal ones.** After its first seconds the narrow link carries only live traffic; see [routes](backlog-routes.md).

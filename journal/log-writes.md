@@ -58,3 +58,9 @@ Buffered is the default, also because a peer that lags a little is then served f
 
 Segments first had their full size from the start. At a 64 GiB budget that is 512 MiB for an empty log with its spare,
 and a local cluster of 322 servers filled the disk. Segments now start at 8 MiB and double, so an empty log has 24 MiB.
+
+## In a cluster
+
+Direct writes save about 15% of a server's CPU time at 150,000 msg/s, on [48](cpu-on-machines.md) and on [88 machines](admission-on-machines.md#direct-writes). They did not make a merge
+faster there (172,000 against 165,000 msg/s), nor [on one disk](held-backlog-reads.md#on-a-disk), where live p99 was about 2 s in two of three runs against at most 1.03 s. Held backlog that
+leaves the batch cache must then come from the device. Neither mode wins both, and buffered stays the default because merges have the smaller margin. The two were not compared on 320 machines.

@@ -89,3 +89,13 @@ they were about 30 to 45% busy and held backlog, while the traced slow host was 
 
 Runs of 30 s on idle cores, incompressible payloads, unequal and flapping links, starved hosts, and a returning server. Each
 of the three limits still has its own minimum rate.
+
+## Measuring all targets (a7f46b1)
+
+`docs/merges.md` and `docs/benchmarks.md` have the results, which replace the list above. [Held backlog](held-backlog-reads.md) has the last attempts. These runs failed or were void:
+
+- Kafka with default segments and 12 partitions exhausted 32 GiB of memory on tmpfs. Its leftover processes spoiled the next runs on two machines, which were repeated. One of those had passed
+  JGroups at 629,000 msg/s on machine A, and an interrupted search on C at 584,000.
+- The rate search starts from a short overload. With one publisher for each server that gave Kafka 47,000 to 102,000 msg/s, too low for three trials to find its limit.
+- On cores with a load average above 50, a merge of `baseline` did not converge in 150 s, and a returning server did not catch up in 20 s.
+- 14 hosts of 6 cores with two servers each were too small for 150,000 msg/s. A comparison of frames and CPU time below saturation is still missing.
