@@ -105,12 +105,21 @@ the undelivered ones. `AdmissionScenarioTest`, with the light apps' p99 at the w
 At 300 ms a saturated gateway's mean wait reached the threshold of ejection, so its role moved every few seconds, and each move stalled delivery. We did not take
 150 ms because the highest lag among the 16 real servers averaged 155 to 187 ms in five of six overloads. The bulk publisher's throughput fell by 10% in all.
 
-One real run of the chosen version, with cases of 20 s, passed every check. It sustained 26,240 msg/s, and delivered 38,242 to 50,042 in the overloads with a p99 of at
-most 492 ms from acceptance. All was normal 2 s after each, and the light apps had a p99 of 520 ms. Its subscribers never lagged, so it does not test
-their signal; the host's speed varied by a factor of about 2 between these runs.
+Real runs of the chosen version. The host's speed varied by a factor of about 2 between runs.
+
+| Run | Sustained msg/s | Delivered in overload | Highest p99 from acceptance | Light apps' p99 | Verdict |
+|---|---|---|---|---|---|
+| Cases of 20 s | 26,240 | 38,242 to 50,042 | 492 ms | 520 ms | Passed |
+| Cases of 30 s, with a small young generation | 21,249 | 26,921 to 39,240 | 483 ms | 582 ms | Passed |
+| Cases of 30 s | 15,069 | 22,863 to 30,984 | 553 ms | Not reached | Stopped after 300 s, before the verdict |
+
+No real run tests the subscribers' signal: they never lagged in the first, and the others had no trace. The small young generation was dropped. It was to shorten
+young collections, which take up to 320 ms in a merge, but it promoted more, and full collections of up to 389 ms returned.
 
 ## What remains
 
 - Just above the sustained rate, less is delivered than far above it, where more servers sequence for themselves.
 - Producers at different servers get shares that differ by a factor of up to 3.
-- The refusal of 406 light messages did not recur in five runs, so its cause is not known.
+- The refusal of 406 light messages did not recur in five runs on exclusive cores, so its cause is not known.
+- The last run's trials at 16,576 and 18,233 msg/s missed over 1% of their messages, although one at 20,056 had a p99 of 1,024 ms. The host's speed may explain
+  that, or the window may lower the sustained rate. No alternating comparison was made.

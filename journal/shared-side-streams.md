@@ -100,6 +100,20 @@ had 6% of the samples; the gain was not measured apart. The first rounds are slo
 remaining live latency on 32 cores was not found. With `--sites 4 --rate 100` on 12 cores, four rounds of 4,000 passed in 3.7, 2.5, 1.7 and 1.6 s with a live p99 of
 794, 552, 282 and 209 ms. Even there the merge left under one core idle, and C2 took 27% of a server's samples in the second round.
 
+## Fewer streams for slow arrivals
+
+A profile of a merge had over a fifth of its samples in progress tables, and more in fetches and inventories, which all grow with the streams. Each round of
+200 ms could open one, so slow arrivals cost the most. A run that fits no blocked stream now waits one round for each blocked stream, up to 2 s. The price is
+that later acknowledgement. One run each, with 22 servers on 16 cores of a busy machine and `--rate 200`; the second also had a larger initial heap:
+
+| | Longest cursor | Seconds from the heal, by round | Worst live p99, by round |
+|---|---|---|---|
+| Before | 388 to 414 | 17.1, 18.8 | Not reached |
+| After | 127 to 149 | 12.7, 6.6, 10.7, 8.5 | 3.4, 1.0, 1.9, 1.6 s |
+
+That still misses both limits. All 16 cores are busy during a merge, young collections take up to 320 ms, and the profile is flat. The first version also delayed
+the round after one that had opened its 64 streams, which `heldSideStreamsAreLimited` caught.
+
 ## Limits
 
 - Runs with different blockers cannot share a batch, so 10,000 tokens cost 10,000 batches.
