@@ -56,9 +56,7 @@ its own frame, `ResendRetained`, so other runs are unchanged on the wire. It is 
 The simulator now fails on any such pair. It found none in 300 seeds (147,155 messages), or in 300 with `--disk-faults` (135,750). With the
 server ignoring the first token, seeds 2, 10 and 11 of the first 16 with `--disk-faults` fail.
 
-**What remains** is a copy that its server cannot tell from a first transmission; docs/retained.md lists the cases. They follow from reasoning, and those
-seeds had none, although they restart named producers. By default any message of a named producer or with a named MQTT id may be the resend of
-an earlier process. Treating all of them as resends would stop those producers from ever replacing a value that they have not read.
+That left the resends of an [earlier process](#resends-of-an-earlier-process), which has no first token.
 
 ## Other decisions
 
@@ -131,14 +129,26 @@ On 8 exclusive cores, the load after a restart from files took 14.2 and 10.2 s, 
 collections showed 6 s of tree updates instead: a save was due after one segment, 64 MiB or 400,000 messages, and a read waits until those are applied again.
 A save is now also due after 65,536 changed subjects. That load then took 3.1, 3.5 and 3.1 s, and the restart no longer than before.
 
-## Copies that are taken for first transmissions
+## Resends of an earlier process
 
-`--disk-faults --retained` produced the first such pair, in about 3,000 seeds. A restarted named producer resent M at a merging server that had not delivered M's first copy.
-That server had acknowledged other sends whose tokens covered X, a successor of M. So M and X replaced each other. None of these options is built.
+These were at first taken for first transmissions, so that named producers could replace any value. In about 3,000 seeds, seed 63 of
+`--disk-faults --retained` then failed. A restarted named producer resent M at a merging server that had not delivered M's first copy.
+That server had acknowledged other sends whose tokens covered X, a successor of M. So M and X replaced each other. Only the last option was built.
 
 | Option | Failure |
 |---|---|
 | Leave acknowledged, undelivered tokens out of a named message's context | It removes this case but not that of a split, and a named message no longer replaces what its server has just acknowledged. |
-| Treat an MQTT packet with DUP as a resend | A deletion whose first copy was lost then deletes nothing, which needs only one failover. |
+| Treat every MQTT packet with DUP as a resend | At QoS 1 it gets a new id, so it is another message and forms no cycle. |
 | Replace only what every copy replaces | A later copy can restore a value, so each replaced value must stay for a whole split. |
-| Give each value the highest number that it has replaced of each named producer, and ignore a copy that such a value covers | The most promising. It needs a new page format, and does not cover two resends that cross. |
+| Give each value the highest number that it has replaced of each named producer, and ignore a copy that such a value covers | It needs a new page format, and does not cover two resends that cross. |
+| Replace what the new process's token covers | An app that reads the state before it publishes its outbox removes its own message's successor. |
+| The same, if the server has delivered the token and no copy of the message | Two restarted producers that cross a split and read there still remove each other's values. |
+| **A possible resend without a first token replaces only its producer's earlier values** (chosen) | Another producer's value stays, even if the sender has read it and deletes the subject. |
+
+The rule covers named messages that are not declared new, MQTT retransmissions under a recorded id, and all of protocol version 1. MQTT cannot declare a
+number new. The cost is accepted because an extra value is safe, and a missing one is not.
+
+Three scenario cases failed before the change and pass after it, as does seed 63. So do seeds 1 to 500 of `--retained` (232,628 retained messages) and 1 to 400
+with `--disk-faults` (184,069). The quota had assumed that a message replaces all values of its subject, so it now subtracts only the producer's own for these.
+
+**What remains** is a true first transmission that a stalled server submits after its own resend's successor. It follows from reasoning, and no seed has shown it.

@@ -94,7 +94,7 @@ public final class ClientOptions {
    * Names the producer and numbers its messages consecutively from {@code firstSequence}, so that
    * what the app resends after a crash is delivered once. A resend has the same number, subject,
    * headers and payload. Any message may be such a resend, so a server's refusal leaves it unknown,
-   * unless the number is the reason.
+   * unless the number is the reason, and a retained message replaces only this producer's values.
    */
   public ClientOptions setProducer(String name, long firstSequence) {
     return setProducer(name, firstSequence, Long.MAX_VALUE);

@@ -232,7 +232,9 @@ final class Connection {
     }
     if (transmission.history() == SendHistory.SENT && run.messages().hasRetained()) {
       buffers.add(
-          encodeFrame(new ClientFrame.ResendRetained(transmission.session(), run.token()), 0));
+          encodeFrame(
+              new ClientFrame.ResendRetained(transmission.session(), transmission.firstToken()),
+              0));
     }
     ClientFrame fields =
         named

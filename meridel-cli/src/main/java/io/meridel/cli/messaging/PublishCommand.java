@@ -73,7 +73,8 @@ public final class PublishCommand implements Callable<Integer> {
       names = "--first-new-sequence",
       paramLabel = "N",
       description =
-          "Declare that numbers from N on were never sent, so that a server can refuse them.")
+          "Declare that numbers from N on were never sent, so that a server can refuse them"
+              + " and they can replace the retained values of other producers.")
   private @Nullable Long firstNewSequence;
 
   @Parameters(index = "0", arity = "0..1", paramLabel = "SUBJECT")

@@ -130,6 +130,7 @@ public final class ProducerState<T> {
             session,
             unsent.removeFirst(),
             run.token().join(lastAcknowledgedToken),
+            run.firstSequence() < firstNewSequence ? Frontier.EMPTY : run.token(),
             getHistory(run),
             !sessionAcknowledged && run.firstSequence() == lastAcknowledgedSequence + 1);
     inFlight.addLast(transmission);
@@ -331,11 +332,18 @@ public final class ProducerState<T> {
   /**
    * The fields of one {@code ClientFrame.Publish}.
    *
+   * @param firstToken the token from before the run's first transmission. It is empty if an earlier
+   *     process may have transmitted the run.
    * @param continuesProducer whether the run starts its session, and {@code token} covers the
    *     producer's previous message
    */
   public record Transmission<T>(
-      long session, Run<T> run, Frontier token, SendHistory history, boolean continuesProducer) {}
+      long session,
+      Run<T> run,
+      Frontier token,
+      Frontier firstToken,
+      SendHistory history,
+      boolean continuesProducer) {}
 
   /** A reason code such as {@code budget_full}, and a description. */
   public record Refusal(String reason, String detail) {

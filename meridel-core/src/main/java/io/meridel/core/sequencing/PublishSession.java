@@ -112,8 +112,21 @@ final class PublishSession implements Publisher {
     if (refusal != null) {
       refuse(messages.getFirst().firstSequence(), refusal);
     } else {
-      accept(names.selectIds(producer, messages), token, block);
+      accept(names.selectIds(producer, messages), token, markPossibleResend(block, history));
     }
+  }
+
+  /**
+   * Unless a named run is new or has its first token, it replaces only its producer's values. Both
+   * its token and this server's frontier can cover successors of an earlier process's copy.
+   */
+  private static SharedBuffer markPossibleResend(SharedBuffer block, SendHistory history) {
+    return history == SendHistory.NEVER_SENT
+            || !RetainedBlocks.isEnvelope(block)
+            || RetainedBlocks.decodeContext(block).resent()
+        ? block
+        : RetainedBlocks.createEnvelope(
+            block, RetainedBlocks.Context.createForResend(Frontier.EMPTY));
   }
 
   private void accept(List<ProducerRun> runs, Frontier token, SharedBuffer block) {

@@ -127,9 +127,10 @@ final class InboundFlow implements PublishSession.Listener {
     addDependency(message.after());
     Kind kind = previous != null ? Kind.RECORDED : selectKind(message, qos2);
     MessageId id = previous != null ? previous.id : assignId(kind, message, duplicate);
-    if (openRun == null || !openRun.canAdd(id, message, after)) {
+    boolean resent = kind == Kind.RECORDED && duplicate;
+    if (openRun == null || openRun.resent != resent || !openRun.canAdd(id, message, after)) {
       flush();
-      openRun = new InboundRun(id, kind, after);
+      openRun = new InboundRun(id, kind, after, resent);
     }
     openRun.add(message);
     if (packet != null) {
@@ -379,6 +380,9 @@ final class InboundFlow implements PublishSession.Listener {
       nextInPublishSession = run.getNextId();
       long sequence = run.first.sequence();
       Frontier token = acknowledgedToken.join(run.after);
+      if (run.resent) {
+        publishSession.markNextRunResent(Frontier.EMPTY);
+      }
       if (run.isNamed()) {
         publishSession.publishNamed(
             login.getPermissions(),

@@ -30,6 +30,10 @@ final class InboundRun {
   record PendingAck(Packet packet, InboundReceipts.Receipt receipt) {}
 
   final Frontier after;
+
+  /** Whether an earlier connection may have published the messages under their recorded ids. */
+  final boolean resent;
+
   final List<PendingAck> acks = new ArrayList<>();
   MessageId first;
   Kind kind;
@@ -41,10 +45,11 @@ final class InboundRun {
   private @Nullable MessageBlockBuilder builder = new MessageBlockBuilder();
   private @Nullable SharedBuffer block;
 
-  InboundRun(MessageId first, Kind kind, Frontier after) {
+  InboundRun(MessageId first, Kind kind, Frontier after, boolean resent) {
     this.first = first;
     this.kind = kind;
     this.after = after;
+    this.resent = resent;
   }
 
   boolean isNamed() {

@@ -4,6 +4,7 @@ import io.meridel.core.Publisher;
 import io.meridel.server.net.FrameDecoder;
 import io.meridel.server.net.NettyBuffer;
 import io.meridel.server.security.Permissions;
+import io.meridel.wire.Frontier;
 import io.meridel.wire.Ids;
 import io.meridel.wire.MalformedDataException;
 import io.meridel.wire.ProducerId;
@@ -37,7 +38,8 @@ public final class NativeConnection extends SimpleChannelInboundHandler<ByteBuf>
   private boolean named;
   private boolean pacedByClient;
 
-  private record Session(ProducerId producer, Permissions permissions, NativeRequests requests) {}
+  private record Session(
+      int version, ProducerId producer, Permissions permissions, NativeRequests requests) {}
 
   private NativeConnection(Channel channel, SessionServices services) {
     this.services = services;
@@ -65,13 +67,17 @@ public final class NativeConnection extends SimpleChannelInboundHandler<ByteBuf>
       }
       handleHello(hello);
     } else if (frame instanceof ClientFrame.Publish publish) {
-      selectSession(session, publish.session())
-          .publish(
-              session.permissions,
-              publish.firstSequence(),
-              publish.count(),
-              publish.token(),
-              publish.block());
+      PublishSession target = selectSession(session, publish.session());
+      if (session.version == 1) {
+        // Protocol version 1 does not mark resends, so any run may be one.
+        target.markNextRunResent(Frontier.EMPTY);
+      }
+      target.publish(
+          session.permissions,
+          publish.firstSequence(),
+          publish.count(),
+          publish.token(),
+          publish.block());
       updateBackpressure();
     } else if (frame instanceof ClientFrame.PublishNamed publish) {
       named = true;
@@ -159,6 +165,7 @@ public final class NativeConnection extends SimpleChannelInboundHandler<ByteBuf>
     client.watchLogin(login, cause -> fail(cause.getCode(), cause.getMessage()));
     session =
         new Session(
+            hello.version(),
             producer,
             permissions,
             new NativeRequests(

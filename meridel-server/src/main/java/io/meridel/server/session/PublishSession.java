@@ -96,7 +96,8 @@ public final class PublishSession {
    */
   public void publish(
       Permissions permissions, long firstSequence, int count, Frontier token, SharedBuffer block) {
-    SharedBuffer accepted = acceptRun(permissions, firstSequence, count, token, block);
+    SharedBuffer accepted =
+        acceptRun(permissions, firstSequence, count, token, block, /* possibleResend= */ false);
     if (accepted != null) {
       passToNode(accepted, target -> target.publish(firstSequence, count, token, accepted));
     }
@@ -110,7 +111,9 @@ public final class PublishSession {
       SendHistory history,
       Frontier token,
       SharedBuffer block) {
-    SharedBuffer accepted = acceptRun(permissions, firstSequence, count, token, block);
+    SharedBuffer accepted =
+        acceptRun(
+            permissions, firstSequence, count, token, block, history != SendHistory.NEVER_SENT);
     if (accepted != null) {
       List<ProducerRun> messages = MessageDigests.computeRuns(producer, firstSequence, block);
       passToNode(accepted, target -> target.publishNamed(messages, history, token, accepted));
@@ -136,7 +139,12 @@ public final class PublishSession {
    * or ignored.
    */
   private @Nullable SharedBuffer acceptRun(
-      Permissions permissions, long firstSequence, int count, Frontier token, SharedBuffer block) {
+      Permissions permissions,
+      long firstSequence,
+      int count,
+      Frontier token,
+      SharedBuffer block,
+      boolean possibleResend) {
     if (refused || closed) {
       return null;
     }
@@ -152,11 +160,13 @@ public final class PublishSession {
           ErrorCode.MALFORMED_FRAME,
           "the token of the run at sequence " + firstSequence + " does not cover its firstToken");
     }
+    boolean replacesOnlyOwnValues =
+        (possibleResend || retainedContext.resent()) && retainedContext.predecessors().isEmpty();
     Runnable releaseQuota;
     try {
       releaseQuota =
           validateRun(permissions, count, token, block)
-              ? services.retainedQuota.reserveGrowth(block)
+              ? services.retainedQuota.reserveGrowth(block, replacesOnlyOwnValues ? producer : null)
               : null;
     } catch (InvalidMessageException e) {
       refused = true;

@@ -2,6 +2,8 @@ package io.meridel.server.session;
 
 import io.meridel.core.retained.RetainedSource;
 import io.meridel.core.retained.RetainedState;
+import io.meridel.wire.NamedIds;
+import io.meridel.wire.ProducerId;
 import io.meridel.wire.RefusalReason;
 import io.meridel.wire.SharedBuffer;
 import io.meridel.wire.message.InvalidMessageException;
@@ -11,6 +13,7 @@ import io.meridel.wire.message.RetainedMessage;
 import java.util.HashMap;
 import java.util.Map;
 import java.util.function.Supplier;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Bounds what this server's clients add to the retained state. A run reserves its growth until the
@@ -19,8 +22,14 @@ import java.util.function.Supplier;
 final class RetainedQuota {
   private final long limitBytes;
   private final Supplier<RetainedSource> source;
-  private final Map<String, Long> reservedBySubject = new HashMap<>();
+  private final Map<Key, Long> reservedByKey = new HashMap<>();
   private long reservedBytes;
+
+  /**
+   * The values of {@code subject} that a message replaces: those of {@code producer}, or all if
+   * null.
+   */
+  private record Key(String subject, @Nullable ProducerId producer) {}
 
   RetainedQuota(long limitBytes, Supplier<RetainedSource> source) {
     this.limitBytes = limitBytes;
@@ -30,46 +39,56 @@ final class RetainedQuota {
   /**
    * Reserves the growth of the validated {@code block}. Running the result releases it.
    *
+   * @param replacedProducer the only producer whose values the messages replace, or null for all
    * @throws InvalidMessageException if the state would exceed the quota
    */
-  Runnable reserveGrowth(SharedBuffer block) {
+  Runnable reserveGrowth(SharedBuffer block, @Nullable ProducerId replacedProducer) {
     RetainedState state = source.get().getLatestState();
-    Map<String, Long> growthBySubject = new HashMap<>();
+    Map<Key, Long> growthByKey = new HashMap<>();
     for (MessageReader reader = MessageBlock.parse(block).createReader(); reader.advance(); ) {
       if (reader.getPayloadLength() > 0 && reader.isRetained()) {
         String subject = reader.getSubject();
         long growthBytes =
             RetainedMessage.computeBytes(
                     subject, reader.getHeadersLength(), reader.getPayloadLength())
-                - RetainedState.sumBytes(state.getMessages(subject));
-        growthBySubject.merge(subject, growthBytes, Math::max);
+                - state.getMessages(subject).stream()
+                    .filter(
+                        value ->
+                            replacedProducer == null || isFromProducer(value, replacedProducer))
+                    .mapToLong(RetainedMessage::computeBytes)
+                    .sum();
+        growthByKey.merge(new Key(subject, replacedProducer), growthBytes, Math::max);
       }
     }
-    addReservations(growthBySubject, state.getByteCount());
-    return () -> removeReservations(growthBySubject);
+    addReservations(growthByKey, state.getByteCount());
+    return () -> removeReservations(growthByKey);
   }
 
-  /** Leaves in {@code growthBySubject} what it adds to the earlier reservations. */
-  private synchronized void addReservations(Map<String, Long> growthBySubject, long stateBytes) {
-    growthBySubject.replaceAll(
-        (subject, bytes) -> bytes - reservedBySubject.getOrDefault(subject, 0L));
-    growthBySubject.values().removeIf(bytes -> bytes <= 0);
-    long addedBytes = growthBySubject.values().stream().mapToLong(Long::longValue).sum();
+  private static boolean isFromProducer(RetainedMessage value, ProducerId producer) {
+    ProducerId numberingKey = value.id().producer().getNumberingKey();
+    return numberingKey.equals(producer) || numberingKey.equals(NamedIds.getNumberingKey(producer));
+  }
+
+  /** Leaves in {@code growthByKey} what it adds to the earlier reservations. */
+  private synchronized void addReservations(Map<Key, Long> growthByKey, long stateBytes) {
+    growthByKey.replaceAll((key, bytes) -> bytes - reservedByKey.getOrDefault(key, 0L));
+    growthByKey.values().removeIf(bytes -> bytes <= 0);
+    long addedBytes = growthByKey.values().stream().mapToLong(Long::longValue).sum();
     if (addedBytes > 0 && stateBytes + reservedBytes + addedBytes > limitBytes) {
       throw new InvalidMessageException(
           RefusalReason.RETAINED_QUOTA,
           "%d more bytes would make the retained state of %d bytes exceed its quota of %d"
               .formatted(addedBytes, stateBytes + reservedBytes, limitBytes));
     }
-    growthBySubject.forEach((subject, bytes) -> reservedBySubject.merge(subject, bytes, Long::sum));
+    growthByKey.forEach((key, bytes) -> reservedByKey.merge(key, bytes, Long::sum));
     reservedBytes += addedBytes;
   }
 
-  private synchronized void removeReservations(Map<String, Long> growthBySubject) {
-    growthBySubject.forEach(
-        (subject, bytes) -> {
-          reservedBySubject.computeIfPresent(
-              subject, (_, reserved) -> reserved > bytes ? reserved - bytes : null);
+  private synchronized void removeReservations(Map<Key, Long> growthByKey) {
+    growthByKey.forEach(
+        (key, bytes) -> {
+          reservedByKey.computeIfPresent(
+              key, (_, reserved) -> reserved > bytes ? reserved - bytes : null);
           reservedBytes -= bytes;
         });
   }

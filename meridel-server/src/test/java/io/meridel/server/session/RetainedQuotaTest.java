@@ -29,6 +29,6 @@ class RetainedQuotaTest {
   private Runnable reserveValue(String subject, int payloadBytes) {
     MessageBlockBuilder block = new MessageBlockBuilder();
     block.add(subject, List.of(RetainedBlocks.MARKER), new byte[payloadBytes]);
-    return quota.reserveGrowth(block.build());
+    return quota.reserveGrowth(block.build(), null);
   }
 }

@@ -59,7 +59,7 @@ final class PublishSession implements Publisher.Listener {
         run.messages().stream().anyMatch(message -> message.retainedSubject != null);
     RetainedBlocks.Context retainedContext =
         transmission.history() == SendHistory.SENT
-            ? RetainedBlocks.Context.createForResend(run.token())
+            ? RetainedBlocks.Context.createForResend(transmission.firstToken())
             : RetainedBlocks.Context.EMPTY;
     ByteBuffer bytes = ByteBuffer.allocate(builder.size());
     builder.writeTo(bytes);

@@ -139,10 +139,16 @@ public final class SimulatedClient {
    * runs than before, from {@code repeatedCount} messages before the first unacknowledged one.
    */
   public void restartWithoutToken(int repeatedCount) {
+    restartWithToken(repeatedCount, Frontier.EMPTY);
+  }
+
+  /** Restarts in the same way, and includes {@code token} before it publishes the outbox. */
+  void restartWithToken(int repeatedCount, Frontier token) {
     closeSession();
     answeredSequence = Math.max(0, answeredSequence - repeatedCount);
     trace(() -> "restarts from sequence " + (answeredSequence + 1));
     context = new CausalContext();
+    context.include(token);
     state =
         new ProducerState<>(
             named,

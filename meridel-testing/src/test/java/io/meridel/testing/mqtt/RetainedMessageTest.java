@@ -14,8 +14,21 @@ import io.meridel.client.OutgoingMessage;
 import io.meridel.client.PublishOutcome;
 import io.meridel.devcluster.LocalCluster;
 import io.meridel.devcluster.proxy.NetworkFaults;
+import io.meridel.server.config.Address;
 import io.meridel.testing.process.ProcessCluster;
+import io.netty.buffer.ByteBuf;
+import io.netty.buffer.ByteBufUtil;
+import io.netty.buffer.Unpooled;
+import io.netty.channel.embedded.EmbeddedChannel;
+import io.netty.handler.codec.mqtt.MqttEncoder;
+import io.netty.handler.codec.mqtt.MqttFixedHeader;
+import io.netty.handler.codec.mqtt.MqttMessageBuilders;
+import io.netty.handler.codec.mqtt.MqttMessageType;
+import io.netty.handler.codec.mqtt.MqttPublishMessage;
+import io.netty.handler.codec.mqtt.MqttPublishVariableHeader;
+import io.netty.handler.codec.mqtt.MqttQoS;
 import java.io.IOException;
+import java.net.Socket;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.CopyOnWriteArrayList;
@@ -38,6 +51,8 @@ class RetainedMessageTest {
     clients = new StockClients(cluster);
     try (StockClients _ = clients) {
       checkSameValueAfterSplit(cluster);
+      checkNamedProducer();
+      checkQos2Retransmission(cluster);
       checkSubscriptionsDuringUpdates();
       checkResumedSession(MqttQos.AT_LEAST_ONCE);
       checkResumedSession(MqttQos.EXACTLY_ONCE);
@@ -66,6 +81,62 @@ class RetainedMessageTest {
                   .waitForSuccess())
           .containsExactly("1 track/7 south", "1 track/9 native");
     }
+  }
+
+  private void checkNamedProducer() throws IOException {
+    publishWithMosquitto("site1-1", "named", "unnamed");
+    Mqtt5AsyncClient client = connectSession("site1-1", "named", true).client;
+    for (String sequence : List.of("1", "2")) {
+      assertThat(
+              client
+                  .publishWith()
+                  .topic("named")
+                  .qos(MqttQos.AT_LEAST_ONCE)
+                  .retain(true)
+                  .payload(sequence.getBytes(UTF_8))
+                  .userProperties()
+                  .add("producer", "app")
+                  .add("sequence", sequence)
+                  .applyUserProperties()
+                  .send())
+          .succeedsWithin(TIMEOUT);
+      assertThat(readValues("named")).containsExactly("unnamed", sequence);
+    }
+    client.disconnect().join();
+  }
+
+  /** A persistent session sends one packet with DUP and one without, in a single write. */
+  private void checkQos2Retransmission(LocalCluster cluster) throws IOException {
+    publishWithMosquitto("site1-1", "qos2/1", "old");
+    publishWithMosquitto("site1-1", "qos2/2", "old");
+    EmbeddedChannel encoder = new EmbeddedChannel(MqttEncoder.INSTANCE);
+    encoder.writeOutbound(
+        MqttMessageBuilders.connect().clientId("qos2").cleanSession(false).build(),
+        createQos2Packet(1, true),
+        createQos2Packet(2, false));
+    ByteBuf packets = Unpooled.wrappedBuffer(encoder.outboundMessages().toArray(ByteBuf[]::new));
+    Address address = Address.parse(cluster.describeServer("site1-1").mqtt());
+    try (Socket socket = new Socket(address.host(), address.port())) {
+      socket.getOutputStream().write(ByteBufUtil.getBytes(packets));
+      waitUntil("the second packet is stored", () -> readValues("qos2/2").contains("new"));
+    } finally {
+      packets.release();
+    }
+    assertThat(readValues("qos2/1")).containsExactly("old", "new");
+    assertThat(readValues("qos2/2")).containsExactly("new");
+  }
+
+  private static MqttPublishMessage createQos2Packet(int packetId, boolean duplicate) {
+    return new MqttPublishMessage(
+        new MqttFixedHeader(MqttMessageType.PUBLISH, duplicate, MqttQoS.EXACTLY_ONCE, true, 0),
+        new MqttPublishVariableHeader("qos2/" + packetId, packetId),
+        Unpooled.copiedBuffer("new", UTF_8));
+  }
+
+  private List<String> readValues(String subject) {
+    return nativeClient.getRetainedState(subject).messages().stream()
+        .map(message -> new String(message.getPayload(), UTF_8))
+        .toList();
   }
 
   /** The quiet first filter leaves each session's position behind the state. */

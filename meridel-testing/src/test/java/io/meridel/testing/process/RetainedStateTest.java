@@ -16,6 +16,7 @@ import io.meridel.devcluster.proxy.NetworkFaults;
 import io.meridel.server.config.Address;
 import io.meridel.wire.Frontier;
 import io.meridel.wire.ProducerId;
+import io.meridel.wire.RefusalReason;
 import io.meridel.wire.client.ClientFrame;
 import io.meridel.wire.client.ClientProtocol;
 import io.meridel.wire.client.ServerFrame;
@@ -62,8 +63,23 @@ class RetainedStateTest {
         createValue("tracks/7", "new"));
     assertThat(readValues(north, "tracks/#")).containsExactly("new");
 
-    resendValue(cluster, "tracks/7", "resent");
+    assertThat(resendValue(cluster, ClientProtocol.VERSION, "tracks/7", "resent"))
+        .isInstanceOf(ServerFrame.Stored.class);
     assertThat(readValues(north, "tracks/#")).containsExactly("new", "resent");
+    assertThat(resendValue(cluster, 1, "tracks/7", "version 1"))
+        .isInstanceOf(ServerFrame.Stored.class);
+    assertThat(readValues(north, "tracks/#")).containsExactly("new", "resent", "version 1");
+    for (int sequence = 1; sequence <= 2; sequence++) {
+      publishStored(
+          harness.connectClient(harness.createClientOptions("site1").setProducer("app", sequence)),
+          createValue("tracks/7", "named " + sequence));
+      assertThat(readValues(north, "tracks/#"))
+          .containsExactly("new", "resent", "version 1", "named " + sequence);
+    }
+    publishStored(
+        harness.connectClient(harness.createClientOptions("site1").setProducer("app", 3, 3)),
+        createValue("tracks/7", "declared new"));
+    assertThat(readValues(north, "tracks/#")).containsExactly("declared new");
 
     // Each subject is written once, so the state and the live messages must add up to all of them.
     List<List<String>> subscribers = new ArrayList<>();
@@ -105,6 +121,17 @@ class RetainedStateTest {
         .isEqualTo(4 << 20);
     client.resumePublishing();
     publishStored(client, createValue("big/0", padding));
+
+    // A possible resend adds to the values of other producers, and replaces its own.
+    MeridelClient named =
+        harness.connectClient(harness.createClientOptions("site1").setProducer("app", 1, 1));
+    publishStored(named, createValue("big/2", padding));
+    named = harness.connectClient(harness.createClientOptions("site1").setProducer("app", 2));
+    assertThat(readValues(named, "big/2")).hasSize(1);
+    publishStored(named, createValue("big/2", padding));
+    assertThat(resendValue(cluster, 1, "big/3", padding))
+        .isEqualTo(new ServerFrame.Refused(1, 1, RefusalReason.RETAINED_QUOTA));
+
     publishStored(client, OutgoingMessage.createDeletion("big/1"));
     List<String> expected = readSubjects(client);
     assertThat(expected).hasSize(storedCount - 1);
@@ -132,23 +159,28 @@ class RetainedStateTest {
     }
   }
 
-  /** Sends the frames of a resend whose first transmission had the empty token. */
-  private static void resendValue(LocalCluster cluster, String subject, String text)
-      throws IOException {
+  /**
+   * Sends the frames of a resend whose first transmission had the empty token. Protocol {@code
+   * version} 1 does not mark it.
+   */
+  private static ServerFrame resendValue(
+      LocalCluster cluster, int version, String subject, String text) throws IOException {
     MessageBlockBuilder block = new MessageBlockBuilder();
     block.add(subject, List.of(RetainedBlocks.MARKER), text.getBytes(UTF_8));
     try (Socket socket =
         BadInputTest.connect(Address.parse(cluster.describeServer("site1-1").client()))) {
       BadInputTest.send(
-          socket, new ClientFrame.Hello(ClientProtocol.VERSION, 0, new ProducerId(3, 4), "", ""));
+          socket, new ClientFrame.Hello(version, 0, new ProducerId(3, 4L * version), "", ""));
       assertThat(BadInputTest.receive(socket)).isInstanceOf(ServerFrame.Welcome.class);
-      BadInputTest.send(socket, new ClientFrame.ResendRetained(1, Frontier.EMPTY));
+      if (version > 1) {
+        BadInputTest.send(socket, new ClientFrame.ResendRetained(1, Frontier.EMPTY));
+      }
       BadInputTest.send(socket, new ClientFrame.Publish(1, 1, 1, Frontier.EMPTY, block.build()));
       ServerFrame reply = BadInputTest.receive(socket);
       while (reply instanceof ServerFrame.PublishWaiting) {
         reply = BadInputTest.receive(socket);
       }
-      assertThat(reply).isInstanceOf(ServerFrame.Stored.class);
+      return reply;
     }
   }
 

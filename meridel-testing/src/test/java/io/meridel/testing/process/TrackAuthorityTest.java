@@ -4,7 +4,9 @@ import static io.meridel.testing.process.ProcessCluster.TIMEOUT;
 import static io.meridel.testing.process.ProcessCluster.waitUntil;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.meridel.client.ClientOptions;
 import io.meridel.client.MeridelClient;
+import io.meridel.client.Message;
 import io.meridel.client.OutgoingMessage;
 import io.meridel.client.PublishOutcome;
 import io.meridel.devcluster.JavaCommands;
@@ -86,6 +88,17 @@ class TrackAuthorityTest {
     publishEvent(north, "T7", "release", "coal-12");
     waitUntil("the release is committed", () -> readState().getAppliedCount() == 1);
     assertThat(readState().getHolds("T7")).containsOnlyKeys("grain-40");
+
+    // A restarted named producer releases its own hold, and another producer's with a new number.
+    ClientOptions options = harness.createClientOptions("site1");
+    publishEvent(harness.connectClient(options.setProducer("dispatch", 1)), "T9", "hold", "ore-3");
+    publishEvent(
+        harness.connectClient(options.setProducer("dispatch", 2)), "T9", "release", "ore-3");
+    publishEvent(
+        harness.connectClient(options.setProducer("dispatch", 3, 3)), "T7", "release", "grain-40");
+    assertThat(north.getRetainedState("tracks/#").messages())
+        .extracting(Message::getSubject)
+        .containsExactly("tracks/T8/holds/grain-40");
   }
 
   private static void publishEvent(

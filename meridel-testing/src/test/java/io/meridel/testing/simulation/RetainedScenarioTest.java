@@ -15,9 +15,11 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import java.util.concurrent.atomic.AtomicInteger;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** The retained state through splits, resends, trimming and lost disks. */
 class RetainedScenarioTest {
@@ -95,6 +97,43 @@ class RetainedScenarioTest {
     SentMessage successor = publishValue(addClient("site1-2"), "track/7");
     client.observe(successor, successor.getToken());
     resendAt(client, "site2-1", first);
+    heal.run();
+    assertThat(finish()).isEqualTo(Map.of("track/7", List.of(successor)));
+  }
+
+  @Test
+  void outboxesThatCrossASplitInOppositeDirectionsKeepBothValues() {
+    start(2, 2);
+    Runnable heal = scenario.isolate(scenario.simulation.getSite(1));
+    SimulatedClient northClient = addNamedClient("site1-1");
+    SimulatedClient southClient = addNamedClient("site2-1");
+    SentMessage north = publishValue(northClient, "track/7");
+    SentMessage south = publishValue(southClient, "track/7");
+    northClient.moveTo(scenario.getServer("site2-1"));
+    southClient.moveTo(scenario.getServer("site1-1"));
+    northClient.restartWithoutToken(1);
+    southClient.restartWithoutToken(1);
+    waitForEmptyOutbox(northClient);
+    waitForEmptyOutbox(southClient);
+    heal.run();
+    assertThat(finish().get("track/7")).containsExactlyInAnyOrder(north, south);
+  }
+
+  /** After a lost acknowledgement, the restarted process transmits the message a second time. */
+  @ParameterizedTest
+  @ValueSource(ints = {0, 1})
+  void outboxKeepsASuccessorThatTheRestartedProducerHasRead(int lostAcknowledgementCount) {
+    start(2, 2);
+    Runnable heal = scenario.isolate(scenario.simulation.getSite(1));
+    SimulatedClient client = addNamedClient("site1-1");
+    publishValue(client, "track/7");
+    SentMessage successor = publishValue(addClient("site1-1"), "track/7");
+    AtomicInteger acknowledgementCount = new AtomicInteger();
+    client.setAcknowledgementFilter(
+        _ -> acknowledgementCount.incrementAndGet() > lostAcknowledgementCount);
+    client.moveTo(scenario.getServer("site2-1"));
+    client.restartWithToken(1, successor.getToken());
+    waitForEmptyOutbox(client);
     heal.run();
     assertThat(finish()).isEqualTo(Map.of("track/7", List.of(successor)));
   }
@@ -239,6 +278,17 @@ class RetainedScenarioTest {
 
   private SimulatedClient addClient(String server) {
     return scenario.simulation.addClient(scenario.getServer(server));
+  }
+
+  private SimulatedClient addNamedClient(String server) {
+    SimulatedClient client = addClient(server);
+    client.useDigests();
+    return client;
+  }
+
+  private void waitForEmptyOutbox(SimulatedClient client) {
+    scenario.simulation.waitUntil(
+        "the outbox is acknowledged", 10 * SECOND, () -> !client.hasPendingMessages());
   }
 
   private SentMessage publishValue(SimulatedClient client, String subject) {
