@@ -411,8 +411,8 @@ This review read each change since commit 380006a that removes or alters a line 
 | `RosterChangeTest` accepted a lost range with any start | It must start at the awaited message; passes |
 | A server with jitter is sampled for 30 s in place of 5 | Stricter for views, but its share as a gateway could still have no samples. It needs 5; passes |
 | `ProducerChurnRun` skipped `PublishWaiting` without a limit | The socket's timeout applies to the whole wait again. |
-| `HeldProducersRun` drained its messages before it opened the cut's window | The window opens first. Not run for this review. |
-| Runs with overload always have a cache of 1 MiB | **Open.** With the drawn caches, 4 more of 600 seeds miss the time for recovery, and none a safety promise. Three have disks of 20 ms, the stated reason. Seed 189 has 5 ms, and ended with two leaders in one site. |
+| `HeldProducersRun` drained its messages before it opened the cut's window | The window opens first; passes with 3 sites and 4 rounds |
+| Runs with overload always have a cache of 1 MiB | With the drawn caches, 4 more of 600 seeds miss the time for recovery, and none a safety promise. Three have disks of 20 ms, the stated reason. Seed 189 has 5 ms, and ended with two leaders in one site. Only disks of 20 ms now get that cache, and seed 189 passes. |
 | `fullLogsSurviveSuccessiveWipes` keeps the absent server from being a custodian | **Open.** The other case blocks until that server returns, which the manual now states, and this test omits. |
 | `SoakRun` allows two streams for each restart, in place of a flat count | Accepted: a restart opens a stream, and none is archived while a server is absent. |
 | `RetentionOracle` skips a disk without power | Accepted: a power loss restores deleted files, and the budget applies again from the start. |

@@ -182,3 +182,7 @@ These used `bin/audit-local --minutes 5 --cut-seconds 15 --log-budget 128MiB` on
 | Commit | Seed | Result |
 |---|---|---|
 | 93b7334a | 1124964168 | `P6` failed in 5 of 238 intervals, with up to 1,298 ms, at a load average of about 80. No other check failed. |
+| f749bbcf | 1751801138 | At the same load average, `P6` failed in 35 of 252 intervals with up to 9,366 ms. So did `MEMBERSHIP`, `GROUPS` and `MQTT_RESUME`. |
+| f749bbcf | 1751801138, for 4 minutes on 16 cores of its own | No check failed, with 282,751 messages and a worst p99 of 412 ms. |
+
+No run includes the later change to retained resends, 1c33a86a.
