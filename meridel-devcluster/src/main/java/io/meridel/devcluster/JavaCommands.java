@@ -6,6 +6,7 @@ import java.lang.management.ManagementFactory;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Locale;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
 
@@ -100,8 +101,9 @@ public final class JavaCommands {
       // G1's threads and tables cost more than they gain on so few cores.
       options.add("-XX:+UseSerialGC");
       // This collector grows its heap by full collections. On contended cores those outlast the
-      // lease of a link, and so change the view.
-      options.add("-Xms" + heapMib / 4 + "m");
+      // lease of a link, and so change the view. Unlike -Xms, a percentage yields to a lower -Xmx.
+      options.add(
+          String.format(Locale.ROOT, "-XX:InitialRAMPercentage=%f", 25.0 * heapMib / machineMib));
     } else {
       options.add("-XX:+UseTransparentHugePages");
     }
