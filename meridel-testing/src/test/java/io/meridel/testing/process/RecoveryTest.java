@@ -53,7 +53,13 @@ class RecoveryTest {
     String present = harness.getServersExcept("site1-4");
     List<String> presentServers = cluster.getTopology().resolveServers(present);
     BulkLoad load = new BulkLoad(harness, presentServers, 16 << 10);
-    // No batch may have site1-4 as a custodian, since the wipes destroy every other copy.
+    // A wiped server waits for an absent custodian (docs/retention.md). So a baseline must cover
+    // the founding's control records, and no later batch may have site1-4 as a custodian.
+    cluster.changeNetwork(network -> network.cut("site1-4", present));
+    cluster.waitForView(present, ProcessCluster.TIMEOUT);
+    load.publishBytes(RetentionTest.BUDGET_BYTES / 4);
+    cluster.changeNetwork(network -> network.heal("site1-4", present));
+    RetentionTest.waitUntilStable(cluster, load.getStoredCount());
     cluster.changeNetwork(network -> network.cut("site1-4", present));
     cluster.waitForView(present, ProcessCluster.TIMEOUT);
     load.addReader("site1-4", true);
