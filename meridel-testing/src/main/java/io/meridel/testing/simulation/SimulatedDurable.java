@@ -93,6 +93,7 @@ final class SimulatedDurable {
         30 * SECOND,
         () -> servers.stream().map(this::listHolders).distinct().count() == 1);
     SimulatedServer server = simulation.getEnvironment().drawElement(servers);
+    simulation.waitUntil(server + " is ready", 30 * SECOND, () -> server.getStatus().ready());
     if (!listHolders(server).isEmpty()) {
       Objects.requireNonNull(server.getProcess())
           .execute(() -> getSubscriptions(server).delete(name, CALLER, () -> {}));
