@@ -28,6 +28,7 @@ import java.util.concurrent.atomic.AtomicInteger;
 import java.util.function.Supplier;
 import java.util.stream.IntStream;
 import org.eclipse.paho.client.mqttv3.MqttException;
+import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.extension.RegisterExtension;
 
@@ -103,6 +104,7 @@ class PersistentSessionTest {
   }
 
   @Test
+  @Tag("long")
   void sessionMovesWithinAComponentAndIsRefusedAcrossASplit() throws IOException {
     LocalCluster cluster = harness.start(2, 2);
     try (StockClients clients = new StockClients(cluster)) {

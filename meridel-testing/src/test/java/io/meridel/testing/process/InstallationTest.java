@@ -61,6 +61,7 @@ class InstallationTest {
   }
 
   @Test
+  @Tag("long")
   void cloneBuildsOnceUnderConcurrentCallsAndRunsDemo() throws IOException {
     // The repository is made from the working tree, so that uncommitted changes are tested too.
     Path origin = Files.createDirectory(directory.resolve("origin.git"));

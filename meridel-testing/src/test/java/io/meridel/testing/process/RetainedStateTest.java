@@ -32,6 +32,7 @@ import java.util.Map;
 import java.util.Random;
 import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.stream.IntStream;
+import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.extension.RegisterExtension;
 
@@ -103,6 +104,7 @@ class RetainedStateTest {
   }
 
   @Test
+  @Tag("long")
   void stateOutlivesTrimmingRestartsAndWipesWithinItsQuota() throws IOException {
     LocalCluster cluster =
         harness.start(ClusterSpec.create(1, 3).withSettings(Map.of("logBudget", "64MiB")));

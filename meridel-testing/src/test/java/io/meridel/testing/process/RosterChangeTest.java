@@ -27,6 +27,7 @@ import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
+import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.extension.RegisterExtension;
 
@@ -35,6 +36,7 @@ class RosterChangeTest {
   @RegisterExtension final ProcessCluster harness = new ProcessCluster();
 
   @Test
+  @Tag("long")
   void eachSideOfASplitAddsOneServerAndRetiresAnother() throws IOException {
     LocalCluster cluster = harness.start(2, 3);
     Operator operator = new Operator(cluster);

@@ -7,6 +7,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.LongSummaryStatistics;
 import java.util.stream.IntStream;
+import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 
 /** Load above the capacity of the servers' CPUs. */
@@ -18,6 +19,7 @@ class AdmissionScenarioTest {
   private final List<SimulatedServer> servers = simulation.getServers();
 
   @Test
+  @Tag("long")
   void overloadIsRefusedEvenlyWithNoFailoverAndEndsWithTheLoad() {
     List<SimulatedClient> clients = new ArrayList<>();
     List<Runnable> stopActions = new ArrayList<>();
@@ -58,6 +60,7 @@ class AdmissionScenarioTest {
   }
 
   @Test
+  @Tag("long")
   void bulkPublisherCausesNoRefusalOrDelayOfLightOnes() {
     List<SimulatedClient> apps = scenario.startTraffic(servers, 15);
     SimulatedClient bulk = addClient(servers.getFirst());
@@ -73,6 +76,7 @@ class AdmissionScenarioTest {
   }
 
   @Test
+  @Tag("long")
   void excessLoadIsLimitedToWhatMostSubscribersTake() {
     for (SimulatedSubscriber subscriber : scenario.getSubscribers(servers)) {
       subscriber.setMessagesPerSecond(1000);
@@ -89,6 +93,7 @@ class AdmissionScenarioTest {
   }
 
   @Test
+  @Tag("long")
   void slowSubscribersCauseNoRefusalOfTheLoadThatWasFlowing() {
     SimulatedClient publisher = addClient(servers.getFirst());
     Runnable stopTraffic = publisher.startTraffic(100, 6, PAYLOAD_BYTES);

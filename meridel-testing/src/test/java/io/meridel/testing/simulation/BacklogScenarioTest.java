@@ -8,6 +8,7 @@ import io.meridel.core.Rule;
 import java.time.Duration;
 import java.util.List;
 import java.util.Set;
+import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
@@ -22,6 +23,7 @@ class BacklogScenarioTest {
   private static final double MAX_SECONDS = 1.1 * BACKLOG_SECONDS + 2;
 
   @Test
+  @Tag("long")
   void backlogAvoidsNarrowLink() {
     // Noticing the narrow link takes 3 s.
     assertThat(measureNarrowLinkSeconds(Set.of())).isLessThan(MAX_SECONDS + 3);
@@ -43,6 +45,7 @@ class BacklogScenarioTest {
 
   @ParameterizedTest
   @ValueSource(strings = {"site1-1", "site1-2", "site2-1", "site2-2"})
+  @Tag("long")
   void serverThatIsMostlyPausedCarriesNoBacklog(String name) {
     Merge merge = new Merge(createSettings(2, Set.of()));
     SimulatedServer paused = merge.scenario.getServer(name);
@@ -55,6 +58,7 @@ class BacklogScenarioTest {
 
   @ParameterizedTest
   @ValueSource(strings = {"site1-1", "site1-2", "site2-1", "site2-2"})
+  @Tag("long")
   void serverThatStarvesDuringMergeLosesItsChildren(String name) {
     Merge merge = new Merge(createSettings(2, Set.of()));
     SimulatedServer starved = merge.scenario.getServer(name);

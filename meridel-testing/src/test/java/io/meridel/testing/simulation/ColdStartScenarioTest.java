@@ -5,6 +5,7 @@ import static io.meridel.testing.simulation.EventQueue.SECOND;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import java.util.List;
+import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 
 /** All servers start at once, and their links come up late and one by one. */
@@ -37,6 +38,7 @@ class ColdStartScenarioTest {
   }
 
   @Test
+  @Tag("long")
   void serversThatWaitForTheFoundingOpenNoMoreLinks() {
     Simulation simulation = new Simulation(1, Settings.createUniform(4, 8));
     List<SimulatedServer> servers = simulation.getServers();

@@ -14,6 +14,7 @@ import io.meridel.wire.peer.CustodyFrame;
 import java.util.Comparator;
 import java.util.List;
 import java.util.Objects;
+import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
@@ -46,6 +47,7 @@ class CustodyScenarioTest {
 
   @ParameterizedTest
   @CsvSource({"0,false", "1,false", "1,true"})
+  @Tag("long")
   void lostCustodyOfSubstitutedBatchIsRestored(int firstIndex, boolean survivorRestarts) {
     List<SimulatedServer> custodians = storeWithSubstitute();
     SimulatedServer survivor = custodians.get(1 - firstIndex);

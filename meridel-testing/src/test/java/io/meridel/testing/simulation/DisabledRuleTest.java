@@ -13,6 +13,7 @@ import java.util.List;
 import java.util.Set;
 import java.util.function.Consumer;
 import java.util.stream.LongStream;
+import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
@@ -47,6 +48,7 @@ class DisabledRuleTest {
         "STRAGGLER_LEAVES_VIEW",
         "DAMAGED_BATCH_IS_NO_COPY"
       })
+  @Tag("long")
   void someSeedViolatesPromiseOnlyWithoutRule(Rule rule) {
     assertThat(
             LongStream.rangeClosed(1, MAX_SEED)

@@ -92,6 +92,7 @@ class FailoverScenarioTest {
 
   @ParameterizedTest
   @MethodSource("listDegradations")
+  @Tag("long")
   void degradedServerLosesItsRolesAndSlowsNobody(Degradation degradation, String victimName) {
     SimulatedServer faultyServer = scenario.getServer(victimName);
     List<SimulatedServer> healthy = simulation.getServersExcept(List.of(faultyServer));

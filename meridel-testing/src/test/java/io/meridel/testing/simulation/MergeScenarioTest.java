@@ -68,6 +68,7 @@ class MergeScenarioTest {
   @ParameterizedTest
   @EnumSource
   @Tag("long")
+  @Tag("long")
   void mergeFillsTheLinkAndSparesLiveTraffic(Impairment impairment) {
     Runnable heal = scenario.isolate(left);
     SimulatedClient leftBacklog = scenario.startTraffic(left.getFirst(), 100, 10, PAYLOAD_BYTES);
@@ -124,6 +125,7 @@ class MergeScenarioTest {
   /** One holder of the backlog reads its disk at half the speed of the link. */
   @ParameterizedTest
   @ValueSource(strings = {"site1-1", "site1-2", "site1-3"})
+  @Tag("long")
   void backlogComesFromServerWithFastDisk(String slowServer) {
 
     Runnable heal = scenario.isolate(left);

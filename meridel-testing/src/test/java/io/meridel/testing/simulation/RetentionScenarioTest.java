@@ -19,6 +19,7 @@ import java.util.LongSummaryStatistics;
 import java.util.Set;
 import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.stream.IntStream;
+import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.condition.EnabledIfSystemProperty;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -117,6 +118,7 @@ class RetentionScenarioTest {
   @ParameterizedTest
   @ValueSource(
       strings = {"site1-1", "site1-2", "site1-3", "site1-4", "site2-1", "site2-2", "site2-3"})
+  @Tag("long")
   void destroyingAnyServerAfterReleaseLosesNothing(String name) {
     Scenario scenario = createScenario(2, 4);
     SimulatedServer absent = scenario.getServer("site2-4");
@@ -151,6 +153,7 @@ class RetentionScenarioTest {
   }
 
   @Test
+  @Tag("long")
   void fullServerPassesBacklogThatNamesItAsCustodian() {
     fillWipedServersInSplit(Set.of(), 0);
     fillWipedServersInSplit(Set.of(), 3 * SECOND);

@@ -10,6 +10,7 @@ import java.util.List;
 import java.util.Locale;
 import java.util.Map;
 import java.util.stream.Stream;
+import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.condition.EnabledIfSystemProperty;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -22,6 +23,7 @@ class RoutingLoadScenarioTest {
 
   @ParameterizedTest
   @ValueSource(ints = {4, 6})
+  @Tag("long")
   void noServerSendsMuchMoreThanItReceives(int hotStreamCount) {
     assertThat(measureSendRatio("23 23 2 2 2 2 2 2 2 2 2 2 2 2", hotStreamCount))
         .isBetween(1.0, 1.5);

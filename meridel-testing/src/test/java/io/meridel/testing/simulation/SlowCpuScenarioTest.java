@@ -10,6 +10,7 @@ import java.util.Collections;
 import java.util.List;
 import java.util.Locale;
 import java.util.stream.IntStream;
+import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.condition.EnabledIfSystemProperty;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -33,6 +34,7 @@ class SlowCpuScenarioTest {
       long refusedCount) {}
 
   @Test
+  @Tag("long")
   void smallClusterRecovers() {
     checkRecovery(3, 12, 25);
   }

@@ -5,6 +5,7 @@ import static io.meridel.testing.simulation.EventQueue.SECOND;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import java.util.List;
+import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 
 /** A merge under a load that takes a third of each processor, and more than a slow host has. */
@@ -15,6 +16,7 @@ class SlowHostScenarioTest {
   private record Result(long mergeMillis, long liveP99Millis) {}
 
   @Test
+  @Tag("long")
   void slowHostsDelayNeitherTheMergeNorTheLiveTrafficOfTheOthers() {
     Result expected = measureMerge(1);
     Result actual = measureMerge(5);
@@ -25,6 +27,7 @@ class SlowHostScenarioTest {
   }
 
   @Test
+  @Tag("long")
   void subscriberThatIsLateDespitePacingStopsSlowingTheOthers() {
     Settings settings = Settings.createUniform(2, 3);
     settings.cacheBytes = 64 << 20;

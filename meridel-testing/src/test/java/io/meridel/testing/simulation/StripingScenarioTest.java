@@ -6,11 +6,13 @@ import static org.assertj.core.api.Assertions.assertThat;
 import io.meridel.wire.Frontier;
 import java.util.List;
 import java.util.stream.Stream;
+import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 
 /** The traffic of a hot site must not pass through one server. */
 class StripingScenarioTest {
   @Test
+  @Tag("long")
   void hotSiteUsesSeveralSequencersAndGateways() {
     Settings settings = Settings.createUniform(2, 6);
     settings.maxSegmentBytes = 4 << 20;
