@@ -28,7 +28,7 @@ import java.util.function.Function;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Option;
 
-/** {@code bin/benchmark clients}. Exits with 1 if a message was missing or out of order. */
+/** {@code bin/benchmark clients}. Exits with 1 if a message was refused, missing or out of order. */
 @Command(
     name = "clients",
     description =
@@ -103,7 +103,7 @@ public final class ClientsCommand implements Callable<Integer> {
       throw new CommandException("--qos " + qos + " must be 1 or 2");
     }
     System.out.println(
-        "system     apps    msg/s   p50 ms   p99 ms  server CPU us/msg  missing  misordered");
+        "system     apps    msg/s   p50 ms   p99 ms  server CPU us/msg  refused  missing  misordered");
     boolean correct = true;
     for (String system : systems) {
       Path directory =
@@ -201,9 +201,9 @@ public final class ClientsCommand implements Callable<Integer> {
   private boolean measure(
       String system, App.Connector connector, List<String> addresses, List<ProcessHandle> servers) {
     try (RingLoad load = new RingLoad(connector, addresses, appCount, crash && qos == 1)) {
-      long misorderedCount =
-          load.run(Math.max(1, rates.getFirst() / 2), warmUpDuration, payloadBytes)
-              .misorderedCount();
+      RingLoad.Result warmUp = load.run(Math.max(1, rates.getFirst() / 2), warmUpDuration, payloadBytes);
+long refusedCount = warmUp.refusedCount();
+long misorderedCount = warmUp.misorderedCount();
       List<ProcessHandle> survivors = servers.subList(crash ? 1 : 0, servers.size());
       if (crash) {
         CompletableFuture.delayedExecutor(duration.toMillis() / 4, TimeUnit.MILLISECONDS)
@@ -212,21 +212,22 @@ public final class ClientsCommand implements Callable<Integer> {
       for (long rate : rates) {
         long cpuMicrosBefore = sumCpuMicros(survivors);
         RingLoad.Result result = load.run(rate, duration, payloadBytes);
+refusedCount += result.refusedCount();
         misorderedCount += result.misorderedCount();
         long p99Micros = result.latencyMicros().getValueAtPercentile(99);
         System.out.printf(
             Locale.ROOT,
-            "%-9s %5d %8d %8.1f %8.1f %18.1f %8d %11d%n",
+            "%-9s %5d %8d %8.1f %8.1f %18.1f %8d %8d %11d%n",
             system,
             appCount,
             rate,
             result.latencyMicros().getValueAtPercentile(50) / 1e3,
-            result.missingCount() > 0 ? Double.POSITIVE_INFINITY : p99Micros / 1e3,
+            result.refusedCount() + result.missingCount() > 0 ? Double.POSITIVE_INFINITY : p99Micros / 1e3,
             (double) (sumCpuMicros(survivors) - cpuMicrosBefore)
                 / result.latencyMicros().getTotalCount(),
-            result.missingCount(),
+refusedCount, result.missingCount(),
             misorderedCount);
-        if (result.missingCount() != 0 || misorderedCount > 0) {
+        if (refusedCount > 0 || result.missingCount() != 0 || misorderedCount > 0) {
           return false;
         }
         if (p99Micros > MAX_SUSTAINED_P99_MICROS) {

@@ -11,10 +11,12 @@ import java.time.Duration;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
+import java.util.concurrent.atomic.AtomicBoolean;
+import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.Consumer;
 
 /** An app on the Java client. Virtual threads let one process hold thousands of them. */
-record NativeApp(MeridelClient client) implements App {
+record NativeApp(MeridelClient client, AtomicLong refusedCount, AtomicBoolean hasRefusal) implements App {
   static App connect(List<String> addresses, String subject, Consumer<ByteBuffer> receiver) {
     MeridelClient client =
         MeridelClient.connect(
@@ -22,7 +24,7 @@ record NativeApp(MeridelClient client) implements App {
     client.subscribe(
         new SubscriptionOptions().addFilter(subject).setBorrowMessages(true),
         message -> receiver.accept(message.getPayloadView()));
-    return new NativeApp(client);
+    return new NativeApp(client, new AtomicLong(), new AtomicBoolean());
   }
 
   /** Returns the messages a second at which a new subscriber reads up to a marker message. */
@@ -47,10 +49,19 @@ record NativeApp(MeridelClient client) implements App {
     }
   }
 
-  /** A message that is not stored shows as missing at its subscriber. */
+  /** Drops refused messages and resumes, since the client would refuse all later ones too. */
   @Override
   public void publish(String subject, byte[] payload) {
-    client.publish(OutgoingMessage.of(subject, payload), _ -> {});
+if (hasRefusal.getAndSet(false)) { client.resumePublishing(); }
+    client.publish(OutgoingMessage.of(subject, payload), outcome -> {
+if (outcome instanceof PublishOutcome.Refused) {
+refusedCount.incrementAndGet();hasRefusal.set(true);
+}});
+  }
+
+  @Override
+  public long getRefusedCount() {
+    return refusedCount.get();
   }
 
   @Override

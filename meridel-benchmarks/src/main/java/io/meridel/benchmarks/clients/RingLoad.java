@@ -41,8 +41,8 @@ final class RingLoad implements AutoCloseable {
   private final LongAdder receivedCount = new LongAdder();
   private final LongAdder misorderedCount = new LongAdder();
 
-  /** {@code misorderedCount} counts messages that do not directly follow their predecessor. */
-  record Result(Histogram latencyMicros, long missingCount, long misorderedCount) {}
+  /** {@code missingCount} counts messages that were neither refused nor received. {@code misorderedCount} counts messages that are repeated or follow a later one. */
+  record Result(Histogram latencyMicros, long refusedCount, long missingCount, long misorderedCount) {}
 
   /** With {@code atLeastOnce}, a receiver ignores the messages that it has had. */
   RingLoad(App.Connector connector, List<String> addresses, int appCount, boolean atLeastOnce) {
@@ -67,6 +67,7 @@ final class RingLoad implements AutoCloseable {
 
   /** Publishes {@code rate} messages a second in total, and waits for their delivery. */
   Result run(long rate, Duration duration, int payloadBytes) {
+long previousRefusedCount = countRefused();
     long startMicros = clock.getMicros();
     long messageCount = rate * duration.toMillis() / 1000;
     IntStream.range(0, Math.min(PUBLISHING_THREAD_COUNT, apps.size()))
@@ -74,16 +75,21 @@ final class RingLoad implements AutoCloseable {
         .toList()
         .forEach(CompletableFuture::join);
     long sentCount = Arrays.stream(sentCounts).sum();
-    Polling.waitUntil(DRAIN_TIMEOUT, () -> receivedCount.sum() >= sentCount);
+    Polling.waitUntil(DRAIN_TIMEOUT, () -> receivedCount.sum() + countRefused() >= sentCount);
+long totalRefusedCount = countRefused();
     return new Result(
         latencyMicros.getIntervalHistogram(),
-        sentCount - receivedCount.sum(),
+        totalRefusedCount - previousRefusedCount, sentCount - totalRefusedCount - receivedCount.sum(),
         misorderedCount.sumThenReset());
   }
 
   @Override
   public void close() {
     apps.forEach(App::close);
+  }
+
+  private long countRefused() {
+    return apps.stream().mapToLong(App::getRefusedCount).sum();
   }
 
   /**
@@ -125,7 +131,7 @@ final class RingLoad implements AutoCloseable {
         return;
       }
       latencyMicros.recordValue(clock.getMicros() - scheduledMicros);
-      if (sequence != lastSequence + 1) {
+      if (sequence <= lastSequence) {
         misorderedCount.increment();
       }
       lastSequence = sequence;
