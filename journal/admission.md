@@ -116,8 +116,33 @@ Real runs of the chosen version. The host's speed varied by a factor of about 2 
 No real run tests the subscribers' signal: they never lagged in the first, and the others had no trace. The small young generation was dropped. It was to shorten
 young collections, which take up to 320 ms in a merge, but it promoted more, and full collections of up to 389 ms returned.
 
+## Thousands of apps on cold servers
+
+`bin/benchmark clients --system native --duration 8s --warm-up 10s --dir /dev/shm --set logBudget=2GiB` had 100,065 messages missing with 5,000 apps
+at 60,000 msg/s, where 0.1.0 had none. Its apps ignored outcomes and never called `resumePublishing()`, so one refusal stopped an app for the rest of the run.
+With 10,000 apps at 150,000 msg/s, 1,807,489 of 1,950,000 messages were refused and all others arrived. After 4 s no producer waited at the traced server,
+which admitted 2 to 5 MB/s. Its low limit was the decay of an unused one. The apps now resume.
+
+The following runs had 12 cores of a shared machine. The versions alternated in the first two rows. No message was lost or misordered.
+
+| Apps, msg/s | Version | Refused | p50, ms | p99, ms | Server CPU, us/msg |
+|---|---|---|---|---|---|
+| 5,000, 60,000 | 0.1.0 | 0; 0; 0 | 28; 9; 12 | 138; 70; 62 | 95; 90; 92 |
+| | With admission | 4,055; 19,508; 0, all in the warm-up | 45; 213; 34 | 332; 570; 108 | 96; 104; 93 |
+| 10,000, 80,000 | 0.1.0 | 0 | 541 | 1,237 | 76 |
+| | With admission, the second run under a profiler | 401,355; 73,425 | 1,659; 846 | | 128; 85 |
+| | No integration while a window is closed | 188,859 | 1,432 | | 101 |
+| | The unused limit is removed only at a congestion's start | 197,405; 231,291 | 752; 1,117 | | 94; 101 |
+| | Also an integrated error of at least -0.5 | 216,608; 185,936 | 1,067; 1,223 | | 100; 94 |
+
+The first guess, the subscribers' lag, was wrong: under load it was 0 in all but one of the samples read. Sequencing delay and busy lag set the limit. As the load
+starts, cold JVMs delay sequencing by 225 to 690 ms. With 10,000 apps both windows closed, and the integrated limit fell from 16 to 19 MB/s to 2 or less.
+Messages reached the timeout of 2 s before it recovered. At 80,000 msg/s the cores were then about 95% busy, and each delay spike cut the limit again.
+A profile showed no dominant method; ticks took 25 to 30% of the node thread's samples. No variant left the range of the unchanged controller, so none was kept.
+
 ## What remains
 
+- Admission refuses part of a load that starts at once on cold servers, or that nearly saturates them, although 0.1.0 delivered all of it.
 - Just above the sustained rate, less is delivered than far above it, where more servers sequence for themselves.
 - Producers at different servers get shares that differ by a factor of up to 3.
 - The refusal of 406 light messages did not recur in five runs on exclusive cores, so its cause is not known.

@@ -9,7 +9,9 @@ interface App extends AutoCloseable {
   /** Queues a message without blocking for its acknowledgement. The app keeps {@code payload}. */
   void publish(String subject, byte[] payload);
 
-  /** Returns how many of this app's messages were refused. MQTT has no such outcome for overload. */
+  /**
+   * Returns how many of this app's messages were refused. MQTT has no such outcome for overload.
+   */
   default long getRefusedCount() {
     return 0;
   }

@@ -28,7 +28,9 @@ import java.util.function.Function;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Option;
 
-/** {@code bin/benchmark clients}. Exits with 1 if a message was refused, missing or out of order. */
+/**
+ * {@code bin/benchmark clients}. Exits with 1 if a message was refused, missing or out of order.
+ */
 @Command(
     name = "clients",
     description =
@@ -201,9 +203,10 @@ public final class ClientsCommand implements Callable<Integer> {
   private boolean measure(
       String system, App.Connector connector, List<String> addresses, List<ProcessHandle> servers) {
     try (RingLoad load = new RingLoad(connector, addresses, appCount, crash && qos == 1)) {
-      RingLoad.Result warmUp = load.run(Math.max(1, rates.getFirst() / 2), warmUpDuration, payloadBytes);
-long refusedCount = warmUp.refusedCount();
-long misorderedCount = warmUp.misorderedCount();
+      RingLoad.Result warmUp =
+          load.run(Math.max(1, rates.getFirst() / 2), warmUpDuration, payloadBytes);
+      long refusedCount = warmUp.refusedCount();
+      long misorderedCount = warmUp.misorderedCount();
       List<ProcessHandle> survivors = servers.subList(crash ? 1 : 0, servers.size());
       if (crash) {
         CompletableFuture.delayedExecutor(duration.toMillis() / 4, TimeUnit.MILLISECONDS)
@@ -212,7 +215,7 @@ long misorderedCount = warmUp.misorderedCount();
       for (long rate : rates) {
         long cpuMicrosBefore = sumCpuMicros(survivors);
         RingLoad.Result result = load.run(rate, duration, payloadBytes);
-refusedCount += result.refusedCount();
+        refusedCount += result.refusedCount();
         misorderedCount += result.misorderedCount();
         long p99Micros = result.latencyMicros().getValueAtPercentile(99);
         System.out.printf(
@@ -222,10 +225,13 @@ refusedCount += result.refusedCount();
             appCount,
             rate,
             result.latencyMicros().getValueAtPercentile(50) / 1e3,
-            result.refusedCount() + result.missingCount() > 0 ? Double.POSITIVE_INFINITY : p99Micros / 1e3,
+            result.refusedCount() + result.missingCount() > 0
+                ? Double.POSITIVE_INFINITY
+                : p99Micros / 1e3,
             (double) (sumCpuMicros(survivors) - cpuMicrosBefore)
                 / result.latencyMicros().getTotalCount(),
-refusedCount, result.missingCount(),
+            refusedCount,
+            result.missingCount(),
             misorderedCount);
         if (refusedCount > 0 || result.missingCount() != 0 || misorderedCount > 0) {
           return false;

@@ -16,7 +16,8 @@ import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.Consumer;
 
 /** An app on the Java client. Virtual threads let one process hold thousands of them. */
-record NativeApp(MeridelClient client, AtomicLong refusedCount, AtomicBoolean hasRefusal) implements App {
+record NativeApp(MeridelClient client, AtomicLong refusedCount, AtomicBoolean hasRefusal)
+    implements App {
   static App connect(List<String> addresses, String subject, Consumer<ByteBuffer> receiver) {
     MeridelClient client =
         MeridelClient.connect(
@@ -52,11 +53,17 @@ record NativeApp(MeridelClient client, AtomicLong refusedCount, AtomicBoolean ha
   /** Drops refused messages and resumes, since the client would refuse all later ones too. */
   @Override
   public void publish(String subject, byte[] payload) {
-if (hasRefusal.getAndSet(false)) { client.resumePublishing(); }
-    client.publish(OutgoingMessage.of(subject, payload), outcome -> {
-if (outcome instanceof PublishOutcome.Refused) {
-refusedCount.incrementAndGet();hasRefusal.set(true);
-}});
+    if (hasRefusal.getAndSet(false)) {
+      client.resumePublishing();
+    }
+    client.publish(
+        OutgoingMessage.of(subject, payload),
+        outcome -> {
+          if (outcome instanceof PublishOutcome.Refused) {
+            refusedCount.incrementAndGet();
+            hasRefusal.set(true);
+          }
+        });
   }
 
   @Override

@@ -41,8 +41,12 @@ final class RingLoad implements AutoCloseable {
   private final LongAdder receivedCount = new LongAdder();
   private final LongAdder misorderedCount = new LongAdder();
 
-  /** {@code missingCount} counts messages that were neither refused nor received. {@code misorderedCount} counts messages that are repeated or follow a later one. */
-  record Result(Histogram latencyMicros, long refusedCount, long missingCount, long misorderedCount) {}
+  /**
+   * {@code missingCount} counts messages that were neither refused nor received. {@code
+   * misorderedCount} counts messages that are repeated or follow a later one.
+   */
+  record Result(
+      Histogram latencyMicros, long refusedCount, long missingCount, long misorderedCount) {}
 
   /** With {@code atLeastOnce}, a receiver ignores the messages that it has had. */
   RingLoad(App.Connector connector, List<String> addresses, int appCount, boolean atLeastOnce) {
@@ -67,7 +71,7 @@ final class RingLoad implements AutoCloseable {
 
   /** Publishes {@code rate} messages a second in total, and waits for their delivery. */
   Result run(long rate, Duration duration, int payloadBytes) {
-long previousRefusedCount = countRefused();
+    long previousRefusedCount = countRefused();
     long startMicros = clock.getMicros();
     long messageCount = rate * duration.toMillis() / 1000;
     IntStream.range(0, Math.min(PUBLISHING_THREAD_COUNT, apps.size()))
@@ -76,10 +80,11 @@ long previousRefusedCount = countRefused();
         .forEach(CompletableFuture::join);
     long sentCount = Arrays.stream(sentCounts).sum();
     Polling.waitUntil(DRAIN_TIMEOUT, () -> receivedCount.sum() + countRefused() >= sentCount);
-long totalRefusedCount = countRefused();
+    long totalRefusedCount = countRefused();
     return new Result(
         latencyMicros.getIntervalHistogram(),
-        totalRefusedCount - previousRefusedCount, sentCount - totalRefusedCount - receivedCount.sum(),
+        totalRefusedCount - previousRefusedCount,
+        sentCount - totalRefusedCount - receivedCount.sum(),
         misorderedCount.sumThenReset());
   }
 
