@@ -131,3 +131,11 @@ It had no violation and no ended subscription, and failed on latency.
 | 300,000 offered | 207,000 to 232,000 msg/s |
 
 The tenth percentile of the hosts' limits was 112,000 msg/s.
+
+## 550dcb8
+
+docs/multi-host.md has this run, the first with the delivery window. It cannot show the window's effect, since the hypervisor starved 70 hosts and there was no warm-up.
+Alternate hosts had direct writes: 1.27 cores against 1.28, so the earlier gain may have been a difference between hosts.
+
+The subscriber that was trimmed had recorded 15.5 million messages when its server had delivered about 20 million. Yet each sample that we read of `slowestSubscriptions` showed a lag under 0.6 s.
+That was not traced.

@@ -151,3 +151,6 @@ pacing, as we had inferred above. Four simulations with the same cuts stayed und
 
 A server that replaces the connections of a live link now handles that as any lost connection, and a parent must have been ahead for half of the timeout.
 Counting the whole timeout from the offer delayed the repair of a dropped last batch by up to 1 s, since offers follow a timer.
+
+With both changes, the two failing seeds and a fresh one passed on an idle 32-core machine; the changes were not measured apart. On 16 cores of a busy machine, three runs still failed.
+In the traced one, a backlog of 7,000 messages was paced at about 1.75 times the live rate, and messages between connected sites waited for it.
