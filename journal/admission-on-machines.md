@@ -138,4 +138,4 @@ docs/multi-host.md has this run, the first with the delivery window. It cannot s
 Alternate hosts had direct writes: 1.27 cores against 1.28, so the earlier gain may have been a difference between hosts.
 
 The subscriber that was trimmed had recorded 15.5 million messages when its server had delivered about 20 million. Yet each sample that we read of `slowestSubscriptions` showed a lag under 0.6 s.
-That was not traced.
+`SubscriptionLag` gives a message from another view no age, and that server was mostly outside the view. It needs the time of the local delivery.
