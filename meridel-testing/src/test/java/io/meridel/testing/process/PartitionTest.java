@@ -12,6 +12,7 @@ import io.meridel.loadgen.dispatch.DispatchLoad;
 import io.meridel.loadgen.dispatch.LatencyWindow;
 import java.io.IOException;
 import java.time.Duration;
+import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.extension.RegisterExtension;
 
@@ -20,6 +21,7 @@ class PartitionTest {
   @RegisterExtension final ProcessCluster harness = new ProcessCluster();
 
   @Test
+  @Tag("long")
   void allServersConvergeAfterSplitWithCrashesOnBothSides() throws IOException {
     LocalCluster cluster = harness.start(3, 3);
     DispatchLoad workload = harness.startWorkload();

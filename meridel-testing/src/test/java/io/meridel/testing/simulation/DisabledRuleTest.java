@@ -166,6 +166,7 @@ class DisabledRuleTest {
   }
 
   @Test
+  @Tag("long")
   void absentServerCatchesUpInsideItsOwnSite() {
     assertNeeded(
         Rule.THIRD_COPY_IN_ABSENT_SITE,

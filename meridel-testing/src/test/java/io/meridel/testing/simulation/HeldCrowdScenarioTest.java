@@ -9,6 +9,7 @@ import java.util.List;
 import java.util.function.Supplier;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
+import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.condition.EnabledIfSystemProperty;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -29,6 +30,7 @@ class HeldCrowdScenarioTest {
   record Round(long convergenceMicros, long sideStreamCount, int maxCursorSize, long visitCount) {}
 
   @Test
+  @Tag("long")
   void producersShareSideStreamsAndRepeatsCostNoMoreWhileAServerIsAbsent() {
     Scenario scenario = createScenario(new Settings(List.of(3, 2, 2)), 4 * 100);
     SimulatedServer absent = scenario.getServer("site1-3");
@@ -82,6 +84,7 @@ class HeldCrowdScenarioTest {
   }
 
   @Test
+  @Tag("long")
   void repeatedSplitsReuseSideStreamsAndTheirTokensStayShort() {
     Scenario scenario = createScenario(new Settings(List.of(2, 2, 2)), 40);
     Simulation simulation = scenario.simulation;

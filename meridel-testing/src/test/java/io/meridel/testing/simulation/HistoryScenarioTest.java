@@ -14,6 +14,7 @@ import io.meridel.wire.Frontier;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
@@ -56,6 +57,7 @@ class HistoryScenarioTest {
 
   @ParameterizedTest
   @CsvSource({"3, false", "28, true"})
+  @Tag("long")
   void sitePeerKeepsHistoryForFailoverDuringMergeOfTwoBudgets(long delaySeconds, boolean full) {
     Scenario scenario = new Scenario(new Settings(List.of(7, 3)).limitBudget(BUDGET_BYTES));
     SimulatedServer server = scenario.getServer("site2-1");

@@ -15,6 +15,7 @@ import java.util.ArrayList;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Set;
+import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.condition.EnabledIfSystemProperty;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -26,6 +27,7 @@ class ReroutingScenarioTest {
   private static final Duration TARGET_LIMIT = Duration.ofMillis(250);
 
   @Test
+  @Tag("long")
   void sitesWithOverlappingPathsKeepTheirLatencyWithLargeCache() {
     runFlapping(16 << 20);
   }

@@ -16,6 +16,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.concurrent.atomic.AtomicInteger;
+import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
@@ -30,6 +31,7 @@ class RetainedScenarioTest {
 
   @ParameterizedTest
   @CsvSource({"BASIC, 1, 20", "BASIC, 82, 82", "DISK_FAULTS, 1, 2", "WIPES, 3, 3"})
+  @Tag("long")
   void randomRunsAgreeWithTheModel(RandomRun.Mix mix, long firstSeed, long lastSeed) {
     for (long seed = firstSeed; seed <= lastSeed; seed++) {
       RandomRun run = new RandomRun(seed, Set.of(), Trace.Level.OFF, mix).enableRetained();

@@ -31,6 +31,7 @@ class RetentionScenarioTest {
   private static final int PAYLOAD_BYTES = 4000;
 
   @Test
+  @Tag("long")
   void quickSeedsWithBadDisksPass() {
     List<String> expectedCounters =
         List.of(
