@@ -186,3 +186,6 @@ These used `bin/audit-local --minutes 5 --cut-seconds 15 --log-budget 128MiB` on
 | f749bbcf | 1751801138, for 4 minutes on 16 cores of its own | No check failed, with 282,751 messages and a worst p99 of 412 ms. |
 
 No run includes the later change to retained resends, 1c33a86a.
+
+`bin/audit-local` on 25004f9 (seed 1993183711, 20 cores) failed `P6` in 8 of 301 intervals, `MQTT_RESUME` twice and `STATE_AGE` once, with 43 sends refused as `overloaded`.
+The examples are from about second 245. No safety check failed. A test run on two other cores shared the disk. The cause was not traced.

@@ -61,3 +61,6 @@ simulations of latency, 367 s together, now run only on 4 or more cores.
 The next run passed in 18 min 8 s. Two full runs and a simulation used the other cores, and the host took up to 6, so it does not show what
 leaving them out gains. A third run of the same code took 10 min 28 s, with process tests on the other cores and the same disk.
 With the tests of reclaiming and repair, it took 13 min 55 s, beside a full run and clusters of 48 servers.
+
+On 2 cores of a busy machine, the suite took 20.8 minutes, and 17.0 after more tests joined the `long` group. A second such move has not been timed.
+Two cases of `MergeScenarioTest` carry the tag twice and still ran; that is unexplained.
