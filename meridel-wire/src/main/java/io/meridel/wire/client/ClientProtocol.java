@@ -9,7 +9,7 @@ import io.meridel.wire.message.MessageLimits;
  * {@link ClientFrame} or {@link ServerFrame} in its codec's encoding, followed by its attachment.
  */
 public final class ClientProtocol {
-  public static final int VERSION = 2;
+  public static final int VERSION = 3;
 
   /** The oldest version that a server accepts. */
   public static final int MIN_VERSION = 1;
