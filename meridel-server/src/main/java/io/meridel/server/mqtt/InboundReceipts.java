@@ -17,7 +17,8 @@ import org.jspecify.annotations.Nullable;
  * <p>A persistent session stores each one's message id before the message. Any server then
  * publishes a retransmission under the same id, and delivery removes the duplicate. The ids have a
  * producer of their own, whose numbers have no gaps because the client resends all that are
- * unacknowledged.
+ * unacknowledged. Each connection starts a new producer, so no id can name two contents, whatever
+ * the previous server did after the stored state.
  */
 final class InboundReceipts {
   private static final SecureRandom RANDOM = new SecureRandom();
@@ -43,8 +44,6 @@ final class InboundReceipts {
   /** All unnamed producers of a session share {@code high}. */
   private MessageId nextId = new MessageId(ProducerId.generate(RANDOM), 1);
 
-  private boolean inherited;
-
   static MessageId advance(MessageId id, int count) {
     return new MessageId(id.producer(), id.sequence() + count);
   }
@@ -59,15 +58,8 @@ final class InboundReceipts {
         new ProducerId(nextId.producer().high(), ProducerId.generate(RANDOM).low()), 1);
   }
 
-  /**
-   * Returns the id of a QoS 2 message that has no receipt. A server that was only paused can still
-   * publish such a message from its socket, under the next id. So retransmissions continue its
-   * numbers, and a new producer starts at the first message that it cannot have.
-   */
+  /** Returns the id of a QoS 2 message that has no receipt. */
   MessageId assignId(boolean retransmission) {
-    if (inherited && (!retransmission || lacksPredecessor())) {
-      resetProducer();
-    }
     MessageId id = nextId;
     nextId = advance(id, 1);
     return id;
@@ -76,7 +68,6 @@ final class InboundReceipts {
   /** Starts a new producer, after which no id depends on a message that may not be stored. */
   void resetProducer() {
     nextId = generateFirstId();
-    inherited = false;
   }
 
   /**
@@ -117,15 +108,12 @@ final class InboundReceipts {
           }
           runs.getLast().receipts().add(new StoredSession.Receipt(packetId, receipt.checksum));
         });
-    return new StoredSession.Receipts(nextId, inherited, runs);
+    return new StoredSession.Receipts(nextId, false, runs);
   }
 
-  void restore(StoredSession.Receipts stored, boolean interrupted) {
+  void restore(StoredSession.Receipts stored) {
     nextId = stored.nextId();
-    inherited = interrupted || stored.inherited();
-    if (!inherited) {
-      resetProducer();
-    }
+    resetProducer();
     for (StoredSession.ReceiptRun run : stored.runs()) {
       MessageId id = run.firstId();
       for (StoredSession.Receipt next : run.receipts()) {
@@ -135,12 +123,5 @@ final class InboundReceipts {
         id = advance(id, 1);
       }
     }
-  }
-
-  /** Returns whether the message before the next id is neither released nor sent again. */
-  private boolean lacksPredecessor() {
-    MessageId previous = advance(nextId, -1);
-    return unreleased.values().stream()
-        .anyMatch(receipt -> receipt.restored && receipt.id.equals(previous));
   }
 }

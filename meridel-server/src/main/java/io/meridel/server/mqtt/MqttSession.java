@@ -221,7 +221,7 @@ final class MqttSession
       reader.restore(
           session.acknowledged().isEmpty() ? stored : stored.advanceTo(session.acknowledged()),
           TopicSubscriptions.decode(session.content().subscriptions()));
-      receipts.restore(stored.receipts(), session.interrupted());
+      receipts.restore(stored.receipts());
       inbound.addDependency(stored.dependencies());
     }
     recorder.runWhenStored(() -> accept(session != null));

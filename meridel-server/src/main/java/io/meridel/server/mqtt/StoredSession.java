@@ -51,8 +51,8 @@ record StoredSession(Position position, Window window, Receipts receipts, Fronti
   /**
    * The QoS 2 messages from the client whose PUBREL has not arrived.
    *
-   * @param nextId the id of the next such message
-   * @param inherited whether an earlier server may have given out ids from {@code nextId} on
+   * @param nextId an id whose {@code high} half all unnamed producers of the session share
+   * @param inherited unused since 0.3.0
    */
   record Receipts(MessageId nextId, boolean inherited, List<ReceiptRun> runs) {}
 

@@ -1,0 +1,25 @@
+package io.meridel.server.mqtt;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.meridel.wire.message.MessageId;
+import java.util.List;
+import org.junit.jupiter.api.Test;
+
+class InboundReceiptsTest {
+  @Test
+  void connectionsThatRestoreOneStateAssignDifferentIds() {
+    InboundReceipts original = new InboundReceipts();
+    MessageId recordedId = original.assignId(false);
+    StoredSession.Receipts stored =
+        new StoredSession.Receipts(InboundReceipts.advance(recordedId, 1), true, List.of());
+    InboundReceipts first = new InboundReceipts();
+    first.restore(stored);
+    InboundReceipts second = new InboundReceipts();
+    second.restore(stored);
+
+    assertThat(List.of(original.assignId(true), first.assignId(true), second.assignId(true)))
+        .doesNotHaveDuplicates()
+        .allMatch(id -> original.isOwnProducer(id.producer()));
+  }
+}
