@@ -12,6 +12,7 @@ import io.meridel.wire.Frontier;
 import io.meridel.wire.ProducerId;
 import io.meridel.wire.ServerInfo;
 import io.meridel.wire.peer.PeerFrame;
+import java.util.Collection;
 import java.util.List;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
@@ -47,6 +48,13 @@ public interface Node {
 
   /** Opens a session in which {@code producer} publishes consecutive runs. */
   Publisher openPublisher(ProducerId producer, Publisher.Listener listener);
+
+  /**
+   * Returns the past of a message that is published now: what this server has delivered, and the
+   * retained messages that it has acknowledged on the subjects with {@code subjectHashes}. A
+   * publisher that puts it into the token of every copy gives all copies that past.
+   */
+  Frontier captureFrontier(Collection<Long> subjectHashes);
 
   /** Returns the highest delivered number of the producer {@code name}, or null while not ready. */
   @Nullable Long findLastSequence(ProducerId name);

@@ -36,6 +36,7 @@ import io.meridel.wire.peer.ServerState;
 import io.meridel.wire.peer.SessionFrame;
 import io.meridel.wire.peer.StatusReport;
 import io.meridel.wire.peer.SubscriptionFrame;
+import java.util.Collection;
 import java.util.List;
 import java.util.function.Consumer;
 import java.util.random.RandomGenerator;
@@ -247,6 +248,11 @@ public final class ProtocolNode implements Node {
   @Override
   public Publisher openPublisher(ProducerId producer, Publisher.Listener listener) {
     return parts.publishing.open(producer, listener);
+  }
+
+  @Override
+  public Frontier captureFrontier(Collection<Long> subjectHashes) {
+    return parts.publishing.captureFrontier(subjectHashes);
   }
 
   @Override

@@ -16,6 +16,7 @@ import io.meridel.core.view.CurrentView;
 import io.meridel.wire.Frontier;
 import io.meridel.wire.ProducerRun;
 import io.meridel.wire.RefusalReason;
+import java.util.Objects;
 import org.jspecify.annotations.Nullable;
 
 /** Decides whether this server takes a send, and whether the send may enter a shared stream. */
@@ -198,6 +199,15 @@ public final class Admission {
     return dependencies;
   }
 
+  /**
+   * Returns {@link #getDependencies()}, or only the deliveries while an acknowledged run has not
+   * arrived here. A split can make that run unreachable, and would hold all who depend on it.
+   */
+  Frontier getReceivedDependencies() {
+    Frontier all = getDependencies();
+    return hasReceivedAcknowledgements() ? all : Objects.requireNonNull(dependenciesBase);
+  }
+
   /** Returns whether delivered side streams enlarge this server's frontier. */
   boolean hasCompleteSideStreams() {
     return RollPolicy.hasCompleteSideStreams(streams, journal.getHead().delivered());
@@ -210,10 +220,14 @@ public final class Admission {
 
   /** Stops sharing the acknowledged tokens, unless this server has received all that they name. */
   void forgetUnreceivedAcknowledgements() {
-    if (!streams.covers(StreamState::getReceived, streams.expandUndelivered(acknowledged))) {
+    if (!hasReceivedAcknowledgements()) {
       acknowledged = Frontier.EMPTY;
       dependenciesBase = null;
     }
+  }
+
+  private boolean hasReceivedAcknowledgements() {
+    return streams.covers(StreamState::getReceived, streams.expandUndelivered(acknowledged));
   }
 
   private Frontier selectUndelivered(Frontier frontier) {

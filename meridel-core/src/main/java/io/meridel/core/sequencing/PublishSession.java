@@ -140,10 +140,20 @@ final class PublishSession implements Publisher {
     } else {
       enqueue(
           runs,
-          context.isEnabled(Rule.DEPEND_ON_CLIENT_TOKEN) ? token : Frontier.EMPTY,
+          (context.isEnabled(Rule.DEPEND_ON_CLIENT_TOKEN) ? token : Frontier.EMPTY)
+              .join(findReplacedTokens(block)),
           List.of(),
           block);
     }
+  }
+
+  /**
+   * Returns the undelivered messages that {@code block} replaces, unless its client has fixed it.
+   */
+  private Frontier findReplacedTokens(SharedBuffer block) {
+    return RetainedBlocks.isEnvelope(block) && !RetainedBlocks.decodeContext(block).resent()
+        ? publishing.getUndeliveredSubjects().findTokens(RetainedBlocks.hashRetainedSubjects(block))
+        : Frontier.EMPTY;
   }
 
   private static ProducerRun joinRuns(List<ProducerRun> runs) {
@@ -394,9 +404,16 @@ final class PublishSession implements Publisher {
   private void complete(Submission.Receipt receipt) {
     Entry entry = submitted.remove();
     admission.getBudget().addSubmittedBytes(-entry.block().size());
+    lastStoredToken = receipt.computeToken(entry.run().count());
+    if (RetainedBlocks.isEnvelope(entry.block())) {
+      publishing
+          .getUndeliveredSubjects()
+          .addRun(
+              receipt.stream(),
+              lastStoredToken,
+              RetainedBlocks.hashRetainedSubjects(entry.block()));
+    }
     entry.block().release();
-    ProducerRun run = entry.run();
-    lastStoredToken = receipt.computeToken(run.count());
     // The receipt cannot decide this: a later batch omits what the stream's first one waits for.
     boolean held = submittedAsHeld && isHolding();
     if (!submittedAsHeld) {

@@ -19,6 +19,7 @@ import io.meridel.wire.SharedBuffer;
 import io.meridel.wire.peer.SequencingFrame;
 import java.nio.ByteBuffer;
 import java.util.ArrayDeque;
+import java.util.Collection;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Set;
@@ -46,6 +47,7 @@ public final class Publishing {
   private final Set<PublishSession> busySessions = new LinkedHashSet<>();
   private final LinkedHashSet<PublishSession> dueSessions = new LinkedHashSet<>();
   private final NamedProducers namedProducers;
+  private final UndeliveredSubjects undeliveredSubjects;
   private final AdmissionControl admissionControl;
   private final ProducerId controlProducer;
   private final PublishSession controlSession;
@@ -61,6 +63,7 @@ public final class Publishing {
       Context context, Links links, StreamTable streams, Admission admission, Sequencer sequencer) {
     this.context = context;
     this.admission = admission;
+    this.undeliveredSubjects = new UndeliveredSubjects(streams);
     this.localControlWriter = new LocalControlWriter(context.getRandom(), admission, sequencer);
     this.probe = new PredecessorProbe(context, links, streams, admission.getAvailability());
     this.heldRouter =
@@ -109,6 +112,14 @@ public final class Publishing {
   public Publisher open(ProducerId producer, Publisher.Listener listener) {
     return admissionControl.openPublisher(
         listener, outcomes -> openSession(producer, listener.isPredecessorInToken(), outcomes));
+  }
+
+  /**
+   * Returns what a message that is published now must follow: this server's deliveries, and the
+   * retained messages that it has acknowledged on the subjects with {@code subjectHashes}.
+   */
+  public Frontier captureFrontier(Collection<Long> subjectHashes) {
+    return admission.getReceivedDependencies().join(undeliveredSubjects.findTokens(subjectHashes));
   }
 
   public NodeStatus.AdmissionStatus createAdmissionStatus() {
@@ -200,6 +211,7 @@ public final class Publishing {
     routers.forEach(router -> router.tick(selected, stripeCount));
     heldRouter.tick(selected);
     probe.tick();
+    undeliveredSubjects.removeDelivered();
     localControlWriter.resubmitIfClosed();
     if (selected == context.getSelfId()) {
       requestRoll();
@@ -229,6 +241,10 @@ public final class Publishing {
 
   NamedProducers getNamedProducers() {
     return namedProducers;
+  }
+
+  UndeliveredSubjects getUndeliveredSubjects() {
+    return undeliveredSubjects;
   }
 
   HeldRouter getHeldRouter() {

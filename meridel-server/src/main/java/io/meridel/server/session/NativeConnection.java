@@ -27,6 +27,9 @@ import org.slf4j.LoggerFactory;
 public final class NativeConnection extends SimpleChannelInboundHandler<ByteBuf> {
   private static final Logger LOG = LoggerFactory.getLogger(NativeConnection.class);
 
+  /** A session has one query at a time, but that of an ended session may still be pending. */
+  private static final int MAX_FRONTIER_QUERIES = 4;
+
   private final SessionServices services;
   private final ClientChannel client;
   private final NativeOutput output;
@@ -35,6 +38,7 @@ public final class NativeConnection extends SimpleChannelInboundHandler<ByteBuf>
   private @Nullable PublishSession publishSession;
   private long sessionNumber;
   private long continuingSessionNumber;
+  private int frontierQueryCount;
   private boolean named;
   private boolean pacedByClient;
 
@@ -90,6 +94,8 @@ public final class NativeConnection extends SimpleChannelInboundHandler<ByteBuf>
               publish.token(),
               publish.block());
       updateBackpressure();
+    } else if (frame instanceof ClientFrame.GetFrontier query) {
+      answerFrontierQuery(query);
     } else if (frame instanceof ClientFrame.ContinueProducer continuation) {
       continuingSessionNumber = continuation.session();
     } else if (frame instanceof ClientFrame.ResendRetained resend) {
@@ -185,6 +191,20 @@ public final class NativeConnection extends SimpleChannelInboundHandler<ByteBuf>
             config.server().site(),
             config.messageLimits(),
             SessionConfig.PUBLISH_WINDOW_BYTES));
+  }
+
+  private void answerFrontierQuery(ClientFrame.GetFrontier query) {
+    SessionException.checkLimit(
+        "pending frontier queries in a connection", ++frontierQueryCount, MAX_FRONTIER_QUERIES);
+    var _ =
+        services
+            .captureFrontier(query.subjectHashes())
+            .thenAcceptAsync(
+                frontier -> {
+                  frontierQueryCount--;
+                  output.send(new ServerFrame.SessionFrontier(query.session(), frontier));
+                },
+                task -> Tasks.post(client.getChannel().eventLoop(), task));
   }
 
   private PublishSession selectSession(Session session, long number) {

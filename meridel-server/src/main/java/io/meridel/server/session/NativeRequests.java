@@ -118,6 +118,11 @@ final class NativeRequests {
               id,
               () -> services.queries.findLastSequence(name.bindToUser(user)),
               sequence -> new ServerFrame.LastSequence(id, sequence));
+      case ClientFrame.GetCurrentFrontier(long id, List<Long> subjectHashes) ->
+          runQuery(
+              id,
+              () -> services.captureFrontier(subjectHashes),
+              frontier -> new ServerFrame.CurrentFrontier(id, frontier));
       case ClientFrame.CheckMove(long id, String currentServer, List<Frontier> cursors) ->
           runQuery(
               id,
@@ -141,6 +146,7 @@ final class NativeRequests {
           ClientFrame.Ping _,
           ClientFrame.Publish _,
           ClientFrame.ContinueProducer _,
+          ClientFrame.GetFrontier _,
           ClientFrame.ResendRetained _,
           ClientFrame.PublishNamed _ ->
           throw new MalformedDataException(

@@ -1,9 +1,11 @@
 package io.meridel.server.session;
 
+import io.meridel.core.node.Node;
 import io.meridel.core.retained.RetainedSnapshot;
 import io.meridel.server.loop.NodeLoop;
 import io.meridel.server.security.Authenticator;
 import io.meridel.wire.Frontier;
+import java.util.Collection;
 import java.util.Comparator;
 import java.util.List;
 import java.util.Map;
@@ -94,6 +96,15 @@ public final class SessionServices implements AutoCloseable {
    */
   public CompletableFuture<RetainedSnapshot> readRetainedSnapshot() {
     return queries.readRetainedSnapshot();
+  }
+
+  /**
+   * Completes on the node's thread with {@link Node#captureFrontier}. It precedes the node's queued
+   * runs, since a publisher waits for it.
+   */
+  public CompletableFuture<Frontier> captureFrontier(Collection<Long> subjectHashes) {
+    return CompletableFuture.supplyAsync(
+        () -> loop.getNode().captureFrontier(subjectHashes), loop::executeControl);
   }
 
   /** Completes once this server has delivered {@code cursor}. Cancelling it drops the query. */

@@ -121,6 +121,7 @@ public final class FakeNode {
                     sessionEnvironment.runCycle(loop.getMonotonicMicros());
                     yield Long.MAX_VALUE;
                   }
+                  case "captureFrontier" -> Frontier.EMPTY;
                   case "findLastSequence" ->
                       runs.stream()
                           .map(StoredRun::run)

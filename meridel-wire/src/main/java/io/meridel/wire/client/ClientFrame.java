@@ -7,6 +7,7 @@ import io.meridel.wire.ProducerId;
 import io.meridel.wire.SendHistory;
 import io.meridel.wire.SharedBuffer;
 import io.meridel.wire.Tag;
+import io.meridel.wire.message.RetainedBlocks;
 import java.util.List;
 
 /**
@@ -72,8 +73,30 @@ public sealed interface ClientFrame {
   record ContinueProducer(long session) implements ClientFrame {}
 
   /**
-   * States that the next run of {@code session} was transmitted before. Its retained messages
-   * replace only the values that {@code firstToken} covers and their producer's earlier ones.
+   * Asks for the {@link ServerFrame.SessionFrontier} that a client joins into the tokens of its
+   * runs before their first transmission. A session has one such query at a time.
+   *
+   * @param subjectHashes {@link RetainedBlocks#hashSubject} of the runs' retained messages
+   */
+  @Tag(62)
+  record GetFrontier(long session, List<Long> subjectHashes) implements ClientFrame {
+    public GetFrontier {
+      checkSubjectHashes(subjectHashes);
+    }
+  }
+
+  /** Asks for the same frontier outside a session. {@link ServerFrame.CurrentFrontier} follows. */
+  @Tag(63)
+  record GetCurrentFrontier(long id, List<Long> subjectHashes) implements ClientFrame {
+    public GetCurrentFrontier {
+      checkSubjectHashes(subjectHashes);
+    }
+  }
+
+  /**
+   * States that the retained messages of the next run of {@code session} replace only the values
+   * that {@code firstToken} covers and their producer's earlier ones. It precedes every
+   * transmission of such a run from version 3 on, and only a resend in version 2.
    *
    * @param firstToken the client's token from before the run's first transmission. The token of the
    *     run covers each of its entries.
@@ -204,6 +227,15 @@ public sealed interface ClientFrame {
    */
   @Tag(30)
   record JoinStripe(String key) implements ClientFrame {}
+
+  private static void checkSubjectHashes(List<Long> subjectHashes) {
+    if (subjectHashes.size() > ClientProtocol.MAX_QUERY_SUBJECTS) {
+      throw new IllegalArgumentException(
+          subjectHashes.size()
+              + " subjects in a frontier query exceed the limit of "
+              + ClientProtocol.MAX_QUERY_SUBJECTS);
+    }
+  }
 
   private static void checkRun(long session, long firstSequence, int count) {
     if (session < 1

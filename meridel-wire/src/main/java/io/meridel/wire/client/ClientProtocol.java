@@ -19,6 +19,9 @@ public final class ClientProtocol {
    */
   public static final int MAX_TOKEN_ENTRIES = 16_384;
 
+  /** The bound on the subjects of a frontier query, and so on the retained messages of a run. */
+  public static final int MAX_QUERY_SUBJECTS = 4096;
+
   public static final int LENGTH_PREFIX_BYTES = Integer.BYTES;
 
   /** The bound on the first frame, which comes before authentication. */

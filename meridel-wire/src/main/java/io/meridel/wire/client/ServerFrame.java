@@ -102,6 +102,17 @@ public sealed interface ServerFrame {
   @Tag(42)
   record PublishWaiting(int windowBytes) implements ServerFrame {}
 
+  /**
+   * What the server had delivered after it received {@link ClientFrame.GetFrontier}, and the
+   * retained messages that it had acknowledged on the query's subjects, held ones included.
+   */
+  @Tag(62)
+  record SessionFrontier(long session, Frontier frontier) implements ServerFrame {}
+
+  /** Answers {@link ClientFrame.GetCurrentFrontier} in the same way. */
+  @Tag(63)
+  record CurrentFrontier(long id, Frontier frontier) implements ServerFrame, Reply {}
+
   /** The highest number of a named producer that the server's component has delivered, or 0. */
   @Tag(41)
   record LastSequence(long id, long sequence) implements ServerFrame, Reply {}

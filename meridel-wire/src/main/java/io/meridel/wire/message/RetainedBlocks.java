@@ -2,6 +2,7 @@ package io.meridel.wire.message;
 
 import io.meridel.wire.Codec;
 import io.meridel.wire.Frontier;
+import io.meridel.wire.Ids;
 import io.meridel.wire.ProducerRun;
 import io.meridel.wire.SharedBuffer;
 import java.nio.ByteBuffer;
@@ -34,8 +35,8 @@ public final class RetainedBlocks {
    * @param predecessors a causally closed frontier
    * @param producerMark the accepting server had delivered the producer's messages up to this
    *     number, so these copies of them replace nothing
-   * @param resent whether the client gave {@code predecessors} for a resend. The server adds
-   *     nothing to them, since its frontier can cover successors of the run's first copy.
+   * @param resent whether the client fixed {@code predecessors} for all copies. The server adds
+   *     nothing to them, since its frontier can cover successors of another copy of the run.
    */
   public record Context(Frontier predecessors, long producerMark, boolean resent) {
     public static final Context EMPTY = new Context(Frontier.EMPTY, 0, false);
@@ -78,6 +79,23 @@ public final class RetainedBlocks {
     int end = body.size() - Integer.BYTES;
     int length = body.getView().getInt(end);
     return TRAILER_CODEC.decode(body.slice(end - length, length));
+  }
+
+  /** Returns the key by which a frontier query names a subject. A collision adds a dependency. */
+  public static long hashSubject(String subject) {
+    return Ids.hashName(subject);
+  }
+
+  /** Returns {@link #hashSubject} of each retained message of a valid block or envelope. */
+  public static List<Long> hashRetainedSubjects(SharedBuffer block) {
+    List<Long> hashes = new ArrayList<>();
+    MessageReader reader = MessageBlock.parse(unwrapBlock(block)).createReader();
+    while (reader.advance()) {
+      if (reader.isRetained()) {
+        hashes.add(hashSubject(reader.getSubject()));
+      }
+    }
+    return hashes;
   }
 
   static SharedBuffer unwrapBlock(SharedBuffer block) {
