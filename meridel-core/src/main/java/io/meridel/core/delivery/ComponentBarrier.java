@@ -1,5 +1,6 @@
 package io.meridel.core.delivery;
 
+import io.meridel.core.query.QueryRounds;
 import io.meridel.core.runtime.Context;
 import io.meridel.core.runtime.Timing;
 import io.meridel.core.stream.StreamState;
@@ -14,20 +15,17 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * Waits until this server has delivered what its component had acknowledged at some moment, for
- * clients that carry no token. Progress reports announce such a batch within a bounded time. The
- * barrier fails rather than pass while any of it can still arrive.
+ * clients that carry no token. The target comes from a {@link QueryRounds.Round} that starts after
+ * that moment. The barrier fails rather than pass while any of it can still arrive.
  */
 public final class ComponentBarrier {
 
   /** What this server knows about the servers that it can reach. */
   public interface Component {
-    /** Returns false after a start or a pause, until the reports of others can be current. */
+    /** Returns false after a start or a pause, until the links to others can be up. */
     boolean isCurrent();
 
     boolean hasOtherServers();
-
-    /** Returns how long a server's progress takes to reach all others, at most. */
-    long getPropagationDelayMicros();
 
     boolean isReachable(String site);
 
@@ -39,6 +37,7 @@ public final class ComponentBarrier {
     final long startedAtMicros;
     final Predicate<String> sites;
     final Consumer<Boolean> action;
+    QueryRounds.@Nullable Round round;
     @Nullable Frontier target;
 
     Waiter(long startedAtMicros, Predicate<String> sites, Consumer<Boolean> action) {
@@ -52,53 +51,73 @@ public final class ComponentBarrier {
   private final StreamTable streams;
   private final Deliverer deliverer;
   private final Component component;
+  private final QueryRounds rounds;
   private final ArrayDeque<Waiter> waiters = new ArrayDeque<>();
-  private long currentSinceMicros;
 
   /** The block reasons by stream, computed at most once a tick. */
   private @Nullable Map<Long, DeliveryRule.BlockReason> blockReasons;
 
   public ComponentBarrier(
-      Context context, StreamTable streams, Deliverer deliverer, Component component) {
+      Context context,
+      StreamTable streams,
+      Deliverer deliverer,
+      Component component,
+      QueryRounds rounds) {
     this.context = context;
     this.streams = streams;
     this.deliverer = deliverer;
     this.component = component;
+    this.rounds = rounds;
   }
 
-  /** Waits for the streams of {@code sites}, and tells {@code action} whether they have arrived. */
+  /** Waits for what {@code sites} have acknowledged, and tells {@code action} whether it came. */
   public void add(Predicate<String> sites, Consumer<Boolean> action) {
-    waiters.add(new Waiter(context.getNow(), sites, action));
+    Waiter waiter = new Waiter(context.getNow(), sites, action);
+    updateRound(waiter);
+    waiters.add(waiter);
   }
 
   public void tick() {
-    if (!component.isCurrent()) {
-      currentSinceMicros = context.getNow();
-    }
     if (waiters.isEmpty()) {
       return;
     }
-    long delayMicros = component.getPropagationDelayMicros();
     Frontier available = component.getAvailable();
     Frontier known = streams.collectUndelivered(stream -> computeTarget(stream, available));
     blockReasons = null;
     for (int remaining = waiters.size(); remaining > 0; remaining--) {
       Waiter waiter = waiters.remove();
-      if (waiter.target == null
-          && context.getAge(Math.max(waiter.startedAtMicros, currentSinceMicros)) >= delayMicros) {
-        waiter.target = known.map((id, sequence) -> isOfSites(id, waiter.sites) ? sequence : 0);
+      updateRound(waiter);
+      QueryRounds.Round round = waiter.round;
+      if (waiter.target == null && round != null && round.isComplete(waiter.sites)) {
+        waiter.target =
+            known
+                .map((id, sequence) -> isOfSites(id, waiter.sites) ? sequence : 0)
+                .join(round.getFrontier(waiter.sites));
       }
       Frontier target = waiter.target;
       if (target != null && streams.covers(StreamState::getDelivered, target)) {
         waiter.action.accept(true);
-      } else if (context.getAge(waiter.startedAtMicros)
-          > Math.max(Timing.MAX_MEMBER_LAG_MICROS, delayMicros)) {
-        waiter.action.accept(
-            target != null
-                && target.allMatch((id, sequence) -> isSettled(id, sequence, available)));
-      } else {
+      } else if (context.getAge(waiter.startedAtMicros) <= Timing.MAX_MEMBER_LAG_MICROS) {
         waiters.add(waiter);
+      } else if (target == null || round == null) {
+        waiter.action.accept(false);
+      } else {
+        Frontier obtainable = available.join(round.getFrontier(waiter.sites));
+        waiter.action.accept(
+            target.allMatch((id, sequence) -> isSettled(id, sequence, obtainable)));
       }
+    }
+  }
+
+  /** A round skips the servers that seem unreachable, so it counts only while links are current. */
+  private void updateRound(Waiter waiter) {
+    if (waiter.target != null) {
+      return;
+    }
+    if (!component.isCurrent()) {
+      waiter.round = null;
+    } else if (waiter.round == null) {
+      waiter.round = rounds.requestRound(waiter.sites);
     }
   }
 

@@ -201,6 +201,37 @@ public final class LeaderOverlay {
     return findComponent(group, ownGroup, false).containsAll(adjacent.keySet());
   }
 
+  /**
+   * Returns the adjacent leader on a shortest path to the group that lists {@code server}, or else
+   * to the nearest other group of {@code site}. Returns null if there is no path.
+   */
+  public @Nullable Peer findNextLeader(long server, String site) {
+    Map<Long, Peer> firstHops = new HashMap<>();
+    adjacent.forEach((group, adjacency) -> firstHops.put(group, adjacency.leader()));
+    ArrayDeque<Long> work = new ArrayDeque<>(adjacent.keySet());
+    Peer siteHop = null;
+    while (!work.isEmpty()) {
+      long group = work.remove();
+      Peer firstHop = Objects.requireNonNull(firstHops.get(group));
+      Announcement.Topology topology = find(group, Announcement.Topology.class);
+      if (topology == null || !getConnectedGroups().contains(group)) {
+        continue;
+      }
+      if (topology.members().contains(server)) {
+        return firstHop;
+      }
+      if (siteHop == null && links.getRoster().getSiteMembers(site).contains(topology.leader())) {
+        siteHop = firstHop;
+      }
+      for (Announcement.GroupLink link : topology.links()) {
+        if (link.group() != ownGroup && firstHops.putIfAbsent(link.group(), firstHop) == null) {
+          work.add(link.group());
+        }
+      }
+    }
+    return siteHop;
+  }
+
   private List<Announcement.GroupLink> listOwnLinks() {
     return adjacent.entrySet().stream()
         .map(

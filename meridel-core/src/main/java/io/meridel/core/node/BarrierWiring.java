@@ -4,12 +4,10 @@ import io.meridel.core.delivery.ComponentBarrier;
 import io.meridel.core.link.Links;
 import io.meridel.core.membership.ProgressExchange;
 import io.meridel.core.membership.Readiness;
-import io.meridel.core.progress.PeerReports;
 import io.meridel.wire.Frontier;
 
 /** Tells the barrier what the connected servers have. */
-record BarrierWiring(
-    Links links, Readiness readiness, PeerReports reports, ProgressExchange exchange)
+record BarrierWiring(Links links, Readiness readiness, ProgressExchange exchange)
     implements ComponentBarrier.Component {
   @Override
   public boolean isCurrent() {
@@ -19,11 +17,6 @@ record BarrierWiring(
   @Override
   public boolean hasOtherServers() {
     return !links.getLivePeers().isEmpty();
-  }
-
-  @Override
-  public long getPropagationDelayMicros() {
-    return reports.getQuietIntervalMicros() + reports.computePropagationDelayMicros();
   }
 
   @Override

@@ -26,7 +26,9 @@ import io.meridel.core.view.CurrentView;
 import io.meridel.wire.Frontier;
 import io.meridel.wire.Ids;
 import io.meridel.wire.peer.MembershipFrame;
+import io.meridel.wire.peer.RoutedFrame;
 import java.util.function.BooleanSupplier;
+import org.jspecify.annotations.Nullable;
 
 /** Constructs the parts for progress reports, membership and stability, and runs them in order. */
 public final class ControlPlane {
@@ -36,6 +38,7 @@ public final class ControlPlane {
   public final ProgressExchange exchange;
   public final Stability stability;
 
+  private final Links links;
   private final ProgressAggregator aggregator;
   private final ReportSender sender;
   private final LeaderOverlay overlay;
@@ -57,7 +60,7 @@ public final class ControlPlane {
       ViewInstaller installer,
       StableFrontier stable,
       BooleanSupplier fastTurnover) {
-
+    this.links = links;
     this.grantPolicy = grantPolicy;
     this.deliveryRule = deliveryRule;
     this.installer = installer;
@@ -118,6 +121,13 @@ public final class ControlPlane {
       installer.leaveView();
     }
     stability.tick();
+  }
+
+  /** Returns the next leader on the path from this server to {@code target}, or null. */
+  @Nullable Peer findNextLeader(RoutedFrame.Endpoint target) {
+    return election.isLeader()
+        ? overlay.findNextLeader(target.server(), target.site())
+        : links.find(election.getLeaderId());
   }
 
   public void onFrame(Peer peer, MembershipFrame frame) {

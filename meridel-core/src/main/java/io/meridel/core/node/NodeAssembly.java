@@ -18,6 +18,9 @@ import io.meridel.core.journal.JournalRecord;
 import io.meridel.core.link.Links;
 import io.meridel.core.membership.Readiness;
 import io.meridel.core.membership.ViewInstaller;
+import io.meridel.core.query.FrontierQueries;
+import io.meridel.core.query.MessageRouter;
+import io.meridel.core.query.QueryRounds;
 import io.meridel.core.replication.Replicator;
 import io.meridel.core.replication.ReserveGate;
 import io.meridel.core.retained.RetainedBatches;
@@ -51,6 +54,10 @@ import io.meridel.core.view.CurrentView;
 import io.meridel.wire.Batch;
 import io.meridel.wire.ControlRecord;
 import io.meridel.wire.Frontier;
+import io.meridel.wire.peer.QueryMessage;
+import io.meridel.wire.peer.RoutedFrame;
+import io.meridel.wire.peer.RoutedMessage;
+import io.meridel.wire.peer.SessionFrame;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
@@ -94,6 +101,9 @@ public final class NodeAssembly implements ReplicatedState {
   public final ControlPlane control;
   public final ViewInstaller installer;
   public final StableFrontier stable;
+  public final MessageRouter router;
+  public final FrontierQueries queries;
+  public final QueryRounds queryRounds;
   public final ComponentBarrier barrier;
   public final ClientSessions sessions;
   public final RetentionAssembly retention;
@@ -162,9 +172,23 @@ public final class NodeAssembly implements ReplicatedState {
         new Sequencer(context, roster, links, streams, view, budget, custody, replicator, encoder);
     publishing = new Publishing(context, links, streams, admission, sequencer);
 
-    BarrierWiring component =
-        new BarrierWiring(links, readiness, control.reports, control.exchange);
-    barrier = new ComponentBarrier(context, streams, deliverer, component);
+    router = new MessageRouter(context, links, control::findNextLeader, this::onRoutedMessage);
+    queries =
+        new FrontierQueries(
+            context,
+            router,
+            new QueryWiring(context.getSelf().site(), streams, journal, readiness, admission));
+    queryRounds =
+        new QueryRounds(
+            context,
+            links,
+            view,
+            router,
+            queries,
+            control.exchange::isReachable,
+            control.reports::getIntervalMicros);
+    BarrierWiring component = new BarrierWiring(links, readiness, control.exchange);
+    barrier = new ComponentBarrier(context, streams, deliverer, component, queryRounds);
     sessions =
         new ClientSessions(
             context,
@@ -178,7 +202,8 @@ public final class NodeAssembly implements ReplicatedState {
                 admission,
                 publishing,
                 component,
-                barrier));
+                barrier,
+                router));
     retention = new RetentionAssembly(this);
     retained =
         new RetainedStore(
@@ -274,6 +299,14 @@ public final class NodeAssembly implements ReplicatedState {
     sessions.apply(record);
     losses.apply(record);
     administration.apply(record);
+  }
+
+  private void onRoutedMessage(RoutedFrame.Endpoint origin, RoutedMessage message) {
+    switch (message) {
+      case QueryMessage query -> queryRounds.onMessage(origin, query);
+      case SessionFrame frame ->
+          sessions.onFrame(origin.site(), frame, reply -> router.send(origin, reply));
+    }
   }
 
   private void readBatch(long stream, long sequence, Consumer<@Nullable Batch> callback) {

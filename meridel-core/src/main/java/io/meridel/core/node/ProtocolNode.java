@@ -31,9 +31,9 @@ import io.meridel.wire.peer.RepairFrame;
 import io.meridel.wire.peer.ReplicationFrame;
 import io.meridel.wire.peer.RetainedFrame;
 import io.meridel.wire.peer.RetentionFrame;
+import io.meridel.wire.peer.RoutedFrame;
 import io.meridel.wire.peer.SequencingFrame;
 import io.meridel.wire.peer.ServerState;
-import io.meridel.wire.peer.SessionFrame;
 import io.meridel.wire.peer.StatusReport;
 import io.meridel.wire.peer.SubscriptionFrame;
 import java.util.Collection;
@@ -99,6 +99,7 @@ public final class ProtocolNode implements Node {
     parts.deliverer.runCycle();
     parts.installer.runCycle();
     parts.replicator.runCycle();
+    parts.queries.runCycle();
     parts.sessions.runCycle();
     parts.publishing.runCycle();
     parts.sequencer.runCycle();
@@ -124,6 +125,8 @@ public final class ProtocolNode implements Node {
     if (parts.budget.canPublishState()) {
       parts.groups.tick(parts.publishing);
     }
+    parts.queries.tick();
+    parts.queryRounds.tick();
     parts.barrier.tick();
     parts.sessions.tick();
     parts.retention.tick();
@@ -208,8 +211,7 @@ public final class ProtocolNode implements Node {
           parts.publishing.getProbe().onAnswer(peer, answer);
       case SequencingFrame.ForwardStored stored -> parts.publishing.onStored(stored);
       case SequencingFrame.ForwardRejected rejected -> parts.publishing.onRejected(rejected);
-      case SessionFrame session ->
-          parts.sessions.onFrame(peer.getInfo().site(), session, peer::send);
+      case RoutedFrame routed -> parts.router.onFrame(routed);
       case MembershipFrame membership -> parts.control.onFrame(peer, membership);
       case CustodyFrame.CustodyWithdrawal withdrawal ->
           parts.custody.withdraw(

@@ -4,6 +4,7 @@ import io.meridel.core.delivery.ComponentBarrier;
 import io.meridel.core.link.Links;
 import io.meridel.core.link.Peer;
 import io.meridel.core.log.Log;
+import io.meridel.core.query.MessageRouter;
 import io.meridel.core.retention.Budget;
 import io.meridel.core.sequencing.Admission;
 import io.meridel.core.sequencing.Publishing;
@@ -30,7 +31,8 @@ record SessionWiring(
     Admission admission,
     Publishing publishing,
     ComponentBarrier.Component component,
-    ComponentBarrier barrier)
+    ComponentBarrier barrier,
+    MessageRouter router)
     implements SessionEnvironment {
   @Override
   public void publish(ControlRecord.SessionUpdates record, Consumer<Frontier> onStored) {
@@ -90,9 +92,6 @@ record SessionWiring(
 
   @Override
   public void sendToSite(String site, SessionFrame frame) {
-    Peer peer = links.findSiteLink(site);
-    if (peer != null) {
-      peer.send(frame);
-    }
+    router.sendToSite(site, frame);
   }
 }

@@ -185,7 +185,7 @@ public final class Admission {
    * durable: until then its batch may be on one disk, whose loss would hold every dependent message
    * forever.
    */
-  Frontier getDependencies() {
+  public Frontier getDependencies() {
     Frontier delivered =
         (context.isEnabled(Rule.DEPEND_ONLY_ON_TWO_COPIES)
                 ? journal.getDurableHead()

@@ -36,7 +36,7 @@ public interface SessionEnvironment {
   /** Returns whether a link to {@code server} exists and has had no ping since {@code micros}. */
   boolean isLinkSilent(long server, long micros);
 
-  /** Sends {@code frame} to one server of {@code site}, if this server has a link to one. */
+  /** Sends {@code frame} to one server of {@code site}, if there is a path. */
   void sendToSite(String site, SessionFrame frame);
 
   /**

@@ -14,8 +14,8 @@ public sealed interface PeerFrame
         ReplicationFrame,
         RetainedFrame,
         RetentionFrame,
+        RoutedFrame,
         SequencingFrame,
-        SessionFrame,
         StatusReport,
         SubscriptionFrame {
   Codec<PeerFrame> CODEC = Codec.derive(PeerFrame.class);

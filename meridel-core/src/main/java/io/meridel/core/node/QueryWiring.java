@@ -1,0 +1,42 @@
+package io.meridel.core.node;
+
+import io.meridel.core.journal.Journal;
+import io.meridel.core.membership.Readiness;
+import io.meridel.core.query.FrontierQueries;
+import io.meridel.core.sequencing.Admission;
+import io.meridel.core.stream.StreamState;
+import io.meridel.core.stream.StreamTable;
+import io.meridel.wire.Frontier;
+
+/** Supplies this server's answers to frontier queries. */
+record QueryWiring(
+    String site, StreamTable streams, Journal journal, Readiness readiness, Admission admission)
+    implements FrontierQueries.Source {
+  @Override
+  public boolean isReady() {
+    return readiness.isReady();
+  }
+
+  @Override
+  public boolean hasDelivered(Frontier token) {
+    return streams.covers(StreamState::getDelivered, token);
+  }
+
+  @Override
+  public Frontier getDelivered() {
+    return journal.getDurableHead().delivered();
+  }
+
+  /** The stored batches stand for an accepting server that has failed since it acknowledged. */
+  @Override
+  public Frontier getAcknowledged() {
+    return admission
+        .getDependencies()
+        .join(
+            streams.collectUndelivered(
+                stream ->
+                    !stream.isSideStream() && stream.getSite().equals(site)
+                        ? stream.getDurable()
+                        : 0));
+  }
+}

@@ -1,0 +1,213 @@
+package io.meridel.core.query;
+
+import io.meridel.core.link.Links;
+import io.meridel.core.link.Peer;
+import io.meridel.core.runtime.Context;
+import io.meridel.core.runtime.Timing;
+import io.meridel.core.view.CurrentView;
+import io.meridel.wire.Frontier;
+import io.meridel.wire.peer.QueryMessage;
+import io.meridel.wire.peer.QueryMessage.FrontierAnswer;
+import io.meridel.wire.peer.RoutedFrame.Endpoint;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.LinkedHashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.TreeSet;
+import java.util.function.LongSupplier;
+import java.util.function.Predicate;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Collects what the connected servers have acknowledged by now. A round asks the servers of this
+ * site directly, and one server of each other site, which asks its own. All requests of one
+ * interval share a round.
+ */
+public final class QueryRounds {
+  /** The answers to queries that were all sent after the round was requested. */
+  public final class Round {
+    private final Set<String> sites = new TreeSet<>();
+    private final Set<Long> answeredServers = new TreeSet<>();
+    private final Map<String, List<FrontierAnswer>> answersBySite = new HashMap<>();
+    private final Set<String> completeSites = new TreeSet<>();
+    private final Map<String, Frontier> frontiersBySite = new HashMap<>();
+    private long startedAtMicros;
+    private long sentAtMicros;
+
+    /**
+     * Returns whether each of the {@code selected} sites is out of reach, or has answered for all
+     * its members of the view.
+     */
+    public boolean isComplete(Predicate<String> selected) {
+      return sites.stream().filter(selected).allMatch(completeSites::contains);
+    }
+
+    /** Joins the answers of the {@code selected} sites that are complete and still connected. */
+    public Frontier getFrontier(Predicate<String> selected) {
+      Frontier frontier = Frontier.EMPTY;
+      for (String site : sites) {
+        if (selected.test(site) && isConnected(site)) {
+          frontier = frontier.join(frontiersBySite.getOrDefault(site, Frontier.EMPTY));
+        }
+      }
+      return frontier;
+    }
+
+    /** Returns the servers whose answers the round has. */
+    public List<Long> listAnsweredServers() {
+      return List.copyOf(answeredServers);
+    }
+
+    private void sendQueries() {
+      sentAtMicros = context.getNow();
+      for (String site : sites) {
+        if (completeSites.contains(site) || !isConnected(site)) {
+          continue;
+        }
+        if (site.equals(context.getSelf().site()) || answersBySite.containsKey(site)) {
+          listUnanswered(site)
+              .forEach(server -> queries.queryAcknowledged(server, answer -> add(site, answer)));
+        } else {
+          queries.querySite(site, answer -> add(site, answer));
+        }
+      }
+    }
+
+    private void add(String site, FrontierAnswer answer) {
+      answeredServers.addAll(answer.servers());
+      answersBySite.computeIfAbsent(site, _ -> new ArrayList<>()).add(answer);
+    }
+
+    private void updateCompleteSites() {
+      for (String site : sites) {
+        List<FrontierAnswer> answers = answersBySite.getOrDefault(site, List.of());
+        if (!completeSites.contains(site)
+            && (!isConnected(site) || (!answers.isEmpty() && listUnanswered(site).isEmpty()))) {
+          completeSites.add(site);
+          frontiersBySite.put(
+              site,
+              answers.stream()
+                  .map(FrontierAnswer::frontier)
+                  .reduce(Frontier.EMPTY, Frontier::join));
+        }
+      }
+    }
+
+    private Set<Long> listUnanswered(String site) {
+      Set<Long> servers = new LinkedHashSet<>();
+      links.getRoster().getSiteMembers(site).stream().filter(view::contains).forEach(servers::add);
+      if (site.equals(context.getSelf().site())) {
+        servers.add(context.getSelfId());
+        links.getLiveSitePeers().stream().map(Peer::getId).forEach(servers::add);
+      }
+      servers.removeAll(answeredServers);
+      return servers;
+    }
+  }
+
+  private record SiteRequest(Endpoint origin, long queryId, Round round) {}
+
+  private final Context context;
+  private final Links links;
+  private final CurrentView view;
+  private final MessageRouter router;
+  private final FrontierQueries queries;
+  private final Predicate<String> isReachable;
+  private final LongSupplier intervalMicros;
+  private final List<Round> activeRounds = new ArrayList<>();
+  private final List<SiteRequest> siteRequests = new ArrayList<>();
+  private @Nullable Round nextRound;
+  private long lastStartMicros;
+
+  public QueryRounds(
+      Context context,
+      Links links,
+      CurrentView view,
+      MessageRouter router,
+      FrontierQueries queries,
+      Predicate<String> isReachable,
+      LongSupplier intervalMicros) {
+    this.context = context;
+    this.links = links;
+    this.view = view;
+    this.router = router;
+    this.queries = queries;
+    this.isReachable = isReachable;
+    this.intervalMicros = intervalMicros;
+  }
+
+  /**
+   * Returns a round that has sent nothing yet, and will ask the {@code selected} sites. It stops
+   * asking after {@link Timing#REQUEST_TIMEOUT_MICROS}.
+   */
+  public Round requestRound(Predicate<String> selected) {
+    if (nextRound == null) {
+      nextRound = new Round();
+    }
+    links.getRoster().getSites().stream().filter(selected).forEach(nextRound.sites::add);
+    return nextRound;
+  }
+
+  public void onMessage(Endpoint origin, QueryMessage message) {
+    switch (message) {
+      case QueryMessage.DeliveredQuery query -> queries.onDeliveredQuery(origin, query);
+      case QueryMessage.AcknowledgedQuery query -> queries.onAcknowledgedQuery(origin, query);
+      case QueryMessage.SiteQuery(long queryId) ->
+          siteRequests.add(new SiteRequest(origin, queryId, requestRound(this::isOwnSite)));
+      case FrontierAnswer answer -> queries.onAnswer(answer);
+    }
+  }
+
+  public void tick() {
+    if (nextRound != null && context.getAge(lastStartMicros) >= intervalMicros.getAsLong()) {
+      lastStartMicros = context.getNow();
+      nextRound.startedAtMicros = lastStartMicros;
+      activeRounds.add(nextRound);
+      nextRound = null;
+    }
+    for (Round round : activeRounds) {
+      round.updateCompleteSites();
+      if (context.getAge(round.sentAtMicros) >= computeRetryIntervalMicros()) {
+        round.sendQueries();
+      }
+    }
+    siteRequests.removeIf(this::tryAnswer);
+    activeRounds.removeIf(round -> round.isComplete(_ -> true) || hasTimedOut(round));
+  }
+
+  /** A site's answer takes one round trip, and the wait for its own round. */
+  private long computeRetryIntervalMicros() {
+    return Timing.RETRY_INTERVAL_MICROS + intervalMicros.getAsLong() + links.getMaxRoundTrip();
+  }
+
+  private boolean tryAnswer(SiteRequest request) {
+    Round round = request.round;
+    if (!round.isComplete(this::isOwnSite)) {
+      return hasTimedOut(round);
+    }
+    List<Long> siteMembers = links.getRoster().getSiteMembers(context.getSelf().site());
+    router.send(
+        request.origin,
+        new FrontierAnswer(
+            request.queryId,
+            siteMembers.stream().filter(round.answeredServers::contains).toList(),
+            round.getFrontier(this::isOwnSite)));
+    return true;
+  }
+
+  private boolean hasTimedOut(Round round) {
+    return round.startedAtMicros != 0
+        && context.getAge(round.startedAtMicros) > Timing.REQUEST_TIMEOUT_MICROS;
+  }
+
+  private boolean isOwnSite(String site) {
+    return site.equals(context.getSelf().site());
+  }
+
+  private boolean isConnected(String site) {
+    return isReachable.test(site)
+        || links.getRoster().getSiteMembers(site).stream().anyMatch(view::contains);
+  }
+}

@@ -1,0 +1,54 @@
+package io.meridel.testing.simulation;
+
+import static io.meridel.core.runtime.Context.SECOND;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.meridel.wire.Frontier;
+import io.meridel.wire.peer.LinkFrame;
+import io.meridel.wire.peer.PeerFrame;
+import io.meridel.wire.peer.RoutedFrame;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Objects;
+import java.util.function.Predicate;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+
+/** The barrier covers every acknowledged message, however late the reports about it are. */
+class ComponentBarrierScenarioTest {
+  @ParameterizedTest
+  @CsvSource({"false, false", "false, true", "true, false", "true, true"})
+  void barrierWaitsForMessageThatNoReportHasAnnounced(boolean relayed, boolean queriesLost) {
+    Scenario scenario = new Scenario(3, 2);
+    List<SimulatedServer> readers = scenario.simulation.getSite(3);
+    if (relayed) {
+      scenario.network.cut(scenario.simulation.getSite(1), readers);
+      scenario.runFor(5 * SECOND);
+      scenario.simulation.waitForOneView(scenario.simulation.getServers(), 20 * SECOND);
+    }
+    Predicate<PeerFrame> isCarried =
+        frame -> frame instanceof LinkFrame || (frame instanceof RoutedFrame && !queriesLost);
+    Runnable restore =
+        scenario.network.dropFrames(
+            (receiver, frame) -> readers.contains(receiver) && !isCarried.test(frame));
+    SimulatedServer writer = scenario.getServer("site1-2");
+    SentMessage hold = scenario.publishAndWait(scenario.simulation.addClient(writer));
+    scenario.waitForDelivery(hold, List.of(writer), SECOND);
+    Frontier token = writer.getNode().getDelivered();
+    List<Boolean> results = new ArrayList<>();
+    for (SimulatedServer reader : readers) {
+      Objects.requireNonNull(reader.getProcess())
+          .execute(
+              () ->
+                  reader
+                      .getNode()
+                      .awaitViewSites(
+                          passed -> results.add(passed && reader.getNode().hasDelivered(token))));
+    }
+    scenario.runFor(SECOND / 2);
+    restore.run();
+    scenario.runFor(3 * SECOND);
+
+    assertThat(results).containsExactly(true, true);
+  }
+}

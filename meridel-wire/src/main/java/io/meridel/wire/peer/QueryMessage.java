@@ -1,0 +1,25 @@
+package io.meridel.wire.peer;
+
+import io.meridel.wire.Frontier;
+import io.meridel.wire.Tag;
+import java.util.List;
+
+/** Asks for a frontier that is read after the query has arrived. */
+public sealed interface QueryMessage extends RoutedMessage {
+  /** Asks what the receiver has durably delivered, once it is ready and that covers the token. */
+  @Tag(163)
+  record DeliveredQuery(long queryId, Frontier token) implements QueryMessage {}
+
+  /** Asks for all that the receiver has delivered, and all that it may have acknowledged. */
+  @Tag(164)
+  record AcknowledgedQuery(long queryId) implements QueryMessage {}
+
+  /** An {@link AcknowledgedQuery} for all servers of the receiver's site that it can reach. */
+  @Tag(165)
+  record SiteQuery(long queryId) implements QueryMessage {}
+
+  /** {@code frontier} joins the answers of {@code servers}. */
+  @Tag(166)
+  record FrontierAnswer(long queryId, List<Long> servers, Frontier frontier)
+      implements QueryMessage {}
+}
