@@ -7,6 +7,7 @@ import io.meridel.core.retention.BaselineCoverage;
 import io.meridel.core.roster.Roster;
 import io.meridel.core.runtime.Context;
 import io.meridel.core.sequencing.Sequencer;
+import io.meridel.core.stream.StreamRange;
 import io.meridel.core.stream.StreamState;
 import io.meridel.core.stream.StreamTable;
 import io.meridel.core.stream.Stripes;
@@ -15,6 +16,7 @@ import io.meridel.wire.Frontier;
 import io.meridel.wire.Ids;
 import io.meridel.wire.peer.AdminFrame;
 import java.util.Objects;
+import java.util.function.Predicate;
 
 /** Answers the queries of a {@link LossDeclaration}. */
 public final class LossResponder {
@@ -25,18 +27,21 @@ public final class LossResponder {
   private final StreamTable streams;
   private final Sequencer sequencer;
   private final BaselineCoverage baselines;
+  private final Predicate<StreamRange> mayBecomeReadable;
 
   public LossResponder(
       Context context,
       Roster roster,
       StreamTable streams,
       Sequencer sequencer,
-      BaselineCoverage baselines) {
+      BaselineCoverage baselines,
+      Predicate<StreamRange> mayBecomeReadable) {
     this.context = context;
     this.roster = roster;
     this.streams = streams;
     this.sequencer = sequencer;
     this.baselines = baselines;
+    this.mayBecomeReadable = mayBecomeReadable;
   }
 
   /**
@@ -64,8 +69,8 @@ public final class LossResponder {
         roster.listChanges());
   }
 
-  /** Returns the start of the stream's first readable batch that starts in the queried range. */
-  private static long findStoredSequence(Log log, AdminFrame.LossQuery query) {
+  /** Returns the start of the stream's first batch in the queried range that is not corrupt. */
+  private long findStoredSequence(Log log, AdminFrame.LossQuery query) {
     long lowest = AdminFrame.LossAnswer.NOT_STORED;
     for (SegmentInfo segment : log.listSegments()) {
       long limit = lowest;
@@ -81,7 +86,8 @@ public final class LossResponder {
                     batch ->
                         batch.stream() == query.stream()
                             && batch.firstSequence() >= query.firstSequence()
-                            && log.findBatch(batch.stream(), batch.firstSequence()) != null)
+                            && (log.findBatch(batch.stream(), batch.firstSequence()) != null
+                                || mayBecomeReadable.test(batch.getRange())))
                 .mapToLong(BatchLocation::firstSequence)
                 .reduce(lowest, Math::min);
       }

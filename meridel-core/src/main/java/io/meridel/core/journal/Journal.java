@@ -99,6 +99,23 @@ public final class Journal {
     historyStart = Math.max(historyStart, index);
   }
 
+  /**
+   * Withdraws the lost record at {@code index}, and the lost ones that follow it, so that the
+   * history begins with a readable record.
+   */
+  public void skipLostRecords(long index) {
+    long end = index;
+    while (end >= getStart() && end < durableEnd && readPosition(end) == null) {
+      end++;
+    }
+    if (end > index) {
+      context.logWarning(
+          "journal records %d..%d are lost; the history of this server now begins after them"
+              .formatted(index, end - 1));
+      advanceStart(end);
+    }
+  }
+
   public void append(JournalRecord.Event event) {
     append(event, () -> {});
   }

@@ -1,5 +1,6 @@
 package io.meridel.core.log;
 
+import io.meridel.core.stream.RangeSet;
 import io.meridel.core.stream.StreamRange;
 import java.util.ArrayList;
 import java.util.BitSet;
@@ -7,7 +8,7 @@ import java.util.Comparator;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
-import java.util.stream.Collectors;
+import java.util.function.LongPredicate;
 import org.jspecify.annotations.Nullable;
 
 /** Finds readable batches in the whole log, and tracks and reports the damaged ones. */
@@ -77,24 +78,43 @@ final class Catalog {
     }
   }
 
-  /** Queues reports for batches that {@code summary} counts and a rebuilt index lacks. */
-  void checkRebuiltIndex(SegmentSummary summary, SegmentContent rebuilt) {
-    if (rebuilt.batches().size() >= summary.index().batchCount()) {
-      return;
+  /** Makes {@code location}, of the segment's current file, visible again. */
+  void markIntact(BatchLocation location) {
+    Damage damage = damageBySegment.get(location.segment());
+    if (damage != null) {
+      damage.offsets().clear(toBitIndex(location));
     }
-    Map<Long, List<StreamRange>> present =
-        rebuilt.batches().stream()
-            .map(BatchLocation::getRange)
-            .sorted(Comparator.comparingLong(StreamRange::firstSequence))
-            .collect(Collectors.groupingBy(StreamRange::stream));
-    for (StreamRange expected : summary.index().streams()) {
-      long next = expected.firstSequence();
-      for (StreamRange range : present.getOrDefault(expected.stream(), List.of())) {
-        addGap(expected.stream(), next, range.firstSequence() - 1, summary);
-        next = Math.max(next, range.lastSequence() + 1);
+  }
+
+  /**
+   * Queues reports for batches that {@code summary} counts and a rebuilt index lacks. Returns
+   * ranges that contain all of them.
+   */
+  List<StreamRange> checkRebuiltIndex(SegmentSummary summary, SegmentContent rebuilt) {
+    if (!summary.hasMoreBatches(rebuilt)) {
+      return List.of();
+    }
+    RangeSet gaps = new RangeSet();
+    summary.index().streams().forEach(gaps::add);
+    rebuilt.batches().forEach(location -> gaps.remove(location.getRange()));
+    List<StreamRange> ranges = gaps.listRanges();
+    ranges.forEach(range -> addFinding(range, summary.formatFileName()));
+    return ranges;
+  }
+
+  /**
+   * Returns whether all of {@code range} is synced and visible in segments that {@code filter}
+   * accepts.
+   */
+  boolean hasSyncedCopy(StreamRange range, LongPredicate filter) {
+    for (long next = range.firstSequence(); next <= range.lastSequence(); ) {
+      BatchLocation copy = findBatch(range.stream(), next);
+      if (copy == null || !tail.isSynced(copy) || !filter.test(copy.segment())) {
+        return false;
       }
-      addGap(expected.stream(), next, expected.lastSequence(), summary);
+      next = copy.lastSequence() + 1;
     }
+    return true;
   }
 
   void addUnidentifiedDamage(String description) {
@@ -123,19 +143,14 @@ final class Catalog {
     unidentified.forEach(target::onUnidentifiedDamage);
   }
 
-  private boolean isDamaged(BatchLocation location) {
+  boolean isDamaged(BatchLocation location) {
     Damage damage = damageBySegment.isEmpty() ? null : damageBySegment.get(location.segment());
     return damage != null && damage.offsets().get(toBitIndex(location));
   }
 
-  private void addGap(long stream, long first, long last, SegmentSummary summary) {
-    if (first <= last) {
-      addFinding(new StreamRange(stream, first, last), summary.formatFileName());
-    }
-  }
-
   private void addFinding(StreamRange range, String fileName) {
-    String description = disk.getLocation() + "/" + fileName + " is missing, truncated or corrupt";
+    String description =
+        disk.getLocation() + "/" + fileName + " is missing, truncated, corrupt or unreadable";
     findings.add(new Finding(range, description));
   }
 

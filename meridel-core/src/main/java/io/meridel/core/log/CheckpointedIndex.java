@@ -75,13 +75,16 @@ final class CheckpointedIndex {
   void update(List<SegmentSummary> removed, List<SegmentSummary> added) {
     for (SegmentSummary summary : removed) {
       summaries.remove(summary.id());
-      listRanges(summary)
+      summary
+          .listRanges()
           .forEach(
               range -> segmentsByRange.remove(range.stream(), range.firstSequence(), summary.id()));
     }
     for (SegmentSummary summary : added) {
       summaries.put(summary.id(), summary);
-      listRanges(summary).forEach(range -> addRange(segmentsByRange, range, summary.id(), summary));
+      summary
+          .listRanges()
+          .forEach(range -> addRange(segmentsByRange, range, summary.id(), summary));
     }
   }
 
@@ -347,16 +350,6 @@ final class CheckpointedIndex {
             ? (long) BATCH_EXPANSION * encodedBytes
             : encodedBytes + 80L * journal.size();
     return new Block(new RangeIndex<>(), batches, journal, weight + 512);
-  }
-
-  private static List<StreamRange> listRanges(SegmentSummary summary) {
-    List<StreamRange> ranges = new ArrayList<>(summary.index().streams());
-    if (summary.journalStart() < summary.journalEnd()) {
-      ranges.add(
-          new StreamRange(
-              IndexFiles.JOURNAL_STREAM, summary.journalStart(), summary.journalEnd() - 1));
-    }
-    return ranges;
   }
 
   private static <T> void addRange(RangeIndex<T> index, StreamRange range, long priority, T value) {

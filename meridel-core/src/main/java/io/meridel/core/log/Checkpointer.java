@@ -5,6 +5,7 @@ import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Deque;
 import java.util.List;
+import java.util.Objects;
 import java.util.Set;
 import java.util.function.LongConsumer;
 import org.jspecify.annotations.Nullable;
@@ -30,7 +31,7 @@ final class Checkpointer {
       ByteBuffer state,
       LongConsumer callback) {}
 
-  /** {@code rebuilt} is the earlier content of the first segment, if its index was rewritten. */
+  /** {@code rebuilt} is the earlier content of the first segment, if it had to be loaded. */
   private record Result(
       List<SegmentSummary> summaries,
       @Nullable SegmentContent rebuilt,
@@ -112,19 +113,24 @@ final class Checkpointer {
     Disk disk = parts.disk();
     IndexFiles indexFiles = parts.indexFiles();
     IndexFiles.Directory directory = previous == null ? null : indexFiles.readDirectory(previous);
+    SegmentContent rebuilt = null;
     // Each extension repeats the directory, so a file that is only extended grows quadratically.
     if (previous != null
-        && directory != null
-        && IndexFiles.isMostlyObsolete(previous.index(), directory)) {
-      directory = null;
+        && (directory == null || IndexFiles.isMostlyObsolete(previous.index(), directory))) {
+      rebuilt = indexFiles.load(previous).content();
+      // A new index would forget the batches that have only failed to read this time.
+      directory =
+          previous.hasMoreBatches(rebuilt)
+              ? Objects.requireNonNullElse(directory, IndexFiles.createPlaceholder(previous))
+              : null;
     }
-    SegmentContent rebuilt =
-        previous != null && directory == null ? indexFiles.load(previous).content() : null;
     List<SegmentSummary> summaries = new ArrayList<>();
     for (Tail.Slice slice : request.capture().slices()) {
       boolean first = summaries.isEmpty();
       SegmentContent content =
-          first && rebuilt != null ? rebuilt.concatenate(slice.content()) : slice.content();
+          first && rebuilt != null && directory == null
+              ? rebuilt.concatenate(slice.content())
+              : slice.content();
       SegmentSummary.Index index =
           first && previous != null && directory != null
               ? indexFiles.extend(disk, slice.segment(), previous.index(), directory, content)

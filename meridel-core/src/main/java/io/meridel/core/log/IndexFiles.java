@@ -48,18 +48,30 @@ record IndexFiles(BlockFiles blocks, long serverId) {
   @Nullable Directory readDirectory(SegmentSummary summary) {
     Index index = summary.index();
     long offset = index.fileBytes() - index.directoryBytes();
-    ByteBuffer payload =
-        blocks.readBlock(summary.formatIndexName(), offset, index.directoryBytes());
+    ByteBuffer payload = readPayload(summary, offset, index.directoryBytes());
     return payload == null ? null : DIRECTORY_CODEC.decode(SharedBuffer.wrap(payload));
   }
 
   @Nullable SegmentContent readBlock(SegmentSummary summary, BlockReference block) {
-    ByteBuffer payload =
-        blocks.readBlock(summary.formatIndexName(), block.offset(), block.length());
+    ByteBuffer payload = readPayload(summary, block.offset(), block.length());
     return payload == null ? null : CONTENT_CODEC.decode(SharedBuffer.wrap(payload));
   }
 
-  /** Reads a whole index. If it is damaged, merges its valid blocks with a scan of the segment. */
+  /**
+   * Returns a directory whose blocks are all invalid, so that each lookup of the batches and
+   * journal records of {@code summary} scans the segment.
+   */
+  static Directory createPlaceholder(SegmentSummary summary) {
+    return new Directory(
+        summary.listRanges().stream().map(range -> new BlockReference(range, 0, 0)).toList());
+  }
+
+  /**
+   * Reads a whole index. If it is damaged, merges its valid blocks with a scan of the segment.
+   *
+   * @throws DiskException if the index is damaged and the segment is unreadable, because an
+   *     incomplete result would look like lost data
+   */
   Loaded load(SegmentSummary summary) {
     Map<Long, BatchLocation> batches = new TreeMap<>();
     Map<Long, JournalRecord> journal = new TreeMap<>();
@@ -142,11 +154,21 @@ record IndexFiles(BlockFiles blocks, long serverId) {
         List.copyOf(streams.values()));
   }
 
+  /** The segment has all that its index has, so an unreadable block is only a damaged one. */
+  private @Nullable ByteBuffer readPayload(SegmentSummary summary, long offset, int length) {
+    try {
+      return blocks.readBlock(summary.formatIndexName(), offset, length);
+    } catch (DiskException _) {
+      return null;
+    }
+  }
+
   private SegmentContent scanSegment(SegmentSummary summary) {
     SegmentFile file = SegmentFile.of(blocks.diskId(), summary.id(), summary.compactionId());
     SegmentContent content = SegmentContent.createEmpty();
+    DiskReader reader = new SalvagingReader(blocks.reader());
     for (ScannedRecord record :
-        SegmentScanner.scan(blocks.reader(), file, RecordHeader.BYTES, summary.endOffset())) {
+        SegmentScanner.scan(reader, file, RecordHeader.BYTES, summary.endOffset())) {
       if (record.header().type() == RecordHeader.BATCH) {
         content.batches().add(record.toLocation(summary.id(), serverId));
       } else if (record.journalRecord() != null) {

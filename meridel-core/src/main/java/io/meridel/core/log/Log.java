@@ -7,6 +7,7 @@ import io.meridel.wire.BatchHeader;
 import io.meridel.wire.ProducerId;
 import java.util.List;
 import java.util.Set;
+import java.util.function.BiConsumer;
 import java.util.function.Consumer;
 import java.util.function.LongConsumer;
 import java.util.function.Predicate;
@@ -175,8 +176,11 @@ public interface Log extends StreamArchive {
    * {@code callback} runs, when the change is durable. Calls for different segments run
    * concurrently, and each needs free space for its kept batches. Locations obtained earlier remain
    * valid arguments of the read methods.
+   *
+   * <p>{@code callback} gets false, and the segment stays as it is, if a kept batch cannot be read
+   * and the log has no other copy of it.
    */
-  void compactSegment(long segment, Predicate<BatchLocation> keep, Runnable callback);
+  void compactSegment(long segment, Predicate<BatchLocation> keep, Consumer<Boolean> callback);
 
   /** Returns the ids of the retained checkpoints and the newest one, ascending. */
   List<Long> listCheckpoints();
@@ -203,11 +207,18 @@ public interface Log extends StreamArchive {
   List<byte[]> readArchivedStreams(long checkpoint, long afterStream, int maxBytes);
 
   /**
-   * Verifies about {@code maxBytes} of checkpointed segments in the background, continuing after
-   * the previous call and wrapping around, and then runs {@code callback}. The caller sets the pace
-   * and has one call in progress at most. Findings go to {@link Listener#onDamage}.
+   * Verifies about {@code maxBytes} of the synced batches in the background, continuing after the
+   * previous call and wrapping around, and then runs {@code callback}. The caller sets the pace and
+   * has one call in progress at most. Findings go to {@link Listener#onDamage}.
    */
   void scrub(long maxBytes, Runnable callback);
+
+  /**
+   * Reads the batches in {@code range} again that {@link #findBatch} hides as damaged, and makes
+   * the intact ones visible. {@code visitor} gets each result, and then {@code callback} runs.
+   */
+  void rereadDamaged(
+      StreamRange range, BiConsumer<BatchLocation, BatchCondition> visitor, Runnable callback);
 
   /** Receives the log's content at start. */
   interface Replay {

@@ -1,5 +1,7 @@
 package io.meridel.core.log;
 
+import static io.meridel.core.log.SalvagingReader.SECTOR_BYTES;
+
 import java.nio.ByteBuffer;
 import java.util.Comparator;
 import java.util.List;
@@ -56,8 +58,9 @@ final class Recovery {
 
   private static boolean hasRecords(BlockFiles blocks, long segment) {
     SegmentFile file = SegmentFile.of(blocks.diskId(), segment, 0);
-    return !SegmentScanner.scan(blocks.reader(), file, RecordHeader.BYTES, SPARE_SEARCH_BYTES)
-        .isEmpty();
+    SalvagingReader reader = new SalvagingReader(blocks.reader());
+    return !SegmentScanner.scan(reader, file, RecordHeader.BYTES, SPARE_SEARCH_BYTES).isEmpty()
+        || reader.isSkipped(RecordHeader.BYTES);
   }
 
   private void checkFileSizes(SegmentSummary summary) {
@@ -106,6 +109,7 @@ final class Recovery {
     Tail tail = parts.tail();
     OpenSegment segment = new OpenSegment(file, scan.getCapacity());
     segment.endOffset = scan.getEndOffset();
+    segment.syncedOffset = segment.endOffset;
     tail.addSegment(segment);
     SegmentSummary summary = parts.index().getSummary(file.segment());
     if (summary != null) {
@@ -154,9 +158,15 @@ final class Recovery {
   private void syncRecords(SegmentFile file, SegmentScan scan) {
     int endOffset = scan.getEndOffset() + (scan.isSealed() ? RecordHeader.BYTES : 0);
     try (Disk.Output output = parts.disk().open(file.name())) {
-      for (int offset = scan.getSyncedOffset(); offset < endOffset; offset += SPARE_SEARCH_BYTES) {
-        int length = Math.min(SPARE_SEARCH_BYTES, endOffset - offset);
-        ByteBuffer bytes = BlockFiles.readBytes(parts.disk(), file.name(), offset, length);
+      for (int offset = scan.getSyncedOffset(), end; offset < endOffset; offset = end) {
+        end = Math.min(endOffset, (offset & -SECTOR_BYTES) + SECTOR_BYTES);
+        if (scan.isUnreadable(offset)) {
+          continue;
+        }
+        while (end < endOffset && end - offset < SPARE_SEARCH_BYTES && !scan.isUnreadable(end)) {
+          end = Math.min(endOffset, end + SECTOR_BYTES);
+        }
+        ByteBuffer bytes = BlockFiles.readBytes(parts.disk(), file.name(), offset, end - offset);
         if (bytes.hasRemaining()) {
           output.write(offset, bytes);
         }
@@ -183,7 +193,6 @@ final class Recovery {
     output.sync();
     segment.output = output;
     segment.allocatedBytes = fileBytes;
-    segment.syncedOffset = endOffset;
     segment.ensureRemaining(0);
     allocator.prepare(segment);
   }

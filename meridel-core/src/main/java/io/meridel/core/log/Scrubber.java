@@ -1,11 +1,15 @@
 package io.meridel.core.log;
 
-import io.meridel.wire.Batch;
+import java.util.Collections;
 import java.util.List;
-import org.jspecify.annotations.Nullable;
+import java.util.function.BiConsumer;
+import java.util.stream.IntStream;
 
-/** Verifies the indexes and batches of checkpointed segments, a bounded amount at a time. */
+/** Verifies the indexes and the synced batches of all segments, a bounded amount at a time. */
 final class Scrubber {
+  /** Bounds the time for which one task occupies the queue that compactions use too. */
+  private static final long MAX_TASK_BYTES = 4 << 20;
+
   private final LogParts parts;
   private final SegmentRewriter rewriter;
   private List<BatchLocation> remaining = List.of();
@@ -20,63 +24,117 @@ final class Scrubber {
   void scrub(long maxBytes, Runnable callback) {
     if (!remaining.isEmpty()
         && parts.catalog().isCurrent(remaining.getFirst().segment(), fileName)) {
-      verifyBatches(maxBytes, callback);
+      verifyRemaining(maxBytes, callback);
       return;
     }
-    SegmentSummary following = findCheckpointedFrom(nextSegment);
-    SegmentSummary summary = following != null ? following : findCheckpointedFrom(0);
-    if (summary == null) {
-      parts.disk().schedule(0, callback);
-      return;
-    }
-    nextSegment = summary.id() + 1;
+    long segment =
+        findSegmentFrom(nextSegment <= parts.tail().getActive().getId() ? nextSegment : 0);
+    nextSegment = segment + 1;
+    fileName = parts.catalog().getFileName(segment);
+    SegmentSummary summary = parts.index().getSummary(segment);
+    // A checkpoint can move batches from the tail to a newer index during the read.
+    List<BatchLocation> recent =
+        parts.tail().listBatches(segment).stream().filter(parts.tail()::isSynced).toList();
     parts
         .disk()
         .submit(
             Disk.Queue.BULK,
-            () -> parts.indexFiles().load(summary),
+            () ->
+                summary == null
+                    ? new IndexFiles.Loaded(SegmentContent.createEmpty(), true)
+                    : parts.indexFiles().load(summary),
             loaded -> {
               if (!loaded.indexIntact()) {
-                rewriter.repairIndex(summary.id());
+                rewriter.repairIndex(segment);
               }
-              remaining = loaded.content().batches();
-              fileName = summary.formatFileName();
-              verifyBatches(maxBytes, callback);
+              remaining =
+                  loaded.content().concatenate(new SegmentContent(recent, List.of())).batches();
+              verifyRemaining(maxBytes, callback);
             });
   }
 
-  private @Nullable SegmentSummary findCheckpointedFrom(long segment) {
-    SegmentSummary summary = parts.index().findSummaryFrom(segment);
-    return summary == null ? null : parts.getCheckpointedSummary(summary.id());
+  /**
+   * Reads {@code batches}, and hides or reveals each according to the result. One that a compaction
+   * moves meanwhile counts as unreadable for {@code visitor}.
+   */
+  void verifyBatches(
+      List<BatchLocation> batches,
+      BiConsumer<BatchLocation, BatchCondition> visitor,
+      Runnable callback) {
+    verifyFrom(
+        batches,
+        batches.stream().map(batch -> parts.catalog().getFileName(batch.segment())).toList(),
+        visitor,
+        callback);
   }
 
-  private void verifyBatches(long maxBytes, Runnable callback) {
-    int count = 0;
-    for (long bytes = 0; count < remaining.size() && bytes < maxBytes; count++) {
-      bytes += remaining.get(count).length();
-    }
-    List<BatchLocation> batches = List.copyOf(remaining.subList(0, count));
-    remaining = remaining.subList(count, remaining.size());
-    String source = fileName;
+  private void verifyFrom(
+      List<BatchLocation> batches,
+      List<String> sources,
+      BiConsumer<BatchLocation, BatchCondition> visitor,
+      Runnable callback) {
+    int count = countBatches(batches, MAX_TASK_BYTES);
     parts
         .disk()
         .submit(
             Disk.Queue.BULK,
-            () -> batches.stream().filter(location -> !isIntact(source, location)).toList(),
-            damaged -> {
-              damaged.stream()
-                  .filter(location -> parts.catalog().isCurrent(location.segment(), source))
-                  .forEach(parts.catalog()::markDamaged);
+            () ->
+                IntStream.range(0, count)
+                    .mapToObj(
+                        index ->
+                            StoredBatches.checkBatch(
+                                parts.disk(), sources.get(index), batches.get(index)))
+                    .toList(),
+            conditions -> {
+              for (int index = 0; index < count; index++) {
+                BatchLocation batch = batches.get(index);
+                visitor.accept(
+                    batch, applyResult(batch, sources.get(index), conditions.get(index)));
+              }
               parts.catalog().reportFindings();
-              callback.run();
+              int end = batches.size();
+              if (count == end) {
+                callback.run();
+              } else {
+                verifyFrom(
+                    batches.subList(count, end), sources.subList(count, end), visitor, callback);
+              }
             });
   }
 
-  private boolean isIntact(String source, BatchLocation location) {
-    Batch batch = StoredBatches.readBatch(parts.disk(), source, location);
-    if (batch != null) {
-      batch.bytes().release();
+  private BatchCondition applyResult(BatchLocation batch, String source, BatchCondition condition) {
+    if (!parts.catalog().isCurrent(batch.segment(), source)) {
+      return BatchCondition.UNREADABLE;
     }
-    return batch != null;
+    if (condition == BatchCondition.INTACT) {
+      parts.catalog().markIntact(batch);
+    } else {
+      parts.catalog().markDamaged(batch);
+    }
+    return condition;
+  }
+
+  private void verifyRemaining(long maxBytes, Runnable callback) {
+    List<BatchLocation> batches = remaining.subList(0, countBatches(remaining, maxBytes));
+    remaining = remaining.subList(batches.size(), remaining.size());
+    // A batch that is hidden already is left to its repair, which learns the result.
+    batches = batches.stream().filter(batch -> !parts.catalog().isDamaged(batch)).toList();
+    verifyFrom(batches, Collections.nCopies(batches.size(), fileName), (_, _) -> {}, callback);
+  }
+
+  /** Every segment from the start of the tail on exists, whether or not it has a summary. */
+  private long findSegmentFrom(long segment) {
+    long tailSegment = Math.max(segment, parts.tail().getSegments().iterator().next().getId());
+    SegmentSummary summary = parts.index().findSummaryFrom(segment);
+    return summary == null ? tailSegment : Math.min(summary.id(), tailSegment);
+  }
+
+  /** Returns the length of the shortest prefix that has {@code maxBytes}, or of the whole list. */
+  private static int countBatches(List<BatchLocation> batches, long maxBytes) {
+    int count = 0;
+    for (long bytes = 0; count < batches.size() && bytes < maxBytes; count++) {
+      bytes += batches.get(count).length();
+    }
+    return count;
   }
 }

@@ -280,11 +280,11 @@ final class SegmentAllocator {
       output.allocate(capacity);
       output.write(0, RecordHeader.createOpen(capacity).encode(file, 0));
       output.sync();
+      disk.rename(source, file.name());
     } catch (DiskFullException e) {
       disk.delete(source);
       throw e;
     }
-    disk.rename(source, file.name());
     disk.syncDirectory();
     return disk.open(file.name());
   }

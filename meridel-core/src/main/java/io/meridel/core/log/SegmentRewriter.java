@@ -1,5 +1,6 @@
 package io.meridel.core.log;
 
+import io.meridel.core.stream.StreamRange;
 import io.meridel.wire.Batch;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
@@ -8,12 +9,17 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.function.Consumer;
 import java.util.function.Predicate;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
  * Compacts and frees checkpointed segments, and rewrites their damaged indexes. Each job writes new
  * files and then replaces the manifest. The jobs of one segment run in order.
+ *
+ * <p>Invariant: a file is replaced only when each kept batch is in the new file or synced in
+ * another segment. A read that has failed may succeed later, whatever the kind of failure.
  */
 final class SegmentRewriter {
   private final LogParts parts;
@@ -23,7 +29,8 @@ final class SegmentRewriter {
   private SegmentObserver observer = SegmentObserver.NONE;
 
   /** {@code keep} is null for a job that only rewrites a damaged index. */
-  private record Job(long segment, @Nullable Predicate<BatchLocation> keep, Runnable callback) {}
+  private record Job(
+      long segment, @Nullable Predicate<BatchLocation> keep, Consumer<Boolean> callback) {}
 
   private record Copied(
       SegmentSummary summary, List<BatchLocation> batches, List<BatchLocation> damaged) {}
@@ -37,17 +44,17 @@ final class SegmentRewriter {
     this.observer = observer;
   }
 
-  void compact(long segment, Predicate<BatchLocation> keep, Runnable callback) {
+  void compact(long segment, Predicate<BatchLocation> keep, Consumer<Boolean> callback) {
     if (segment >= parts.manifests().get().replayStart().segment()) {
       throw new IllegalArgumentException("no checkpoint has passed segment " + segment);
     }
     enqueue(new Job(segment, keep, callback));
   }
 
-  /** Any job leaves a valid index. That of an unsealed segment is left to the next checkpoint. */
+  /** The index of an unsealed segment is left to the next checkpoint. */
   void repairIndex(long segment) {
     if (parts.getCheckpointedSummary(segment) != null && !jobsBySegment.containsKey(segment)) {
-      enqueue(new Job(segment, null, () -> {}));
+      enqueue(new Job(segment, null, _ -> {}));
     }
   }
 
@@ -62,7 +69,7 @@ final class SegmentRewriter {
   private void start(Job job) {
     SegmentSummary summary = parts.index().getSummary(job.segment());
     if (summary == null) {
-      parts.disk().schedule(0, () -> finish(job));
+      parts.disk().schedule(0, () -> finish(job, true));
       return;
     }
     // Not on the bulk queue: freeing space must not wait behind a long copy.
@@ -76,37 +83,62 @@ final class SegmentRewriter {
 
   private void rewrite(Job job, SegmentSummary summary, IndexFiles.Loaded loaded) {
     SegmentContent content = loaded.content();
-    parts.catalog().checkRebuiltIndex(summary, content);
+    Predicate<BatchLocation> keep = Objects.requireNonNullElse(job.keep(), _ -> true);
+    List<StreamRange> unlisted = parts.catalog().checkRebuiltIndex(summary, content);
     parts.catalog().reportFindings();
-    List<BatchLocation> kept =
-        job.keep() == null
-            ? content.batches()
-            : content.batches().stream().filter(job.keep()).toList();
+    List<BatchLocation> kept = content.batches().stream().filter(keep).toList();
     boolean compactedAlready =
         summary.compactionId() != 0 && !kept.isEmpty() && kept.size() == content.batches().size();
-    if (job.keep() == null || compactedAlready) {
+    boolean copies = job.keep() != null && !compactedAlready;
+    if (!haveOtherCopies(unlisted.stream().map(range -> describeGap(summary, range)).filter(keep))
+        || (copies && !haveOtherCopies(kept.stream().filter(parts.catalog()::isDamaged)))) {
+      finish(job, false);
+    } else if (!copies) {
       rewriteIndex(job, summary, loaded);
     } else if (kept.isEmpty()) {
       commitCompaction(job, summary, null);
     } else {
       long fileId = parts.manifests().allocateFileId();
-
       parts
           .tasks()
           .submit(
               Disk.Queue.BULK,
               () -> copyBatches(summary, kept, fileId),
-              copied -> {
-                copied.damaged().forEach(parts.catalog()::markDamaged);
-                parts.catalog().reportFindings();
-                commitCompaction(job, summary, copied);
-              });
+              copied -> finishCopy(job, summary, copied));
     }
+  }
+
+  private void finishCopy(Job job, SegmentSummary old, Copied copied) {
+    copied.damaged().forEach(parts.catalog()::markDamaged);
+    parts.catalog().reportFindings();
+    if (haveOtherCopies(copied.damaged().stream())) {
+      commitCompaction(job, old, copied);
+      return;
+    }
+    SegmentSummary unused = copied.summary();
+    allocator.releaseFile(unused.formatFileName(), unused.fileBytes());
+    allocator.releaseFile(unused.formatIndexName(), unused.index().fileBytes());
+    allocator.runAfterDeletions(() -> finish(job, false));
+  }
+
+  /** A copy in a segment with a job does not count, since that job may rely on this segment. */
+  private boolean haveOtherCopies(Stream<BatchLocation> batches) {
+    return batches.allMatch(
+        batch ->
+            parts
+                .catalog()
+                .hasSyncedCopy(batch.getRange(), segment -> !jobsBySegment.containsKey(segment)));
+  }
+
+  /** Batches with no index entry count as this server's custody, which errs towards keeping. */
+  private static BatchLocation describeGap(SegmentSummary summary, StreamRange range) {
+    return new BatchLocation(
+        range.stream(), range.firstSequence(), range.lastSequence(), summary.id(), 0, 0, true);
   }
 
   private void rewriteIndex(Job job, SegmentSummary summary, IndexFiles.Loaded loaded) {
     if (loaded.indexIntact()) {
-      finish(job);
+      finish(job, true);
       return;
     }
     long indexId = parts.manifests().allocateFileId();
@@ -124,7 +156,7 @@ final class SegmentRewriter {
                           observer.onSegmentRewritten(
                               SegmentInfo.describe(summary.withIndex(index)),
                               loaded.content().batches());
-                          finish(job);
+                          finish(job, true);
                         }));
   }
 
@@ -143,11 +175,11 @@ final class SegmentRewriter {
                 observer.onSegmentRewritten(
                     SegmentInfo.describe(copied.summary()), copied.batches());
               }
-              allocator.runAfterDeletions(() -> finish(job));
+              allocator.runAfterDeletions(() -> finish(job, true));
             });
   }
 
-  private void finish(Job job) {
+  private void finish(Job job, boolean completed) {
     Deque<Job> jobs = Objects.requireNonNull(jobsBySegment.get(job.segment()));
     jobs.remove();
     if (jobs.isEmpty()) {
@@ -155,7 +187,7 @@ final class SegmentRewriter {
     } else {
       start(jobs.element());
     }
-    job.callback().run();
+    job.callback().accept(completed);
   }
 
   /** Verifies each batch on the way, so that damage is not copied. */

@@ -8,12 +8,14 @@ import java.util.List;
  *
  * <p>An invalid range is damage if any record states that the segment was synced beyond its start,
  * or if a later segment is in use. Otherwise it is a write that a power failure interrupted: it was
- * never durable, and the log ends there.
+ * never durable, and the log ends there. An unreadable sector may hold that evidence, so a segment
+ * that has one has no torn tail.
  */
 final class SegmentScan {
   private final List<ScannedRecord> records = new ArrayList<>();
   private final List<ScannedRecord> tornRecords = new ArrayList<>();
   private final List<String> unidentifiedDamage = new ArrayList<>();
+  private final SalvagingReader reader;
   private final int capacity;
   private final int syncedOffset;
   private int endOffset;
@@ -25,12 +27,13 @@ final class SegmentScan {
    * checkpointedOffset}, and entirely if it is {@code followed} by a later one in use.
    */
   SegmentScan(
-      DiskReader reader,
+      DiskReader disk,
       SegmentFile file,
       long fileBytes,
       int startOffset,
       int checkpointedOffset,
       boolean followed) {
+    reader = new SalvagingReader(disk);
     List<ScannedRecord> found = SegmentScanner.scan(reader, file, startOffset, Integer.MAX_VALUE);
     int statedCapacity = SegmentScanner.readCapacity(reader, file);
     capacity = (int) Math.max(statedCapacity, fileBytes);
@@ -39,15 +42,16 @@ final class SegmentScan {
     boolean truncated =
         statedCapacity == 0
             || fileBytes < Math.max(statedCapacity, (long) foundEnd + RecordHeader.BYTES);
+    boolean allSynced = followed || reader.hasSkippedSectors();
     endLost =
-        lastType != RecordHeader.SEAL && (followed || (truncated && lastType != RecordHeader.END));
+        lastType != RecordHeader.SEAL && (allSynced || (truncated && lastType != RecordHeader.END));
     syncedOffset =
         found.stream()
             .mapToInt(record -> record.header().syncedOffset())
             .reduce(Math.max(startOffset, checkpointedOffset), Math::max);
     endOffset = startOffset;
     String path = reader.getLocation() + "/" + file.name();
-    classify(found, followed || endLost ? Integer.MAX_VALUE : syncedOffset, path);
+    classify(found, allSynced || endLost ? Integer.MAX_VALUE : syncedOffset, path);
     if (endLost) {
       unidentifiedDamage.add(path + " is missing, truncated or corrupt from offset " + endOffset);
     }
@@ -66,6 +70,11 @@ final class SegmentScan {
   /** Describes each synced range in which no record header is valid. */
   List<String> getUnidentifiedDamage() {
     return unidentifiedDamage;
+  }
+
+  /** Returns whether the sector that contains {@code offset} could not be read. */
+  boolean isUnreadable(long offset) {
+    return reader.isSkipped(offset);
   }
 
   int getCapacity() {

@@ -1,6 +1,7 @@
 package io.meridel.core.log;
 
 import io.meridel.core.stream.StreamRange;
+import java.util.ArrayList;
 import java.util.List;
 
 /**
@@ -32,6 +33,20 @@ record SegmentSummary(
 
   String formatIndexName() {
     return FileNames.formatIndex(id, index.id());
+  }
+
+  /** Returns whether the segment has batches that {@code content} lacks. */
+  boolean hasMoreBatches(SegmentContent content) {
+    return content.batches().size() < index.batchCount();
+  }
+
+  /** Returns the ranges of the streams, and that of the journal records. */
+  List<StreamRange> listRanges() {
+    List<StreamRange> ranges = new ArrayList<>(index.streams());
+    if (journalStart < journalEnd) {
+      ranges.add(new StreamRange(IndexFiles.JOURNAL_STREAM, journalStart, journalEnd - 1));
+    }
+    return ranges;
   }
 
   SegmentSummary withIndex(Index newIndex) {

@@ -13,6 +13,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Set;
+import java.util.function.BiConsumer;
 import java.util.function.Consumer;
 import java.util.function.LongConsumer;
 import java.util.function.Predicate;
@@ -416,7 +417,8 @@ public final class SegmentedLog implements Log {
   }
 
   @Override
-  public void compactSegment(long segment, Predicate<BatchLocation> keep, Runnable callback) {
+  public void compactSegment(
+      long segment, Predicate<BatchLocation> keep, Consumer<Boolean> callback) {
     rewriter.compact(segment, keep, callback);
   }
 
@@ -463,6 +465,15 @@ public final class SegmentedLog implements Log {
   @Override
   public void scrub(long maxBytes, Runnable callback) {
     scrubber.scrub(maxBytes, callback);
+  }
+
+  @Override
+  public void rereadDamaged(
+      StreamRange range, BiConsumer<BatchLocation, BatchCondition> visitor, Runnable callback) {
+    List<BatchLocation> damaged = new ArrayList<>();
+    forEachBatch(range, damaged::add);
+    damaged.removeIf(location -> !parts.catalog().isDamaged(location));
+    scrubber.verifyBatches(damaged, visitor, callback);
   }
 
   /** Releases the buffers of the cached batches. The log must not be used afterwards. */

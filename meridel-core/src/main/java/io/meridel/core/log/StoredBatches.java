@@ -7,7 +7,7 @@ import io.meridel.wire.SharedBuffer;
 import java.nio.ByteBuffer;
 import org.jspecify.annotations.Nullable;
 
-/** Blocking, verified reads of single batches. Null means that the bytes are not that batch. */
+/** Blocking, verified reads of single batches. Null means that the read did not give that batch. */
 final class StoredBatches {
   private static final int TYPICAL_HEADER_BYTES = 4096;
 
@@ -15,13 +15,20 @@ final class StoredBatches {
 
   /** The caller releases the result's bytes. */
   static @Nullable Batch readBatch(DiskReader reader, String fileName, BatchLocation location) {
-    SharedBuffer bytes = readOrEmpty(reader, fileName, location.offset(), location.length());
-    Batch batch = parseBatch(bytes);
-    if (batch != null && matches(batch.header(), location)) {
-      return batch;
+    return verify(readOrEmpty(reader, fileName, location.offset(), location.length()), location);
+  }
+
+  static BatchCondition checkBatch(DiskReader reader, String fileName, BatchLocation location) {
+    try {
+      Batch batch = verify(reader.read(fileName, location.offset(), location.length()), location);
+      if (batch == null) {
+        return BatchCondition.CORRUPT;
+      }
+      batch.bytes().release();
+      return BatchCondition.INTACT;
+    } catch (DiskException _) {
+      return BatchCondition.UNREADABLE;
     }
-    bytes.release();
-    return null;
   }
 
   static @Nullable BatchHeader readHeader(
@@ -49,6 +56,16 @@ final class StoredBatches {
     }
   }
 
+  /** Takes over {@code bytes}. */
+  private static @Nullable Batch verify(SharedBuffer bytes, BatchLocation location) {
+    Batch batch = parseBatch(bytes);
+    if (batch != null && matches(batch.header(), location)) {
+      return batch;
+    }
+    bytes.release();
+    return null;
+  }
+
   private static @Nullable Batch parseBatch(SharedBuffer bytes) {
     try {
       return Batch.parse(bytes);
@@ -57,7 +74,7 @@ final class StoredBatches {
     }
   }
 
-  /** An unreadable sector is damage like any other: peers can repair the batch. */
+  /** A read error hides the batch like wrong bytes, until it is read again or repaired. */
   private static SharedBuffer readOrEmpty(
       DiskReader reader, String fileName, long offset, int length) {
     try {

@@ -105,6 +105,14 @@ final class Tail {
     }
   }
 
+  boolean isSynced(BatchLocation location) {
+    return segments.stream()
+        .noneMatch(
+            segment ->
+                segment.getId() == location.segment()
+                    && segment.syncedOffset < location.offset() + location.length());
+  }
+
   boolean coversJournal(long index) {
     return index >= firstJournalIndex && index < getJournalEnd();
   }

@@ -56,7 +56,12 @@ record AdminWiring(Readiness readiness, Links links, Publishing publishing)
             parts.publishing);
     LossResponder responder =
         new LossResponder(
-            parts.context, parts.roster, parts.streams, parts.sequencer, parts.retention.baselines);
+            parts.context,
+            parts.roster,
+            parts.streams,
+            parts.sequencer,
+            parts.retention.baselines,
+            parts.retention.repair::mayBecomeReadable);
     ReplicatedConfig config = new ReplicatedConfig();
     return new Administration(
         parts.context,

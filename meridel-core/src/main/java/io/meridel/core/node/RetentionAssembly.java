@@ -62,13 +62,7 @@ public final class RetentionAssembly {
             parts.journal, floor, parts.segments, parts.ledger, parts.budget, parts.leases);
     reclaimer =
         new Reclaimer(
-            context.getLog(),
-            parts.segments,
-            parts.ledger,
-            parts.budget,
-            parts.keepRule,
-            floor,
-            trimmer);
+            context, parts.segments, parts.ledger, parts.budget, parts.keepRule, floor, trimmer);
     budgetAdjuster = new BudgetAdjuster(context, parts.budget, parts.ledger);
     custodyTransfer =
         new CustodyTransfer(
@@ -99,8 +93,10 @@ public final class RetentionAssembly {
             parts.sequencer,
             baselines,
             floor,
+            parts.custody,
             custodyAudit,
-            rangeFetcher);
+            rangeFetcher,
+            this::getPinIndex);
     space =
         new LogSpace() {
           @Override
@@ -213,5 +209,9 @@ public final class RetentionAssembly {
     parts.ledger.completeRecovery(floor.getIndex());
     parts.leases.completeRecovery(floor.getFrontier());
     custodyAudit.completeRecovery();
+  }
+
+  private long getPinIndex() {
+    return pins.getLimitIndex();
   }
 }

@@ -10,6 +10,7 @@ import io.meridel.core.journal.Journal;
 import io.meridel.core.log.BatchLocation;
 import io.meridel.core.log.Log;
 import io.meridel.core.retention.BaselineCoverage;
+import io.meridel.core.retention.Custody;
 import io.meridel.core.retention.HistoryFloor;
 import io.meridel.core.roster.Roster;
 import io.meridel.core.runtime.Context;
@@ -31,12 +32,15 @@ import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.function.Consumer;
+import java.util.function.LongSupplier;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
  * Replaces damaged batches with good copies, and scrubs the log to find damage before it matters.
  * Until a batch that nobody has acknowledged or delivered is repaired, it is not claimed as a copy.
+ *
+ * <p>Messages are given up only if no server offers them and their bytes here are proven wrong.
  */
 public final class DamageRepair {
   private static final long REPAIR_INTERVAL = 60 * MILLISECOND;
@@ -62,6 +66,8 @@ public final class DamageRepair {
   private final HistoryFloor floor;
   private final CustodyAudit custodyAudit;
   private final RangeFetcher rangeFetcher;
+  private final LongSupplier pinIndex;
+  private final DamageRereader rereader;
   private final Context context;
   private final Log log;
   private final RangeSet damaged = new RangeSet();
@@ -75,6 +81,7 @@ public final class DamageRepair {
   private long nextScrubAt;
   private long repairedCount;
 
+  /** {@code pinIndex} gives the first journal index that a durable subscription needs. */
   public DamageRepair(
       Context context,
       Roster roster,
@@ -86,8 +93,10 @@ public final class DamageRepair {
       Sequencer sequencer,
       BaselineCoverage baselines,
       HistoryFloor floor,
+      Custody custody,
       CustodyAudit custodyAudit,
-      RangeFetcher rangeFetcher) {
+      RangeFetcher rangeFetcher,
+      LongSupplier pinIndex) {
     this.context = context;
     this.roster = roster;
     this.streams = streams;
@@ -100,6 +109,8 @@ public final class DamageRepair {
     this.floor = floor;
     this.custodyAudit = custodyAudit;
     this.rangeFetcher = rangeFetcher;
+    this.pinIndex = pinIndex;
+    this.rereader = new DamageRereader(context, custody);
     this.log = context.getLog();
     this.nextScrubAt = context.getNow() + SCRUB_INTERVAL;
   }
@@ -123,6 +134,11 @@ public final class DamageRepair {
         .limit(MAX_REPORTED_RANGES)
         .map(DamageRepair::formatRange)
         .toList();
+  }
+
+  /** Returns whether the log hides the batch of {@code range} and may read it again. */
+  public boolean mayBecomeReadable(StreamRange range) {
+    return damaged.intersects(range) && !rereader.isCorrupt(range);
   }
 
   /** Returns the messages that were damaged and have been repaired since the start. */
@@ -149,6 +165,7 @@ public final class DamageRepair {
     deliverer
         .listUnread()
         .forEach(stream -> reportIfMissing(stream.getId(), stream.getDeliveryAppended() + 1));
+    rereader.tick(damaged);
     // The active ranges rotate, so that those with no reachable copy do not block the others.
     List<StreamRange> ranges = damaged.listRanges().stream().flatMap(this::splitRange).toList();
     attemptCounts.keySet().retainAll(Set.copyOf(ranges));
@@ -223,7 +240,7 @@ public final class DamageRepair {
       syncQueue.runWhenDurable(this::limitClaims);
     } else if (view.getDigest() != roster.getDigest()) {
       attemptCounts.clear();
-    } else if (rangeFetcher.isObtainable(range)) {
+    } else if (rangeFetcher.isObtainable(range) || !rereader.isCorrupt(range)) {
       attemptCounts.remove(range);
     } else if (attemptCounts.merge(range, 1, Integer::sum)
         > Timing.SEARCH_TIMEOUT_MICROS / REPAIR_INTERVAL) {
@@ -249,19 +266,29 @@ public final class DamageRepair {
     limitClaims();
   }
 
+  /** A durable subscription first gets the intact messages that precede {@code range}. */
   private void abandonHistory(StreamRange range) {
-    context.logWarning(
-        "no server has the damaged, stable messages "
-            + formatRange(range)
-            + " any more; the history of this server now begins after them");
-    long lastIndex =
-        journal.findLastIndex(
-            journal.getFirstIndex(),
-            position ->
-                !streams.implies(
-                    position.delivered(), Frontier.of(range.stream(), range.lastSequence())));
-    floor.advanceTo(Math.min(lastIndex + 1, journal.getDurableEnd()));
+    long stream = range.stream();
+    long first = Math.max(range.firstSequence(), floor.getSequence(stream) + 1);
+    if (first <= range.lastSequence()) {
+      if (pinIndex.getAsLong() < findDeliveryIndex(stream, first)) {
+        return;
+      }
+      context.logWarning(
+          "no server has the damaged, stable messages "
+              + formatRange(range)
+              + " any more; the history of this server now begins after them");
+      long lastIndex = findDeliveryIndex(stream, range.lastSequence());
+      floor.advanceTo(Math.min(lastIndex + 1, journal.getDurableEnd()));
+    }
     damaged.remove(range);
+  }
+
+  /** Returns the index of the journal record that delivered a message, or the first index. */
+  private long findDeliveryIndex(long stream, long sequence) {
+    return journal.findLastIndex(
+        journal.getFirstIndex(),
+        position -> !streams.implies(position.delivered(), Frontier.of(stream, sequence)));
   }
 
   private void limitClaims() {

@@ -42,7 +42,6 @@ public final class RangeFetcher implements Custody.Collector {
     long nextSearchAt;
     long searchInterval;
     long offeredAt;
-    boolean declined;
     @Nullable Peer holder;
   }
 
@@ -100,14 +99,10 @@ public final class RangeFetcher implements Custody.Collector {
     return sequence;
   }
 
-  /**
-   * Returns whether a server has lately offered the next batch of {@code range}, and it may fit.
-   */
+  /** Returns whether a server has lately offered the next batch of {@code range}. */
   boolean isObtainable(StreamRange range) {
     Job job = jobs.get(new Key(range.stream(), range.lastSequence()));
-    return job != null
-        && !job.declined
-        && context.getAge(job.offeredAt) < Timing.TRANSFER_TIMEOUT_MICROS;
+    return job != null && context.getAge(job.offeredAt) < Timing.TRANSFER_TIMEOUT_MICROS;
   }
 
   public void onHolding(Peer holder, ReplicationFrame.Holding holding) {
@@ -134,17 +129,14 @@ public final class RangeFetcher implements Custody.Collector {
         custody.isAwaited(header.stream(), header.firstSequence())
             ? budget.canPin(length, List.of())
             : budget.hasFreeSpace();
-    boolean declined =
-        !budget.hasReserve(length) || (!fits && floor.covers(header.stream(), lastSequence));
+    if (!budget.hasReserve(length) || (!fits && floor.covers(header.stream(), lastSequence))) {
+      return;
+    }
     jobs.forEach(
         (key, job) -> {
           if (key.stream() != header.stream()
               || job.nextSequence < header.firstSequence()
               || job.nextSequence > Math.min(lastSequence, key.lastSequence())) {
-            return;
-          }
-          job.declined = declined;
-          if (declined) {
             return;
           }
           if (log.findBatch(header.stream(), lastSequence) == null) {

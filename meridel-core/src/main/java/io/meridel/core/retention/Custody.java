@@ -179,6 +179,18 @@ public final class Custody {
     listener.onEnded(range);
   }
 
+  /** Resumes the custody of a batch that was reported as damaged and has been read intact. */
+  public void onReadable(BatchLocation location) {
+    syncQueue.runWhenDurable(
+        () -> {
+          if (isCustodian(location)
+              && location.lastSequence() <= streams.get(location.stream()).getReceived()
+              && context.getLog().findBatch(location.stream(), location.firstSequence()) != null) {
+            listener.onGranted(location.getRange());
+          }
+        });
+  }
+
   /** Notes a batch that names this server and is about to be appended. */
   public void recordArrival(StreamRange range) {
     if (range.lastSequence() <= streams.get(range.stream()).getAcknowledged()) {

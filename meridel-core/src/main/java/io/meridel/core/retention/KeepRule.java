@@ -65,7 +65,8 @@ public final class KeepRule {
   /** Returns whether a compaction copies the batch at {@code location}. */
   boolean isKept(BatchLocation location, boolean keepsThirdCopies) {
     return switch (findNeed(location)) {
-      case HELD, SUBSCRIPTION, CUSTODY, HISTORY -> true;
+      case HELD -> isReceivedOrReadable(location);
+      case SUBSCRIPTION, CUSTODY, HISTORY -> true;
       case SPARE -> keepsThirdCopies && isThirdCopy(location);
       case NONE -> false;
     };
@@ -83,6 +84,12 @@ public final class KeepRule {
 
   void setUnpinned(@Nullable Frontier unpinned) {
     this.unpinned = unpinned;
+  }
+
+  /** Above the received prefix no server relies on this copy, and no repair replaces it. */
+  private boolean isReceivedOrReadable(BatchLocation location) {
+    return location.firstSequence() <= streams.get(location.stream()).getReceived()
+        || context.getLog().findBatch(location.stream(), location.firstSequence()) != null;
   }
 
   /** Every server keeps a batch until its custodians have confirmed it. */

@@ -2,7 +2,13 @@ package io.meridel.core.retention;
 
 import io.meridel.core.log.Log;
 import io.meridel.core.retention.KeepRule.Need;
+import io.meridel.core.runtime.Context;
+import io.meridel.core.runtime.Timing;
+import java.util.Map;
+import java.util.Objects;
+import java.util.TreeMap;
 import java.util.function.LongSupplier;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Keeps the log's headroom free. It compacts the segments below the history floor that free more
@@ -17,6 +23,12 @@ public final class Reclaimer {
 
   private static final int MAX_INDEX_BYTES_PER_BATCH = 80;
 
+  private static final long MAX_RETRY_DELAY_MICROS = 16 * Timing.REFRESH_INTERVAL_MICROS;
+
+  /** When the compaction of a blocked segment is attempted again. */
+  private record Retry(long dueAt, long delayMicros) {}
+
+  private final Context context;
   private final Log log;
   private final SegmentTable segments;
   private final SpaceLedger ledger;
@@ -25,6 +37,7 @@ public final class Reclaimer {
   private final KeepRule keepRule;
   private final HistoryFloor floor;
   private final HistoryTrimmer trimmer;
+  private final Map<Long, Retry> retriesBySegment = new TreeMap<>();
   private long pinIndex = Long.MAX_VALUE;
   private int compactionCount;
 
@@ -32,14 +45,15 @@ public final class Reclaimer {
   private long pendingBytes;
 
   public Reclaimer(
-      Log log,
+      Context context,
       SegmentTable segments,
       SpaceLedger ledger,
       Budget budget,
       KeepRule keepRule,
       HistoryFloor floor,
       HistoryTrimmer trimmer) {
-    this.log = log;
+    this.context = context;
+    this.log = context.getLog();
     this.segments = segments;
     this.ledger = ledger;
     this.budget = budget;
@@ -72,6 +86,7 @@ public final class Reclaimer {
    */
   public void runCycle(LongSupplier limitIndex, long stagingIndex) {
     segments.setBoundaries(Math.min(floor.getIndex(), stagingIndex), pinIndex);
+    retryBlockedSegment();
     while (getMissingBytes() > 0 && compactionCount < MAX_COMPACTIONS) {
       SegmentUsage segment = segments.findCheapCandidate();
       boolean cheap = segment != null;
@@ -100,6 +115,28 @@ public final class Reclaimer {
   /** Returns by how much the free bytes will miss the headroom after the pending compactions. */
   public long getMissingBytes() {
     return watermarks.getHeadroomBytes() - budget.getFreeBytes() - pendingBytes;
+  }
+
+  /** A blocked segment counts as pinned, so it is retried even if no space is missing. */
+  private void retryBlockedSegment() {
+    // An index repair counts a segment anew, which ends its block.
+    retriesBySegment.keySet().removeIf(id -> !segments.isBlocked(id));
+    for (Map.Entry<Long, Retry> retry : retriesBySegment.entrySet()) {
+      if (retry.getValue().dueAt() <= context.getNow()
+          && !segments.isCompacting(retry.getKey())
+          && compactionCount < MAX_COMPACTIONS) {
+        tryStart(Objects.requireNonNull(segments.find(retry.getKey())), false);
+        return;
+      }
+    }
+  }
+
+  private Retry computeRetry(@Nullable Retry previous) {
+    long delayMicros =
+        previous == null
+            ? Timing.RETRY_INTERVAL_MICROS
+            : Math.min(2 * previous.delayMicros(), MAX_RETRY_DELAY_MICROS);
+    return new Retry(context.getNow() + delayMicros, delayMicros);
   }
 
   /** History is copied, and third copies within their quota are dropped, only if appends wait. */
@@ -141,14 +178,17 @@ public final class Reclaimer {
     log.compactSegment(
         segment.id,
         location -> keepRule.isKept(location, keepsThirdCopies),
-        () -> {
+        completed -> {
           compactionCount--;
           pendingBytes -= returnedBytes;
           budget.addCopiedBytes(-copiedBytes);
           SegmentUsage rewritten = segments.find(segment.id);
           if (rewritten != null) {
             segments.setCompacting(rewritten, false);
+            segments.setBlocked(rewritten, !completed);
           }
+          retriesBySegment.compute(
+              segment.id, (_, previous) -> completed ? null : computeRetry(previous));
         });
     return true;
   }

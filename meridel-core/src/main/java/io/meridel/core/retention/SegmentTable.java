@@ -35,7 +35,7 @@ public final class SegmentTable {
   /** The freeable bytes of the segments that have journal records from {@link #floorIndex} on. */
   private long historyOverheadBytes;
 
-  /** The part of {@link #historyOverheadBytes} in segments that reach {@link #pinIndex}. */
+  /** The freeable bytes of the segments that reach {@link #pinIndex} or are blocked. */
   private long pinnedOverheadBytes;
 
   /** Returns the record bytes of the batches with {@code need} in the whole log. */
@@ -131,6 +131,17 @@ public final class SegmentTable {
     include(segment);
   }
 
+  boolean isBlocked(long segment) {
+    SegmentUsage usage = segmentsById.get(segment);
+    return usage != null && usage.blocked;
+  }
+
+  void setBlocked(SegmentUsage segment, boolean blocked) {
+    exclude(segment);
+    segment.blocked = blocked;
+    include(segment);
+  }
+
   /** Sets the first journal index that must stay readable, and the first that is pinned. */
   void setBoundaries(long newFloorIndex, long newPinIndex) {
     moveBoundary(floorIndex, newFloorIndex, () -> floorIndex = newFloorIndex);
@@ -153,7 +164,7 @@ public final class SegmentTable {
   private void include(SegmentUsage segment) {
     if (isListed(segment)) {
       addToSums(segment, 1);
-      if (isBelowFloor(segment) && !segment.compacting && isFreeable(segment)) {
+      if (isBelowFloor(segment) && !segment.compacting && !segment.blocked && isFreeable(segment)) {
         (isCheap(segment) ? cheapCandidates : costlyCandidates).add(segment);
       }
     }
@@ -174,6 +185,8 @@ public final class SegmentTable {
     if (!isBelowFloor(segment)) {
       historyOverheadBytes += sign * segment.getFreeableBytes();
       pinnedOverheadBytes += segment.journalEnd > pinIndex ? sign * segment.getFreeableBytes() : 0;
+    } else if (segment.blocked) {
+      pinnedOverheadBytes += sign * segment.getFreeableBytes();
     }
   }
 

@@ -19,6 +19,9 @@ final class SegmentUsage {
   long journalEnd;
   boolean compacting;
 
+  /** Whether a compaction has failed on a damaged batch. All of the segment is then pinned. */
+  boolean blocked;
+
   SegmentUsage(long id) {
     this.id = id;
   }

@@ -110,7 +110,10 @@ final class JournalSubscription implements Subscription {
         new CursorWait(
             context, streams, () -> currentView.getDigest() == roster.getDigest(), startCursor);
     switch (start) {
-      case Start.Earliest _ -> startAt(journal.getFirstIndex(), null);
+      case Start.Earliest _ -> {
+        journal.skipLostRecords(journal.getFirstIndex());
+        startAt(journal.getFirstIndex(), null);
+      }
       case Start.Latest _ -> startAt(journal.getDurableEnd(), null);
       case Start.After _ -> resumeIfDelivered();
     }
@@ -545,7 +548,7 @@ final class JournalSubscription implements Subscription {
   private @Nullable JournalRecord readOrEnd(long recordIndex) {
     JournalRecord record = recordIndex < journal.getStart() ? null : journal.read(recordIndex);
     if (record == null) {
-      journal.advanceStart(recordIndex + 1);
+      journal.skipLostRecords(recordIndex);
       endTrimmed();
     }
     return record;

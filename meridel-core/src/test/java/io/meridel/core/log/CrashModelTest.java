@@ -184,7 +184,7 @@ final class CrashModelTest {
     fixture.log.compactSegment(
         segment.id(),
         location -> !dropped.contains(location.firstSequence()),
-        () -> {
+        _ -> {
           droppedBatches.addAll(dropped);
           journalStart = Math.max(journalStart, segment.journalEnd());
         });

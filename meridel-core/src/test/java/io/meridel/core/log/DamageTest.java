@@ -3,6 +3,7 @@ package io.meridel.core.log;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import io.meridel.core.log.simulated.SimulatedDisk.ReadFault;
 import io.meridel.core.stream.StreamRange;
 import io.meridel.wire.Batch;
 import io.meridel.wire.ProducerId;
@@ -12,6 +13,9 @@ import java.util.List;
 import java.util.Map;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** Damage to synced files: segments before and after the checkpoint, and every other file. */
 final class DamageTest {
@@ -182,12 +186,100 @@ final class DamageTest {
   void compactionReportsADamagedBatchAndDoesNotCopyIt() {
     BatchLocation location = original.log.findBatch(STREAM, 3);
     original.disk.flipBit(getFileName(location), location.offset() + 500, 0);
-    original.log.compactSegment(location.segment(), _ -> true, () -> {});
+    original.log.compactSegment(location.segment(), _ -> true, _ -> {});
     original.drainEvents();
 
     assertThat(original.damagedRanges).containsExactly(new StreamRange(STREAM, 3, 3));
     assertThat(listUnreadable(original)).containsExactly(3L);
+
+    original.log.appendBatch(createBatch(3));
+    assertThat(compactSegment(original, location.segment())).isTrue();
+
+    assertThat(listUnreadable(original)).isEmpty();
     assertThat(original.inspectDamage()).isEmpty();
+  }
+
+  @ParameterizedTest
+  @CsvSource({".segment, false", ".segment, true", "segment|index, true"})
+  void compactionDuringReadOutageLosesNoBatch(String namePattern, boolean silent) {
+    long segment = original.log.findBatch(STREAM, 3).segment();
+    original.disk.setReadFault(ReadFault.createOutage(namePattern, silent));
+    assertThat(compactSegment(original, segment)).isFalse();
+    assertThat(original.listFiles(".segment")).noneMatch(name -> name.contains("-"));
+
+    original.disk.setReadFault(null);
+    original.log.rereadDamaged(new StreamRange(STREAM, 1, BATCH_COUNT), (_, _) -> {}, () -> {});
+    original.drainEvents();
+
+    assertThat(compactSegment(original, segment)).isTrue();
+    assertThat(listUnreadable(original)).isEmpty();
+  }
+
+  @Test
+  void checkpointDuringSilentReadOutageLosesNoBatch() {
+    original.writeCheckpoint(new byte[0]);
+    original.disk.setReadFault(ReadFault.createOutage("segment|index", true));
+    original.writeCheckpoint(new byte[0]);
+    original.disk.setReadFault(null);
+
+    for (int count = 0; count < 2; count++) {
+      original.restart();
+      assertThat(listUnreadable(original)).isEmpty();
+      original.writeCheckpoint(new byte[0]);
+    }
+    assertThat(original.inspectDamage()).isEmpty();
+  }
+
+  @Test
+  void rebuildsAnUnreadableIndex() {
+    String name = original.listFiles(".index").getFirst();
+    original.disk.setReadFault(ReadFault.createOutage(name, false));
+    verifyRebuild(original);
+    assertThat(original.listFiles(".index")).doesNotContain(name);
+  }
+
+  /** No sector is taken for a torn tail or a spare, so all is there again when it can be read. */
+  @Test
+  void startsWithAnyUnreadableSectorAndOverwritesNothing() {
+    for (String name : original.listFiles(".segment")) {
+      for (int offset = 0; offset < LogFixture.SEGMENT_BYTES; offset += 4096) {
+        LogFixture fixture = new LogFixture(original);
+        fixture.disk.setReadFault(new ReadFault(name, offset, 4096, false));
+        fixture.start();
+        List<Long> unreadable = listUnreadable(fixture);
+        assertThat(unreadable).hasSizeLessThan(7);
+        assertThat(fixture.damagedRanges.isEmpty() && fixture.unidentifiedDamage.isEmpty())
+            .as("nothing is reported for %s", unreadable)
+            .isIn(false, unreadable.isEmpty());
+        fixture.log.appendBatch(LogFixture.createBatch(STREAM + 1, 1, 1, 8000));
+        fixture.drainEvents();
+
+        fixture.disk.setReadFault(null);
+        fixture.restart();
+        assertThat(listUnreadable(fixture)).as("%s at %d", name, offset).isEmpty();
+      }
+    }
+  }
+
+  @Test
+  void refusesToStartDuringReadOutage() {
+    original.disk.setReadFault(ReadFault.createOutage(".segment", false));
+    assertThatThrownBy(original::restart).hasMessageContaining(".segment");
+
+    original.disk.setReadFault(null);
+    original.restart();
+    assertThat(listUnreadable(original)).isEmpty();
+  }
+
+  @ParameterizedTest
+  @ValueSource(ints = {CHECKPOINTED_COUNT, BATCH_COUNT})
+  void scrubFindsDamageInSegmentsThatNoCheckpointHasPassed(int sequence) {
+    BatchLocation location = original.log.findBatch(STREAM, sequence);
+    original.disk.flipBit(getFileName(location), location.offset() + 500, 0);
+
+    scrubAll(original);
+
+    assertThat(original.damagedRanges).containsExactly(new StreamRange(STREAM, sequence, sequence));
   }
 
   /**
@@ -251,6 +343,14 @@ final class DamageTest {
     for (int index = 0; index < CHECKPOINTED_COUNT; index++) {
       assertThat(fixture.log.readJournal(index)).isEqualTo(journal.get(index));
     }
+  }
+
+  private static boolean compactSegment(LogFixture fixture, long segment) {
+    fixture.drainEvents();
+    List<Boolean> results = new ArrayList<>();
+    fixture.log.compactSegment(segment, _ -> true, results::add);
+    fixture.drainEvents();
+    return results.getFirst();
   }
 
   private static void scrubAll(LogFixture fixture) {

@@ -49,7 +49,7 @@ final class LogBudgetTest {
     fixture.writeCheckpoint(new byte[1]);
     log.listSegments().stream()
         .limit(20)
-        .forEach(segment -> log.compactSegment(segment.id(), _ -> false, () -> {}));
+        .forEach(segment -> log.compactSegment(segment.id(), _ -> false, _ -> {}));
     fixture.drainEvents();
     List<Long> ids = new ArrayList<>();
 

@@ -66,7 +66,7 @@ final class SegmentedLogTest {
 
     fixture.disk.delayNextRead(500_000);
     fixture.log.readBatchLocations(segment, locations::addAll);
-    fixture.log.compactSegment(segment, _ -> true, () -> {});
+    fixture.log.compactSegment(segment, _ -> true, _ -> {});
     fixture.drainEvents();
 
     assertThat(locations).isNotEmpty().hasSameElementsAs(fixture.log.listBatches(segment));
@@ -89,7 +89,7 @@ final class SegmentedLogTest {
       for (int round = 0; round < 20; round++) {
         while (fixture.log.getAppendableBytes() < 80_000) {
           fixture.log.compactSegment(
-              fixture.log.listSegments().getFirst().id(), _ -> false, () -> {});
+              fixture.log.listSegments().getFirst().id(), _ -> false, _ -> {});
           fixture.drainEvents();
         }
         while (fixture.log.getAppendableBytes() > 2_000) {
@@ -113,7 +113,7 @@ final class SegmentedLogTest {
         .log
         .listSegments()
         .subList(0, 12)
-        .forEach(segment -> fixture.log.compactSegment(segment.id(), _ -> false, () -> {}));
+        .forEach(segment -> fixture.log.compactSegment(segment.id(), _ -> false, _ -> {}));
     fixture.drainEvents();
     assertThat(fixture.listFiles(".segment")).hasSize(fileCount);
 
@@ -135,7 +135,7 @@ final class SegmentedLogTest {
     List<SegmentInfo> segments = fixture.log.listSegments();
     segments.stream()
         .filter(SegmentInfo::checkpointed)
-        .forEach(segment -> fixture.log.compactSegment(segment.id(), _ -> false, () -> {}));
+        .forEach(segment -> fixture.log.compactSegment(segment.id(), _ -> false, _ -> {}));
     fixture.drainEvents();
     fixture.restart();
     fixture.restart();
@@ -154,7 +154,7 @@ final class SegmentedLogTest {
       appendAndCheckpoint();
     }
     BatchLocation location = fixture.log.findBatch(STREAM, 4);
-    fixture.log.compactSegment(location.segment(), BatchLocation::custodian, () -> {});
+    fixture.log.compactSegment(location.segment(), BatchLocation::custodian, _ -> {});
     fixture.drainEvents();
 
     assertThat(fixture.log.findBatch(STREAM, 3)).isNull();

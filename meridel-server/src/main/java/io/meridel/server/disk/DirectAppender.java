@@ -1,5 +1,6 @@
 package io.meridel.server.disk;
 
+import io.meridel.core.log.DiskException;
 import java.io.IOException;
 import java.nio.ByteBuffer;
 import java.nio.channels.FileChannel;
@@ -66,6 +67,15 @@ public final class DirectAppender implements Appender {
   public synchronized void detach(FileChannel channel) throws IOException {
     if (channel.equals(bufferedChannel)) {
       closeDirectChannel();
+    }
+  }
+
+  /** The JDK aligns direct I/O to the file system's blocks, and the log pads only to 4 KiB. */
+  static void checkBlockSize(Path directory, long blockBytes) {
+    if (blockBytes > BLOCK_BYTES) {
+      throw new DiskException(
+          "directIo needs file system blocks of at most %d bytes, and those of %s have %d"
+              .formatted(BLOCK_BYTES, directory, blockBytes));
     }
   }
 

@@ -2,14 +2,12 @@ package io.meridel.server.disk;
 
 import io.meridel.core.log.Disk;
 import io.meridel.core.log.DiskException;
-import io.meridel.core.log.DiskFullException;
 import io.meridel.wire.SharedBuffer;
 import java.io.IOException;
 import java.nio.channels.FileChannel;
 import java.nio.file.Files;
 import java.nio.file.NoSuchFileException;
 import java.nio.file.Path;
-import java.nio.file.StandardCopyOption;
 import java.nio.file.StandardOpenOption;
 import java.util.NavigableMap;
 import java.util.Set;
@@ -22,7 +20,6 @@ import java.util.function.Supplier;
 /** A data directory on a local file system, locked against other processes. */
 public final class FileDisk implements Disk, AutoCloseable {
   private static final String LOCK_FILE = "lock";
-  private static final long MIN_FREE_BYTES_TO_CREATE = 64 * 1024;
 
   /** Closing a second descriptor of the lock file would release this process's POSIX lock. */
   private static final Set<Path> LOCKED_DIRECTORIES = ConcurrentHashMap.newKeySet();
@@ -51,6 +48,9 @@ public final class FileDisk implements Disk, AutoCloseable {
     try {
       createDirectories(directory.toAbsolutePath());
       this.directory = directory.toRealPath();
+      if (directIo) {
+        DirectAppender.checkBlockSize(this.directory, Files.getFileStore(directory).getBlockSize());
+      }
       lockChannel = lock(this.directory);
     } catch (IOException e) {
       throw FileOperation.describeFailure("open data directory", directory, e);
@@ -84,17 +84,13 @@ public final class FileDisk implements Disk, AutoCloseable {
   public Output open(String name) {
     Path path = directory.resolve(name);
     try {
-      FileChannel channel =
-          FileChannel.open(path, StandardOpenOption.CREATE, StandardOpenOption.WRITE);
+      SpaceCalls.allocate(path, 0, 0);
+      FileChannel channel = FileChannel.open(path, StandardOpenOption.WRITE);
       FileOutput output =
           new FileOutput(path, channel, appender, usedBytes::addAndGet, outputs::remove);
       outputs.add(output);
       return output;
     } catch (IOException e) {
-      // The JDK reports ENOSPC only as localized text.
-      if (getFreeBytes() < MIN_FREE_BYTES_TO_CREATE) {
-        throw new DiskFullException(path.toString(), MIN_FREE_BYTES_TO_CREATE);
-      }
       throw FileOperation.describeFailure("open", path, e);
     }
   }
@@ -104,7 +100,7 @@ public final class FileDisk implements Disk, AutoCloseable {
     Path from = directory.resolve(source);
     Path to = directory.resolve(target);
     long replacedBytes = to.toFile().length();
-    FileOperation.run("rename", from, () -> Files.move(from, to, StandardCopyOption.ATOMIC_MOVE));
+    FileOperation.run("rename", from, () -> SpaceCalls.rename(from, to));
     usedBytes.addAndGet(-replacedBytes);
   }
 

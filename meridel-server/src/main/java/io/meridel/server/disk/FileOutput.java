@@ -52,7 +52,7 @@ final class FileOutput implements Disk.Output {
           long oldSize = channel.size();
           if (size > oldSize) {
             try {
-              Preallocator.allocate(path, oldSize, size - oldSize);
+              SpaceCalls.allocate(path, oldSize, size - oldSize);
             } catch (DiskFullException e) {
               // ext4 keeps the part that it could allocate.
               channel.truncate(oldSize);

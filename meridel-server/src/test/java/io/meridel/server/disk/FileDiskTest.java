@@ -2,10 +2,12 @@ package io.meridel.server.disk;
 
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
+import static org.junit.jupiter.api.Assumptions.assumeTrue;
 
 import io.meridel.core.log.BatchLocation;
 import io.meridel.core.log.Disk;
 import io.meridel.core.log.DiskException;
+import io.meridel.core.log.DiskFullException;
 import io.meridel.core.log.LogConfig;
 import io.meridel.core.log.LogInspector;
 import io.meridel.core.log.SegmentInfo;
@@ -102,6 +104,30 @@ final class FileDiskTest {
     }
   }
 
+  /** The file system has free blocks, as a full XFS has when it refuses to create a file. */
+  @Test
+  void reportsAFailedCreationAsAFullDisk() throws Exception {
+    String path = directory.toString();
+    assumeTrue(
+        new ProcessBuilder("mount", "-t", "tmpfs", "-o", "size=8m,nr_inodes=2", "tmpfs", path)
+                .start()
+                .waitFor()
+            == 0,
+        "mounting needs root");
+    try (FileDisk disk = new FileDisk(directory, false, Runnable::run, _ -> {})) {
+      assertThatThrownBy(() -> disk.open("manifest.tmp")).isInstanceOf(DiskFullException.class);
+    } finally {
+      new ProcessBuilder("umount", "--lazy", path).start().waitFor();
+    }
+  }
+
+  @Test
+  void refusesDirectIoOnLargeBlocksByName() {
+    DirectAppender.checkBlockSize(directory, 4096);
+    assertThatThrownBy(() -> DirectAppender.checkBlockSize(directory, 16_384))
+        .hasMessageContainingAll("directIo", "16384");
+  }
+
   @Test
   void runsNoTaskAfterAFailure() throws Exception {
     CompletableFuture<Throwable> failure = new CompletableFuture<>();
@@ -142,7 +168,7 @@ final class FileDiskTest {
       if (segment.checkpointed()) {
         AtomicBoolean done = new AtomicBoolean();
         fixture.log.compactSegment(
-            segment.id(), batch -> batch.firstSequence() % 9 == 0, () -> done.set(true));
+            segment.id(), batch -> batch.firstSequence() % 9 == 0, _ -> done.set(true));
         fixture.log.listBatches(segment.id()).stream()
             .map(BatchLocation::firstSequence)
             .filter(sequence -> sequence % 9 != 0)

@@ -199,7 +199,7 @@ final class LogBenchmark {
           && log.listSegments().stream()
               .anyMatch(segment -> segment.checkpointed() && segment.id() > lastFreedSegment)) {
         freeingCount++;
-        log.compactSegment(++lastFreedSegment, _ -> false, () -> freeingCount--);
+        log.compactSegment(++lastFreedSegment, _ -> false, _ -> freeingCount--);
       }
     }
   }

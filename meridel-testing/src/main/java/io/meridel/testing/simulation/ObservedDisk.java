@@ -1,6 +1,7 @@
 package io.meridel.testing.simulation;
 
 import io.meridel.core.log.Disk;
+import io.meridel.core.log.simulated.SimulatedDisk;
 import io.meridel.server.disk.CommitTimer;
 import io.meridel.wire.BatchHeader;
 import io.meridel.wire.ProducerId;
@@ -22,7 +23,7 @@ import java.util.function.Supplier;
  * trusts neither the log's positions nor its file format.
  */
 final class ObservedDisk implements Disk {
-  private Disk disk;
+  private SimulatedDisk disk;
   private final BatchCatalog catalog;
   private final SimulatedCpu cpu;
   private final EventQueue events;
@@ -33,7 +34,7 @@ final class ObservedDisk implements Disk {
   private long syncedMessageCount;
   private boolean onDiskThread;
 
-  ObservedDisk(Disk disk, BatchCatalog catalog, SimulatedCpu cpu, EventQueue events) {
+  ObservedDisk(SimulatedDisk disk, BatchCatalog catalog, SimulatedCpu cpu, EventQueue events) {
     this.events = events;
     this.cpu = cpu;
     this.disk = disk;
@@ -41,7 +42,7 @@ final class ObservedDisk implements Disk {
   }
 
   /** Continues with another disk. What the earlier one had synced still counts as once synced. */
-  void replaceDisk(Disk replacement) {
+  void replaceDisk(SimulatedDisk replacement) {
     disk = replacement;
   }
 
@@ -77,7 +78,7 @@ final class ObservedDisk implements Disk {
   public Output open(String name) {
     ObservedOutput output = new ObservedOutput(disk.open(name));
     // What an earlier process left unsynced becomes durable with this one's first sync.
-    catalog.findBatches(disk.read(name, 0, Integer.MAX_VALUE).getView(), output.unsyncedHeaders);
+    catalog.findBatches(disk.readContent(name), output.unsyncedHeaders);
     return output;
   }
 

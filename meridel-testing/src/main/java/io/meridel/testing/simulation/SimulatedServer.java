@@ -189,6 +189,11 @@ public final class SimulatedServer {
     return traceFault("disk stall", () -> disk.setStalled(--diskStallCount > 0));
   }
 
+  public Runnable failReads(SimulatedDisk.ReadFault fault) {
+    disk.setReadFault(fault);
+    return traceFault(fault.toString(), () -> disk.setReadFault(null));
+  }
+
   public void delayNextRead(long delayMicros) {
     trace("the next read is delayed by " + delayMicros + " us");
     disk.delayNextRead(delayMicros);

@@ -7,6 +7,7 @@ import io.meridel.wire.SharedBuffer;
 import java.nio.ByteBuffer;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.Deque;
 import java.util.List;
 import java.util.Map;
@@ -15,6 +16,8 @@ import java.util.TreeMap;
 import java.util.function.Consumer;
 import java.util.function.Supplier;
 import java.util.random.RandomGenerator;
+import java.util.regex.Pattern;
+import org.jspecify.annotations.Nullable;
 
 /**
  * A deterministic disk in memory, with fault injection.
@@ -39,10 +42,29 @@ public final class SimulatedDisk implements Disk {
   private long crashCount;
   private long nextReadDelayMicros;
   private boolean stalled;
+  private @Nullable ReadFault readFault;
 
   /** Runs events in simulated time. The disk calls back only from inside these events. */
   public interface Scheduler {
     void schedule(long delayMicros, Runnable event);
+  }
+
+  /** Fails reads with an I/O error, or with zeros if {@code silent}. The files do not change. */
+  public record ReadFault(String namePattern, long offset, long length, boolean silent) {
+    public static ReadFault createOutage(String namePattern, boolean silent) {
+      return new ReadFault(namePattern, 0, Integer.MAX_VALUE, silent);
+    }
+
+    private void apply(String name, long readOffset, byte[] bytes) {
+      long start = Math.max(offset - readOffset, 0);
+      long end = Math.min(offset + length - readOffset, bytes.length);
+      if (Pattern.compile(namePattern).matcher(name).find() && start < end) {
+        if (!silent) {
+          throw new DiskException("cannot read " + name + ": simulated I/O error");
+        }
+        Arrays.fill(bytes, (int) start, (int) end, (byte) 0);
+      }
+    }
   }
 
   /** Ends the code that was using the disk at the operation set by {@link #crashAfter}. */
@@ -75,6 +97,11 @@ public final class SimulatedDisk implements Disk {
   /** Delays the next submitted read. Later ones overtake it, as on a server's other threads. */
   public void delayNextRead(long delayMicros) {
     nextReadDelayMicros = delayMicros;
+  }
+
+  /** Replaces the fault that affects reads. Null stands for none. */
+  public void setReadFault(@Nullable ReadFault readFault) {
+    this.readFault = readFault;
   }
 
   /** Limits the total size of the files. A limit below the current size fails every allocation. */
@@ -128,6 +155,11 @@ public final class SimulatedDisk implements Disk {
     persistDirectory();
   }
 
+  /** Returns the content of an existing file, whatever the read fault. */
+  public ByteBuffer readContent(String name) {
+    return ByteBuffer.wrap(getFile(name).read(0, Integer.MAX_VALUE));
+  }
+
   /** Returns a disk with a synced copy of the current content, as a backup or a clone. */
   public SimulatedDisk copy(RandomGenerator copyRandom, Scheduler copyScheduler) {
     SimulatedDisk copy = new SimulatedDisk(copyRandom, copyScheduler);
@@ -151,8 +183,11 @@ public final class SimulatedDisk implements Disk {
   @Override
   public SharedBuffer read(String name, long offset, int length) {
     SimulatedFile file = files.get(name);
-    return SharedBuffer.wrap(
-        ByteBuffer.wrap(file == null ? new byte[0] : file.read(Math.toIntExact(offset), length)));
+    byte[] bytes = file == null ? new byte[0] : file.read(Math.toIntExact(offset), length);
+    if (readFault != null) {
+      readFault.apply(name, offset, bytes);
+    }
+    return SharedBuffer.wrap(ByteBuffer.wrap(bytes));
   }
 
   @Override
