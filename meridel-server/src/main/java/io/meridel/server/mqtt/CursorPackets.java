@@ -23,7 +23,7 @@ final class CursorPackets {
 
   static MqttMessage createPacket(Token cursor, List<String> losses) {
     MqttProperties properties = new MqttProperties();
-    properties.add(new UserProperty(HeaderMapping.CURSOR, cursor.toString()));
+    HeaderMapping.addToken(properties, HeaderMapping.CURSOR, cursor);
     losses.forEach(loss -> properties.add(new UserProperty(HeaderMapping.LOST, loss)));
     return MqttMessageBuilders.publish()
         .topicName(TOPIC)

@@ -1,8 +1,10 @@
 package io.meridel.server.mqtt;
 
+import io.meridel.wire.client.Token;
 import io.meridel.wire.message.Header;
 import io.meridel.wire.message.RetainedBlocks;
 import io.meridel.wire.message.Subjects;
+import io.netty.buffer.ByteBufUtil;
 import io.netty.handler.codec.mqtt.MqttFixedHeader;
 import io.netty.handler.codec.mqtt.MqttProperties;
 import io.netty.handler.codec.mqtt.MqttProperties.BinaryProperty;
@@ -31,7 +33,20 @@ final class HeaderMapping {
   /** Keeps an application's header from being mistaken for what the server states. */
   private static final String RENAMED_PREFIX = "app-";
 
+  /** MQTT gives a string's length in 16 bits, and the encoder does not check it. */
+  private static final int MAX_STRING_BYTES = 0xFFFF;
+
+  private static final char REPLACEMENT_CHARACTER = 0xFFFD;
+
   private HeaderMapping() {}
+
+  /** Omits a {@code token} whose text exceeds {@link #MAX_STRING_BYTES}. */
+  static void addToken(MqttProperties properties, String key, Token token) {
+    String text = token.toString();
+    if (text.length() <= MAX_STRING_BYTES) {
+      properties.add(new UserProperty(key, text));
+    }
+  }
 
   /** QoS 2 needs no header, because a message without one is delivered at the granted QoS. */
   static List<Header> createHeaders(
@@ -118,7 +133,12 @@ final class HeaderMapping {
    * Replaces each character that a client may treat as a malformed packet (MQTT 5, section 1.5.4)
    * by '?'. Otherwise one message would disconnect such a subscriber at every redelivery.
    */
-  static String sanitize(String text) {
+  static String sanitize(String decoded) {
+    // A stored string fits, unless decoding has put a character of 3 bytes for each invalid byte.
+    String text =
+        ByteBufUtil.utf8Bytes(decoded) > MAX_STRING_BYTES
+            ? decoded.replace(REPLACEMENT_CHARACTER, '?')
+            : decoded;
     if (text.codePoints().noneMatch(HeaderMapping::isDisallowed)) {
       return text;
     }

@@ -16,6 +16,7 @@ import io.meridel.wire.RefusalReason;
 import io.meridel.wire.SendHistory;
 import io.meridel.wire.client.Token;
 import io.meridel.wire.message.MessageId;
+import io.meridel.wire.message.RetainedBlocks;
 import io.netty.channel.EventLoop;
 import io.netty.handler.codec.mqtt.MqttMessageType;
 import io.netty.handler.codec.mqtt.MqttProperties;
@@ -24,7 +25,6 @@ import io.netty.handler.codec.mqtt.MqttPubReplyMessageVariableHeader;
 import io.netty.handler.codec.mqtt.MqttReasonCodes.PubComp;
 import java.util.ArrayDeque;
 import java.util.HashSet;
-import java.util.LinkedHashMap;
 import java.util.Objects;
 import java.util.Set;
 import org.jspecify.annotations.Nullable;
@@ -37,7 +37,6 @@ import org.jspecify.annotations.Nullable;
  * an immediate DISCONNECT, and what a client sends after reconnecting follows what it sent before.
  */
 final class InboundFlow implements PublishSession.Listener {
-  private static final int MAX_INFERRED_PRODUCERS = 256;
   private static final int MAX_WAITING_RUNS = 16;
   private static final int MAX_WAITING_BYTES = 16 << 10;
 
@@ -55,6 +54,7 @@ final class InboundFlow implements PublishSession.Listener {
   private final PacketWriter writer;
   private final SessionRecorder recorder;
   private final InboundReceipts receipts;
+  private final RetainedReceipts retainedReceipts;
   private final Login login;
   private final Listener listener;
 
@@ -64,7 +64,15 @@ final class InboundFlow implements PublishSession.Listener {
   private final ArrayDeque<InboundRun> publishedRuns = new ArrayDeque<>(1);
   private @Nullable MessageId nextUnnamed;
   private @Nullable MessageId lastNamed;
+
+  /** The last name that the client has asked for, which no other client uses meanwhile. */
+  private @Nullable ProducerId requestedName;
+
   private @Nullable InboundRun openRun;
+
+  /** The run whose token {@code retainedReceipts} has. */
+  private @Nullable InboundRun recordedRun;
+
   private @Nullable PublishSession publishSession;
   private @Nullable MessageId nextInPublishSession;
   private Frontier acknowledgedToken = Frontier.EMPTY;
@@ -72,8 +80,7 @@ final class InboundFlow implements PublishSession.Listener {
   /** The client's {@code after} tokens that {@code acknowledgedToken} does not yet imply. */
   private Frontier after = Frontier.EMPTY;
 
-  /** The last stored numbers of inferred producers, which this server may not have delivered. */
-  private final LinkedHashMap<ProducerId, Long> storedSequences = new LinkedHashMap<>();
+  private final InferredMessages inferredMessages = new InferredMessages();
 
   private boolean held;
 
@@ -85,6 +92,7 @@ final class InboundFlow implements PublishSession.Listener {
       PacketWriter writer,
       SessionRecorder recorder,
       InboundReceipts receipts,
+      RetainedReceipts retainedReceipts,
       Login login,
       Listener listener) {
     this.services = services;
@@ -92,6 +100,7 @@ final class InboundFlow implements PublishSession.Listener {
     this.writer = writer;
     this.recorder = recorder;
     this.receipts = receipts;
+    this.retainedReceipts = retainedReceipts;
     this.login = login;
     this.listener = listener;
   }
@@ -114,26 +123,30 @@ final class InboundFlow implements PublishSession.Listener {
   /** Copies a message into the open run. {@code packet} is null if it needs no acknowledgement. */
   void add(Publication message, @Nullable Packet packet) {
     boolean qos2 = packet != null && packet.qos() == 2;
-    boolean duplicate = packet != null && packet.duplicate();
-    long checksum = qos2 ? message.computeChecksum() : 0;
+    long checksum = qos2 || (packet != null && packet.retained()) ? message.computeChecksum() : 0;
     Receipt previous =
-        packet != null && qos2
-            ? receipts.findRetransmitted(packet.packetId(), duplicate, checksum)
-            : null;
+        packet != null && qos2 ? receipts.findRetransmitted(packet.packetId(), checksum) : null;
     if (packet != null && previous != null && !previous.restored) {
       acknowledgeAgain(new PendingAck(packet, previous));
       return;
     }
     addDependency(message.after());
     Kind kind = previous != null ? Kind.RECORDED : selectKind(message, qos2);
-    MessageId id = previous != null ? previous.id : assignId(kind, message, duplicate);
-    boolean resent = kind == Kind.RECORDED && duplicate;
-    if (openRun == null || openRun.resent != resent || !openRun.canAdd(id, message, after)) {
+    MessageId id = previous != null ? previous.id : assignId(kind, message);
+    Frontier firstToken =
+        packet == null ? null : findFirstToken(packet, previous != null, checksum);
+    if (openRun == null && !waitingRuns.isEmpty() && waitingRuns.getLast().canGrow()) {
+      openRun = waitingRuns.removeLast();
+    }
+    if (openRun == null
+        || (message.retained() && !Objects.equals(openRun.firstToken, firstToken))
+        || !openRun.canAdd(id, message, after)) {
       flush();
-      openRun = new InboundRun(id, kind, after, resent);
+      openRun = new InboundRun(id, kind, after, firstToken);
     }
     openRun.add(message);
     if (packet != null) {
+      openRun.needsFirstToken |= packet.retained() && firstToken == null && recorder.isPersistent();
       Receipt receipt = new Receipt(id, checksum);
       openRun.acks.add(new PendingAck(packet, receipt));
       if (qos2) {
@@ -148,7 +161,7 @@ final class InboundFlow implements PublishSession.Listener {
     if (run != null) {
       openRun = null;
       waitingRuns.add(run);
-      if (run.kind == Kind.RECORDED) {
+      if (run.kind == Kind.RECORDED && !run.needsFirstToken) {
         blockUntilRecorded(run);
       }
       publishWaitingRuns();
@@ -157,6 +170,7 @@ final class InboundFlow implements PublishSession.Listener {
 
   /** Handles PUBREL. After PUBCOMP the client reuses the identifier, so that waits for a write. */
   void release(int packetId) {
+    retainedReceipts.release(packetId);
     PubComp code =
         receipts.release(packetId) ? PubComp.SUCCESS : PubComp.PACKET_IDENTIFIER_NOT_FOUND;
     recorder.runWhenStored(
@@ -165,17 +179,29 @@ final class InboundFlow implements PublishSession.Listener {
                 MqttMessageType.PUBCOMP, packetId, code.byteValue(), MqttProperties.NO_PROPERTIES));
   }
 
-  /** Returns whether this session's unnamed producers or its last named one include {@code id}. */
-  boolean isOwnProducer(ProducerId id) {
-    return receipts.isOwnProducer(id)
-        || (lastNamed != null && id.high() == lastNamed.producer().high());
+  /** Returns whether this session sent the message that {@code stream} has under {@code id}. */
+  boolean isOwnMessage(long stream, MessageId id) {
+    if (receipts.isOwnProducer(id.producer())
+        || (requestedName != null && id.producer().high() == requestedName.high())
+        || inferredMessages.contains(stream, id)) {
+      return true;
+    }
+    // A delivery can precede its outcome. The published runs have one producer, and ascend.
+    for (InboundRun run : publishedRuns) {
+      if (run.first.producer().high() != id.producer().high()
+          || run.first.sequence() > id.sequence()) {
+        break;
+      } else if (run.first.sequence() == id.sequence()) {
+        return run.computeDigestId().equals(id.producer());
+      }
+    }
+    return false;
   }
 
   boolean needsBackpressure() {
     return waitingRuns.size() > MAX_WAITING_RUNS
         || (!waitingRuns.isEmpty()
-            && waitingRuns.stream().mapToInt(run -> run.getBlock().size()).sum()
-                > MAX_WAITING_BYTES)
+            && waitingRuns.stream().mapToInt(InboundRun::getBytes).sum() > MAX_WAITING_BYTES)
         || (publishSession != null && publishSession.needsBackpressure());
   }
 
@@ -210,10 +236,11 @@ final class InboundFlow implements PublishSession.Listener {
       after = Frontier.EMPTY;
     }
     if (run.kind == Kind.INFERRED) {
-      storedSequences.merge(run.first.producer(), run.first.sequence(), Math::max);
-      if (storedSequences.size() > MAX_INFERRED_PRODUCERS) {
-        storedSequences.pollFirstEntry();
-      }
+      inferredMessages.add(run.first, stored);
+    }
+    if (run.equals(recordedRun)) {
+      recordedRun = null;
+      retainedReceipts.completeRun();
     }
     held = stored.held();
     if (held) {
@@ -274,6 +301,36 @@ final class InboundFlow implements PublishSession.Listener {
     }
   }
 
+  /** Returns what a retained resend replaces, and null for any other packet. */
+  private @Nullable Frontier findFirstToken(Packet packet, boolean unreleased, long checksum) {
+    boolean resent =
+        unreleased
+            || (packet.duplicate() && (packet.qos() == 1 || retainedReceipts.isIncomplete()));
+    if (!resent) {
+      retainedReceipts.release(packet.packetId());
+    }
+    return resent && packet.retained()
+        ? retainedReceipts.findFirstToken(packet.packetId(), checksum)
+        : null;
+  }
+
+  /** The session's earlier messages are all stored, so the token covers them. */
+  private void fixFirstToken(InboundRun run) {
+    run.needsFirstToken = false;
+    run.blocked = true;
+    var _ =
+        services
+            .captureFrontier(RetainedBlocks.hashRetainedSubjects(run.getBlock()))
+            .thenAcceptAsync(
+                frontier -> {
+                  run.firstToken = frontier.join(acknowledgedToken).join(run.after);
+                  recordedRun = run;
+                  retainedReceipts.recordRun(run.firstToken, run.acks);
+                  blockUntilRecorded(run);
+                },
+                executor);
+  }
+
   private Kind selectKind(Publication message, boolean qos2) {
     if (message.producer() != null && !(message.producerInferred() && inferenceDisabled)) {
       return message.producerInferred() ? Kind.INFERRED : Kind.NAMED;
@@ -281,9 +338,9 @@ final class InboundFlow implements PublishSession.Listener {
     return qos2 && recorder.isPersistent() ? Kind.RECORDED : Kind.UNNAMED;
   }
 
-  private MessageId assignId(Kind kind, Publication message, boolean duplicate) {
+  private MessageId assignId(Kind kind, Publication message) {
     if (kind == Kind.RECORDED) {
-      return receipts.assignId(duplicate);
+      return receipts.assignId();
     }
     if (kind == Kind.UNNAMED) {
       MessageId id = nextUnnamed != null ? nextUnnamed : receipts.generateFirstId();
@@ -299,6 +356,7 @@ final class InboundFlow implements PublishSession.Listener {
           RefusalReason.SEQUENCE_GAP,
           "sequence " + message.sequence() + " follows " + lastNamed.sequence());
     }
+    requestedName = kind == Kind.NAMED ? producer : requestedName;
     lastNamed = new MessageId(producer, message.sequence());
     return lastNamed;
   }
@@ -362,6 +420,12 @@ final class InboundFlow implements PublishSession.Listener {
   private void publishWaitingRuns() {
     while (!waitingRuns.isEmpty() && !waitingRuns.getFirst().blocked) {
       InboundRun run = waitingRuns.getFirst();
+      if (run.needsFirstToken && !run.isNamed()) {
+        if (publishedRuns.isEmpty()) {
+          fixFirstToken(run);
+        }
+        return;
+      }
       if (publishSession == null || !run.first.equals(nextInPublishSession)) {
         // Only the token of the last stored message orders a new producer after the previous one.
         if (!publishedRuns.isEmpty()) {
@@ -371,7 +435,8 @@ final class InboundFlow implements PublishSession.Listener {
         publishSession = new PublishSession(services, executor, run.first.producer(), this);
         nextInPublishSession = run.first;
         if (run.kind == Kind.INFERRED
-            && run.first.sequence() > storedSequences.getOrDefault(run.first.producer(), 0L) + 1) {
+            && run.first.sequence() > 1
+            && !inferredMessages.hasNumber(InboundReceipts.advance(run.first, -1))) {
           verifyInferred(run);
           return;
         }
@@ -380,8 +445,9 @@ final class InboundFlow implements PublishSession.Listener {
       nextInPublishSession = run.getNextId();
       long sequence = run.first.sequence();
       Frontier token = acknowledgedToken.join(run.after);
-      if (run.resent) {
-        publishSession.markNextRunResent(Frontier.EMPTY);
+      if (run.firstToken != null && !run.isNamed()) {
+        publishSession.markNextRunResent(run.firstToken);
+        token = token.join(run.firstToken);
       }
       if (run.isNamed()) {
         publishSession.publishNamed(
@@ -416,7 +482,7 @@ final class InboundFlow implements PublishSession.Listener {
               stored.dependencies().advance(stored.stream(), streamSequence));
       properties = new MqttProperties();
       properties.add(new UserProperty(HeaderMapping.ID, id.toString()));
-      properties.add(new UserProperty(HeaderMapping.TOKEN, token.toString()));
+      HeaderMapping.addToken(properties, HeaderMapping.TOKEN, token);
       properties.add(new UserProperty("held", Boolean.toString(stored.held())));
     }
     writer.writeReply(

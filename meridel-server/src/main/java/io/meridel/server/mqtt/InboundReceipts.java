@@ -59,7 +59,7 @@ final class InboundReceipts {
   }
 
   /** Returns the id of a QoS 2 message that has no receipt. */
-  MessageId assignId(boolean retransmission) {
+  MessageId assignId() {
     MessageId id = nextId;
     nextId = advance(id, 1);
     return id;
@@ -71,14 +71,12 @@ final class InboundReceipts {
   }
 
   /**
-   * A client that has lost its state may reuse an identifier. To take its new message for a
-   * retransmission would lose it, so the DUP flag and the content must match too.
+   * An unreleased identifier makes a packet a retransmission, whatever its DUP flag (MQTT 5,
+   * section 4.3.3). A client that has lost its state may reuse one, so the content must match too.
    */
-  @Nullable Receipt findRetransmitted(int packetId, boolean duplicate, long checksum) {
+  @Nullable Receipt findRetransmitted(int packetId, long checksum) {
     Receipt receipt = unreleased.get(packetId);
-    return receipt != null && receipt.checksum == checksum && (duplicate || !receipt.restored)
-        ? receipt
-        : null;
+    return receipt != null && receipt.checksum == checksum ? receipt : null;
   }
 
   void put(int packetId, Receipt receipt) {

@@ -1,8 +1,10 @@
 package io.meridel.server.mqtt;
 
 import io.meridel.wire.Frontier;
+import io.meridel.wire.ProducerId;
 import io.meridel.wire.SharedBuffer;
 import io.meridel.wire.message.MessageBlockBuilder;
+import io.meridel.wire.message.MessageDigests;
 import io.meridel.wire.message.MessageId;
 import io.meridel.wire.message.MessageLimits;
 import java.util.ArrayList;
@@ -25,14 +27,18 @@ final class InboundRun {
   }
 
   /** A QoS 1 or 2 packet that awaits its acknowledgement. */
-  record Packet(int packetId, int qos, boolean duplicate, boolean tokenRequested) {}
+  record Packet(
+      int packetId, int qos, boolean duplicate, boolean retained, boolean tokenRequested) {}
 
   record PendingAck(Packet packet, InboundReceipts.Receipt receipt) {}
 
   final Frontier after;
 
-  /** Whether an earlier connection may have published the messages under their recorded ids. */
-  final boolean resent;
+  /** What the run's retained messages replace, or null if its accepting server decides that. */
+  @Nullable Frontier firstToken;
+
+  /** Whether the session must fix and store {@code firstToken}. */
+  boolean needsFirstToken;
 
   final List<PendingAck> acks = new ArrayList<>();
   MessageId first;
@@ -45,29 +51,37 @@ final class InboundRun {
   private @Nullable MessageBlockBuilder builder = new MessageBlockBuilder();
   private @Nullable SharedBuffer block;
 
-  InboundRun(MessageId first, Kind kind, Frontier after, boolean resent) {
+  InboundRun(MessageId first, Kind kind, Frontier after, @Nullable Frontier firstToken) {
     this.first = first;
     this.kind = kind;
     this.after = after;
-    this.resent = resent;
+    this.firstToken = firstToken;
   }
 
   boolean isNamed() {
     return kind == Kind.NAMED || kind == Kind.INFERRED;
   }
 
+  boolean canGrow() {
+    return needsFirstToken && !blocked && !isNamed();
+  }
+
   boolean canAdd(MessageId id, Publication message, Frontier dependencies) {
     return !isNamed()
+        && builder != null
         && getNextId().equals(id)
         && after.covers(dependencies)
-        && Objects.requireNonNull(builder).size() + message.computeBlockBytes()
-            <= MessageLimits.MAX_RUN_BYTES;
+        && builder.size() + message.computeBlockBytes() <= MessageLimits.MAX_RUN_BYTES;
   }
 
   void add(Publication message) {
     Objects.requireNonNull(builder)
         .add(message.subject(), message.encodedHeaders(), message.payload());
     count++;
+  }
+
+  int getBytes() {
+    return builder != null ? builder.size() : getBlock().size();
   }
 
   /** Ends the run and returns its messages. */
@@ -77,6 +91,13 @@ final class InboundRun {
       builder = null;
     }
     return block;
+  }
+
+  /** Returns the producer under which the one message of a named run is delivered. */
+  ProducerId computeDigestId() {
+    return MessageDigests.computeRuns(first.producer(), first.sequence(), getBlock())
+        .getFirst()
+        .producer();
   }
 
   MessageId getNextId() {

@@ -8,8 +8,8 @@ import io.meridel.core.session.SessionStatus;
 import io.meridel.server.session.ClientChannel;
 import io.meridel.server.session.SessionException;
 import io.meridel.wire.Frontier;
-import io.meridel.wire.ProducerId;
 import io.meridel.wire.client.ErrorCode;
+import io.meridel.wire.message.MessageId;
 import io.netty.channel.EventLoop;
 import io.netty.handler.codec.mqtt.MqttMessage;
 import io.netty.handler.codec.mqtt.MqttMessageIdVariableHeader;
@@ -57,6 +57,7 @@ final class MqttSession
   private final Runnable onAccepted;
   private final SessionRecorder recorder;
   private final InboundReceipts receipts = new InboundReceipts();
+  private final RetainedReceipts retainedReceipts = new RetainedReceipts();
   private final InboundFlow inbound;
   private final SessionReader reader;
   private final PublishRequests publishRequests;
@@ -86,7 +87,9 @@ final class MqttSession
             expirySeconds > 0,
             request.clientIdAssigned());
     recorder = new SessionRecorder(server.services.getLoop(), executor, claim, this);
-    inbound = new InboundFlow(server.services, writer, recorder, receipts, request.login(), this);
+    inbound =
+        new InboundFlow(
+            server.services, writer, recorder, receipts, retainedReceipts, request.login(), this);
     reader = new SessionReader(server, writer, recorder, request.receiveMaximum(), this);
     publishRequests = new PublishRequests(server, request, writer, inbound);
     subscriptionRequests =
@@ -217,11 +220,12 @@ final class MqttSession
     }
     phase = Phase.ATTACHING;
     if (session != null) {
-      StoredSession stored = StoredSession.CODEC.decode(session.content().exchanges());
+      StoredSession stored = StoredSession.decode(session.content().exchanges());
       reader.restore(
           session.acknowledged().isEmpty() ? stored : stored.advanceTo(session.acknowledged()),
           TopicSubscriptions.decode(session.content().subscriptions()));
       receipts.restore(stored.receipts());
+      retainedReceipts.restore(stored.retained());
       inbound.addDependency(stored.dependencies());
     }
     recorder.runWhenStored(() -> accept(session != null));
@@ -248,17 +252,18 @@ final class MqttSession
     return new SessionContent(
         expirySeconds,
         unchanged ? new byte[0] : storedSubscriptions.encode(),
-        StoredSession.CODEC.encode(
-            new StoredSession(
+        new StoredSession(
                 reader.capturePosition(),
                 reader.captureWindow(),
                 receipts.capture(),
-                inbound.captureDependencies(phase == Phase.FINISHING))));
+                inbound.captureDependencies(phase == Phase.FINISHING),
+                retainedReceipts.capture())
+            .encode());
   }
 
   @Override
-  public boolean isOwnProducer(ProducerId producer) {
-    return inbound.isOwnProducer(producer);
+  public boolean isOwnMessage(long stream, MessageId id) {
+    return inbound.isOwnMessage(stream, id);
   }
 
   /** A session that cannot continue from its cursor ends, so that CONNACK next reports its loss. */

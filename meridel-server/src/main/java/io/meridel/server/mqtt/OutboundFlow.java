@@ -10,6 +10,7 @@ import io.netty.handler.codec.mqtt.MqttPublishMessage;
 import io.netty.handler.codec.mqtt.MqttReasonCodes;
 import java.util.ArrayDeque;
 import java.util.HashMap;
+import java.util.LinkedHashMap;
 import java.util.Map;
 import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
@@ -41,7 +42,7 @@ final class OutboundFlow {
   private final ArrayDeque<Exchange> interrupted = new ArrayDeque<>(1);
 
   /** The interrupted exchanges whose messages are still to be read, and those that have been. */
-  private final Map<MessageId, Exchange> unread = new HashMap<>();
+  private final LinkedHashMap<MessageId, Exchange> unread = new LinkedHashMap<>();
 
   private final Map<MessageId, OutboundMessage> reread = new HashMap<>();
   private int activeCount;
@@ -92,6 +93,13 @@ final class OutboundFlow {
     return unread.get(id);
   }
 
+  /**
+   * Returns whether the message of {@code exchange} precedes all others that are still to be read.
+   */
+  boolean isFirstUnread(Exchange exchange) {
+    return exchange.id.equals(unread.firstEntry().getKey());
+  }
+
   void addReread(OutboundMessage message) {
     message.retain(memory);
     unread.remove(message.getContent().id());
@@ -133,11 +141,13 @@ final class OutboundFlow {
         && (interrupted.isEmpty() ? unsent.isEmpty() : unread.containsKey(interrupted.peek().id));
   }
 
-  /** Sends a QoS 0 {@code packet}, unless it could reach the app before an earlier message. */
-  void sendIfIdle(MqttMessage packet) {
-    if (canWrite() && interrupted.isEmpty() && unsent.isEmpty() && unreleasedCount == 0) {
+  /** Sends a QoS 0 {@code packet}, or returns false if it could reach the app before a message. */
+  boolean sendIfIdle(MqttMessage packet) {
+    boolean idle = canWrite() && interrupted.isEmpty() && unsent.isEmpty() && unreleasedCount == 0;
+    if (idle) {
       writer.write(packet);
     }
+    return idle;
   }
 
   /** Sends until the socket, the client's Receive Maximum or an unreleased message stops it. */

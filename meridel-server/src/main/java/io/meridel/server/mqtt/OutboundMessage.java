@@ -35,6 +35,7 @@ final class OutboundMessage {
   private final int qos;
   private final List<Integer> subscriptionIds;
   private List<String> losses = List.of();
+  private @Nullable Frontier cursorOverride;
   private Delivery.Message content;
   private @Nullable UnsentMemory memory;
 
@@ -78,6 +79,21 @@ final class OutboundMessage {
     this.retainFlag = true;
     this.qos = Math.min(match.qos(), HeaderMapping.getQos(decodeHeaders()));
     this.subscriptionIds = match.identifiers();
+    // No cursor lies inside a state, and the empty one skips nothing.
+    this.cursorOverride = Frontier.EMPTY;
+  }
+
+  long getStream() {
+    return stream;
+  }
+
+  /** Sets the {@code cursor} property, which otherwise is the log's position after the message. */
+  void setCursor(Frontier cursor) {
+    cursorOverride = cursor;
+  }
+
+  Frontier computeCursorAfter() {
+    return rangeCursor.advance(stream, streamSequence);
   }
 
   boolean isFromState() {
@@ -144,16 +160,11 @@ final class OutboundMessage {
       return properties;
     }
     properties.add(new UserProperty(HeaderMapping.ID, content.id().toString()));
-    properties.add(new UserProperty(HeaderMapping.TOKEN, formatAfter(dependencies)));
-    // No cursor lies inside a state, and the empty one skips nothing.
-    String cursor =
-        isFromState() ? new Token(clusterId, Frontier.EMPTY).toString() : formatAfter(rangeCursor);
-    properties.add(new UserProperty(HeaderMapping.CURSOR, cursor));
+    Frontier token = dependencies.advance(stream, streamSequence);
+    Frontier cursor = cursorOverride != null ? cursorOverride : computeCursorAfter();
+    HeaderMapping.addToken(properties, HeaderMapping.TOKEN, new Token(clusterId, token));
+    HeaderMapping.addToken(properties, HeaderMapping.CURSOR, new Token(clusterId, cursor));
     return properties;
-  }
-
-  private String formatAfter(Frontier before) {
-    return new Token(clusterId, before.advance(stream, streamSequence)).toString();
   }
 
   private List<Header> decodeHeaders() {

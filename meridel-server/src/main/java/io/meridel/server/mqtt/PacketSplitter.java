@@ -102,9 +102,9 @@ final class PacketSplitter extends SimpleChannelInboundHandler<ByteBuf> {
 
   private MqttMessage createOversizedPacket() {
     boolean duplicate = (firstByte & 0x08) != 0;
+    MqttQoS qos = MqttQoS.valueOf(Math.min(2, (firstByte >> 1) & 0x03));
     return new MqttMessage(
-        new MqttFixedHeader(
-            MqttMessageType.PUBLISH, duplicate, MqttQoS.AT_LEAST_ONCE, false, (int) bodyBytes));
+        new MqttFixedHeader(MqttMessageType.PUBLISH, duplicate, qos, false, (int) bodyBytes));
   }
 
   /** Looks for the flag in the next {@code byteCount} bytes of a body. */

@@ -7,12 +7,14 @@ import io.meridel.wire.Frontier;
 import io.meridel.wire.ProducerId;
 import io.meridel.wire.message.Header;
 import io.meridel.wire.message.MessageBlock;
+import io.meridel.wire.message.RetainedBlocks;
 import io.meridel.wire.message.Subjects;
 import io.netty.handler.codec.mqtt.MqttFixedHeader;
 import io.netty.handler.codec.mqtt.MqttProperties;
 import io.netty.handler.codec.mqtt.MqttProperties.StringPair;
 import io.netty.handler.codec.mqtt.MqttQoS;
 import java.nio.ByteBuffer;
+import java.util.List;
 import java.util.function.Predicate;
 import java.util.zip.CRC32C;
 import org.jspecify.annotations.Nullable;
@@ -31,6 +33,7 @@ record Publication(
     byte[] subject,
     byte[] encodedHeaders,
     ByteBuffer payload,
+    boolean retained,
     Frontier after,
     @Nullable ProducerId producer,
     long sequence,
@@ -68,13 +71,15 @@ record Publication(
               case PacketProperties.PRODUCER, PacketProperties.SEQUENCE -> named;
               default -> false;
             };
-    byte[] headers = Header.encodeAll(HeaderMapping.createHeaders(flags, properties, isConsumed));
+    List<Header> headerList = HeaderMapping.createHeaders(flags, properties, isConsumed);
+    byte[] headers = Header.encodeAll(headerList);
     config.messageLimits().checkLengths(subject.length, headers.length, payload.remaining());
     ProducerId producer = named || inferred ? properties.parseProducer() : null;
     return new Publication(
         subject,
         headers,
         payload,
+        headerList.contains(RetainedBlocks.MARKER),
         properties.parseAfter(config.clusterId(), contractRequested),
         producer != null ? producer : defaultProducer,
         named || inferred ? properties.parseSequence() : 0,

@@ -68,6 +68,7 @@ final class PublishRequests {
                   header.packetId(),
                   qos,
                   flags.isDup(),
+                  message.retained(),
                   writer.isTokenRequested(header.properties())));
     } catch (MqttException | InvalidMessageException e) {
       refuse(flags, MqttException.convert(e));

@@ -11,9 +11,9 @@ import io.meridel.server.session.SessionServices;
 import io.meridel.server.session.Subscriber;
 import io.meridel.server.session.Tasks;
 import io.meridel.wire.Frontier;
-import io.meridel.wire.ProducerId;
 import io.meridel.wire.client.ErrorCode;
 import io.meridel.wire.client.Token;
+import io.meridel.wire.message.MessageId;
 import io.meridel.wire.message.SubjectFilter;
 import io.netty.channel.EventLoop;
 import io.netty.handler.codec.mqtt.MqttMessageType;
@@ -38,7 +38,7 @@ final class SessionReader implements Subscriber.Sink {
 
   /** The session's end of the reader. */
   interface Listener {
-    boolean isOwnProducer(ProducerId producer);
+    boolean isOwnMessage(long stream, MessageId id);
 
     /** {@code cause} is a {@link SessionException} or an {@link MqttException}. */
     void onReadFailure(RuntimeException cause);
@@ -46,6 +46,7 @@ final class SessionReader implements Subscriber.Sink {
 
   private final SessionServices services;
   private final ClientChannel client;
+  private final boolean version5;
   private final UnsentMemory memory;
   private final EventLoop executor;
   private final SessionRecorder recorder;
@@ -65,8 +66,19 @@ final class SessionReader implements Subscriber.Sink {
   private @Nullable Subscriber subscriber;
   private boolean rereading;
   private boolean progressEnabled;
+
+  /** Whether the client has asked for cursors, and has none since. */
+  private boolean progressDue;
+
+  /** The cursor for resent messages. The client has all matching messages that it covers. */
+  private Frontier resendCursor = Frontier.EMPTY;
+
+  /** Whether rereading has passed a message that the client may lack, which fixes that cursor. */
+  private boolean resendOrderDiffers;
+
   private boolean closed;
   private int awaitedPositionCount;
+  private int pendingResolutionCount;
 
   /** Whether the client has chosen its position, and so reads history in place of the state. */
   private boolean positionRequested;
@@ -82,6 +94,7 @@ final class SessionReader implements Subscriber.Sink {
       Listener listener) {
     this.services = server.services;
     this.client = writer.getClient();
+    this.version5 = writer.isVersion5();
     this.memory = server.unsentMemory;
     this.executor = writer.getClient().getChannel().eventLoop();
     this.recorder = recorder;
@@ -120,6 +133,8 @@ final class SessionReader implements Subscriber.Sink {
               ? List.of(SubjectFilter.parse("#"))
               : subscriptions.getFilters());
       rereading = true;
+      resendCursor = first.cursor;
+      resolveLatest();
     }
     sendRetained(subscriptions.selectAwaitingRetained(), subscriptions);
     resume();
@@ -176,12 +191,13 @@ final class SessionReader implements Subscriber.Sink {
       window.markSubscriptionChanged();
     }
     subscriptions = changed;
+    resolveLatest();
     losses.setAcknowledgementRequired(changed.hasQosAboveZero());
     flow.removeUnsent(
         message ->
             message.isFromState()
                 ? isUnsubscribed(message.getContent().subject())
-                : match(message.getContent()) == null);
+                : match(message.getStream(), message.getContent()) == null);
     if (removesFilter) {
       replays.removeTopics(this::isUnsubscribed);
     }
@@ -234,6 +250,7 @@ final class SessionReader implements Subscriber.Sink {
   /** Sends {@link CursorPackets} for the rest of the connection. */
   void enableProgress() {
     progressEnabled = true;
+    progressDue = true;
   }
 
   /** Stops or continues sending. */
@@ -245,12 +262,21 @@ final class SessionReader implements Subscriber.Sink {
   /** Continues after the connection became writable or an exchange advanced. */
   void resume() {
     try {
+      if (!version5 && !losses.list().isEmpty()) {
+        // MQTT 3.1.1 has no property for a loss, so Session Present 0 reports it.
+        throw new SessionException(ErrorCode.MESSAGE_LOST, "declared lost: " + losses.list());
+      }
       flow.sendMessages();
       if (rereading && !flow.hasUnread()) {
         closeSubscriber();
       }
       sendEarlyValues();
       completeReplays();
+      if (progressDue
+          && !subscriptions.isAwaitingRetained()
+          && findPosition() instanceof Start.After position) {
+        sendProgress(position.cursor());
+      }
       if (subscriber != null && isReady()) {
         subscriber.resume();
       } else if (suspended && isReady() && !subscriptions.isEmpty()) {
@@ -320,7 +346,8 @@ final class SessionReader implements Subscriber.Sink {
 
   private void addMessage(Delivery.Selection selection, Delivery.Message message) {
     long clusterId = services.getConfig().clusterId();
-    TopicSubscriptions.Match match = match(message);
+    long stream = selection.range().stream();
+    TopicSubscriptions.Match match = match(stream, message);
     Exchange exchange = rereading ? flow.findUnread(message.id()) : null;
     if (exchange != null) {
       TopicSubscriptions.Match original =
@@ -328,8 +355,17 @@ final class SessionReader implements Subscriber.Sink {
               exchange.qos,
               match != null && match.retainAsPublished(),
               match == null ? List.of() : match.identifiers());
-      flow.addReread(new OutboundMessage(clusterId, selection, message, original));
-    } else if (!rereading && (match != null || !replays.isEmpty())) {
+      OutboundMessage resent = new OutboundMessage(clusterId, selection, message, original);
+      resendOrderDiffers |= !flow.isFirstUnread(exchange);
+      resendCursor = resendOrderDiffers ? resendCursor : resent.computeCursorAfter();
+      resent.setCursor(resendCursor);
+      flow.addReread(resent);
+    } else if (rereading) {
+      boolean sent =
+          start instanceof Start.After after
+              && after.cursor().get(stream) >= message.streamSequence();
+      resendOrderDiffers |= match != null && !sent;
+    } else if (match != null || !replays.isEmpty()) {
       OutboundMessage outbound =
           new OutboundMessage(clusterId, selection, message, match != null ? match : NO_MATCH);
       if (replays.passLate(outbound, flow::add) && match != null) {
@@ -406,10 +442,42 @@ final class SessionReader implements Subscriber.Sink {
     loader.cancel();
   }
 
+  /**
+   * Fixes the position while the subscriber rereads. The next one opens only when the client has
+   * taken the resent messages, and would skip what is delivered until then.
+   */
+  @SuppressWarnings("ReferenceEquality") // Each move creates a start.
+  private void resolveLatest() {
+    Start requested = start;
+    if (!rereading || subscriptions.isEmpty() || !(requested instanceof Start.Latest)) {
+      return;
+    }
+    pendingResolutionCount++;
+    var _ =
+        services
+            .getLoop()
+            .call(
+                node -> {
+                  Subscription latest = node.openSubscription(requested, false);
+                  Frontier cursor = latest.getCursor();
+                  latest.close();
+                  return cursor;
+                })
+            .thenAcceptAsync(
+                cursor -> {
+                  pendingResolutionCount--;
+                  if (start == requested && (rereading || subscriber == null)) {
+                    start = new Start.After(cursor);
+                  }
+                  notifyPositionWaiters();
+                },
+                executor);
+  }
+
   private void sendProgress(Frontier cursor) {
     if (progressEnabled && !rereading) {
       Token token = new Token(services.getConfig().clusterId(), cursor);
-      flow.sendIfIdle(CursorPackets.createPacket(token, losses.list()));
+      progressDue &= !flow.sendIfIdle(CursorPackets.createPacket(token, losses.list()));
     }
   }
 
@@ -419,8 +487,8 @@ final class SessionReader implements Subscriber.Sink {
     recorder.runWhenStored(() -> {});
   }
 
-  private TopicSubscriptions.@Nullable Match match(Delivery.Message message) {
-    return subscriptions.match(message.subject(), listener.isOwnProducer(message.id().producer()));
+  private TopicSubscriptions.@Nullable Match match(long stream, Delivery.Message message) {
+    return subscriptions.match(message.subject(), listener.isOwnMessage(stream, message.id()));
   }
 
   /** Returns the start of the messages that have no exchange. */
@@ -457,9 +525,17 @@ final class SessionReader implements Subscriber.Sink {
   }
 
   private void notifyPositionWaiters() {
-    while (!positionWaiters.isEmpty()
-        && (subscriber == null || findPosition() instanceof Start.After || rereading)) {
+    while (!positionWaiters.isEmpty() && isPositioned()) {
       positionWaiters.removeFirst().run();
     }
+  }
+
+  private boolean isPositioned() {
+    return switch (findPosition()) {
+      case Start.After _ -> true;
+      case Start.Earliest _ -> subscriber == null || rereading;
+      case Start.Latest _ ->
+          subscriptions.isEmpty() || (subscriber == null && pendingResolutionCount == 0);
+    };
   }
 }

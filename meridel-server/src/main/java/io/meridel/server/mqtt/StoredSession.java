@@ -2,15 +2,40 @@ package io.meridel.server.mqtt;
 
 import io.meridel.wire.Codec;
 import io.meridel.wire.Frontier;
+import io.meridel.wire.SharedBuffer;
+import io.meridel.wire.WireReader;
 import io.meridel.wire.message.MessageId;
+import java.nio.ByteBuffer;
 import java.util.List;
 
 /**
  * What the log holds of a persistent session beside its filters. It names messages and has no
  * payloads. These declarations are a disk format.
  */
-record StoredSession(Position position, Window window, Receipts receipts, Frontier dependencies) {
-  static final Codec<StoredSession> CODEC = Codec.derive(StoredSession.class);
+record StoredSession(
+    Position position, Window window, Receipts receipts, Frontier dependencies, Retained retained) {
+  private static final Codec<StoredSession> CODEC = Codec.derive(StoredSession.class);
+  private static final Codec<Prefix> PREFIX_CODEC = Codec.derive(Prefix.class);
+
+  /** All that 0.2.0 stored. */
+  record Prefix(Position position, Window window, Receipts receipts, Frontier dependencies) {}
+
+  static StoredSession decode(byte[] bytes) {
+    WireReader reader = new WireReader(SharedBuffer.wrap(ByteBuffer.wrap(bytes)));
+    Prefix prefix = PREFIX_CODEC.read(reader);
+    return reader.hasRemaining()
+        ? CODEC.decode(bytes)
+        : new StoredSession(
+            prefix.position,
+            prefix.window,
+            prefix.receipts,
+            prefix.dependencies,
+            new Retained(true, PacketIdRange.EMPTY, List.of(), List.of(), Frontier.EMPTY));
+  }
+
+  byte[] encode() {
+    return CODEC.encode(this);
+  }
 
   /**
    * Where the messages that have no exchange yet begin.
@@ -61,6 +86,49 @@ record StoredSession(Position position, Window window, Receipts receipts, Fronti
 
   record Receipt(int packetId, long checksum) {}
 
+  /**
+   * The state of {@link RetainedReceipts}.
+   *
+   * @param pending the packets of the run that may have no copy, which replace {@code pendingToken}
+   */
+  record Retained(
+      boolean incomplete,
+      PacketIdRange olderIds,
+      List<Receipt> stored,
+      List<Receipt> pending,
+      Frontier pendingToken) {}
+
+  /** Consecutive packet identifiers, which may wrap around. */
+  record PacketIdRange(int first, int count) {
+    static final PacketIdRange EMPTY = new PacketIdRange(0, 0);
+
+    private static final int ID_COUNT = 1 << 16;
+
+    /** A client that counts its identifiers up is about to use the other half. */
+    private static final int MAX_COUNT = ID_COUNT / 2;
+
+    boolean contains(int packetId) {
+      return Math.floorMod(packetId - first, ID_COUNT) < count;
+    }
+
+    /** Moves the nearer end to {@code packetId}, and the other as far as the limit requires. */
+    PacketIdRange extendTo(int packetId) {
+      if (count == 0) {
+        return new PacketIdRange(packetId, 1);
+      } else if (contains(packetId)) {
+        return this;
+      }
+      int forwardCount = Math.floorMod(packetId - first, ID_COUNT) + 1;
+      int backwardCount = Math.floorMod(first - packetId, ID_COUNT) + count;
+      int newCount = Math.min(MAX_COUNT, Math.min(forwardCount, backwardCount));
+      return new PacketIdRange(
+          forwardCount <= backwardCount
+              ? Math.floorMod(packetId + 1 - newCount, ID_COUNT)
+              : packetId,
+          newCount);
+    }
+  }
+
   /** Applies a later report that the client has acknowledged all up to {@code cursor}. */
   StoredSession advanceTo(Frontier cursor) {
     return new StoredSession(
@@ -71,6 +139,7 @@ record StoredSession(Position position, Window window, Receipts receipts, Fronti
             false,
             window.exchanges.stream().filter(next -> next.stage == Stage.RELEASE).toList()),
         receipts,
-        dependencies);
+        dependencies,
+        retained);
   }
 }

@@ -10,7 +10,7 @@ class InboundReceiptsTest {
   @Test
   void connectionsThatRestoreOneStateAssignDifferentIds() {
     InboundReceipts original = new InboundReceipts();
-    MessageId recordedId = original.assignId(false);
+    MessageId recordedId = original.assignId();
     StoredSession.Receipts stored =
         new StoredSession.Receipts(InboundReceipts.advance(recordedId, 1), true, List.of());
     InboundReceipts first = new InboundReceipts();
@@ -18,7 +18,7 @@ class InboundReceiptsTest {
     InboundReceipts second = new InboundReceipts();
     second.restore(stored);
 
-    assertThat(List.of(original.assignId(true), first.assignId(true), second.assignId(true)))
+    assertThat(List.of(original.assignId(), first.assignId(), second.assignId()))
         .doesNotHaveDuplicates()
         .allMatch(id -> original.isOwnProducer(id.producer()));
   }

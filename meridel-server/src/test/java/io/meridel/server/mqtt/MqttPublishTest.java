@@ -283,6 +283,21 @@ class MqttPublishTest {
   }
 
   @Test
+  void oversizedQos0PacketOfABridgeKeepsItsConnection() throws IOException {
+    RawMqttClient bridge = new RawMqttClient(server);
+    bridge.connect(
+        createConnect("a")
+            .willFlag(true)
+            .willTopic("$SYS/broker/connection/a/state")
+            .willMessage(new byte[1]));
+    bridge.send(
+        createPublish("map", 0, 0, false).replace(Unpooled.wrappedBuffer(new byte[4 << 20])),
+        createPublish("position", 0, 0, false),
+        createPublish("position", 1, 1, false));
+    bridge.receiveReply(PUBACK, 1);
+  }
+
+  @Test
   void ownPropertiesOfAnAppAreHeadersUnlessItAsksForTheirMeaning() throws IOException {
     RawMqttClient subscriber = connect("subscriber");
     subscriber.subscribe("#", 0);

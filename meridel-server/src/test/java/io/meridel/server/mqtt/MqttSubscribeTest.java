@@ -9,12 +9,20 @@ import static io.netty.handler.codec.mqtt.MqttMessageType.PUBCOMP;
 import static io.netty.handler.codec.mqtt.MqttMessageType.PUBREC;
 import static io.netty.handler.codec.mqtt.MqttMessageType.PUBREL;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.meridel.server.session.FakeNode;
 import io.meridel.server.session.SessionFixture;
 import io.meridel.wire.Frontier;
+import io.meridel.wire.ProducerId;
+import io.meridel.wire.ProducerRun;
+import io.meridel.wire.SharedBuffer;
 import io.meridel.wire.client.Token;
 import io.meridel.wire.message.Header;
+import io.meridel.wire.message.InvalidMessageException;
+import io.meridel.wire.message.MessageBlock;
+import io.meridel.wire.message.MessageBlockBuilder;
+import io.meridel.wire.message.MessageLimits;
 import io.netty.buffer.ByteBuf;
 import io.netty.buffer.ByteBufUtil;
 import io.netty.handler.codec.mqtt.MqttConnectReturnCode;
@@ -24,7 +32,10 @@ import io.netty.handler.codec.mqtt.MqttMessageType;
 import io.netty.handler.codec.mqtt.MqttProperties;
 import io.netty.handler.codec.mqtt.MqttQoS;
 import io.netty.handler.codec.mqtt.MqttReasonCodes.Disconnect;
+import io.netty.handler.codec.mqtt.MqttSubscriptionOption;
 import java.io.IOException;
+import java.nio.ByteBuffer;
+import java.util.Arrays;
 import java.util.List;
 import java.util.Map;
 import java.util.Random;
@@ -150,6 +161,48 @@ class MqttSubscribeTest {
   }
 
   @Test
+  void storedHeaderThatIsNotUtf8FitsItsProperty() throws IOException {
+    RawMqttClient client = connect(createConnect("a"));
+    client.subscribe("#", 0);
+    byte[] headers = Header.encodeAll(List.of(new Header("image", "x".repeat(30_000))));
+    Arrays.fill(headers, headers.length - 30_000, headers.length, (byte) 0xFF);
+    MessageBlockBuilder builder = new MessageBlockBuilder();
+    builder.add(new byte[] {'a'}, headers, ByteBuffer.allocate(1));
+    SharedBuffer block = builder.build();
+    server.changeNode(
+        node -> node.append(new ProducerRun(new ProducerId(1, 1), 1, 1), Frontier.EMPTY, block));
+
+    assertThat(receiveProperties(client, "a")).containsEntry("image", "?".repeat(30_000));
+    assertThatThrownBy(() -> MessageBlock.validate(block, 1, MessageLimits.DEFAULT))
+        .isInstanceOf(InvalidMessageException.class)
+        .hasMessageContaining("UTF-8");
+  }
+
+  @Test
+  void noLocalPassesTheMessagesOfAnotherClientWithTheSameOwnProperties() throws IOException {
+    RawMqttClient first = connect(createConnect("first"));
+    first.send(
+        MqttMessageBuilders.subscribe()
+            .messageId(1)
+            .addSubscription(
+                "#",
+                new MqttSubscriptionOption(
+                    MqttQoS.AT_MOST_ONCE,
+                    true,
+                    false,
+                    MqttSubscriptionOption.RetainedHandlingPolicy.DONT_SEND_AT_SUBSCRIBE))
+            .build());
+    first.receive(MqttMessageType.SUBACK);
+    first.send(createPublish("own", 1, 1, false, "producer", "app", "sequence", "1"));
+    first.receiveReply(PUBACK, 1);
+    RawMqttClient second = connect(createConnect("second"));
+    second.send(createPublish("other", 1, 1, false, "producer", "app", "sequence", "2"));
+    second.receiveReply(PUBACK, 1);
+    server.deliver("marker");
+    first.receivePublish("other");
+  }
+
+  @Test
   void nextMessageReportsALostRange() throws IOException {
     RawMqttClient client = connect(createConnect("a"));
     client.subscribe("a/#", 0);
@@ -165,8 +218,8 @@ class MqttSubscribeTest {
   @Test
   void lossIsReportedAgainUntilAnAcknowledgedMessageHasIt() throws IOException {
     RawMqttClient first = connect(createConnect("a"));
-    first.subscribe("reliable", 1, "progress", "$meridel/cursor");
     first.subscribe("unreliable", 0);
+    first.subscribe("reliable", 1, "progress", "$meridel/cursor");
     server.changeNode(FakeNode::declareLost);
     server.deliver("unmatched");
     Map<String, String> properties;

@@ -24,7 +24,9 @@ import io.meridel.wire.message.Compression;
 import io.netty.buffer.ByteBuf;
 import io.netty.buffer.Unpooled;
 import java.lang.reflect.Proxy;
+import java.nio.ByteBuffer;
 import java.util.ArrayList;
+import java.util.Collections;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
@@ -70,8 +72,8 @@ public final class FakeNode {
   private boolean writesPaused;
   private long lastSequence;
 
-  /** A run and the token that it was published with. */
-  public record StoredRun(ProducerRun run, Frontier token) {}
+  /** A run, the token that it was published with, and a copy of its block. */
+  public record StoredRun(ProducerRun run, Frontier token, SharedBuffer block) {}
 
   FakeNode(NodeLoop loop, NodeListener listener) {
     this.loop = loop;
@@ -121,7 +123,7 @@ public final class FakeNode {
                     sessionEnvironment.runCycle(loop.getMonotonicMicros());
                     yield Long.MAX_VALUE;
                   }
-                  case "captureFrontier" -> Frontier.EMPTY;
+                  case "captureFrontier" -> Frontier.of(STREAM, lastSequence);
                   case "findLastSequence" ->
                       runs.stream()
                           .map(StoredRun::run)
@@ -163,6 +165,24 @@ public final class FakeNode {
   /** Delivers one batch and returns its first sequence number. */
   public long append(ProducerRun run, Frontier token, SharedBuffer block) {
     long first = lastSequence + 1;
+    putBatch(first, run, block);
+    ByteBuffer copy = ByteBuffer.allocate(block.size()).put(block.getView()).flip();
+    runs.add(new StoredRun(run, token, SharedBuffer.wrap(copy)));
+    lastSequence += run.count();
+    recordEnds.add(lastSequence);
+    listener.onDelivered();
+    return first;
+  }
+
+  /** Reverses the order of the first two runs, which have one message each. */
+  public void swapFirstRuns() {
+    Collections.swap(runs, 0, 1);
+    for (int index = 0; index < 2; index++) {
+      putBatch(index + 1, runs.get(index).run(), runs.get(index).block());
+    }
+  }
+
+  private void putBatch(long first, ProducerRun run, SharedBuffer block) {
     BatchHeader header =
         new BatchHeader(
             STREAM,
@@ -182,11 +202,6 @@ public final class FakeNode {
         Unpooled.directBuffer()
             .writeBytes(assembler.assemble(header, List.of(block)).bytes().getView()));
     batches.put(first, new Batch(header, NettyBuffer.wrap(buffers.getLast())));
-    runs.add(new StoredRun(run, token));
-    lastSequence += run.count();
-    recordEnds.add(lastSequence);
-    listener.onDelivered();
-    return first;
   }
 
   private final class FakePublisher implements Publisher {

@@ -129,8 +129,7 @@ public final class MessageBlock {
     MessageReader reader = parsed.createReader();
     boolean hasRetained = false;
     while (reader.advance()) {
-      reader.validate(limits);
-      hasRetained |= reader.isRetained();
+      hasRetained |= reader.validate(limits);
     }
     if (reader.getIndex() + 1 != count || reader.getPayloadEnd() != parsed.payloadBytes) {
       throw new MalformedDataException(

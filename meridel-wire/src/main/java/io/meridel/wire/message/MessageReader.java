@@ -1,6 +1,7 @@
 package io.meridel.wire.message;
 
 import io.meridel.wire.MalformedDataException;
+import io.meridel.wire.RefusalReason;
 import java.nio.ByteBuffer;
 import java.nio.charset.StandardCharsets;
 import java.util.List;
@@ -110,10 +111,21 @@ public final class MessageReader {
     return headersOffset + headersLength + payloadLength;
   }
 
-  /** Checks all but the headers, which {@link #getHeaders} checks. */
-  void validate(MessageLimits limits) {
+  /** Checks the message, and returns whether it is retained. */
+  boolean validate(MessageLimits limits) {
     limits.checkLengths(subjectLength, headersLength, payloadLength);
     Subjects.validate(index, subjectOffset, subjectLength);
+    List<Header> headers = getHeaders();
+    boolean replaced = false;
+    for (Header header : headers) {
+      // Decoding replaces invalid bytes by U+FFFD, which a valid header may contain too.
+      replaced |= header.name().indexOf(0xFFFD) >= 0 || header.value().indexOf(0xFFFD) >= 0;
+    }
+    if (replaced && !ByteBuffer.wrap(Header.encodeAll(headers)).equals(getHeadersView())) {
+      throw new InvalidMessageException(
+          RefusalReason.INVALID_MESSAGE, "a header's name or value is not valid UTF-8");
+    }
+    return headers.contains(RetainedBlocks.MARKER);
   }
 
   private ByteBuffer getPayloads() {

@@ -1,0 +1,108 @@
+package io.meridel.server.mqtt;
+
+import static io.meridel.server.mqtt.RawMqttClient.createConnect;
+import static io.meridel.server.mqtt.RawMqttClient.createPublish;
+import static io.meridel.server.mqtt.RawMqttClient.createReply;
+import static io.meridel.server.mqtt.RawMqttClient.getUserProperties;
+import static io.netty.handler.codec.mqtt.MqttMessageType.PUBACK;
+import static io.netty.handler.codec.mqtt.MqttMessageType.PUBREC;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.meridel.server.session.FakeNode;
+import io.meridel.server.session.SessionFixture;
+import io.meridel.wire.client.Token;
+import io.netty.handler.codec.mqtt.MqttMessageBuilders;
+import io.netty.handler.codec.mqtt.MqttProperties;
+import io.netty.handler.codec.mqtt.MqttProperties.IntegerProperty;
+import io.netty.handler.codec.mqtt.MqttVersion;
+import java.io.IOException;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.extension.RegisterExtension;
+
+/** Positions, cursors and retransmissions across the connections of a session. */
+class MqttResumptionTest {
+  @RegisterExtension final SessionFixture server = new SessionFixture();
+
+  @Test
+  void subscriptionAtLatestHasItsPositionWhileResendsWait() throws IOException {
+    RawMqttClient first = connect(createConnect("a"));
+    first.subscribe("old", 1);
+    for (int count = 0; count < 3; count++) {
+      server.deliver("old");
+      first.receivePublish("old");
+    }
+    MqttProperties properties = new MqttProperties();
+    properties.add(new IntegerProperty(MqttProperties.SESSION_EXPIRY_INTERVAL, 600));
+    properties.add(new IntegerProperty(MqttProperties.RECEIVE_MAXIMUM, 1));
+    RawMqttClient resumed = connect(createConnect("a").properties(properties));
+    resumed.receivePublish("old");
+    resumed.subscribe("new/#", 1, "from", "latest");
+    server.deliver("new/1");
+    for (int packetId = 1; packetId < 3; packetId++) {
+      resumed.send(createReply(PUBACK, packetId));
+      resumed.receivePublish("old");
+    }
+    resumed.send(createReply(PUBACK, 3));
+    server.deliver("new/2");
+    resumed.receivePublish("new/1");
+  }
+
+  @Test
+  void cursorOfAResentMessageCoversOnlyWhatTheClientHas() throws IOException {
+    RawMqttClient first = connect(createConnect("a"));
+    first.subscribe("a/#", 1);
+    server.deliver("a/1");
+    server.deliver("a/2");
+    first.receivePublish("a/1");
+    first.receivePublish("a/2");
+    RawMqttClient sameOrder = connect(createConnect("a"));
+    assertThat(receiveCursor(sameOrder, "a/1")).isEqualTo(1);
+    assertThat(receiveCursor(sameOrder, "a/2")).isEqualTo(2);
+
+    // The next server has the two messages in the opposite order.
+    server.changeNode(FakeNode::swapFirstRuns);
+    RawMqttClient otherOrder = connect(createConnect("a"));
+    assertThat(receiveCursor(otherOrder, "a/1")).isZero();
+  }
+
+  @Test
+  void subscriberThatAsksForProgressGetsItsFirstCursorAtOnce() throws IOException {
+    server.deliver("a/1", "a/2");
+    RawMqttClient client = connect(createConnect("a"));
+    client.subscribe("a/#", 1, "from", "latest", "progress", "$meridel/cursor");
+    assertThat(receiveCursor(client, "$meridel/cursor")).isEqualTo(2);
+  }
+
+  @Test
+  void qos2RetransmissionWithoutDupKeepsItsId() throws IOException {
+    RawMqttClient first = connect(createConnect("a", "after", ""));
+    first.send(createPublish("hold", 2, 1, false));
+    String id = first.receiveReply(PUBREC, 1).get("id");
+    RawMqttClient resumed = connect(createConnect("a", "after", ""));
+    resumed.send(createPublish("hold", 2, 1, false));
+    assertThat(resumed.receiveReply(PUBREC, 1)).containsEntry("id", id);
+  }
+
+  @Test
+  void declaredLossEndsASessionOfVersion3() throws IOException {
+    MqttMessageBuilders.ConnectBuilder connect =
+        createConnect("a").protocolVersion(MqttVersion.MQTT_3_1_1);
+    RawMqttClient client = connect(connect);
+    client.subscribe("#", 1);
+    server.changeNode(FakeNode::declareLost);
+    server.deliver("release");
+    client.expectEnd();
+    assertThat(new RawMqttClient(server).connect(connect).isSessionPresent()).isFalse();
+  }
+
+  private static long receiveCursor(RawMqttClient client, String topic) throws IOException {
+    MqttProperties properties = client.receivePublish(topic).variableHeader().properties();
+    return Token.parse(getUserProperties(properties).get("cursor")).frontier().get(FakeNode.STREAM);
+  }
+
+  private RawMqttClient connect(MqttMessageBuilders.ConnectBuilder connect) throws IOException {
+    RawMqttClient client = new RawMqttClient(server);
+    client.connect(connect);
+    return client;
+  }
+}

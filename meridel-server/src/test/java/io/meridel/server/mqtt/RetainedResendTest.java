@@ -1,0 +1,129 @@
+package io.meridel.server.mqtt;
+
+import static io.meridel.server.mqtt.RawMqttClient.createConnect;
+import static io.meridel.server.mqtt.RawMqttClient.createPublish;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.meridel.server.mqtt.StoredSession.PacketIdRange;
+import io.meridel.server.session.FakeNode;
+import io.meridel.server.session.SessionFixture;
+import io.meridel.wire.Codec;
+import io.meridel.wire.Frontier;
+import io.meridel.wire.ProducerId;
+import io.meridel.wire.RefusalReason;
+import io.meridel.wire.message.MessageId;
+import io.meridel.wire.message.RetainedBlocks;
+import io.netty.handler.codec.mqtt.MqttFixedHeader;
+import io.netty.handler.codec.mqtt.MqttMessage;
+import io.netty.handler.codec.mqtt.MqttMessageType;
+import io.netty.handler.codec.mqtt.MqttProperties;
+import io.netty.handler.codec.mqtt.MqttQoS;
+import io.netty.handler.codec.mqtt.MqttReasonCodes.Disconnect;
+import java.io.IOException;
+import java.util.List;
+import java.util.Random;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.extension.RegisterExtension;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
+/** What the retransmission of a retained message replaces. */
+class RetainedResendTest {
+  @RegisterExtension final SessionFixture server = new SessionFixture();
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void resendDoesNotReplaceASuccessorOfItsFirstCopy(boolean cleanStart) throws IOException {
+    RawMqttClient first = connect(false);
+    for (int packetId = 1; packetId <= 40; packetId++) {
+      publishRetained(first, 1, packetId, false);
+    }
+    server.deliver("successor");
+    RawMqttClient resumed = connect(cleanStart);
+    for (int packetId = 1; packetId <= 40; packetId++) {
+      assertThat(publishRetained(resumed, 1, packetId, true)).isLessThan(packetId);
+    }
+  }
+
+  @ParameterizedTest
+  @ValueSource(ints = {1, 2})
+  void resendWithNoCopyReplacesWhatItsFirstTransmissionWould(int qos) throws IOException {
+    RawMqttClient first = connect(false);
+    server.deliver("hold");
+    server.changeNode(node -> node.refusal = RefusalReason.BUDGET_FULL);
+    first.send(createRetained(qos, 1, false));
+    first.expectDisconnect(Disconnect.QUOTA_EXCEEDED, "budget_full");
+    server.changeNode(node -> node.refusal = null);
+    server.deliver("later");
+    assertThat(publishRetained(connect(false), qos, 1, true)).isEqualTo(1);
+  }
+
+  @ParameterizedTest
+  @ValueSource(ints = {1, 2})
+  void resendThatNoServerReceivedIsNew(int qos) throws IOException {
+    publishRetained(connect(false), qos, 1, false);
+    server.deliver("hold");
+    assertThat(publishRetained(connect(false), qos, 2, true)).isEqualTo(2);
+  }
+
+  @Test
+  void sessionOfTheEarlierFormatTakesEveryResendForOne() {
+    StoredSession.Prefix prefix =
+        new StoredSession.Prefix(
+            new StoredSession.Position(StoredSession.Origin.CURSOR, Frontier.of(7, 3), List.of()),
+            new StoredSession.Window(5, Frontier.EMPTY, false, List.of()),
+            new StoredSession.Receipts(new MessageId(new ProducerId(1, 2), 3), false, List.of()),
+            Frontier.of(7, 2));
+    StoredSession migrated =
+        StoredSession.decode(Codec.derive(StoredSession.Prefix.class).encode(prefix));
+    assertThat(migrated.position()).isEqualTo(prefix.position());
+    assertThat(StoredSession.decode(migrated.encode())).isEqualTo(migrated);
+    RetainedReceipts receipts = new RetainedReceipts();
+    receipts.restore(migrated.retained());
+    assertThat(receipts.findFirstToken(9, 9)).isEqualTo(Frontier.EMPTY);
+  }
+
+  @Test
+  void rangeKeepsTheRecentIdentifiersOfACountingClient() {
+    Random random = new Random(1);
+    PacketIdRange range = PacketIdRange.EMPTY;
+    for (int count = 1, previous = 1;
+        count < 300_000;
+        previous = count, count += 1 + random.nextInt(500)) {
+      range = range.extendTo(count % 65_535 + 1);
+      assertThat(range.contains(count % 65_535 + 1)).isTrue();
+      assertThat(range.contains(previous % 65_535 + 1)).isTrue();
+      assertThat(range.contains((count + 1000) % 65_535 + 1)).isFalse();
+    }
+  }
+
+  /** Returns the sequence number of the log up to which the message replaces values. */
+  private long publishRetained(RawMqttClient client, int qos, int packetId, boolean duplicate)
+      throws IOException {
+    client.send(createRetained(qos, packetId, duplicate));
+    client.receiveReply(qos == 1 ? MqttMessageType.PUBACK : MqttMessageType.PUBREC, packetId);
+    return server.queryNode(
+        node -> {
+          RetainedBlocks.Context context =
+              RetainedBlocks.decodeContext(node.runs.getLast().block());
+          // A real node replaces all that it has delivered, unless the context is fixed.
+          return context.resent()
+              ? context.predecessors().get(FakeNode.STREAM)
+              : node.runs.size() - 1;
+        });
+  }
+
+  private static MqttMessage createRetained(int qos, int packetId, boolean duplicate) {
+    return createPublish(
+        new MqttFixedHeader(MqttMessageType.PUBLISH, duplicate, MqttQoS.valueOf(qos), true, 0),
+        "track",
+        packetId,
+        MqttProperties.NO_PROPERTIES);
+  }
+
+  private RawMqttClient connect(boolean cleanStart) throws IOException {
+    RawMqttClient client = new RawMqttClient(server);
+    client.connect(createConnect("a").cleanSession(cleanStart));
+    return client;
+  }
+}
