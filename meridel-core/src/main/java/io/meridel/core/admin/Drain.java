@@ -1,5 +1,6 @@
 package io.meridel.core.admin;
 
+import io.meridel.core.custody.CoverageAudit;
 import io.meridel.core.journal.Journal;
 import io.meridel.core.journal.JournalRecord;
 import io.meridel.core.link.Links;
@@ -31,12 +32,16 @@ public final class Drain {
   private final Publishing publishing;
   private final ViewInstaller installer;
   private final CustodyTransfer custodyTransfer;
+  private final CoverageAudit coverage;
   private final Context context;
 
   /** The servers whose copies do not count, with this one, or none without a drain. */
   private List<Long> leavingServers = List.of();
 
   private List<Long> appliedServers = List.of();
+
+  /** The journal index after the last change of {@code leavingServers}. */
+  private long changeEndIndex;
 
   public Drain(
       Context context,
@@ -48,7 +53,8 @@ public final class Drain {
       Admission admission,
       Publishing publishing,
       ViewInstaller installer,
-      CustodyTransfer custodyTransfer) {
+      CustodyTransfer custodyTransfer,
+      CoverageAudit coverage) {
     this.context = context;
     this.roster = roster;
     this.links = links;
@@ -59,6 +65,7 @@ public final class Drain {
     this.publishing = publishing;
     this.installer = installer;
     this.custodyTransfer = custodyTransfer;
+    this.coverage = coverage;
   }
 
   /** Returns whether this server is draining or retired. */
@@ -92,7 +99,8 @@ public final class Drain {
           requireTwoCustodians(self);
         }
         started = true;
-        AdminFrame.DrainProgress progress = answer(new AdminFrame.DrainQuery(Ids.NONE, self, true));
+        AdminFrame.DrainProgress progress =
+            pollHandOver(new AdminFrame.DrainQuery(Ids.NONE, self, List.of(), true));
         if (progress.done()) {
           finish(
               "drained "
@@ -107,7 +115,21 @@ public final class Drain {
     };
   }
 
+  /** Answers a command that retires this server, whose disk is discarded afterwards. */
   AdminFrame.DrainProgress answer(AdminFrame.DrainQuery query) {
+    AdminFrame.DrainProgress progress = pollHandOver(query);
+    return progress.done()
+        ? new AdminFrame.DrainProgress(
+            query.queryId(),
+            true,
+            progress.transferredBytes(),
+            0,
+            "",
+            coverage.pollRetirement(query.queryId(), leavingServers, query.addedServers()))
+        : progress;
+  }
+
+  private AdminFrame.DrainProgress pollHandOver(AdminFrame.DrainQuery query) {
     boolean included = leavingServers.containsAll(query.leavingServers());
     if (query.start() && !included) {
       setLeavingServers(
@@ -118,10 +140,11 @@ public final class Drain {
     CustodyTransfer.Progress progress = custodyTransfer.getProgress();
     return new AdminFrame.DrainProgress(
         query.queryId(),
-        included && progress.done(),
+        included && progress.done() && journal.getDurableEnd() >= changeEndIndex,
         progress.transferredBytes(),
         progress.remainingBytes(),
-        progress.blockReason());
+        progress.blockReason(),
+        List.of());
   }
 
   static String describe(String server, AdminFrame.DrainProgress progress) {
@@ -156,6 +179,9 @@ public final class Drain {
         custodyTransfer.startHandOver(Set.copyOf(servers));
       }
     }
+    if (servers.isEmpty() || !custodyTransfer.getProgress().done()) {
+      coverage.resetRetirements();
+    }
     if (retired && view.getMembers().size() > 1) {
       context.logWarning("this server is retired; it serves its data and takes no sends");
       installer.start();
@@ -166,6 +192,7 @@ public final class Drain {
     if (!servers.equals(leavingServers)) {
       leavingServers = servers;
       journal.append(new JournalRecord.DrainChanged(servers));
+      changeEndIndex = context.getLog().getJournalEnd();
       context.logInfo(servers.isEmpty() ? "the drain is cancelled" : "draining");
       tick();
     }

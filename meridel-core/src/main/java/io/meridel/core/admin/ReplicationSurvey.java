@@ -53,7 +53,7 @@ final class ReplicationSurvey {
         descriptions.add(
             name + " has " + answer.underReplicatedBytes() + " under-replicated bytes");
       } else if (!answer.audited()) {
-        descriptions.add(name + " is auditing its custody");
+        descriptions.add(name + " has not confirmed that its data has a second copy");
       }
     }
     return descriptions;

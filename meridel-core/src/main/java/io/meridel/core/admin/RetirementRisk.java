@@ -1,10 +1,12 @@
 package io.meridel.core.admin;
 
+import io.meridel.core.delivery.Deliverer;
+import io.meridel.core.delivery.DeliveryRule;
 import io.meridel.core.journal.Journal;
 import io.meridel.core.link.Links;
 import io.meridel.core.link.Peer;
-import io.meridel.core.membership.Readiness;
 import io.meridel.core.replication.Replicator;
+import io.meridel.core.retained.RetainedStore;
 import io.meridel.core.roster.Roster;
 import io.meridel.core.runtime.Context;
 import io.meridel.core.runtime.Timing;
@@ -15,6 +17,8 @@ import io.meridel.core.view.CurrentView;
 import io.meridel.wire.ControlRecord;
 import io.meridel.wire.Frontier;
 import io.meridel.wire.Ids;
+import io.meridel.wire.peer.CatchUpState;
+import io.meridel.wire.peer.ServerState;
 import java.util.ArrayList;
 import java.util.Collection;
 import java.util.HashSet;
@@ -22,6 +26,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.TreeMap;
+import java.util.TreeSet;
 
 /**
  * Finds the servers that may hold the other copy of what an unreachable server has acknowledged.
@@ -34,7 +39,8 @@ public final class RetirementRisk {
   private final CurrentView view;
   private final Journal journal;
   private final Replicator replicator;
-  private final Readiness readiness;
+  private final Deliverer deliverer;
+  private final RetainedStore retained;
   private final Publishing publishing;
 
   /** For each retired server that was not drained, a frontier that includes its retirement. */
@@ -51,7 +57,8 @@ public final class RetirementRisk {
       CurrentView view,
       Journal journal,
       Replicator replicator,
-      Readiness readiness,
+      Deliverer deliverer,
+      RetainedStore retained,
       Publishing publishing) {
     this.context = context;
     this.roster = roster;
@@ -60,13 +67,14 @@ public final class RetirementRisk {
     this.view = view;
     this.journal = journal;
     this.replicator = replicator;
-    this.readiness = readiness;
+    this.deliverer = deliverer;
+    this.retained = retained;
     this.publishing = publishing;
   }
 
   /**
    * Returns the servers outside {@code excluded} whose copies cannot be relied on. It opens links
-   * to those outside the view, so a result is final only after some seconds of calls.
+   * to them, so a result is final only after some seconds of calls.
    */
   List<Long> probeOtherHolders(Collection<Long> excluded) {
     List<Long> holders = new ArrayList<>(roster.listUndrained());
@@ -76,6 +84,28 @@ public final class RetirementRisk {
       }
     }
     return holders;
+  }
+
+  /** Returns the streams with messages that exist, and that no reachable server offers. */
+  Set<Long> listUnofferedStreams() {
+    Set<Long> awaited = new TreeSet<>();
+    for (StreamState stream : streams.getUndelivered()) {
+      if (stream.getCommitted() > stream.getReceived()) {
+        awaited.add(stream.getId());
+      }
+    }
+    for (Deliverer.HeldStream held : deliverer.listHeld()) {
+      if (held.blockReason() instanceof DeliveryRule.MissingDependency missing
+          && missing.sequence() > streams.get(missing.stream()).getReceived()) {
+        awaited.add(missing.stream());
+      }
+    }
+    awaited.removeIf(stream -> replicator.isOffered(streams.get(stream)));
+    return awaited;
+  }
+
+  boolean hasRetainedState() {
+    return retained.isOnDisk();
   }
 
   /**
@@ -107,10 +137,10 @@ public final class RetirementRisk {
   }
 
   private boolean isAvailable(long server) {
-    if (server == context.getSelfId()) {
-      return readiness.isReady();
-    }
-    Peer peer = view.contains(server) ? links.find(server) : links.require(server);
-    return (peer != null && peer.isLive()) ? peer.getState().ready() : view.contains(server);
+    Peer peer = links.require(server);
+    ServerState state = links.getState(server);
+    return (peer == null || peer.isLive())
+        && state.ready()
+        && state.catchUp() == CatchUpState.COMPLETE;
   }
 }

@@ -25,12 +25,14 @@ import java.util.Objects;
 import java.util.Set;
 import java.util.TreeMap;
 import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
 
 /**
- * Adds and retires servers. A reachable server is drained before it is retired. An unreachable one
- * is retired only if no acknowledged message can have both of its custodians out of reach. A
- * replacement first waits until no reachable server has under-replicated bytes. A plain retirement
- * does not, since it may be the only way to free the space for their copies.
+ * Adds and retires servers. A reachable server is drained, and is retired once two that remain have
+ * the rest of its disk. An unreachable one is retired only if no acknowledged message can have both
+ * of its custodians out of reach. The replacement of a reachable server first waits until no disk
+ * has the only copy of anything. A plain retirement does not, since it may be the only way to free
+ * the space for the copies.
  */
 public final class RosterChange extends Operation {
   private static final long QUERY_INTERVAL = 200 * MILLISECOND;
@@ -49,6 +51,7 @@ public final class RosterChange extends Operation {
   private final long queryId;
   private final List<Long> retiring;
   private final Map<Long, Answer> answersByServer = new TreeMap<>();
+  private @Nullable Set<Long> unofferedStreams;
   private boolean draining;
   private long queriedAt;
 
@@ -101,19 +104,27 @@ public final class RosterChange extends Operation {
     List<Long> silent =
         retiring.stream().filter(server -> !answersByServer.containsKey(server)).toList();
     if (!silent.isEmpty()) {
-      List<Long> others = risk.probeOtherHolders(retiring);
+      List<Long> others = risk.probeOtherHolders(silent);
+      // A stream of live traffic lacks an offer only briefly.
+      Set<Long> unoffered = risk.listUnofferedStreams();
+      if (unofferedStreams != null) {
+        unoffered.retainAll(unofferedStreams);
+      }
+      unofferedStreams = unoffered;
       if (context.getAge(startedAt) < Timing.REQUEST_TIMEOUT_MICROS) {
         report("waiting for an answer from " + formatNames(silent));
         return;
       }
-      checkRisk(silent, others);
+      if (!request.force()) {
+        checkRisk(silent, others, unoffered);
+      }
     }
     requireTwoCustodians(retiring);
     if (request.dryRun()) {
       finish("dry run, nothing changed: " + describeResult("would add", "would retire", silent));
       return;
     }
-    if (!underReplicated.isEmpty()) {
+    if (!underReplicated.isEmpty() && !answersByServer.isEmpty()) {
       report(
           "waiting for second custodians, which --force skips: "
               + String.join("; ", underReplicated));
@@ -125,6 +136,12 @@ public final class RosterChange extends Operation {
         (server, answer) -> {
           if (!answer.progress().done()) {
             unfinished.add(Drain.describe(roster.getName(server), answer.progress()));
+          } else if (!request.force() && !answer.progress().coverageDeficits().isEmpty()) {
+            unfinished.add(
+                "the disk of "
+                    + roster.getName(server)
+                    + " is still needed, which --force ignores: "
+                    + String.join("; ", answer.progress().coverageDeficits()));
           }
         });
     if (!unfinished.isEmpty()) {
@@ -161,7 +178,8 @@ public final class RosterChange extends Operation {
   }
 
   private void query(long server) {
-    AdminFrame.DrainQuery query = new AdminFrame.DrainQuery(queryId, retiring, draining);
+    AdminFrame.DrainQuery query =
+        new AdminFrame.DrainQuery(queryId, retiring, request.added(), draining);
     Peer peer = links.require(server);
     if (peer != null) {
       peer.send(query);
@@ -170,16 +188,27 @@ public final class RosterChange extends Operation {
     }
   }
 
-  private void checkRisk(List<Long> silent, List<Long> others) {
-    if (silent.size() + others.size() >= 2 && !request.force()) {
-      List<Long> holders = Stream.concat(silent.stream(), others.stream()).toList();
-      throw AdminException.createConflict(
-          formatNames(silent)
-              + " cannot be reached and drained. Acknowledged messages may exist only on two of "
-              + formatNames(holders)
-              + ", which are unreachable, catching up or retired without a drain. Such messages are lost if"
-              + " those disks never return. Reconnect the servers, run the command on their side of the split, or accept the loss with --force");
+  private void checkRisk(List<Long> silent, List<Long> others, Set<Long> unoffered) {
+    String reason;
+    if (silent.size() + others.size() >= 2) {
+      reason =
+          "Acknowledged messages may exist only on two of "
+              + formatNames(Stream.concat(silent.stream(), others.stream()).toList())
+              + ", which are unreachable, catching up, retired without a drain, or in no view of all servers since their disks were empty";
+    } else if (!unoffered.isEmpty()) {
+      reason =
+          "No reachable server offers awaited messages of stream "
+              + Ids.format(unoffered.iterator().next());
+    } else if (!risk.hasRetainedState()) {
+      reason = context.getSelf().name() + " lacks the retained state";
+    } else {
+      return;
     }
+    throw AdminException.createConflict(
+        formatNames(silent)
+            + " cannot be reached and drained. "
+            + reason
+            + ". That data is lost if those disks never return. Reconnect the servers, run the command on their side of the split, or accept the loss with --force");
   }
 
   private void validate() {

@@ -2,11 +2,13 @@ package io.meridel.core.checkpoint;
 
 import io.meridel.core.log.SpillFiles;
 import io.meridel.core.runtime.Context;
+import io.meridel.core.runtime.Timing;
 import io.meridel.core.stream.StreamTable;
 import io.meridel.wire.Codec;
 import io.meridel.wire.Frontier;
 import io.meridel.wire.peer.RepairFrame.BaselinePage;
 import io.meridel.wire.peer.RepairFrame.BaselineRequest;
+import java.util.Collection;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
@@ -16,8 +18,9 @@ import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Unchanged copies of the baselines that this server has adopted, each kept until its own baseline
- * covers it. Its own checkpoints may also hold unstable deliveries, and then cannot be offered.
+ * Unchanged copies of the baselines that this server has adopted or keeps for a peer, each kept
+ * until its own baseline covers it. Its own checkpoints may also hold unstable deliveries, and then
+ * cannot be offered.
  */
 public final class AdoptedBaselines {
   private static final int BUDGET_DIVISOR = 8;
@@ -36,6 +39,11 @@ public final class AdoptedBaselines {
   private final SpillFiles files;
   private final Map<Long, Frontier> deliveredById = new TreeMap<>();
 
+  /** The copies whose last read failed, each with a frontier that covers it. */
+  private final Map<Long, Frontier> unreadableById = new TreeMap<>();
+
+  private long retriedAt;
+
   /** The copy that a peer is reading. */
   private Map.@Nullable Entry<Long, Copy> loaded;
 
@@ -45,8 +53,25 @@ public final class AdoptedBaselines {
     this.files = context.getLog().getBaselineFiles();
   }
 
-  void completeRecovery() {
-    files.listIds().forEach(id -> readCopy(id, copy -> deliveredById.put(id, copy.delivered())));
+  /** Starts to read the files. {@code delivered} covers each of them that is needed. */
+  void completeRecovery(Frontier delivered) {
+    retriedAt = context.getNow();
+    for (long id : files.listIds()) {
+      unreadableById.put(id, delivered);
+      readCopy(id, _ -> {});
+    }
+  }
+
+  /** A failed read is no proof of damage, so its copy stays until the baseline covers it. */
+  void retryReads() {
+    if (!unreadableById.isEmpty() && context.getAge(retriedAt) > Timing.REQUEST_TIMEOUT_MICROS) {
+      retriedAt = context.getNow();
+      List.copyOf(unreadableById.keySet()).forEach(id -> readCopy(id, _ -> {}));
+    }
+  }
+
+  Collection<Frontier> listFrontiers() {
+    return deliveredById.values();
   }
 
   /** Returns the size of the largest copy that may be added. */
@@ -61,23 +86,28 @@ public final class AdoptedBaselines {
         id,
         writer -> writer.appendBlock(Copy.CODEC.encode(copy)),
         _ -> {
+          deleteIf(older -> streams.implies(copy.delivered(), older));
           deliveredById.put(id, copy.delivered());
           onDurable.run();
         });
   }
 
   void deleteIf(Predicate<Frontier> isCovered) {
-    for (long id : List.copyOf(deliveredById.keySet())) {
-      if (isCovered.test(deliveredById.get(id))) {
-        deleteCopy(id);
+    for (Map<Long, Frontier> frontiersById : List.of(deliveredById, unreadableById)) {
+      for (long id : List.copyOf(frontiersById.keySet())) {
+        if (isCovered.test(frontiersById.get(id))) {
+          frontiersById.remove(id);
+          files.deleteFile(id);
+          loaded = null;
+        }
       }
     }
   }
 
-  /** Returns the id of a copy that covers the message, or {@link Baselines#NONE}. */
-  long findCopy(long stream, long sequence) {
+  /** Returns the id of a copy that covers {@code frontier}, or {@link Baselines#NONE}. */
+  long findCopy(Frontier frontier) {
     return deliveredById.entrySet().stream()
-        .filter(entry -> streams.implies(entry.getValue(), Frontier.of(stream, sequence)))
+        .filter(entry -> streams.implies(entry.getValue(), frontier))
         .map(Map.Entry::getKey)
         .findFirst()
         .orElse(Baselines.NONE);
@@ -110,12 +140,17 @@ public final class AdoptedBaselines {
   private void readCopy(long id, Consumer<Copy> callback) {
     files.submitTask(
         () -> Optional.ofNullable(files.readBlock(id, 0)).map(Copy.CODEC::decode),
-        copy -> copy.ifPresentOrElse(callback, () -> deleteCopy(id)));
-  }
-
-  private void deleteCopy(long id) {
-    deliveredById.remove(id);
-    files.deleteFile(id);
-    loaded = null;
+        result -> {
+          Frontier known =
+              deliveredById.containsKey(id) ? deliveredById.remove(id) : unreadableById.remove(id);
+          if (known != null) {
+            result.ifPresentOrElse(
+                copy -> {
+                  deliveredById.put(id, copy.delivered());
+                  callback.accept(copy);
+                },
+                () -> unreadableById.put(id, known));
+          }
+        });
   }
 }

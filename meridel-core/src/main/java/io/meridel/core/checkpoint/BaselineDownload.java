@@ -28,7 +28,8 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * Gets a peer's baseline when this server needs a batch that the peer has trimmed. Only an empty or
- * old disk can lack a stable batch, so no peer offers a baseline to any other server.
+ * old disk can lack a stable batch, so no peer offers a baseline to any other server. A baseline
+ * that only one peer has is also downloaded, and is then stored without being adopted.
  *
  * <p>The archived streams and the producer marks are staged in the journal and take effect together
  * with the frontier, so a download that fails or is interrupted changes nothing.
@@ -47,6 +48,8 @@ public final class BaselineDownload {
   private static final class Download {
     final Peer source;
     final long checkpoint;
+
+    /** The first journal index of the staged pages, or the maximum if none are staged. */
     final long firstIndex;
 
     /** The pages so far, or null once they exceed the space for a copy. */
@@ -67,6 +70,10 @@ public final class BaselineDownload {
       this.firstIndex = firstIndex;
     }
 
+    boolean isForAdoption() {
+      return firstIndex != Long.MAX_VALUE;
+    }
+
     RepairFrame.BaselineRequest createRequest() {
       return new RepairFrame.BaselineRequest(
           requestId, checkpoint, state.length, afterStream, afterProducer);
@@ -85,6 +92,9 @@ public final class BaselineDownload {
   private Map<Long, Gap> gapsByStream = Map.of();
   private @Nullable Download download;
   private long queriedAt;
+
+  /** The last checkpoint that exceeded the space for copies. */
+  private long oversizedCheckpoint;
 
   public BaselineDownload(
       Context context,
@@ -121,6 +131,17 @@ public final class BaselineDownload {
     }
   }
 
+  /** Stores a copy of the baseline {@code checkpoint} of {@code source}, if it fits. */
+  public void startCopy(Peer source, long checkpoint) {
+    if (download == null
+        && checkpoint != Baselines.NONE
+        && checkpoint != oversizedCheckpoint
+        && budget.canPin(0, List.of())) {
+      download = new Download(source, checkpoint, Long.MAX_VALUE);
+      requestPage(download);
+    }
+  }
+
   public void onPage(RepairFrame.BaselinePage page) {
     Download current = download;
     if (current == null
@@ -130,6 +151,11 @@ public final class BaselineDownload {
       return;
     }
     recordExchange(current, page);
+    if (!current.isForAdoption() && current.exchanges == null) {
+      oversizedCheckpoint = current.checkpoint;
+      download = null;
+      return;
+    }
     if (page.statePart().length > 0) {
       int offset = current.state.length;
       current.state = Arrays.copyOf(current.state, offset + page.statePart().length);
@@ -137,10 +163,10 @@ public final class BaselineDownload {
     } else if (!page.streams().isEmpty()) {
       List<StreamState.Snapshot> streams =
           page.streams().stream().map(StreamState.Snapshot.CODEC::decode).toList();
-      journal.append(new JournalRecord.StreamsStaged(streams));
+      stagePage(current, new JournalRecord.StreamsStaged(streams));
       current.afterStream = streams.getLast().id();
     } else if (!page.marks().isEmpty()) {
-      journal.append(new JournalRecord.MarksStaged(page.marks()));
+      stagePage(current, new JournalRecord.MarksStaged(page.marks()));
       current.afterProducer = List.of(page.marks().getLast().producer());
     } else {
       completeDownload(current);
@@ -172,6 +198,12 @@ public final class BaselineDownload {
     }
   }
 
+  private void stagePage(Download current, JournalRecord.Event page) {
+    if (current.isForAdoption()) {
+      journal.append(page);
+    }
+  }
+
   private void recordExchange(Download current, RepairFrame.BaselinePage page) {
     current.receivedBytes += page.statePart().length + computeStagedBytes(page);
     if (current.receivedBytes > baselines.adopted.getAvailableBytes()) {
@@ -185,22 +217,24 @@ public final class BaselineDownload {
   private void completeDownload(Download current) {
     current.complete = true;
     NodeSnapshot baseline = NodeSnapshot.CODEC.decode(current.state);
-    Runnable adopt =
+    Runnable finish =
         () -> {
           download = null;
-          adoption.adopt(baseline, current.firstIndex);
-          context.logWarning(
-              "messages that this server lacks are trimmed; its history now begins after the baseline of "
-                  + current.source.getInfo().name());
+          if (current.isForAdoption()) {
+            adoption.adopt(baseline, current.firstIndex);
+            context.logWarning(
+                "messages that this server lacks are trimmed; its history now begins after the baseline of "
+                    + current.source.getInfo().name());
+          }
         };
     if (current.exchanges == null || !budget.canPin(current.receivedBytes, List.of())) {
-      adopt.run();
+      finish.run();
       return;
     }
     Log log = context.getLog();
     log.deleteFreeFiles(current.receivedBytes - log.getCopyableBytes());
     baselines.adopted.storeCopy(
-        new AdoptedBaselines.Copy(baseline.position().delivered(), current.exchanges), adopt);
+        new AdoptedBaselines.Copy(baseline.position().delivered(), current.exchanges), finish);
   }
 
   private static int computeStagedBytes(RepairFrame.BaselinePage page) {

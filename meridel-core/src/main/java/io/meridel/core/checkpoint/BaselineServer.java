@@ -3,6 +3,7 @@ package io.meridel.core.checkpoint;
 import io.meridel.core.link.Links;
 import io.meridel.core.link.Peer;
 import io.meridel.core.log.Log;
+import io.meridel.wire.Frontier;
 import io.meridel.wire.Ids;
 import io.meridel.wire.ProducerId;
 import io.meridel.wire.peer.Lane;
@@ -38,10 +39,8 @@ public final class BaselineServer {
     if (log.findBatch(query.stream(), query.sequence()) != null) {
       return;
     }
-    long id =
-        baselines.canOffer(query.stream(), query.sequence()) && baselines.lease(baselines.getId())
-            ? baselines.getId()
-            : baselines.adopted.findCopy(query.stream(), query.sequence());
+    long id = baselines.findOffer(Frontier.of(query.stream(), query.sequence()));
+    baselines.lease(id);
     Peer requester = id == Baselines.NONE ? null : links.require(query.requester());
     if (requester != null) {
       requester.send(new RepairFrame.BaselineOffer(query.stream(), query.sequence(), id));

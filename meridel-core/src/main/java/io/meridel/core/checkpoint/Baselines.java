@@ -22,6 +22,7 @@ import java.util.TreeMap;
 import java.util.TreeSet;
 import java.util.function.Supplier;
 import java.util.stream.IntStream;
+import java.util.stream.Stream;
 
 /**
  * Writes the log's checkpoints, and tracks the <em>baseline</em>: the newest one whose delivered
@@ -105,7 +106,7 @@ public final class Baselines implements BaselineCoverage {
       }
     }
     appendedId = durableId;
-    adopted.completeRecovery();
+    adopted.completeRecovery(journal.getHead().delivered());
   }
 
   @Override
@@ -145,6 +146,7 @@ public final class Baselines implements BaselineCoverage {
 
   /** Must run when the node's state matches the log's appended position. */
   public void runCycle() {
+    adopted.retryReads();
     promoteStableCandidate();
     retainedIdsOutdated |=
         leasedAtById
@@ -165,12 +167,35 @@ public final class Baselines implements BaselineCoverage {
   }
 
   /**
-   * Returns whether the baseline's checkpoint has a message. After an adoption it can be behind
-   * {@link #getSequence}.
+   * Returns the id of the baseline or of a copy that covers {@code frontier}, or {@link #NONE}.
+   * After an adoption they can be behind {@link #getSequence}.
    */
-  boolean canOffer(long stream, long sequence) {
-    return sequence <= getSequence(stream)
-        && streams.implies(baselineDelivered, Frontier.of(stream, sequence));
+  public long findOffer(Frontier frontier) {
+    return streams.covers(StreamState::getBaseline, frontier)
+            && streams.implies(baselineDelivered, frontier)
+        ? durableId
+        : adopted.findCopy(frontier);
+  }
+
+  /** Returns the frontiers of the baseline and of the copies. */
+  public List<Frontier> listOffers() {
+    return Stream.concat(Stream.of(baselineDelivered), adopted.listFrontiers().stream())
+        .filter(frontier -> !frontier.isEmpty())
+        .toList();
+  }
+
+  /**
+   * Asks for a checkpoint that covers the delivered {@code frontier}. Returns false if one has
+   * waited for stability for longer than a whole view needs.
+   */
+  public boolean requestBaseline(Frontier frontier) {
+    for (Candidate candidate : candidates) {
+      if (streams.implies(candidate.delivered(), frontier)) {
+        return context.getAge(candidate.capturedAt()) < Timing.MAX_MEMBER_LAG_MICROS;
+      }
+    }
+    requestCheckpoint(appendedId == durableId);
+    return true;
   }
 
   /** Returns the baseline's checkpoint, or {@link #NONE}. */

@@ -17,7 +17,6 @@ import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.TreeMap;
-import java.util.function.LongSupplier;
 import java.util.function.LongUnaryOperator;
 import java.util.stream.Stream;
 
@@ -47,7 +46,8 @@ public final class CustodyAudit {
   private final Roster roster;
   private final StreamTable streams;
   private final Custody custody;
-  private final LongSupplier baselineIdSource;
+  private final DiskContents contents;
+  private final CoverageAudit coverage;
   private final CustodyInventory inventory;
   private final CustodyRestorer restorer;
   private final Substitutions substitutions;
@@ -70,22 +70,23 @@ public final class CustodyAudit {
   private long roundCount;
   private long baselineId;
 
-  /** The result of {@code baselineIdSource} changes whenever the baseline advances. */
   public CustodyAudit(
       Context context,
       Links links,
       StreamTable streams,
       Custody custody,
-      LongSupplier baselineIdSource) {
+      DiskContents contents,
+      CoverageAudit coverage) {
     this.context = context;
     this.links = links;
     this.roster = links.getRoster();
     this.streams = streams;
     this.custody = custody;
-    this.baselineIdSource = baselineIdSource;
+    this.contents = contents;
+    this.coverage = coverage;
     restorer = new CustodyRestorer(context, links, streams, custody, this::addPresumedPartner);
     substitutions = new Substitutions(custody);
-    inventory = new CustodyInventory(context, streams, custody, new InventoryChanges());
+    inventory = new CustodyInventory(context, streams, custody, contents, new InventoryChanges());
     custody.setListener(inventory);
   }
 
@@ -100,13 +101,15 @@ public final class CustodyAudit {
     return restorer.countMissingBytes();
   }
 
-  /** Returns false while a start, here or at a partner, may have left the count too low. */
+  /**
+   * Returns whether {@link #countUnderReplicatedBytes} is all that this server's disk alone has:
+   * the count is complete, and the {@link CoverageAudit} has found its other contents elsewhere.
+   */
   public boolean isAudited() {
-    return inventory.getGeneration() != Ids.NONE
-        && suspect.isEmpty()
+    // The coverage is surveyed only once no bytes are under-replicated.
+    return hasCurrentPartners()
         && restorer.isCountComplete()
-        && partners.entrySet().stream()
-            .allMatch(entry -> isCurrent(entry.getKey(), entry.getValue()));
+        && (!restorer.isIdle() || coverage.isCovered());
   }
 
   /** The partners request a damaged range again, which returns it to the inventory. */
@@ -154,6 +157,7 @@ public final class CustodyAudit {
   }
 
   public void tick() {
+    coverage.tick(hasCurrentPartners() && restorer.isIdle());
     inventory.tick();
     awaitedPeers.removeIf(peer -> !peer.isLive());
     if (awaitedPeers.isEmpty()) {
@@ -171,8 +175,8 @@ public final class CustodyAudit {
   }
 
   private void updatePartners() {
-    if (baselineId != baselineIdSource.getAsLong()) {
-      baselineId = baselineIdSource.getAsLong();
+    if (baselineId != contents.getBaselineId()) {
+      baselineId = contents.getBaselineId();
       LongUnaryOperator baseline = stream -> streams.get(stream).getBaseline();
       List.of(recent, unconfirmed, suspect).forEach(set -> set.removePrefixes(baseline));
       partners.values().forEach(partner -> partner.ranges.removePrefixes(baseline));
@@ -253,6 +257,14 @@ public final class CustodyAudit {
   private void addSuspect(StreamRange range) {
     unconfirmed.add(range);
     suspect.add(range);
+  }
+
+  /** Returns false while a start, here or at a partner, may have ended a confirmation. */
+  private boolean hasCurrentPartners() {
+    return inventory.getGeneration() != Ids.NONE
+        && suspect.isEmpty()
+        && partners.entrySet().stream()
+            .allMatch(entry -> isCurrent(entry.getKey(), entry.getValue()));
   }
 
   private boolean isCurrent(long server, Partner partner) {

@@ -10,6 +10,7 @@ import io.meridel.core.stream.StreamChanges;
 import io.meridel.core.stream.StreamRange;
 import io.meridel.core.stream.StreamState;
 import io.meridel.core.stream.StreamTable;
+import io.meridel.wire.Frontier;
 import io.meridel.wire.Ids;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
@@ -29,6 +30,7 @@ final class CustodyInventory implements Custody.Listener {
   private final Log log;
   private final StreamTable streams;
   private final Custody custody;
+  private final DiskContents contents;
   private final StreamChanges changes;
   private final Listener listener;
   private final RangeSet kept = new RangeSet();
@@ -53,11 +55,17 @@ final class CustodyInventory implements Custody.Listener {
     void onRemoved(StreamRange range);
   }
 
-  CustodyInventory(Context context, StreamTable streams, Custody custody, Listener listener) {
+  CustodyInventory(
+      Context context,
+      StreamTable streams,
+      Custody custody,
+      DiskContents contents,
+      Listener listener) {
     this.context = context;
     this.log = context.getLog();
     this.streams = streams;
     this.custody = custody;
+    this.contents = contents;
     this.changes = streams.openChangeFeed();
     this.listener = listener;
   }
@@ -84,12 +92,11 @@ final class CustodyInventory implements Custody.Listener {
     List<StreamRange> parts = new ArrayList<>(kept.listOverlaps(range));
     parts.forEach(reported::add);
     StreamState stream = streams.find(range.stream());
-    if (stream != null && stream.getBaseline() >= range.firstSequence()) {
-      parts.add(
-          new StreamRange(
-              range.stream(),
-              range.firstSequence(),
-              Math.min(range.lastSequence(), stream.getBaseline())));
+    long lastSequence = Math.min(range.lastSequence(), stream == null ? 0 : stream.getBaseline());
+    // An adoption can advance the stream's baseline without leaving one that can be offered.
+    if (lastSequence >= range.firstSequence()
+        && contents.findBaseline(Frontier.of(range.stream(), lastSequence)) != Ids.NONE) {
+      parts.add(new StreamRange(range.stream(), range.firstSequence(), lastSequence));
     }
     return parts;
   }

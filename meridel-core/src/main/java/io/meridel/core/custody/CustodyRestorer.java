@@ -103,6 +103,11 @@ final class CustodyRestorer {
     return unread.isEmpty() && streamMissingChunks().allMatch(chunk -> chunk.roundCount >= 0);
   }
 
+  /** Returns whether every added range is confirmed. */
+  boolean isIdle() {
+    return unread.isEmpty() && missing.isEmpty();
+  }
+
   void markRecovered(StreamRange range) {
     recovered.add(range);
   }

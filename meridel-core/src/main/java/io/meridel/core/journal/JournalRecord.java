@@ -49,9 +49,18 @@ public record JournalRecord(JournalPosition before, Event event) {
   @Tag(7)
   public record CustodyDeclined(StreamRange range) implements Event {}
 
-  /** This log belongs to a founded cluster. */
+  /** This log belongs to a founded cluster, and any {@link CatchUpIncomplete} has ended. */
   @Tag(6)
   public record Established() implements Event {}
+
+  /**
+   * This log belongs to a founded cluster, and has been in no view of the whole roster since it was
+   * empty.
+   *
+   * @param pending whether it has not even caught up with a server that has history
+   */
+  @Tag(8)
+  public record CatchUpIncomplete(boolean pending) implements Event {}
 
   /**
    * Subscriptions may not read the records before {@code index}, and their batches may be freed.

@@ -158,6 +158,11 @@ public final class Peer {
     return epoch;
   }
 
+  /** Returns the id of the peer's start. */
+  public long getIncarnation() {
+    return incarnation;
+  }
+
   /** Returns the lower of the last two round trip times. */
   public long getRoundTrip() {
     return roundTrip.getDelay();

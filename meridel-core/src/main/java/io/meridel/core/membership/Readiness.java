@@ -1,14 +1,11 @@
 package io.meridel.core.membership;
 
-import io.meridel.core.journal.Journal;
-import io.meridel.core.journal.JournalRecord;
 import io.meridel.core.link.Links;
 import io.meridel.core.link.Peer;
 import io.meridel.core.progress.PeerReports;
 import io.meridel.core.roster.Roster;
 import io.meridel.core.runtime.Context;
 import io.meridel.core.runtime.Timing;
-import io.meridel.core.view.CurrentView;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.List;
@@ -16,8 +13,7 @@ import java.util.List;
 /**
  * Decides when a started server has caught up with the servers that it reaches. A ready server of
  * its own site stands for the other sites, unless the log was empty. A server that reaches none is
- * ready for reads until it meets one. An empty log founds a cluster only when all servers are
- * present or the operator says so.
+ * ready for reads until it meets one, provided that its {@link InitialCatchUp} is not pending.
  */
 public final class Readiness {
   private static final int MAX_PROBED_SERVERS = 32;
@@ -25,15 +21,13 @@ public final class Readiness {
   private final Context context;
   private final Roster roster;
   private final Links links;
-  private final Journal journal;
-  private final CurrentView view;
+  private final InitialCatchUp initialCatchUp;
   private final PeerReports reports;
 
   /** Counts ticks, since neither recovery nor a pause gives links the time to come up. */
   private long discoveryDuration;
 
-  private boolean established;
-  private boolean startedEmpty = true;
+  private boolean startedEmpty;
   private boolean caughtUp;
   private boolean isolated;
   private boolean probed;
@@ -44,14 +38,12 @@ public final class Readiness {
       Context context,
       Roster roster,
       Links links,
-      Journal journal,
-      CurrentView view,
+      InitialCatchUp initialCatchUp,
       PeerReports reports) {
     this.context = context;
     this.roster = roster;
     this.links = links;
-    this.journal = journal;
-    this.view = view;
+    this.initialCatchUp = initialCatchUp;
     this.reports = reports;
   }
 
@@ -71,26 +63,15 @@ public final class Readiness {
 
   /** Returns whether the log belongs to a founded cluster. */
   public boolean isEstablished() {
-    return established;
-  }
-
-  /** Notes that recovery found an established log. */
-  public void restoreEstablished() {
-    established = true;
-    startedEmpty = false;
+    return initialCatchUp.isEstablished();
   }
 
   public void tick() {
     if (caughtUp) {
+      initialCatchUp.tick(true);
       return;
     }
-    if (!established
-        && (context.getConfig().bootstrap()
-            || view.getDigest() == roster.getDigest()
-            || links.getLivePeers().stream().anyMatch(peer -> peer.getState().established()))) {
-      established = true;
-      journal.append(new JournalRecord.Established());
-    }
+    startedEmpty |= initialCatchUp.isPending();
     discoveryDuration += Links.TICK_INTERVAL;
     boolean hasReadySitePeer =
         links.getLiveSitePeers().stream().anyMatch(peer -> peer.getState().ready());
@@ -99,7 +80,9 @@ public final class Readiness {
         foundAllSites
             && links.getLiveSitePeers().size() + 1
                 >= roster.getSiteMembers(context.getSelf().site()).size();
-    if (!established || (!foundAll && discoveryDuration <= Timing.DISCOVERY_TIMEOUT_MICROS)) {
+    boolean discovered = foundAll || discoveryDuration > Timing.DISCOVERY_TIMEOUT_MICROS;
+    initialCatchUp.tick(discovered);
+    if (initialCatchUp.isPending() || !discovered) {
       return;
     }
     if (!probed && !foundAllSites && !hasReadySitePeer && !startedEmpty) {

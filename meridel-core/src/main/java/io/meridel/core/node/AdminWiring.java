@@ -8,6 +8,7 @@ import io.meridel.core.admin.Drain;
 import io.meridel.core.admin.DurableSubscriptions;
 import io.meridel.core.admin.LossDeclaration;
 import io.meridel.core.admin.LossResponder;
+import io.meridel.core.admin.RemainderDeclaration;
 import io.meridel.core.admin.ReplicatedConfig;
 import io.meridel.core.admin.RetirementRisk;
 import io.meridel.core.admin.RosterChange;
@@ -42,7 +43,8 @@ record AdminWiring(Readiness readiness, Links links, Publishing publishing)
             parts.admission,
             parts.publishing,
             parts.installer,
-            parts.retention.custodyTransfer);
+            parts.retention.custodyTransfer,
+            parts.retention.coverage);
     RetirementRisk risk =
         new RetirementRisk(
             parts.context,
@@ -52,7 +54,8 @@ record AdminWiring(Readiness readiness, Links links, Publishing publishing)
             parts.view,
             parts.journal,
             parts.replicator,
-            parts.readiness,
+            parts.deliverer,
+            parts.retained,
             parts.publishing);
     LossResponder responder =
         new LossResponder(
@@ -89,15 +92,23 @@ record AdminWiring(Readiness readiness, Links links, Publishing publishing)
                 risk,
                 request),
         request ->
-            new LossDeclaration(
-                parts.context,
-                parts.roster,
-                parts.links,
-                parts.streams,
-                parts.deliverer,
-                parts.publishing,
-                responder,
-                request),
+            request.id().equals(RemainderDeclaration.ID)
+                ? new RemainderDeclaration(
+                    parts.context,
+                    parts.roster,
+                    parts.links,
+                    parts.publishing,
+                    parts.retained,
+                    request.dryRun())
+                : new LossDeclaration(
+                    parts.context,
+                    parts.roster,
+                    parts.links,
+                    parts.streams,
+                    parts.deliverer,
+                    parts.publishing,
+                    responder,
+                    request),
         request ->
             new ConfigChange(
                 parts.context,

@@ -62,6 +62,12 @@ public interface Node {
   /** Opens a reader of all delivered messages and, if {@code withViews}, of view changes. */
   Subscription openSubscription(Subscription.Start start, boolean withViews);
 
+  /**
+   * Returns whether the log was empty and has not caught up with a server that has history, in this
+   * or an earlier start. Until then it may lack any change to users, keys and retained values.
+   */
+  boolean isCatchUpPending();
+
   /** Returns the compact frontier of what this server has durably delivered. */
   Frontier getDelivered();
 

@@ -16,6 +16,7 @@ import io.meridel.core.journal.JoinPosition;
 import io.meridel.core.journal.Journal;
 import io.meridel.core.journal.JournalRecord;
 import io.meridel.core.link.Links;
+import io.meridel.core.membership.InitialCatchUp;
 import io.meridel.core.membership.Readiness;
 import io.meridel.core.membership.ViewInstaller;
 import io.meridel.core.query.FrontierQueries;
@@ -93,6 +94,7 @@ public final class NodeAssembly implements ReplicatedState {
   public final ReserveGate gate;
   public final Replicator replicator;
 
+  public final InitialCatchUp initialCatchUp;
   public final Readiness readiness;
 
   public final Admission admission;
@@ -153,7 +155,8 @@ public final class NodeAssembly implements ReplicatedState {
             stable,
             budget::needsFastStability);
 
-    readiness = new Readiness(context, roster, links, journal, view, control.reports);
+    initialCatchUp = new InitialCatchUp(context, links, streams, journal, view);
+    readiness = new Readiness(context, roster, links, initialCatchUp, control.reports);
 
     admission =
         new Admission(
@@ -266,6 +269,7 @@ public final class NodeAssembly implements ReplicatedState {
     List<JournalRecord.Event> localEvents = new ArrayList<>(journal.listLocalEvents());
     localEvents.addAll(administration.listLocalEvents());
     localEvents.addAll(retainedBatches.listLocalEvents());
+    localEvents.addAll(initialCatchUp.listLocalEvents());
     return new NodeSnapshot(
         readiness.isEstablished(),
         journal.getHead(),

@@ -143,6 +143,7 @@ public final class ProtocolNode implements Node {
     return new ServerState(
         parts.readiness.isReady(),
         parts.readiness.isEstablished(),
+        parts.initialCatchUp.getState(),
         parts.budget.getFreePermille(),
         parts.budget.getOfferedKibibytes(),
         syncDelayMillis,
@@ -198,6 +199,9 @@ public final class ProtocolNode implements Node {
         parts.retention.custodyAudit.onAnswer(peer, answer);
         parts.administration.onFrame(peer, answer);
       }
+      case CustodyFrame.CoverageQuery query ->
+          peer.send(parts.retention.coverage.answerQuery(peer, query));
+      case CustodyFrame.CoverageAnswer answer -> parts.retention.coverage.onAnswer(peer, answer);
       case CustodyFrame.CustodyGrant grant -> {
         parts.sequencer.onCustodyGrant(peer, grant);
         parts.retention.custodyTransfer.onGrant(peer, grant);
@@ -223,6 +227,8 @@ public final class ProtocolNode implements Node {
       case RetentionFrame lease -> parts.leases.onFrame(peer, lease);
       case RepairFrame.RangeRequest request ->
           parts.retention.rangeServer.onRangeRequest(peer, request);
+      case RepairFrame.CatchUpQuery query -> parts.initialCatchUp.onQuery(peer, query);
+      case RepairFrame.CatchUpAnswer answer -> parts.initialCatchUp.onAnswer(peer, answer);
       case RepairFrame.RangeBatch batch -> parts.retention.rangeFetcher.onRangeBatch(peer, batch);
       case RepairFrame.BaselineQuery query -> {
         // A server that lacks a lost range passes over it, and keeps the history around it.
@@ -265,6 +271,11 @@ public final class ProtocolNode implements Node {
   @Override
   public Subscription openSubscription(Subscription.Start start, boolean withViews) {
     return parts.subscriptions.open(start, withViews);
+  }
+
+  @Override
+  public boolean isCatchUpPending() {
+    return parts.initialCatchUp.isPending();
   }
 
   @Override

@@ -54,8 +54,9 @@ public final class Recovery implements Log.Replay {
 
   private void restoreSnapshot(NodeSnapshot snapshot) {
     if (snapshot.established()) {
-      parts.readiness.restoreEstablished();
+      parts.initialCatchUp.replay(new JournalRecord.Established());
     }
+    snapshot.localEvents().forEach(parts.initialCatchUp::replay);
     parts.journal.restore(snapshot.position(), snapshot.historyStart());
     snapshot.localEvents().forEach(parts.journal::restoreLocalEvent);
     parts.view.set(snapshot.view());
@@ -140,7 +141,8 @@ public final class Recovery implements Log.Replay {
       case JournalRecord.Installed install -> parts.view.set(install);
       case JournalRecord.CustodyAccepted custody -> parts.custody.restoreAccepted(custody.range());
       case JournalRecord.CustodyDeclined custody -> parts.custody.applyDeclined(custody.range());
-      case JournalRecord.Established _ -> parts.readiness.restoreEstablished();
+      case JournalRecord.Established _, JournalRecord.CatchUpIncomplete _ ->
+          parts.initialCatchUp.replay(event);
       case JournalRecord.HistoryTrimmed trimmed -> parts.journal.advanceStart(trimmed.index());
       case JournalRecord.BaselineAdvanced baseline ->
           parts.retention.baselines.restore(baseline.checkpoint());

@@ -6,7 +6,9 @@ import io.meridel.core.checkpoint.BaselineDownload;
 import io.meridel.core.checkpoint.BaselineServer;
 import io.meridel.core.checkpoint.Baselines;
 import io.meridel.core.checkpoint.NodeSnapshot;
+import io.meridel.core.custody.CoverageAudit;
 import io.meridel.core.custody.CustodyAudit;
+import io.meridel.core.custody.DiskContents;
 import io.meridel.core.durable.DurablePins;
 import io.meridel.core.durable.LogSpace;
 import io.meridel.core.repair.DamageRepair;
@@ -34,6 +36,7 @@ public final class RetentionAssembly {
   public final BudgetAdjuster budgetAdjuster;
   public final CustodyTransfer custodyTransfer;
   public final CustodyConfirmation custodyConfirmation;
+  public final CoverageAudit coverage;
   public final CustodyAudit custodyAudit;
   public final RangeFetcher rangeFetcher;
   public final RangeServer rangeServer;
@@ -75,8 +78,10 @@ public final class RetentionAssembly {
             baselines);
     custodyConfirmation =
         new CustodyConfirmation(context, parts.roster, parts.links, parts.streams, parts.budget);
+    DiskContents contents = new CoverageWiring(parts);
+    coverage = new CoverageAudit(context, parts.links, contents);
     custodyAudit =
-        new CustodyAudit(context, parts.links, parts.streams, parts.custody, baselines::getId);
+        new CustodyAudit(context, parts.links, parts.streams, parts.custody, contents, coverage);
     rangeFetcher =
         new RangeFetcher(
             context, parts.links, parts.budget, parts.custody, baselines, floor, reclaimer);

@@ -126,7 +126,27 @@ public final class RetainedStore implements RetainedSource {
    * Returns whether the state is not in memory or not on this disk, and some peer may supply it.
    */
   public boolean isRestoring() {
-    return !stalled && !(hasBase && batches.getMissing().isEmpty());
+    return !stalled && !isOnDisk();
+  }
+
+  /** Returns whether the files and the log restore the whole state without a peer. */
+  public boolean isOnDisk() {
+    return hasBase && batches.getMissing().isEmpty();
+  }
+
+  /**
+   * Returns the size of each other server's incomplete state, from a round of requests that began
+   * at {@code since} or later and found no whole one. Returns null until there is such a round.
+   */
+  public @Nullable Map<Long, Long> findRemainders(long since) {
+    return download == null ? null : download.findRemainders(since);
+  }
+
+  /** Makes the incomplete state in memory the base. Only an operator may decide this. */
+  public void acceptRemainder() {
+    context.logWarning("an operator declares the rest of the retained state lost");
+    baseSaved = false;
+    acceptState();
   }
 
   /** Returns the first journal index whose batches must stay in the log, or the maximum. */
@@ -141,6 +161,8 @@ public final class RetainedStore implements RetainedSource {
       answerRequest(peer, request);
     } else if (download != null && frame instanceof RetainedFrame.StatePage page) {
       download.onPage(peer, page);
+    } else if (download != null && frame instanceof RetainedFrame.StatePageSent sent) {
+      download.onPageSent(peer, sent);
     } else if (download != null && frame instanceof RetainedFrame.StateRefusal refusal) {
       download.onRefusal(peer, refusal);
     }
@@ -164,7 +186,7 @@ public final class RetainedStore implements RetainedSource {
     if (loaded != null && streams.covers(StreamState::getDelivered, savedCursor)) {
       state = loaded.state();
       if (loaded.damaged()) {
-        context.logWarning("a file of the retained state is damaged");
+        context.logWarning("a file of the retained state is damaged or unreadable");
         batches.addMissing(savedCursor);
       }
       if (loaded.damaged() || !tryInstall(new RetainedSnapshot(state, savedCursor))) {
@@ -207,14 +229,12 @@ public final class RetainedStore implements RetainedSource {
         // A split can keep this server from ever reaching the cursor.
         startDownload();
       }
-    } else if (current.isOwnStateLargest(state.getByteCount())) {
-      context.logWarning(
-          "no server has the whole retained state; values may be missing or old, so publish them again");
-      baseSaved = false;
-      acceptState();
     } else {
       current.tick();
       stalled |= current.isStalled();
+      if (current.isStalled()) {
+        files.retryLoad(context.getNow(), reloaded -> loaded = hasBase ? null : reloaded);
+      }
       while (current.isStalled() && !requests.isEmpty()) {
         requests.remove().callback().accept(null, 0);
       }
@@ -252,6 +272,7 @@ public final class RetainedStore implements RetainedSource {
   private void acceptState() {
     hasBase = true;
     download = null;
+    loaded = null;
     supplied = batches.getMissing();
     // The state may be ahead of the positions that were requested.
     for (int remaining = requests.size(); remaining > 0; remaining--) {

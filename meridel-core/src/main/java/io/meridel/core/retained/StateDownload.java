@@ -6,12 +6,14 @@ import io.meridel.core.runtime.Context;
 import io.meridel.core.runtime.Timing;
 import io.meridel.wire.Frontier;
 import io.meridel.wire.message.RetainedMessage;
+import io.meridel.wire.peer.RetainedFrame;
 import io.meridel.wire.peer.RetainedFrame.StatePage;
 import io.meridel.wire.peer.RetainedFrame.StateRefusal;
 import io.meridel.wire.peer.RetainedFrame.StateRequest;
 import java.util.HashMap;
 import java.util.LinkedHashSet;
 import java.util.Map;
+import java.util.TreeMap;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
@@ -21,8 +23,12 @@ import org.jspecify.annotations.Nullable;
  */
 final class StateDownload {
   private static final long RETRY_INTERVAL_MICROS = Timing.TRANSFER_TIMEOUT_MICROS;
-  private static final long MAX_PAGE_ATTEMPTS =
-      Timing.LEASE_DURATION_MICROS / RETRY_INTERVAL_MICROS;
+
+  /** A page takes this long only on a link that carries under 10 kB/s. */
+  private static final long PAGE_TIMEOUT_MICROS = 30 * Context.SECOND;
+
+  /** A round of requests that found no whole state. */
+  private record FailedRound(long startedAt, Map<Long, Long> incompleteBytes) {}
 
   private final Context context;
   private final Links links;
@@ -40,11 +46,13 @@ final class StateDownload {
   private RetainedState received = RetainedState.EMPTY;
   private long transferId;
   private long requestedAt;
+  private long answeredAt;
+  private long roundStartedAt;
   private int pageIndex;
-  private int attemptCount;
+  private int attempt;
   private int askedCount;
   private boolean decoding;
-  private boolean roundFailed;
+  private @Nullable FailedRound failedRound;
 
   StateDownload(Context context, Links links, Supplier<Frontier> required) {
     this.context = context;
@@ -68,19 +76,14 @@ final class StateDownload {
 
   /** Returns whether every reachable server has been asked in vain. */
   boolean isStalled() {
-    return roundFailed && !isReceiving();
+    return failedRound != null && !isReceiving();
   }
 
-  /** Returns whether no server has a complete state, and none has more than this one. */
-  boolean isOwnStateLargest(long ownBytes) {
-    long self = context.getSelfId();
-    return source == null
-        && links.getRoster().getMembers().stream()
-            .allMatch(
-                id -> {
-                  long bytes = incompleteBytes.getOrDefault(id, Long.MAX_VALUE);
-                  return id == self || bytes < ownBytes || (bytes == ownBytes && id < self);
-                });
+  /** See {@link RetainedStore#findRemainders}. */
+  @Nullable Map<Long, Long> findRemainders(long since) {
+    return failedRound != null && failedRound.startedAt() >= since && !isReceiving()
+        ? failedRound.incompleteBytes()
+        : null;
   }
 
   void tick() {
@@ -95,7 +98,7 @@ final class StateDownload {
     }
     if (source == null) {
       startRound();
-    } else if (attemptCount < MAX_PAGE_ATTEMPTS && source.isLive()) {
+    } else if (source.isLive() && context.getAge(answeredAt) < PAGE_TIMEOUT_MICROS) {
       requestPage(source);
     } else {
       askNextServer();
@@ -108,6 +111,17 @@ final class StateDownload {
         incompleteBytes.put(peer.getId(), refusal.stateBytes());
       }
       askNextServer();
+    }
+  }
+
+  /**
+   * Only this proof of a loss repeats a page, since a slow link would otherwise fill with copies.
+   */
+  void onPageSent(Peer peer, RetainedFrame.StatePageSent sent) {
+    if (source != null
+        && sent.equals(new RetainedFrame.StatePageSent(transferId, pageIndex, attempt))) {
+      attempt++;
+      requestPage(peer);
     }
   }
 
@@ -126,7 +140,9 @@ final class StateDownload {
             state -> {
               decoding = false;
               received = state;
-              attemptCount = 0;
+              attempt = 0;
+              answeredAt = context.getNow();
+              requestedAt = answeredAt;
               if (page.last()) {
                 result = new RetainedSnapshot(state, page.cursor());
               } else {
@@ -140,6 +156,7 @@ final class StateDownload {
     links.getLivePeers().forEach(peer -> unasked.add(peer.getId()));
     incompleteBytes.clear();
     askedCount = 0;
+    roundStartedAt = context.getNow();
     long isolationMicros = Math.min(links.getIsolationDuration(), context.getAge(startedAt));
     if (!unasked.isEmpty() || isolationMicros > RETRY_INTERVAL_MICROS) {
       askNextServer();
@@ -153,10 +170,11 @@ final class StateDownload {
     }
     received = RetainedState.EMPTY;
     pageIndex = 0;
-    attemptCount = 0;
+    attempt = 0;
+    answeredAt = context.getNow();
     source = unasked.isEmpty() ? null : links.require(unasked.removeFirst());
     if (source == null) {
-      roundFailed = true;
+      failedRound = new FailedRound(roundStartedAt, new TreeMap<>(incompleteBytes));
     } else {
       askedCount++;
       transferId = context.generateId();
@@ -166,7 +184,7 @@ final class StateDownload {
 
   private void requestPage(Peer peer) {
     requestedAt = context.getNow();
-    attemptCount++;
-    peer.send(new StateRequest(transferId, pageIndex, required.get()));
+
+    peer.send(new StateRequest(transferId, pageIndex, attempt, required.get()));
   }
 }

@@ -4,12 +4,14 @@ import io.meridel.core.journal.Journal;
 import io.meridel.core.journal.JournalRecord.RetainedSaved;
 import io.meridel.core.log.Log;
 import io.meridel.core.log.SpillFiles;
+import io.meridel.core.runtime.Timing;
 import io.meridel.wire.message.RetainedMessage;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.Iterator;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.Set;
 import java.util.function.Consumer;
 import java.util.function.IntPredicate;
@@ -31,8 +33,12 @@ final class StateFiles {
   /** The files beyond those that a full save needs. */
   private static final int MAX_SURPLUS_FILES = 64;
 
-  /** {@code damaged} is whether any file was unreadable and is left out. */
-  record Loaded(RetainedState state, boolean damaged) {}
+  /** The state without the files {@code unreadableIds}. */
+  record Loaded(RetainedState state, List<Long> unreadableIds) {
+    boolean damaged() {
+      return !unreadableIds.isEmpty();
+    }
+  }
 
   /** Only a disk thread may use {@code subjects}, which sorts at its first call. */
   private record Save(Iterator<List<RetainedMessage>> subjects, RetainedSaved result) {}
@@ -47,6 +53,11 @@ final class StateFiles {
   private boolean allEncoded;
   private boolean writing;
   private long lastFileId;
+
+  /** The files in use that the last load could not read. */
+  private List<Long> unreadableIds = List.of();
+
+  private long nextRetryAt;
 
   /** The log's appended position when the last save began or nothing was unsaved. */
   private long savedPosition;
@@ -65,10 +76,37 @@ final class StateFiles {
     files.listIds().forEach(id -> lastFileId = Math.max(lastFileId, id));
     deleteUnusedFiles();
     if (ids.isEmpty()) {
-      callback.accept(new Loaded(RetainedState.EMPTY, false));
+      callback.accept(new Loaded(RetainedState.EMPTY, List.of()));
     } else {
-      files.submitTask(() -> readFiles(ids), callback);
+      files.submitTask(
+          () -> readFiles(ids),
+          loaded -> {
+            unreadableIds = loaded.unreadableIds();
+            callback.accept(loaded);
+          });
     }
+  }
+
+  /** A failed read is no proof of damage. Loads the state again once those files can be read. */
+  void retryLoad(long now, Consumer<Loaded> callback) {
+    if (unreadableIds.isEmpty() || now < nextRetryAt) {
+      return;
+    }
+    nextRetryAt = now + Timing.TRANSFER_TIMEOUT_MICROS;
+    List<Long> retriedIds = unreadableIds;
+    RetainedSaved saved = batches.getSaved();
+    unreadableIds = List.of();
+    files.submitTask(
+        () ->
+            retriedIds.stream().anyMatch(id -> files.readBlock(id, 0) != null)
+                ? Optional.of(readFiles(saved.fileIds()))
+                : Optional.<Loaded>empty(),
+        result -> {
+          if (saved.equals(batches.getSaved()) && save == null) {
+            unreadableIds = result.map(Loaded::unreadableIds).orElse(retriedIds);
+            result.ifPresent(callback);
+          }
+        });
   }
 
   boolean isSaving() {
@@ -102,6 +140,7 @@ final class StateFiles {
     }
     savedPosition = log.getAppendedPosition();
     allEncoded = false;
+    unreadableIds = List.of();
     save = new Save(subjects, new RetainedSaved(ids, snapshot.cursor(), endIndex));
   }
 
@@ -164,14 +203,17 @@ final class StateFiles {
 
   private Loaded readFiles(List<Long> ids) {
     RetainedState state = RetainedState.EMPTY;
-    boolean damaged = false;
+    List<Long> failedIds = new ArrayList<>();
     Map<RetainedMessage.Origin, RetainedMessage.Origin> origins = new HashMap<>();
     for (long id : ids) {
       byte[] page = files.readBlock(id, 0);
-      damaged |= page == null;
-      state = page == null ? state : StatePages.applyPage(state, page, origins);
+      if (page == null) {
+        failedIds.add(id);
+      } else {
+        state = StatePages.applyPage(state, page, origins);
+      }
     }
-    return new Loaded(state, damaged);
+    return new Loaded(state, failedIds);
   }
 
   private void deleteUnusedFiles() {

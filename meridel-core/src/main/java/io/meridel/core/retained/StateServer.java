@@ -6,6 +6,7 @@ import io.meridel.core.runtime.Timing;
 import io.meridel.wire.Frontier;
 import io.meridel.wire.message.RetainedMessage;
 import io.meridel.wire.peer.Lane;
+import io.meridel.wire.peer.RetainedFrame;
 import io.meridel.wire.peer.RetainedFrame.StatePage;
 import io.meridel.wire.peer.RetainedFrame.StateRequest;
 import java.util.HashMap;
@@ -16,7 +17,7 @@ import org.jspecify.annotations.Nullable;
 
 /** Sends snapshots to peers, a page for each request. */
 final class StateServer {
-  private static final int PAGE_BYTES = 1 << 20;
+  private static final int PAGE_BYTES = 256 << 10;
 
   private static final class Transfer {
     final long id;
@@ -26,6 +27,7 @@ final class StateServer {
     /** Null while a page is being encoded. */
     @Nullable StatePage lastPage;
 
+    int attempt;
     long usedAt;
 
     Transfer(long id, RetainedSnapshot snapshot) {
@@ -59,7 +61,12 @@ final class StateServer {
     StatePage last = transfer.lastPage;
     if (last != null && last.pageIndex() == request.pageIndex()) {
       transfer.usedAt = context.getNow();
-      peer.send(Lane.BACKLOG, last);
+      peer.send(
+          Lane.BACKLOG,
+          request.attempt() > transfer.attempt
+              ? last
+              : new RetainedFrame.StatePageSent(transfer.id, last.pageIndex(), transfer.attempt));
+      transfer.attempt = Math.max(transfer.attempt, request.attempt());
     } else if (last != null && last.pageIndex() + 1 == request.pageIndex()) {
       sendNextPage(peer, transfer, request.pageIndex());
     }
@@ -77,6 +84,7 @@ final class StateServer {
 
   private void sendNextPage(Peer peer, Transfer transfer, int index) {
     transfer.lastPage = null;
+    transfer.attempt = 0;
     transfer.usedAt = context.getNow();
     context
         .getLog()

@@ -87,11 +87,12 @@ class CustodyScenarioTest {
     SimulatedServer added = simulation.addServer(absent);
     // It never starts, so the oracles must not expect it to have the stable messages.
     simulation.removeServer(added);
+    SimulatedServer replaced = simulation.getServersExcept(custodians).getFirst();
     var administration = custodians.getLast().getNode().getAdministration();
     long operation =
         administration.startRosterChange(
             new RosterChange.Request(
-                List.of(added.getInfo()), List.of(absent.getName()), false, false));
+                List.of(added.getInfo()), List.of(replaced.getName()), false, false));
 
     scenario.runFor(8 * SECOND);
     long byteCount = custodians.getFirst().getStatus().log().underReplicatedBytes();
@@ -100,6 +101,13 @@ class CustodyScenarioTest {
         .contains(custodians.getFirst() + " has " + byteCount + " under-replicated bytes");
 
     scenario.network.dropFrames((_, _) -> false);
+    simulation.waitUntil(
+        "the drain begins",
+        30 * SECOND,
+        () -> administration.pollOperation(operation).message().startsWith("draining"));
+    assertThat(sumUnderReplicatedBytes()).isZero();
+    // The logs have space for the drained custody only once it is stable.
+    absent.start();
     simulation.waitUntil(
         "the replacement is done",
         30 * SECOND,
@@ -118,8 +126,9 @@ class CustodyScenarioTest {
     scenario.runFor(10 * SECOND);
 
     assertThat(scenario.hasReceived(scenario.getSubscriber(wiped), message)).isTrue();
+    assertThat(wiped.getStatus().log().pinnedBytes()).isLessThan(PAYLOAD_BYTES);
     assertThat(present)
-        .filteredOn(server -> server.getStatus().log().pinnedBytes() >= PAYLOAD_BYTES)
+        .filteredOn(server -> findNeed(server, message) == KeepRule.Need.CUSTODY)
         .extracting(SimulatedServer::getName)
         .containsExactlyInAnyOrderElementsOf(message.getStoredOn());
   }
@@ -151,9 +160,7 @@ class CustodyScenarioTest {
     origin.start();
     scenario.runFor(5 * SECOND);
 
-    BatchLocation location = getLog(restarted).findBatch(message.stream, message.streamSequence);
-    assertThat(((ProtocolNode) restarted.getNode()).getParts().keepRule.findNeed(location))
-        .isEqualTo(KeepRule.Need.CUSTODY);
+    assertThat(findNeed(restarted, message)).isEqualTo(KeepRule.Need.CUSTODY);
     absent.start();
     scenario.finish();
   }
@@ -222,6 +229,11 @@ class CustodyScenarioTest {
     return log.readHeader(log.findBatch(message.stream, message.streamSequence))
         .custodians()
         .contains(server.getInfo().computeId());
+  }
+
+  private static KeepRule.Need findNeed(SimulatedServer server, SentMessage message) {
+    BatchLocation location = getLog(server).findBatch(message.stream, message.streamSequence);
+    return ((ProtocolNode) server.getNode()).getParts().keepRule.findNeed(location);
   }
 
   private static Log getLog(SimulatedServer server) {

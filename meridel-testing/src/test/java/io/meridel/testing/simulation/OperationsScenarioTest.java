@@ -205,7 +205,7 @@ class OperationsScenarioTest {
         .isLessThan(survivor.getStatus().deliveredCount());
   }
 
-  /** The retirement needs no force, since the other side cannot know of the second custodian. */
+  /** The side that forces the retirement cannot know of the second custodian. */
   @Test
   void declarationNeedsAnswerOfServerThatRetiredOneAdded() {
     Scenario scenario = createScenario(new Settings(List.of(2, 1)));
@@ -221,7 +221,12 @@ class OperationsScenarioTest {
     scenario.publishAndWait(client);
     client.moveTo(server);
     scenario.publishAndWait(client);
-    SimulatedCommand.retireServers(simulation, server, List.of(retired), false).await();
+    assertThat(
+            SimulatedCommand.retireServers(simulation, server, List.of(retired), false)
+                .await()
+                .message())
+        .contains("No reachable server offers");
+    SimulatedCommand.retireServers(simulation, server, List.of(retired), true).await();
     String waitingFor = server.getStatus().held().getFirst().waitingFor();
 
     var withoutFile = new LossDeclaration.Request(waitingFor.substring(0, 16), List.of(), true);

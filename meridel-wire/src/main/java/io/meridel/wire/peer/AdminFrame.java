@@ -3,19 +3,36 @@ package io.meridel.wire.peer;
 import io.meridel.wire.ControlRecord;
 import io.meridel.wire.Frontier;
 import io.meridel.wire.ProducerId;
+import io.meridel.wire.ServerInfo;
 import io.meridel.wire.Tag;
 import java.util.List;
 
 /** A frame of an operator's command. */
 public sealed interface AdminFrame extends PeerFrame {
-  /** Asks how the receiver's drain stands, and with {@code start} begins it. */
+  /**
+   * Asks how the retirement of the receiver stands, and with {@code start} begins its drain.
+   *
+   * @param addedServers the servers that the same command adds
+   */
   @Tag(50)
-  record DrainQuery(long queryId, List<Long> leavingServers, boolean start) implements AdminFrame {}
+  record DrainQuery(
+      long queryId, List<Long> leavingServers, List<ServerInfo> addedServers, boolean start)
+      implements AdminFrame {}
 
-  /** {@code done}: no message depends on the copies of the query's leaving servers. */
+  /**
+   * Answers a {@link DrainQuery}.
+   *
+   * @param done whether no unstable message depends on the copies of the query's leaving servers
+   * @param coverageDeficits why the sender's disk is still needed after that
+   */
   @Tag(51)
   record DrainProgress(
-      long queryId, boolean done, long transferredBytes, long remainingBytes, String blockReason)
+      long queryId,
+      boolean done,
+      long transferredBytes,
+      long remainingBytes,
+      String blockReason,
+      List<String> coverageDeficits)
       implements AdminFrame {}
 
   /** Asks what the receiver has of {@code stream} or, if that is none, of {@code producer}. */

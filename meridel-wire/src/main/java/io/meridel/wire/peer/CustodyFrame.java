@@ -1,5 +1,6 @@
 package io.meridel.wire.peer;
 
+import io.meridel.wire.Frontier;
 import io.meridel.wire.Tag;
 import java.util.List;
 
@@ -48,6 +49,23 @@ public sealed interface CustodyFrame extends PeerFrame {
       long underReplicatedBytes,
       boolean audited)
       implements CustodyFrame {}
+
+  /**
+   * Asks whether the receiver's disk can stand in for the sender's: it has {@code delivered} with
+   * the retained state, and can offer each of {@code baselines}.
+   *
+   * @param obtain whether the receiver should get the baselines that it lacks
+   */
+  @Tag(102)
+  record CoverageQuery(long queryId, Frontier delivered, List<Baseline> baselines, boolean obtain)
+      implements CustodyFrame {}
+
+  /** Answers a {@link CoverageQuery}. {@code deficit} is empty, or says why the sender cannot. */
+  @Tag(103)
+  record CoverageAnswer(long queryId, String deficit) implements CustodyFrame {}
+
+  /** A stable frontier, and the id under which the sender offers a baseline that covers it. */
+  record Baseline(Frontier delivered, long checkpoint) {}
 
   /** Consecutive messages of one stream, both ends included. */
   record Range(long stream, long firstSequence, long lastSequence) {}

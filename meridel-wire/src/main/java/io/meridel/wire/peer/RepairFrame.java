@@ -1,6 +1,7 @@
 package io.meridel.wire.peer;
 
 import io.meridel.wire.Batch;
+import io.meridel.wire.Frontier;
 import io.meridel.wire.ProducerId;
 import io.meridel.wire.SharedBuffer;
 import io.meridel.wire.Tag;
@@ -62,6 +63,14 @@ public sealed interface RepairFrame extends PeerFrame {
   record BaselinePage(
       long requestId, byte[] statePart, List<byte[]> streams, List<BaselineMark> marks)
       implements RepairFrame {}
+
+  /** Asks what a server with an empty log must deliver to have caught up with the receiver. */
+  @Tag(104)
+  record CatchUpQuery(long queryId) implements RepairFrame {}
+
+  /** Answers a {@link CatchUpQuery}. */
+  @Tag(105)
+  record CatchUpAnswer(long queryId, Frontier delivered) implements RepairFrame {}
 
   /** The highest sequence number of a producer that a baseline covers. */
   record BaselineMark(ProducerId producer, long sequence) {}

@@ -6,6 +6,7 @@ import io.meridel.wire.Ids;
  * What a server tells its neighbours in each ping.
  *
  * @param established whether its log belongs to a founded cluster
+ * @param catchUp how much history its log has got since it was empty
  * @param freePermille the unpinned share of its log budget, or 0 if it has no space for new sends
  * @param offeredKibibytes the space that it has for new sends now, which may be 0 while it frees
  *     more
@@ -20,6 +21,7 @@ import io.meridel.wire.Ids;
 public record ServerState(
     boolean ready,
     boolean established,
+    CatchUpState catchUp,
     int freePermille,
     int offeredKibibytes,
     int syncDelayMillis,
@@ -32,13 +34,15 @@ public record ServerState(
   private static final int STALLED_SYNC_MILLIS = 1000;
 
   public static final ServerState UNKNOWN =
-      new ServerState(false, false, 0, 0, 0, 0, Ids.NONE, Ids.NONE, true, false, false);
+      new ServerState(
+          false, false, CatchUpState.PENDING, 0, 0, 0, 0, Ids.NONE, Ids.NONE, true, false, false);
 
   /** Returns this state as that of a server that neither leads nor follows. */
   public ServerState withoutGroup() {
     return new ServerState(
         ready,
         established,
+        catchUp,
         freePermille,
         offeredKibibytes,
         syncDelayMillis,

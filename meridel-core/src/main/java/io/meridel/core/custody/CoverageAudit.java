@@ -1,0 +1,154 @@
+package io.meridel.core.custody;
+
+import io.meridel.core.link.Links;
+import io.meridel.core.link.Peer;
+import io.meridel.core.roster.Roster;
+import io.meridel.core.runtime.Context;
+import io.meridel.core.runtime.Timing;
+import io.meridel.wire.Ids;
+import io.meridel.wire.ServerInfo;
+import io.meridel.wire.peer.CatchUpState;
+import io.meridel.wire.peer.CustodyFrame;
+import java.util.HashMap;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Decides whether the {@link DiskContents} of this server exist elsewhere. With its custody, that
+ * is the condition for discarding its disk: one other copy for a disk that is replaced, and two for
+ * a server that is retired.
+ *
+ * <p>Each custodian of a batch keeps it until it can offer a baseline in its place, so an advancing
+ * baseline needs no new survey. One is needed when a disk may have been lost, or when the baseline
+ * passes batches that have no confirmed second custodian.
+ */
+public final class CoverageAudit {
+  private record Retirement(CoverageSurvey survey, long polledAt) {}
+
+  private final Context context;
+  private final Links links;
+  private final Roster roster;
+  private final DiskContents contents;
+  private final Map<Long, Long> incarnationsByServer = new HashMap<>();
+  private final Map<Long, Retirement> retirementsByCommand = new LinkedHashMap<>();
+  private @Nullable CoverageSurvey survey;
+  private long surveyedBaselineId;
+  private long surveyedRosterDigest;
+
+  public CoverageAudit(Context context, Links links, DiskContents contents) {
+    this.context = context;
+    this.links = links;
+    this.roster = links.getRoster();
+    this.contents = contents;
+  }
+
+  /**
+   * Returns why the disk of this drained server is still needed, or nothing. The first call for
+   * {@code commandId} starts a survey. The drain must be durable, so that two leaving servers
+   * cannot count each other.
+   */
+  public List<String> pollRetirement(
+      long commandId, List<Long> leavingServers, List<ServerInfo> addedServers) {
+    Retirement previous = retirementsByCommand.get(commandId);
+    CoverageSurvey retirementSurvey =
+        previous != null
+            ? previous.survey()
+            : new CoverageSurvey(
+                context, links, contents, 2, listCandidates(leavingServers, addedServers));
+    retirementsByCommand.put(commandId, new Retirement(retirementSurvey, context.getNow()));
+    retirementSurvey.tick();
+    return retirementSurvey.listDeficits();
+  }
+
+  /** Discards the surveys of {@link #pollRetirement}, since a hand-over has begun again. */
+  public void resetRetirements() {
+    retirementsByCommand.clear();
+  }
+
+  public CustodyFrame.CoverageAnswer answerQuery(Peer sender, CustodyFrame.CoverageQuery query) {
+    return new CustodyFrame.CoverageAnswer(query.queryId(), findDeficit(sender, query));
+  }
+
+  public void onAnswer(Peer sender, CustodyFrame.CoverageAnswer answer) {
+    if (survey != null) {
+      survey.onAnswer(sender, answer);
+    }
+    retirementsByCommand
+        .values()
+        .forEach(retirement -> retirement.survey().onAnswer(sender, answer));
+  }
+
+  /** Returns whether this disk and another one have all the contents. */
+  boolean isCovered() {
+    return survey != null && contents.hasRetainedState() && survey.listDeficits().isEmpty();
+  }
+
+  /** {@code custodyConfirmed} is whether no batch in this server's custody may lack a partner. */
+  void tick(boolean custodyConfirmed) {
+    retirementsByCommand
+        .values()
+        .removeIf(
+            retirement -> context.getAge(retirement.polledAt()) > Timing.LEASE_DURATION_MICROS);
+    if (recordIncarnations()
+        || surveyedRosterDigest != roster.getDigest()
+        || (!custodyConfirmed && surveyedBaselineId != contents.getBaselineId())) {
+      survey = null;
+    }
+    if (survey == null
+        && custodyConfirmed
+        && links.getState(context.getSelfId()).catchUp() != CatchUpState.PENDING) {
+      surveyedRosterDigest = roster.getDigest();
+      surveyedBaselineId = contents.getBaselineId();
+      survey =
+          new CoverageSurvey(context, links, contents, 1, listCandidates(List.of(), List.of()));
+    }
+    if (survey != null) {
+      survey.tick();
+    }
+  }
+
+  /** Returns whether a neighbour has started since the last call, possibly with another disk. */
+  private boolean recordIncarnations() {
+    boolean changed = false;
+    for (Peer peer : links.getLivePeers()) {
+      Long previous = incarnationsByServer.put(peer.getId(), peer.getIncarnation());
+      changed |= previous == null || previous != peer.getIncarnation();
+    }
+    return changed;
+  }
+
+  private List<ServerInfo> listCandidates(List<Long> excluded, List<ServerInfo> added) {
+    return Stream.concat(
+            roster.getMembers().stream().map(id -> Objects.requireNonNull(roster.find(id))),
+            added.stream().filter(server -> !roster.contains(server.computeId())))
+        .filter(
+            server ->
+                server.computeId() != context.getSelfId() && !excluded.contains(server.computeId()))
+        .toList();
+  }
+
+  private String findDeficit(Peer sender, CustodyFrame.CoverageQuery query) {
+    if (links.isLeaving(context.getSelfId())) {
+      return "is draining";
+    }
+    if (!contents.hasDelivered(query.delivered())) {
+      return "is catching up";
+    }
+    if (!contents.hasRetainedState()) {
+      return "lacks the retained state";
+    }
+    for (CustodyFrame.Baseline baseline : query.baselines()) {
+      if (contents.findBaseline(baseline.delivered()) == Ids.NONE) {
+        if (query.obtain()) {
+          contents.obtainBaseline(sender, baseline);
+        }
+        return "lacks the baseline";
+      }
+    }
+    return "";
+  }
+}

@@ -1,0 +1,159 @@
+package io.meridel.core.membership;
+
+import io.meridel.core.journal.Journal;
+import io.meridel.core.journal.JournalRecord;
+import io.meridel.core.link.Links;
+import io.meridel.core.link.Peer;
+import io.meridel.core.runtime.Context;
+import io.meridel.core.runtime.Timing;
+import io.meridel.core.stream.StreamState;
+import io.meridel.core.stream.StreamTable;
+import io.meridel.core.view.CurrentView;
+import io.meridel.wire.Frontier;
+import io.meridel.wire.Ids;
+import io.meridel.wire.peer.CatchUpState;
+import io.meridel.wire.peer.RepairFrame;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Tracks a log from its empty start until it has the cluster's history, across restarts. Empty
+ * servers are in sync with each other and with nobody, so only the founding or a server that has
+ * history ends the wait.
+ */
+public final class InitialCatchUp {
+  /** What a peer had delivered when it answered, during one epoch of its link. */
+  private record Target(long epoch, Frontier delivered) {}
+
+  private final Context context;
+  private final Links links;
+  private final StreamTable streams;
+  private final Journal journal;
+  private final CurrentView view;
+  private final Map<Long, Target> targetsByServer = new HashMap<>();
+  private CatchUpState state = CatchUpState.PENDING;
+  private boolean established;
+  private boolean foundHistory;
+  private long queryId;
+  private long queriedAt;
+
+  public InitialCatchUp(
+      Context context, Links links, StreamTable streams, Journal journal, CurrentView view) {
+    this.context = context;
+    this.links = links;
+    this.streams = streams;
+    this.journal = journal;
+    this.view = view;
+  }
+
+  public CatchUpState getState() {
+    return state;
+  }
+
+  public boolean isPending() {
+    return state == CatchUpState.PENDING;
+  }
+
+  /** Returns whether the log belongs to a founded cluster. */
+  public boolean isEstablished() {
+    return established;
+  }
+
+  /** Returns the events of a checkpoint. They follow its {@code established} flag. */
+  public List<JournalRecord.Event> listLocalEvents() {
+    return established && state != CatchUpState.COMPLETE ? List.of(createEvent()) : List.of();
+  }
+
+  /** Applies an event of the journal or of a checkpoint. Other kinds have no effect. */
+  public void replay(JournalRecord.Event event) {
+    if (event instanceof JournalRecord.Established) {
+      established = true;
+      state = CatchUpState.COMPLETE;
+    } else if (event instanceof JournalRecord.CatchUpIncomplete incomplete) {
+      established = true;
+      state = incomplete.pending() ? CatchUpState.PENDING : CatchUpState.PARTIAL;
+    }
+  }
+
+  public void onQuery(Peer sender, RepairFrame.CatchUpQuery query) {
+    if (!isPending()) {
+      sender.send(
+          new RepairFrame.CatchUpAnswer(query.queryId(), journal.getDurableHead().delivered()));
+    }
+  }
+
+  public void onAnswer(Peer sender, RepairFrame.CatchUpAnswer answer) {
+    if (isPending() && answer.queryId() == queryId && findTarget(sender) == null) {
+      targetsByServer.put(sender.getId(), new Target(sender.getEpoch(), answer.delivered()));
+    }
+  }
+
+  /** {@code discovered} is whether this server has had the time to find its peers. */
+  void tick(boolean discovered) {
+    if (state == CatchUpState.COMPLETE) {
+      return;
+    }
+    boolean bootstrap = context.getConfig().bootstrap();
+    if (view.getDigest() == links.getRoster().getDigest()) {
+      setState(CatchUpState.COMPLETE);
+    } else if (!established
+        && (bootstrap
+            || links.getLivePeers().stream().anyMatch(peer -> peer.getState().established()))) {
+      setState(CatchUpState.PENDING);
+    }
+    if (!established || !isPending()) {
+      return;
+    }
+    List<Peer> sources =
+        links.getLivePeers().stream()
+            .filter(peer -> peer.getState().catchUp() != CatchUpState.PENDING)
+            .toList();
+    foundHistory |= !sources.isEmpty();
+    queryTargets(sources);
+    if (discovered
+        && (sources.isEmpty()
+            ? bootstrap && !foundHistory
+            : sources.stream().allMatch(this::hasCaughtUpWith))) {
+      setState(CatchUpState.PARTIAL);
+    }
+  }
+
+  private void queryTargets(List<Peer> sources) {
+    if (sources.isEmpty() || context.getAge(queriedAt) < Timing.RETRY_INTERVAL_MICROS) {
+      return;
+    }
+    queriedAt = context.getNow();
+    queryId = queryId == Ids.NONE ? context.generateId() : queryId;
+    sources.stream()
+        .filter(peer -> peer.isListingSelf() && findTarget(peer) == null)
+        .forEach(peer -> peer.send(new RepairFrame.CatchUpQuery(queryId)));
+  }
+
+  /** A new server's own cluster file lists it, so only the others' rosters show its addition. */
+  private boolean hasCaughtUpWith(Peer source) {
+    Frontier target = findTarget(source);
+    return source.isListingSelf()
+        && target != null
+        && streams.covers(StreamState::getDelivered, target);
+  }
+
+  private @Nullable Frontier findTarget(Peer peer) {
+    Target target = targetsByServer.get(peer.getId());
+    return target != null && target.epoch() == peer.getEpoch() ? target.delivered() : null;
+  }
+
+  private void setState(CatchUpState newState) {
+    established = true;
+    state = newState;
+    targetsByServer.clear();
+    journal.append(createEvent());
+  }
+
+  private JournalRecord.Event createEvent() {
+    return state == CatchUpState.COMPLETE
+        ? new JournalRecord.Established()
+        : new JournalRecord.CatchUpIncomplete(isPending());
+  }
+}

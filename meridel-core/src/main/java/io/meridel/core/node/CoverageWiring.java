@@ -1,0 +1,49 @@
+package io.meridel.core.node;
+
+import io.meridel.core.custody.DiskContents;
+import io.meridel.core.link.Peer;
+import io.meridel.core.stream.StreamState;
+import io.meridel.wire.Frontier;
+import io.meridel.wire.peer.CustodyFrame;
+import java.util.List;
+
+/** Tells the coverage audit what this server's disk has. */
+record CoverageWiring(NodeAssembly parts) implements DiskContents {
+  @Override
+  public Frontier getDelivered() {
+    return parts.journal.getDurableHead().delivered();
+  }
+
+  @Override
+  public boolean hasDelivered(Frontier frontier) {
+    return !parts.retention.adoption.isPending()
+        && parts.streams.covers(StreamState::getDelivered, frontier);
+  }
+
+  @Override
+  public boolean hasRetainedState() {
+    return parts.retained.isOnDisk();
+  }
+
+  @Override
+  public long getBaselineId() {
+    return parts.retention.baselines.getId();
+  }
+
+  @Override
+  public List<Frontier> listBaselines() {
+    return parts.retention.baselines.listOffers();
+  }
+
+  @Override
+  public long findBaseline(Frontier frontier) {
+    return parts.retention.baselines.findOffer(frontier);
+  }
+
+  @Override
+  public void obtainBaseline(Peer holder, CustodyFrame.Baseline baseline) {
+    if (!parts.retention.baselines.requestBaseline(baseline.delivered())) {
+      parts.retention.download.startCopy(holder, baseline.checkpoint());
+    }
+  }
+}

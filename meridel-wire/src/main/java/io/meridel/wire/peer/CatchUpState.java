@@ -1,0 +1,11 @@
+package io.meridel.wire.peer;
+
+/** How much of the cluster's history a log has got since it was empty. */
+public enum CatchUpState {
+  /** It has not caught up with any server that has history. */
+  PENDING,
+  /** It may lack what the server's previous disk shared only with a server that is absent. */
+  PARTIAL,
+  /** It has been in a view of the whole roster. */
+  COMPLETE
+}
