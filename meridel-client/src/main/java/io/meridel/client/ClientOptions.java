@@ -1,6 +1,7 @@
 package io.meridel.client;
 
 import io.meridel.wire.Frontier;
+import io.meridel.wire.message.Subjects;
 import java.net.InetSocketAddress;
 import java.net.URI;
 import java.net.URISyntaxException;
@@ -93,8 +94,8 @@ public final class ClientOptions {
   /**
    * Names the producer and numbers its messages consecutively from {@code firstSequence}, so that
    * what the app resends after a crash is delivered once. A resend has the same number, subject,
-   * headers and payload. Any message may be such a resend, so a server's refusal leaves it unknown,
-   * unless the number is the reason, and a retained message replaces only this producer's values.
+   * headers and payload, and keeps its causal past by {@link OutgoingMessage#withFirstToken}. Any
+   * message may be such a resend, so every refusal but {@code sequence_conflict} leaves it unknown.
    */
   public ClientOptions setProducer(String name, long firstSequence) {
     return setProducer(name, firstSequence, Long.MAX_VALUE);
@@ -107,6 +108,7 @@ public final class ClientOptions {
     if (name.isEmpty()) {
       throw new IllegalArgumentException("producer name is empty");
     }
+    Subjects.checkEncodable("producer name", name);
     if (firstSequence < 1 || firstSequence > Frontier.MAX_SEQUENCE / 2) {
       throw new IllegalArgumentException("firstSequence " + firstSequence + " is outside 1..2^60");
     }

@@ -2,7 +2,6 @@ package io.meridel.client;
 
 import io.meridel.client.protocol.ProducerState;
 import io.meridel.wire.MalformedDataException;
-import io.meridel.wire.SendHistory;
 import io.meridel.wire.SharedBuffer;
 import io.meridel.wire.WireWriter;
 import io.meridel.wire.client.ClientFrame;
@@ -160,7 +159,9 @@ final class Connection {
           buffers.add(encodeFrame(frame, 0));
         }
         List<ProducerState.Transmission<PendingRun>> transmissions = new ArrayList<>();
-        long waitNanos = pipeline.pollTransmissions(windowBytes, transmissions);
+        long waitNanos =
+            pipeline.pollTransmissions(
+                windowBytes, query -> buffers.add(encodeFrame(query, 0)), transmissions);
         for (ProducerState.Transmission<PendingRun> transmission : transmissions) {
           List<ByteBuffer> sections = transmission.run().messages().getSections();
           encodeRun(
@@ -230,7 +231,7 @@ final class Connection {
     if (transmission.continuesProducer()) {
       buffers.add(encodeFrame(new ClientFrame.ContinueProducer(transmission.session()), 0));
     }
-    if (transmission.history() == SendHistory.SENT && run.messages().hasRetained()) {
+    if (!run.messages().getRetainedSubjectHashes().isEmpty()) {
       buffers.add(
           encodeFrame(
               new ClientFrame.ResendRetained(transmission.session(), transmission.firstToken()),

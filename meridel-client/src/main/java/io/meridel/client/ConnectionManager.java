@@ -290,6 +290,8 @@ final class ConnectionManager {
         pipeline.onStored(null, stored);
       } else if (frame instanceof ServerFrame.NamedStored named) {
         pipeline.onStored(named.messages(), named.stored());
+      } else if (frame instanceof ServerFrame.SessionFrontier answer) {
+        pipeline.onFrontier(answer);
       } else if (frame instanceof ServerFrame.PublishWaiting waiting) {
         pipeline.onWaiting(waiting);
       } else if (frame instanceof ServerFrame.Refused refused) {

@@ -9,8 +9,10 @@ import io.meridel.wire.client.GroupMember;
 import io.meridel.wire.client.ServerFrame;
 import io.meridel.wire.client.Token;
 import io.meridel.wire.message.MessageLimits;
+import io.meridel.wire.message.RetainedBlocks;
 import java.security.SecureRandom;
 import java.time.Duration;
+import java.util.Arrays;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
@@ -105,6 +107,7 @@ public final class MeridelClient implements AutoCloseable {
 
   /**
    * Accepts messages again after a refusal. The next one takes the first refused sequence number.
+   * It has no effect while the report of a refusal waits for the outcomes of earlier messages.
    */
   public void resumePublishing() {
     pipeline.resume();
@@ -174,6 +177,24 @@ public final class MeridelClient implements AutoCloseable {
   /** Returns the causal context, to pass to another app. */
   public Token getToken() {
     return new Token(getClusterId(), context.getFrontier());
+  }
+
+  /**
+   * Returns the causal past of a message that the app decides on now: the context, what the server
+   * has delivered, and the messages that it has acknowledged on {@code retainedSubjects}. An outbox
+   * stores it with the message, for {@link OutgoingMessage#withFirstToken}. It fails after the
+   * publish timeout.
+   */
+  public CompletableFuture<Token> captureToken(String... retainedSubjects) {
+    List<Long> hashes = Arrays.stream(retainedSubjects).map(RetainedBlocks::hashSubject).toList();
+    Frontier known = context.getFrontier();
+    return Request.send(
+            exchanges,
+            threads,
+            id -> new ClientFrame.GetCurrentFrontier(id, hashes),
+            ServerFrame.CurrentFrontier.class,
+            answer -> new Token(getClusterId(), known.join(answer.frontier())))
+        .orTimeout(options.publishTimeout.toMillis(), TimeUnit.MILLISECONDS);
   }
 
   /** Makes every later message depend on {@code token}. */
@@ -279,15 +300,21 @@ public final class MeridelClient implements AutoCloseable {
    * Waits for outstanding outcomes. Then what was never sent is refused and the rest is unknown.
    */
   public void close(Duration timeout) {
+    // An app that is shut down by an interrupt still gets its outcomes. A further one ends the
+    // wait.
+    boolean interrupted = Thread.interrupted();
     try {
       pipeline.awaitOutcomes(timeout);
     } catch (InterruptedException e) {
-      Thread.currentThread().interrupt();
+      interrupted = true;
     }
     Ticker.unregister(tickListener);
     exchanges.close();
     connections.close();
     pipeline.close();
+    if (interrupted) {
+      Thread.currentThread().interrupt();
+    }
   }
 
   private void advanceTime(long elapsedMillis) {

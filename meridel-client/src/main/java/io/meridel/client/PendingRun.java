@@ -4,6 +4,7 @@ import io.meridel.wire.message.MessageBlock;
 import io.meridel.wire.message.MessageBlockBuilder;
 import io.meridel.wire.message.MessageLimits;
 import io.meridel.wire.message.MessageReader;
+import io.meridel.wire.message.RetainedBlocks;
 import java.nio.ByteBuffer;
 import java.util.ArrayList;
 import java.util.List;
@@ -25,8 +26,8 @@ final class PendingRun {
   private final MessageBlockBuilder block;
   private final List<Consumer<PublishOutcome>> callbacks = new ArrayList<>();
   private final long startNanos;
+  private final List<Long> retainedSubjectHashes = new ArrayList<>();
   private long chargedBytes;
-  private boolean hasRetained;
   private @Nullable List<CompletableFuture<PublishOutcome>> finalOutcomes;
 
   PendingRun(int capacity) {
@@ -52,12 +53,13 @@ final class PendingRun {
     chargedBytes += subject.length + MESSAGE_OVERHEAD_BYTES;
   }
 
-  void markRetained() {
-    hasRetained = true;
+  /** Notes that the last added message is retained. */
+  void markRetained(long subjectHash) {
+    retainedSubjectHashes.add(subjectHash);
   }
 
-  boolean hasRetained() {
-    return hasRetained;
+  List<Long> getRetainedSubjectHashes() {
+    return retainedSubjectHashes;
   }
 
   /** Copies each message to a run of its own. {@link #passFinalOutcomes} must follow. */
@@ -67,7 +69,9 @@ final class PendingRun {
     while (reader.advance()) {
       PendingRun part =
           new PendingRun(reader.getHeadersLength() + reader.getPayloadLength(), startNanos);
-      part.hasRetained = reader.isRetained();
+      if (reader.isRetained()) {
+        part.markRetained(RetainedBlocks.hashSubject(reader.getSubject()));
+      }
       part.block.add(reader);
       part.callbacks.add(callbacks.get(reader.getIndex()));
       part.chargedBytes += reader.copySubject().length + MESSAGE_OVERHEAD_BYTES;
@@ -121,7 +125,16 @@ final class PendingRun {
   }
 
   /** Reports unknown, once, and directs the final outcomes to the futures that it carries. */
-  List<CompletableFuture<PublishOutcome>> reportUnknown(String reason) {
+  void reportUnknown(String reason) {
+    createFinalOutcomes(reason);
+  }
+
+  /** Reports unknown for good: the final outcomes fail with {@code cause}. */
+  void abandon(String reason, MeridelException cause) {
+    createFinalOutcomes(reason).forEach(future -> future.completeExceptionally(cause));
+  }
+
+  private List<CompletableFuture<PublishOutcome>> createFinalOutcomes(String reason) {
     if (finalOutcomes == null) {
       finalOutcomes = new ArrayList<>();
       for (Consumer<PublishOutcome> callback : callbacks) {

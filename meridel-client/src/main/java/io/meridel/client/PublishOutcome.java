@@ -64,9 +64,13 @@ public sealed interface PublishOutcome {
   /**
    * The wait ended. The client keeps resending the message, in order, until it is closed.
    *
-   * @param reason {@code timeout}, {@code disconnected}, {@code client_closed}, or the code with
-   *     which a server refused a resend
-   * @param finalOutcome completes as stored or refused, or fails if the client closes first
+   * <p>It also replaces {@link Refused} for a message that an earlier process of a named producer
+   * may have stored, if the client gives that up. Later messages then fail in the same way until
+   * {@link MeridelClient#resumePublishing}.
+   *
+   * @param reason {@code timeout}, {@code disconnected}, or the code of a refusal
+   * @param finalOutcome completes as stored or refused, or fails if the client closes first or has
+   *     given the message up
    */
   record Unknown(String reason, CompletableFuture<PublishOutcome> finalOutcome)
       implements PublishOutcome {}

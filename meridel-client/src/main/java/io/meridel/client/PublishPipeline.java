@@ -8,6 +8,7 @@ import io.meridel.wire.Frontier;
 import io.meridel.wire.ProducerId;
 import io.meridel.wire.ProducerRun;
 import io.meridel.wire.RefusalReason;
+import io.meridel.wire.client.ClientFrame;
 import io.meridel.wire.client.ClientProtocol;
 import io.meridel.wire.client.ErrorCode;
 import io.meridel.wire.client.ServerFrame;
@@ -15,18 +16,21 @@ import io.meridel.wire.client.Token;
 import io.meridel.wire.message.Header;
 import io.meridel.wire.message.InvalidMessageException;
 import io.meridel.wire.message.MessageLimits;
+import io.meridel.wire.message.RetainedBlocks;
 import io.meridel.wire.message.Subjects;
 import java.nio.ByteBuffer;
 import java.time.Duration;
-import java.util.Iterator;
+import java.util.HashMap;
 import java.util.LinkedHashSet;
 import java.util.List;
+import java.util.Map;
+import java.util.Objects;
 import java.util.Set;
+import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.locks.Condition;
 import java.util.concurrent.locks.ReentrantLock;
 import java.util.function.Consumer;
-import java.util.function.IntFunction;
 import java.util.function.Supplier;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
@@ -36,7 +40,7 @@ import org.jspecify.annotations.Nullable;
  *
  * <p>Runs are sent at once while few are in flight. Otherwise they collect until 2 ms after the
  * previous write, or until they are large, so writes grow with the load and an idle client adds no
- * delay.
+ * delay. Each write asks for the server's frontier, and the runs follow its answer.
  */
 final class PublishPipeline {
   private static final int MAX_EAGER_RUNS = 2;
@@ -57,12 +61,16 @@ final class PublishPipeline {
   private final SerialExecutor callbackExecutor;
   private final ReentrantLock lock = new ReentrantLock();
   private final Condition bufferReleased = lock.newCondition();
+  private final Condition outcomesComplete = lock.newCondition();
   private final ProducerState<PendingRun> state;
 
   /** The sealed runs that have no final outcome, oldest first, before and after their timeout. */
   private final Set<PendingRun> waitingRuns = new LinkedHashSet<>();
 
   private final Set<PendingRun> timedOutRuns = new LinkedHashSet<>();
+
+  /** The reports of the refused runs that wait for the outcome of an earlier run. */
+  private final Map<PendingRun, Runnable> deferredRefusals = new HashMap<>();
 
   private @Nullable Connection connection;
   private long clusterId;
@@ -71,6 +79,7 @@ final class PublishPipeline {
   private List<ProducerRun> storedIdRuns = List.of();
 
   private @Nullable PendingRun openRun;
+  private @Nullable Frontier openRunFirstToken;
   private int nextRunCapacity;
   private long unsentBytes;
   private long writtenAtNanos = System.nanoTime();
@@ -118,30 +127,45 @@ final class PublishPipeline {
   void publish(
       OutgoingMessage message, ServerFrame.Welcome welcome, Consumer<PublishOutcome> callback) {
     Refusal refusal;
+    boolean invalid = false;
     try {
       byte[] subject = Subjects.encode(message.subject());
       byte[] headers = Header.encodeAll(message.headers());
       welcome.limits().checkLengths(subject.length, headers.length, message.payload().remaining());
-      Token after = message.after();
-      refusal =
-          enqueue(
-              subject,
-              headers,
-              message.isRetained(),
-              message.payload(),
-              after == null ? Frontier.EMPTY : after.requireCluster(welcome.clusterId()),
-              callback);
+      Frontier after =
+          getFrontier(message.after(), welcome).join(getFrontier(message.firstToken(), welcome));
+      refusal = enqueue(message, subject, headers, after, callback);
     } catch (IllegalArgumentException e) {
       String reason =
-          e instanceof InvalidMessageException invalid
-              ? invalid.getReason().getCode()
+          e instanceof InvalidMessageException error
+              ? error.getReason().getCode()
               : ErrorCode.WRONG_CLUSTER.getCode();
+      invalid = reason.equals(RefusalReason.INVALID_MESSAGE.getCode());
       refusal = callLocked(() -> refuseNext(new Refusal(reason, String.valueOf(e.getMessage()))));
     }
     if (refusal != null) {
-      PendingRun.invokeCallback(
-          callback, new PublishOutcome.Refused(refusal.reason(), refusal.detail()));
+      reportUnqueued(refusal, invalid, callback);
     }
+  }
+
+  /** No process can have stored a message that is {@code invalid}. */
+  private void reportUnqueued(Refusal refusal, boolean invalid, Consumer<PublishOutcome> callback) {
+    boolean possiblyStored =
+        callLocked(() -> state.isPossiblyStored(state.takeRefusedSequence(), refusal));
+    PendingRun.invokeCallback(
+        callback,
+        possiblyStored && !invalid
+            ? new PublishOutcome.Unknown(
+                refusal.reason(), CompletableFuture.failedFuture(createFailure(refusal)))
+            : new PublishOutcome.Refused(refusal.reason(), refusal.detail()));
+  }
+
+  private static Frontier getFrontier(@Nullable Token token, ServerFrame.Welcome welcome) {
+    return token == null ? Frontier.EMPTY : token.requireCluster(welcome.clusterId());
+  }
+
+  private static MeridelException createFailure(Refusal refusal) {
+    return new MeridelException(ErrorCode.UNAVAILABLE, refusal.reason() + ": " + refusal.detail());
   }
 
   /**
@@ -157,7 +181,8 @@ final class PublishPipeline {
   void resume() {
     runLocked(
         () -> {
-          if (state.getRefusal() != null && !closed) {
+          // The app must not continue behind refused messages that it cannot know of yet.
+          if (state.getRefusal() != null && deferredRefusals.isEmpty() && !closed) {
             state.resume();
             if (connection != null
                 && !state.isSessionOpen()
@@ -176,18 +201,29 @@ final class PublishPipeline {
     return callLocked(() -> state.getNextSequence() + (openRun == null ? 0 : openRun.getCount()));
   }
 
-  /** Waits until every message has a final outcome that its callback has seen. */
+  /**
+   * Waits until every message has a final outcome that its callback has seen. On the callback
+   * thread, those callbacks are only queued.
+   */
   boolean awaitOutcomes(Duration timeout) throws InterruptedException {
     lock.lock();
     try {
-      long remainingNanos = callbackExecutor.isCurrentThread() ? 0 : timeout.toNanos();
-      while (bufferedBytes > 0 && remainingNanos > 0) {
-        remainingNanos = bufferReleased.awaitNanos(remainingNanos);
+      long remainingNanos = timeout.toNanos();
+      while (lacksOutcomes() && remainingNanos > 0) {
+        remainingNanos = outcomesComplete.awaitNanos(remainingNanos);
       }
-      return bufferedBytes == 0;
+      return !lacksOutcomes();
     } finally {
       lock.unlock();
     }
+  }
+
+  private boolean lacksOutcomes() {
+    return callbackExecutor.isCurrentThread() ? hasPendingRuns() : bufferedBytes > 0;
+  }
+
+  private boolean hasPendingRuns() {
+    return openRun != null || !waitingRuns.isEmpty() || !timedOutRuns.isEmpty();
   }
 
   void onConnected(Connection newConnection, long newClusterId) {
@@ -210,20 +246,30 @@ final class PublishPipeline {
         });
   }
 
-  /** Adds the runs to write now to {@code output}, and returns the nanoseconds until the next. */
-  long pollTransmissions(int windowBytes, List<ProducerState.Transmission<PendingRun>> output) {
+  /**
+   * Passes a due frontier query to {@code querySink}, adds the runs to write after it to {@code
+   * output}, and returns the nanoseconds until the next write.
+   */
+  long pollTransmissions(
+      int windowBytes,
+      Consumer<ClientFrame> querySink,
+      List<ProducerState.Transmission<PendingRun>> output) {
     return callLocked(
         () -> {
           long nowNanos = System.nanoTime();
           boolean due = isEager() || nowNanos - writtenAtNanos >= MAX_LINGER_NANOS;
-          if (due || unsentBytes >= MAX_LINGERING_BYTES) {
-            pollSealedRuns(windowBytes, output);
-          }
+          pollSealedRuns(windowBytes, output);
           if (due && openRun != null && state.canTransmit(openRun.getBlockBytes(), windowBytes)) {
             sealOpenRun();
             pollSealedRuns(windowBytes, output);
           }
-          if (!output.isEmpty()) {
+          ClientFrame query =
+              due || unsentBytes >= MAX_LINGERING_BYTES ? state.pollFrontierQuery() : null;
+          if (query != null) {
+            querySink.accept(query);
+            unsentBytes = 0;
+          }
+          if (query != null || (due && !output.isEmpty())) {
             writingContinuously = nowNanos - writtenAtNanos < 2 * MAX_LINGER_NANOS;
             writtenAtNanos = nowNanos;
           }
@@ -246,6 +292,16 @@ final class PublishPipeline {
           if (hasUnsentRuns()) {
             signalWriterUnlessLingering();
           }
+        });
+  }
+
+  void onFrontier(ServerFrame.SessionFrontier answer) {
+    runLocked(
+        () -> {
+          // A server that answers queries can still be unable to store the runs in flight.
+          progressed |= state.getInFlightRunCount() == 0;
+          state.onFrontier(answer);
+          signalWriter();
         });
   }
 
@@ -281,8 +337,8 @@ final class PublishPipeline {
   }
 
   /**
-   * Runs timeouts and retries. Returns whether runs were in flight with no news of them since the
-   * last call.
+   * Runs timeouts and retries. Returns whether runs waited for the server with no news of them
+   * since the last call.
    */
   boolean advanceTime() {
     return callLocked(
@@ -294,7 +350,8 @@ final class PublishPipeline {
               retry();
             }
           }
-          boolean stalled = state.getInFlightRunCount() > 0 && !progressed;
+          boolean stalled =
+              (state.getInFlightRunCount() > 0 || state.isQueryPending()) && !progressed;
           progressed = false;
           return stalled;
         });
@@ -310,26 +367,23 @@ final class PublishPipeline {
           state.endSession();
           state.refuseUnsent(CLOSED);
           refuseNext(CLOSED);
-          for (PendingRun run :
-              Stream.concat(timedOutRuns.stream(), waitingRuns.stream()).toList()) {
-            finishRun(
-                run,
-                () ->
-                    run.reportUnknown(CLOSED.reason())
-                        .forEach(
-                            future ->
-                                future.completeExceptionally(MeridelException.createClosed())));
+          while (hasPendingRuns()) {
+            PendingRun run =
+                (timedOutRuns.isEmpty() ? waitingRuns : timedOutRuns).iterator().next();
+            finishRun(run, () -> run.abandon(CLOSED.reason(), MeridelException.createClosed()));
+            reportDueRefusals();
           }
         });
   }
 
   private @Nullable Refusal enqueue(
+      OutgoingMessage message,
       byte[] subject,
       byte[] headers,
-      boolean retained,
-      ByteBuffer payload,
       Frontier after,
       Consumer<PublishOutcome> callback) {
+    ByteBuffer payload = message.payload();
+    Frontier firstToken = message.firstToken() == null ? null : after;
     lock.lock();
     try {
       Run<PendingRun> head = state.findRefusableHead();
@@ -350,6 +404,8 @@ final class PublishPipeline {
       int contentBytes = headers.length + payload.remaining();
       if (openRun != null
           && (!openRun.hasFreeSpace(subject.length, contentBytes)
+              || !Objects.equals(firstToken, openRunFirstToken)
+              || openRun.getRetainedSubjectHashes().size() == ClientProtocol.MAX_QUERY_SUBJECTS
               || state.isRunComplete(openRun.getCount(), openRun.getBlockBytes()))) {
         sealOpenRun();
       }
@@ -357,13 +413,14 @@ final class PublishPipeline {
       if (run == null) {
         run = new PendingRun(Math.max(contentBytes, nextRunCapacity));
         openRun = run;
+        openRunFirstToken = firstToken;
         bufferedBytes += run.getChargedBytes();
         signalWriterUnlessLingering();
       }
       bufferedBytes -= run.getChargedBytes();
       run.add(subject, headers, payload, callback);
-      if (retained) {
-        run.markRetained();
+      if (message.isRetained()) {
+        run.markRetained(RetainedBlocks.hashSubject(message.subject()));
       }
       bufferedBytes += run.getChargedBytes();
 
@@ -427,7 +484,7 @@ final class PublishPipeline {
     PendingRun run = openRun;
     if (run != null) {
       openRun = null;
-      state.enqueue(run.getCount(), run.getBlockBytes(), run);
+      state.enqueue(run.getCount(), run.getBlockBytes(), openRunFirstToken, run);
       waitingRuns.add(run);
       unsentBytes += run.getBlockBytes();
       // A token can end a run early, which must not make the next ones small.
@@ -474,14 +531,15 @@ final class PublishPipeline {
       refuseIfExpired(expiredStartNanos, RefusalReason.CATCHING_UP);
     }
     String reason = connection == null ? "disconnected" : unknownReason;
-    for (Iterator<PendingRun> runs = waitingRuns.iterator(); runs.hasNext(); ) {
-      PendingRun run = runs.next();
+    while (!waitingRuns.isEmpty()) {
+      PendingRun run = waitingRuns.iterator().next();
       if (run.getStartNanos() - expiredStartNanos > 0) {
         return;
       }
-      runs.remove();
+      waitingRuns.remove(run);
       timedOutRuns.add(run);
       callbackExecutor.execute(() -> run.reportUnknown(reason));
+      reportDueRefusals();
     }
   }
 
@@ -540,15 +598,25 @@ final class PublishPipeline {
     }
   }
 
-  private void completeRun(PendingRun run, IntFunction<PublishOutcome> outcomes) {
-    progressed = true;
-    finishRun(run, () -> run.complete(outcomes));
+  /** Reports the refusals that no run without an outcome precedes. */
+  private void reportDueRefusals() {
+    while (!deferredRefusals.isEmpty()) {
+      PendingRun run = waitingRuns.iterator().next();
+      Runnable report = deferredRefusals.remove(run);
+      if (report == null) {
+        return;
+      }
+      finishRun(run, report);
+    }
   }
 
   /** Releases the run's space after its callbacks, so that slow callbacks cannot fill the heap. */
   private void finishRun(PendingRun run, Runnable callbacks) {
     if (!waitingRuns.remove(run)) {
       timedOutRuns.remove(run);
+    }
+    if (!hasPendingRuns()) {
+      outcomesComplete.signalAll();
     }
     callbackExecutor.execute(
         () -> {
@@ -557,6 +625,9 @@ final class PublishPipeline {
               () -> {
                 bufferedBytes -= run.getChargedBytes();
                 bufferReleased.signalAll();
+                if (bufferedBytes == 0) {
+                  outcomesComplete.signalAll();
+                }
               });
         });
   }
@@ -587,9 +658,19 @@ final class PublishPipeline {
       run.messages().recycleBuffer();
       long storedClusterId = clusterId;
       List<ProducerRun> idRuns = storedIdRuns;
-      completeRun(
+      progressed = true;
+      finishRun(
           run.messages(),
-          index -> new PublishOutcome.Stored(storedClusterId, idRuns, stored, index));
+          () ->
+              run.messages()
+                  .complete(
+                      index -> new PublishOutcome.Stored(storedClusterId, idRuns, stored, index)));
+      reportDueRefusals();
+    }
+
+    @Override
+    public List<Long> getRetainedSubjectHashes(PendingRun run) {
+      return run.getRetainedSubjectHashes();
     }
 
     @Override
@@ -616,8 +697,21 @@ final class PublishPipeline {
     @Override
     public void onRefused(Run<PendingRun> run, Refusal refusal) {
       refusalCount++;
+      progressed = true;
+      PendingRun messages = run.messages();
       PublishOutcome outcome = new PublishOutcome.Refused(refusal.reason(), refusal.detail());
-      completeRun(run.messages(), index -> outcome);
+      Runnable report =
+          state.isPossiblyStored(run.firstSequence(), refusal)
+              ? () -> messages.abandon(refusal.reason(), createFailure(refusal))
+              : () -> messages.complete(index -> outcome);
+      if (waitingRuns.contains(messages)) {
+        deferredRefusals.put(messages, report);
+        reportDueRefusals();
+      } else {
+        finishRun(messages, report);
+      }
+      // A publisher that waits for space follows a refused message.
+      bufferReleased.signalAll();
     }
   }
 }

@@ -10,6 +10,7 @@ import io.meridel.wire.client.ClientProtocol;
 import io.meridel.wire.client.ErrorCode;
 import io.meridel.wire.client.ServerFrame;
 import io.meridel.wire.client.Token;
+import io.meridel.wire.message.Header;
 import io.meridel.wire.message.MessageBlock;
 import io.meridel.wire.message.MessageId;
 import io.meridel.wire.message.MessageLimits;
@@ -18,12 +19,15 @@ import java.io.IOException;
 import java.nio.ByteBuffer;
 import java.time.Duration;
 import java.util.HashMap;
+import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.stream.IntStream;
+import java.util.stream.LongStream;
 import org.junit.jupiter.api.AutoClose;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
@@ -41,9 +45,9 @@ class PublishingTest {
   void resendsTheSameBytesToTheNextServerAfterSilence() throws Exception {
     try (MeridelClient client =
         MeridelClient.connect(server.getAddress() + "," + standby.getAddress())) {
-      server.stopResponding();
       CompletableFuture<PublishOutcome> outcome = client.publish("hold", PAYLOAD);
       ClientFrame.Publish original = server.takeFrame(ClientFrame.Publish.class);
+      server.stopResponding();
       ClientFrame.Publish resent = standby.takeFrame(ClientFrame.Publish.class);
       assertThat(resent.block().getView()).isEqualTo(original.block().getView());
       standby.sendStored(resent);
@@ -61,6 +65,7 @@ class PublishingTest {
       ClientFrame.Publish earlierRun = server.takeFrame(ClientFrame.Publish.class);
       CompletableFuture<PublishOutcome> outcome =
           client.publish(OutgoingMessage.of("hold", PAYLOAD).withRetain());
+      server.takeFrame(ClientFrame.ResendRetained.class);
       ClientFrame.Publish original = server.takeFrame(ClientFrame.Publish.class);
       server.sendStored(earlierRun);
       assertThat(earlier.get()).isInstanceOf(PublishOutcome.Stored.class);
@@ -94,8 +99,8 @@ class PublishingTest {
         Thread.sleep(20);
       }
 
-      assertRefused(queued, "overloaded");
       server.sendStored(resent);
+      assertRefused(queued, "overloaded");
       assertThat(sent.get()).isInstanceOf(PublishOutcome.Stored.class);
     }
   }
@@ -140,17 +145,168 @@ class PublishingTest {
   }
 
   @Test
-  void keepsTheSessionForOutcomesThatARefusalOvertakes() throws Exception {
+  void reportsARefusalAfterTheOutcomesThatItOvertakes() throws Exception {
     try (MeridelClient client = MeridelClient.connect(server.getAddress())) {
       CompletableFuture<PublishOutcome> earlier = client.publish("earlier", PAYLOAD);
       ClientFrame.Publish run = server.takeFrame(ClientFrame.Publish.class);
       CompletableFuture<PublishOutcome> later = client.publish("later", PAYLOAD);
       server.takeFrame(ClientFrame.Publish.class);
       server.sendFrame(new ServerFrame.Refused(run.session(), 2, RefusalReason.BUDGET_FULL));
-      assertRefused(later, "budget_full");
+      waitUntilRefusing(client);
+      assertThat(later).isNotDone();
       client.resumePublishing();
+      assertRefused(client.publish("release", PAYLOAD), "budget_full");
+
+      CompletableFuture<Boolean> ordered = later.thenApply(outcome -> earlier.isDone());
       server.sendStored(run);
+      assertThat(ordered.get()).isTrue();
+      assertRefused(later, "budget_full");
       assertThat(earlier.get()).isInstanceOf(PublishOutcome.Stored.class);
+    }
+  }
+
+  @Test
+  void closeReportsOutcomesInOrder() throws Exception {
+    List<Class<?>> outcomes = new CopyOnWriteArrayList<>();
+    MeridelClient client = MeridelClient.connect(server.getAddress());
+    OutgoingMessage message = OutgoingMessage.of("hold", PAYLOAD);
+    client.publish(message, outcome -> outcomes.add(outcome.getClass()));
+    server.takeFrame(ClientFrame.Publish.class);
+    server.stopResponding();
+    client.publish(message, outcome -> outcomes.add(outcome.getClass()));
+    client.close(Duration.ZERO);
+    assertThat(client.awaitOutcomes(Duration.ofSeconds(20))).isTrue();
+    assertThat(outcomes)
+        .containsExactly(PublishOutcome.Unknown.class, PublishOutcome.Refused.class);
+  }
+
+  @Test
+  void closeWaitsForOutcomesInACallback() throws Exception {
+    MeridelClient client = MeridelClient.connect(server.getAddress());
+    CompletableFuture<Thread> closingThread = new CompletableFuture<>();
+    client.publish(
+        OutgoingMessage.of("hold", PAYLOAD),
+        outcome -> {
+          closingThread.complete(Thread.currentThread());
+          client.close(Duration.ofSeconds(20));
+        });
+    ClientFrame.Publish first = server.takeFrame(ClientFrame.Publish.class);
+    CompletableFuture<PublishOutcome> release = client.publish("release", PAYLOAD);
+    ClientFrame.Publish second = server.takeFrame(ClientFrame.Publish.class);
+    server.sendStored(first);
+    assertStoredDuringClose(closingThread.get(), second, release);
+  }
+
+  @Test
+  void closeWaitsForOutcomesInAnInterruptedThread() throws Exception {
+    MeridelClient client = MeridelClient.connect(server.getAddress());
+    CompletableFuture<PublishOutcome> outcome = client.publish("release", PAYLOAD);
+    ClientFrame.Publish run = server.takeFrame(ClientFrame.Publish.class);
+    CompletableFuture<Boolean> interruptedAfterClose = new CompletableFuture<>();
+    Thread closingThread =
+        new Thread(
+            () -> {
+              Thread.currentThread().interrupt();
+              client.close(Duration.ofSeconds(20));
+              interruptedAfterClose.complete(Thread.interrupted());
+            });
+    closingThread.start();
+    assertStoredDuringClose(closingThread, run, outcome);
+    assertThat(interruptedAfterClose.get()).isTrue();
+  }
+
+  @Test
+  void everyCopyDependsOnTheFrontierOfTheFirstServer() throws Exception {
+    server.setFrontier(Frontier.of(1, 5));
+    standby.setFrontier(Frontier.of(2, 9));
+    try (MeridelClient client =
+        MeridelClient.connect(server.getAddress() + "," + standby.getAddress())) {
+      client.publish(OutgoingMessage.createDeletion("hold"), outcome -> {});
+      for (ScriptedServer target : List.of(server, standby)) {
+        assertThat(target.takeFrame(ClientFrame.ResendRetained.class).firstToken())
+            .isEqualTo(Frontier.of(1, 5));
+        assertThat(target.takeFrame(ClientFrame.Publish.class).token())
+            .isEqualTo(Frontier.of(1, 5));
+        target.closeConnection();
+      }
+      client.close(Duration.ZERO);
+    }
+  }
+
+  @Test
+  void anOutboxResendsWithItsFirstToken() throws Exception {
+    server.setFrontier(Frontier.of(2, 9));
+    try (MeridelClient client =
+        MeridelClient.connect(new ClientOptions(server.getAddress()).setProducer("yard", 1))) {
+      Frontier first = Frontier.of(1, 5);
+      client.publish(
+          OutgoingMessage.createDeletion("hold")
+              .withFirstToken(new Token(ScriptedServer.CLUSTER_ID, first)),
+          outcome -> {});
+      assertThat(server.takeFrame(ClientFrame.ResendRetained.class).firstToken()).isEqualTo(first);
+      assertThat(server.takeFrame(ClientFrame.PublishNamed.class).token()).isEqualTo(first);
+      client.close(Duration.ZERO);
+    }
+  }
+
+  @Test
+  void aFullBufferLeavesPossibleResendsUnknown() throws Exception {
+    try (MeridelClient client =
+        MeridelClient.connect(
+            new ClientOptions(server.getAddress())
+                .setProducer("yard", 1, 4)
+                .setMaxBufferedBytes(1 << 20)
+                .setPublishTimeout(Duration.ofMillis(50)))) {
+      client.publish(OutgoingMessage.of("first", new byte[1 << 20]), outcome -> {});
+      assertAbandoned(client.publish("second", PAYLOAD), "buffer_full");
+      assertAbandoned(client.publish("third", PAYLOAD), "buffer_full");
+      assertRefused(client.publish("new", PAYLOAD), "buffer_full");
+      client.close(Duration.ZERO);
+    }
+  }
+
+  @Test
+  void anExpiredNumberLeavesPossibleResendsUnknown() throws Exception {
+    try (MeridelClient client =
+        MeridelClient.connect(new ClientOptions(server.getAddress()).setProducer("yard", 1, 2))) {
+      CompletableFuture<PublishOutcome> resend = client.publish("resend", PAYLOAD);
+      ClientFrame.PublishNamed run = server.takeFrame(ClientFrame.PublishNamed.class);
+      CompletableFuture<PublishOutcome> successor = client.publish("new", PAYLOAD);
+      server.sendFrame(new ServerFrame.Refused(run.session(), 1, RefusalReason.SEQUENCE_EXPIRED));
+      assertAbandoned(resend, "sequence_expired");
+      assertRefused(successor, "sequence_expired");
+    }
+  }
+
+  @Test
+  void anUnpairedSurrogateIsRejectedInHeadersAndProducerNames() throws Exception {
+    try (MeridelClient client = MeridelClient.connect(server.getAddress())) {
+      for (Header header : List.of(new Header("\uD800", "a"), new Header("a", "b\uDC00"))) {
+        assertRefused(
+            client.publish(OutgoingMessage.of("hold", PAYLOAD).withHeaders(List.of(header))),
+            "invalid_message");
+        client.resumePublishing();
+      }
+    }
+    assertThatThrownBy(() -> new ClientOptions(server.getAddress()).setProducer("yard\uD800", 1))
+        .hasMessageContaining("unpaired surrogate");
+  }
+
+  @Test
+  void aTokenBeyondTheLimitIsNeverDroppedSilently() throws Exception {
+    Map<Long, Long> entries = new HashMap<>();
+    LongStream.rangeClosed(1, ClientProtocol.MAX_TOKEN_ENTRIES + 1)
+        .forEach(stream -> entries.put(stream, 1L));
+    Token token = new Token(ScriptedServer.CLUSTER_ID, Frontier.copyOf(entries));
+    OutgoingMessage message = OutgoingMessage.of("release", PAYLOAD);
+    try (MeridelClient client = MeridelClient.connect(server.getAddress())) {
+      assertThatThrownBy(() -> client.includeToken(token)).hasMessageContaining("16384 entries");
+      for (OutgoingMessage large :
+          List.of(message.withAfter(token), message.withFirstToken(token))) {
+        assertRefused(client.publish(large), "too_large");
+        assertRefused(client.publish(message), "too_large");
+        client.resumePublishing();
+      }
     }
   }
 
@@ -266,6 +422,31 @@ class PublishingTest {
         .isInstanceOfSatisfying(
             MeridelException.class,
             error -> assertThat(error.getCode()).isEqualTo(ErrorCode.AUTHENTICATION_FAILED));
+  }
+
+  private void assertStoredDuringClose(
+      Thread closingThread, ClientFrame.Publish run, CompletableFuture<PublishOutcome> outcome)
+      throws Exception {
+    while (closingThread.getState() != Thread.State.TIMED_WAITING && !outcome.isDone()) {
+      Thread.sleep(1);
+    }
+    assertThat(outcome).isNotDone();
+    server.sendStored(run);
+    assertThat(outcome.get()).isInstanceOf(PublishOutcome.Stored.class);
+  }
+
+  private static void waitUntilRefusing(MeridelClient client) throws InterruptedException {
+    while (!client.publish("probe", PAYLOAD).isDone()) {
+      Thread.sleep(1);
+    }
+  }
+
+  private static void assertAbandoned(
+      CompletableFuture<PublishOutcome> outcome, String expectedReason) throws Exception {
+    assertThat(outcome.get()).isInstanceOf(PublishOutcome.Unknown.class);
+    PublishOutcome.Unknown unknown = (PublishOutcome.Unknown) outcome.get();
+    assertThat(unknown.reason()).isEqualTo(expectedReason);
+    assertThatThrownBy(unknown.finalOutcome()::get).hasMessageContaining(expectedReason);
   }
 
   private static void assertRefused(

@@ -1,5 +1,6 @@
 package io.meridel.client;
 
+import io.meridel.wire.Frontier;
 import io.meridel.wire.client.ClientFrame;
 import io.meridel.wire.client.ClientProtocol;
 import io.meridel.wire.client.ServerFrame;
@@ -15,7 +16,10 @@ import java.util.concurrent.BlockingQueue;
 import java.util.concurrent.LinkedBlockingQueue;
 import javax.net.ServerSocketFactory;
 
-/** A loopback server that greets and answers pings. The test reads and writes all other frames. */
+/**
+ * A loopback server that greets, and answers pings and frontier queries. The test reads and writes
+ * all other frames.
+ */
 final class ScriptedServer implements AutoCloseable {
   static final long CLUSTER_ID = 42;
 
@@ -24,6 +28,7 @@ final class ScriptedServer implements AutoCloseable {
   private volatile ServerFrame greeting =
       new ServerFrame.Welcome(
           ClientProtocol.VERSION, CLUSTER_ID, "server", "site", MessageLimits.DEFAULT, 1 << 20);
+  private volatile Frontier frontier = Frontier.EMPTY;
   private volatile Socket socket;
   private volatile boolean silent;
 
@@ -42,6 +47,10 @@ final class ScriptedServer implements AutoCloseable {
 
   void setGreeting(ServerFrame greeting) {
     this.greeting = greeting;
+  }
+
+  void setFrontier(Frontier frontier) {
+    this.frontier = frontier;
   }
 
   void stopResponding() {
@@ -124,7 +133,11 @@ final class ScriptedServer implements AutoCloseable {
   }
 
   private void handleFrame(ClientFrame frame) throws IOException {
-    if (!(frame instanceof ClientFrame.Hello || frame instanceof ClientFrame.Ping)) {
+    if (frame instanceof ClientFrame.GetFrontier query) {
+      if (!silent) {
+        sendFrame(new ServerFrame.SessionFrontier(query.session(), frontier));
+      }
+    } else if (!(frame instanceof ClientFrame.Hello || frame instanceof ClientFrame.Ping)) {
       frames.add(frame);
     } else if (!silent) {
       sendFrame(frame instanceof ClientFrame.Hello ? greeting : new ServerFrame.Pong());

@@ -5,11 +5,16 @@ import io.meridel.wire.MalformedDataException;
 import io.meridel.wire.NamedIds;
 import io.meridel.wire.RefusalReason;
 import io.meridel.wire.SendHistory;
+import io.meridel.wire.client.ClientFrame;
+import io.meridel.wire.client.ClientProtocol;
 import io.meridel.wire.client.ServerFrame;
 import java.util.ArrayDeque;
+import java.util.ArrayList;
 import java.util.Deque;
 import java.util.EnumSet;
+import java.util.Iterator;
 import java.util.List;
+import java.util.Objects;
 import java.util.Set;
 import org.jspecify.annotations.Nullable;
 
@@ -17,7 +22,12 @@ import org.jspecify.annotations.Nullable;
  * The resend and refusal rules of one producer. It has no threads, sockets or clocks.
  *
  * <p>The caller enqueues runs, calls {@link #startSession} for each connection and each retry,
- * transmits what {@link #pollTransmission} returns, and passes in the server's outcomes.
+ * transmits what {@link #pollFrontierQuery} and {@link #pollTransmission} return, and passes in the
+ * server's answers and outcomes.
+ *
+ * <p>A run's causal past is fixed before its first copy exists: its token takes the frontier of the
+ * server before the first transmission, and every copy has that token. So no copy precedes a cause,
+ * and none replaces a successor in the retained state.
  *
  * <p>A run is refused only if no session can have appended it. Its sequence numbers are then free,
  * and are reused after {@link #resume}, so that the producer never skips a number.
@@ -62,6 +72,15 @@ public final class ProducerState<T> {
   /** The highest sequence that an earlier session of this process may have appended. */
   private long possiblyAppendedSequence;
 
+  /** The runs up to this number may be transmitted in this session without a further query. */
+  private long fixedSequence;
+
+  /** The last number that this session's pending frontier query covers, or -1 without a query. */
+  private long queriedSequence = -1;
+
+  /** The number that the app assumes for its next message while there is a refusal. */
+  private long nextRefusedSequence;
+
   private long session;
   private boolean sessionOpen;
   private boolean sessionAcknowledged;
@@ -92,10 +111,17 @@ public final class ProducerState<T> {
 
   /** Appends a run that depends on the current context. Requires that there is no refusal. */
   public Run<T> enqueue(int count, int blockBytes, T messages) {
+    return enqueue(count, blockBytes, null, messages);
+  }
+
+  /** Does the same. {@code firstToken} is the run's past if the app has fixed it, else null. */
+  public Run<T> enqueue(int count, int blockBytes, @Nullable Frontier firstToken, T messages) {
     if (refusal != null) {
       throw new IllegalStateException("enqueue before resume, after refusal " + refusal.reason());
     }
-    Run<T> run = new Run<>(nextSequence, count, blockBytes, context.getFrontier(), messages);
+    Frontier token =
+        context.getFrontier().join(Objects.requireNonNullElse(firstToken, Frontier.EMPTY));
+    Run<T> run = new Run<>(nextSequence, count, blockBytes, token, firstToken, messages);
     nextSequence += count;
     unsent.addLast(run);
     return run;
@@ -114,23 +140,72 @@ public final class ProducerState<T> {
           Math.max(possiblyAppendedSequence, inFlight.getLast().run().getLastSequence());
     }
     requeueFrom(0);
+    // A run without a copy also follows what the next server has, which may be far ahead.
+    fixedSequence = possiblyAppendedSequence;
+    queriedSequence = -1;
     session++;
     sessionOpen = false;
     sessionAcknowledged = false;
   }
 
-  /** Returns the next run to transmit, or null if there is none or it does not fit the window. */
+  /** Returns the query that the enqueued runs wait for, or null if none is due. */
+  public ClientFrame.@Nullable GetFrontier pollFrontierQuery() {
+    if (!sessionOpen || isQueryPending()) {
+      return null;
+    }
+    List<Long> subjectHashes = new ArrayList<>();
+    for (Run<T> run : listUnfixedRuns()) {
+      if (run.firstToken == null) {
+        List<Long> runHashes = listener.getRetainedSubjectHashes(run.messages());
+        if (subjectHashes.size() + runHashes.size() > ClientProtocol.MAX_QUERY_SUBJECTS) {
+          break;
+        }
+        subjectHashes.addAll(runHashes);
+        queriedSequence = run.getLastSequence();
+      } else if (!isQueryPending()) {
+        fixedSequence = run.getLastSequence();
+      }
+    }
+    return isQueryPending() ? new ClientFrame.GetFrontier(session, subjectHashes) : null;
+  }
+
+  /** Joins the answer into the tokens of the runs that were enqueued before its query. */
+  public void onFrontier(ServerFrame.SessionFrontier answer) {
+    if (answer.session() != session || !isQueryPending()) {
+      return;
+    }
+    for (Run<T> run : listUnfixedRuns()) {
+      if (run.firstSequence() <= queriedSequence && run.firstToken == null) {
+        run.token = run.token.join(answer.frontier());
+      }
+    }
+    fixedSequence = Math.max(fixedSequence, queriedSequence);
+    queriedSequence = -1;
+  }
+
+  public boolean isQueryPending() {
+    return queriedSequence >= 0;
+  }
+
+  /**
+   * Returns the next run to transmit, or null if there is none, it waits for a frontier or it does
+   * not fit the window.
+   */
   public @Nullable Transmission<T> pollTransmission(int windowBytes) {
     Run<T> run = unsent.peekFirst();
-    if (run == null || !hasWindow(run.blockBytes(), windowBytes)) {
+    if (run == null
+        || (run.firstSequence() > fixedSequence && run.firstToken == null)
+        || !hasWindow(run.blockBytes(), windowBytes)) {
       return null;
     }
     Transmission<T> transmission =
         new Transmission<>(
             session,
             unsent.removeFirst(),
-            run.token().join(lastAcknowledgedToken),
-            run.firstSequence() < firstNewSequence ? Frontier.EMPTY : run.token(),
+            run.token.join(lastAcknowledgedToken),
+            Objects.requireNonNullElse(
+                run.firstToken,
+                run.firstSequence() < firstNewSequence ? Frontier.EMPTY : run.token),
             getHistory(run),
             !sessionAcknowledged && run.firstSequence() == lastAcknowledgedSequence + 1);
     inFlight.addLast(transmission);
@@ -138,7 +213,7 @@ public final class ProducerState<T> {
     return transmission;
   }
 
-  /** Returns whether a run of {@code blockBytes} would be transmitted at once if enqueued now. */
+  /** Returns whether a run of {@code blockBytes} would wait only for a frontier if enqueued now. */
   public boolean canTransmit(int blockBytes, int windowBytes) {
     return unsent.isEmpty() && hasWindow(blockBytes, windowBytes);
   }
@@ -232,6 +307,23 @@ public final class ProducerState<T> {
     }
   }
 
+  /**
+   * Counts a message that the app published during a refusal, and returns the number that it meant.
+   */
+  public long takeRefusedSequence() {
+    nextRefusedSequence = Math.max(nextRefusedSequence, nextSequence);
+    return nextRefusedSequence++;
+  }
+
+  /**
+   * Returns whether an earlier process may have stored the message with {@code sequence}, which
+   * this one gives up for {@code cause}. Its outcome is then unknown.
+   */
+  public boolean isPossiblyStored(long sequence, Refusal cause) {
+    return sequence < firstNewSequence
+        && !cause.reason().equals(RefusalReason.SEQUENCE_CONFLICT.getCode());
+  }
+
   /** Refuses, in order, every run that is not in flight and cannot have been appended. */
   public void refuseUnsent(Refusal cause) {
     refuseUnsent(cause, SendHistory.NEVER_SENT);
@@ -244,7 +336,10 @@ public final class ProducerState<T> {
     }
     if (!refusedRuns.isEmpty()) {
       refusal = cause;
+      nextRefusedSequence = Math.max(nextRefusedSequence, nextSequence);
       nextSequence = refusedRuns.getFirst().firstSequence();
+      fixedSequence = Math.min(fixedSequence, nextSequence - 1);
+      queriedSequence = Math.min(queriedSequence, nextSequence - 1);
       refusedRuns.forEach(run -> listener.onRefused(run, cause));
     }
   }
@@ -252,6 +347,7 @@ public final class ProducerState<T> {
   /** Clears the refusal. If the server refused, the caller must also start a session. */
   public void resume() {
     refusal = null;
+    nextRefusedSequence = 0;
     refusingServerCount = 0;
   }
 
@@ -276,6 +372,18 @@ public final class ProducerState<T> {
   public @Nullable Run<T> findRefusableHead() {
     Run<T> head = unsent.peekFirst();
     return head != null && getHistory(head) == SendHistory.NEVER_SENT ? head : null;
+  }
+
+  private Deque<Run<T>> listUnfixedRuns() {
+    Deque<Run<T>> runs = new ArrayDeque<>();
+    for (Iterator<Run<T>> iterator = unsent.descendingIterator(); iterator.hasNext(); ) {
+      Run<T> run = iterator.next();
+      if (run.firstSequence() <= fixedSequence) {
+        break;
+      }
+      runs.addFirst(run);
+    }
+    return runs;
   }
 
   private SendHistory getHistory(Run<T> run) {
@@ -309,7 +417,8 @@ public final class ProducerState<T> {
               run.firstSequence() + index,
               1,
               listener.getBlockBytes(parts.get(index)),
-              run.token(),
+              run.token,
+              run.firstToken,
               parts.get(index)));
     }
   }
@@ -322,8 +431,48 @@ public final class ProducerState<T> {
     }
   }
 
-  /** Consecutive messages, with the context at the time they were enqueued. */
-  public record Run<T>(long firstSequence, int count, int blockBytes, Frontier token, T messages) {
+  /** Consecutive messages. */
+  public static final class Run<T> {
+    private final long firstSequence;
+    private final int count;
+    private final int blockBytes;
+    private final @Nullable Frontier firstToken;
+    private final T messages;
+
+    /** The context at the time of {@link #enqueue}, and the frontiers from before any copy. */
+    private Frontier token;
+
+    private Run(
+        long firstSequence,
+        int count,
+        int blockBytes,
+        Frontier token,
+        @Nullable Frontier firstToken,
+        T messages) {
+      this.firstSequence = firstSequence;
+      this.count = count;
+      this.blockBytes = blockBytes;
+      this.token = token;
+      this.firstToken = firstToken;
+      this.messages = messages;
+    }
+
+    public long firstSequence() {
+      return firstSequence;
+    }
+
+    public int count() {
+      return count;
+    }
+
+    public int blockBytes() {
+      return blockBytes;
+    }
+
+    public T messages() {
+      return messages;
+    }
+
     public long getLastSequence() {
       return firstSequence + count - 1;
     }
@@ -333,7 +482,7 @@ public final class ProducerState<T> {
    * The fields of one {@code ClientFrame.Publish}.
    *
    * @param firstToken the token from before the run's first transmission. It is empty if an earlier
-   *     process may have transmitted the run.
+   *     process may have transmitted the run, and the app has not kept its token.
    * @param continuesProducer whether the run starts its session, and {@code token} covers the
    *     producer's previous message
    */
@@ -381,11 +530,15 @@ public final class ProducerState<T> {
   public interface Listener<T> {
     void onStored(Run<T> run, ServerFrame.Stored stored);
 
+    /** This process stores nothing of {@code run}; see {@link #isPossiblyStored}. */
     void onRefused(Run<T> run, Refusal refusal);
 
     /** Returns each of the {@code messages} of a run, which has no outcome, by itself. */
     List<T> splitMessages(T messages);
 
     int getBlockBytes(T messages);
+
+    /** Returns at most {@link ClientProtocol#MAX_QUERY_SUBJECTS} hashes. */
+    List<Long> getRetainedSubjectHashes(T messages);
   }
 }

@@ -9,6 +9,7 @@ import io.meridel.client.protocol.ProducerState.Transmission;
 import io.meridel.wire.Frontier;
 import io.meridel.wire.NamedIds;
 import io.meridel.wire.RefusalReason;
+import io.meridel.wire.client.ClientFrame;
 import io.meridel.wire.client.ServerFrame;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
@@ -38,8 +39,34 @@ class ProducerStateTest {
     state.onStored(createStored(first));
     context.include(Frontier.of(2, 9));
     state.startSession();
-    assertThat(state.pollTransmission(WINDOW_BYTES).token())
-        .isEqualTo(Frontier.of(1, 5).advance(STREAM, 1));
+    assertThat(pollTransmission(state).token()).isEqualTo(Frontier.of(1, 5).advance(STREAM, 1));
+  }
+
+  @Test
+  void anAnswerFixesOnlyTheRunsThatPrecedeItsQuery() {
+    ProducerState<String> state = createState(1, 1);
+    state.enqueue(1, 100, "refused");
+    ClientFrame.GetFrontier query = state.pollFrontierQuery();
+    state.refuseUnsent(ProducerState.Refusal.createFromServer(RefusalReason.OVERLOADED));
+    state.resume();
+    state.enqueue(1, 100, "later");
+    assertThat(state.pollFrontierQuery()).isNull();
+    answerQuery(state, query, Frontier.of(1, 5));
+    assertThat(state.pollTransmission(WINDOW_BYTES)).isNull();
+    answerQuery(state, state.pollFrontierQuery(), Frontier.of(1, 6));
+    assertThat(state.pollTransmission(WINDOW_BYTES).firstToken()).isEqualTo(Frontier.of(1, 6));
+  }
+
+  @Test
+  void aRunWithoutACopyAlsoFollowsTheNextServer() {
+    ProducerState<String> state = createState(1, 2);
+    state.enqueue(1, 100, "release");
+    answerQuery(state, state.pollFrontierQuery(), Frontier.of(1, 5));
+    state.onRefused(createRefused(state.pollTransmission(WINDOW_BYTES), RefusalReason.CATCHING_UP));
+    state.startSession();
+    answerQuery(state, state.pollFrontierQuery(), Frontier.of(2, 9));
+    assertThat(state.pollTransmission(WINDOW_BYTES).firstToken())
+        .isEqualTo(Frontier.of(1, 5).advance(2, 9));
   }
 
   @Test
@@ -75,15 +102,11 @@ class ProducerStateTest {
     transmitRun(state, "resent");
     state.startSession();
     state.enqueue(1, 100, "new");
-    assertThat(
-            state.onRefused(
-                createRefused(state.pollTransmission(WINDOW_BYTES), RefusalReason.CATCHING_UP)))
+    assertThat(state.onRefused(createRefused(pollTransmission(state), RefusalReason.CATCHING_UP)))
         .isEqualTo(Retry.AFTER_DELAY);
     assertThat(refused).isEmpty();
     state.startSession();
-    assertThat(
-            state.onRefused(
-                createRefused(state.pollTransmission(WINDOW_BYTES), RefusalReason.BUDGET_FULL)))
+    assertThat(state.onRefused(createRefused(pollTransmission(state), RefusalReason.BUDGET_FULL)))
         .isEqualTo(Retry.AFTER_DELAY);
     assertThat(refused).containsExactly("new");
   }
@@ -104,9 +127,7 @@ class ProducerStateTest {
     assertThat(state.onRefused(createRefused(transmitRun(state, "hold"), RefusalReason.DRAINING)))
         .isEqualTo(Retry.AT_NEXT_SERVER);
     state.startSession();
-    assertThat(
-            state.onRefused(
-                createRefused(state.pollTransmission(WINDOW_BYTES), RefusalReason.DRAINING)))
+    assertThat(state.onRefused(createRefused(pollTransmission(state), RefusalReason.DRAINING)))
         .isEqualTo(Retry.NONE);
     assertThat(refused).containsExactly("hold");
   }
@@ -128,7 +149,7 @@ class ProducerStateTest {
       if (choice < 3 && faultsEnabled && state.getRefusal() == null) {
         state.enqueue(1, random.nextInt(600), "message" + messageCount++);
       } else if (choice < 6) {
-        Transmission<String> next = state.pollTransmission(WINDOW_BYTES);
+        Transmission<String> next = pollTransmission(state);
         if (next == null || next.session() == refusingSession) {
           continue;
         }
@@ -162,14 +183,14 @@ class ProducerStateTest {
   void aReusedNumberRefusesNoEarlierMessageOfItsRun() {
     ProducerState<String> state = createState(Long.MAX_VALUE, 1);
     state.enqueue(3, 3, "abc");
-    Transmission<String> whole = state.pollTransmission(WINDOW_BYTES);
+    Transmission<String> whole = pollTransmission(state);
     assertThat(state.onRefused(createRefused(whole, RefusalReason.SEQUENCE_CONFLICT)))
         .isEqualTo(ProducerState.Retry.AFTER_SPLIT);
     assertThat(refused).isEmpty();
 
     state.startSession();
-    Transmission<String> resend = state.pollTransmission(WINDOW_BYTES);
-    Transmission<String> conflicting = state.pollTransmission(WINDOW_BYTES);
+    Transmission<String> resend = pollTransmission(state);
+    Transmission<String> conflicting = pollTransmission(state);
     state.onRefused(createRefused(conflicting, RefusalReason.SEQUENCE_CONFLICT));
     state.onStored(createStored(resend));
     assertThat(stored).containsExactly("a");
@@ -183,7 +204,7 @@ class ProducerStateTest {
     int inFlightCount = 0;
     for (int index = 0; index < 100; index++) {
       state.enqueue(NamedIds.MAX_RUN_MESSAGES, 1, "run");
-      Transmission<String> transmission = state.pollTransmission(WINDOW_BYTES);
+      Transmission<String> transmission = pollTransmission(state);
       inFlightCount += transmission == null ? 0 : transmission.run().count();
     }
     assertThat(inFlightCount).isEqualTo(NamedIds.MIN_RETAINED_DIGESTS);
@@ -211,6 +232,11 @@ class ProducerStateTest {
               }
 
               @Override
+              public List<Long> getRetainedSubjectHashes(String messages) {
+                return List.of();
+              }
+
+              @Override
               public int getBlockBytes(String messages) {
                 return messages.length();
               }
@@ -231,7 +257,20 @@ class ProducerStateTest {
 
   private static Transmission<String> transmitRun(ProducerState<String> state, String name) {
     state.enqueue(1, 100, name);
+    return pollTransmission(state);
+  }
+
+  /** Answers any due query with the empty frontier first. */
+  private static Transmission<String> pollTransmission(ProducerState<String> state) {
+    answerQuery(state, state.pollFrontierQuery(), Frontier.EMPTY);
     return state.pollTransmission(WINDOW_BYTES);
+  }
+
+  private static void answerQuery(
+      ProducerState<String> state, ClientFrame.GetFrontier query, Frontier frontier) {
+    if (query != null) {
+      state.onFrontier(new ServerFrame.SessionFrontier(query.session(), frontier));
+    }
   }
 
   private static ServerFrame.Stored createStored(Transmission<String> transmission) {

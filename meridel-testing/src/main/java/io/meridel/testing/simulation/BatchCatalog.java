@@ -24,8 +24,8 @@ final class BatchCatalog {
     this.counters = counters;
   }
 
-  void setListener(Consumer<Batch> listener) {
-    this.listener = listener;
+  void addListener(Consumer<Batch> added) {
+    listener = listener.andThen(added);
   }
 
   void add(BatchHeader header, byte[] bytes) {

@@ -2,10 +2,11 @@ package io.meridel.testing.simulation;
 
 import io.meridel.client.protocol.ProducerState;
 import io.meridel.core.Publisher;
+import io.meridel.wire.Frontier;
 import io.meridel.wire.ProducerId;
 import io.meridel.wire.RefusalReason;
-import io.meridel.wire.SendHistory;
 import io.meridel.wire.SharedBuffer;
+import io.meridel.wire.client.ClientFrame;
 import io.meridel.wire.client.ServerFrame;
 import io.meridel.wire.message.MessageBlockBuilder;
 import io.meridel.wire.message.MessageDigests;
@@ -49,6 +50,16 @@ final class PublishSession implements Publisher.Listener {
     this.refusedHandler = refusedHandler;
   }
 
+  void queryFrontier(ClientFrame.GetFrontier query, Consumer<ServerFrame.SessionFrontier> handler) {
+    Runnable request =
+        () -> {
+          Frontier frontier = process.getNode().captureFrontier(query.subjectHashes());
+          sendToClient(
+              () -> handler.accept(new ServerFrame.SessionFrontier(query.session(), frontier)));
+        };
+    environment.schedule(DELAY_MICROS, () -> process.executeControl(request));
+  }
+
   void transmit(ProducerState.Transmission<List<SentMessage>> transmission, boolean named) {
     sessionId = transmission.session();
     predecessorInToken |= transmission.continuesProducer();
@@ -58,9 +69,7 @@ final class PublishSession implements Publisher.Listener {
     boolean hasRetained =
         run.messages().stream().anyMatch(message -> message.retainedSubject != null);
     RetainedBlocks.Context retainedContext =
-        transmission.history() == SendHistory.SENT
-            ? RetainedBlocks.Context.createForResend(transmission.firstToken())
-            : RetainedBlocks.Context.EMPTY;
+        RetainedBlocks.Context.createForResend(transmission.firstToken());
     ByteBuffer bytes = ByteBuffer.allocate(builder.size());
     builder.writeTo(bytes);
     sendToServer(

@@ -65,6 +65,7 @@ public final class RandomRun {
     settings.disabledRules = disabledRules;
     settings.traceLevel = traceLevel;
     this.simulation = new Simulation(random.nextLong(), settings);
+    CopyOracle.install(simulation);
   }
 
   /** Makes most small messages retained, and checks the state of random servers all along. */

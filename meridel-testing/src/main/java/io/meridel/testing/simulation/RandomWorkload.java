@@ -89,7 +89,11 @@ final class RandomWorkload {
           SECOND,
           () -> {
             environment.counters().increment("named producer restarts");
-            client.restartWithoutToken(random.nextInt(6));
+            if (client.getHistory().getClient() % 2 == 0) {
+              client.restartWithoutToken(random.nextInt(6));
+            } else {
+              client.restartWithFirstTokens(random.nextInt(6));
+            }
             client.moveTo(drawServer());
           });
       return;

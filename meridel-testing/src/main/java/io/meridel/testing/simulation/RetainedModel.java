@@ -14,7 +14,6 @@ import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
-import java.util.Objects;
 import java.util.Set;
 import java.util.TreeMap;
 import java.util.stream.Collectors;
@@ -49,16 +48,12 @@ final class RetainedModel {
     }
   }
 
-  private final Map<Long, TreeMap<Long, Frontier>> pastsByStream = new HashMap<>();
+  private final VectorClocks clocks = new VectorClocks();
   private final Map<String, List<Copy>> copiesBySubject = new HashMap<>();
 
-  /** Batches arrive in the order of their sealing, so each follows its dependencies. */
   void addBatch(Batch batch) {
     BatchHeader header = batch.header();
-    Frontier past = computeClock(header.getToken(header.firstSequence() - 1));
-    pastsByStream
-        .computeIfAbsent(header.stream(), _ -> new TreeMap<>())
-        .put(header.firstSequence(), past);
+    Frontier past = clocks.addBatch(header);
     if (!header.hasRetained()) {
       return;
     }
@@ -131,12 +126,6 @@ final class RetainedModel {
 
   /** Returns {@code frontier} with the whole past of each entry. */
   Frontier computeClock(Frontier frontier) {
-    Frontier clock = frontier;
-    for (int index = 0; index < frontier.size(); index++) {
-      TreeMap<Long, Frontier> pasts =
-          Objects.requireNonNull(pastsByStream.get(frontier.getStreamAt(index)));
-      clock = clock.join(pasts.floorEntry(frontier.getSequenceAt(index)).getValue());
-    }
-    return clock;
+    return clocks.computeClock(frontier);
   }
 }

@@ -41,7 +41,7 @@ final class RetainedOracle {
   RetainedOracle(Simulation simulation) {
     this.simulation = simulation;
     this.environment = simulation.getEnvironment();
-    simulation.getCatalog().setListener(model::addBatch);
+    simulation.getCatalog().addListener(model::addBatch);
   }
 
   /** A few subjects change often, and the values of many others outlive the history. */

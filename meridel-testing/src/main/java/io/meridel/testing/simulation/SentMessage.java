@@ -28,6 +28,19 @@ public final class SentMessage {
   /** Null until the message is acknowledged. */
   @Nullable Frontier token;
 
+  /** The client's server at the time of sending, and what that had delivered then. */
+  @Nullable ServerProcess sendProcess;
+
+  Frontier deliveredAtSend = Frontier.EMPTY;
+
+  /** {@link #deliveredAtSend} if that server got the first transmission. */
+  Frontier requiredPast = Frontier.EMPTY;
+
+  int checkedCopyCount;
+
+  /** The token that an outbox keeps. Null until the message is transmitted. */
+  @Nullable Frontier firstToken;
+
   List<String> storedOn = List.of();
   long stream;
   long streamSequence;

@@ -10,13 +10,19 @@ import io.meridel.core.Publisher;
 import io.meridel.wire.Frontier;
 import io.meridel.wire.NamedIds;
 import io.meridel.wire.ProducerId;
+import io.meridel.wire.ProducerRun;
 import io.meridel.wire.RefusalReason;
+import io.meridel.wire.SendHistory;
+import io.meridel.wire.client.ClientFrame;
 import io.meridel.wire.client.ServerFrame;
+import io.meridel.wire.message.RetainedBlocks;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
+import java.util.Objects;
 import java.util.function.Predicate;
 import java.util.function.Supplier;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /** A publishing app on the client library's own resend, refusal and context logic. */
@@ -92,7 +98,7 @@ public final class SimulatedClient {
     }
     trace(
         () -> "publishes " + count + " from " + run.getFirst() + " after " + context.getFrontier());
-    enqueue(run);
+    enqueue(run, null);
     transmitRuns();
     return run;
   }
@@ -144,6 +150,20 @@ public final class SimulatedClient {
 
   /** Restarts in the same way, and includes {@code token} before it publishes the outbox. */
   void restartWithToken(int repeatedCount, Frontier token) {
+    for (SentMessage message :
+        outbox.subList((int) Math.max(0, answeredSequence - repeatedCount), outbox.size())) {
+      message.firstToken = null;
+      message.requiredPast = Frontier.EMPTY;
+    }
+    restart(repeatedCount, token);
+  }
+
+  /** Restarts in the same way, with an outbox that keeps each message's first token. */
+  void restartWithFirstTokens(int repeatedCount) {
+    restart(repeatedCount, Frontier.EMPTY);
+  }
+
+  private void restart(int repeatedCount, Frontier token) {
     closeSession();
     answeredSequence = Math.max(0, answeredSequence - repeatedCount);
     trace(() -> "restarts from sequence " + (answeredSequence + 1));
@@ -159,8 +179,13 @@ public final class SimulatedClient {
             new OutcomeListener());
     for (int start = (int) answeredSequence; start < outbox.size(); ) {
       int end = (int) Math.min(outbox.size(), start + environment.drawBetween(1, 5));
-      enqueue(List.copyOf(outbox.subList(start, end)));
-      start = end;
+      Frontier firstToken = outbox.get(start).firstToken;
+      List<SentMessage> run =
+          outbox.subList(start, end).stream()
+              .takeWhile(message -> Objects.equals(message.firstToken, firstToken))
+              .toList();
+      enqueue(run, firstToken);
+      start += run.size();
     }
     transmitRuns();
   }
@@ -199,6 +224,13 @@ public final class SimulatedClient {
   /** Returns the number of messages that were not refused, all of which must be delivered. */
   int getUnrefusedCount() {
     return outbox.size();
+  }
+
+  /** Returns the messages that {@code run} names, which are none if it is another producer's. */
+  List<SentMessage> listUnrefused(ProducerRun run) {
+    return run.producer().high() == producer.high()
+        ? outbox.subList((int) run.firstSequence() - 1, (int) run.getLastSequence())
+        : List.of();
   }
 
   /** Shortens the context with the current server's help, as the client library does. */
@@ -245,6 +277,10 @@ public final class SimulatedClient {
             List.copyOf(newCauseTokens),
             named ? NamedIds.getNumberingKey(producer) : producer,
             outbox.size() + 1L);
+    if (server.isRunning()) {
+      message.sendProcess = server.getProcess();
+      message.deliveredAtSend = server.getNode().getDelivered();
+    }
     simulation.getSettings().messageDecorator.accept(message);
     newCauseTokens.clear();
     if (!hasPendingMessages()) {
@@ -255,8 +291,8 @@ public final class SimulatedClient {
     return message;
   }
 
-  private void enqueue(List<SentMessage> run) {
-    state.enqueue(run.size(), sumPayloadBytes(run), run);
+  private void enqueue(List<SentMessage> run, @Nullable Frontier firstToken) {
+    state.enqueue(run.size(), sumPayloadBytes(run), firstToken, run);
   }
 
   private static int sumPayloadBytes(List<SentMessage> run) {
@@ -286,10 +322,37 @@ public final class SimulatedClient {
               simulation, process, producer, this::onStored, this::onRefused, this::onWaiting);
       session = current;
     }
+    ClientFrame.GetFrontier query = state.pollFrontierQuery();
+    if (query != null) {
+      current.queryFrontier(query, this::onFrontier);
+    }
     ProducerState.Transmission<List<SentMessage>> transmission;
     while ((transmission = state.pollTransmission(WINDOW_BYTES)) != null) {
+      recordTransmission(transmission, process);
       current.transmit(transmission, named);
     }
+  }
+
+  private static void recordTransmission(
+      ProducerState.Transmission<List<SentMessage>> transmission, ServerProcess process) {
+    for (SentMessage message : transmission.run().messages()) {
+      if (transmission.history() == SendHistory.NEVER_SENT) {
+        message.firstToken = transmission.firstToken();
+        if (process.equals(message.sendProcess)) {
+          message.requiredPast = message.deliveredAtSend;
+        }
+      }
+      // The message must not keep a killed process in memory.
+      message.sendProcess = null;
+    }
+  }
+
+  private void onFrontier(ServerFrame.SessionFrontier answer) {
+    if (state.getInFlightRunCount() == 0) {
+      progressMicros = environment.getNowMicros();
+    }
+    state.onFrontier(answer);
+    transmitRuns();
   }
 
   private void closeSession() {
@@ -383,6 +446,14 @@ public final class SimulatedClient {
     @Override
     public List<List<SentMessage>> splitMessages(List<SentMessage> run) {
       return run.stream().map(List::of).toList();
+    }
+
+    @Override
+    public List<Long> getRetainedSubjectHashes(List<SentMessage> run) {
+      return run.stream()
+          .flatMap(message -> Stream.ofNullable(message.retainedSubject))
+          .map(RetainedBlocks::hashSubject)
+          .toList();
     }
 
     @Override

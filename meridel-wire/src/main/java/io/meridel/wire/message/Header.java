@@ -14,13 +14,18 @@ public record Header(String name, String value) {
   private static final byte[] NO_HEADERS = new byte[0];
   private static final Codec<Header> CODEC = Codec.derive(Header.class);
 
-  /** Encodes a message's header section: the headers back to back, with no count. */
+  /**
+   * Encodes a message's header section: the headers back to back, with no count. Throws {@link
+   * InvalidMessageException} for text that UTF-8 cannot represent.
+   */
   public static byte[] encodeAll(List<Header> headers) {
     if (headers.isEmpty()) {
       return NO_HEADERS;
     }
     WireWriter writer = new WireWriter();
     for (Header header : headers) {
+      Subjects.checkEncodable("a header's name", header.name());
+      Subjects.checkEncodable("a header's value", header.value());
       CODEC.write(writer, header);
     }
     return writer.toByteArray();

@@ -48,17 +48,24 @@ public final class Subjects {
     }
   }
 
-  /** Encodes UTF-8, and rejects the unpaired surrogates that {@code getBytes} turns into '?'. */
   static byte[] encodeStrictly(String text) {
-    byte[] bytes = text.getBytes(StandardCharsets.UTF_8);
-    for (byte next : bytes) {
-      if (next == '?' && !StandardCharsets.UTF_8.newEncoder().canEncode(text)) {
-        throw createError("subject or filter contains an unpaired surrogate");
-      } else if (next == '?') {
-        break;
+    checkEncodable("subject or filter", text);
+    return text.getBytes(StandardCharsets.UTF_8);
+  }
+
+  /**
+   * Throws {@link InvalidMessageException} if {@code text} has an unpaired surrogate, which {@code
+   * getBytes} turns into '?'. The message names it as {@code description}.
+   */
+  public static void checkEncodable(String description, String text) {
+    for (int index = 0; index < text.length(); index++) {
+      if (Character.isSurrogate(text.charAt(index))) {
+        if (!StandardCharsets.UTF_8.newEncoder().canEncode(text)) {
+          throw createError(description + " contains an unpaired surrogate");
+        }
+        return;
       }
     }
-    return bytes;
   }
 
   private static InvalidMessageException createError(String message) {
