@@ -1,13 +1,15 @@
 #!/usr/bin/python3
 """A crew app over MQTT 5 with the Paho client (Debian: python3-paho-mqtt).
 
-    crew.py --servers HOST:PORT,... assign --desk NAME --sequence N TRAIN DRIVER
+    crew.py --servers HOST:PORT,... assign --desk NAME --sequence N [--after TOKEN] TRAIN DRIVER
     crew.py --servers HOST:PORT,... board --state FILE [--count N] [--from earliest|latest]
 
 `assign` names its message by desk and sequence, so repeating it after a failure, at any server, is
-delivered once. `board` saves its cursor together with the assignments, so it applies each message
-once however often it is killed and whichever server it uses next. A secured cluster also needs
-`--credentials FILE` before the command.
+delivered once. Repeat it with the same `--after`, the output of `meridel token` from before the
+first attempt, and it also stays behind the other desks' earlier assignments across a split. `board`
+saves its cursor together with the assignments, so it applies each message once however often it is
+killed and whichever server it uses next. A secured cluster also needs `--credentials FILE` before
+the command.
 """
 
 import argparse
@@ -85,8 +87,12 @@ def run_with_failover(
 
 def assign_driver(arguments: argparse.Namespace) -> None:
     acknowledged_ids: list[int] = []
-    # The empty token asks the server to refuse a wrong number, and not to take it for a header.
-    values = {"producer": arguments.desk, "sequence": str(arguments.sequence), "after": ""}
+    # Even an empty token asks the server to refuse a wrong number, and not to take it for a header.
+    values = {
+        "producer": arguments.desk,
+        "sequence": str(arguments.sequence),
+        "after": arguments.after,
+    }
 
     def publish_assignment(client: Any, *_: Any) -> None:
         properties = create_properties(PacketTypes.PUBLISH, values)
@@ -158,6 +164,7 @@ def main() -> None:
     assign = commands.add_parser("assign", help="publish one assignment")
     assign.add_argument("--desk", required=True, help="the producer's name")
     assign.add_argument("--sequence", required=True, type=int, help="1, 2, ... for each desk")
+    assign.add_argument("--after", default="", help="a token that every attempt depends on")
     assign.add_argument("--timeout", type=float, default=60, help="seconds (default: 60)")
     assign.add_argument("train")
     assign.add_argument("driver")

@@ -9,6 +9,7 @@ import io.meridel.cli.messaging.LastSequenceCommand;
 import io.meridel.cli.messaging.PublishCommand;
 import io.meridel.cli.messaging.RetainedCommand;
 import io.meridel.cli.messaging.SubscribeCommand;
+import io.meridel.cli.messaging.TokenCommand;
 import io.meridel.cli.setup.CertificateCommand;
 import io.meridel.cli.setup.ConfigCommand;
 import io.meridel.cli.setup.InitCommand;
@@ -40,6 +41,7 @@ public final class Main {
           SubscribeCommand.class,
           RetainedCommand.class,
           LastSequenceCommand.class,
+          TokenCommand.class,
           DemoCommand.class,
           DevCommand.class,
           StatusCommand.class,

@@ -1,6 +1,7 @@
 package io.meridel.cli.messaging;
 
 import io.meridel.client.MeridelClient;
+import io.meridel.client.OutgoingMessage;
 import io.meridel.client.PublishOutcome;
 import java.io.IOException;
 import java.io.InputStream;
@@ -8,6 +9,7 @@ import java.nio.ByteBuffer;
 import java.util.concurrent.ArrayBlockingQueue;
 import java.util.concurrent.BlockingQueue;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.UnaryOperator;
 import org.jspecify.annotations.Nullable;
 
 /** Publishes input lines as one pipeline, and writes one outcome for each, in order. */
@@ -20,11 +22,17 @@ final class JsonLinesPublisher {
   private final MeridelClient client;
   private final JsonLinesWriter writer;
   private final boolean retainsByDefault;
+  private final UnaryOperator<OutgoingMessage> tokenSetter;
   private final BlockingQueue<PendingLine> pendingLines =
       new ArrayBlockingQueue<>(MAX_PENDING_LINES);
   private volatile @Nullable Throwable readFailure;
 
-  JsonLinesPublisher(MeridelClient client, JsonLinesWriter writer, boolean retainsByDefault) {
+  JsonLinesPublisher(
+      MeridelClient client,
+      JsonLinesWriter writer,
+      boolean retainsByDefault,
+      UnaryOperator<OutgoingMessage> tokenSetter) {
+    this.tokenSetter = tokenSetter;
     this.retainsByDefault = retainsByDefault;
     this.client = client;
     this.writer = writer;
@@ -107,7 +115,9 @@ final class JsonLinesPublisher {
           return;
         }
         outcome =
-            successorOutcome != null ? successorOutcome : client.publish(parser.parseLine(line));
+            successorOutcome != null
+                ? successorOutcome
+                : client.publish(tokenSetter.apply(parser.parseLine(line)));
       } catch (InvalidLineException e) {
         outcome = createRefusal(e.getReason(), String.valueOf(e.getMessage()));
         if (successorOutcome == null) {

@@ -76,6 +76,7 @@ final class MessageLineParser {
     ByteBuffer payload = null;
     List<Header> headers = null;
     Token after = null;
+    Token firstToken = null;
     Boolean retain = null;
     for (String field = parser.nextFieldName(); field != null; field = parser.nextFieldName()) {
       if (parser.nextToken() == JsonToken.VALUE_NULL || IGNORED_FIELDS.contains(field)) {
@@ -91,13 +92,14 @@ final class MessageLineParser {
                 requireFirst(
                     "payload or payloadBase64", payload, decodeBase64(readString(parser, field)));
         case "headers" -> headers = requireFirst(field, headers, readHeaders(parser));
-        case "after" -> after = requireFirst(field, after, parseToken(readString(parser, field)));
+        case "after" -> after = requireFirst(field, after, readToken(parser, field));
+        case "firstToken" -> firstToken = requireFirst(field, firstToken, readToken(parser, field));
         case "retain" -> retain = requireFirst(field, retain, readBoolean(parser, field));
         default ->
             throw new InvalidLineException(
                 "unknown field \""
                     + field
-                    + "\"; expected subject, payload, payloadBase64, headers, after or retain");
+                    + "\"; expected subject, payload, payloadBase64, headers, after, firstToken or retain");
       }
     }
     if (subject == null || payload == null) {
@@ -105,7 +107,8 @@ final class MessageLineParser {
           "field \"" + (subject == null ? "subject" : "payload") + "\" is missing or null");
     }
     OutgoingMessage message =
-        new OutgoingMessage(subject, payload, headers == null ? List.of() : headers, after);
+        new OutgoingMessage(
+            subject, payload, headers == null ? List.of() : headers, after, firstToken);
     if (Boolean.FALSE.equals(retain) && message.isRetained()) {
       throw new InvalidLineException("\"retain\" is false, but the header meridel-retain is 1");
     }
@@ -178,11 +181,12 @@ final class MessageLineParser {
     }
   }
 
-  private static Token parseToken(String text) throws InvalidLineException {
+  private static Token readToken(JsonParser parser, String field)
+      throws IOException, InvalidLineException {
     try {
-      return Token.parse(text);
+      return Token.parse(readString(parser, field));
     } catch (MalformedDataException e) {
-      throw new InvalidLineException("invalid_token", "\"after\": " + e.getMessage());
+      throw new InvalidLineException("invalid_token", "\"" + field + "\": " + e.getMessage());
     }
   }
 

@@ -12,6 +12,7 @@ import io.meridel.wire.message.MessageBlockBuilder;
 import io.meridel.wire.message.MessageDigests;
 import io.meridel.wire.message.RetainedBlocks;
 import java.nio.ByteBuffer;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.function.BiConsumer;
 import java.util.function.Consumer;
@@ -30,6 +31,7 @@ final class PublishSession implements Publisher.Listener {
   private final Consumer<ServerFrame.Refused> refusedHandler;
   private final IntConsumer waitingHandler;
   private @Nullable Publisher publisher;
+  private @Nullable List<Runnable> delayedRequests;
   private long sessionId;
   private boolean predecessorInToken;
   private boolean closed;
@@ -143,8 +145,22 @@ final class PublishSession implements Publisher.Listener {
     return publisher;
   }
 
+  /** Keeps the runs and the close on their way to the server until the result is run. */
+  Runnable delayRuns() {
+    List<Runnable> requests = new ArrayList<>();
+    delayedRequests = requests;
+    return () -> {
+      delayedRequests = null;
+      requests.forEach(this::sendToServer);
+    };
+  }
+
   private void sendToServer(Runnable request) {
-    environment.schedule(DELAY_MICROS, () -> process.execute(request));
+    if (delayedRequests != null) {
+      delayedRequests.add(request);
+    } else {
+      environment.schedule(DELAY_MICROS, () -> process.execute(request));
+    }
   }
 
   private void sendToClient(Runnable response) {

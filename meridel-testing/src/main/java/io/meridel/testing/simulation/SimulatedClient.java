@@ -197,6 +197,11 @@ public final class SimulatedClient {
     acknowledgementFilter = filter;
   }
 
+  /** Delays the runs of the open session in the network until the result is run. */
+  Runnable delayRuns() {
+    return Objects.requireNonNull(session).delayRuns();
+  }
+
   public List<SentMessage> getMessages() {
     return messages;
   }

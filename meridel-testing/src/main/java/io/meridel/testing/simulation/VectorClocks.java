@@ -4,7 +4,6 @@ import io.meridel.wire.BatchHeader;
 import io.meridel.wire.Frontier;
 import java.util.HashMap;
 import java.util.Map;
-import java.util.Objects;
 import java.util.TreeMap;
 
 /**
@@ -29,9 +28,11 @@ final class VectorClocks {
   Frontier computeClock(Frontier frontier) {
     Frontier clock = frontier;
     for (int index = 0; index < frontier.size(); index++) {
-      TreeMap<Long, Frontier> pasts =
-          Objects.requireNonNull(pastsByStream.get(frontier.getStreamAt(index)));
-      clock = clock.join(pasts.floorEntry(frontier.getSequenceAt(index)).getValue());
+      // A client can pass a token of a stream that never existed.
+      TreeMap<Long, Frontier> pasts = pastsByStream.get(frontier.getStreamAt(index));
+      if (pasts != null) {
+        clock = clock.join(pasts.floorEntry(frontier.getSequenceAt(index)).getValue());
+      }
     }
     return clock;
   }

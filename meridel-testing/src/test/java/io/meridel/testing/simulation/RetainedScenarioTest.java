@@ -146,11 +146,13 @@ class RetainedScenarioTest {
     Runnable heal = scenario.isolate(scenario.simulation.getSite(1));
     SentMessage observed = publishValue(addClient("site1-1"), "track/7");
     SentMessage unobserved = publishValue(addClient("site2-1"), "track/7");
-    heal.run();
-    scenario.waitForDelivery(unobserved, scenario.simulation.getServers(), 10 * SECOND);
     SimulatedClient client = addClient("site1-1");
     client.observe(observed, observed.getToken());
     SentMessage deletion = sendMessage(client, "track/7", true, 0);
+    client.delayRuns();
+    scenario.runFor(SECOND / 100);
+    heal.run();
+    scenario.waitForDelivery(unobserved, scenario.simulation.getServers(), 4 * SECOND);
     scenario.getServer("site1-1").losePower();
     resendAt(client, "site2-1", deletion);
     scenario.getServer("site1-1").start();

@@ -1,0 +1,46 @@
+package io.meridel.cli.messaging;
+
+import io.meridel.client.MeridelClient;
+import io.meridel.client.MeridelException;
+import io.meridel.command.CommandException;
+import io.meridel.command.ConnectionOptions;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.concurrent.Callable;
+import java.util.concurrent.ExecutionException;
+import picocli.CommandLine.Command;
+import picocli.CommandLine.Mixin;
+import picocli.CommandLine.Model.CommandSpec;
+import picocli.CommandLine.Parameters;
+import picocli.CommandLine.Spec;
+
+/** {@code meridel token}. */
+@Command(
+    name = "token",
+    description =
+        "Prints the causal past of a message that is decided now. An outbox keeps it for"
+            + " publish --first-token.")
+public final class TokenCommand implements Callable<Integer> {
+  @Spec private CommandSpec spec;
+  @Mixin private ConnectionOptions connection;
+
+  @Parameters(paramLabel = "SUBJECT", description = "The subjects of the retained messages.")
+  private List<String> subjects = new ArrayList<>();
+
+  @Override
+  public Integer call() throws InterruptedException {
+    subjects.forEach(subject -> ArgumentText.requireDecoded("SUBJECT", subject));
+    try (MeridelClient client = MeridelClient.connect(connection.createClientOptions())) {
+      spec.commandLine()
+          .getOut()
+          .println(client.captureToken(subjects.toArray(String[]::new)).get());
+      spec.commandLine().getOut().flush();
+      return 0;
+    } catch (ExecutionException e) {
+      throw new CommandException(
+          e.getCause() instanceof MeridelException failure
+              ? String.valueOf(failure.getMessage())
+              : "no server answered in time");
+    }
+  }
+}

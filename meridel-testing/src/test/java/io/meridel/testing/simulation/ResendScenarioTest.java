@@ -1,0 +1,189 @@
+package io.meridel.testing.simulation;
+
+import static io.meridel.testing.simulation.EventQueue.MILLISECOND;
+import static io.meridel.testing.simulation.EventQueue.SECOND;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.util.ArrayList;
+import java.util.Collections;
+import java.util.List;
+import java.util.Map;
+import org.junit.jupiter.api.Test;
+
+/** Every copy of a message has the causal past from before its first transmission. */
+class ResendScenarioTest {
+  private static final String TRACK = "track/7";
+
+  private final Scenario scenario = new Scenario(2, 2);
+  private final List<SimulatedServer> north = scenario.simulation.getSite(1);
+  private final List<SimulatedServer> south = scenario.simulation.getSite(2);
+  private final RetainedOracle oracle = new RetainedOracle(scenario.simulation);
+
+  @Test
+  void failoverAcrossASplitWaitsForWhatTheFirstServerHadDelivered() {
+    Runnable heal = splitSites();
+    publishHold(addClient("site1-1"));
+    SimulatedClient client = addClient("site1-1");
+    client.setAcknowledgementFilter(_ -> false);
+    SentMessage release = sendRetained(client, true);
+    scenario.waitForDelivery(release, north, 5 * SECOND);
+    client.setAcknowledgementFilter(_ -> true);
+    client.moveTo(south.getFirst());
+    waitForOutcomes(client);
+    assertUndelivered(release, south);
+    heal.run();
+    assertThat(finish()).isEmpty();
+  }
+
+  @Test
+  void outboxWithFirstTokensWaitsForTheCausesAcrossASplit() {
+    Runnable heal = splitSites();
+    publishHold(addClient("site1-1"));
+    SimulatedClient client = addNamedClient("site1-1");
+    SentMessage release = publishRelease(client);
+    client.moveTo(south.getFirst());
+    client.restartWithFirstTokens(1);
+    waitForOutcomes(client);
+    assertUndelivered(release, south);
+    heal.run();
+    assertThat(finish()).isEmpty();
+  }
+
+  @Test
+  void lateFirstTransmissionKeepsALaterHold() {
+    SimulatedClient client = addClient("site1-1");
+    publishHold(client);
+    Runnable heal = splitSites();
+    Runnable forward = client.delayRuns();
+    sendRetained(client, true);
+    scenario.runFor(10 * MILLISECOND);
+    client.moveTo(south.getFirst());
+    waitForOutcomes(client);
+    SentMessage laterHold = publishHold(addClient("site1-2"));
+    forward.run();
+    scenario.runFor(SECOND);
+    heal.run();
+    assertThat(finish()).isEqualTo(Map.of(TRACK, List.of(laterHold)));
+  }
+
+  @Test
+  void releaseRemovesTheHoldAlthoughOnlyItsResendIsStored() {
+    SimulatedClient client = addClient("site1-1");
+    scenario.publishAndWait(client);
+    publishHold(addClient("site1-2"));
+    client.delayRuns();
+    sendRetained(client, true);
+    scenario.runFor(10 * MILLISECOND);
+    client.moveTo(north.getLast());
+    assertThat(finish()).isEmpty();
+  }
+
+  @Test
+  void releaseRemovesAHeldHoldAndOtherSubjectsDoNotWait() {
+    Runnable heal = splitSites();
+    SentMessage cause = scenario.publishAndWait(addClient("site1-1"));
+    SimulatedClient holder = addClient("site2-1");
+    holder.observe(cause, cause.getToken());
+    assertThat(publishHold(holder).isHeld()).isTrue();
+    assertThat(publishRelease(addClient("site2-1")).isHeld()).isTrue();
+    SimulatedClient other = addClient("site2-1");
+    SentMessage unrelated = sendRetained(other, "track/8", false);
+    scenario.waitForDelivery(unrelated, south, SECOND);
+    heal.run();
+    assertThat(finish()).isEqualTo(Map.of("track/8", List.of(unrelated)));
+  }
+
+  @Test
+  void producersThatStayInAnIsolatedSiteAreNotHeld() {
+    Scenario sites = new Scenario(2, 4);
+    List<SimulatedServer> site = sites.simulation.getSite(1);
+    sites.startTraffic(sites.simulation.getSite(2), 400);
+    List<SimulatedClient> clients =
+        site.stream().map(first -> sites.simulation.addClient(rotateTo(site, first))).toList();
+    List<Runnable> stopActions =
+        clients.stream().map(client -> client.startTraffic(200, 1, 0)).toList();
+    sites.runFor(SECOND);
+    Runnable heal = sites.isolate(site);
+    site.getFirst().losePower();
+    sites.runFor(3 * SECOND);
+    site.getLast().kill();
+    sites.runFor(3 * SECOND);
+    stopActions.forEach(Runnable::run);
+    for (SimulatedClient client : clients) {
+      sites.waitForDelivery(client.getMessages().getLast(), site.subList(1, 3), 5 * SECOND);
+      assertThat(client.getMessages()).noneMatch(SentMessage::isHeld);
+    }
+    heal.run();
+    site.getFirst().start();
+    site.getLast().start();
+    sites.finish();
+  }
+
+  private static List<SimulatedServer> rotateTo(List<SimulatedServer> site, SimulatedServer first) {
+    List<SimulatedServer> servers = new ArrayList<>(site);
+    Collections.rotate(servers, -site.indexOf(first));
+    return servers;
+  }
+
+  private Runnable splitSites() {
+    Runnable heal = scenario.isolate(north);
+    scenario.runFor(2 * SECOND);
+    return heal;
+  }
+
+  private void assertUndelivered(SentMessage message, List<SimulatedServer> servers) {
+    scenario.runFor(SECOND);
+    assertThat(scenario.getSubscribers(servers))
+        .as("subscribers that have the release before its hold")
+        .noneMatch(subscriber -> scenario.hasReceived(subscriber, message));
+  }
+
+  private Map<String, List<SentMessage>> finish() {
+    scenario.finish();
+    return oracle.checkFinalStates();
+  }
+
+  private SimulatedClient addClient(String server) {
+    return scenario.simulation.addClient(scenario.getServer(server));
+  }
+
+  private SimulatedClient addNamedClient(String server) {
+    SimulatedClient client = addClient(server);
+    client.useDigests();
+    return client;
+  }
+
+  private SentMessage publishHold(SimulatedClient client) {
+    SentMessage hold = sendRetained(client, false);
+    waitForOutcomes(client);
+    scenario.runFor(SECOND / 2);
+    return hold;
+  }
+
+  private SentMessage publishRelease(SimulatedClient client) {
+    SentMessage release = sendRetained(client, true);
+    waitForOutcomes(client);
+    return release;
+  }
+
+  private void waitForOutcomes(SimulatedClient client) {
+    scenario.simulation.waitUntil(
+        "all messages have an outcome", 10 * SECOND, () -> !client.hasPendingMessages());
+  }
+
+  private SentMessage sendRetained(SimulatedClient client, boolean deletion) {
+    return sendRetained(client, TRACK, deletion);
+  }
+
+  private SentMessage sendRetained(SimulatedClient client, String subject, boolean deletion) {
+    Settings settings = scenario.simulation.getSettings();
+    settings.messageDecorator =
+        message -> {
+          message.retainedSubject = subject;
+          message.deletion = deletion;
+        };
+    SentMessage message = client.publish();
+    settings.messageDecorator = _ -> {};
+    return message;
+  }
+}
