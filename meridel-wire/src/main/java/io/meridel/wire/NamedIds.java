@@ -16,7 +16,9 @@ public final class NamedIds {
   /** Bounds a named run, since a batch header lists each of its messages. */
   public static final int MAX_RUN_MESSAGES = 512;
 
-  private static final int DIGEST_BITS = 40;
+  public static final int DIGEST_BYTES = 5;
+
+  private static final int DIGEST_BITS = Byte.SIZE * DIGEST_BYTES;
   private static final long TAG = 0x6E616DL << DIGEST_BITS;
   private static final long NUMBERING = TAG;
   private static final long EXPIRY = TAG + 1;

@@ -11,7 +11,6 @@ import io.meridel.wire.BatchHeader;
 import io.meridel.wire.ControlRecord;
 import io.meridel.wire.Frontier;
 import io.meridel.wire.Ids;
-import io.meridel.wire.NamedIds;
 import io.meridel.wire.ProducerRun;
 import io.meridel.wire.ProducerRuns;
 import java.util.ArrayList;
@@ -68,9 +67,6 @@ public final class DeliveryState {
         duplicateCounts.set(index, (int) Math.min(run.count(), mark - run.firstSequence() + 1));
       }
       marks.raiseMark(run, mark);
-      if (NamedIds.isNamed(run.producer()) && mark < run.firstSequence()) {
-        digestExpiry.onDelivered(run, header.stream(), lastSequence);
-      }
     }
     Frontier opening = header.firstSequence() == 1 ? header.dependencies() : Frontier.EMPTY;
     DeliveredBatch batch =

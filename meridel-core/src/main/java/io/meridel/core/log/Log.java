@@ -92,6 +92,8 @@ public interface Log extends StreamArchive {
   /** Raises a mark. The next checkpoint persists it; until then the journal must imply it. */
   void setProducerMark(ProducerId producer, long sequence);
 
+  ExpirableDigests getExpirableDigests();
+
   /** Returns whether a checkpoint is due to bound replay or memory, and none is in progress. */
   boolean isCheckpointDue();
 
@@ -130,6 +132,9 @@ public interface Log extends StreamArchive {
 
   /** Limits {@link #getMergeSpaceBytes}, except for merges in progress. Larger ones wait. */
   void limitMergeSpace(long limitBytes);
+
+  /** Returns whether a checkpoint, merge or deletion that can free space is due or in progress. */
+  boolean isFreeingSpace();
 
   /** Returns the usual size of a segment under the current budget. */
   long getNominalSegmentBytes();

@@ -26,9 +26,7 @@ final class MarkRun implements SortedRun<ProducerId, Long> {
           key -> !NamedIds.isDigestId(key),
           UnexpiredMarks::new);
 
-  private static final int MARK_BYTES = 3 * Long.BYTES;
-  private static final int MARKS_PER_BLOCK = 170;
-  private static final int BLOCK_BYTES = BlockFiles.CHECKSUM_BYTES + MARKS_PER_BLOCK * MARK_BYTES;
+  private static final int BLOCK_BYTES = BlockFiles.CHECKSUM_BYTES + MarkBlocks.PAYLOAD_BYTES;
   private static final int BLOCKS_PER_WRITE = 32;
 
   private final BlockFiles blocks;
@@ -36,7 +34,11 @@ final class MarkRun implements SortedRun<ProducerId, Long> {
   private final String name;
   private final List<ProducerId> firstProducers = new ArrayList<>();
   private final BloomFilter filter;
+  private final List<ProducerId> longNames = new ArrayList<>();
+  private Map.@Nullable Entry<ProducerId, Long> lastMark;
   private long markCount;
+  private long nextDigestCount;
+  private long fileBytes;
 
   /** The block of the last lookup. The digests of a resend follow each other in it. */
   private int cachedBlock = -1;
@@ -50,19 +52,18 @@ final class MarkRun implements SortedRun<ProducerId, Long> {
     filter = new BloomFilter(maxMarkCount);
   }
 
+  /** Returns the size of a file of {@code markCount} marks, which is less if they are digests. */
   static long computeFileBytes(long markCount) {
-    return markCount * MARK_BYTES
-        + Math.ceilDiv(markCount, MARKS_PER_BLOCK) * BlockFiles.CHECKSUM_BYTES;
+    return markCount * MarkBlocks.ENTRY_BYTES
+        + Math.ceilDiv(markCount, MarkBlocks.MIN_MARK_COUNT) * BlockFiles.CHECKSUM_BYTES;
   }
 
   /** Reads and verifies the whole file. Lost marks would cause duplicates, so damage is fatal. */
   static MarkRun load(BlockFiles blocks, Manifest.Run description) {
     MarkRun run = new MarkRun(blocks, description.id(), description.entryCount());
-    for (int block = 0; run.markCount < description.entryCount(); block++) {
-      ByteBuffer payload = run.readBlock(block, description.entryCount());
-      while (payload.hasRemaining()) {
-        run.register(readMark(payload).getKey());
-      }
+    run.fileBytes = description.fileBytes();
+    for (int block = 0; (long) block * BLOCK_BYTES < run.fileBytes; block++) {
+      run.registerBlock(run.readBlock(block));
     }
     return run;
   }
@@ -77,17 +78,20 @@ final class MarkRun implements SortedRun<ProducerId, Long> {
       Iterator<Map.Entry<ProducerId, Long>> marks,
       long maxMarkCount) {
     MarkRun run = new MarkRun(blocks, id, maxMarkCount);
+    MarkBlocks payloads = new MarkBlocks(marks);
     ByteBuffer chunk =
         ByteBuffer.allocate(
             (int) Math.min(BLOCKS_PER_WRITE * BLOCK_BYTES, computeFileBytes(maxMarkCount)));
     try (Disk.Output output = disk.open(run.name)) {
-      for (long offset = 0; marks.hasNext(); offset += chunk.limit()) {
+      for (; payloads.hasNext(); run.fileBytes += chunk.limit()) {
         chunk.clear();
-        while (marks.hasNext() && chunk.hasRemaining()) {
-          chunk.put(blocks.encodeBlock(run.name, offset + chunk.position(), run.fillBlock(marks)));
+        while (payloads.hasNext() && chunk.hasRemaining()) {
+          ByteBuffer payload = payloads.next();
+          run.registerBlock(payload);
+          chunk.put(blocks.encodeBlock(run.name, run.fileBytes + chunk.position(), payload));
         }
-        output.allocate(offset + chunk.position());
-        output.write(offset, chunk.flip());
+        output.allocate(run.fileBytes + chunk.position());
+        output.write(run.fileBytes, chunk.flip());
       }
       output.sync();
     }
@@ -96,7 +100,17 @@ final class MarkRun implements SortedRun<ProducerId, Long> {
 
   @Override
   public Manifest.Run describe() {
-    return new Manifest.Run(Manifest.Table.MARKS, id, markCount, computeFileBytes(markCount));
+    return new Manifest.Run(Manifest.Table.MARKS, id, markCount, fileBytes);
+  }
+
+  /** Returns the numbering keys of the names that may have digests to expire. */
+  List<ProducerId> getLongNames() {
+    return longNames;
+  }
+
+  /** Returns whether the file has its digests as whole entries, as 0.2.0 has written them. */
+  boolean hasUnpackedDigests() {
+    return nextDigestCount > markCount / 2 && fileBytes == computeFileBytes(markCount);
   }
 
   @Override
@@ -106,56 +120,37 @@ final class MarkRun implements SortedRun<ProducerId, Long> {
         return null;
       }
       int block = findBlock(producer);
-      cachedPayload = readBlock(block, markCount);
+      cachedPayload = readBlock(block);
       cachedBlock = block;
     }
-    int low = 0;
-    for (int high = cachedPayload.limit() / MARK_BYTES; low < high; ) {
-      int middle = (low + high) >>> 1;
-      int offset = middle * MARK_BYTES;
-      int order =
-          new ProducerId(cachedPayload.getLong(offset), cachedPayload.getLong(offset + Long.BYTES))
-              .compareTo(producer);
-      if (order == 0) {
-        return cachedPayload.getLong(offset + 2 * Long.BYTES);
-      } else if (order < 0) {
-        low = middle + 1;
-      } else {
-        high = middle;
-      }
-    }
-    return null;
+    return MarkBlocks.findValue(cachedPayload, producer);
   }
 
   @Override
   public Iterator<Map.Entry<ProducerId, Long>> iterateAfter(@Nullable ProducerId after) {
     return IntStream.range(after == null ? 0 : findBlock(after), firstProducers.size())
-        .mapToObj(block -> readBlock(block, markCount))
-        .<Map.Entry<ProducerId, Long>>mapMulti(
-            (payload, sink) -> {
-              while (payload.hasRemaining()) {
-                sink.accept(readMark(payload));
-              }
-            })
+        .mapToObj(this::readBlock)
+        .<Map.Entry<ProducerId, Long>>mapMulti(MarkBlocks::forEachMark)
         .filter(mark -> after == null || mark.getKey().compareTo(after) > 0)
         .iterator();
   }
 
-  private ByteBuffer fillBlock(Iterator<Map.Entry<ProducerId, Long>> marks) {
-    ByteBuffer payload = ByteBuffer.allocate(MARKS_PER_BLOCK * MARK_BYTES);
-    while (marks.hasNext() && payload.hasRemaining()) {
-      Map.Entry<ProducerId, Long> mark = marks.next();
-      payload.putLong(mark.getKey().high()).putLong(mark.getKey().low()).putLong(mark.getValue());
-      register(mark.getKey());
-    }
-    return payload.flip();
-  }
-
-  private void register(ProducerId producer) {
-    if (markCount++ % MARKS_PER_BLOCK == 0) {
-      firstProducers.add(producer);
-    }
-    filter.add(producer);
+  private void registerBlock(ByteBuffer payload) {
+    int block = firstProducers.size();
+    MarkBlocks.forEachMark(
+        payload,
+        mark -> {
+          if (firstProducers.size() == block) {
+            firstProducers.add(mark.getKey());
+          }
+          if (ExpirableDigests.isLongName(mark.getKey(), mark.getValue())) {
+            longNames.add(mark.getKey());
+          }
+          nextDigestCount += lastMark != null && MarkBlocks.isNextDigest(lastMark, mark) ? 1 : 0;
+          lastMark = mark;
+          filter.add(mark.getKey());
+          markCount++;
+        });
   }
 
   private boolean isInCachedBlock(ProducerId producer) {
@@ -170,13 +165,8 @@ final class MarkRun implements SortedRun<ProducerId, Long> {
     return index >= 0 ? index : Math.max(0, -index - 2);
   }
 
-  private ByteBuffer readBlock(int block, long totalMarkCount) {
+  private ByteBuffer readBlock(int block) {
     long offset = (long) block * BLOCK_BYTES;
-    int length = (int) Math.min(BLOCK_BYTES, computeFileBytes(totalMarkCount) - offset);
-    return blocks.requireBlock(name, offset, length);
-  }
-
-  private static Map.Entry<ProducerId, Long> readMark(ByteBuffer payload) {
-    return Map.entry(new ProducerId(payload.getLong(), payload.getLong()), payload.getLong());
+    return blocks.requireBlock(name, offset, (int) Math.min(BLOCK_BYTES, fileBytes - offset));
   }
 }

@@ -69,6 +69,9 @@ final class RunTable<K extends Comparable<K>, V> {
 
   private long obsoleteCount;
 
+  /** Whether a merge of all runs is due and has not had the space. */
+  private boolean fullMergePostponed;
+
   /** The entries that one checkpoint adds. They stay readable until {@link #finish}. */
   final class Capture {
     private final Map<K, V> entries;
@@ -148,6 +151,28 @@ final class RunTable<K extends Comparable<K>, V> {
     dirtyObsoleteCount += count;
   }
 
+  /** Notes at a start that a merge of all runs would drop or shrink about {@code count} entries. */
+  void restoreObsolete(long count) {
+    obsoleteCount = count;
+    fullMergePostponed = count > 0;
+  }
+
+  /** A full log may write no further checkpoint, which would start the merge. */
+  void resumePostponedMerge() {
+    if (fullMergePostponed) {
+      startMerge();
+    }
+  }
+
+  boolean isMerging() {
+    return merging;
+  }
+
+  /** Returns the runs of the newest checkpoint, oldest first. */
+  List<SortedRun<K, V>> getNewestRuns() {
+    return getRuns(manifests.get().getNewestRuns());
+  }
+
   long getDirtyObsoleteCount() {
     return dirtyObsoleteCount;
   }
@@ -219,10 +244,11 @@ final class RunTable<K extends Comparable<K>, V> {
   private void startMerge() {
     List<Manifest.Run> runs = selectOwn(manifests.get().getNewestRuns());
     long availableBytes = mergeSpace.getAvailableBytes();
-    boolean mergesAll =
+    boolean mostlyObsolete =
         !runs.isEmpty()
-            && Manifest.sumRunBytes(runs) <= availableBytes
             && 2 * obsoleteCount > runs.stream().mapToLong(Manifest.Run::entryCount).sum();
+    boolean mergesAll = mostlyObsolete && Manifest.sumRunBytes(runs) <= availableBytes;
+    fullMergePostponed = mostlyObsolete && !mergesAll;
     int first = runs.size();
     long total = 0;
     while (first > 0

@@ -4,6 +4,7 @@ import java.util.ArrayDeque;
 import java.util.Deque;
 import java.util.Map;
 import java.util.NavigableMap;
+import java.util.Objects;
 import java.util.TreeMap;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
@@ -21,6 +22,8 @@ final class SegmentAllocator {
   /** Below this size, one spare would not hold the appends that are in flight at a full disk. */
   private static final int SMALL_SEGMENT_BYTES = 8 << 20;
 
+  private static final int MIN_SMALL_SPARE_COUNT = 2;
+
   private final Disk disk;
   private final long diskId;
   private final LogConfig config;
@@ -34,6 +37,11 @@ final class SegmentAllocator {
   private long lastSegment;
   private @Nullable OpenSegment preparing;
   private boolean diskFull;
+
+  /** Whether the budget, with all that is reserved in it, has space for all spares. */
+  private boolean sparesFit = true;
+
+  private long deletingSpareBytes;
 
   SegmentAllocator(Disk disk, long diskId, LogConfig config, Runnable readyListener) {
     this.disk = disk;
@@ -129,6 +137,8 @@ final class SegmentAllocator {
    * others, because discards and new allocations take much of a disk's time (journal/overload.md).
    */
   void limitFreeFiles(long unreservedBytes) {
+    sparesFit = fitsSpares(budgetBytes - unreservedBytes - sumSpareBytes(false));
+    deleteSurplusSpares();
     // A queued deletion counts as done, or each one would cause the next.
     long fileCount = (unreservedBytes + deletions.getPendingBytes()) / segmentBytes;
 
@@ -181,7 +191,7 @@ final class SegmentAllocator {
 
   /** Returns the size of the files whose deletion is queued. */
   long getDeletingBytes() {
-    return deletions.getPendingBytes();
+    return deletions.getPendingBytes() + deletingSpareBytes;
   }
 
   /** Runs {@code callback} when the files released so far are deleted or wait for reuse. */
@@ -209,10 +219,40 @@ final class SegmentAllocator {
     if (segmentBytes >= SMALL_SEGMENT_BYTES) {
       return 1;
     }
-    int spareBytes = Math.min(SMALL_SEGMENT_BYTES, 2 * config.maxSegmentBytes());
-    return disk.getUsedBytes() + spareBytes < budgetBytes / 8 * 7
-        ? Math.ceilDiv(spareBytes, segmentBytes)
-        : 2;
+    return sparesFit && fitsSpares(disk.getUsedBytes())
+        ? Math.ceilDiv(getMaxSpareBytes(), segmentBytes)
+        : MIN_SMALL_SPARE_COUNT;
+  }
+
+  private boolean fitsSpares(long occupiedBytes) {
+    return occupiedBytes + getMaxSpareBytes() < budgetBytes / 8 * 7;
+  }
+
+  private int getMaxSpareBytes() {
+    return Math.min(SMALL_SEGMENT_BYTES, 2 * config.maxSegmentBytes());
+  }
+
+  /**
+   * Appends would use up the surplus, but they may be waiting for its space. The queue orders each
+   * deletion before the next creation of the same name.
+   */
+  private void deleteSurplusSpares() {
+    while (!sparesFit
+        && !diskFull
+        && spares.size() > MIN_SMALL_SPARE_COUNT
+        && spares.getLast().isReady()) {
+      OpenSegment spare = spares.removeLast();
+      Disk.Output output = Objects.requireNonNull(spare.output);
+      lastSegment--;
+      deletingSpareBytes += spare.capacity;
+      disk.execute(
+          Disk.Queue.ALLOCATE,
+          () -> {
+            output.close();
+            disk.delete(spare.file.name());
+          },
+          () -> deletingSpareBytes -= spare.capacity);
+    }
   }
 
   /** The first segments double in size, so that a server with little data occupies little space. */

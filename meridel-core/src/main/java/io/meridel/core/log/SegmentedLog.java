@@ -43,6 +43,7 @@ public final class SegmentedLog implements Log {
   private final MergeSpace mergeSpace;
   private final RunTable<ProducerId, Long> marks;
   private final RunTable<Long, byte[]> archivedStreams;
+  private final ExpirableDigests expirableDigests = new ExpirableDigests(this::getProducerMark);
   private final Checkpointer checkpointer;
   private final SegmentRewriter rewriter;
   private final Scrubber scrubber;
@@ -113,8 +114,10 @@ public final class SegmentedLog implements Log {
       allocator.createFirstSegment();
       parts.manifests().startAtFirstSegment();
     }
+    recoverDigestCounts();
     tailDamaged = new Recovery(parts, allocator, rewriter, replay).run();
     durableListener = listener::onDurable;
+    limitFreeFiles();
     parts.catalog().startReporting(listener);
   }
 
@@ -225,7 +228,13 @@ public final class SegmentedLog implements Log {
       if (NamedIds.isExpiryKey(producer)) {
         marks.addObsolete(sequence - previous);
       }
+      expirableDigests.onMarkRaised(producer, previous, sequence);
     }
+  }
+
+  @Override
+  public ExpirableDigests getExpirableDigests() {
+    return expirableDigests;
   }
 
   @Override
@@ -249,8 +258,10 @@ public final class SegmentedLog implements Log {
             || tail.getRecordBytes() >= maxBytes
             || MarkRun.computeFileBytes(marks.getDirtyObsoleteCount()) >= maxBytes
             || tail.getIndexBytes() >= MAX_UNINDEXED_BYTES
-            // Only a checkpoint lets retention free the sealed segments.
-            || (tail.getSegments().size() > 1 && getAppendableBytes() < budgetBytes / 4));
+            // Only a checkpoint frees the sealed segments, and the reserve for unwritten marks.
+            || ((tail.getSegments().size() > 1
+                    || computeUnwrittenMarkBytes() > getNominalSegmentBytes())
+                && getAppendableBytes() < budgetBytes / 4));
   }
 
   @Override
@@ -312,6 +323,16 @@ public final class SegmentedLog implements Log {
   @Override
   public void limitMergeSpace(long limitBytes) {
     mergeSpace.setLimitBytes(limitBytes);
+    marks.resumePostponedMerge();
+  }
+
+  @Override
+  public boolean isFreeingSpace() {
+    return !checkpointer.isIdle()
+        || isCheckpointDue()
+        || marks.isMerging()
+        || archivedStreams.isMerging()
+        || allocator.getDeletingBytes() > 0;
   }
 
   @Override
@@ -516,10 +537,36 @@ public final class SegmentedLog implements Log {
         - parts.manifests().getTotals().checkpointedBytes()
         - mergeSpace.getReservedBytes()
         - tail.computeReservedBytes()
-        - 2 * MarkRun.computeFileBytes(marks.countUnwrittenEntries())
+        - computeUnwrittenMarkBytes()
         - allocator.sumSpareBytes(false)
         - allocator.getDeletingBytes()
         - allocator.getSegmentBytes();
+  }
+
+  /** The marks need the space for their file, and as much again for its merge. */
+  private long computeUnwrittenMarkBytes() {
+    return 2 * MarkRun.computeFileBytes(marks.countUnwrittenEntries());
+  }
+
+  /**
+   * The oldest run lacks the digests that its own expiry marks cover. The others are still stored.
+   */
+  private void recoverDigestCounts() {
+    List<MarkRun> runs = marks.getNewestRuns().stream().map(MarkRun.class::cast).toList();
+    long obsoleteCount =
+        runs.stream()
+            .filter(MarkRun::hasUnpackedDigests)
+            .mapToLong(run -> run.describe().entryCount())
+            .sum();
+    for (ProducerId name :
+        runs.stream().flatMap(run -> run.getLongNames().stream()).distinct().toList()) {
+      expirableDigests.updateCount(name);
+      ProducerId expiryKey = NamedIds.getExpiryKey(name);
+      obsoleteCount +=
+          getProducerMark(expiryKey)
+              - Objects.requireNonNullElse(runs.getFirst().findValue(expiryKey), 0L);
+    }
+    marks.restoreObsolete(obsoleteCount);
   }
 
   private void limitFreeFiles() {

@@ -7,8 +7,8 @@ import org.jspecify.annotations.Nullable;
  * Raises the history floor in delivery order, by about the bytes that cleaning asks for.
  *
  * <p>Invariant: the floor passes a delivery record only if the history from that record on exceeds
- * {@link Watermarks#getMinHistoryBytes}. While backlog arrives, it passes a subscriber of this site
- * only if live traffic needs the space.
+ * {@link Watermarks#getMinHistoryBytes}, or if the log would otherwise stop for good. While backlog
+ * arrives, it passes a subscriber of this site only if live traffic needs the space.
  */
 public final class HistoryTrimmer {
   private final Journal journal;
@@ -62,13 +62,34 @@ public final class HistoryTrimmer {
     if (point == null) {
       return false;
     }
-    trimming = true;
-    floor.advance(point, () -> trimming = false);
+    startStep(point);
     return true;
+  }
+
+  /**
+   * Passes history below its minimum, for a log in which nothing else can make space for a batch.
+   * Returns false if there is none left. A reading subscriber only delays the step.
+   */
+  boolean trimBelowMinimum(long pinIndex) {
+    if (segments.getHistoryBytes() >= watermarks.getMinHistoryBytes() + budget.getUnitBytes() / 2) {
+      return true;
+    }
+    long limitIndex = Math.min(pinIndex, leases.findProtectedIndex());
+    HistoryFloor.Point point =
+        findStep(budget.getUnitBytes(), 0, limitIndex, budget.getFreeBytes());
+    if (point != null) {
+      startStep(point);
+    }
+    return point != null || limitIndex < pinIndex;
   }
 
   boolean isTrimming() {
     return trimming;
+  }
+
+  private void startStep(HistoryFloor.Point point) {
+    trimming = true;
+    floor.advance(point, () -> trimming = false);
   }
 
   private HistoryFloor.@Nullable Point findStep(

@@ -87,6 +87,23 @@ public final class Reclaimer {
   public void runCycle(LongSupplier limitIndex, long stagingIndex) {
     segments.setBoundaries(Math.min(floor.getIndex(), stagingIndex), pinIndex);
     retryBlockedSegment();
+    startCleaning(limitIndex, stagingIndex);
+    budget.setExhausted(
+        isStalled() && !trimmer.trimBelowMinimum(Math.min(limitIndex.getAsLong(), stagingIndex)));
+  }
+
+  /** Returns whether a batch may have to wait, and no work in progress will change that. */
+  private boolean isStalled() {
+    return budget.getFreeBytes() <= budget.getMaxBatchBytes()
+        && compactionCount == 0
+        && !trimmer.isTrimming()
+        && ledger.isCurrent()
+        && ledger.hasCountedAllSegments()
+        && !budget.isEncoding()
+        && !log.isFreeingSpace();
+  }
+
+  private void startCleaning(LongSupplier limitIndex, long stagingIndex) {
     while (getMissingBytes() > 0 && compactionCount < MAX_COMPACTIONS) {
       SegmentUsage segment = segments.findCheapCandidate();
       boolean cheap = segment != null;

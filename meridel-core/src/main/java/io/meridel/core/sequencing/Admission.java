@@ -14,6 +14,7 @@ import io.meridel.core.stream.StreamState;
 import io.meridel.core.stream.StreamTable;
 import io.meridel.core.view.CurrentView;
 import io.meridel.wire.Frontier;
+import io.meridel.wire.ProducerId;
 import io.meridel.wire.ProducerRun;
 import io.meridel.wire.RefusalReason;
 import java.util.Objects;
@@ -32,6 +33,7 @@ public final class Admission {
   private final Readiness readiness;
   private final DeclaredLosses losses;
   private final PredecessorAvailability availability;
+  private final HeldNames heldNames;
   private boolean draining;
 
   /**
@@ -63,6 +65,7 @@ public final class Admission {
     this.budget = budget;
     this.journal = journal;
     this.readiness = readiness;
+    this.heldNames = new HeldNames(context.getLog(), streams);
   }
 
   /** Returns why a send is refused now, or null. */
@@ -147,14 +150,16 @@ public final class Admission {
   }
 
   /**
-   * Returns whether all servers are in the view and nothing is held, so nothing is still to come.
+   * Returns whether all servers are in the view and no held message may be of {@code producer}, so
+   * that none of its earlier messages is still to come.
    */
-  public boolean hasWholeHistory() {
-    return view.getDigest() == roster.getDigest()
-        && streams.getUndelivered().stream()
-            .noneMatch(
-                stream ->
-                    stream.isSideStream() && stream.getDeliveryAppended() < stream.getKnown());
+  public boolean hasWholeHistory(ProducerId producer) {
+    return view.getDigest() == roster.getDigest() && !heldNames.mayContain(producer);
+  }
+
+  /** Returns whether the log has no space for further digests of {@code name} until a heal. */
+  boolean lacksDigestSpace(ProducerId name) {
+    return budget.isAtDigestLimit() && !hasWholeHistory(name);
   }
 
   /**

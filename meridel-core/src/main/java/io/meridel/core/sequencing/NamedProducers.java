@@ -9,18 +9,18 @@ import io.meridel.wire.RefusalReason;
 import io.meridel.wire.SendHistory;
 import java.util.List;
 import java.util.Objects;
-import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
+import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 
 /** Compares a named producer's message with what this server has delivered under its number. */
 final class NamedProducers {
   private final Log log;
-  private final BooleanSupplier hasWholeHistory;
+  private final Predicate<ProducerId> hasWholeHistory;
   private final Consumer<ControlRecord> controlPublisher;
 
   NamedProducers(
-      Log log, BooleanSupplier hasWholeHistory, Consumer<ControlRecord> controlPublisher) {
+      Log log, Predicate<ProducerId> hasWholeHistory, Consumer<ControlRecord> controlPublisher) {
     this.log = log;
     this.hasWholeHistory = hasWholeHistory;
     this.controlPublisher = controlPublisher;
@@ -93,7 +93,7 @@ final class NamedProducers {
       return RefusalReason.SEQUENCE_EXPIRED;
     }
     if (history == SendHistory.NEVER_SENT
-        || (history == SendHistory.UNKNOWN && hasWholeHistory.getAsBoolean())) {
+        || (history == SendHistory.UNKNOWN && hasWholeHistory.test(name))) {
       return RefusalReason.SEQUENCE_CONFLICT;
     }
     // Another server may have dropped the digests of this number, and would see a duplicate.

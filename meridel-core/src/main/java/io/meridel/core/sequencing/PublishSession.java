@@ -108,7 +108,10 @@ final class PublishSession implements Publisher {
     if (nextSequence == 0) {
       names.announceUndigestedPrefix(producer);
     }
-    RefusalReason refusal = names.findRefusal(producer, messages, history);
+    RefusalReason refusal =
+        admission.lacksDigestSpace(producer)
+            ? RefusalReason.BUDGET_FULL
+            : names.findRefusal(producer, messages, history);
     if (refusal != null) {
       refuse(messages.getFirst().firstSequence(), refusal);
     } else {
@@ -293,7 +296,7 @@ final class PublishSession implements Publisher {
     boolean skipsNumbers =
         admission.isShareable(entry.token())
             && hasProducerGap()
-            && admission.hasWholeHistory()
+            && admission.hasWholeHistory(producer)
             && admission.isLinkedToAllSites();
     if (!skipsNumbers && !publishing.getHeldRouter().isAtLimit()) {
       return submitHeld(entry);

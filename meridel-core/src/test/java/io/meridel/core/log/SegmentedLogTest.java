@@ -247,7 +247,7 @@ final class SegmentedLogTest {
     fixture.writeCheckpoint(new byte[0]);
     fixture.drainEvents();
 
-    assertThat(fixture.log.getUsedBytes()).isLessThan(usedBytes - 400_000);
+    assertThat(fixture.log.getUsedBytes()).isLessThan(usedBytes - 19_000L * NamedIds.DIGEST_BYTES);
     fixture.restart();
     assertThat(fixture.log.getProducerMark(createDigestKey(name, 19_000))).isZero();
     assertThat(fixture.log.getProducerMark(createDigestKey(name, 19_001))).isEqualTo(19_001);

@@ -7,6 +7,8 @@ import static org.assertj.core.api.Assertions.assertThat;
 import io.meridel.core.NodeStatus;
 import io.meridel.core.log.Log;
 import io.meridel.core.node.ProtocolNode;
+import io.meridel.wire.Ids;
+import io.meridel.wire.ProducerId;
 import java.util.List;
 import java.util.Locale;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -61,11 +63,14 @@ class RefusalScenarioTest {
     SimulatedClient named = scenario.simulation.addClient(server);
     named.useDigests();
     Runnable stopTraffic = named.startTraffic(50, 50, 0);
+    // With the marks of further producers, the table grows by 24 bytes for each message.
+    Runnable stopProducers = scenario.simulation.repeat(() -> SECOND / 50, () -> addMarks(log, 40));
     scenario.simulation.waitUntil(
-        "the digests take a 16th of the budget",
+        "the marks take a 16th of the budget",
         30 * SECOND,
         () -> log.getNewestRunBytes() > log.getBudgetBytes() / 16);
     stopTraffic.run();
+    stopProducers.run();
 
     RetentionScenarioTest.publishUntilFull(scenario, server);
     scenario.runFor(SECOND);
@@ -118,5 +123,11 @@ class RefusalScenarioTest {
         Settings.createUniform(2, 2).limitBudget((long) segmentCount * SEGMENT_BYTES);
     settings.maxSegmentBytes = SEGMENT_BYTES;
     return new Scenario(settings);
+  }
+
+  private static void addMarks(Log log, int count) {
+    for (int index = 0; index < count; index++) {
+      log.setProducerMark(ProducerId.createControl(Ids.mix(log.getAppendedPosition(), index)), 1);
+    }
   }
 }
