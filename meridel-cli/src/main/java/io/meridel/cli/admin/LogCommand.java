@@ -6,10 +6,13 @@ import io.meridel.core.log.LogInspector;
 import io.meridel.server.config.ByteSize;
 import io.meridel.server.config.ClusterConfig;
 import io.meridel.server.disk.DirectoryReader;
+import java.io.IOException;
 import java.io.PrintWriter;
+import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;
 import java.util.Map;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
@@ -33,9 +36,11 @@ public final class LogCommand {
   @Command(
       name = "verify",
       description = "Check every checksum. Exits with 1 if anything is damaged.")
-  void verifyLog(@Parameters(paramLabel = "DIRECTORY", description = DIRECTORY) Path directory) {
-    LogTotals totals = new LogTotals(spec.commandLine().getOut());
+  void verifyLog(@Parameters(paramLabel = "DIRECTORY", description = DIRECTORY) Path directory)
+      throws IOException {
+    LogTotals totals = new LogVerifier(spec.commandLine().getOut());
     scanLog(directory, totals);
+    requireNoNestedCopy(directory);
     spec.commandLine().getOut().println(totals.describe() + "; no damage");
   }
 
@@ -114,7 +119,8 @@ public final class LogCommand {
           boolean dryRun,
       @Parameters(
               paramLabel = "ID",
-              description = "The stream or producer in 'waitingFor' of the status of --server.")
+              description =
+                  "The stream or producer in 'waitingFor' of the status of --server, or 'retained' for the part of the retained state that no server has.")
           String waitingFor) {
     try (AdminClient client = new AdminClient(connection)) {
       client.runOperation(
@@ -127,6 +133,23 @@ public final class LogCommand {
               ClusterConfig.read(clusterFile).getRoster(),
               "dryRun",
               dryRun));
+    }
+  }
+
+  /** {@code cp -a} into an existing backup leaves that in place, and puts the new one inside it. */
+  private static void requireNoNestedCopy(Path directory) throws IOException {
+    try (Stream<Path> entries = Files.list(directory)) {
+      entries
+          .filter(entry -> Files.exists(entry.resolve("manifest")))
+          .findFirst()
+          .ifPresent(
+              nested -> {
+                throw new CommandException(
+                    directory
+                        + " contains another data directory, "
+                        + nested
+                        + ", which may be the newer backup and which a server ignores; move one of them");
+              });
     }
   }
 

@@ -5,6 +5,7 @@ import io.meridel.wire.Ids;
 import java.util.LinkedHashSet;
 import java.util.Map;
 import java.util.Set;
+import java.util.TreeMap;
 
 /**
  * Reads a whole data directory without changing it. The server must be stopped, or files that it
@@ -22,7 +23,19 @@ public final class LogInspector {
   public interface Visitor {
     default void onOwner(long clusterId, String serverName, long diskId) {}
 
+    /** The checkpoints come oldest first. */
     default void onCheckpoint(long id, byte[] state) {}
+
+    /** The newest checkpoint covers the journal records before {@code journalIndex}. */
+    default void onReplayStart(long journalIndex) {}
+
+    /**
+     * Returns the spill and retained files that the visited checkpoints and records have in use,
+     * each with the offset of a block that it must contain.
+     */
+    default Map<String, Long> listReferencedFiles() {
+      return Map.of();
+    }
 
     default void onSegment(String fileName, long sizeBytes) {}
 
@@ -57,7 +70,26 @@ public final class LogInspector {
     Manifest.Owner owner = inspector.manifest.owner();
     visitor.onOwner(owner.clusterId(), owner.serverName(), owner.diskId());
     inspector.inspectCheckpoints();
+    visitor.onReplayStart(inspector.manifest.replayStart().journalIndex());
     inspector.inspectSegments();
+    inspector.inspectSpillFiles();
+  }
+
+  private void inspectSpillFiles() {
+    Map<String, Long> offsetsByName = new TreeMap<>(visitor.listReferencedFiles());
+    files.keySet().stream()
+        .filter(name -> SpillFiles.hasSuffix(name, SpillFiles.BASELINE_SUFFIX))
+        .forEach(name -> offsetsByName.put(name, 0L));
+    offsetsByName.forEach(
+        (name, requiredOffset) ->
+            reportFailure(
+                () -> {
+                  long offset = 0;
+                  while (offset <= requiredOffset || offset < files.getOrDefault(name, 0L)) {
+                    offset +=
+                        2L * Integer.BYTES + SpillFiles.requireBlock(blocks, name, offset).length;
+                  }
+                }));
   }
 
   private void inspectCheckpoints() {

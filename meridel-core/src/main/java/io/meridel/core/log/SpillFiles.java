@@ -18,6 +18,9 @@ import org.jspecify.annotations.Nullable;
  */
 public final class SpillFiles {
 
+  public static final String SPILL_SUFFIX = ".spill";
+  public static final String BASELINE_SUFFIX = ".baseline";
+  public static final String RETAINED_SUFFIX = ".retained";
   private static final int MAX_BLOCK_BYTES = 256 << 20;
 
   /** Appends blocks to a new file. */
@@ -50,6 +53,10 @@ public final class SpillFiles {
   }
 
   boolean isSpillFile(String name) {
+    return hasSuffix(name, suffix);
+  }
+
+  static boolean hasSuffix(String name, String suffix) {
     return name.endsWith(suffix) && name.matches("[0-9a-f]{16}\\" + suffix);
   }
 
@@ -90,16 +97,20 @@ public final class SpillFiles {
 
   /** Blocks, on any thread. Returns null if the file is deleted or the block is damaged. */
   public byte @Nullable [] readBlock(long id, long offset) {
-    String name = formatName(id);
     try {
-      ByteBuffer prefix = BlockFiles.readBytes(disk, name, offset, Integer.BYTES);
-      int length = prefix.remaining() == Integer.BYTES ? prefix.getInt() : -1;
-      return length < 0 || length > MAX_BLOCK_BYTES
-          ? null
-          : blocks.requireBytes(name, offset + Integer.BYTES, length);
+      return requireBlock(blocks, formatName(id), offset);
     } catch (DiskException _) {
       return null;
     }
+  }
+
+  /** Returns the payload of the block at {@code offset}, or throws a {@link DiskException}. */
+  static byte[] requireBlock(BlockFiles blocks, String name, long offset) {
+    ByteBuffer prefix = BlockFiles.readBytes(blocks.reader(), name, offset, Integer.BYTES);
+    int length = prefix.remaining() == Integer.BYTES ? prefix.getInt() : 0;
+    // An empty block has no checksum, so it fails like any other invalid length.
+    return blocks.requireBytes(
+        name, offset + Integer.BYTES, length < 0 || length > MAX_BLOCK_BYTES ? 0 : length);
   }
 
   /** Runs {@code task} on a disk thread, and then {@code callback} on the node's thread. */

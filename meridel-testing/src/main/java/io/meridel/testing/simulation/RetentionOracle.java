@@ -5,6 +5,7 @@ import static io.meridel.testing.simulation.EventQueue.MILLISECOND;
 
 import io.meridel.checker.Promise;
 import io.meridel.checker.Violation;
+import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
@@ -19,6 +20,11 @@ final class RetentionOracle {
   private final Simulation simulation;
   private final Environment environment;
 
+  /** The last check before each server existed. */
+  private final Map<SimulatedServer, Long> creationTimes = new HashMap<>();
+
+  private long checkedAtMicros;
+
   RetentionOracle(Simulation simulation) {
     this.simulation = simulation;
     this.environment = simulation.getEnvironment();
@@ -30,6 +36,7 @@ final class RetentionOracle {
 
   private void runChecks() {
     for (SimulatedServer server : simulation.getServers()) {
+      creationTimes.putIfAbsent(server, checkedAtMicros);
       long usedBytes = server.getUsedBytes();
       // A power loss can bring back deleted files, which the next start deletes again.
       if (server.hasPower() && usedBytes > simulation.getSettings().budgetBytes) {
@@ -43,6 +50,7 @@ final class RetentionOracle {
                     + sumFileSizesByKind(server)));
       }
     }
+    checkedAtMicros = simulation.getNowMicros();
     for (int count = 0;
         count < SAMPLED_MESSAGE_COUNT && !simulation.getClients().isEmpty();
         count++) {
@@ -53,10 +61,14 @@ final class RetentionOracle {
     }
   }
 
-  /** P2: until every server has synced a message, each acknowledging server alone can supply it. */
+  /**
+   * P2: until every server that existed at its send has synced a message, each acknowledging server
+   * alone can supply it.
+   */
   private void checkCustody(SentMessage message) {
     if (!message.isStored()
         || simulation.getServers().stream()
+            .filter(server -> creationTimes.getOrDefault(server, 0L) <= message.sendMicros)
             .allMatch(
                 server ->
                     server

@@ -9,6 +9,7 @@ import io.meridel.client.ClientSubscription;
 import io.meridel.client.MeridelClient;
 import io.meridel.client.MeridelException;
 import io.meridel.client.Message;
+import io.meridel.client.OutgoingMessage;
 import io.meridel.client.SubscriptionListener;
 import io.meridel.client.SubscriptionOptions;
 import io.meridel.devcluster.LocalCluster;
@@ -148,6 +149,49 @@ class MaintenanceTest {
     bytes[new String(bytes, StandardCharsets.ISO_8859_1).indexOf("hold")] ^= 1;
     Files.write(segment, bytes);
     assertThat(Operator.execute(1, "log verify " + directory)).contains("damaged: " + segment);
+  }
+
+  @Test
+  void verificationReadsTheRetainedAndSpillFilesAndRejectsANestedBackup() throws IOException {
+    LocalCluster cluster = harness.start(RetentionTest.createSpec(1, 2));
+    MeridelClient client = harness.connectClient(harness.createClientOptions("site1-1"));
+    CompletableFuture<Message> received = new CompletableFuture<>();
+    client.subscribe(
+        new SubscriptionOptions().setDurableName("billing").addFilter("holds/#"),
+        received::complete);
+    client.publish(OutgoingMessage.of("holds/7", new byte[100]).withRetain());
+    assertThat(received).succeedsWithin(TIMEOUT);
+    BulkLoad load = new BulkLoad(harness, List.of("site1-1"), 64 << 10);
+    load.publishBytes(RetentionTest.BUDGET_BYTES * 3 / 2);
+    load.waitUntilStable(0);
+    cluster.killServers("site1");
+    Path directory = Path.of(cluster.describeServer("site1-1").dataDir());
+    String command = "log verify " + directory;
+    Operator.execute(0, command);
+
+    for (String suffix : List.of(".retained", ".spill")) {
+      Path file;
+      try (Stream<Path> files = Files.list(directory)) {
+        file =
+            files
+                .filter(path -> path.toString().endsWith(suffix))
+                .sorted()
+                .findFirst()
+                .orElseThrow();
+      }
+      byte[] content = Files.readAllBytes(file);
+      content[content.length / 2] ^= 1;
+      Files.write(file, content);
+      assertThat(Operator.execute(1, command)).contains("damaged: " + file);
+      Files.delete(file);
+      assertThat(Operator.execute(1, command)).contains("damaged: " + file);
+      content[content.length / 2] ^= 1;
+      Files.write(file, content);
+    }
+
+    Path nested = Files.createDirectory(directory.resolve("site1-1"));
+    Files.copy(directory.resolve("manifest"), nested.resolve("manifest"));
+    assertThat(Operator.execute(1, command)).contains("contains another data directory");
   }
 
   private static JsonNode listCopies(Operator operator, String server) {

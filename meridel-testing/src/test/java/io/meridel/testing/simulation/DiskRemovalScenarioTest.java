@@ -1,0 +1,297 @@
+package io.meridel.testing.simulation;
+
+import static io.meridel.testing.simulation.EventQueue.SECOND;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.meridel.core.admin.LossDeclaration;
+import io.meridel.core.admin.Operation;
+import io.meridel.core.admin.RemainderDeclaration;
+import io.meridel.core.admin.RosterChange;
+import io.meridel.core.checkpoint.Baselines;
+import io.meridel.core.log.simulated.SimulatedDisk;
+import io.meridel.core.node.ProtocolNode;
+import io.meridel.wire.Frontier;
+import io.meridel.wire.Ids;
+import io.meridel.wire.peer.RepairFrame;
+import io.meridel.wire.peer.RetainedFrame;
+import java.util.List;
+import java.util.Map;
+import java.util.concurrent.atomic.AtomicInteger;
+import java.util.stream.IntStream;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
+/** No command or status lets a disk go while it has the last copy of anything. */
+class DiskRemovalScenarioTest {
+  private Scenario scenario;
+  private Simulation simulation;
+  private RetainedOracle oracle;
+
+  /** All messages are stable, so the drain has no custody to hand over. */
+  @Test
+  void retirementWaitsUntilTwoRemainingServersHaveTheHistory() {
+    start(Settings.createUniform(1, 2));
+    List<SimulatedServer> old = simulation.getServers();
+    SentMessage value = publishValues(old.getFirst(), 1, 0).getFirst();
+    trimLogs();
+    List<SimulatedServer> added =
+        List.of(simulation.addServer(old.getFirst()), simulation.addServer(old.getFirst()));
+    Runnable endLoss =
+        scenario.network.dropFrames((_, frame) -> frame instanceof RetainedFrame.StatePage);
+    added.forEach(SimulatedServer::start);
+    added.forEach(server -> SimulatedCommand.addServer(simulation, old.getFirst(), server).await());
+    SimulatedCommand command =
+        SimulatedCommand.retireServers(simulation, old.getFirst(), old, false);
+    scenario.runFor(20 * SECOND);
+    assertThat(command.toString())
+        .contains("RUNNING", "is still needed", "lacks the retained state");
+    endLoss.run();
+    assertThat(command.await().state()).isEqualTo(Operation.State.DONE);
+    old.forEach(simulation::removeServer);
+    assertThat(finishWithAddedServers()).isEqualTo(Map.of("track/0", List.of(value)));
+  }
+
+  @ParameterizedTest
+  @ValueSource(ints = {2, 3})
+  void everyServerIsReplacedInTurnAndEachDiskIsDiscardedAtOnce(int serverCount) {
+    start(Settings.createUniform(1, serverCount));
+    List<SentMessage> values = publishValues(simulation.getServers().getFirst(), 20, 1000);
+    trimLogs();
+    for (SimulatedServer old : simulation.getServers()) {
+      SimulatedServer added = simulation.addServer(old);
+      simulation.schedule(
+          8 * SECOND,
+          scenario.network.dropFrames(
+              (receiver, frame) ->
+                  receiver.equals(added) && frame instanceof RepairFrame.BaselinePage));
+      added.start();
+      scenario.runFor(SECOND);
+      var request =
+          new RosterChange.Request(List.of(added.getInfo()), List.of(old.getName()), false, false);
+      assertThat(
+              SimulatedCommand.start(simulation, old, admin -> admin.startRosterChange(request))
+                  .await()
+                  .state())
+          .isEqualTo(Operation.State.DONE);
+      simulation.removeServer(old);
+      scenario.runFor(SECOND);
+    }
+    assertThat(finishWithAddedServers().values().stream().flatMap(List::stream))
+        .containsExactlyInAnyOrderElementsOf(values);
+  }
+
+  /** The cut makes the wiped server ready without the state. */
+  @Test
+  void nextDiskWaitsForTheRetainedStateOfThePreviousOne() {
+    start(Settings.createUniform(1, 2));
+    List<SimulatedServer> servers = simulation.getServers();
+    SentMessage value = publishValues(servers.getFirst(), 1, 0).getFirst();
+    trimLogs();
+    Runnable endLoss =
+        scenario.network.dropFrames((_, frame) -> frame instanceof RetainedFrame.StatePage);
+    replaceDisk(servers.getFirst());
+    scenario.runFor(8 * SECOND);
+    Runnable heal = scenario.isolate(servers.subList(0, 1));
+    scenario.runFor(6 * SECOND);
+    heal.run();
+    simulation.waitForOneView(servers, 20 * SECOND);
+    scenario.runFor(5 * SECOND);
+    assertThat(servers)
+        .allMatch(server -> server.getStatus().ready())
+        .noneMatch(server -> server.getStatus().log().custodyAudited());
+    endLoss.run();
+    waitUntilNextDiskMayGo(servers);
+    replaceDisk(servers.getLast());
+    assertThat(finish()).isEqualTo(Map.of("track/0", List.of(value)));
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void unreachableServerIsNotRetiredAfterItsPartnerLostItsDisk(boolean withPartner) {
+    start(Settings.createUniform(2, 2));
+    SimulatedServer wiped = scenario.getServer("site2-1");
+    SimulatedServer holder = scenario.getServer("site2-2");
+    Runnable heal = scenario.isolate(simulation.getSite(2));
+    scenario.runFor(2 * SECOND);
+    scenario.publishAndWait(simulation.addClient(wiped));
+    holder.kill();
+    replaceDisk(wiped);
+    heal.run();
+    simulation.waitUntil(wiped + " is ready", 20 * SECOND, () -> wiped.getStatus().ready());
+    wiped.kill();
+    wiped.start();
+    List<SimulatedServer> retired = withPartner ? List.of(wiped, holder) : List.of(holder);
+    assertThat(
+            SimulatedCommand.retireServers(
+                    simulation, scenario.getServer("site1-1"), retired, false)
+                .await()
+                .message())
+        .contains("only on two of site2-1, site2-2");
+    holder.start();
+    scenario.finish();
+  }
+
+  @Test
+  void remainderOfTheRetainedStateIsServedOnlyAfterADeclaration() {
+    start(Settings.createUniform(1, 2));
+    List<SimulatedServer> servers = simulation.getServers();
+    publishValues(servers.getFirst(), 1, 0);
+    trimLogs();
+    assertThat(declareStateLost(servers.getFirst())).contains("is not lost");
+    servers.forEach(SimulatedServer::damageRetainedFile);
+    servers.getFirst().start();
+    assertThat(declareStateLost(servers.getFirst()))
+        .contains("site1-2 may have the retained state");
+    servers.getLast().start();
+    scenario.runFor(30 * SECOND);
+    assertThat(servers).noneMatch(server -> server.getNode().getRetained().isComplete());
+    assertThat(declareStateLost(servers.getFirst())).startsWith("declared");
+    waitUntilNextDiskMayGo(servers);
+    assertThat(servers).allMatch(server -> server.getNode().getRetained().isComplete());
+  }
+
+  @Test
+  void retainedStateReturnsWhenItsFilesAreReadableAgain() {
+    start(Settings.createUniform(1, 2));
+    SentMessage value = publishValues(simulation.getServers().getFirst(), 1, 0).getFirst();
+    trimLogs();
+    simulation.getServers().forEach(server -> restartWithReadErrors(server, ".*\\.retained"));
+    assertThat(finish()).isEqualTo(Map.of("track/0", List.of(value)));
+  }
+
+  /** The wiped server catches up from the history, and no checkpoint of its own becomes stable. */
+  @Test
+  void onlyBaselineIsCopiedBeforeTheNextDiskAndTheCopyOutlastsReadErrors() {
+    start(Settings.createUniform(1, 3));
+    List<SimulatedServer> present = simulation.getServers().subList(0, 2);
+    scenario.startTraffic(present.getFirst(), 30, 1, 4000);
+    scenario.runFor(3 * SECOND);
+    scenario.stopTraffic();
+    blockBaselines();
+    replaceDisk(present.getFirst());
+    waitUntilNextDiskMayGo(present);
+    Frontier frontier = getBaselines(present.getLast()).listOffers().getFirst();
+    long copyId = getBaselines(present.getFirst()).findOffer(frontier);
+    assertThat(present.getFirst().getObservedDisk().listFiles())
+        .containsKey(Ids.format(copyId) + ".baseline");
+    present.getLast().kill();
+    restartWithReadErrors(present.getFirst(), ".*\\.baseline");
+    scenario.runFor(SECOND);
+    assertThat(getBaselines(present.getFirst()).findOffer(frontier)).isEqualTo(Baselines.NONE);
+    scenario.runFor(15 * SECOND);
+    assertThat(getBaselines(present.getFirst()).findOffer(frontier)).isEqualTo(copyId);
+  }
+
+  @Test
+  void retainedStateCrossesASlowLinkOnce() {
+    Settings settings = Settings.createUniform(2, 1).limitBudget(8 << 20);
+    scenario = new Scenario(settings);
+    simulation = scenario.simulation;
+    SimulatedServer source = scenario.getServer("site1-1");
+    SimulatedServer damaged = scenario.getServer("site2-1");
+    int stateBytes = 400_000;
+    publishValues(source, 100, stateBytes / 100);
+    trimLogs();
+    damaged.damageRetainedFile();
+    scenario.network.setCapacity(source, damaged, 30_000);
+    long startBytes = scenario.network.getTransmittedBytes(source, damaged);
+    damaged.start();
+    simulation.waitUntil(
+        "the state is copied", 60 * SECOND, () -> damaged.getNode().getRetained().isComplete());
+    assertThat(scenario.network.getTransmittedBytes(source, damaged) - startBytes)
+        .isBetween((long) stateBytes, 3L * stateBytes / 2);
+  }
+
+  private void start(Settings settings) {
+    settings.changesRoster = true;
+    scenario = new Scenario(settings.limitBudget(2 << 20));
+    simulation = scenario.simulation;
+    oracle = new RetainedOracle(simulation);
+  }
+
+  private Map<String, List<SentMessage>> finish() {
+    scenario.finish();
+    return oracle.checkFinalStates();
+  }
+
+  /** The final checks expect each server to have synced each message, which these have adopted. */
+  private Map<String, List<SentMessage>> finishWithAddedServers() {
+    long messageCount =
+        simulation.getClients().stream().mapToLong(SimulatedClient::getUnrefusedCount).sum();
+    simulation.waitUntil(
+        "all messages are delivered",
+        30 * SECOND,
+        () ->
+            simulation.getServers().stream()
+                .allMatch(server -> server.getStatus().deliveredCount() == messageCount));
+    return oracle.checkFinalStates();
+  }
+
+  private List<SentMessage> publishValues(SimulatedServer server, int count, int payloadBytes) {
+    AtomicInteger index = new AtomicInteger();
+    simulation.getSettings().messageDecorator =
+        message -> message.retainedSubject = "track/" + index.getAndIncrement();
+    SimulatedClient client = simulation.addClient(server);
+    List<SentMessage> values =
+        IntStream.range(0, count)
+            .mapToObj(_ -> client.publish(1, payloadBytes).getFirst())
+            .toList();
+    simulation.getSettings().messageDecorator = _ -> {};
+    simulation.waitUntil("the values are stored", 10 * SECOND, values.getLast()::isStored);
+    return values;
+  }
+
+  private void trimLogs() {
+    RetentionScenarioTest.publishBudgets(
+        scenario, simulation.getServers().subList(0, 1), 2, 2 * SECOND);
+    scenario.runFor(3 * SECOND);
+    assertThat(simulation.getServers())
+        .noneMatch(server -> server.getStatus().log().historyStartsAfter().isEmpty());
+  }
+
+  /** Stops the last server, and publishes a message that it lacks. */
+  private void blockBaselines() {
+    scenario.runFor(3 * SECOND);
+    simulation.getServers().getLast().kill();
+    scenario.runFor(2 * SECOND);
+    scenario.publishAndWait(simulation.addClient(simulation.getServers().getFirst()));
+  }
+
+  private static Baselines getBaselines(SimulatedServer server) {
+    return ((ProtocolNode) server.getNode()).getParts().retention.baselines;
+  }
+
+  private static void replaceDisk(SimulatedServer server) {
+    server.wipeDisk();
+    server.start();
+  }
+
+  private void restartWithReadErrors(SimulatedServer server, String namePattern) {
+    server.kill();
+    simulation.schedule(
+        8 * SECOND, server.failReads(SimulatedDisk.ReadFault.createOutage(namePattern, false)));
+    server.start();
+  }
+
+  private void waitUntilNextDiskMayGo(List<SimulatedServer> servers) {
+    simulation.waitUntil(
+        "the next disk may be replaced",
+        90 * SECOND,
+        () ->
+            servers.stream()
+                .map(SimulatedServer::getStatus)
+                .allMatch(
+                    status ->
+                        status.ready()
+                            && status.log().custodyAudited()
+                            && status.log().underReplicatedBytes() == 0));
+  }
+
+  private String declareStateLost(SimulatedServer server) {
+    var request = new LossDeclaration.Request(RemainderDeclaration.ID, List.of(), false);
+    return SimulatedCommand.start(simulation, server, admin -> admin.startLossDeclaration(request))
+        .await()
+        .message();
+  }
+}
