@@ -1,0 +1,44 @@
+# ordering-6 and storage-3: with named producers, an absent server fills every disk (reduced, still open)
+
+## Symptom
+
+Found by independent testers of ordering and of storage, both models. With one of 8 servers down, 64 MiB budgets refused all sends after
+510,000 to 640,000 small named messages: about 85 bytes for each on every server. With unequal budgets, the smaller servers never converged,
+since a returning server needs the space for the backlog's digests before any can expire.
+
+## Cause
+
+Every server keeps a digest of each named message until a whole view has made it stable. It took 24 bytes, and as much again for its merge
+and in older checkpoints.
+
+## Options
+
+| Option | Assessment |
+|---|---|
+| Expire by stability alone | Drops an acknowledged message with other content that is still in the backlog. Nothing becomes stable in an absence anyway. |
+| Expire while only one server is absent | A paused server can still bring a conflicting message, and the absence of a site is not covered. |
+| Keep digests only for possible resends | The first copy cannot know that it will be resent, so the result depends on the order of delivery. |
+| Keep digests only at custodians, and hold a late copy until they answer | Exact, and the only complete fix. A late copy sits in a shared stream, so an unreachable custodian would block that stream's other producers, against P5 and P10. It needs late copies in side streams, an index at the custodians, and its repair after a wipe. Not built. |
+| Fewer baseline candidates, which each keep replaced runs | Tried. The metadata fell, but two full sides no longer merged, since custody is released only when a candidate becomes the baseline. |
+| **Pack a name's consecutive digests, and bound them** | Built. |
+
+## Fix
+
+A digest takes 5 bytes in the files of marks. The sign bit of an entry's value marks the packed form, so earlier files read unchanged, and
+they are rewritten after the upgrade. While a name cannot expire, its sends are refused once such digests take a 12th of the budget. That
+leaves the log to unnamed sends and to the other side's digests.
+
+## Still open
+
+The digests still grow on every server with the named traffic of an absence, at up to 20 bytes a message. A server whose budget is far below
+its peers', or a merge of more than two full sides, can still lack the space; `log set-budget` ends that.
+
+## Cost
+
+0.2.0 cannot read the new files of marks. Named sends are refused after budget / 60 messages in an absence.
+
+## Tests
+
+`DigestStorageTest`, `DigestScenarioTest.digestsOfAnAbsenceStopOnlyNamedSends` and `sidesThatAreFullOfDigestsMerge`.
+`absenceRefusesNoNamedSendWhileCustodyFits` is expected to fail. `RefusalScenarioTest.spaceForMergingProducerMarksCausesNoRefusal` adds
+marks of further producers, to reach the size that its digests had, and `SegmentedLogTest` expects 5 bytes for each dropped digest.
