@@ -6,6 +6,7 @@ import io.meridel.core.Subscription;
 import io.meridel.core.admin.AdminException;
 import io.meridel.core.group.Groups;
 import io.meridel.core.node.Node;
+import io.meridel.core.retained.FakeRetainedSource;
 import io.meridel.server.loop.NodeLoop;
 import io.meridel.server.net.NettyBuffer;
 import io.meridel.wire.Batch;
@@ -56,6 +57,7 @@ public final class FakeNode {
   int readCount;
   final List<ByteBuf> buffers = new ArrayList<>();
 
+  private final FakeRetainedSource retained = new FakeRetainedSource();
   private final NodeLoop loop;
   private final NodeListener listener;
   private final BatchAssembler assembler = new BatchAssembler(Compression.ZSTD);
@@ -91,6 +93,11 @@ public final class FakeNode {
 
   public int countPausedWrites() {
     return pausedWrites.size();
+  }
+
+  /** Adds the last run's message to the retained state. */
+  public void retainLastRun() {
+    retained.retainFirstMessage(batches.lastEntry().getValue());
   }
 
   public void trimAll() {
@@ -154,7 +161,7 @@ public final class FakeNode {
                     yield null;
                   }
                   case "hasDelivered" -> true;
-                  case "getRetained" -> new EmptyRetainedSource();
+                  case "getRetained" -> retained;
                   case "getAdministration" ->
                       throw new AdminException(
                           ErrorCode.CONFLICT, "this node has no durable subscriptions");

@@ -3,6 +3,7 @@ package io.meridel.server.session;
 import static org.assertj.core.api.Assertions.assertThatCode;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import io.meridel.core.retained.FakeRetainedSource;
 import io.meridel.wire.message.InvalidMessageException;
 import io.meridel.wire.message.MessageBlockBuilder;
 import io.meridel.wire.message.RetainedBlocks;
@@ -11,7 +12,7 @@ import org.junit.jupiter.api.Test;
 
 class RetainedQuotaTest {
   /** Two values of 1,000 bytes fit. */
-  private final RetainedQuota quota = new RetainedQuota(3000, EmptyRetainedSource::new);
+  private final RetainedQuota quota = new RetainedQuota(3000, FakeRetainedSource::new);
 
   @Test
   void messagesInFlightCountOnceForEachSubject() {
