@@ -1,6 +1,7 @@
 package io.meridel.examples;
 
 import io.meridel.wire.client.Token;
+import io.meridel.wire.message.MessageId;
 import java.io.FileOutputStream;
 import java.io.IOException;
 import java.io.InputStream;
@@ -12,6 +13,7 @@ import java.nio.file.StandardCopyOption;
 import java.util.Map;
 import java.util.Optional;
 import java.util.Properties;
+import java.util.Set;
 import java.util.TreeMap;
 
 /**
@@ -25,7 +27,10 @@ public final class AuthorityState {
 
   private final Path file;
 
-  /** Besides the keys above, maps {@code hold/TRACK/TRAIN} to the hold's token. */
+  /**
+   * Besides the keys above, maps {@code hold/TRACK/TRAIN/MESSAGE_ID} to the hold's token. A train
+   * has several after concurrent renewals.
+   */
   private final Properties entries = new Properties();
 
   private AuthorityState(Path file) {
@@ -55,22 +60,29 @@ public final class AuthorityState {
 
   /** Returns the token of each train's hold on {@code track}. */
   public Map<String, Token> getHolds(String track) {
-    String prefix = formatHoldKey(track, "");
+    String prefix = "hold/" + track + "/";
     Map<String, Token> tokenByTrain = new TreeMap<>();
     for (String key : entries.stringPropertyNames()) {
       if (key.startsWith(prefix)) {
-        tokenByTrain.put(key.substring(prefix.length()), Token.parse(entries.getProperty(key)));
+        tokenByTrain.put(key.split("/", -1)[2], Token.parse(entries.getProperty(key)));
       }
     }
     return tokenByTrain;
   }
 
-  void addHold(String track, String train, Token token) {
-    entries.setProperty(formatHoldKey(track, train), token.toString());
+  void addHold(String track, String train, MessageId id, Token token) {
+    entries.setProperty(formatHoldKey(track, train) + id, token.toString());
   }
 
-  void removeHold(String track, String train) {
-    entries.remove(formatHoldKey(track, train));
+  /** Removes the train's holds on {@code track}, except those with {@code keptIds}. */
+  void removeHolds(String track, String train, Set<String> keptIds) {
+    String prefix = formatHoldKey(track, train);
+    entries
+        .keySet()
+        .removeIf(
+            key ->
+                (key + "/").startsWith(prefix)
+                    && !keptIds.contains(key.toString().replace(prefix, "")));
   }
 
   void clearHolds() {
@@ -105,6 +117,6 @@ public final class AuthorityState {
   }
 
   private static String formatHoldKey(String track, String train) {
-    return "hold/" + track + "/" + train;
+    return "hold/" + track + "/" + train + "/";
   }
 }

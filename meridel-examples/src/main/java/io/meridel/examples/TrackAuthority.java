@@ -15,7 +15,10 @@ import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.Map;
+import java.util.Optional;
+import java.util.Set;
 import java.util.concurrent.CompletableFuture;
+import java.util.stream.Collectors;
 
 /**
  * Follows the holds on tracks, and reports when two trains hold one track. A hold is a retained
@@ -27,12 +30,18 @@ import java.util.concurrent.CompletableFuture;
  * a split can grant the same track, and the tokens of such holds compare as concurrent.
  */
 public final class TrackAuthority implements SubscriptionListener {
+  private static final String FILTER = "tracks/+/holds/+";
   private static final int MAX_UNCOMMITTED_MESSAGES = 1_000;
 
   private final MeridelClient client;
   private final AuthorityState state;
   private final CompletableFuture<MeridelException> failure = new CompletableFuture<>();
   private int uncommittedCount;
+
+  /** The ids of the messages in the retained state that was read last, and its cursor. */
+  private Set<String> retainedIds = Set.of();
+
+  private Optional<Token> retainedCursor = Optional.empty();
 
   private TrackAuthority(MeridelClient client, AuthorityState state) {
     this.client = client;
@@ -58,7 +67,7 @@ public final class TrackAuthority implements SubscriptionListener {
 
   /** Starts after the stored cursor, or without one from the retained state. Returns the error. */
   private MeridelException followHolds() {
-    SubscriptionOptions options = new SubscriptionOptions().addFilter("tracks/+/holds/+");
+    SubscriptionOptions options = new SubscriptionOptions().addFilter(FILTER);
     state.getCursor().ifPresentOrElse(options::startAfter, options::startAtState);
     try {
       client.subscribe(options, this);
@@ -71,6 +80,7 @@ public final class TrackAuthority implements SubscriptionListener {
   @Override
   public void onState(RetainedState retained) {
     state.clearHolds();
+    setRetainedState(retained);
     retained.messages().forEach(this::applyMessage);
     state.advanceCursor(retained.cursor());
     commitState();
@@ -126,12 +136,47 @@ public final class TrackAuthority implements SubscriptionListener {
     String train = levels[3];
     if (!message.isRetained()) {
       System.err.println("ignoring " + message.getSubject() + ", which is not retained");
-    } else if (message.getPayload().length > 0) {
-      reportConflicts(track, train, message.getToken());
-      state.addHold(track, train, message.getToken());
-    } else {
-      state.removeHold(track, train);
+      return;
     }
+    if (state.getHolds(track).containsKey(train)) {
+      state.removeHolds(track, train, readRetainedIds(message));
+    }
+    if (message.getPayload().length > 0) {
+      reportConflicts(track, train, message.getToken());
+      state.addHold(track, train, message.getId(), message.getToken());
+    }
+  }
+
+  /**
+   * A message does not say which holds it replaces: a release spares a renewal that its publisher
+   * had not seen. So those holds stay that a state from after {@code message} still has.
+   */
+  private Set<String> readRetainedIds(Message message) {
+    while (!message.isFromState()
+        && retainedCursor.filter(cursor -> covers(cursor, message.getCursor())).isEmpty()) {
+      try {
+        setRetainedState(client.getRetainedState(FILTER));
+      } catch (MeridelException e) {
+        if (e.getCode() != ErrorCode.UNAVAILABLE) {
+          throw e;
+        }
+        System.err.println("waiting for the retained state: " + e.getMessage());
+      }
+    }
+    return retainedIds;
+  }
+
+  private void setRetainedState(RetainedState retained) {
+    retainedIds =
+        retained.messages().stream()
+            .map(message -> message.getId().toString())
+            .collect(Collectors.toSet());
+    retainedCursor = Optional.of(retained.cursor());
+  }
+
+  private boolean covers(Token later, Token earlier) {
+    CausalOrder order = client.compareTokens(earlier, later).join();
+    return order == CausalOrder.BEFORE || order == CausalOrder.EQUAL;
   }
 
   private void commitState() {
