@@ -173,9 +173,17 @@ final class EventPrinter implements SubscriptionListener {
 
   /** Stops printing if no event has come for {@code timeout}, and returns whether it did. */
   synchronized boolean stopIfIdle(Duration timeout) {
-    return !awaitsState
-        && System.nanoTime() - lastEventNanos >= timeout.toNanos()
-        && finished.complete(false);
+    return isIdle(timeout) && finished.complete(false);
+  }
+
+  /** Discards all later events. */
+  synchronized void stop() {
+    finished.complete(true);
+  }
+
+  /** Returns whether no event has come for {@code timeout}. */
+  synchronized boolean isIdle(Duration timeout) {
+    return !awaitsState && System.nanoTime() - lastEventNanos >= timeout.toNanos();
   }
 
   /** The time that a large state takes to decode is not idle time. */

@@ -15,6 +15,7 @@ import java.util.List;
 import java.util.Optional;
 import java.util.concurrent.Callable;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.CountDownLatch;
 import java.util.concurrent.ExecutionException;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.TimeoutException;
@@ -30,7 +31,7 @@ import picocli.CommandLine.Spec;
 @Command(name = "subscribe", description = "Prints messages, each once and in causal order.")
 public final class SubscribeCommand implements Callable<Integer> {
   private static final Duration CHECK_INTERVAL = Duration.ofMillis(50);
-  private static final long ACKNOWLEDGE_TIMEOUT_SECONDS = 10;
+  private static final long ANSWER_TIMEOUT_SECONDS = 10;
 
   @Spec private CommandSpec spec;
   @Mixin private ConnectionOptions connection;
@@ -77,6 +78,7 @@ public final class SubscribeCommand implements Callable<Integer> {
       description = "Exit when nothing has arrived for this long.")
   private @Nullable Duration idleTimeout;
 
+  private final CountDownLatch ended = new CountDownLatch(1);
   private @Nullable Token acknowledgedCursor;
   private CompletableFuture<@Nullable Void> acknowledgement =
       CompletableFuture.completedFuture(null);
@@ -94,20 +96,23 @@ public final class SubscribeCommand implements Callable<Integer> {
     try (MeridelClient client = MeridelClient.connect(connection.createClientOptions());
         ClientSubscription subscription = client.subscribe(options, printer)) {
       printer.restartIdleTimer();
+      if (durableName != null) {
+        Runtime.getRuntime().addShutdownHook(new Thread(() -> stopPrinting(printer)));
+      }
       boolean idle = false;
       try {
         while (!idle && !printer.awaitFinished(CHECK_INTERVAL)) {
           if (acknowledgement.isDone()) {
             acknowledgePrinted(printer, subscription);
           }
-          idle = idleTimeout != null && printer.stopIfIdle(idleTimeout);
+          if (idleTimeout != null && printer.isIdle(idleTimeout)) {
+            idle =
+                !printer.awaitFinished(measureRoundTrip(client).plus(CHECK_INTERVAL))
+                    && printer.stopIfIdle(idleTimeout);
+          }
         }
       } finally {
         printer.flush();
-      }
-      if (idle && !client.isConnected()) {
-        throw new CommandException(
-            "no server was connected at the idle timeout, so messages may be missing");
       }
       Optional<String> waitReason = subscription.getWaitReason();
       if (idle && waitReason.isPresent()) {
@@ -115,8 +120,41 @@ public final class SubscribeCommand implements Callable<Integer> {
       }
       acknowledgePrinted(printer, subscription);
       awaitAcknowledgement();
+    } finally {
+      ended.countDown();
     }
     return 0;
+  }
+
+  /** Lets the main thread acknowledge what it has printed, before a signal ends the process. */
+  private void stopPrinting(EventPrinter printer) {
+    // The printer's monitor is held while the output blocks.
+    Thread.startVirtualThread(printer::stop);
+    try {
+      var _ = ended.await(ANSWER_TIMEOUT_SECONDS, TimeUnit.SECONDS);
+    } catch (InterruptedException e) {
+      Thread.currentThread().interrupt();
+    }
+  }
+
+  /**
+   * Silence means that nothing is left only if the server runs. One that answers late, after a
+   * pause or a failover, gets as long again to send its backlog.
+   */
+  private static Duration measureRoundTrip(MeridelClient client)
+      throws InterruptedException, ExecutionException {
+    if (!client.isConnected()) {
+      throw new CommandException(
+          "no server was connected at the idle timeout, so messages may be missing");
+    }
+    long startNanos = System.nanoTime();
+    try {
+      client.getStatus().get(ANSWER_TIMEOUT_SECONDS, TimeUnit.SECONDS);
+    } catch (TimeoutException e) {
+      throw new CommandException(
+          "no server answered at the idle timeout, so messages may be missing", e);
+    }
+    return Duration.ofNanos(System.nanoTime() - startNanos);
   }
 
   private void acknowledgePrinted(EventPrinter printer, ClientSubscription subscription)
@@ -134,13 +172,13 @@ public final class SubscribeCommand implements Callable<Integer> {
 
   private void awaitAcknowledgement() throws InterruptedException, ExecutionException {
     try {
-      acknowledgement.get(ACKNOWLEDGE_TIMEOUT_SECONDS, TimeUnit.SECONDS);
+      acknowledgement.get(ANSWER_TIMEOUT_SECONDS, TimeUnit.SECONDS);
     } catch (TimeoutException e) {
       throw new CommandException(
           "no server confirmed the cursor of '"
               + durableName
               + "' within "
-              + ACKNOWLEDGE_TIMEOUT_SECONDS
+              + ANSWER_TIMEOUT_SECONDS
               + " s, so printed messages may repeat",
           e);
     }
