@@ -11,7 +11,6 @@ import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CompletionException;
 import java.util.concurrent.ConcurrentLinkedQueue;
 import java.util.concurrent.Executor;
-import java.util.concurrent.RejectedExecutionException;
 import java.util.concurrent.atomic.AtomicBoolean;
 
 /**
@@ -87,11 +86,7 @@ final class BatchPrefetcher {
     for (int end = batchesPerTask; end <= unassigned.size(); end += batchesPerTask) {
       List<Entry> group = unassigned.subList(end - batchesPerTask, end);
       group.forEach(Entry::assignBuffer);
-      try {
-        threads.execute(() -> group.forEach(entry -> entry.open(true)));
-      } catch (RejectedExecutionException clientIsClosed) {
-        // The listener's thread opens or removes the batches itself.
-      }
+      threads.execute(() -> group.forEach(entry -> entry.open(true)));
     }
   }
 

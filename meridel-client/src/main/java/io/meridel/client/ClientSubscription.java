@@ -1,6 +1,7 @@
 package io.meridel.client;
 
 import io.meridel.client.protocol.CausalContext;
+import io.meridel.wire.DurableIdentity;
 import io.meridel.wire.Frontier;
 import io.meridel.wire.Ids;
 import io.meridel.wire.MalformedDataException;
@@ -11,9 +12,11 @@ import io.meridel.wire.client.Token;
 import java.nio.ByteBuffer;
 import java.time.Duration;
 import java.util.List;
+import java.util.Objects;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
+import java.util.concurrent.atomic.AtomicInteger;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -40,7 +43,9 @@ public final class ClientSubscription implements AutoCloseable {
   private final CursorWaitTimer waitTimer;
   private final RepeatedViewFilter views = new RepeatedViewFilter(this::dispatchView);
   private final CompletableFuture<Frontier> started = new CompletableFuture<>();
+  private final AtomicInteger queuedEventCount = new AtomicInteger();
   private volatile Frontier acknowledgedCursor = Frontier.EMPTY;
+  private volatile ServerFrame.@Nullable DurableAttached attachment;
   private volatile long id;
   private volatile boolean closed;
   private volatile Frontier processedCursor = Frontier.EMPTY;
@@ -84,7 +89,9 @@ public final class ClientSubscription implements AutoCloseable {
   }
 
   /**
-   * Stores a durable subscription's cursor. The future completes once that is on the server's disk.
+   * Stores a durable subscription's cursor. The future completes once that is on the server's disk,
+   * and on that of a second copy's server if one is reachable. It fails with {@code NOT_FOUND} if
+   * the subscription was deleted, also if its name is in use again.
    */
   public CompletableFuture<@Nullable Void> acknowledge(Token cursor) {
     if (durableName.isEmpty()) {
@@ -94,8 +101,12 @@ public final class ClientSubscription implements AutoCloseable {
     // A join would grow forever, and an earlier cursor in place of a later one only repeats
     // messages.
     acknowledgedCursor = frontier;
+    DurableIdentity identity = Objects.requireNonNull(attachment).identity();
     return Request.sendWithoutResult(
-        table, threads, requestId -> new ClientFrame.Acknowledge(requestId, durableName, frontier));
+        table,
+        threads,
+        requestId ->
+            new ClientFrame.AcknowledgeDurable(requestId, durableName, identity, frontier));
   }
 
   /** Ends the subscription. A callback that is running completes. A durable cursor stays. */
@@ -113,7 +124,7 @@ public final class ClientSubscription implements AutoCloseable {
           () -> {
             listener.onState(request.decodeState(clusterId, context));
             processedCursor = request.getCursor();
-            if (!closed && !executor.hasQueuedTasks()) {
+            if (!closed && queuedEventCount.get() == 0) {
               listener.onDrained();
             }
           };
@@ -130,7 +141,11 @@ public final class ClientSubscription implements AutoCloseable {
       MeridelException.awaitResult(
           started,
           timeout,
-          () -> "no server accepted the subscription within " + timeout.toMillis() + " ms");
+          () ->
+              "no server accepted the subscription within "
+                  + timeout.toMillis()
+                  + " ms"
+                  + getWaitReason().map(reason -> ": " + reason).orElse(""));
     } catch (MeridelException e) {
       close();
       throw e;
@@ -139,6 +154,7 @@ public final class ClientSubscription implements AutoCloseable {
 
   private void dispatchEvent(
       ServerFrame.SubscriptionEvent event, ByteBuffer frameBuffer, long receivedNanos) {
+    queuedEventCount.decrementAndGet();
     try {
       if (closed) {
         return;
@@ -159,11 +175,11 @@ public final class ClientSubscription implements AutoCloseable {
       if (!closed) {
         processedCursor = event.computeCursorAfter();
         receiver.returnCredit(event.computeCostBytes(), receivedNanos);
-        if (!executor.hasQueuedTasks()) {
+        if (queuedEventCount.get() == 0) {
           listener.onDrained();
         }
       }
-    } catch (RuntimeException | Error e) {
+    } catch (Throwable e) {
       ErrorCode code =
           e instanceof MalformedDataException
               ? ErrorCode.MALFORMED_FRAME
@@ -185,7 +201,7 @@ public final class ClientSubscription implements AutoCloseable {
       if (!closed) {
         callback.run();
       }
-    } catch (RuntimeException | Error e) {
+    } catch (Throwable e) {
       dispatchError(new MeridelException(ErrorCode.INTERNAL_ERROR, "a listener failed: " + e, e));
     }
   }
@@ -249,15 +265,26 @@ public final class ClientSubscription implements AutoCloseable {
     public ClientFrame createOpeningFrame(long exchangeId) {
       waitAnnounced = false;
       unreturnedBytes = 0;
-      return new ClientFrame.Subscribe(
-          exchangeId,
-          filters,
-          start,
-          receivedCursor,
-          withViews,
-          durableName,
-          durableName.isEmpty() ? Frontier.EMPTY : acknowledgedCursor,
-          windowBytes - queuedBytes);
+      ClientFrame.Subscribe request =
+          new ClientFrame.Subscribe(
+              exchangeId,
+              filters,
+              start,
+              receivedCursor,
+              withViews,
+              durableName,
+              durableName.isEmpty() ? Frontier.EMPTY : acknowledgedCursor,
+              windowBytes - queuedBytes);
+      ServerFrame.DurableAttached attached = attachment;
+      return attached == null
+          ? request
+          : new ClientFrame.ResumeDurable(
+              request, attached.identity(), attached.attachmentNumber());
+    }
+
+    @Override
+    public void onUnavailable(String reason) {
+      waitTimer.setReason(reason);
     }
 
     @Override
@@ -267,6 +294,10 @@ public final class ClientSubscription implements AutoCloseable {
 
     @Override
     public boolean onReply(ServerFrame.Reply reply, ByteBuffer frameBuffer) {
+      if (reply instanceof ServerFrame.DurableAttached attached) {
+        attachment = attached;
+        return false;
+      }
       if (reply instanceof ServerFrame.Subscribed subscribed) {
         acceptStart(subscribed.cursor(), false);
         return false;
@@ -288,6 +319,7 @@ public final class ClientSubscription implements AutoCloseable {
         batches.add(delivery.batch());
       }
       long receivedNanos = System.nanoTime();
+      queuedEventCount.incrementAndGet();
       executor.execute(() -> dispatchEvent(event, frameBuffer, receivedNanos));
       return false;
     }

@@ -33,6 +33,9 @@ interface Exchange {
    */
   boolean onReply(ServerFrame.Reply reply, ByteBuffer frameBuffer);
 
+  /** The server cannot serve the exchange now, so the next connection opens it again. */
+  default void onUnavailable(String reason) {}
+
   /** The exchange has ended with an error. */
   void onFailure(MeridelException error);
 

@@ -110,6 +110,7 @@ final class ExchangeTable {
     if (reply instanceof ServerFrame.Failure failure) {
       if (failure.code() == ErrorCode.UNAVAILABLE && exchange.isRepeatable()) {
         unavailableReason = failure.message();
+        exchange.onUnavailable(failure.message());
         return;
       }
       exchanges.remove(reply.id());

@@ -2,6 +2,7 @@ package io.meridel.client;
 
 import io.meridel.client.protocol.CausalContext;
 import io.meridel.wire.CausalOrder;
+import io.meridel.wire.DurableIdentity;
 import io.meridel.wire.Frontier;
 import io.meridel.wire.ProducerId;
 import io.meridel.wire.client.ClientFrame;
@@ -156,10 +157,28 @@ public final class MeridelClient implements AutoCloseable {
         .decodeState(getClusterId(), context);
   }
 
-  /** Deletes a durable subscription at the present server. */
+  /**
+   * Deletes a durable subscription at every server. The request names the subscription that exists
+   * now, so it spares a later one, however long it is delayed.
+   */
   public CompletableFuture<@Nullable Void> deleteDurableSubscription(String name) {
-    return Request.sendWithoutResult(
-        exchanges, threads, id -> new ClientFrame.DeleteDurable(id, name));
+    CompletableFuture<DurableIdentity> found =
+        Request.send(
+            exchanges,
+            threads,
+            id -> new ClientFrame.FindDurable(id, name),
+            ServerFrame.DurableFound.class,
+            ServerFrame.DurableFound::identity);
+    CompletableFuture<@Nullable Void> deleted =
+        found.thenCompose(
+            identity ->
+                Request.sendWithoutResult(
+                    exchanges,
+                    threads,
+                    id -> new ClientFrame.DeleteGeneration(id, name, identity)));
+    // After a timeout, the search could otherwise find a later subscription.
+    CompletableFuture<?> unused = deleted.whenComplete((result, error) -> found.cancel(false));
+    return deleted;
   }
 
   /**

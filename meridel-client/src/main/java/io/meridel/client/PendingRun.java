@@ -149,7 +149,7 @@ final class PendingRun {
   static void invokeCallback(Consumer<PublishOutcome> callback, PublishOutcome outcome) {
     try {
       callback.accept(outcome);
-    } catch (RuntimeException | Error e) {
+    } catch (Throwable e) {
       SerialExecutor.logFailure(e);
     }
   }

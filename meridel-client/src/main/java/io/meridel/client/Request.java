@@ -49,8 +49,7 @@ record Request<R, T extends @Nullable Object>(
 
   @Override
   public boolean isRepeatable() {
-    ClientFrame frame = frameFactory.apply(1);
-    return !(frame instanceof ClientFrame.Admin || frame instanceof ClientFrame.DeleteDurable);
+    return !(frameFactory.apply(1) instanceof ClientFrame.Admin);
   }
 
   @Override

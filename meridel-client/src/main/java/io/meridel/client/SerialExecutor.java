@@ -26,10 +26,6 @@ final class SerialExecutor implements Executor {
     }
   }
 
-  boolean hasQueuedTasks() {
-    return !tasks.isEmpty();
-  }
-
   boolean isCurrentThread() {
     return Thread.currentThread().equals(runningThread);
   }
@@ -44,7 +40,7 @@ final class SerialExecutor implements Executor {
       runningThread = Thread.currentThread();
       try {
         tasks.remove().run();
-      } catch (RuntimeException | Error e) {
+      } catch (Throwable e) {
         logFailure(e);
       }
       runningThread = null;

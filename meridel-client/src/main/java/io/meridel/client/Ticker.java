@@ -16,11 +16,11 @@ final class Ticker {
 
   /** Registers a non-blocking listener, which gets the milliseconds since its last call. */
   static synchronized void register(LongConsumer listener) {
-    LISTENERS.add(listener);
     if (!running) {
-      running = true;
       ClientOptions.createDaemonThread(Ticker::runTicks).start();
+      running = true;
     }
+    LISTENERS.add(listener);
   }
 
   static void unregister(LongConsumer listener) {
@@ -44,7 +44,7 @@ final class Ticker {
       for (LongConsumer listener : LISTENERS) {
         try {
           listener.accept(elapsedMillis);
-        } catch (RuntimeException | Error e) {
+        } catch (Throwable e) {
           SerialExecutor.logFailure(e);
         }
       }

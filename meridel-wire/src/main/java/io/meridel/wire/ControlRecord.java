@@ -78,7 +78,7 @@ public sealed interface ControlRecord {
   /**
    * One server's copy of a durable subscription.
    *
-   * @param generation the highest of any {@link DurableTombstone} at the subscription's creation
+   * @param generation see {@link DurableIdentity}
    * @param filters sorted. They are empty in a copy of release 0.1.0 until its next attachment.
    * @param limitBytes the most that the copy may keep, or 0
    * @param limitExceeded whether it has therefore ended, and keeps nothing
@@ -113,6 +113,14 @@ public sealed interface ControlRecord {
       return owner.equals(other.owner) && acceptsFilters(other.filters);
     }
 
+    public boolean isSameGeneration(DurableCopy other) {
+      return generation == other.generation && isSameSubscription(other);
+    }
+
+    public DurableIdentity getIdentity() {
+      return new DurableIdentity(owner, generation);
+    }
+
     public DurableCopy withFilters(List<String> newFilters) {
       return new DurableCopy(
           id,
@@ -145,21 +153,11 @@ public sealed interface ControlRecord {
       return new DurableCopy(
           id, server, name, owner, generation, filters, cursor, origin, newLimitBytes, exceeded);
     }
-
-    public DurableCopy withGeneration(long newGeneration) {
-      return new DurableCopy(
-          id,
-          server,
-          name,
-          owner,
-          newGeneration,
-          filters,
-          cursor,
-          origin,
-          limitBytes,
-          limitExceeded);
-    }
   }
+
+  /** A copy whose server lacks some of the messages that it matches after its cursor. */
+  @Tag(55)
+  record IncompleteDurableCopy(DurableCopy copy) implements ControlRecord {}
 
   /**
    * Up to {@code frontier}, the copies {@code ids} match no message that their cursors do not
@@ -168,7 +166,12 @@ public sealed interface ControlRecord {
   @Tag(51)
   record DurableProgress(Frontier frontier, List<Long> ids) implements ControlRecord {}
 
-  /** Asks the servers of the copies {@code ids} to change their limit. */
+  /** Limits every copy of a subscription. The highest {@code version} applies. */
+  @Tag(56)
+  record DurableLimit(String name, DurableIdentity identity, long limitBytes, long version)
+      implements ControlRecord {}
+
+  /** A {@link DurableLimit} as release 0.2.0 stored it, for the copies {@code ids}. */
   @Tag(52)
   record LimitDurableCopies(String name, List<Long> ids, long limitBytes)
       implements ControlRecord {}
@@ -181,9 +184,26 @@ public sealed interface ControlRecord {
   @Tag(10)
   record DeleteDurableCopies(String name, List<Long> ids) implements ControlRecord {}
 
-  /** Deletes every copy of {@code name} and {@code owner} that has a lower generation. */
+  /** A {@link DurableDeletion} as release 0.2.0 stored it, for every lower generation. */
   @Tag(53)
-  record DurableTombstone(String name, String owner, long generation) implements ControlRecord {}
+  record DurableTombstone(String name, String owner, long generation) implements ControlRecord {
+    public DurableDeletion upgradeFormat() {
+      return new DurableDeletion(name, owner, 0, generation - 1, generation);
+    }
+  }
+
+  /**
+   * Deletes every copy of {@code name} and {@code owner} whose generation is in a range. The name's
+   * next creation takes {@code nextGeneration}.
+   */
+  @Tag(54)
+  record DurableDeletion(
+      String name, String owner, long firstGeneration, long lastGeneration, long nextGeneration)
+      implements ControlRecord {
+    public boolean covers(long generation) {
+      return firstGeneration <= generation && generation <= lastGeneration;
+    }
+  }
 
   /** Changes to client sessions. They stay encoded, since few readers of a record need them. */
   @Tag(30)

@@ -106,9 +106,8 @@ public final class Administration {
   public void onFrame(Peer sender, PeerFrame frame) {
     switch (frame) {
       case AdminFrame.DrainQuery query -> sender.send(drain.answer(query));
-      case SubscriptionFrame.CursorQuery query ->
-          sender.send(durableSubscriptions.answerQuery(query));
-      case SubscriptionFrame.CursorAnswer answer -> durableSubscriptions.onAnswer(answer);
+      case SubscriptionFrame.CursorQuery query -> durableSubscriptions.onQuery(sender, query);
+      case SubscriptionFrame.CursorAnswer answer -> durableSubscriptions.onAnswer(sender, answer);
       case AdminFrame.LossQuery query -> sender.send(lossResponder.answerQuery(query));
       default ->
           leasesById.values().forEach(lease -> lease.operation().onAnswer(sender.getId(), frame));

@@ -5,29 +5,34 @@ import static io.meridel.core.durable.DurablePins.formatPinName;
 import io.meridel.core.Rule;
 import io.meridel.core.Subscription;
 import io.meridel.core.durable.CopyReplicator;
+import io.meridel.core.durable.DurableLimits;
 import io.meridel.core.durable.DurablePins;
 import io.meridel.core.durable.LogSpace;
 import io.meridel.core.durable.SharedCopies;
 import io.meridel.core.durable.Tombstones;
 import io.meridel.core.journal.Journal;
 import io.meridel.core.journal.JournalRecord;
+import io.meridel.core.link.Links;
+import io.meridel.core.link.Peer;
 import io.meridel.core.roster.Roster;
 import io.meridel.core.runtime.Context;
 import io.meridel.core.runtime.SyncQueue;
 import io.meridel.core.runtime.Timing;
+import io.meridel.core.stream.StreamState;
 import io.meridel.core.stream.StreamTable;
 import io.meridel.core.subscription.CursorLocator;
 import io.meridel.wire.ControlRecord;
 import io.meridel.wire.ControlRecord.CursorOrigin;
 import io.meridel.wire.ControlRecord.DurableCopy;
-import io.meridel.wire.ControlRecord.DurableTombstone;
+import io.meridel.wire.ControlRecord.DurableDeletion;
+import io.meridel.wire.ControlRecord.DurableLimit;
+import io.meridel.wire.DurableIdentity;
 import io.meridel.wire.Frontier;
 import io.meridel.wire.Ids;
-import io.meridel.wire.ServerInfo;
 import io.meridel.wire.client.ClientProtocol;
 import io.meridel.wire.client.ErrorCode;
-import io.meridel.wire.peer.PeerFrame;
 import io.meridel.wire.peer.SubscriptionFrame;
+import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.Comparator;
@@ -43,6 +48,7 @@ import java.util.TreeSet;
 import java.util.function.Function;
 import java.util.function.Predicate;
 import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Durable subscriptions. Each server at which one was attached has a <em>copy</em>: filters and a
@@ -62,11 +68,7 @@ public final class DurableSubscriptions {
 
   private static final int MAX_TAKEOVERS_PER_TICK = 64;
 
-  /**
-   * Marks a copy that was created while this server was catching up. The deletions and cursors that
-   * the server then delivers may precede the creation, so they do not apply to the copy.
-   */
-  private static final long UNASSIGNED_GENERATION = Long.MAX_VALUE;
+  private static final int MAX_GAP_CHECKS_PER_TICK = 64;
 
   /**
    * A client's user. An administrator may use the subscriptions of every user.
@@ -76,13 +78,46 @@ public final class DurableSubscriptions {
   public record Caller(String user, boolean admin, boolean mayCreate, long limitBytes) {}
 
   /**
+   * What a client repeats when it attaches again.
+   *
+   * @param attachmentNumber decides which of two clients is the newer. It comes from a wall clock.
+   */
+  public record Resumption(DurableIdentity identity, long attachmentNumber) {}
+
+  private record Attached(Attachment attachment, long number) {}
+
+  /**
    * What a client attaches with.
    *
    * @param start where a subscription that does not exist is created
    * @param filters valid filters; {@code #} matches everything
    * @param acceptsGap whether {@code Earliest} may start after trimmed history
+   * @param readCursor where a client that starts after a cursor reads from
+   * @param resumption null at the client's first attachment
+   * @param mayResume whether a client that knows no identities may be resuming
    */
-  public record Request(Subscription.Start start, List<String> filters, boolean acceptsGap) {
+  public record Request(
+      Subscription.Start start,
+      List<String> filters,
+      boolean acceptsGap,
+      Frontier readCursor,
+      @Nullable Resumption resumption,
+      boolean mayResume) {
+    @Nullable DurableIdentity getIdentity() {
+      return resumption == null ? null : resumption.identity();
+    }
+
+    /** A first attachment. */
+    public Request(Subscription.Start start, List<String> filters, boolean acceptsGap) {
+      this(
+          start,
+          filters,
+          acceptsGap,
+          start instanceof Subscription.Start.After after ? after.cursor() : Frontier.EMPTY,
+          null,
+          false);
+    }
+
     public Request {
       filters = filters.contains("#") ? List.of("#") : List.copyOf(new TreeSet<>(filters));
     }
@@ -96,7 +131,7 @@ public final class DurableSubscriptions {
      */
     void onAttached(Frontier cursor, boolean afterGap);
 
-    /** A newer attachment, a deletion or the limit ended this one. */
+    /** A newer attachment, a deletion, the limit or a gap ended this one. */
     void onEnded(AdminException cause);
   }
 
@@ -108,7 +143,9 @@ public final class DurableSubscriptions {
     /** Returns whether this server has caught up since its start. */
     boolean isReady();
 
-    void sendToNeighbours(PeerFrame frame);
+    boolean isInView(long server);
+
+    Links links();
   }
 
   private final Context context;
@@ -121,20 +158,33 @@ public final class DurableSubscriptions {
   private final Peers peers;
   private final SharedCopies shared = new SharedCopies();
   private final Tombstones tombstones = new Tombstones();
+  private final DurableLimits limits = new DurableLimits();
   private final CopyReplicator replicator;
-  private final Map<String, Attachment> attachmentsByName = new HashMap<>();
+  private final CopyPlacement placement;
+  private final CursorExchange exchange;
+  private final Map<String, Attached> attachmentsByName = new HashMap<>();
 
   /**
    * The copies with a cursor from another server, for which the journal has no record of their own.
    */
   private final Set<String> unloggedNames = new HashSet<>();
 
-  /** The names with a copy that may have lost its server or its disk. */
+  /** The names that may lack a copy. */
   private final LinkedHashSet<String> orphanedNames = new LinkedHashSet<>();
 
+  /** The copies that must ask the servers of another generation's copies for their cursors. */
+  private final Set<String> mergingNames = new LinkedHashSet<>();
+
+  /** The copies that exceeded their limits at a cursor that has since proved to be out of date. */
+  private final Set<String> revivedNames = new LinkedHashSet<>();
+
+  /** The copies of which a neighbour has said, since the start, that they are not deleted. */
+  private final Set<String> confirmedNames = new HashSet<>();
+
+  private final ArrayDeque<String> uncheckedNames = new ArrayDeque<>();
   private Predicate<String> isOwnerRemoved = _ -> false;
   private long queriedAtMicros;
-  private boolean mayHaveUnassignedGenerations = true;
+  private long gapsCheckedAtMicros;
 
   public DurableSubscriptions(
       Context context,
@@ -153,14 +203,17 @@ public final class DurableSubscriptions {
     this.space = space;
     this.peers = peers;
     this.replicator = new CopyReplicator(context, roster, pins, shared, peers);
+    this.placement = new CopyPlacement(context.getSelfId(), roster, shared);
+    this.exchange = new CursorExchange(context, peers.links(), peers::isInView, pins, shared);
   }
 
   /** Attaches to a subscription, which is created if no server is known to have it. */
-  public void attach(String name, Caller caller, Request request, Attachment attachment) {
-    if (!(request.start() instanceof Subscription.Start.After)) {
+  public Resumption attach(String name, Caller caller, Request request, Attachment attachment) {
+    List<DurableCopy> known = listKnownCopies(name, caller, request.getIdentity());
+    boolean hasCursor = request.start() instanceof Subscription.Start.After;
+    if (known.isEmpty() || !hasCursor) {
       checkReady(name);
     }
-    List<DurableCopy> known = listKnownCopies(name, caller);
     List<DurableCopy> matching =
         known.stream().filter(copy -> copy.acceptsFilters(request.filters())).toList();
     if (matching.isEmpty() && !known.isEmpty()) {
@@ -178,38 +231,73 @@ public final class DurableSubscriptions {
         MAX_FILTER_CHARACTERS);
     DurableCopy copy =
         known.isEmpty() ? createCopy(name, caller, request) : requireLocalCopy(matching);
+    if (request.mayResume()
+        && request.start() instanceof Subscription.Start.After after
+        && !known.isEmpty()
+        && tombstones.isNameReused(copy)
+        && !copy.isAcknowledged()
+        && !streams.implies(copy.cursor(), after.cursor())) {
+      throw createRecreatedError(name);
+    }
     if (copy.filters().isEmpty()) {
       storeChange(copy.withFilters(request.filters()));
     }
-    endAttachment(
-        name,
+    Attached previous = attachmentsByName.get(name);
+    long minNumber = previous == null ? 0 : previous.number();
+    Resumption resumption = request.resumption();
+    long number =
+        resumption == null
+            ? Math.max(minNumber + 1, context.getWallMillis())
+            : resumption.attachmentNumber();
+    AdminException conflict =
         new AdminException(
-            ErrorCode.CONFLICT, formatPinName(name) + " was attached by another subscriber"));
-    attachmentsByName.put(name, attachment);
-    syncQueue.runWhenDurable(
-        () -> {
-          if (attachment.equals(attachmentsByName.get(name))) {
-            attachment.onAttached(copy.cursor(), copy.origin() == CursorOrigin.GAP);
-          }
-        });
+            ErrorCode.CONFLICT, formatPinName(name) + " was attached by another subscriber");
+    if (number < minNumber) {
+      throw conflict;
+    }
+    endAttachment(name, conflict);
+    attachmentsByName.put(name, new Attached(attachment, number));
+    Runnable confirm =
+        () -> syncQueue.runWhenDurable(() -> confirmAttachment(name, request, attachment));
+    if (hasCursor) {
+      confirm.run();
+    } else {
+      exchange.fetchCursors(name, confirm);
+    }
+    return new Resumption(copy.getIdentity(), number);
   }
 
   /** See {@link DurablePins#openReader}. */
   public Subscription openReader(
       String name, Frontier cursor, Function<Frontier, Subscription> journalOpener) {
-    return pins.openReader(name, cursor, journalOpener);
+    return pins.openReader(name, cursor, journalOpener, position -> redirectClient(name, position));
   }
 
   public void detach(String name, Attachment attachment) {
-    attachmentsByName.remove(name, attachment);
+    if (isAttached(name, attachment)) {
+      attachmentsByName.remove(name);
+    }
   }
 
-  /** Joins {@code cursor} into the subscription's cursor. */
-  public void acknowledge(String name, Caller caller, Frontier cursor, Runnable onDurable) {
-    List<DurableCopy> known = listKnownCopies(name, caller);
+  /**
+   * Joins {@code cursor} into the subscription's cursor. {@code onDurable} runs once that is stored
+   * here, and at another copy's server if one is reachable.
+   *
+   * @param identity null if the client is not attached and knows no identities
+   */
+  public void acknowledge(
+      String name,
+      Caller caller,
+      @Nullable DurableIdentity identity,
+      Frontier cursor,
+      Runnable onDurable) {
+    List<DurableCopy> known = listKnownCopies(name, caller, identity);
     if (known.isEmpty()) {
       checkReady(name);
       throw createNotFound(name);
+    }
+    if (identity == null && tombstones.isNameReused(known.getFirst())) {
+      throw createRecreatedError(name);
     }
     DurableCopy copy = requireLocalCopy(known);
     DurableCopy advanced =
@@ -218,38 +306,73 @@ public final class DurableSubscriptions {
       journal.append(pins.putCopy(advanced));
       replicator.markAdvanced(name);
     }
-    syncQueue.runWhenDurable(onDurable);
+    exchange.storeCursor(name, () -> syncQueue.runWhenDurable(onDurable));
+  }
+
+  /** Returns the identity that a deletion names. */
+  public DurableIdentity findIdentity(String name, Caller caller) {
+    checkReady(name);
+    return listKnownCopies(name, caller, null).stream()
+        .findFirst()
+        .orElseThrow(() -> createNotFound(name))
+        .getIdentity();
+  }
+
+  /** The same as {@link #delete}, unless {@code identity} is deleted already. */
+  public void deleteGeneration(
+      String name, Caller caller, DurableIdentity identity, Runnable onDurable) {
+    if (tombstones.findDeletion(name, identity).isPresent()) {
+      syncQueue.runWhenDurable(onDurable);
+    } else {
+      checkIdentity(name, caller, identity);
+      delete(name, caller, onDurable);
+    }
   }
 
   /** Deletes this server's copy, and the other copies once their servers are reachable. */
   public void delete(String name, Caller caller, Runnable onDurable) {
     checkReady(name);
-    assignGenerations();
     List<Long> ids = listCopyIds(name, caller);
-    long knownGeneration =
-        streamCopies(name)
-            .mapToLong(DurableCopy::generation)
-            .reduce(tombstones.getMaxGeneration(), Math::max);
-    // The wall clock only orders this deletion against unknown creations across a split.
-    long generation = Math.max(knownGeneration + 1, context.getWallMillis());
-    for (String owner : streamCopies(name).map(DurableCopy::owner).distinct().toList()) {
-      storeTombstone(new DurableTombstone(name, owner, generation));
+    Set<DurableIdentity> identities = new LinkedHashSet<>();
+    streamCopies(name)
+        .forEach(
+            copy -> {
+              identities.add(copy.getIdentity());
+              tombstones
+                  .listOpenGenerations(name, copy.owner())
+                  .forEach(
+                      generation -> identities.add(new DurableIdentity(copy.owner(), generation)));
+            });
+    long nextGeneration = context.generateId();
+    for (DurableIdentity identity : identities) {
+      storeDeletion(
+          new DurableDeletion(
+              name,
+              identity.owner(),
+              identity.generation(),
+              identity.generation(),
+              nextGeneration));
     }
     deleteCopies(name, ids);
     syncQueue.runWhenDurable(onDurable);
   }
 
-  /** Limits the bytes that each known copy may keep. {@code limitBytes} is 0 for no limit. */
+  /** Limits the bytes that each copy may keep. {@code limitBytes} is 0 for no limit. */
   public void setLimit(String name, long limitBytes, Runnable onDurable) {
-    List<Long> ids = new ArrayList<>(listCopyIds(name, new Caller("", true, false, 0)));
-    DurableCopy local = pins.findCopy(name);
-    if (local != null) {
-      storeChange(local.withLimit(limitBytes, local.limitExceeded()));
-      ids.remove(local.id());
+    List<DurableCopy> copies = streamCopies(name).toList();
+    if (copies.isEmpty()) {
+      throw createNotFound(name);
     }
-    if (!ids.isEmpty()) {
-      replicator.publishLimit(new ControlRecord.LimitDurableCopies(name, ids, limitBytes));
-    }
+    // The wall clock only orders this change against unknown ones across a split.
+    long version =
+        copies.stream()
+            .flatMap(copy -> limits.findLimit(copy).stream())
+            .mapToLong(limit -> limit.version() + 1)
+            .reduce(context.getWallMillis(), Math::max);
+    copies.stream()
+        .map(copy -> new DurableLimit(name, copy.getIdentity(), limitBytes, version))
+        .distinct()
+        .forEach(this::storeLimit);
     syncQueue.runWhenDurable(onDurable);
   }
 
@@ -284,7 +407,8 @@ public final class DurableSubscriptions {
   void apply(ControlRecord record) {
     switch (record) {
       case ControlRecord.UnfilteredDurableCopy old -> apply(old.upgradeFormat());
-      case DurableCopy copy -> applyCopy(copy);
+      case DurableCopy copy -> applyCopy(copy, true);
+      case ControlRecord.IncompleteDurableCopy(DurableCopy copy) -> applyCopy(copy, false);
       case ControlRecord.DurableProgress progress -> shared.applyProgress(progress);
       case ControlRecord.DurableCopyRemoved(String name, long id) -> {
         // A successor removes a retired server's copy from the list, while a client may still use
@@ -303,18 +427,27 @@ public final class DurableSubscriptions {
           }
         }
       }
-      case DurableTombstone tombstone -> {
-        tombstones.addDelivered(tombstone);
-        applyTombstones(tombstone.name());
+      case ControlRecord.DurableTombstone old -> apply(old.upgradeFormat());
+      case DurableDeletion deletion -> {
+        tombstones.addDelivered(deletion);
+        applyTombstones(deletion.name());
+      }
+      case DurableLimit limit -> {
+        limits.addDelivered(limit);
+        applyLimit(limit.name());
       }
       case ControlRecord.LimitDurableCopies(String name, List<Long> ids, long limitBytes) ->
           findLocalCopy(name, ids)
               .ifPresent(
-                  local -> {
-                    pins.putCopy(local.withLimit(limitBytes, local.limitExceeded()));
-                    replicator.markChanged(name);
-                  });
-      case ControlRecord.RetireServer _ -> shared.streamCopies().forEach(this::noteIfOrphaned);
+                  local ->
+                      apply(
+                          new DurableLimit(
+                              name,
+                              local.getIdentity(),
+                              limitBytes,
+                              limits.findLimit(local).map(DurableLimit::version).orElse(0L) + 1)));
+      case ControlRecord.AddServer _, ControlRecord.RetireServer _ ->
+          orphanedNames.addAll(shared.getNames());
       default -> {}
     }
   }
@@ -325,11 +458,21 @@ public final class DurableSubscriptions {
       case JournalRecord.UnfilteredDurableStored old ->
           pins.replayCopy(
               new JournalRecord.DurableStored(old.copy().upgradeFormat(), 0, 0, Frontier.EMPTY));
-      case JournalRecord.DurableStored stored -> pins.replayCopy(stored);
+      case JournalRecord.DurableStored stored -> {
+        pins.replayCopy(stored);
+        revivedNames.remove(stored.copy().name());
+      }
+      case JournalRecord.DurableLimitStored(DurableLimit limit) -> {
+        limits.addUndelivered(limit);
+        applyLimit(limit.name());
+      }
+      case JournalRecord.SpillUnread unread -> pins.replaySpillUnread(unread);
       case JournalRecord.SpillChanged change -> pins.replaySpillChange(change);
-      case JournalRecord.DurableTombstoneStored(DurableTombstone tombstone) -> {
-        tombstones.addUndelivered(tombstone);
-        applyTombstones(tombstone.name());
+      case JournalRecord.DurableTombstoneStored old ->
+          replay(new JournalRecord.DurableDeletionStored(old.tombstone().upgradeFormat()));
+      case JournalRecord.DurableDeletionStored(DurableDeletion deletion) -> {
+        tombstones.addUndelivered(deletion);
+        applyTombstones(deletion.name());
       }
       case JournalRecord.DurableDeleted deleted -> {
         removeLocalCopy(deleted.name());
@@ -341,63 +484,84 @@ public final class DurableSubscriptions {
 
   /** Returns the records from which {@link #apply} restores the shared list. */
   List<ControlRecord> listRecords() {
-    return Stream.concat(tombstones.listDelivered().stream(), shared.listRecords().stream())
+    return Stream.of(tombstones.listDelivered(), limits.listDelivered(), shared.listRecords())
+        .<ControlRecord>flatMap(List::stream)
         .toList();
   }
 
   /** Returns the events from which {@link #replay} restores this server's own state. */
   List<JournalRecord.Event> listEvents() {
-    return Stream.concat(
-            pins.listEvents().stream(),
-            tombstones.listUndelivered().stream().map(JournalRecord.DurableTombstoneStored::new))
-        .toList();
+    List<JournalRecord.Event> events = new ArrayList<>(pins.listEvents());
+    tombstones
+        .listUndelivered()
+        .forEach(deletion -> events.add(new JournalRecord.DurableDeletionStored(deletion)));
+    limits
+        .listUndelivered()
+        .forEach(limit -> events.add(new JournalRecord.DurableLimitStored(limit)));
+    return events;
   }
 
   /** Publishes again what a restart may have interrupted. */
   void completeRecovery() {
     pins.completeRecovery();
-    tombstones.listUndelivered().forEach(replicator::publishTombstone);
+    tombstones.listUndelivered().forEach(replicator::publishCommand);
+    limits.listUndelivered().forEach(replicator::publishCommand);
     pins.listCopies().forEach(copy -> replicator.markChanged(copy.name()));
     shared.getNames().forEach(replicator::markChanged);
   }
 
-  SubscriptionFrame.CursorAnswer answerQuery(SubscriptionFrame.CursorQuery query) {
+  void onQuery(Peer sender, SubscriptionFrame.CursorQuery query) {
     DurableCopy queried = query.copy();
+    String name = queried.name();
+    boolean deleted = shared.isDeleted(queried.id()) || tombstones.isDeleted(queried);
+    DurableCopy local = pins.findCopy(name);
+    // Only the server of a copy can tell that another generation has not been deleted.
+    boolean merges =
+        local != null
+            && local.isSameSubscription(queried)
+            && peers.isReady()
+            && isKnown(name, queried.getIdentity());
     Frontier cursor =
-        streamCopies(queried.name())
-            .filter(copy -> copy.isAcknowledged() && copy.isSameSubscription(queried))
+        streamCopies(name)
+            .filter(copy -> copy.isAcknowledged() && !copy.limitExceeded())
+            .filter(copy -> copy.isSameGeneration(queried) || (merges && copy.equals(local)))
             .map(DurableCopy::cursor)
             .reduce(Frontier.EMPTY, Frontier::join);
     // The requester lacks the opening frontiers that a compact cursor relies on.
-    return new SubscriptionFrame.CursorAnswer(
-        queried.name(),
-        queried.id(),
-        queried.cursor().covers(cursor) ? Frontier.EMPTY : streams.expand(cursor),
-        shared.isDeleted(queried.id()) || tombstones.isDeleted(queried),
-        tombstones.getGeneration(queried));
+    SubscriptionFrame.CursorAnswer answer =
+        new SubscriptionFrame.CursorAnswer(
+            query.queryId(),
+            name,
+            queried.id(),
+            queried.cursor().covers(cursor) ? Frontier.EMPTY : streams.expand(cursor),
+            deleted,
+            tombstones.findDeletion(name, queried.getIdentity()).stream().toList(),
+            limits.findLimit(queried).stream().toList());
+    if (!deleted && local != null && local.isSameGeneration(queried)) {
+      followCopy(queried);
+      if (unloggedNames.remove(name)) {
+        journal.append(pins.putCopy(Objects.requireNonNull(pins.findCopy(name))));
+      }
+      syncQueue.runWhenDurable(() -> sender.send(answer));
+    } else {
+      sender.send(answer);
+    }
   }
 
-  void onAnswer(SubscriptionFrame.CursorAnswer answer) {
+  void onAnswer(Peer sender, SubscriptionFrame.CursorAnswer answer) {
     findLocalCopy(answer.name(), List.of(answer.id()))
-        .ifPresent(
-            local -> {
-              if (answer.deleted()) {
-                if (answer.tombstoneGeneration() > tombstones.getGeneration(local)) {
-                  storeTombstone(
-                      new DurableTombstone(
-                          local.name(), local.owner(), answer.tombstoneGeneration()));
-                }
-                deleteCopies(answer.name(), List.of());
-              } else {
-                followCursor(local, answer.cursor());
-              }
-            });
+        .ifPresent(local -> applyAnswer(local, answer));
+    exchange.onAnswer(sender.getId(), answer);
   }
 
   void tick() {
-    assignGenerations();
-    pins.tick(this::endAtLimit);
+    reviveCopies();
+    pins.tick(this::onLimitExceeded);
     queryPinningCursors();
+    mergingNames.forEach(name -> exchange.fetchCursors(name, () -> {}));
+    mergingNames.clear();
+    exchange.tick();
+    checkGaps();
     if (!roster.contains(context.getSelfId())) {
       return;
     }
@@ -409,8 +573,78 @@ public final class DurableSubscriptions {
     }
   }
 
-  private void applyCopy(DurableCopy copy) {
-    shared.putCopy(copy);
+  private void confirmAttachment(String name, Request request, Attachment attachment) {
+    DurableCopy copy = pins.findCopy(name);
+    if (copy == null || !isAttached(name, attachment)) {
+      return;
+    }
+    Frontier cursor =
+        request.start() instanceof Subscription.Start.After ? request.readCursor() : copy.cursor();
+    pins.closeGap(name, computeProgress(copy));
+    // An undelivered cursor may rely on opening frontiers that this server lacks.
+    if (pins.hasMatchesAfter(name, cursor)
+        || !streams.covers(StreamState::getDelivered, cursor)
+        || !redirectClient(name, cursor)) {
+      attachment.onAttached(copy.cursor(), copy.origin() == CursorOrigin.GAP);
+    }
+  }
+
+  /** Ends the attachment, if other servers have the messages after {@code cursor}. */
+  private boolean redirectClient(String name, Frontier cursor) {
+    DurableCopy local = pins.findCopy(name);
+    List<Long> holders =
+        local != null
+                && attachmentsByName.containsKey(name)
+                && streams.implies(cursor, local.cursor())
+            ? placement.listCompleteHolders(local)
+            : List.of();
+    if (holders.isEmpty()) {
+      return false;
+    }
+    endAttachment(name, createRedirection(name, holders));
+    return true;
+  }
+
+  private AdminException createRedirection(String name, List<Long> holders) {
+    return new AdminException(
+        ErrorCode.UNAVAILABLE,
+        "server "
+            + context.getSelf().name()
+            + " lacks unacknowledged messages of "
+            + formatPinName(name)
+            + "; subscribe at one of "
+            + roster.getSortedNames(holders));
+  }
+
+  private void applyAnswer(DurableCopy local, SubscriptionFrame.CursorAnswer answer) {
+    if (answer.deleted()) {
+      answer.deletions().forEach(this::storeDeletion);
+      deleteCopies(answer.name(), List.of());
+      return;
+    }
+    confirmedNames.add(local.name());
+    followCursor(local, answer.cursor());
+    answer.limits().stream()
+        .filter(
+            limit ->
+                limits
+                    .findLimit(local)
+                    .filter(known -> known.version() >= limit.version())
+                    .isEmpty())
+        .forEach(this::storeLimit);
+  }
+
+  private void applyLimit(String name) {
+    limits.removeLimits(name, identity -> tombstones.findDeletion(name, identity).isPresent());
+    DurableCopy local = pins.findCopy(name);
+    if (local != null && !limits.applyLimit(local).equals(local)) {
+      pins.putCopy(limits.applyLimit(local));
+      replicator.markChanged(name);
+    }
+  }
+
+  private void applyCopy(DurableCopy copy, boolean complete) {
+    shared.putCopy(copy, complete);
     if (tombstones.isDeleted(copy)) {
       shared.markDeleted(copy.id());
     }
@@ -419,6 +653,7 @@ public final class DurableSubscriptions {
   }
 
   private void applyTombstones(String name) {
+    applyLimit(name);
     DurableCopy local = pins.findCopy(name);
     if (local != null && tombstones.isDeleted(local)) {
       removeLocalCopy(name);
@@ -431,27 +666,61 @@ public final class DurableSubscriptions {
     }
   }
 
-  private void assignGenerations() {
-    if (!mayHaveUnassignedGenerations || !peers.isReady()) {
-      return;
+  private void reviveCopies() {
+    for (String name : revivedNames) {
+      DurableCopy copy = pins.findCopy(name);
+      if (copy != null && copy.limitExceeded()) {
+        storeChange(copy.withLimit(copy.limitBytes(), false));
+      }
     }
-    mayHaveUnassignedGenerations = false;
-    for (DurableCopy copy : pins.listCopies()) {
-      if (copy.generation() == UNASSIGNED_GENERATION) {
-        storeChange(copy.withGeneration(tombstones.getMaxGeneration()));
-        shared.listUndeleted(copy.name()).forEach(this::followCopy);
+    revivedNames.clear();
+  }
+
+  /** Publishes the gaps that damage or a baseline has opened, and those that have closed. */
+  private void checkGaps() {
+    if (uncheckedNames.isEmpty()
+        && context.getAge(gapsCheckedAtMicros) >= Timing.REFRESH_INTERVAL_MICROS) {
+      gapsCheckedAtMicros = context.getNow();
+      pins.listCopies().forEach(copy -> uncheckedNames.add(copy.name()));
+    }
+    for (int count = Math.min(uncheckedNames.size(), MAX_GAP_CHECKS_PER_TICK); count > 0; count--) {
+      DurableCopy copy = pins.findCopy(uncheckedNames.remove());
+      if (copy == null) {
+        continue;
+      }
+      if (!pins.isComplete(copy)) {
+        pins.closeGap(copy.name(), computeProgress(copy));
+      }
+      if (pins.isComplete(copy) != shared.isComplete(copy.id())) {
+        replicator.markChanged(copy.name());
       }
     }
   }
 
+  /** Returns a frontier up to which {@code copy} matches nothing after its cursor. */
+  private Frontier computeProgress(DurableCopy copy) {
+    return shared.listSameGeneration(copy).stream()
+        .filter(other -> streams.implies(copy.cursor(), other.cursor()))
+        .map(other -> shared.getProgress(other.id()))
+        .reduce(Frontier.EMPTY, Frontier::join);
+  }
+
+  /**
+   * A record of another generation may precede its own deletion in a backlog, so only its server's
+   * answer is followed.
+   */
   private void followCopy(DurableCopy copy) {
     DurableCopy local = pins.findCopy(copy.name());
-    if (local != null
-        && local.generation() != UNASSIGNED_GENERATION
-        && copy.isAcknowledged()
-        && copy.isSameSubscription(local)
-        && !shared.isDeleted(copy.id())) {
+    if (local == null
+        || !copy.isAcknowledged()
+        || copy.limitExceeded()
+        || shared.isDeleted(copy.id())) {
+      return;
+    }
+    if (copy.isSameGeneration(local)) {
       followCursor(local, copy.cursor());
+    } else if (copy.isSameSubscription(local)) {
+      mergingNames.add(copy.name());
     }
   }
 
@@ -459,46 +728,24 @@ public final class DurableSubscriptions {
     DurableCopy local = pins.findCopy(copy.name());
     if (local != null && local.id() == copy.id()) {
       replicator.markAdvanced(copy.name());
-    } else if (copy.server() == context.getSelfId() || roster.isRetired(copy.server())) {
+    } else if (local == null
+        || copy.server() == context.getSelfId()
+        || roster.isRetired(copy.server())) {
       orphanedNames.add(copy.name());
     }
   }
 
   private void takeOverCopies(String name) {
     List<DurableCopy> copies = shared.listUndeleted(name);
-    boolean hasLocalCopy = pins.findCopy(name) != null;
-    if (!hasLocalCopy
-        && shared.getCopies(name).values().stream().noneMatch(this::isResponsibleFor)) {
-      return;
+    if (pins.findCopy(name) != null || placement.isResponsibleFor(name)) {
+      replicator.markChanged(name);
     }
-    replicator.markChanged(name);
-    boolean needsCopy =
-        copies.stream().anyMatch(copy -> copy.server() == context.getSelfId())
-            || copies.stream().allMatch(copy -> roster.isRetired(copy.server()));
-    if (!hasLocalCopy
-        && needsCopy
-        && !copies.isEmpty()
+    if (pins.findCopy(name) == null
+        && placement.needsCopy(name)
         && pins.getCopyCount() < MAX_COPY_COUNT
         && !isOwnerRemoved.test(copies.getFirst().owner())) {
       inheritCopy(copies);
     }
-  }
-
-  /**
-   * A retired server's copies spread over its site by rendezvous hashing, since clients fail over
-   * there.
-   */
-  private boolean isResponsibleFor(DurableCopy copy) {
-    if (!roster.isRetired(copy.server())) {
-      return copy.server() == context.getSelfId();
-    }
-    ServerInfo retired = roster.find(copy.server());
-    List<Long> siteMembers = retired == null ? List.of() : roster.getSiteMembers(retired.site());
-    long key = copy.name().hashCode();
-    return context.getSelfId()
-        == Collections.min(
-            siteMembers.isEmpty() ? roster.getMembers() : siteMembers,
-            Comparator.comparingLong(server -> Ids.mix(key, server)));
   }
 
   /** The record that advances or deletes a copy can follow more backlog than the copy lets in. */
@@ -510,13 +757,17 @@ public final class DurableSubscriptions {
     }
     queriedAtMicros = context.getNow();
     for (String name : pins.listLimitingNames()) {
-      peers.sendToNeighbours(
-          new SubscriptionFrame.CursorQuery(Objects.requireNonNull(pins.findCopy(name))));
+      SubscriptionFrame.CursorQuery query =
+          new SubscriptionFrame.CursorQuery(Ids.NONE, Objects.requireNonNull(pins.findCopy(name)));
+      peers.links().getLivePeers().forEach(peer -> peer.send(query));
     }
   }
 
   private void followCursor(DurableCopy local, Frontier cursor) {
-    if (!local.cursor().covers(cursor)) {
+    if (!streams.implies(local.cursor(), cursor)) {
+      if (local.limitExceeded()) {
+        revivedNames.add(local.name());
+      }
       unloggedNames.add(local.name());
       pins.putCopy(
           local.withCursor(
@@ -525,11 +776,37 @@ public final class DurableSubscriptions {
   }
 
   /** Returns this server's copy alone, or else those of other servers. */
-  private List<DurableCopy> listKnownCopies(String name, Caller caller) {
+  private List<DurableCopy> listKnownCopies(
+      String name, Caller caller, @Nullable DurableIdentity identity) {
+    if (identity != null) {
+      checkIdentity(name, caller, identity);
+    }
     DurableCopy local = pins.findCopy(name);
     List<DurableCopy> copies = local != null ? List.of(local) : shared.listUndeleted(name);
-    copies.forEach(copy -> checkOwner(copy, caller));
+    copies.forEach(copy -> checkOwner(name, copy.owner(), caller));
     return copies;
+  }
+
+  /** Generations that were created concurrently merge, so the local copy may have another. */
+  private void checkIdentity(String name, Caller caller, DurableIdentity identity) {
+    checkOwner(name, identity.owner(), caller);
+    if (tombstones.findDeletion(name, identity).isPresent()) {
+      throw createDeletedError(name);
+    }
+    if (!isKnown(name, identity) && streamCopies(name).findAny().isPresent()) {
+      throw new AdminException(
+          ErrorCode.UNAVAILABLE,
+          "server "
+              + context.getSelf().name()
+              + " has another "
+              + formatPinName(name)
+              + ", and has not heard of this one's creation");
+    }
+  }
+
+  private boolean isKnown(String name, DurableIdentity identity) {
+    return streamCopies(name).anyMatch(copy -> copy.getIdentity().equals(identity))
+        || tombstones.listOpenGenerations(name, identity.owner()).contains(identity.generation());
   }
 
   private List<Long> listCopyIds(String name, Caller caller) {
@@ -537,7 +814,7 @@ public final class DurableSubscriptions {
     if (copies.isEmpty()) {
       throw createNotFound(name);
     }
-    copies.forEach(copy -> checkOwner(copy, caller));
+    copies.forEach(copy -> checkOwner(name, copy.owner(), caller));
     return copies.stream().map(DurableCopy::id).distinct().toList();
   }
 
@@ -552,7 +829,10 @@ public final class DurableSubscriptions {
 
   private DurableCopy requireLocalCopy(List<DurableCopy> known) {
     if (known.stream().allMatch(DurableCopy::limitExceeded)) {
-      throw createLimitError(known.getFirst());
+      List<Long> holders = placement.listCompleteHolders(known.getFirst());
+      throw holders.isEmpty()
+          ? createLimitError(known.getFirst())
+          : createRedirection(known.getFirst().name(), holders);
     }
     DurableCopy local = pins.findCopy(known.getFirst().name());
     if (local != null) {
@@ -567,8 +847,11 @@ public final class DurableSubscriptions {
    */
   private DurableCopy inheritCopy(List<DurableCopy> others) {
     DurableCopy template =
-        Collections.min(others, Comparator.comparing(DurableCopy::limitExceeded));
-    List<DurableCopy> copies = others.stream().filter(template::isSameSubscription).toList();
+        Collections.min(
+            others,
+            Comparator.comparing(DurableCopy::limitExceeded)
+                .thenComparing(copy -> copy.server() != context.getSelfId()));
+    List<DurableCopy> copies = others.stream().filter(template::isSameGeneration).toList();
     DurableCopy earliest =
         copies.stream()
             .reduce(
@@ -578,7 +861,7 @@ public final class DurableSubscriptions {
     Optional<Frontier> acknowledged =
         copies.stream()
             .filter(DurableCopy::isAcknowledged)
-            .map(shared::computeCursor)
+            .map(DurableCopy::cursor)
             .reduce(Frontier::join);
     // A restored copy keeps its id, which the later records of its former disk name.
     long id =
@@ -593,9 +876,9 @@ public final class DurableSubscriptions {
             context.getSelfId(),
             template.name(),
             template.owner(),
-            copies.stream().mapToLong(DurableCopy::generation).max().orElseThrow(),
+            template.generation(),
             template.filters(),
-            streams.compactFully(acknowledged.orElseGet(() -> shared.computeCursor(earliest))),
+            streams.compactFully(acknowledged.orElse(earliest.cursor())),
             acknowledged.isPresent() ? CursorOrigin.ACKNOWLEDGEMENT : earliest.origin(),
             template.limitBytes(),
             template.limitExceeded()));
@@ -629,14 +912,20 @@ public final class DurableSubscriptions {
     if (afterGap && !request.acceptsGap()) {
       throw new AdminException(ErrorCode.CURSOR_TRIMMED, Subscription.Start.GAP_MESSAGE);
     }
-    mayHaveUnassignedGenerations |= !peers.isReady();
+    DurableIdentity identity = request.getIdentity();
+    if (identity == null) {
+      List<Long> generations = tombstones.listOpenGenerations(name, caller.user());
+      identity =
+          new DurableIdentity(
+              caller.user(), generations.isEmpty() ? context.generateId() : generations.getFirst());
+    }
     return storeChange(
         new DurableCopy(
             context.generateId(),
             context.getSelfId(),
             name,
-            caller.user(),
-            peers.isReady() ? tombstones.getMaxGeneration() : UNASSIGNED_GENERATION,
+            identity.owner(),
+            identity.generation(),
             request.filters(),
             cursor,
             afterGap ? CursorOrigin.GAP : CursorOrigin.START,
@@ -644,10 +933,28 @@ public final class DurableSubscriptions {
             false));
   }
 
-  private DurableCopy storeChange(DurableCopy copy) {
-    journal.append(pins.putCopy(copy));
+  private DurableCopy storeChange(DurableCopy changed) {
+    DurableCopy copy = limits.applyLimit(changed);
+    journal.append(pins.putCopy(copy, computeProgress(copy)));
     replicator.markChanged(copy.name());
     return copy;
+  }
+
+  /**
+   * The cursor of a copy without a client may be out of date, so its server asks the others first.
+   */
+  private void onLimitExceeded(DurableCopy copy) {
+    if (attachmentsByName.containsKey(copy.name())) {
+      endAtLimit(copy);
+      return;
+    }
+    exchange.fetchCursors(
+        copy.name(),
+        () -> {
+          if (copy.equals(pins.findCopy(copy.name()))) {
+            endAtLimit(copy);
+          }
+        });
   }
 
   private void endAtLimit(DurableCopy copy) {
@@ -656,11 +963,18 @@ public final class DurableSubscriptions {
     endAttachment(copy.name(), error);
   }
 
-  private void storeTombstone(DurableTombstone tombstone) {
-    JournalRecord.Event event = new JournalRecord.DurableTombstoneStored(tombstone);
+  private void storeDeletion(DurableDeletion deletion) {
+    JournalRecord.Event event = new JournalRecord.DurableDeletionStored(deletion);
     replay(event);
     journal.append(event);
-    replicator.publishTombstone(tombstone);
+    replicator.publishCommand(deletion);
+  }
+
+  private void storeLimit(DurableLimit limit) {
+    JournalRecord.Event event = new JournalRecord.DurableLimitStored(limit);
+    replay(event);
+    journal.append(event);
+    replicator.publishCommand(limit);
   }
 
   private void deleteCopies(String name, List<Long> ids) {
@@ -678,15 +992,20 @@ public final class DurableSubscriptions {
     pins.removeCopy(name);
     unloggedNames.remove(name);
     replicator.markChanged(name);
-    endAttachment(
-        name, new AdminException(ErrorCode.NOT_FOUND, formatPinName(name) + " was deleted"));
+    confirmedNames.remove(name);
+    endAttachment(name, createDeletedError(name));
   }
 
   private void endAttachment(String name, AdminException cause) {
-    Attachment attachment = attachmentsByName.remove(name);
-    if (attachment != null) {
-      attachment.onEnded(cause);
+    Attached attached = attachmentsByName.remove(name);
+    if (attached != null) {
+      attached.attachment().onEnded(cause);
     }
+  }
+
+  private boolean isAttached(String name, Attachment attachment) {
+    Attached attached = attachmentsByName.get(name);
+    return attached != null && attached.attachment().equals(attachment);
   }
 
   private Frontier compactCursor(Frontier cursor) {
@@ -697,10 +1016,11 @@ public final class DurableSubscriptions {
 
   /**
    * A server that is catching up may lack the records of the subscription's creation, of its other
-   * copies or of its deletion.
+   * copies or of its deletion. If a copy has filled its log, it cannot catch up until the app
+   * acknowledges, so a neighbour's answer stands in for those records.
    */
   private void checkReady(String name) {
-    if (!peers.isReady()) {
+    if (!peers.isReady() && (space.hasFreeSpace() || !confirmedNames.contains(name))) {
       throw new AdminException(
           ErrorCode.UNAVAILABLE,
           "this server is catching up, and cannot tell yet whether "
@@ -720,10 +1040,10 @@ public final class DurableSubscriptions {
     }
   }
 
-  private static void checkOwner(DurableCopy copy, Caller caller) {
-    if (!caller.admin() && !copy.owner().equals(caller.user())) {
+  private static void checkOwner(String name, String owner, Caller caller) {
+    if (!caller.admin() && !owner.equals(caller.user())) {
       throw new AdminException(
-          ErrorCode.NOT_AUTHORIZED, formatPinName(copy.name()) + " belongs to another user");
+          ErrorCode.NOT_AUTHORIZED, formatPinName(name) + " belongs to another user");
     }
   }
 
@@ -734,6 +1054,17 @@ public final class DurableSubscriptions {
             + " has ended: its unacknowledged messages exceeded its limit of "
             + copy.limitBytes()
             + " bytes, and are no longer kept; delete it to use the name again");
+  }
+
+  private static AdminException createDeletedError(String name) {
+    return new AdminException(ErrorCode.NOT_FOUND, formatPinName(name) + " was deleted");
+  }
+
+  private static AdminException createRecreatedError(String name) {
+    return new AdminException(
+        ErrorCode.NOT_FOUND,
+        formatPinName(name)
+            + " was deleted and created again, and this client cannot tell the two apart; subscribe again without a cursor, or upgrade the client to 0.3.0");
   }
 
   private static AdminException createNotFound(String name) {

@@ -7,12 +7,11 @@ import io.meridel.core.runtime.Context;
 import io.meridel.core.runtime.Timing;
 import io.meridel.wire.ControlRecord;
 import io.meridel.wire.ControlRecord.DurableCopy;
+import io.meridel.wire.Frontier;
 import java.util.ArrayDeque;
-import java.util.HashMap;
 import java.util.HashSet;
 import java.util.LinkedHashSet;
 import java.util.List;
-import java.util.Map;
 import java.util.Set;
 
 /**
@@ -36,8 +35,8 @@ public final class CopyReplicator {
   private final RecordPublisher publisher;
   private final Set<String> advancedNames = new LinkedHashSet<>();
   private final LinkedHashSet<String> dueNames = new LinkedHashSet<>();
-  private final Map<String, ControlRecord> limitChangesByName = new HashMap<>();
-  private final ArrayDeque<ControlRecord.DurableTombstone> dueTombstones = new ArrayDeque<>();
+
+  private final ArrayDeque<ControlRecord> dueCommands = new ArrayDeque<>();
   private final Set<Long> publishingIds = new HashSet<>();
   private long nextCursorsAtMicros;
   private long progressLogPosition;
@@ -71,22 +70,18 @@ public final class CopyReplicator {
     advancedNames.add(name);
   }
 
-  public void publishLimit(ControlRecord.LimitDurableCopies change) {
-    limitChangesByName.put(change.name(), change);
-    markChanged(change.name());
-  }
-
-  public void publishTombstone(ControlRecord.DurableTombstone tombstone) {
-    dueTombstones.add(tombstone);
+  /** Publishes a deletion or a limit, before any later change of a copy. */
+  public void publishCommand(ControlRecord command) {
+    dueCommands.add(command);
   }
 
   /** The caller has checked that this server may publish. */
   public void publishChanges() {
-    for (int count = Math.min(dueTombstones.size(), MAX_NAMES_PER_TICK); count > 0; count--) {
-      publisher.publishRecord(dueTombstones.remove(), () -> {});
+    for (int count = Math.min(dueCommands.size(), MAX_NAMES_PER_TICK); count > 0; count--) {
+      publisher.publishRecord(dueCommands.remove(), () -> {});
     }
     // A server that delivered a removal first could create a copy that the tombstone then deletes.
-    if (!dueTombstones.isEmpty()) {
+    if (!dueCommands.isEmpty()) {
       return;
     }
     if (!advancedNames.isEmpty() && context.getNow() >= nextCursorsAtMicros) {
@@ -116,7 +111,7 @@ public final class CopyReplicator {
     }
     progressProvisional = pins.isScanning();
     progressLogPosition = position;
-    ControlRecord.DurableProgress progress = pins.describeProgress();
+    ControlRecord.DurableProgress progress = pins.describeProgress(this::isCursorPublished);
     for (int start = 0;
         progress != null && start < progress.ids().size();
         start += MAX_IDS_PER_RECORD) {
@@ -129,18 +124,26 @@ public final class CopyReplicator {
     }
   }
 
+  /** Progress also passes acknowledged matches, so other servers must know their cursor first. */
+  private boolean isCursorPublished(DurableCopy local) {
+    return shared.listSameGeneration(local).stream()
+        .filter(copy -> copy.id() == local.id() || copy.isAcknowledged())
+        .map(DurableCopy::cursor)
+        .reduce(Frontier.EMPTY, Frontier::join)
+        .covers(local.cursor());
+  }
+
   /** Returns false if a change must wait for the previous record of its copy to be stored. */
   private boolean publishName(String name) {
     DurableCopy local = pins.findCopy(name);
     // A copy is published before the removal of any that it replaces.
-    if (local != null
-        && !local.equals(shared.getCopies(name).get(local.id()))
-        && !publishRecord(local.id(), local)) {
-      return false;
-    }
-    ControlRecord limitChange = limitChangesByName.remove(name);
-    if (limitChange != null) {
-      publisher.publishRecord(limitChange, () -> {});
+    if (local != null) {
+      boolean complete = pins.isComplete(local);
+      if (!(local.equals(shared.getCopies(name).get(local.id()))
+              && complete == shared.isComplete(local.id()))
+          && !publishRecord(local.id(), SharedCopies.createRecord(local, complete))) {
+        return false;
+      }
     }
     boolean published = true;
     for (DurableCopy copy : shared.getCopies(name).values()) {

@@ -8,6 +8,7 @@ import io.meridel.core.journal.JournalRecord;
 import io.meridel.core.log.SegmentInfo;
 import io.meridel.core.retention.HistoryPins;
 import io.meridel.core.runtime.Context;
+import io.meridel.core.runtime.Timing;
 import io.meridel.core.subscription.BatchSource;
 import io.meridel.core.subscription.CursorLocator;
 import io.meridel.core.subscription.CursorQueue;
@@ -25,7 +26,9 @@ import java.util.Set;
 import java.util.TreeMap;
 import java.util.function.Consumer;
 import java.util.function.Function;
+import java.util.function.LongConsumer;
 import java.util.function.LongPredicate;
+import java.util.function.Predicate;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
@@ -56,7 +59,17 @@ public final class DurablePins implements HistoryPins {
   private final SpillStore store;
   private final SpillScanner scanner;
   private final ArrayDeque<Sample> samples = new ArrayDeque<>();
+
+  /** The filtered copies whose spilled bytes may exceed their limits. */
+  private final LinkedHashSet<String> uncountedNames = new LinkedHashSet<>();
+
+  private final LogSpace space;
+  private boolean counting;
+  private boolean limitChanged;
+  private long limitsCheckedAtMicros;
   private long dueIndex;
+  private long floorIndex = -1;
+  private Frontier floorFrontier = Frontier.EMPTY;
 
   /** {@code floor} returns the frontier after which this server's history begins. */
   public DurablePins(
@@ -69,9 +82,10 @@ public final class DurablePins implements HistoryPins {
     this.journal = locator.journal();
     this.locator = locator;
     this.floor = floor;
+    this.space = space;
     unfilteredCursors = new CursorQueue(locator, true);
     filteredCopies = new FilteredCopies(locator);
-    store = new SpillStore(context, journal, locator.streams(), filteredCopies);
+    store = new SpillStore(context, journal, locator.streams(), filteredCopies, this::addGap);
     scanner = new SpillScanner(context, locator, batchSource, space, filteredCopies, store);
   }
 
@@ -118,7 +132,11 @@ public final class DurablePins implements HistoryPins {
   }
 
   public Frontier getFloor() {
-    return floor.get();
+    if (floorIndex != journal.getFirstIndex()) {
+      floorIndex = journal.getFirstIndex();
+      floorFrontier = floor.get();
+    }
+    return floorFrontier;
   }
 
   public @Nullable DurableCopy findCopy(String name) {
@@ -139,6 +157,11 @@ public final class DurablePins implements HistoryPins {
    * same in recovery.
    */
   public JournalRecord.DurableStored putCopy(DurableCopy copy) {
+    return putCopy(copy, Frontier.EMPTY);
+  }
+
+  /** The same for a copy that matches nothing between its cursor and {@code progress}. */
+  public JournalRecord.DurableStored putCopy(DurableCopy copy, Frontier progress) {
     JournalRecord.DurableStored previous = storedByName.get(copy.name());
     JournalRecord.DurableStored stored;
     if (previous != null && isSamePin(previous.copy(), copy)) {
@@ -146,7 +169,7 @@ public final class DurablePins implements HistoryPins {
     } else {
       detectForcedFloor();
       CursorLocator.Location location =
-          locator.locateCursor(copy.cursor(), journal.getFirstIndex());
+          locator.locateCursor(copy.cursor().join(progress), journal.getFirstIndex());
       stored =
           location == null
               ? new JournalRecord.DurableStored(
@@ -171,6 +194,7 @@ public final class DurablePins implements HistoryPins {
     }
     if (copy.limitBytes() > 0) {
       limitedNames.add(copy.name());
+      limitChanged |= previous == null || previous.limitBytes() != copy.limitBytes();
     }
     if (copy.matchesEverything()) {
       unfilteredCursors.putCursor(copy.name(), copy.cursor(), stored.minIndex());
@@ -185,6 +209,40 @@ public final class DurablePins implements HistoryPins {
 
   public void replaySpillChange(JournalRecord.SpillChanged change) {
     store.replayChange(change);
+  }
+
+  public void replaySpillUnread(JournalRecord.SpillUnread unread) {
+    store.replayUnread(unread);
+  }
+
+  /** Returns whether this server has all that {@code copy} matches after its cursor. */
+  public boolean isComplete(DurableCopy copy) {
+    return !copy.limitExceeded() && hasMatchesAfter(copy.name(), copy.cursor());
+  }
+
+  /**
+   * Returns whether this server has all that the copy {@code name} matches after {@code cursor}.
+   */
+  public boolean hasMatchesAfter(String name, Frontier cursor) {
+    Member member = findFilteredCopy(name);
+    return locator.streams().implies(cursor, getFloor())
+        || (member != null
+            && store.isCompleteAfter(member, cursor)
+            && !store.needsUnreadableChunk(member, cursor));
+  }
+
+  /**
+   * Closes a filtered copy's gap, if it matches nothing between its cursor and {@code progress}.
+   */
+  public void closeGap(String name, Frontier progress) {
+    Member member = findFilteredCopy(name);
+    if (member != null
+        && !member.stored.gap().isEmpty()
+        && locator
+            .streams()
+            .implies(member.getCopy().cursor().join(progress), member.stored.gap())) {
+      journal.append(replaceGap(member, Frontier.EMPTY));
+    }
   }
 
   public void removeCopy(String name) {
@@ -202,7 +260,7 @@ public final class DurablePins implements HistoryPins {
   public List<JournalRecord.Event> listEvents() {
     List<JournalRecord.Event> events = new ArrayList<>();
     storedByName.values().forEach(stored -> events.add(createUpdate(stored, stored.copy())));
-    events.add(store.createSnapshot());
+    events.addAll(store.listEvents());
     return events;
   }
 
@@ -213,19 +271,30 @@ public final class DurablePins implements HistoryPins {
 
   /**
    * Opens a reader that falls back on the spill files. {@code journalOpener} opens a plain
-   * subscription after a cursor.
+   * subscription after a cursor. {@code redirect} gets the reader's cursor if later messages are
+   * missing here, and returns whether it has sent the client elsewhere.
    */
   public Subscription openReader(
-      String name, Frontier cursor, Function<Frontier, Subscription> journalOpener) {
+      String name,
+      Frontier cursor,
+      Function<Frontier, Subscription> journalOpener,
+      Predicate<Frontier> redirect) {
     return new DurableReader(
-        this, store, context.getLog().getSpillFiles(), locator, name, cursor, journalOpener);
+        this,
+        store,
+        context.getLog().getSpillFiles(),
+        locator,
+        name,
+        cursor,
+        journalOpener,
+        redirect);
   }
 
   /**
-   * Returns the copies that have acknowledged all that they match up to the scan index, or null if
-   * there is none.
+   * Returns the copies that {@code isEligible} accepts and that have acknowledged all that they
+   * match up to the scan index, or null if there is none.
    */
-  public ControlRecord.@Nullable DurableProgress describeProgress() {
+  ControlRecord.@Nullable DurableProgress describeProgress(Predicate<DurableCopy> isEligible) {
     detectForcedFloor();
     List<Long> ids =
         filteredCopies.getMembers().stream()
@@ -234,7 +303,9 @@ public final class DurablePins implements HistoryPins {
                     store.isCompleteAfter(member, member.getCopy().cursor())
                         && (store.isEmpty()
                             || store.findNextChunk(member, 0, member.getCopy().cursor()).isEmpty()))
-            .map(member -> member.getCopy().id())
+            .map(Member::getCopy)
+            .filter(isEligible)
+            .map(DurableCopy::id)
             .toList();
     JournalPosition scanned = ids.isEmpty() ? null : journal.readPosition(store.getScanIndex());
     return scanned == null ? null : new ControlRecord.DurableProgress(scanned.delivered(), ids);
@@ -245,9 +316,19 @@ public final class DurablePins implements HistoryPins {
     detectForcedFloor();
     unfilteredCursors.refreshLowest(journal.getFirstIndex());
     store.releaseAcknowledged();
-    if (takeSample() && !limitedNames.isEmpty()) {
-      listOverLimit().forEach(limitListener);
+    store.retryUnreadFiles();
+    // A full log does not grow, and the scan still adds to the spill files.
+    boolean due =
+        takeSample()
+            || limitChanged
+            || (!space.hasFreeSpace()
+                && context.getAge(limitsCheckedAtMicros) >= Timing.REFRESH_INTERVAL_MICROS);
+    if (due && !limitedNames.isEmpty()) {
+      limitChanged = false;
+      limitsCheckedAtMicros = context.getNow();
+      checkLimits(limitListener);
     }
+    countSpilledBytes(limitListener);
     scanner.startJob(dueIndex);
   }
 
@@ -292,7 +373,7 @@ public final class DurablePins implements HistoryPins {
     return true;
   }
 
-  private List<DurableCopy> listOverLimit() {
+  private void checkLimits(Consumer<DurableCopy> limitListener) {
     // For each journal index, the closed segments after the one that contains it.
     TreeMap<Long, Long> laterBytesByEnd = new TreeMap<>(Map.of(Long.MAX_VALUE, 0L));
     List<SegmentInfo> segments = context.getLog().listSegments();
@@ -301,20 +382,62 @@ public final class DurablePins implements HistoryPins {
       laterBytesByEnd.put(segment.journalEnd() - 1, laterBytes);
       laterBytes += segment.sizeBytes();
     }
-    List<DurableCopy> overLimit = new ArrayList<>();
-    for (String name : limitedNames) {
+    for (String name : List.copyOf(limitedNames)) {
       DurableCopy copy = Objects.requireNonNull(findCopy(name));
       Member member = filteredCopies.findMember(name);
       LongPredicate exceedsLimit =
           index -> laterBytesByEnd.ceilingEntry(index).getValue() > copy.limitBytes();
-      if (member != null
-          ? store.sumUnacknowledgedBytes(member) > copy.limitBytes()
-          : exceedsLimit.test(unfilteredCursors.getLowerBound(name))
-              && exceedsLimit.test(unfilteredCursors.locateIndex(name, journal.getFirstIndex()))) {
-        overLimit.add(copy);
+      if (member != null) {
+        if (member.mayExceedLimit(store.sumUnacknowledgedBytes(member))) {
+          uncountedNames.add(name);
+        }
+      } else if (exceedsLimit.test(unfilteredCursors.getLowerBound(name))
+          && exceedsLimit.test(unfilteredCursors.locateIndex(name, journal.getFirstIndex()))) {
+        limitListener.accept(copy);
       }
     }
-    return overLimit;
+  }
+
+  /** Only a lower bound of a filtered copy's bytes may end it. One copy is counted at a time. */
+  private void countSpilledBytes(Consumer<DurableCopy> limitListener) {
+    Member member =
+        counting || uncountedNames.isEmpty()
+            ? null
+            : filteredCopies.findMember(uncountedNames.removeFirst());
+    if (member == null) {
+      return;
+    }
+    counting = true;
+    Frontier cursor = member.getCopy().cursor();
+    long upperBoundBytes = store.sumUnacknowledgedBytes(member);
+    LongConsumer onCounted =
+        byteCount -> {
+          counting = false;
+          member.lastCount = new FilteredCopies.Count(cursor, upperBoundBytes - byteCount);
+          DurableCopy copy = member.getCopy();
+          if (member.equals(filteredCopies.findMember(copy.name()))
+              && copy.limitBytes() > 0
+              && byteCount > copy.limitBytes()) {
+            limitListener.accept(copy);
+          }
+        };
+    new SpillCounter(store, context.getLog().getSpillFiles(), locator.streams(), member, onCounted)
+        .countFrom(0);
+  }
+
+  private void addGap(Frontier gap) {
+    filteredCopies
+        .getMembers()
+        .forEach(member -> replaceGap(member, member.stored.gap().join(gap)));
+  }
+
+  private JournalRecord.DurableStored replaceGap(Member member, Frontier gap) {
+    JournalRecord.DurableStored stored = member.stored;
+    member.stored =
+        new JournalRecord.DurableStored(
+            stored.copy(), stored.minIndex(), stored.firstChunkId(), gap);
+    storedByName.put(stored.copy().name(), member.stored);
+    return member.stored;
   }
 
   private JournalRecord.DurableStored createUpdate(

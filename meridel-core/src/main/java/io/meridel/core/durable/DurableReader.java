@@ -22,6 +22,7 @@ import java.util.Map;
 import java.util.Optional;
 import java.util.function.Consumer;
 import java.util.function.Function;
+import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -44,6 +45,7 @@ final class DurableReader implements Subscription {
   private final StreamTable streams;
   private final String name;
   private final Function<Frontier, Subscription> journalOpener;
+  private final Predicate<Frontier> redirect;
   private final ArrayDeque<Candidate> candidates = new ArrayDeque<>();
 
   /** The last message of each producer of which the cursor covers a duplicate. */
@@ -67,7 +69,9 @@ final class DurableReader implements Subscription {
       CursorLocator locator,
       String name,
       Frontier cursor,
-      Function<Frontier, Subscription> journalOpener) {
+      Function<Frontier, Subscription> journalOpener,
+      Predicate<Frontier> redirect) {
+    this.redirect = redirect;
     this.pins = pins;
     this.store = store;
     this.files = files;
@@ -100,7 +104,7 @@ final class DurableReader implements Subscription {
         }
       } else if (!openNextSource()) {
         closed = true;
-        return trimmed;
+        return redirect.test(cursor) ? null : trimmed;
       }
     }
     return null;
@@ -166,7 +170,7 @@ final class DurableReader implements Subscription {
     }
     Optional<SpillChunk> chunk = store.findNextChunk(member, minChunkId, cursor);
     if (chunk.isPresent()) {
-      loadChunk(chunk.get(), chunk.get().selectFilters(member.listFilters()));
+      loadChunk(member, chunk.get());
       return true;
     }
     JournalPosition scanned = journal.readPosition(store.getScanIndex());
@@ -177,7 +181,8 @@ final class DurableReader implements Subscription {
     return scanned != null;
   }
 
-  private void loadChunk(SpillChunk chunk, SpillChunk.Selection selection) {
+  private void loadChunk(Member member, SpillChunk chunk) {
+    SpillChunk.Selection selection = chunk.selectFilters(member.listFilters());
     loading = true;
     // The chunk may be extended meanwhile, so the next search includes it.
     minChunkId = chunk.id;
@@ -190,6 +195,7 @@ final class DurableReader implements Subscription {
           loading = false;
           loaded.ifPresent(candidates::addAll);
           unreadable = loaded.isEmpty() && store.isCurrent(chunk);
+          member.unreadableChunk = unreadable ? chunk : null;
           pins.wakeReaders();
         });
   }

@@ -17,6 +17,11 @@ import org.jspecify.annotations.Nullable;
 
 /** This server's copies of the durable subscriptions that have filters, by name and by filter. */
 final class FilteredCopies {
+  /**
+   * At {@code cursor}, the upper bound of a copy's spilled bytes exceeded their count by so much.
+   */
+  record Count(Frontier cursor, long excessBytes) {}
+
   /** One copy. */
   static final class Member {
     JournalRecord.DurableStored stored;
@@ -24,12 +29,23 @@ final class FilteredCopies {
     /** A journal index before which all that the copy needs is spilled. */
     long spilledIndex;
 
+    /** The chunk that the copy's reader last failed to read, until a read succeeds. */
+    @Nullable SpillChunk unreadableChunk;
+
+    Count lastCount = new Count(Frontier.EMPTY, 0);
+
     Member(JournalRecord.DurableStored stored) {
       this.stored = stored;
     }
 
     ControlRecord.DurableCopy getCopy() {
       return stored.copy();
+    }
+
+    boolean mayExceedLimit(long upperBoundBytes) {
+      long excessBytes =
+          lastCount.cursor().equals(getCopy().cursor()) ? lastCount.excessBytes() : 0;
+      return upperBoundBytes - excessBytes > getCopy().limitBytes();
     }
 
     List<String> listFilters() {

@@ -22,13 +22,24 @@ public final class SharedCopies {
   /** The copies that are deleted, and whose servers have not confirmed that. */
   private final Set<Long> deletedIds = new HashSet<>();
 
-  public void putCopy(DurableCopy copy) {
+  private final Set<Long> incompleteIds = new HashSet<>();
+
+  /** {@code complete}: the copy's server has every match that the cursor does not cover. */
+  public void putCopy(DurableCopy copy, boolean complete) {
+    if (complete) {
+      incompleteIds.remove(copy.id());
+    } else {
+      incompleteIds.add(copy.id());
+    }
+
     copiesByName.computeIfAbsent(copy.name(), _ -> new TreeMap<>()).put(copy.id(), copy);
     progressById.putIfAbsent(copy.id(), Frontier.EMPTY);
   }
 
   public void removeCopy(String name, long id) {
     deletedIds.remove(id);
+    incompleteIds.remove(id);
+
     progressById.remove(id);
     copiesByName.computeIfPresent(
         name,
@@ -50,12 +61,18 @@ public final class SharedCopies {
     return deletedIds.contains(id);
   }
 
-  /**
-   * Returns the copy's cursor, advanced past the messages that are known not to match. It is not
-   * compact.
-   */
-  public Frontier computeCursor(DurableCopy copy) {
-    return copy.cursor().join(progressById.getOrDefault(copy.id(), Frontier.EMPTY));
+  public boolean isComplete(long id) {
+    return !incompleteIds.contains(id);
+  }
+
+  /** Returns the frontier up to which the copy matches nothing that is unacknowledged. */
+  public Frontier getProgress(long id) {
+    return progressById.getOrDefault(id, Frontier.EMPTY);
+  }
+
+  /** Returns the undeleted copies that have the generation, owner and filters of {@code copy}. */
+  public List<DurableCopy> listSameGeneration(DurableCopy copy) {
+    return listUndeleted(copy.name()).stream().filter(copy::isSameGeneration).toList();
   }
 
   public Set<String> getNames() {
@@ -78,6 +95,7 @@ public final class SharedCopies {
   public void clearCopies() {
     copiesByName.clear();
     progressById.clear();
+    incompleteIds.clear();
   }
 
   /** Returns the records that restore this state, in the order of their application. */
@@ -86,7 +104,7 @@ public final class SharedCopies {
     streamCopies()
         .forEach(
             copy -> {
-              records.add(copy);
+              records.add(createRecord(copy, isComplete(copy.id())));
               if (isDeleted(copy.id())) {
                 records.add(new ControlRecord.DeleteDurableCopies(copy.name(), List.of(copy.id())));
               }
@@ -101,5 +119,9 @@ public final class SharedCopies {
     idsByProgress.forEach(
         (progress, ids) -> records.add(new ControlRecord.DurableProgress(progress, ids)));
     return records;
+  }
+
+  static ControlRecord createRecord(DurableCopy copy, boolean complete) {
+    return complete ? copy : new ControlRecord.IncompleteDurableCopy(copy);
   }
 }

@@ -6,6 +6,7 @@ import io.meridel.core.journal.JournalPosition;
 import io.meridel.core.journal.JournalRecord;
 import io.meridel.core.log.SpillFiles;
 import io.meridel.core.runtime.Context;
+import io.meridel.core.runtime.Timing;
 import io.meridel.core.stream.StreamTable;
 import io.meridel.wire.Frontier;
 import io.meridel.wire.Ids;
@@ -30,9 +31,9 @@ import org.jspecify.annotations.Nullable;
  * is therefore all that they pin of the log.
  *
  * <p>Invariant: each delivery before the scan index that a copy matches and has not acknowledged is
- * in a chunk from the copy's {@code firstChunkId} on, unless the copy's {@code gap} or this store's
- * covers it. Those chunks, by id, have the first occurrences in delivery order. A file is durable
- * before the journal names it, and is deleted after the journal has durably dropped it.
+ * in a chunk from the copy's {@code firstChunkId} on, unless the copy's {@code gap} covers it.
+ * Those chunks, by id, have the first occurrences in delivery order. A file is durable before the
+ * journal names it, and is deleted after the journal has durably dropped it.
  */
 final class SpillStore {
   /** Bounds the heap at about 100 MB. Past it the scan stops, and the log is pinned from there. */
@@ -45,13 +46,18 @@ final class SpillStore {
   private final StreamTable streams;
   private final SpillFiles files;
   private final FilteredCopies copies;
+  private final Consumer<Frontier> gapListener;
   private final Map<Long, JournalRecord.SpillFile> filesById = new LinkedHashMap<>();
   private final TreeMap<Long, SpillChunk> chunksById = new TreeMap<>();
   private final Map<String, NavigableMap<Long, SpillChunk>> chunksByFilter = new HashMap<>();
   private final LinkedHashSet<String> changedFilters = new LinkedHashSet<>();
   private final LinkedHashSet<SpillChunk> garbageChunks = new LinkedHashSet<>();
+
+  /** The files whose indexes could not be read, each with a frontier that covers its messages. */
+  private final Map<Long, Frontier> unreadBoundsByFileId = new LinkedHashMap<>();
+
   private long scanIndex;
-  private Frontier gap = Frontier.EMPTY;
+  private long indexesReadAtMicros;
   private long nextChunkId;
 
   /** No copy ignores the chunks from this id on, so the last of them may be extended. */
@@ -59,7 +65,14 @@ final class SpillStore {
 
   private long indexEntryCount;
 
-  SpillStore(Context context, Journal journal, StreamTable streams, FilteredCopies copies) {
+  /** {@code gapListener} gets a frontier up to which the present copies may lack messages. */
+  SpillStore(
+      Context context,
+      Journal journal,
+      StreamTable streams,
+      FilteredCopies copies,
+      Consumer<Frontier> gapListener) {
+    this.gapListener = gapListener;
     this.context = context;
     this.journal = journal;
     this.streams = streams;
@@ -106,7 +119,7 @@ final class SpillStore {
 
   /** Moves the scan index past deliveries that no copy needs. */
   void advanceScan(long index) {
-    appendChange(index, gap, List.of(), List.of());
+    appendChange(index, Frontier.EMPTY, List.of(), List.of());
   }
 
   /** Moves the scan index to a history floor that damage or a baseline has forced past it. */
@@ -123,7 +136,7 @@ final class SpillStore {
     registerChunk(chunk);
     appendChange(
         index,
-        gap,
+        Frontier.EMPTY,
         List.of(chunk.file),
         replaced == null ? List.of() : List.of(replaced.file.id()));
   }
@@ -153,7 +166,7 @@ final class SpillStore {
    * scan index.
    */
   boolean isCompleteAfter(Member member, Frontier cursor) {
-    return streams.implies(cursor, gap)
+    return unreadBoundsByFileId.values().stream().allMatch(bound -> streams.implies(cursor, bound))
         && streams.implies(cursor, member.stored.gap())
         && streams.implies(cursor, member.getCopy().cursor());
   }
@@ -168,7 +181,16 @@ final class SpillStore {
         .min(Comparator.comparingLong(chunk -> chunk.id));
   }
 
-  /** Counts a message once for each of the member's filters that it matches. */
+  /** Returns whether {@code member} needs a chunk that its reader has failed to read. */
+  boolean needsUnreadableChunk(Member member, Frontier cursor) {
+    SpillChunk chunk = member.unreadableChunk;
+    return chunk != null && findNextChunk(member, chunk.id, cursor).equals(Optional.of(chunk));
+  }
+
+  /**
+   * Returns an upper bound. A message counts for each filter that it matches and each chunk that
+   * has it, and so do the acknowledged messages of those chunks.
+   */
   long sumUnacknowledgedBytes(Member member) {
     return member.listFilters().stream()
         .flatMap(
@@ -206,14 +228,26 @@ final class SpillStore {
     }
   }
 
-  JournalRecord.SpillChanged createSnapshot() {
-    return new JournalRecord.SpillChanged(
-        scanIndex, gap, List.copyOf(filesById.values()), List.of());
+  List<JournalRecord.Event> listEvents() {
+    List<JournalRecord.Event> events = new ArrayList<>();
+    events.add(
+        new JournalRecord.SpillChanged(
+            scanIndex, Frontier.EMPTY, List.copyOf(filesById.values()), List.of()));
+    unreadBoundsByFileId.forEach(
+        (id, bound) -> events.add(new JournalRecord.SpillUnread(id, bound)));
+    return events;
+  }
+
+  void replayUnread(JournalRecord.SpillUnread unread) {
+    unreadBoundsByFileId.put(unread.fileId(), unread.bound());
   }
 
   void replayChange(JournalRecord.SpillChanged change) {
     scanIndex = change.scanIndex();
-    gap = change.gap();
+    if (!change.gap().isEmpty()) {
+      gapListener.accept(change.gap());
+    }
+    change.removedFileIds().forEach(unreadBoundsByFileId::remove);
     change.addedFiles().forEach(file -> filesById.put(file.id(), file));
     change.removedFileIds().forEach(filesById::remove);
   }
@@ -221,29 +255,59 @@ final class SpillStore {
   /** Loads the indexes, and deletes the files that an interrupted job left. */
   void completeRecovery() {
     files.listIds().stream().filter(id -> !filesById.containsKey(id)).forEach(files::deleteFile);
-    List<Long> damagedIds = new ArrayList<>();
     for (JournalRecord.SpillFile file : filesById.values()) {
       byte[] block = files.readBlock(file.id(), file.indexOffset());
-      if (block == null) {
-        damagedIds.add(file.id());
-      } else {
-        registerChunk(new SpillChunk(file, ChunkIndex.CODEC.decode(block)));
+      if (block != null) {
+        registerIndex(file, block);
+      } else if (!unreadBoundsByFileId.containsKey(file.id())) {
+        JournalPosition scanned =
+            journal.readPosition(
+                Math.clamp(scanIndex, journal.getFirstIndex(), journal.getDurableEnd()));
+        JournalRecord.SpillUnread unread =
+            new JournalRecord.SpillUnread(
+                file.id(),
+                Objects.requireNonNullElse(scanned, journal.getDurableHead()).delivered());
+        replayUnread(unread);
+        journal.append(unread);
       }
     }
-    if (!damagedIds.isEmpty()) {
+    if (!unreadBoundsByFileId.isEmpty()) {
       context.logWarning(
           "the spill files "
-              + damagedIds.stream().map(Ids::format).toList()
-              + " are missing or damaged; filtered durable subscriptions whose cursors precede the history floor get cursor_trimmed");
-      JournalPosition scanned =
-          journal.readPosition(
-              Math.clamp(scanIndex, journal.getFirstIndex(), journal.getDurableEnd()));
-      appendChange(
-          scanIndex,
-          Objects.requireNonNullElse(scanned, journal.getDurableHead()).delivered(),
-          List.of(),
-          damagedIds);
+              + unreadBoundsByFileId.keySet().stream().map(Ids::format).toList()
+              + " are missing or unreadable; until a read succeeds, this server cannot serve filtered durable subscriptions whose cursors precede the history floor");
+      // Each chunk id takes a journal record, so new chunks follow those of the unread files.
+      nextChunkId = Math.max(nextChunkId, journal.getDurableEnd());
+      firstSharedChunkId = nextChunkId;
     }
+  }
+
+  /** Reads the missing indexes again. Only acknowledgements release a file, as if it were read. */
+  void retryUnreadFiles() {
+    if (unreadBoundsByFileId.isEmpty()
+        || context.getAge(indexesReadAtMicros) < Timing.REFRESH_INTERVAL_MICROS) {
+      return;
+    }
+    indexesReadAtMicros = context.getNow();
+    for (long id : List.copyOf(unreadBoundsByFileId.keySet())) {
+      Frontier bound = Objects.requireNonNull(unreadBoundsByFileId.get(id));
+      JournalRecord.SpillFile file = Objects.requireNonNull(filesById.get(id));
+      if (copies.getMembers().stream().allMatch(member -> copies.hasAcknowledged(member, bound))) {
+        appendChange(scanIndex, Frontier.EMPTY, List.of(), List.of(id));
+        continue;
+      }
+      files.submitTask(
+          () -> Optional.ofNullable(files.readBlock(id, file.indexOffset())),
+          block ->
+              block
+                  .filter(_ -> unreadBoundsByFileId.containsKey(id))
+                  .ifPresent(bytes -> registerIndex(file, bytes)));
+    }
+  }
+
+  private void registerIndex(JournalRecord.SpillFile file, byte[] block) {
+    unreadBoundsByFileId.remove(file.id());
+    registerChunk(new SpillChunk(file, ChunkIndex.CODEC.decode(block)));
   }
 
   private Stream<SpillChunk> streamUnread(
@@ -255,7 +319,7 @@ final class SpillStore {
             Objects::nonNull,
             entry -> chunks.higherEntry(entry.getKey()))
         .map(Map.Entry::getValue)
-        .dropWhile(chunk -> streams.implies(cursor, chunk.getMatches(filter).lastSequences()));
+        .filter(chunk -> !streams.implies(cursor, chunk.getMatches(filter).lastSequences()));
   }
 
   private NavigableMap<Long, SpillChunk> getChunks(String filter) {
@@ -303,13 +367,13 @@ final class SpillStore {
 
   private void removeChunk(SpillChunk chunk) {
     unregisterChunk(chunk);
-    appendChange(scanIndex, gap, List.of(), List.of(chunk.file.id()));
+    appendChange(scanIndex, Frontier.EMPTY, List.of(), List.of(chunk.file.id()));
   }
 
   private void appendChange(
-      long index, Frontier newGap, List<JournalRecord.SpillFile> added, List<Long> removedIds) {
+      long index, Frontier gap, List<JournalRecord.SpillFile> added, List<Long> removedIds) {
     JournalRecord.SpillChanged change =
-        new JournalRecord.SpillChanged(index, newGap, added, removedIds);
+        new JournalRecord.SpillChanged(index, gap, added, removedIds);
     replayChange(change);
     journal.append(change, () -> removedIds.forEach(files::deleteFile));
   }

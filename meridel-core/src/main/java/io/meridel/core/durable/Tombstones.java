@@ -1,83 +1,104 @@
 package io.meridel.core.durable;
 
 import io.meridel.wire.ControlRecord.DurableCopy;
-import io.meridel.wire.ControlRecord.DurableTombstone;
-import java.util.Comparator;
+import io.meridel.wire.ControlRecord.DurableDeletion;
+import io.meridel.wire.DurableIdentity;
+import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.Set;
-import java.util.TreeSet;
 
 /**
- * The latest deletions of durable subscriptions. Their generations form a logical clock: a deletion
- * exceeds every generation that its server knows, and a creation takes the highest. So a tombstone
- * covers all copies of the deleted subscription, known or not, and none of a later creation.
+ * The latest deletions of durable subscriptions. A deletion covers only generations that its server
+ * knew, and draws the generation of the name's next creation. So it covers all copies of the
+ * deleted subscription, known or not, and none that was created after any other deletion.
  */
 public final class Tombstones {
   static final int MAX_COUNT = 20_000;
 
+  private static final long FIRST_GENERATION = 0;
+
   private record Key(String name, String owner) {}
 
-  private final Map<Key, DurableTombstone> tombstonesByKey = new HashMap<>();
-  private final TreeSet<DurableTombstone> sortedTombstones =
-      new TreeSet<>(
-          Comparator.comparingLong(DurableTombstone::generation)
-              .thenComparing(DurableTombstone::name)
-              .thenComparing(DurableTombstone::owner));
+  private final Map<Key, List<DurableDeletion>> deletionsByKey = new HashMap<>();
 
-  /** This server's own tombstones, until it delivers their records. */
-  private final Set<DurableTombstone> undelivered = new LinkedHashSet<>();
+  /** Oldest first. */
+  private final LinkedHashSet<DurableDeletion> deletions = new LinkedHashSet<>();
 
-  public long getMaxGeneration() {
-    return sortedTombstones.isEmpty() ? 0 : sortedTombstones.getLast().generation();
-  }
+  /** This server's own deletions, until it delivers their records. */
+  private final Set<DurableDeletion> undelivered = new LinkedHashSet<>();
 
-  /** Returns the generation of the last deletion of the name and owner of {@code copy}, or 0. */
-  public long getGeneration(DurableCopy copy) {
-    DurableTombstone tombstone = tombstonesByKey.get(new Key(copy.name(), copy.owner()));
-    return tombstone == null ? 0 : tombstone.generation();
+  public Optional<DurableDeletion> findDeletion(String name, DurableIdentity identity) {
+    return getDeletions(name, identity.owner()).reversed().stream()
+        .filter(deletion -> deletion.covers(identity.generation()))
+        .findFirst();
   }
 
   public boolean isDeleted(DurableCopy copy) {
-    return copy.generation() < getGeneration(copy);
+    return findDeletion(copy.name(), copy.getIdentity()).isPresent();
   }
 
-  public void addUndelivered(DurableTombstone tombstone) {
-    undelivered.add(tombstone);
-    addTombstone(tombstone);
+  /** Returns whether any generation of the name and owner of {@code copy} was deleted. */
+  public boolean isNameReused(DurableCopy copy) {
+    return !getDeletions(copy.name(), copy.owner()).isEmpty();
   }
 
-  public void addDelivered(DurableTombstone tombstone) {
-    undelivered.remove(tombstone);
-    addTombstone(tombstone);
+  /**
+   * Returns the generations that a creation may have taken, in ascending order: more than one after
+   * concurrent deletions, and none if the name's deletions may have been dropped.
+   */
+  public List<Long> listOpenGenerations(String name, String owner) {
+    List<DurableDeletion> known = getDeletions(name, owner);
+    if (known.isEmpty()) {
+      return deletions.size() < MAX_COUNT ? List.of(FIRST_GENERATION) : List.of();
+    }
+    Set<Long> generations = new LinkedHashSet<>();
+    known.forEach(deletion -> generations.add(deletion.nextGeneration()));
+    known.forEach(deletion -> generations.remove(deletion.lastGeneration()));
+    return generations.stream()
+        .filter(generation -> findDeletion(name, new DurableIdentity(owner, generation)).isEmpty())
+        .sorted()
+        .toList();
   }
 
-  public List<DurableTombstone> listUndelivered() {
+  public void addUndelivered(DurableDeletion deletion) {
+    undelivered.add(deletion);
+    addDeletion(deletion);
+  }
+
+  public void addDelivered(DurableDeletion deletion) {
+    undelivered.remove(deletion);
+    addDeletion(deletion);
+  }
+
+  public List<DurableDeletion> listUndelivered() {
     return List.copyOf(undelivered);
   }
 
-  public List<DurableTombstone> listDelivered() {
-    return sortedTombstones.stream().filter(next -> !undelivered.contains(next)).toList();
+  public List<DurableDeletion> listDelivered() {
+    return deletions.stream().filter(next -> !undelivered.contains(next)).toList();
   }
 
-  private void addTombstone(DurableTombstone tombstone) {
-    DurableTombstone previous = tombstonesByKey.get(createKey(tombstone));
-    if (previous != null) {
-      if (previous.generation() >= tombstone.generation()) {
-        return;
-      }
-      sortedTombstones.remove(previous);
+  private List<DurableDeletion> getDeletions(String name, String owner) {
+    return deletionsByKey.getOrDefault(new Key(name, owner), List.of());
+  }
+
+  private void addDeletion(DurableDeletion deletion) {
+    if (!deletions.add(deletion)) {
+      return;
     }
-    tombstonesByKey.put(createKey(tombstone), tombstone);
-    sortedTombstones.add(tombstone);
-    if (sortedTombstones.size() > MAX_COUNT) {
-      tombstonesByKey.remove(createKey(sortedTombstones.removeFirst()));
+    deletionsByKey.computeIfAbsent(createKey(deletion), _ -> new ArrayList<>()).add(deletion);
+    if (deletions.size() > MAX_COUNT) {
+      DurableDeletion oldest = deletions.removeFirst();
+      getDeletions(oldest.name(), oldest.owner()).remove(oldest);
+      deletionsByKey.remove(createKey(oldest), List.of());
     }
   }
 
-  private static Key createKey(DurableTombstone tombstone) {
-    return new Key(tombstone.name(), tombstone.owner());
+  private static Key createKey(DurableDeletion deletion) {
+    return new Key(deletion.name(), deletion.owner());
   }
 }

@@ -124,9 +124,13 @@ public record JournalRecord(JournalPosition before, Event event) {
       ControlRecord.DurableCopy copy, long minIndex, long firstChunkId, Frontier gap)
       implements Event {}
 
+  /** The index of a spill file could not be read. {@code bound} covers the file's messages. */
+  @Tag(54)
+  public record SpillUnread(long fileId, Frontier bound) implements Event {}
+
   /**
-   * The spill files now have all that filtered durable subscriptions need between {@code gap} and
-   * {@code scanIndex}.
+   * The spill files now have all that filtered durable subscriptions need before {@code scanIndex}.
+   * The present copies may lack what {@code gap} covers.
    */
   @Tag(51)
   public record SpillChanged(
@@ -165,7 +169,15 @@ public record JournalRecord(JournalPosition before, Event event) {
   @Tag(21)
   public record DurableDeleted(String name, List<Long> remoteIds) implements Event {}
 
-  /** This server has deleted a subscription, and must publish {@code tombstone}. */
+  /** This server has deleted a subscription, and must publish {@code deletion}. */
+  @Tag(53)
+  public record DurableDeletionStored(ControlRecord.DurableDeletion deletion) implements Event {}
+
+  /** This server has set the limit of a subscription, and must publish {@code limit}. */
+  @Tag(55)
+  public record DurableLimitStored(ControlRecord.DurableLimit limit) implements Event {}
+
+  /** A {@link DurableDeletionStored} as release 0.2.0 wrote it. */
   @Tag(52)
   public record DurableTombstoneStored(ControlRecord.DurableTombstone tombstone) implements Event {}
 

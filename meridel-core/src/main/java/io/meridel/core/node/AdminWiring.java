@@ -16,11 +16,11 @@ import io.meridel.core.link.Links;
 import io.meridel.core.membership.Readiness;
 import io.meridel.core.sequencing.Publishing;
 import io.meridel.core.subscription.CursorLocator;
+import io.meridel.core.view.CurrentView;
 import io.meridel.wire.ControlRecord;
-import io.meridel.wire.peer.PeerFrame;
 
 /** Constructs the operator's commands, and connects durable subscriptions to the other servers. */
-record AdminWiring(Readiness readiness, Links links, Publishing publishing)
+record AdminWiring(Readiness readiness, Links links, CurrentView view, Publishing publishing)
     implements DurableSubscriptions.Peers {
   static Administration createAdministration(NodeAssembly parts) {
     DurableSubscriptions durableSubscriptions =
@@ -31,7 +31,7 @@ record AdminWiring(Readiness readiness, Links links, Publishing publishing)
             parts.syncQueue,
             parts.retention.pins,
             parts.retention.space,
-            new AdminWiring(parts.readiness, parts.links, parts.publishing));
+            new AdminWiring(parts.readiness, parts.links, parts.view, parts.publishing));
     Drain drain =
         new Drain(
             parts.context,
@@ -126,8 +126,8 @@ record AdminWiring(Readiness readiness, Links links, Publishing publishing)
   }
 
   @Override
-  public void sendToNeighbours(PeerFrame frame) {
-    links.getLivePeers().forEach(peer -> peer.send(frame));
+  public boolean isInView(long server) {
+    return view.contains(server);
   }
 
   @Override

@@ -152,6 +152,9 @@ public final class Recovery implements Log.Replay {
           JournalRecord.SpillChanged _,
           JournalRecord.DurableDeleted _,
           JournalRecord.DurableTombstoneStored _,
+          JournalRecord.DurableDeletionStored _,
+          JournalRecord.DurableLimitStored _,
+          JournalRecord.SpillUnread _,
           JournalRecord.DrainChanged _,
           JournalRecord.BudgetEntryHandled _,
           JournalRecord.BudgetChanged _ ->

@@ -5,14 +5,38 @@ import io.meridel.core.admin.DurableSubscriptions;
 import io.meridel.core.admin.DurableSubscriptions.Attachment;
 import io.meridel.server.loop.NodeLoop;
 import io.meridel.server.security.Permissions;
+import io.meridel.wire.DurableIdentity;
 import io.meridel.wire.Frontier;
+import java.util.HashMap;
+import java.util.Map;
+import java.util.Objects;
 import java.util.concurrent.CompletableFuture;
-import java.util.concurrent.atomic.AtomicBoolean;
-import java.util.function.BiConsumer;
 import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
 
 /** Passes one connection's requests about durable subscriptions to the node's thread. */
-record DurableRequests(NodeLoop loop, DurableSubscriptions.Caller caller) {
+final class DurableRequests {
+  /** See {@link Attachment#onAttached}. */
+  interface Listener {
+    void onAttached(DurableSubscriptions.Resumption resumption, Frontier cursor, boolean afterGap);
+  }
+
+  private record Attached(Attachment attachment, DurableSubscriptions.Resumption resumption) {}
+
+  private final NodeLoop loop;
+  private final DurableSubscriptions.Caller caller;
+
+  /**
+   * Identifies the acknowledgements of clients that send no identity. Only the node's thread uses
+   * it.
+   */
+  private final Map<String, Attached> attachedByName = new HashMap<>();
+
+  private DurableRequests(NodeLoop loop, DurableSubscriptions.Caller caller) {
+    this.loop = loop;
+    this.caller = caller;
+  }
+
   static DurableRequests create(NodeLoop loop, String user, Permissions permissions) {
     return new DurableRequests(
         loop,
@@ -27,13 +51,14 @@ record DurableRequests(NodeLoop loop, DurableSubscriptions.Caller caller) {
   Runnable attach(
       String name,
       DurableSubscriptions.Request request,
-      BiConsumer<Frontier, Boolean> onAttached,
+      Listener listener,
       Consumer<AdminException> onEnded) {
     Attachment attachment =
         new Attachment() {
           @Override
           public void onAttached(Frontier cursor, boolean afterGap) {
-            onAttached.accept(cursor, afterGap);
+            listener.onAttached(
+                Objects.requireNonNull(attachedByName.get(name)).resumption(), cursor, afterGap);
           }
 
           @Override
@@ -41,12 +66,14 @@ record DurableRequests(NodeLoop loop, DurableSubscriptions.Caller caller) {
             onEnded.accept(cause);
           }
         };
-    AtomicBoolean accepted = new AtomicBoolean();
+
     loop.execute(
         () -> {
           try {
-            getSubscriptions().attach(name, caller, request, attachment);
-            accepted.set(true);
+            attachedByName.put(
+                name,
+                new Attached(
+                    attachment, getSubscriptions().attach(name, caller, request, attachment)));
           } catch (AdminException refusal) {
             onEnded.accept(refusal);
           }
@@ -54,15 +81,36 @@ record DurableRequests(NodeLoop loop, DurableSubscriptions.Caller caller) {
     return () ->
         loop.execute(
             () -> {
-              if (accepted.get()) {
+              Attached attached = attachedByName.get(name);
+              if (attached != null && attached.attachment().equals(attachment)) {
+                attachedByName.remove(name);
                 getSubscriptions().detach(name, attachment);
               }
             });
   }
 
-  CompletableFuture<Boolean> acknowledge(String name, Frontier cursor) {
+  CompletableFuture<Boolean> acknowledge(
+      String name, @Nullable DurableIdentity identity, Frontier cursor) {
     return loop.callAndAwait(
-        (_, onDurable) -> getSubscriptions().acknowledge(name, caller, cursor, onDurable));
+        (_, onDurable) -> {
+          Attached attached = identity == null ? attachedByName.get(name) : null;
+          getSubscriptions()
+              .acknowledge(
+                  name,
+                  caller,
+                  attached == null ? identity : attached.resumption().identity(),
+                  cursor,
+                  onDurable);
+        });
+  }
+
+  CompletableFuture<DurableIdentity> findIdentity(String name) {
+    return loop.call(_ -> getSubscriptions().findIdentity(name, caller));
+  }
+
+  CompletableFuture<Boolean> deleteGeneration(String name, DurableIdentity identity) {
+    return loop.callAndAwait(
+        (_, onDurable) -> getSubscriptions().deleteGeneration(name, caller, identity, onDurable));
   }
 
   CompletableFuture<Boolean> delete(String name) {

@@ -6,6 +6,7 @@ import io.meridel.core.admin.DurableSubscriptions;
 import io.meridel.core.node.Node;
 import io.meridel.server.loop.NodeLoop;
 import io.meridel.server.security.Permissions;
+import io.meridel.wire.DurableIdentity;
 import io.meridel.wire.Frontier;
 import io.meridel.wire.MalformedDataException;
 import io.meridel.wire.ProducerId;
@@ -27,6 +28,7 @@ import java.util.function.Consumer;
 import java.util.function.Function;
 import java.util.function.Supplier;
 import java.util.stream.StreamSupport;
+import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -94,7 +96,17 @@ final class NativeRequests {
         client.setIdleTimeout(0, () -> {});
       }
       case ClientFrame.Cancel(long id) -> endRequest(id);
-      case ClientFrame.Subscribe request -> beginRequest(request.id(), () -> subscribe(request));
+      case ClientFrame.Subscribe request ->
+          beginRequest(request.id(), () -> subscribe(request, null));
+      case ClientFrame.ResumeDurable(
+              ClientFrame.Subscribe request,
+              DurableIdentity identity,
+              long attachmentNumber) ->
+          beginRequest(
+              request.id(),
+              () ->
+                  subscribe(
+                      request, new DurableSubscriptions.Resumption(identity, attachmentNumber)));
       case ClientFrame.GetRetained request ->
           beginRequest(request.id(), () -> sendRetained(request));
       case ClientFrame.JoinGroup request -> beginRequest(request.id(), () -> joinGroup(request));
@@ -138,8 +150,25 @@ final class NativeRequests {
       case ClientFrame.Acknowledge(long id, String name, Frontier cursor) ->
           runQuery(
               id,
-              () -> durables.acknowledge(name, checkToken(cursor)),
+              () -> durables.acknowledge(name, null, checkToken(cursor)),
               _ -> new ServerFrame.Done(id));
+      case ClientFrame.AcknowledgeDurable(
+              long id,
+              String name,
+              DurableIdentity identity,
+              Frontier cursor) ->
+          runQuery(
+              id,
+              () -> durables.acknowledge(name, identity, checkToken(cursor)),
+              _ -> new ServerFrame.Done(id));
+      case ClientFrame.FindDurable(long id, String name) ->
+          runQuery(
+              id,
+              () -> durables.findIdentity(name),
+              identity -> new ServerFrame.DurableFound(id, identity));
+      case ClientFrame.DeleteGeneration(long id, String name, DurableIdentity identity) ->
+          runQuery(
+              id, () -> durables.deleteGeneration(name, identity), _ -> new ServerFrame.Done(id));
       case ClientFrame.DeleteDurable(long id, String name) ->
           runQuery(id, () -> durables.delete(name), _ -> new ServerFrame.Done(id));
       case ClientFrame.Hello _,
@@ -214,9 +243,10 @@ final class NativeRequests {
         });
   }
 
-  private void subscribe(ClientFrame.Subscribe request) {
+  private void subscribe(
+      ClientFrame.Subscribe request, DurableSubscriptions.@Nullable Resumption resumption) {
     long id = request.id();
-    // Parsed first, so that an invalid request creates no durable subscription.
+
     List<SubjectFilter> filters = parseFilters(request.filters());
     Subscription.Start start =
         switch (request.start()) {
@@ -224,12 +254,15 @@ final class NativeRequests {
           case LATEST -> new Subscription.Start.Latest();
           case AFTER_CURSOR -> new Subscription.Start.After(checkToken(request.cursor()));
         };
+    // Reserved first, so that a request over a limit creates no durable subscription.
+    NativeSubscription subscription = reserveSubscription(request, filters);
     if (request.durableName().isEmpty()) {
-      openSubscription(request, filters, start, false);
+      subscription.open(start, false);
       return;
     }
     reserveRequest(id);
     boolean resumed = start instanceof Subscription.Start.After;
+    boolean knowsIdentities = protocolVersion >= 3;
     cancellations.put(
         id,
         durables.attach(
@@ -237,16 +270,22 @@ final class NativeRequests {
             new DurableSubscriptions.Request(
                 resumed ? new Subscription.Start.After(request.acknowledgedCursor()) : start,
                 filters.stream().map(SubjectFilter::toString).toList(),
-                NativeSubscription.acceptsGap(request)),
-            (storedCursor, afterGap) ->
+                NativeSubscription.acceptsGap(request),
+                request.cursor(),
+                resumption,
+                !knowsIdentities),
+            (attached, storedCursor, afterGap) ->
                 runIfPending(
                     id,
-                    () ->
-                        openSubscription(
-                            request,
-                            filters,
-                            new Subscription.Start.After(resumed ? request.cursor() : storedCursor),
-                            afterGap)),
+                    () -> {
+                      if (knowsIdentities) {
+                        output.send(
+                            new ServerFrame.DurableAttached(
+                                id, attached.identity(), attached.attachmentNumber()));
+                      }
+                      subscription.open(
+                          resumed ? start : new Subscription.Start.After(storedCursor), afterGap);
+                    }),
             cause -> runIfPending(id, () -> failRequest(id, cause))));
   }
 
@@ -264,18 +303,14 @@ final class NativeRequests {
         });
   }
 
-  private void openSubscription(
-      ClientFrame.Subscribe request,
-      List<SubjectFilter> filters,
-      Subscription.Start start,
-      boolean afterGap) {
+  private NativeSubscription reserveSubscription(
+      ClientFrame.Subscribe request, List<SubjectFilter> filters) {
     SessionException.checkLimit(
         "subscriptions in a connection",
         subscriptions.size() + 1,
         SessionConfig.MAX_SUBSCRIPTIONS_PER_CONNECTION);
 
-    subscriptions.put(
-        request.id(),
+    NativeSubscription subscription =
         new NativeSubscription(
             services,
             client,
@@ -283,8 +318,10 @@ final class NativeRequests {
             batchWriter,
             request,
             filters,
-            new NativeSubscription.Start(start, afterGap, protocolVersion >= 2),
-            cause -> failRequest(request.id(), cause)));
+            protocolVersion >= 2,
+            cause -> failRequest(request.id(), cause));
+    subscriptions.put(request.id(), subscription);
+    return subscription;
   }
 
   private void offerStripes(StripeWriter writer) {

@@ -29,26 +29,23 @@ final class NativeSubscription implements Subscriber.Sink {
         }
       };
 
-  /**
-   * How a subscription begins.
-   *
-   * @param afterGap whether {@code position} is where a durable subscription started after trimmed
-   *     history
-   * @param reportsWaits whether the client's protocol version has {@link ServerFrame.Waiting}
-   */
-  record Start(Subscription.Start position, boolean afterGap, boolean reportsWaits) {}
-
   private final long id;
   private final ClientChannel client;
   private final NativeOutput output;
   private final StripeWriter batchWriter;
   private final Consumer<SessionException> failureHandler;
   private final Subscriber subscriber;
-  private final Predicate<Frontier> isGap;
+
   private final boolean acceptsGap;
   private final boolean reportsWaits;
+  private Predicate<Frontier> isGap = _ -> false;
   private long creditBytes;
 
+  /**
+   * Reserves a subscription, which collects credit until {@link #open}.
+   *
+   * @param reportsWaits whether the client's protocol version has {@link ServerFrame.Waiting}
+   */
   NativeSubscription(
       SessionServices services,
       ClientChannel client,
@@ -56,13 +53,11 @@ final class NativeSubscription implements Subscriber.Sink {
       StripeWriter batchWriter,
       ClientFrame.Subscribe request,
       List<SubjectFilter> filters,
-      Start start,
+      boolean reportsWaits,
       Consumer<SessionException> failureHandler) {
     this.id = request.id();
-    this.isGap =
-        cursor -> start.position().isGap(cursor) || (start.afterGap() && acceptsGap(request));
     this.acceptsGap = acceptsGap(request);
-    this.reportsWaits = start.reportsWaits();
+    this.reportsWaits = reportsWaits;
     this.client = client;
     this.output = output;
     this.batchWriter = batchWriter;
@@ -73,11 +68,18 @@ final class NativeSubscription implements Subscriber.Sink {
         new Subscriber(
             services,
             client.getChannel().eventLoop(),
-            start.position(),
             request.durableName(),
             wholeBatches ? List.of() : filters,
             request.withViews(),
             this);
+  }
+
+  /**
+   * {@code afterGap}: {@code start} is where a durable subscription began after trimmed history.
+   */
+  void open(Subscription.Start start, boolean afterGap) {
+    isGap = cursor -> start.isGap(cursor) || (afterGap && acceptsGap);
+    subscriber.open(start);
   }
 
   @Override

@@ -9,7 +9,6 @@ import io.meridel.wire.message.SubjectFilter;
 import io.netty.util.concurrent.EventExecutor;
 import java.util.ArrayList;
 import java.util.List;
-import java.util.Objects;
 import java.util.concurrent.TimeUnit;
 import org.jspecify.annotations.Nullable;
 
@@ -69,13 +68,14 @@ public final class Subscriber {
       List<SubjectFilter> filters,
       boolean withViews,
       Sink sink) {
-    this(services, executor, start, "", filters, withViews, sink);
+    this(services, executor, "", filters, withViews, sink);
+    open(start);
   }
 
+  /** Reserves a subscription within the limits. It reads nothing until {@link #open}. */
   Subscriber(
       SessionServices services,
       EventExecutor executor,
-      Subscription.Start start,
       String durableName,
       List<SubjectFilter> filters,
       boolean withViews,
@@ -87,16 +87,24 @@ public final class Subscriber {
     this.withViews = withViews;
     this.filters = List.of();
     this.lag = new SubscriptionLag(sink::describeClient, durableName);
-    if (start instanceof Subscription.Start.After after) {
-      SessionException.checkLimit(
-          "cursor entries", after.cursor().size(), SessionConfig.MAX_TOKEN_ENTRIES);
-    }
     services.subscriptions.acquire(1);
     try {
       setFilters(filters);
     } catch (SessionException e) {
       services.subscriptions.release(1);
       throw e;
+    }
+  }
+
+  void open(Subscription.Start start) {
+    if (start instanceof Subscription.Start.After after) {
+      try {
+        SessionException.checkLimit(
+            "cursor entries", after.cursor().size(), SessionConfig.MAX_TOKEN_ENTRIES);
+      } catch (SessionException e) {
+        close();
+        throw e;
+      }
     }
     services.subscriptionLags.add(lag);
     attach(start);
@@ -144,14 +152,18 @@ public final class Subscriber {
     return cursor;
   }
 
+  public boolean hasQueuedDeliveries() {
+    return feed != null && feed.queue.peek() != null;
+  }
+
   /** Continues in a later task, after the sink became ready. */
   public void resume() {
     if (feed != null) {
       if (feed.queue.peek() != null) {
         feed.queue.scheduleDrain();
       }
-    } else if (!closed && sink.isReady()) {
-      attach(new Subscription.Start.After(Objects.requireNonNull(cursor)));
+    } else if (!closed && cursor != null && sink.isReady()) {
+      attach(new Subscription.Start.After(cursor));
     }
   }
 

@@ -10,6 +10,7 @@ import io.meridel.core.admin.DurableSubscriptions;
 import io.meridel.core.log.Log;
 import io.meridel.core.node.Node;
 import io.meridel.wire.CausalOrder;
+import io.meridel.wire.DurableIdentity;
 import io.meridel.wire.Frontier;
 import java.nio.charset.StandardCharsets;
 import java.util.ArrayList;
@@ -59,30 +60,46 @@ final class SimulatedDurable {
             // A server that has not heard of the subscription creates it at its history floor.
             acknowledged = acknowledged.join(readFloor(node));
           }
-          // Unlike Earliest, a cursor does not wait until the server is ready.
-          Subscription.Start start = new Subscription.Start.After(readFloor(node));
-          getSubscriptions(server)
-              .attach(
-                  name,
-                  CALLER,
-                  new DurableSubscriptions.Request(start, List.of("#"), true),
-                  new DurableSubscriptions.Attachment() {
-                    @Override
-                    public void onAttached(Frontier cursor, boolean afterGap) {
-                      process.execute(
-                          () -> {
-                            checkCovered(node, confirmed, cursor, "rewinds");
-                            checkCovered(node, cursor, acknowledged, "skips messages");
-                            acknowledge(server, node.getDelivered());
-                          });
-                    }
-
-                    @Override
-                    public void onEnded(AdminException cause) {
-                      simulation.getCounters().increment("durable attachments ended");
-                    }
-                  });
+          // Unlike Earliest, a cursor waits for a ready server only to create the subscription.
+          if (server.getStatus().ready() || isListed(server)) {
+            attach(server, process, confirmed);
+          }
         });
+  }
+
+  private void attach(SimulatedServer server, ServerProcess process, Frontier confirmed) {
+    Node node = process.getNode();
+    Subscription.Start start = new Subscription.Start.After(readFloor(node));
+    AtomicReference<DurableIdentity> identity = new AtomicReference<>();
+    identity.set(
+        getSubscriptions(server)
+            .attach(
+                name,
+                CALLER,
+                new DurableSubscriptions.Request(start, List.of("#"), true),
+                new DurableSubscriptions.Attachment() {
+                  @Override
+                  public void onAttached(Frontier cursor, boolean afterGap) {
+                    process.execute(
+                        () -> {
+                          checkCovered(node, confirmed, cursor, "rewinds");
+                          checkCovered(node, cursor, acknowledged, "skips messages");
+                          acknowledge(
+                              server, Objects.requireNonNull(identity.get()), node.getDelivered());
+                        });
+                  }
+
+                  @Override
+                  public void onEnded(AdminException cause) {
+                    simulation.getCounters().increment("durable attachments ended");
+                  }
+                })
+            .identity());
+  }
+
+  private boolean isListed(SimulatedServer server) {
+    return getSubscriptions(server).listCopies().stream()
+        .anyMatch(listing -> listing.copy().name().equals(name) && !listing.deleting());
   }
 
   /** Deletes the subscription at one server, and checks that no copy is left anywhere. */
@@ -128,7 +145,7 @@ final class SimulatedDurable {
     return floor;
   }
 
-  private void acknowledge(SimulatedServer server, Frontier cursor) {
+  private void acknowledge(SimulatedServer server, DurableIdentity identity, Frontier cursor) {
     acknowledged = acknowledged.join(cursor);
     Log log = Objects.requireNonNull(server.getProcess()).getLog();
     long previousEnd = log.getJournalEnd();
@@ -137,6 +154,7 @@ final class SimulatedDurable {
         .acknowledge(
             name,
             CALLER,
+            identity,
             cursor,
             () -> {
               simulation.getCounters().increment("durable cursors confirmed");

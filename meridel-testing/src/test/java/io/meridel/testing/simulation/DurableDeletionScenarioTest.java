@@ -8,6 +8,9 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import io.meridel.core.Subscription;
 import io.meridel.core.admin.AdminException;
 import io.meridel.core.admin.DurableSubscriptions;
+import io.meridel.core.durable.Tombstones;
+import io.meridel.wire.ControlRecord;
+import io.meridel.wire.DurableIdentity;
 import io.meridel.wire.Frontier;
 import java.util.List;
 import org.junit.jupiter.api.Test;
@@ -91,7 +94,7 @@ class DurableDeletionScenarioTest {
   }
 
   @Test
-  void copyThatIsCreatedDuringCatchUpIgnoresTheDeletedSubscription() {
+  void copyIsCreatedAfterCatchUpAndIgnoresTheDeletedSubscription() {
     restartAfter(
         () -> {
           deleteAt(other);
@@ -99,9 +102,113 @@ class DurableDeletionScenarioTest {
           deleteAt(other);
           restarted.wipeDisk();
         });
+    assertThatThrownBy(() -> attachAt(restarted, new Subscription.Start.After(Frontier.EMPTY)))
+        .hasMessageContaining("catching up");
+    scenario.simulation.waitUntil(
+        "the server is ready", 10 * SECOND, () -> restarted.getStatus().ready());
     attachAt(restarted, new Subscription.Start.After(Frontier.EMPTY));
 
     assertOnlyNewCopy(restarted);
+  }
+
+  @Test
+  void appOfADeletedSubscriptionCannotAcknowledgeOrResumeItsSuccessor() {
+    scenario.publishAndWait(scenario.simulation.addClient(other));
+    DurableApp oldApp = new DurableApp(scenario.simulation, other, NAME, "#");
+    Frontier cursor = other.getNode().getDelivered();
+    deleteAt(other);
+    assertThat(oldApp.resume(cursor)).as("a resumption undoes the deletion").isNull();
+    attachAt(other, new Subscription.Start.Earliest());
+    scenario.runFor(SECOND);
+
+    for (SimulatedServer server : List.of(other, restarted)) {
+      assertThatThrownBy(() -> oldApp.moveTo(server).acknowledge(cursor))
+          .hasMessageContaining("was deleted");
+      assertThat(oldApp.resume(cursor)).isNull();
+      assertThat(oldApp.error).hasMessageContaining("was deleted");
+    }
+    assertOnlyNewCopy(other);
+  }
+
+  @Test
+  void lateDeletionSparesTheSuccessor() {
+    acknowledgeNewMessage();
+    DurableIdentity identity = getSubscriptions(restarted).findIdentity(NAME, CALLER);
+    deleteAt(other);
+    attachAt(other, new Subscription.Start.Earliest());
+    scenario.runFor(2 * SECOND);
+
+    getSubscriptions(restarted).deleteGeneration(NAME, CALLER, identity, () -> {});
+
+    assertOnlyNewCopy(other);
+  }
+
+  @Test
+  void clientWithoutIdentitiesCannotSkipMessagesOfASuccessor() {
+    acknowledgeNewMessage();
+    Frontier cursor = other.getNode().getDelivered();
+    deleteAt(other);
+    DurableApp app = new DurableApp(scenario.simulation, other, NAME, "#");
+
+    app.attach(
+        new DurableSubscriptions.Request(
+            new Subscription.Start.After(cursor), List.of("#"), false, cursor, null, true));
+
+    assertThat(app.error).hasMessageContaining("upgrade the client");
+    assertThatThrownBy(
+            () -> getSubscriptions(other).acknowledge(NAME, CALLER, null, cursor, () -> {}))
+        .hasMessageContaining("upgrade the client");
+    assertOnlyNewCopy(other);
+  }
+
+  /** A later time at the other side stands for a fast clock. */
+  @ParameterizedTest
+  @ValueSource(ints = {1, 3})
+  void deletionsAcrossSplitSpareASubscriptionThatFollowsAnotherDeletion(int deletionCount) {
+    durable.visit(restarted);
+    scenario.runFor(3 * SECOND);
+    Runnable heal = scenario.isolate(List.of(restarted));
+    deleteAt(restarted);
+    attachAt(restarted, new Subscription.Start.Earliest());
+    for (int count = 0; count < deletionCount; count++) {
+      scenario.publishAndWait(scenario.simulation.addClient(other));
+      new DurableApp(scenario.simulation, other, NAME, "#").readAndAcknowledge(Integer.MAX_VALUE);
+      scenario.runFor(3 * SECOND);
+      deleteAt(other);
+    }
+
+    heal.run();
+    assertOnlyNewCopy(restarted);
+  }
+
+  @Test
+  void subscriptionsThatBothSidesOfASplitRecreateMerge() {
+    durable.visit(restarted);
+    scenario.runFor(3 * SECOND);
+    Runnable heal = scenario.isolate(List.of(restarted));
+    deleteAt(restarted);
+    attachAt(restarted, new Subscription.Start.Earliest());
+    deleteAt(other);
+    acknowledgeNewMessage();
+
+    heal.run();
+    scenario.runFor(10 * SECOND);
+
+    assertThat(getSubscriptions(restarted).listCopies().getFirst().copy().isAcknowledged())
+        .isTrue();
+    deleteAt(other);
+    scenario.runFor(5 * SECOND);
+    assertThat(getSubscriptions(restarted).listCopies()).isEmpty();
+  }
+
+  @Test
+  void tombstoneOfRelease020CoversEveryLowerGeneration() {
+    Tombstones tombstones = new Tombstones();
+    tombstones.addDelivered(new ControlRecord.DurableTombstone(NAME, "app", 1000).upgradeFormat());
+
+    assertThat(tombstones.findDeletion(NAME, new DurableIdentity("app", 999))).isPresent();
+    assertThat(tombstones.findDeletion(NAME, new DurableIdentity("app", 1000))).isEmpty();
+    assertThat(tombstones.listOpenGenerations(NAME, "app")).containsExactly(1000L);
   }
 
   private void acknowledgeNewMessage() {

@@ -279,7 +279,8 @@ class RetentionScenarioTest {
     Scenario.injectFrame(
         scenario.getServer("site1-2"),
         server,
-        new SubscriptionFrame.CursorAnswer("billing", copyId, cursor, false, 0));
+        new SubscriptionFrame.CursorAnswer(
+            0, "billing", copyId, cursor, false, List.of(), List.of()));
 
     scenario.runFor(SECOND / 10);
     assertThat(getCursor(server)).isEqualTo(cursor);
@@ -289,7 +290,7 @@ class RetentionScenarioTest {
         .getNode()
         .getAdministration()
         .durableSubscriptions
-        .acknowledge("billing", SimulatedDurable.CALLER, cursor, () -> confirmed.set(true));
+        .acknowledge("billing", SimulatedDurable.CALLER, null, cursor, () -> confirmed.set(true));
     scenario.simulation.waitUntil("the cursor is confirmed", SECOND, confirmed::get);
     server.losePower();
     server.start();

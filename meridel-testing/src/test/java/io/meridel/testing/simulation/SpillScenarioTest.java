@@ -1,23 +1,17 @@
 package io.meridel.testing.simulation;
 
+import static io.meridel.testing.simulation.DurableApp.listIds;
 import static io.meridel.testing.simulation.EventQueue.MILLISECOND;
 import static io.meridel.testing.simulation.EventQueue.SECOND;
 import static org.assertj.core.api.Assertions.assertThat;
 
-import io.meridel.core.Subscription;
-import io.meridel.core.admin.AdminException;
 import io.meridel.core.admin.DurableSubscriptions;
-import io.meridel.wire.CausalOrder;
+import io.meridel.core.log.simulated.SimulatedDisk;
 import io.meridel.wire.Frontier;
-import io.meridel.wire.message.MessageBlock;
-import io.meridel.wire.message.MessageId;
-import io.meridel.wire.message.MessageIdResolver;
-import io.meridel.wire.message.MessageReader;
+import io.meridel.wire.client.ErrorCode;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Random;
-import java.util.concurrent.atomic.AtomicBoolean;
-import java.util.concurrent.atomic.AtomicReference;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
@@ -40,9 +34,10 @@ class SpillScenarioTest {
   void readersGetEachMatchOnceAcrossPowerLossesAndTheFilesAreFreed(long seed) {
     startCluster(seed, 1, 3);
     Random random = new Random(seed);
-    List<App> apps =
+    List<DurableApp> apps =
         new ArrayList<>(
-            List.of(new App("absent", "track/release"), new App("slow", "+/release", "crew/#")));
+            List.of(
+                createApp("absent", "track/release"), createApp("slow", "+/release", "crew/#")));
     SimulatedClient bulk = simulation.addClient(simulation.getServer("site1-2"));
 
     releaser.moveTo(simulation.getServer("site1-3"));
@@ -61,7 +56,7 @@ class SpillScenarioTest {
               "the server is ready", 10 * SECOND, () -> server.getStatus().acceptingSends());
           simulation.runFor(SECOND);
         }
-        case 1 -> apps.add(new App("late" + round, "track/release/#"));
+        case 1 -> apps.add(createApp("late" + round, "track/release/#"));
         default -> apps.get(random.nextInt(1, apps.size())).readAndAcknowledge(random.nextInt(10));
       }
     }
@@ -74,7 +69,7 @@ class SpillScenarioTest {
         .allMatch(SentMessage::isStored);
     assertThat(releases).allMatch(SentMessage::isStored);
     assertThat(getSpilledBytes()).isBetween(1L, BUDGET_BYTES / 4);
-    for (App app : apps) {
+    for (DurableApp app : apps) {
       app.readAndAcknowledge(Integer.MAX_VALUE);
       int firstIndex = app.name.startsWith("late") ? releases.size() - app.received.size() : 0;
       assertThat(app.received)
@@ -88,7 +83,7 @@ class SpillScenarioTest {
   @ValueSource(strings = {"site1-1", "site1-2"})
   void logThatFillsBehindASlowScanRefusesNothingAndRecovers(String sender) {
     startCluster(1, 1, 4);
-    App app = new App("absent", "track/release");
+    DurableApp app = createApp("absent", "track/release");
     releaser.moveTo(simulation.getServer("site1-3"));
     Runnable stopReleases = simulation.repeat(() -> 100 * MILLISECOND, () -> publishRelease(0));
     server.delayNextRead(4 * SECOND);
@@ -112,24 +107,21 @@ class SpillScenarioTest {
   @Test
   void idleCopyCanMoveAtAnyTimeWhileAnotherCopyDelaysTheScan() {
     startCluster(1, 1, 3);
-    App absent = new App("absent", "track/release");
-    List<App> idleApps =
-        IntStream.range(0, 40).mapToObj(index -> new App("idle" + index, "crew/#")).toList();
+    DurableApp absent = createApp("absent", "track/release");
+    List<DurableApp> idleApps =
+        IntStream.range(0, 40).mapToObj(index -> createApp("idle" + index, "crew/#")).toList();
     simulation.repeat(() -> 100 * MILLISECOND, () -> publishRelease(0));
     simulation.addClient(server).startTraffic(60, 1, 20_000);
     simulation.runFor(5 * SECOND);
     assertThat(getSpilledBytes()).as(absent.name).isPositive();
 
     server = simulation.getServer("site1-2");
-    for (App app : idleApps) {
+    for (DurableApp app : idleApps) {
       simulation.runFor(50 * MILLISECOND);
-      Frontier cursor = app.attach();
-      Subscription earliest =
-          server.getNode().openSubscription(new Subscription.Start.Earliest(), false);
-      assertThat(server.getNode().compareTokens(earliest.getCursor(), cursor))
-          .as(app.name)
-          .isEqualTo(CausalOrder.BEFORE);
-      earliest.close();
+      // A server that lacked messages would send the client back.
+      app.moveTo(server).attach();
+      assertThat(app.error).as(app.name).isNull();
+
       getSubscriptions().delete(app.name, SimulatedDurable.CALLER, () -> {});
     }
   }
@@ -137,7 +129,7 @@ class SpillScenarioTest {
   @Test
   void retiredServerKeepsItsCursorWhenASuccessorTakesOver() {
     startCluster(1, 1, 3);
-    App app = new App("billing", "track/release");
+    DurableApp app = createApp("billing", "track/release");
     long copyId = getSubscriptions().listCopies().getFirst().copy().id();
     simulation.runFor(SECOND);
     SimulatedCommand.retireServers(
@@ -156,7 +148,8 @@ class SpillScenarioTest {
   @Test
   void cursorThatCoversADuplicateCoversTheSpilledMessage() {
     startCluster(1, 2, 2);
-    App app = new App("moved", "track/release");
+    DurableApp app = createApp("moved", "track/release");
+    simulation.runFor(2 * SECOND);
     SimulatedServer remote = simulation.getServer("site2-1");
     Runnable heal =
         simulation
@@ -184,7 +177,7 @@ class SpillScenarioTest {
   @ValueSource(booleans = {false, true})
   void missingSpillFileIsAnError(boolean restarts) {
     startCluster(1, 1, 2);
-    App app = new App("absent", "track/release");
+    DurableApp app = createApp("absent", "track/release");
     publishRelease(0);
     publishPastBudget(server);
     ObservedDisk disk = server.getObservedDisk();
@@ -205,19 +198,100 @@ class SpillScenarioTest {
   }
 
   @Test
+  void spillFileThatIsUnreadableAtAStartIsReadLater() {
+    startCluster(1, 1, 2);
+    DurableApp app = createApp("absent", "track/release");
+    publishRelease(0);
+    publishPastBudget(server);
+    Runnable endFault = server.failReads(SimulatedDisk.ReadFault.createOutage("spill$", false));
+    for (int count = 0; count < 2; count++) {
+      server.kill();
+      server.start();
+      simulation.waitUntil(
+          "the server is ready", 10 * SECOND, () -> server.getStatus().acceptingSends());
+    }
+    publishRelease(0);
+    publishPastBudget(server);
+    endFault.run();
+    simulation.runFor(2 * SECOND);
+
+    app.readAndAcknowledge(Integer.MAX_VALUE);
+
+    assertThat(app.received).isEqualTo(listIds(releases));
+  }
+
+  @Test
   void scanKeepsUpWithSmallBatchesOnASlowDisk() {
     Settings settings = Settings.createUniform(1, 4).limitBudget(2 * BUDGET_BYTES);
     settings.cacheBytes = 16 * BUDGET_BYTES;
     simulation = new Simulation(1, settings);
     simulation.startCluster();
     server = simulation.getServer("site1-4");
-    new App("idle", "none/#");
+    createApp("idle", "none/#");
     server.slowDisk(200 * MILLISECOND);
     simulation.addClient(simulation.getServer("site1-1")).startTraffic(500, 1, 20);
 
     for (int second = 0; second < 30; second++) {
       simulation.runFor(SECOND);
       assertThat(server.getStatus().log().pinnedBytes()).isLessThan(settings.budgetBytes / 4);
+    }
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void limitCountsOnlyUnacknowledgedMessagesAndEachOnce(boolean overlaps) {
+    startCluster(1, 1, 2);
+    DurableApp app =
+        overlaps
+            ? createApp("board", "track/release", "+/release")
+            : createApp("board", "track/release");
+    getSubscriptions().setLimit("board", 300_000, () -> {});
+    if (!overlaps) {
+      for (int count = 0; count < 25; count++) {
+        publishRelease(20_000);
+        simulation.runFor(20 * MILLISECOND);
+        app.readAndAcknowledge(Integer.MAX_VALUE);
+      }
+    }
+    IntStream.range(0, 10).forEach(_ -> publishRelease(20_000));
+    Runnable stopBulk = simulation.addClient(server).startTraffic(60, 1, 20_000);
+    simulation.waitUntil("the messages are spilled", 5 * SECOND, () -> getSpilledBytes() > 0);
+    simulation.runFor(300 * MILLISECOND);
+    if (!overlaps) {
+      getSubscriptions().setLimit(createApp("other", "track/release").name, BUDGET_BYTES, () -> {});
+    }
+    simulation.runFor(3 * SECOND);
+    stopBulk.run();
+    simulation.runFor(SECOND);
+
+    app.readAndAcknowledge(Integer.MAX_VALUE);
+    assertThat(app.error).isNull();
+    assertThat(app.received).isEqualTo(listIds(releases));
+
+    IntStream.range(0, 20).forEach(_ -> publishRelease(20_000));
+    simulation.addClient(server).startTraffic(60, 1, 20_000);
+    simulation.waitUntil("the limit ends the subscription", 5 * SECOND, () -> app.error != null);
+    assertThat(app.error.getCode()).isEqualTo(ErrorCode.LIMIT_EXCEEDED);
+  }
+
+  @Test
+  void ownCursorStaysValidAtEveryServerAfterAMove() {
+    startCluster(1, 1, 3);
+    DurableApp app = createApp("board", "track/release");
+    publishRelease(0);
+    simulation.runFor(SECOND);
+    Frontier cursor = app.read(app.attach(), Integer.MAX_VALUE);
+    app.acknowledge(cursor);
+    publishBulk(server);
+    publishRelease(0);
+    simulation.runFor(SECOND);
+
+    for (SimulatedServer next : simulation.getServers().reversed()) {
+      app.received.clear();
+      app.moveTo(next).resume(cursor);
+      app.read(cursor, Integer.MAX_VALUE);
+      assertThat(app.received).as(next.getName()).isEqualTo(listIds(releases.subList(1, 2)));
+      simulation.runFor(2 * SECOND);
     }
   }
 
@@ -238,11 +312,15 @@ class SpillScenarioTest {
   }
 
   private void publishPastBudget(SimulatedServer sender) {
+    publishBulk(sender);
+    assertThat(getSpilledBytes()).isPositive();
+  }
+
+  private void publishBulk(SimulatedServer sender) {
     Runnable stop = simulation.addClient(sender).startTraffic(60, 1, 20_000);
     simulation.runFor(6 * SECOND);
     stop.run();
     simulation.runFor(SECOND);
-    assertThat(getSpilledBytes()).isPositive();
   }
 
   private DurableSubscriptions getSubscriptions() {
@@ -253,97 +331,11 @@ class SpillScenarioTest {
     return server.getProcess().getLog().getSpillFiles().getTotalBytes();
   }
 
-  private static List<MessageId> listIds(List<SentMessage> messages) {
-    return messages.stream()
-        .map(message -> new MessageId(message.producer, message.producerSequence))
-        .toList();
-  }
-
-  /** Attaches for each read, as an app that restarts. */
-  private final class App {
-    final String name;
-    final List<MessageId> received = new ArrayList<>();
-    boolean trimmed;
-    private final List<String> filters;
-
-    App(String name, String... filters) {
-      this.name = name;
-      this.filters = List.of(filters);
-      attach();
-    }
-
-    void readAndAcknowledge(int maxCount) {
-      Subscription subscription =
-          getSubscriptions()
-              .openReader(
-                  name,
-                  attach(),
-                  cursor ->
-                      server
-                          .getNode()
-                          .openSubscription(new Subscription.Start.After(cursor), false));
-      long endCount = (long) received.size() + maxCount;
-      long deadlineMicros = simulation.getEnvironment().getNowMicros() + 10 * SECOND;
-      while (received.size() < endCount && !trimmed && !subscription.isAtHead()) {
-        assertThat(simulation.getEnvironment().getNowMicros()).isLessThan(deadlineMicros);
-        switch (subscription.poll()) {
-          case Subscription.Messages messages -> readMessages(subscription, messages);
-          case Subscription.Trimmed _ -> trimmed = true;
-          case null, default -> simulation.runFor(MILLISECOND);
-        }
-      }
-      Frontier cursor = subscription.getCursor();
-      subscription.close();
-      acknowledge(cursor);
-    }
-
-    void acknowledge(Frontier cursor) {
-      AtomicBoolean confirmed = new AtomicBoolean();
-      getSubscriptions()
-          .acknowledge(name, SimulatedDurable.CALLER, cursor, () -> confirmed.set(true));
-      simulation.waitUntil("the cursor is confirmed", SECOND, confirmed::get);
-    }
-
-    private void readMessages(Subscription subscription, Subscription.Messages messages) {
-      AtomicBoolean done = new AtomicBoolean();
-      subscription.readBatch(
-          messages,
-          batch -> {
-            MessageReader reader = MessageBlock.parseBody(batch.getBody()).createReader();
-            MessageIdResolver ids = new MessageIdResolver(batch.header().runs());
-            for (int offset = 0; offset < messages.count(); offset++) {
-              reader.advanceTo(
-                  (int) (messages.firstSequence() - batch.header().firstSequence()) + offset);
-              if (reader.getSubject().equals("track/release")) {
-                MessageId id = ids.resolveId(reader.getIndex());
-                assertThat(reader.copyPayload())
-                    .isEqualTo(releases.get((int) id.sequence() - 1).payload);
-                received.add(id);
-              }
-            }
-            done.set(true);
-          });
-      simulation.waitUntil("the batch is read", SECOND, done::get);
-    }
-
-    private Frontier attach() {
-      AtomicReference<Frontier> start = new AtomicReference<>();
-      getSubscriptions()
-          .attach(
-              name,
-              SimulatedDurable.CALLER,
-              new DurableSubscriptions.Request(new Subscription.Start.Earliest(), filters, true),
-              new DurableSubscriptions.Attachment() {
-                @Override
-                public void onAttached(Frontier cursor, boolean afterGap) {
-                  start.set(cursor);
-                }
-
-                @Override
-                public void onEnded(AdminException cause) {}
-              });
-      simulation.waitUntil(name + " is attached", SECOND, () -> start.get() != null);
-      return start.get();
-    }
+  private DurableApp createApp(String name, String... filters) {
+    DurableApp app = new DurableApp(simulation, server, name, filters);
+    app.payloadCheck =
+        (id, payload) ->
+            assertThat(payload).isEqualTo(releases.get((int) id.sequence() - 1).payload);
+    return app;
   }
 }

@@ -1,6 +1,7 @@
 package io.meridel.wire.client;
 
 import io.meridel.wire.Codec;
+import io.meridel.wire.DurableIdentity;
 import io.meridel.wire.Frontier;
 import io.meridel.wire.NamedIds;
 import io.meridel.wire.ProducerId;
@@ -165,6 +166,15 @@ public sealed interface ClientFrame {
       implements ClientFrame {}
 
   /**
+   * Opens a durable subscription again, after {@link ServerFrame.DurableAttached}. The result is
+   * {@code NOT_FOUND} if {@code identity} was deleted, and {@code CONFLICT} if a newer client is
+   * attached. From version 3 on.
+   */
+  @Tag(52)
+  record ResumeDurable(Subscribe request, DurableIdentity identity, long attachmentNumber)
+      implements ClientFrame {}
+
+  /**
    * Asks for the retained messages that match any of {@code filters}, or for all if that is empty.
    * {@link ServerFrame.RetainedValues} frames follow.
    */
@@ -184,11 +194,31 @@ public sealed interface ClientFrame {
   record Cancel(long id) implements ClientFrame {}
 
   /**
-   * Joins {@code cursor} into a durable subscription's cursor. {@code Done} follows once that is
-   * durable.
+   * Joins {@code cursor} into the cursor of the durable subscription {@code identity}. {@code Done}
+   * follows once that is durable, or {@code NOT_FOUND} if it was deleted. From version 3 on.
+   */
+  @Tag(53)
+  record AcknowledgeDurable(long id, String durableName, DurableIdentity identity, Frontier cursor)
+      implements ClientFrame {}
+
+  /**
+   * The same for the subscription to which the connection is attached. Without an attachment, a
+   * name that was ever deleted gets {@code NOT_FOUND}.
    */
   @Tag(7)
   record Acknowledge(long id, String durableName, Frontier cursor) implements ClientFrame {}
+
+  /** {@link ServerFrame.DurableFound} or {@code NOT_FOUND} follows. From version 3 on. */
+  @Tag(54)
+  record FindDurable(long id, String durableName) implements ClientFrame {}
+
+  /**
+   * Deletes a durable subscription, unless {@code identity} is deleted already, so that a late
+   * request spares its successor. {@code Done} follows. From version 3 on.
+   */
+  @Tag(55)
+  record DeleteGeneration(long id, String durableName, DurableIdentity identity)
+      implements ClientFrame {}
 
   /** Deletes a durable subscription: {@code Done} or {@code NOT_FOUND}. */
   @Tag(8)

@@ -3,6 +3,7 @@ package io.meridel.wire.client;
 import io.meridel.wire.Batch;
 import io.meridel.wire.CausalOrder;
 import io.meridel.wire.Codec;
+import io.meridel.wire.DurableIdentity;
 import io.meridel.wire.Frontier;
 import io.meridel.wire.ProducerId;
 import io.meridel.wire.ProducerRun;
@@ -116,6 +117,19 @@ public sealed interface ServerFrame {
   /** The highest number of a named producer that the server's component has delivered, or 0. */
   @Tag(41)
   record LastSequence(long id, long sequence) implements ServerFrame, Reply {}
+
+  /**
+   * Precedes the other replies to a durable subscription. From version 3 on.
+   *
+   * @param attachmentNumber is higher for a client that first attached later
+   */
+  @Tag(52)
+  record DurableAttached(long id, DurableIdentity identity, long attachmentNumber)
+      implements ServerFrame, Reply {}
+
+  /** Answers {@link ClientFrame.FindDurable}. */
+  @Tag(53)
+  record DurableFound(long id, DurableIdentity identity) implements ServerFrame, Reply {}
 
   /** Accepts a subscription, which starts after {@code cursor}. */
   @Tag(6)

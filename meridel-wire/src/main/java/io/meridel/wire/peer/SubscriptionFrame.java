@@ -3,20 +3,31 @@ package io.meridel.wire.peer;
 import io.meridel.wire.ControlRecord;
 import io.meridel.wire.Frontier;
 import io.meridel.wire.Tag;
+import java.util.List;
 
 /** A frame about the copies of a durable subscription. */
 public sealed interface SubscriptionFrame extends PeerFrame {
-  /** Asks for the progress of a durable subscription whose {@code copy} pins a full log. */
+  /**
+   * Reports the sender's {@code copy}, and asks what the receiver knows of its subscription. A
+   * receiver with a copy answers once it has stored the cursor.
+   */
   @Tag(58)
-  record CursorQuery(ControlRecord.DurableCopy copy) implements SubscriptionFrame {}
+  record CursorQuery(long queryId, ControlRecord.DurableCopy copy) implements SubscriptionFrame {}
 
   /**
    * The copy {@code id} is {@code deleted}, or some copy has the acknowledged {@code cursor}.
    *
-   * @param tombstoneGeneration that of the subscription's last deletion, or 0
+   * @param deletions the deletion that covers the copy, if there is one
+   * @param limits the last change of the subscription's limit, if there is one
    */
   @Tag(59)
   record CursorAnswer(
-      String name, long id, Frontier cursor, boolean deleted, long tombstoneGeneration)
+      long queryId,
+      String name,
+      long id,
+      Frontier cursor,
+      boolean deleted,
+      List<ControlRecord.DurableDeletion> deletions,
+      List<ControlRecord.DurableLimit> limits)
       implements SubscriptionFrame {}
 }

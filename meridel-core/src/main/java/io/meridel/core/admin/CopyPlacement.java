@@ -1,0 +1,76 @@
+package io.meridel.core.admin;
+
+import io.meridel.core.durable.SharedCopies;
+import io.meridel.core.roster.Roster;
+import io.meridel.wire.ControlRecord.DurableCopy;
+import io.meridel.wire.Ids;
+import io.meridel.wire.ServerInfo;
+import java.util.Collection;
+import java.util.Comparator;
+import java.util.List;
+import java.util.Optional;
+
+/**
+ * Decides which servers keep a copy of a durable subscription. Each has two, in its site where
+ * possible, since clients fail over there. Rendezvous hashing spreads them.
+ */
+record CopyPlacement(long selfId, Roster roster, SharedCopies shared) {
+  private static final int MIN_COPY_COUNT = 1;
+
+  /** Returns whether this server, which has no copy of {@code name}, must create one. */
+  boolean needsCopy(String name) {
+    List<DurableCopy> copies = shared.listUndeleted(name);
+    List<DurableCopy> kept =
+        copies.stream().filter(copy -> !roster.isRetired(copy.server())).toList();
+    List<Long> holders = kept.stream().map(DurableCopy::server).distinct().toList();
+    if (copies.isEmpty() || holders.contains(selfId)) {
+      return !copies.isEmpty();
+    }
+    return kept.isEmpty()
+        ? isSuccessor(copies.getFirst(), holders)
+        : holders.size() < MIN_COPY_COUNT
+            && !kept.getFirst().limitExceeded()
+            && isSuccessor(kept.getFirst(), holders);
+  }
+
+  /**
+   * Returns whether this server removes a copy of {@code name} from the list once it is deleted.
+   */
+  boolean isResponsibleFor(String name) {
+    return shared.getCopies(name).values().stream()
+        .anyMatch(
+            copy ->
+                roster.isRetired(copy.server())
+                    ? isSuccessor(copy, List.of())
+                    : copy.server() == selfId);
+  }
+
+  /** Returns the other servers of the roster that have all that {@code local} needs. */
+  List<Long> listCompleteHolders(DurableCopy local) {
+    return shared.listUndeleted(local.name()).stream()
+        .filter(
+            copy ->
+                copy.isSameSubscription(local)
+                    && !copy.limitExceeded()
+                    && shared.isComplete(copy.id()))
+        .map(DurableCopy::server)
+        .filter(server -> server != selfId && roster.contains(server))
+        .distinct()
+        .toList();
+  }
+
+  private boolean isSuccessor(DurableCopy copy, List<Long> holders) {
+    ServerInfo server = roster.find(copy.server());
+    return selectServer(
+            copy.name(), server == null ? List.of() : roster.getSiteMembers(server.site()), holders)
+        .or(() -> selectServer(copy.name(), roster.getMembers(), holders))
+        .equals(Optional.of(selfId));
+  }
+
+  private static Optional<Long> selectServer(
+      String name, Collection<Long> servers, List<Long> holders) {
+    return servers.stream()
+        .filter(server -> !holders.contains(server))
+        .min(Comparator.comparingLong(server -> Ids.mix(name.hashCode(), server)));
+  }
+}

@@ -1,0 +1,168 @@
+package io.meridel.testing.simulation;
+
+import static io.meridel.testing.simulation.EventQueue.MILLISECOND;
+import static io.meridel.testing.simulation.EventQueue.SECOND;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.meridel.core.Subscription;
+import io.meridel.core.admin.AdminException;
+import io.meridel.core.admin.DurableSubscriptions;
+import io.meridel.wire.Frontier;
+import io.meridel.wire.message.MessageBlock;
+import io.meridel.wire.message.MessageId;
+import io.meridel.wire.message.MessageIdResolver;
+import io.meridel.wire.message.MessageReader;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.concurrent.atomic.AtomicBoolean;
+import java.util.concurrent.atomic.AtomicReference;
+import java.util.function.BiConsumer;
+import org.jspecify.annotations.Nullable;
+
+/** An app with a durable subscription, which collects the messages on {@link #SUBJECT}. */
+final class DurableApp {
+  static final String SUBJECT = "track/release";
+
+  final String name;
+  final List<MessageId> received = new ArrayList<>();
+  BiConsumer<MessageId, byte[]> payloadCheck = (_, _) -> {};
+  boolean trimmed;
+
+  /** What refused or ended the last attachment. */
+  @Nullable AdminException error;
+
+  private final Simulation simulation;
+  private final List<String> filters;
+  private SimulatedServer server;
+  private DurableSubscriptions.Resumption resumption;
+
+  DurableApp(Simulation simulation, SimulatedServer server, String name, String... filters) {
+    this.simulation = simulation;
+    this.server = server;
+    this.name = name;
+    this.filters = List.of(filters);
+    attach();
+  }
+
+  static DurableSubscriptions getSubscriptions(SimulatedServer server) {
+    return server.getNode().getAdministration().durableSubscriptions;
+  }
+
+  static List<MessageId> listIds(List<SentMessage> messages) {
+    return messages.stream()
+        .map(message -> new MessageId(message.producer, message.producerSequence))
+        .toList();
+  }
+
+  DurableApp moveTo(SimulatedServer newServer) {
+    server = newServer;
+    return this;
+  }
+
+  /** Attaches as an app that has restarted. Returns the stored cursor, or null after an error. */
+  @Nullable Frontier attach() {
+    return attach(
+        new DurableSubscriptions.Request(new Subscription.Start.Earliest(), filters, true));
+  }
+
+  /** Attaches as a client that has lost its connection. */
+  @Nullable Frontier resume(Frontier cursor) {
+    return attach(
+        new DurableSubscriptions.Request(
+            new Subscription.Start.After(cursor), filters, false, cursor, resumption, false));
+  }
+
+  @Nullable Frontier attach(DurableSubscriptions.Request request) {
+    AtomicReference<Frontier> start = new AtomicReference<>();
+    DurableSubscriptions.Attachment attachment =
+        new DurableSubscriptions.Attachment() {
+          @Override
+          public void onAttached(Frontier cursor, boolean afterGap) {
+            start.set(cursor);
+          }
+
+          @Override
+          public void onEnded(AdminException cause) {
+            error = cause;
+          }
+        };
+    try {
+      resumption =
+          getSubscriptions(server).attach(name, SimulatedDurable.CALLER, request, attachment);
+      error = null;
+    } catch (AdminException refusal) {
+      error = refusal;
+    }
+    simulation.waitUntil(name + " is attached", SECOND, () -> start.get() != null || error != null);
+    return start.get();
+  }
+
+  /** Attaches again, and reads at least {@code maxCount} messages or up to the head. */
+  void readAndAcknowledge(int maxCount) {
+    Frontier start = attach();
+    if (start != null) {
+      Frontier cursor = read(start, maxCount);
+      if (error == null) {
+        acknowledge(cursor);
+      }
+    }
+  }
+
+  /** Returns the cursor after what was read. */
+  Frontier read(Frontier start, int maxCount) {
+    Subscription subscription =
+        getSubscriptions(server)
+            .openReader(
+                name,
+                start,
+                cursor ->
+                    server.getNode().openSubscription(new Subscription.Start.After(cursor), false));
+    long endCount = (long) received.size() + maxCount;
+    long deadlineMicros = simulation.getEnvironment().getNowMicros() + 10 * SECOND;
+    trimmed = false;
+    while (received.size() < endCount && !trimmed && error == null && !subscription.isAtHead()) {
+      assertThat(simulation.getEnvironment().getNowMicros()).isLessThan(deadlineMicros);
+      switch (subscription.poll()) {
+        case Subscription.Messages messages -> readMessages(subscription, messages);
+        case Subscription.Trimmed _ -> trimmed = true;
+        case null, default -> simulation.runFor(MILLISECOND);
+      }
+    }
+    Frontier cursor = subscription.getCursor();
+    subscription.close();
+    return cursor;
+  }
+
+  void acknowledge(Frontier cursor) {
+    AtomicBoolean confirmed = new AtomicBoolean();
+    getSubscriptions(server)
+        .acknowledge(
+            name,
+            SimulatedDurable.CALLER,
+            resumption.identity(),
+            cursor,
+            () -> confirmed.set(true));
+    simulation.waitUntil("the cursor is confirmed", SECOND, confirmed::get);
+  }
+
+  private void readMessages(Subscription subscription, Subscription.Messages messages) {
+    AtomicBoolean done = new AtomicBoolean();
+    subscription.readBatch(
+        messages,
+        batch -> {
+          MessageReader reader = MessageBlock.parseBody(batch.getBody()).createReader();
+          MessageIdResolver ids = new MessageIdResolver(batch.header().runs());
+          for (int offset = 0; offset < messages.count(); offset++) {
+            reader.advanceTo(
+                (int) (messages.firstSequence() - batch.header().firstSequence()) + offset);
+            if (reader.getSubject().equals(SUBJECT)) {
+              MessageId id = ids.resolveId(reader.getIndex());
+              payloadCheck.accept(id, reader.copyPayload());
+              received.add(id);
+            }
+          }
+          done.set(true);
+        });
+    simulation.waitUntil("the batch is read", SECOND, done::get);
+  }
+}

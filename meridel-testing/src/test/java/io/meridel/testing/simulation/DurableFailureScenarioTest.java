@@ -1,0 +1,178 @@
+package io.meridel.testing.simulation;
+
+import static io.meridel.core.runtime.Context.MILLISECOND;
+import static io.meridel.core.runtime.Context.SECOND;
+import static io.meridel.testing.simulation.DurableApp.getSubscriptions;
+import static io.meridel.testing.simulation.DurableApp.listIds;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.meridel.wire.ControlRecord.DurableCopy;
+import io.meridel.wire.Frontier;
+import io.meridel.wire.client.ErrorCode;
+import io.meridel.wire.peer.SubscriptionFrame;
+import java.util.ArrayList;
+import java.util.List;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
+/**
+ * A durable subscription keeps its cursor and its messages through moves and full or lost disks.
+ */
+class DurableFailureScenarioTest {
+  private static final long BUDGET_BYTES = 4 << 20;
+  private static final String NAME = "board";
+
+  private final Scenario scenario =
+      new Scenario(Settings.createUniform(1, 4).limitBudget(BUDGET_BYTES), _ -> false);
+  private final Simulation simulation = scenario.simulation;
+  private final SimulatedServer first = scenario.getServer("site1-1");
+  private final List<SentMessage> releases = new ArrayList<>();
+  private final SimulatedClient releaser = simulation.addClient(scenario.getServer("site1-2"));
+
+  @Test
+  void movedAppRepeatsNothingThatItHasAcknowledged() {
+    DurableApp app = new DurableApp(simulation, first, NAME, "#");
+    scenario.runFor(2 * SECOND);
+
+    for (int count = 0; count < 8; count++) {
+      publishRelease();
+      app.moveTo(simulation.getServers().get(count % 4)).readAndAcknowledge(Integer.MAX_VALUE);
+    }
+
+    assertThat(app.received).isEqualTo(listIds(releases));
+  }
+
+  @Test
+  void olderClientThatResumesDoesNotEndTheNewer() {
+    DurableApp older = new DurableApp(simulation, scenario.getServer("site1-2"), NAME, "#");
+    scenario.runFor(2 * SECOND);
+    DurableApp newer = new DurableApp(simulation, first, NAME, "#");
+
+    assertThat(older.moveTo(first).resume(Frontier.EMPTY)).isNull();
+
+    assertThat(older.error.getCode()).isEqualTo(ErrorCode.CONFLICT);
+    assertThat(newer.error).isNull();
+    assertThat(newer.resume(Frontier.EMPTY)).isNotNull();
+  }
+
+  @Test
+  void copyThatItsAppHasLeftStaysWithinItsLimit() {
+    DurableApp app = new DurableApp(simulation, first, NAME, "#");
+    getSubscriptions(first).setLimit(NAME, BUDGET_BYTES / 16, () -> {});
+    scenario.runFor(2 * SECOND);
+    app.moveTo(scenario.getServer("site1-2"));
+    simulation.addClient(scenario.getServer("site1-3")).startTraffic(60, 1, 20_000);
+
+    for (int count = 0; count < 60; count++) {
+      scenario.runFor(50 * MILLISECOND);
+      app.readAndAcknowledge(Integer.MAX_VALUE);
+      assertThat(getSubscriptions(first).listCopies())
+          .noneMatch(listing -> listing.copy().limitExceeded());
+    }
+  }
+
+  @Test
+  void fullServerThatRestartsLetsItsAppAcknowledge() {
+    DurableApp app = new DurableApp(simulation, first, NAME, "#");
+    fillHolders();
+    first.kill();
+    first.start();
+    scenario.runFor(3 * SECOND);
+    assertThat(first.getStatus().ready()).isFalse();
+
+    app.readAndAcknowledge(Integer.MAX_VALUE);
+
+    assertThat(app.error).isNull();
+    simulation.waitUntil("the server catches up", 10 * SECOND, () -> first.getStatus().ready());
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void limitEndsTheCopiesOnFullServers(boolean isSetAtHolder) {
+    DurableApp app = new DurableApp(simulation, first, NAME, "#");
+    fillHolders();
+
+    getSubscriptions(isSetAtHolder ? first : listOtherServers().getFirst())
+        .setLimit(NAME, BUDGET_BYTES / 8, () -> {});
+
+    simulation.waitUntil(
+        "every server accepts sends",
+        10 * SECOND,
+        () ->
+            simulation.getServers().stream()
+                .allMatch(server -> server.getStatus().acceptingSends()));
+    assertThat(app.error.getCode()).isEqualTo(ErrorCode.LIMIT_EXCEEDED);
+  }
+
+  @Test
+  void limitReachesACopyAcrossASplitAndOutlastsAWipe() {
+    DurableApp app = new DurableApp(simulation, first, NAME, "#");
+    getSubscriptions(first).setLimit(NAME, 1 << 20, () -> {});
+    scenario.runFor(2 * SECOND);
+    SimulatedServer remote = listOtherServers().getFirst();
+    Runnable heal = scenario.isolate(List.of(remote));
+    scenario.runFor(2 * SECOND);
+    app.moveTo(remote).attach();
+    getSubscriptions(first).setLimit(NAME, 0, () -> {});
+    heal.run();
+    scenario.runFor(5 * SECOND);
+
+    first.kill();
+    first.wipeDisk();
+    first.start();
+    scenario.runFor(10 * SECOND);
+
+    assertThat(getSubscriptions(first).listCopies())
+        .hasSizeGreaterThan(1)
+        .allMatch(listing -> listing.copy().limitBytes() == 0);
+  }
+
+  @Test
+  void copyThatExceedsItsLimitAtAnOldCursorResumes() {
+    DurableApp app = new DurableApp(simulation, first, NAME, "#");
+    getSubscriptions(first).setLimit(NAME, BUDGET_BYTES / 8, () -> {});
+    scenario.runFor(2 * SECOND);
+    publishBulk(first, 1);
+    assertThat(app.error.getCode()).isEqualTo(ErrorCode.LIMIT_EXCEEDED);
+    // The app has meanwhile acknowledged everything at a server that was cut off from this one.
+    DurableCopy ended = getSubscriptions(first).listCopies().getFirst().copy();
+    Scenario.injectFrame(
+        scenario.getServer("site1-2"),
+        first,
+        new SubscriptionFrame.CursorAnswer(
+            0, NAME, ended.id(), first.getNode().getDelivered(), false, List.of(), List.of()));
+    scenario.runFor(SECOND);
+
+    assertThat(app.attach()).as("%s", app.error).isNotNull();
+  }
+
+  private void publishRelease() {
+    releaser.observe(scenario.publishAndWait(simulation.addClient(first)), Frontier.EMPTY);
+    releases.add(scenario.publishAndWait(releaser));
+    scenario.runFor(100 * MILLISECOND);
+  }
+
+  /** Publishes until the servers with a copy have stopped. */
+  private void fillHolders() {
+    scenario.runFor(2 * SECOND);
+    publishBulk(listOtherServers().getFirst(), 4);
+    assertThat(first.getStatus().acceptingSends()).isFalse();
+  }
+
+  private void publishBulk(SimulatedServer sender, int seconds) {
+    Runnable stop = simulation.addClient(sender).startTraffic(60, 1, 20_000);
+    scenario.runFor(seconds * SECOND);
+    stop.run();
+    scenario.runFor(2 * SECOND);
+  }
+
+  /** Returns the servers that have no copy. */
+  private List<SimulatedServer> listOtherServers() {
+    List<String> holders =
+        getSubscriptions(first).listCopies().stream().map(listing -> listing.server()).toList();
+    return simulation.getServers().stream()
+        .filter(server -> !holders.contains(server.getName()))
+        .toList();
+  }
+}
