@@ -64,6 +64,8 @@ public enum Rule {
   BASELINE_CARRIES_MARKS,
   /** A message depends on a delivery of its accepting server only once that is durable. */
   DEPEND_ONLY_ON_TWO_COPIES,
+  /** A session's writes and claims are confirmed by quorums that intersect. */
+  SESSION_QUORUMS_INTERSECT,
   /** A damaged batch that is not delivered is not claimed as a copy. */
   DAMAGED_BATCH_IS_NO_COPY
 }

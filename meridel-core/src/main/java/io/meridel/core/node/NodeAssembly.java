@@ -197,7 +197,9 @@ public final class NodeAssembly implements ReplicatedState {
             context,
             roster,
             new SessionWiring(
+                context.getSelfId(),
                 context.getLog(),
+                journal,
                 links,
                 streams,
                 view,
@@ -206,7 +208,8 @@ public final class NodeAssembly implements ReplicatedState {
                 publishing,
                 component,
                 barrier,
-                router));
+                router,
+                queries));
     retention = new RetentionAssembly(this);
     retained =
         new RetainedStore(

@@ -1,9 +1,11 @@
 package io.meridel.core.node;
 
 import io.meridel.core.delivery.ComponentBarrier;
+import io.meridel.core.journal.Journal;
 import io.meridel.core.link.Links;
 import io.meridel.core.link.Peer;
 import io.meridel.core.log.Log;
+import io.meridel.core.query.FrontierQueries;
 import io.meridel.core.query.MessageRouter;
 import io.meridel.core.retention.Budget;
 import io.meridel.core.sequencing.Admission;
@@ -19,11 +21,14 @@ import io.meridel.wire.peer.SessionFrame;
 import java.util.List;
 import java.util.function.Consumer;
 import java.util.function.Predicate;
+import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
 
 /** Connects client sessions to the other parts of the node. */
 record SessionWiring(
+    long selfId,
     Log log,
+    Journal journal,
     Links links,
     StreamTable streams,
     CurrentView view,
@@ -32,7 +37,8 @@ record SessionWiring(
     Publishing publishing,
     ComponentBarrier.Component component,
     ComponentBarrier barrier,
-    MessageRouter router)
+    MessageRouter router,
+    FrontierQueries queries)
     implements SessionEnvironment {
   @Override
   public void publish(ControlRecord.SessionUpdates record, Consumer<Frontier> onStored) {
@@ -60,6 +66,25 @@ record SessionWiring(
   }
 
   @Override
+  public boolean hasDurablyDelivered(Frontier token) {
+    return streams.covers(StreamState::getDelivered, token);
+  }
+
+  @Override
+  public Frontier getDelivered() {
+    return journal.getHead().delivered();
+  }
+
+  @Override
+  public Frontier collectUnstable(Predicate<String> sites) {
+    return Frontier.copyOf(
+        streams.getUnstable().stream()
+            .filter(stream -> stream.getDelivered() > stream.getStable())
+            .filter(stream -> sites.test(stream.getSite()))
+            .collect(Collectors.toMap(StreamState::getId, StreamState::getDelivered)));
+  }
+
+  @Override
   public boolean isStable(Frontier token) {
     return streams.covers(StreamState::getStable, token);
   }
@@ -75,19 +100,24 @@ record SessionWiring(
   }
 
   @Override
-  public boolean isLinkSilent(long server, long micros) {
+  public boolean isInView(long server) {
+    return view.contains(server);
+  }
+
+  @Override
+  public boolean isConnected(long server) {
     Peer peer = links.find(server);
-    return peer != null && peer.getPingReceivedAt() <= micros;
+    return server == selfId || view.contains(server) || (peer != null && peer.isLive());
+  }
+
+  @Override
+  public void queryDelivered(long server, Frontier token, Consumer<Frontier> onAnswer) {
+    queries.queryDelivered(server, token, onAnswer);
   }
 
   @Override
   public boolean isReachable(String site) {
     return component.isReachable(site);
-  }
-
-  @Override
-  public boolean isCurrent() {
-    return component.isCurrent();
   }
 
   @Override

@@ -1,6 +1,9 @@
 package io.meridel.core.session;
 
 import io.meridel.core.roster.Roster;
+import io.meridel.core.runtime.Context;
+import io.meridel.wire.Frontier;
+import java.util.ArrayDeque;
 import java.util.HashMap;
 import java.util.LinkedHashSet;
 import java.util.List;
@@ -13,18 +16,32 @@ final class AbsentSites {
   /** The departure time of a site that has been in no view since this server started. */
   static final long NEVER_PRESENT = Long.MIN_VALUE;
 
+  /** The oldest sample precedes a cut, and is within the margin of {@link ClientPresence}. */
+  private static final int SAMPLE_COUNT = 7;
+
   private final Roster roster;
+  private final ArrayDeque<Frontier> recentFrontiers = new ArrayDeque<>();
+  private final Map<String, Frontier> frontiersBySite = new HashMap<>();
   private final Map<String, Long> departureMicrosBySite = new HashMap<>();
   private final Set<String> presentSites = new LinkedHashSet<>();
   private final Set<String> splitSites = new LinkedHashSet<>();
   private List<Long> members = List.of();
+  private long sampledAtMicros;
 
   AbsentSites(Roster roster) {
     this.roster = roster;
   }
 
   /** Returns whether a site has left the view. */
-  boolean observeView(List<Long> viewMembers, Predicate<String> isReachable, long nowMicros) {
+  boolean observeView(
+      List<Long> viewMembers, Predicate<String> isReachable, Frontier delivered, long nowMicros) {
+    if (nowMicros - sampledAtMicros >= Context.SECOND) {
+      sampledAtMicros = nowMicros;
+      recentFrontiers.add(delivered);
+      if (recentFrontiers.size() > SAMPLE_COUNT) {
+        recentFrontiers.remove();
+      }
+    }
     boolean siteDeparted = false;
     if (!viewMembers.equals(members)) {
       members = viewMembers;
@@ -35,6 +52,7 @@ final class AbsentSites {
           splitSites.remove(site);
         } else if (presentSites.remove(site)) {
           departureMicrosBySite.put(site, nowMicros);
+          frontiersBySite.put(site, recentFrontiers.getFirst());
           siteDeparted = true;
         }
       }
@@ -45,6 +63,15 @@ final class AbsentSites {
       }
     }
     return siteDeparted;
+  }
+
+  boolean isAbsent(String site) {
+    return !presentSites.contains(site);
+  }
+
+  /** Returns what this server had delivered some seconds before {@code site} last left the view. */
+  Frontier getFrontierBeforeDeparture(String site) {
+    return frontiersBySite.getOrDefault(site, Frontier.EMPTY);
   }
 
   boolean isEmpty() {

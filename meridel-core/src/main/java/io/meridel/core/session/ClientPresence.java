@@ -27,6 +27,7 @@ final class ClientPresence {
   private final Map<Long, Integer> connectionCounts = new HashMap<>();
   private final LinkedHashMap<Long, Long> closeMicrosByClient = new LinkedHashMap<>();
   private final Set<Long> unwrittenClients = new LinkedHashSet<>();
+  private final List<Runnable> unwrittenActions = new ArrayList<>();
   private final LinkedHashMap<Long, Long> seenMicrosByClient = new LinkedHashMap<>();
   private long evictedSeenMicros = AbsentSites.NEVER_PRESENT;
   private int pendingWriteCount;
@@ -37,23 +38,33 @@ final class ClientPresence {
     this.writer = writer;
   }
 
-  /** All clients of a user that have no identifier of their own count as one. */
-  static long hashClient(SessionLease.Request request) {
-    return Ids.mix(
-        Ids.hashName(request.key().user()),
-        request.keyGenerated() ? 0 : Ids.hashName(request.key().clientId()));
+  /**
+   * Lists the hashes under which a connection is recorded; the first is the one to look up. All
+   * clients of a user that have no identifier count as one, and may return with the assigned one.
+   */
+  static List<Long> listHashes(SessionLease.Request request) {
+    long userHash = Ids.hashName(request.key().user());
+    long clientHash = Ids.mix(userHash, Ids.hashName(request.key().clientId()));
+    return request.keyGenerated() ? List.of(Ids.mix(userHash, 0), clientHash) : List.of(clientHash);
   }
 
-  void addConnection(long client) {
-    connectionCounts.merge(client, 1, Integer::sum);
-    if (!absentSites.isEmpty()) {
-      unwrittenClients.add(client);
+  /** Runs {@code onRecorded} once all that the connection publishes will follow its record. */
+  void addConnection(SessionLease.Request request, Runnable onRecorded) {
+    List<Long> clients = listHashes(request);
+    clients.forEach(client -> connectionCounts.merge(client, 1, Integer::sum));
+    if (absentSites.isEmpty()) {
+      onRecorded.run();
+    } else {
+      unwrittenClients.addAll(clients);
+      unwrittenActions.add(onRecorded);
     }
   }
 
-  void removeConnection(long client) {
-    connectionCounts.computeIfPresent(client, (_, count) -> count == 1 ? null : count - 1);
-    closeMicrosByClient.putLast(client, context.getNow());
+  void removeConnection(SessionLease.Request request) {
+    for (long client : listHashes(request)) {
+      connectionCounts.computeIfPresent(client, (_, count) -> count == 1 ? null : count - 1);
+      closeMicrosByClient.putLast(client, context.getNow());
+    }
   }
 
   void tick(boolean siteDeparted) {
@@ -66,8 +77,9 @@ final class ClientPresence {
       unwrittenClients.addAll(closeMicrosByClient.keySet());
     }
     if (pendingWriteCount == 0 && !unwrittenClients.isEmpty()) {
-      writeClients(new ArrayList<>(unwrittenClients));
+      writeClients(new ArrayList<>(unwrittenClients), List.copyOf(unwrittenActions));
       unwrittenClients.clear();
+      unwrittenActions.clear();
     }
   }
 
@@ -85,11 +97,12 @@ final class ClientPresence {
   boolean mayHaveConnected(long client, String site) {
     long departureMicros = absentSites.getDepartureMicros(site);
     return departureMicros == AbsentSites.NEVER_PRESENT
+        || !absentSites.isAbsent(site)
         || seenMicrosByClient.getOrDefault(client, evictedSeenMicros)
             >= departureMicros - MARGIN_MICROS;
   }
 
-  private void writeClients(List<Long> clients) {
+  private void writeClients(List<Long> clients, List<Runnable> actions) {
     for (int start = 0; start < clients.size(); start += MAX_HASHES_PER_UPDATE) {
       pendingWriteCount++;
       writer.add(
@@ -97,7 +110,11 @@ final class ClientPresence {
           new SessionUpdate.Presence(
               context.getSelf().site(),
               clients.subList(start, Math.min(clients.size(), start + MAX_HASHES_PER_UPDATE))),
-          _ -> pendingWriteCount--);
+          _ -> {
+            if (--pendingWriteCount == 0) {
+              actions.forEach(Runnable::run);
+            }
+          });
     }
   }
 }

@@ -5,13 +5,10 @@ import io.meridel.core.runtime.Context;
 import io.meridel.core.session.SessionUpdate.Claim;
 import io.meridel.core.session.SessionUpdate.State;
 import io.meridel.wire.ControlRecord;
-import io.meridel.wire.Frontier;
 import io.meridel.wire.RefusalReason;
 import io.meridel.wire.peer.SessionFrame;
-import java.util.LinkedHashMap;
 import java.util.LinkedHashSet;
 import java.util.List;
-import java.util.Map;
 import java.util.Set;
 import java.util.function.Consumer;
 import java.util.function.Predicate;
@@ -19,9 +16,8 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * Client sessions that outlive connections and servers. Every server keeps every session, from
- * control records. Only its <em>owner</em> writes a session. Another server claims it, and the
- * owner hands it over after its last write, so causal order gives the new owner all that the client
- * has done. {@link TakeoverRule} covers an owner that cannot answer. See journal/mqtt-sessions.md.
+ * control records. Only its <em>owner</em> writes a session. Another server claims it, and a {@link
+ * Quorum} gives the claimant all that the client has done. See journal/session-quorums.md.
  */
 public final class ClientSessions implements SessionStore {
   /** The bits of an epoch below its wall time. They are random, which makes epochs unique. */
@@ -32,15 +28,14 @@ public final class ClientSessions implements SessionStore {
   private final SessionEnvironment environment;
   private final SessionTable table;
   private final SessionWriter writer;
-  private final TakeoverRule takeoverRule;
+  private final WitnessSets witnessSets;
+  private final QuorumRounds rounds;
+  private final WitnessSelector witnessSelector;
   private final AbsentSites absentSites;
   private final ClientPresence presence;
   private final MergeBarrier mergeBarrier;
-  private final OwnershipGuard guard;
   private final LocalLeases leases;
-
-  /** The claims of other servers that wait for this server's last write. */
-  private final Map<SessionKey, Claim> pendingHandovers = new LinkedHashMap<>();
+  private final SessionExpiry expiry;
 
   /** This server's sessions that may be attached without a lease, or have a removed user. */
   private final Set<SessionKey> orphanCandidates = new LinkedHashSet<>();
@@ -55,13 +50,14 @@ public final class ClientSessions implements SessionStore {
     this.context = context;
     this.roster = roster;
     this.environment = environment;
-    table = new SessionTable(environment::getBudgetBytes);
+    table = new SessionTable(context, roster, environment::getBudgetBytes);
     writer = new SessionWriter(environment);
-    takeoverRule = new TakeoverRule(roster, context.getNow());
+    witnessSets = new WitnessSets(roster);
+    rounds = new QuorumRounds(context, environment, witnessSets);
+    witnessSelector = new WitnessSelector(context, environment, witnessSets, rounds, writer);
     absentSites = new AbsentSites(roster);
     presence = new ClientPresence(context, absentSites, writer);
-    mergeBarrier = new MergeBarrier(context, environment, absentSites, presence);
-    guard = new OwnershipGuard(context, environment, takeoverRule, mergeBarrier);
+    mergeBarrier = new MergeBarrier(context, roster, environment, absentSites, presence, table);
     leases =
         new LocalLeases(
             context,
@@ -69,17 +65,20 @@ public final class ClientSessions implements SessionStore {
             environment,
             table,
             writer,
-            takeoverRule,
-            guard,
+            rounds,
+            witnessSelector,
             mergeBarrier,
             presence,
             orphanCandidates::add);
+    expiry = new SessionExpiry(table, rounds, leases, writer);
   }
 
   /** The epoch is a hybrid clock, so after a split the later of two concurrent claims wins. */
   @Override
   public SessionLease claim(SessionLease.Request request, SessionLease.Listener listener) {
-    highestEpoch = advanceEpoch() + context.getRandom().nextLong(1, 1 << (EPOCH_RANDOM_BITS - 4));
+    highestEpoch =
+        Math.max(highestEpoch, context.getWallMillis() << EPOCH_RANDOM_BITS)
+            + context.getRandom().nextLong(1, 1 << (EPOCH_RANDOM_BITS - 4));
     return leases.open(request, highestEpoch, listener);
   }
 
@@ -101,8 +100,17 @@ public final class ClientSessions implements SessionStore {
     }
     for (byte[] update : updates) {
       switch (SessionUpdate.CODEC.decode(update)) {
-        case Claim claim -> applyClaim(claim);
+        case Claim claim -> observeEpoch(claim.key(), claim.epoch());
+        case SessionUpdate.HandoverClaim claim -> observeEpoch(claim.key(), claim.epoch());
         case State state -> applyState(state);
+        case SessionUpdate.WallClockState state -> applyState(state.toState());
+        case SessionUpdate.Quorums quorums -> table.apply(quorums);
+        case SessionUpdate.Witnesses witnesses -> witnessSets.apply(witnesses);
+        case SessionUpdate.Checkpoint checkpoint -> {
+          highestEpoch = Math.max(highestEpoch, checkpoint.highestEpoch());
+          leases.revokePersistentBelow(checkpoint.highestEpoch());
+          checkpoint.ages().forEach(table::apply);
+        }
         case SessionUpdate.Exchanges exchanges -> {
           State reattached = table.apply(exchanges, update);
           if (reattached != null) {
@@ -118,6 +126,11 @@ public final class ClientSessions implements SessionStore {
   /** Returns the records from which {@link #apply} restores the sessions. */
   public List<ControlRecord> listRecords() {
     List<byte[]> updates = table.encodeAll();
+    witnessSets.listRecords().forEach(record -> updates.add(SessionUpdate.CODEC.encode(record)));
+    if (highestEpoch != 0) {
+      updates.add(
+          SessionUpdate.CODEC.encode(new SessionUpdate.Checkpoint(highestEpoch, table.listAges())));
+    }
     return updates.isEmpty() ? List.of() : List.of(new ControlRecord.SessionUpdates(updates));
   }
 
@@ -131,30 +144,30 @@ public final class ClientSessions implements SessionStore {
   }
 
   public void tick() {
-    takeoverRule.observeView(environment.getViewMembers(), context.getNow());
     presence.tick(
         absentSites.observeView(
-            environment.getViewMembers(), environment::isReachable, context.getNow()));
-    boolean rosterChanged = rosterDigest != roster.getDigest();
-    guard.tick(this::advanceEpoch, rosterChanged);
-    if (rosterChanged) {
+            environment.getViewMembers(),
+            environment::isReachable,
+            environment.getDelivered(),
+            context.getNow()));
+    if (rosterDigest != roster.getDigest()) {
       // A retired server writes no more, so each server lets its sessions expire.
       rosterDigest = roster.getDigest();
       table
           .listStates(
               state -> state.status() == SessionStatus.ATTACHED && roster.isRetired(state.owner()))
-          .forEach(state -> table.apply(table.interrupt(state, context.getWallMillis())));
+          .forEach(state -> table.apply(table.interrupt(state)));
     }
-    table.removeExpired(context.getWallMillis());
+    rounds.tick();
     leases.tick();
-    if ((orphanCandidates.isEmpty() && pendingHandovers.isEmpty() && unwrittenReport == null)
-        || environment.findSendBlockReason() == RefusalReason.CATCHING_UP) {
+    if (environment.findSendBlockReason() == RefusalReason.CATCHING_UP) {
       return;
     }
+    witnessSelector.tick();
+    expiry.tick();
     // An orphan's cursor is in the previous report, so it is written before the next one.
     orphanCandidates.forEach(this::closeIfOrphaned);
     orphanCandidates.clear();
-    pendingHandovers.values().removeIf(this::tryHandOver);
     if (unwrittenReport != null && !reportInFlight) {
       reportInFlight = true;
       writer.add(
@@ -166,21 +179,8 @@ public final class ClientSessions implements SessionStore {
   }
 
   public void runCycle() {
+    rounds.runCycle();
     writer.flush();
-  }
-
-  /** Returns an epoch that is at least all earlier ones, and below all later ones. */
-  private long advanceEpoch() {
-    highestEpoch = Math.max(highestEpoch, context.getWallMillis() << EPOCH_RANDOM_BITS);
-    return highestEpoch;
-  }
-
-  private void applyClaim(Claim claim) {
-    observeEpoch(claim.key(), claim.epoch());
-    if (claim.server() != context.getSelfId() && claim.resume()) {
-      pendingHandovers.merge(
-          claim.key(), claim, (first, second) -> first.epoch() > second.epoch() ? first : second);
-    }
   }
 
   private void applyState(State state) {
@@ -212,40 +212,10 @@ public final class ClientSessions implements SessionStore {
       return;
     }
     if (mustEndHere(state)) {
-      writer.add(SessionWriter.SERVER_ACCOUNT, state.markEnded(context.getWallMillis()), _ -> {});
-    } else if (isAttachedHere(state)) {
       writer.add(
-          SessionWriter.SERVER_ACCOUNT, table.interrupt(state, context.getWallMillis()), _ -> {});
+          SessionWriter.SERVER_ACCOUNT, state.markEnded(state.content().expirySeconds()), _ -> {});
+    } else if (isAttachedHere(state)) {
+      writer.add(SessionWriter.SERVER_ACCOUNT, table.interrupt(state), _ -> {});
     }
-  }
-
-  /** Returns false while the table may lack this server's last write of the session. */
-  private boolean tryHandOver(Claim claim) {
-    State state = table.find(claim.key());
-    if (state != null && state.epoch() >= claim.epoch()) {
-      return true;
-    }
-    if (leases.isWriting(claim.key()) || (state != null && isAttachedHere(state))) {
-      return false;
-    }
-    if (state == null) {
-      state =
-          new State(
-              claim.key(),
-              0,
-              0,
-              claim.owner(),
-              SessionStatus.ENDED,
-              0,
-              SessionContent.createEmpty(0),
-              Frontier.EMPTY);
-    }
-    if (state.owner() == context.getSelfId()) {
-      if (!guard.isTrusted(state.epoch())) {
-        return false;
-      }
-      leases.writeHandover(state.transferTo(claim));
-    }
-    return true;
   }
 }

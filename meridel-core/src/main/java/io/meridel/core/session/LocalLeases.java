@@ -5,12 +5,11 @@ import io.meridel.core.runtime.Context;
 import io.meridel.core.runtime.Timing;
 import io.meridel.core.session.SessionUpdate.State;
 import io.meridel.wire.Frontier;
-import io.meridel.wire.Ids;
 import io.meridel.wire.RefusalReason;
-import io.meridel.wire.ServerInfo;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
@@ -30,15 +29,16 @@ final class LocalLeases {
   private final SessionEnvironment environment;
   private final SessionTable table;
   private final SessionWriter writer;
-  private final TakeoverRule takeoverRule;
-  private final OwnershipGuard guard;
+  private final QuorumRounds rounds;
+  private final WitnessSelector witnesses;
   private final MergeBarrier mergeBarrier;
   private final ClientPresence presence;
   private final Consumer<SessionKey> onWritingEnded;
   private final Map<SessionKey, List<Lease>> leasesByKey = new HashMap<>();
   private final Set<Lease> undecided = new LinkedHashSet<>();
+  private final Set<Lease> unwitnessed = new LinkedHashSet<>();
 
-  /** For each key, the leases and handovers that have writes to come or that the table lacks. */
+  /** For each key, the leases that have writes to come or that the table lacks. */
   private final Map<SessionKey, Integer> writerCounts = new HashMap<>();
 
   private final ArrayDeque<StoredWrite> undeliveredWrites = new ArrayDeque<>();
@@ -53,8 +53,8 @@ final class LocalLeases {
       SessionEnvironment environment,
       SessionTable table,
       SessionWriter writer,
-      TakeoverRule takeoverRule,
-      OwnershipGuard guard,
+      QuorumRounds rounds,
+      WitnessSelector witnesses,
       MergeBarrier mergeBarrier,
       ClientPresence presence,
       Consumer<SessionKey> onWritingEnded) {
@@ -63,8 +63,8 @@ final class LocalLeases {
     this.environment = environment;
     this.table = table;
     this.writer = writer;
-    this.takeoverRule = takeoverRule;
-    this.guard = guard;
+    this.rounds = rounds;
+    this.witnesses = witnesses;
     this.mergeBarrier = mergeBarrier;
     this.presence = presence;
     this.onWritingEnded = onWritingEnded;
@@ -85,21 +85,15 @@ final class LocalLeases {
   }
 
   void revokeBelow(SessionKey key, long epoch) {
-    for (Lease lease : leasesByKey.getOrDefault(key, List.of())) {
-      if (lease.epoch < epoch && !lease.ended) {
-        lease.ended = true;
-        undecided.remove(lease);
-        lease.listener.onRevoked();
-      }
-    }
+    leasesByKey.getOrDefault(key, List.of()).forEach(lease -> lease.revokeIfBelow(epoch));
   }
 
-  void writeHandover(State state) {
-    changeWriterCount(state.key(), 1);
-    writer.add(
-        state.key().user(),
-        state,
-        token -> undeliveredWrites.add(new StoredWrite(state.key(), token)));
+  /** A baseline skips the claims that it covers, so any up to {@code epoch} may have been made. */
+  void revokePersistentBelow(long epoch) {
+    leasesByKey.values().stream()
+        .flatMap(List::stream)
+        .filter(lease -> lease.request.persistent())
+        .forEach(lease -> lease.revokeIfBelow(epoch));
   }
 
   void tick() {
@@ -108,6 +102,10 @@ final class LocalLeases {
       changeWriterCount(undeliveredWrites.remove().key, -1);
     }
     undecided.removeIf(Lease::tryDecide);
+    if (!unwitnessed.isEmpty() && witnesses.canReachWitness()) {
+      unwitnessed.forEach(Lease::addWitnesses);
+      unwitnessed.clear();
+    }
   }
 
   private void changeWriterCount(SessionKey key, int change) {
@@ -123,29 +121,37 @@ final class LocalLeases {
     private final long epoch;
     private final Listener listener;
     private final long startedAtMicros = context.getNow();
+    private final Set<Quorum> askedQuorums = new HashSet<>();
+    private final Set<Quorum> confirmedQuorums = new HashSet<>();
 
     /** Whether the claim is stored, or need not be. */
     private boolean claimed;
 
-    /** Whether this server has caught up with its component. Null until the barrier ends. */
-    private @Nullable Boolean caughtUp;
-
-    /** The owner with whose site this server has caught up, or {@link Ids#NONE}. */
-    private long caughtUpOwner = Ids.NONE;
-
+    private @Nullable Frontier claimToken;
     private SessionContent content = SessionContent.createEmpty(0);
     private MergeBarrier.@Nullable Check mergeCheck;
+    private @Nullable Restored restored;
     private boolean writing;
+
+    /** Whether the claim is granted, although the listener may not know yet. */
     private boolean present;
+
+    private boolean presenceRecorded;
 
     /** Whether a whole attached state has been written, to which later writes can refer. */
     private boolean attached;
 
+    /** All that must confirm a write. The last is this lease's own. */
+    private List<Quorum> quorums = List.of();
+
     private int unstoredCount;
+    private int unconfirmedCount;
     private Frontier lastToken = Frontier.EMPTY;
 
     /** Whether the lease is refused, revoked or closed. */
     private boolean ended;
+
+    private boolean revoked;
 
     Lease(Request request, long epoch, Listener listener) {
       this.request = request;
@@ -156,8 +162,7 @@ final class LocalLeases {
 
     /** A server that cannot store records still serves the connections that need none. */
     void start() {
-      State state = findResumable();
-      boolean needsRecords = request.persistent() || state != null;
+      boolean needsRecords = request.persistent() || findResumable() != null;
       RefusalReason sendBlockReason = environment.findSendBlockReason();
       RefusalReason blockReason =
           sendBlockReason == RefusalReason.NO_SECOND_SERVER
@@ -176,60 +181,53 @@ final class LocalLeases {
       undecided.add(this);
       claimed = request.keyGenerated() || blockReason != null;
       if (!claimed) {
-        long owner = state == null ? Ids.NONE : state.owner();
         writer.add(
             key.user(),
-            new SessionUpdate.Claim(key, epoch, context.getSelfId(), request.resume(), owner),
-            _ -> claimed = true);
+            new SessionUpdate.Claim(key, epoch),
+            token -> {
+              claimed = true;
+              claimToken = token;
+            });
         claimed = sendBlockReason != null && !needsRecords;
       }
-      environment.awaitSites(_ -> true, passed -> caughtUp = passed);
-      mergeCheck = mergeBarrier.startCheck(ClientPresence.hashClient(request));
-      ServerInfo owner = state == null ? null : roster.find(state.owner());
-      if (owner != null) {
-        environment.awaitSites(
-            owner.site()::equals, passed -> caughtUpOwner = passed ? owner.computeId() : Ids.NONE);
-      }
+      mergeCheck = mergeBarrier.startCheck(request);
     }
 
-    /**
-     * All that a resumed session has done went through its owner's site, so it does not wait for a
-     * backlog from other sites. A new session may follow a connection at any server that the {@link
-     * MergeBarrier} does not rule out.
-     */
+    /** Returns true once the listener has the outcome of the claim. */
     boolean tryDecide() {
       State state = findResumable();
-      State stored = table.find(key);
-      if (stored != null && stored.epoch() > epoch) {
-        ended = true;
-        listener.onRevoked();
-        return true;
-      }
-      boolean passed = Boolean.TRUE.equals(caughtUp);
       MergeBarrier.Check check = Objects.requireNonNull(mergeCheck);
-      if (claimed
-          && !isWriting(key)
-          && (state == null
-              ? passed || check.hasPassed()
-              : canResume(state, passed, caughtUp != null || check.isCaughtUpWithSide()))) {
-        grant(state, stored);
+      if (!present) {
+        // Each of the three makes progress only when it is called.
+        boolean hasQuorum = !request.persistent() || trySelectQuorum();
+        boolean inherited = state == null || tryInherit(state);
+        boolean passed = check.tryPass(state);
+        if (claimed && hasQuorum && inherited && passed && !isWriting(key) && !tryGrant(state)) {
+          return true;
+        }
+      }
+      if (present && ((presenceRecorded && unstoredCount == 0) || !canStoreRecords())) {
+        listener.onGranted(restored);
         return true;
       }
-      boolean failed = state == null && Boolean.FALSE.equals(caughtUp) && !check.hasPassed();
+      boolean failed = !present && state == null && check.hasTimedOut();
       if (!failed && context.getAge(startedAtMicros) < Timing.REQUEST_TIMEOUT_MICROS) {
         return false;
       }
-      ended = true;
-      if (state != null
-          && takeoverRule.isAbsent(state.owner())
-          && !takeoverRule.canTakeOver(state.owner())) {
-        listener.onOwnerUnreachable(roster.getName(state.owner()));
-      } else {
-        listener.onRefused(
-            RefusalReason.CATCHING_UP,
-            "this server has not yet delivered what the client may have done at another");
-      }
+      refuse(state);
       return true;
+    }
+
+    void revokeIfBelow(long laterEpoch) {
+      if (epoch < laterEpoch && !ended) {
+        ended = true;
+        revoked = true;
+        undecided.remove(this);
+        listener.onRevoked();
+        if (unconfirmedCount > 0) {
+          listener.onSuperseded();
+        }
+      }
     }
 
     @Override
@@ -241,17 +239,22 @@ final class LocalLeases {
         return false;
       }
       long version = ++lastVersion;
-      if (unstoredCount++ == 0 && !writing) {
-        changeWriterCount(key, 1);
-      }
-      writer.add(
-          key.user(),
+      boolean first = !attached;
+      addUpdate(
           createUpdate(status, written, version),
           token -> {
-            unstoredCount--;
-            lastToken = token;
-            endWritingIfDone();
-            guard.runWhenTrusted(epoch, () -> completeWrite(version, onStored));
+            if (status != SessionStatus.ATTACHED) {
+              onStored.accept(version);
+              return;
+            }
+            confirmOwnership(
+                token,
+                () -> {
+                  if (first) {
+                    completeAttachment();
+                  }
+                  onStored.accept(version);
+                });
           });
       attached = status == SessionStatus.ATTACHED;
       content = merged;
@@ -259,7 +262,29 @@ final class LocalLeases {
     }
 
     @Override
+    public void confirmOwnership(Frontier token, Runnable action) {
+      if (revoked) {
+        listener.onSuperseded();
+        return;
+      }
+      unconfirmedCount++;
+      rounds.confirm(
+          quorums,
+          token,
+          () -> ended,
+          confirmed -> {
+            unconfirmedCount--;
+            if (confirmed) {
+              action.run();
+            } else {
+              listener.onQuorumLost();
+            }
+          });
+    }
+
+    @Override
     public void release() {
+      unwitnessed.remove(this);
       if (writing) {
         writing = false;
         endWritingIfDone();
@@ -289,10 +314,52 @@ final class LocalLeases {
       }
       if (present) {
         present = false;
-        presence.removeConnection(ClientPresence.hashClient(request));
+        presence.removeConnection(request);
       }
       leasesByKey.computeIfPresent(
           key, (_, leases) -> leases.remove(this) && leases.isEmpty() ? null : leases);
+    }
+
+    /** Lets others take the session over, once the witnesses have all that came before. */
+    void addWitnesses() {
+      writeQuorums(
+          List.of(quorums.getLast(), new Quorum(context.getSelfId(), true)),
+          token -> confirmOwnership(token, this::completeAttachment));
+    }
+
+    /** Each claim that the earlier quorums confirm from now on finds this lease's state. */
+    private void completeAttachment() {
+      if (!writing) {
+        return;
+      }
+      if (quorums.size() > 1) {
+        writeQuorums(List.of(quorums.getLast()), _ -> {});
+      }
+      if (!quorums.getLast().witnessed()) {
+        unwitnessed.add(this);
+      }
+    }
+
+    private void writeQuorums(List<Quorum> changed, Consumer<Frontier> onStored) {
+      quorums = changed;
+      addUpdate(
+          new SessionUpdate.Quorums(State.computeLeaseId(context.getSelfId(), epoch), changed),
+          onStored);
+    }
+
+    private void addUpdate(SessionUpdate update, Consumer<Frontier> onStored) {
+      if (unstoredCount++ == 0 && !writing) {
+        changeWriterCount(key, 1);
+      }
+      writer.add(
+          key.user(),
+          update,
+          token -> {
+            unstoredCount--;
+            lastToken = token;
+            endWritingIfDone();
+            onStored.accept(token);
+          });
     }
 
     private SessionUpdate createUpdate(SessionStatus status, SessionContent written, long version) {
@@ -308,8 +375,8 @@ final class LocalLeases {
           epoch,
           version,
           context.getSelfId(),
+          quorums,
           status,
-          context.getWallMillis(),
           status == SessionStatus.ENDED
               ? SessionContent.createEmpty(content.expirySeconds())
               : written,
@@ -322,65 +389,94 @@ final class LocalLeases {
       }
     }
 
-    /** A session also expires once its owner has been absent for the expiry interval. */
     private @Nullable State findResumable() {
       State state = request.resume() ? table.find(key) : null;
-      if (state == null || state.status() == SessionStatus.ENDED) {
-        return null;
-      }
-      long absentMicros =
-          takeoverRule.isAbsent(state.owner())
-              ? context.getAge(takeoverRule.getDepartureMicros(state.owner()))
-              : 0;
-      return absentMicros > state.content().expirySeconds() * Context.SECOND ? null : state;
+      return state == null || state.status() == SessionStatus.ENDED ? null : state;
     }
 
-    /** After a takeover the write has no effect, so nothing may rely on it. */
-    private void completeWrite(long version, LongConsumer onStored) {
-      State stored = ended ? table.find(key) : null;
-      if (stored != null && stored.epoch() > epoch) {
-        listener.onSuperseded();
-      } else {
-        onStored.accept(version);
-      }
+    private boolean canStoreRecords() {
+      return environment.findSendBlockReason() == null
+          && writer.canWrite(key.user())
+          && writer.canWrite(SessionWriter.SERVER_ACCOUNT);
     }
 
-    private boolean canResume(State state, boolean componentPassed, boolean barrierEnded) {
-      if (state.epoch() == epoch) {
-        return barrierEnded;
-      }
-      return (state.owner() == context.getSelfId()
-              ? guard.isTrusted(state.epoch())
-              : takeoverRule.canTakeOver(state.owner()))
-          && (componentPassed || (barrierEnded && caughtUpOwner == state.owner()));
+    /** A server that finds none of its witnesses goes on without them. */
+    private boolean trySelectQuorum() {
+      boolean witnessed = witnesses.canReachWitness();
+      quorums = List.of(new Quorum(context.getSelfId(), witnessed));
+      return witnesses.requireRecord()
+          && (witnessed || context.getAge(startedAtMicros) > Timing.DISCOVERY_TIMEOUT_MICROS);
     }
 
-    private void grant(@Nullable State resumed, @Nullable State stored) {
+    /**
+     * Returns whether {@code state} has all that its owners will ever confirm. An owner that is in
+     * the view first makes its last write, which spares the client any repeats.
+     */
+    private boolean tryInherit(State state) {
+      Frontier token = claimToken;
+      for (Quorum quorum : state.quorums()) {
+        if (token != null && askedQuorums.add(quorum)) {
+          rounds.confirm(
+              List.of(quorum),
+              token,
+              () -> ended || present,
+              confirmed -> {
+                if (confirmed) {
+                  confirmedQuorums.add(quorum);
+                }
+              });
+        }
+      }
+      return confirmedQuorums.containsAll(state.quorums())
+          && (state.status() != SessionStatus.ATTACHED
+              || state.owner() == context.getSelfId()
+              || !environment.isInView(state.owner()));
+    }
+
+    private void refuse(@Nullable State state) {
+      ended = true;
+      for (Quorum quorum : state == null || present ? List.<Quorum>of() : state.quorums()) {
+        if (!confirmedQuorums.contains(quorum)
+            && quorum.owner() != context.getSelfId()
+            && !environment.isInView(quorum.owner())) {
+          listener.onOwnerUnreachable(roster.getName(quorum.owner()));
+          return;
+        }
+      }
+      listener.onRefused(
+          RefusalReason.CATCHING_UP,
+          "this server has not yet delivered what the client may have done at another");
+    }
+
+    /** Returns false if the session is refused. {@code resumable} is null for a new session. */
+    private boolean tryGrant(@Nullable State resumable) {
+      State stored = table.find(key);
       boolean exists = stored != null && stored.status() != SessionStatus.ENDED;
       if (!exists && request.persistent() && !table.hasSpace(key.user(), true)) {
         ended = true;
         listener.onQuotaExceeded();
-        return;
+        return false;
       }
+      if (resumable != null && !table.isExpired(key)) {
+        State state =
+            resumable.status() == SessionStatus.ATTACHED ? table.interrupt(resumable) : resumable;
+        restored =
+            new Restored(
+                state.content(), state.status() == SessionStatus.INTERRUPTED, state.acknowledged());
+        LinkedHashSet<Quorum> union = new LinkedHashSet<>(state.quorums());
+        quorums.forEach(union::addLast);
+        quorums = List.copyOf(union);
+      }
+      Objects.requireNonNull(mergeCheck).close();
       present = true;
-      presence.addConnection(ClientPresence.hashClient(request));
+      presence.addConnection(request, () -> presenceRecorded = true);
       writing = true;
       changeWriterCount(key, 1);
       content = stored == null ? content : stored.content();
       if (exists && !request.persistent()) {
         write(SessionStatus.ENDED, content, _ -> {});
       }
-      if (resumed == null) {
-        listener.onGranted(null);
-        return;
-      }
-      State state =
-          resumed.status() == SessionStatus.ATTACHED
-              ? table.interrupt(resumed, context.getWallMillis())
-              : resumed;
-      listener.onGranted(
-          new Restored(
-              state.content(), state.status() == SessionStatus.INTERRUPTED, state.acknowledged()));
+      return true;
     }
   }
 }

@@ -24,17 +24,27 @@ public interface SessionEnvironment {
 
   boolean hasDelivered(Frontier token);
 
+  boolean hasDurablyDelivered(Frontier token);
+
+  /** Returns what is delivered, although the last of its journal records may not be durable. */
+  Frontier getDelivered();
+
+  /** Returns what is delivered of each stream of {@code sites} that is not stable. */
+  Frontier collectUnstable(Predicate<String> sites);
+
   boolean isStable(Frontier token);
 
   List<Long> getViewMembers();
 
-  /** Returns false after a start or a pause, until the reports of others can be current. */
-  boolean isCurrent();
+  boolean isInView(long server);
+
+  /** Returns whether {@code server} is this one, a member of the view or a live neighbour. */
+  boolean isConnected(long server);
 
   boolean isReachable(String site);
 
-  /** Returns whether a link to {@code server} exists and has had no ping since {@code micros}. */
-  boolean isLinkSilent(long server, long micros);
+  /** Asks {@code server} what it has durably delivered, once that covers {@code token}. */
+  void queryDelivered(long server, Frontier token, Consumer<Frontier> onAnswer);
 
   /** Sends {@code frame} to one server of {@code site}, if there is a path. */
   void sendToSite(String site, SessionFrame frame);

@@ -8,13 +8,21 @@ import org.jspecify.annotations.Nullable;
 /** One connection's exclusive use of a client identifier, and its right to write that session. */
 public interface SessionLease {
   /**
-   * Stores the session on two servers, and then passes the write's version to {@code onStored}. The
-   * first write of a lease must have subscriptions.
+   * Stores the session on two servers, and then passes the write's version to {@code onStored}. An
+   * attached session's write is {@linkplain #confirmOwnership confirmed} first. The first write of
+   * a lease must have subscriptions.
    *
    * @return false, with no write, if {@code content} is larger than before and the user's sessions
    *     are at their quota
    */
   boolean write(SessionStatus status, SessionContent content, LongConsumer onStored);
+
+  /**
+   * Runs {@code action} once each later owner of the session is certain to have delivered {@code
+   * token} and all that this server has delivered by now. Only for a lease that has completed a
+   * write. Actions run in order.
+   */
+  void confirmOwnership(Frontier token, Runnable action);
 
   /** Lets the next connection have the session. The listener still hears of a revocation. */
   void release();
@@ -55,7 +63,10 @@ public interface SessionLease {
     /** A later connection has claimed the client identifier, and waits for {@link #release}. */
     void onRevoked();
 
-    /** Replaces the outcome of a write, if another server has taken the session over. */
+    /** Replaces the outcomes of all confirmations after a revocation. A last write is allowed. */
     void onSuperseded();
+
+    /** Replaces the outcome of a confirmation for which no witness is in reach. */
+    void onQuorumLost();
   }
 }

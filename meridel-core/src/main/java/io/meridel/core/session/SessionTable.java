@@ -1,5 +1,8 @@
 package io.meridel.core.session;
 
+import io.meridel.core.roster.Roster;
+import io.meridel.core.runtime.Context;
+import io.meridel.core.session.SessionUpdate.Age;
 import io.meridel.core.session.SessionUpdate.State;
 import io.meridel.wire.Frontier;
 import java.util.ArrayList;
@@ -8,6 +11,7 @@ import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.TreeMap;
 import java.util.TreeSet;
 import java.util.function.LongSupplier;
@@ -24,6 +28,9 @@ final class SessionTable {
   /** The memory of an entry beside its content. */
   private static final int ENTRY_OVERHEAD_BYTES = 256;
 
+  /** The servers other than the owner examine an expired session in turn, this far apart. */
+  private static final long TURN_MICROS = 60 * Context.SECOND;
+
   private static final class Entry {
     /** Interned, so that the quota finds it in the processor's cache. */
     final String user;
@@ -31,7 +38,13 @@ final class SessionTable {
     final boolean attached;
 
     /** The last whole state. */
-    final State state;
+    State state;
+
+    /** When this server got the state, by its monotonic clock, which no wall time can advance. */
+    long storedAtMicros;
+
+    /** When the expiry of a session that is not attached is examined. */
+    long deadlineMicros;
 
     long version;
     int exchangesLength;
@@ -61,6 +74,10 @@ final class SessionTable {
       return State.computeLeaseId(state.owner(), state.epoch());
     }
 
+    long computeExpiryMicros() {
+      return storedAtMicros + state.content().expirySeconds() * Context.SECOND;
+    }
+
     long computeBytes() {
       return ENTRY_OVERHEAD_BYTES
           + (long) state.key().user().length()
@@ -72,16 +89,22 @@ final class SessionTable {
 
   private final Map<SessionKey, Entry> entries = new LinkedHashMap<>();
   private final Map<Long, Entry> entriesByLeaseId = new HashMap<>();
-  private final TreeSet<State> statesByExpiry =
+  private final TreeSet<Entry> entriesByDeadline =
       new TreeSet<>(
-          Comparator.comparingLong(State::computeExpiryMillis)
-              .thenComparing(state -> state.key().clientId())
-              .thenComparing(state -> state.key().user()));
+          Comparator.comparingLong((Entry entry) -> entry.deadlineMicros)
+              .thenComparing(entry -> entry.state.key().clientId())
+              .thenComparing(entry -> entry.user));
   private final Map<Long, SessionUpdate.Cursors> reportsByServer = new TreeMap<>();
   private final Map<Long, Map<Long, Frontier>> decodedReports = new HashMap<>();
+  private final Context context;
+  private final Roster roster;
   private final UserQuota quota;
+  private long turn;
+  private long turnDigest;
 
-  SessionTable(LongSupplier budgetBytes) {
+  SessionTable(Context context, Roster roster, LongSupplier budgetBytes) {
+    this.context = context;
+    this.roster = roster;
     quota = new UserQuota(() -> Math.min(MAX_BYTES, budgetBytes.getAsLong() / BUDGET_DIVISOR));
   }
 
@@ -105,7 +128,9 @@ final class SessionTable {
   /** Returns the session's state if {@code update} has made it attached again, or else null. */
   @Nullable State apply(SessionUpdate.Exchanges update, byte[] encoded) {
     Entry entry = entriesByLeaseId.get(update.leaseId());
-    if (entry == null || entry.version >= update.version()) {
+    if (entry == null
+        || entry.state.status() == SessionStatus.ENDED
+        || entry.version >= update.version()) {
       return null;
     }
     if (!entry.attached) {
@@ -120,16 +145,32 @@ final class SessionTable {
     return null;
   }
 
+  void apply(SessionUpdate.Quorums update) {
+    Entry entry = entriesByLeaseId.get(update.leaseId());
+    if (entry != null) {
+      entry.state = entry.state.withQuorums(update.quorums());
+      entry.encodedState = null;
+    }
+  }
+
+  void apply(Age age) {
+    Entry entry = entriesByLeaseId.get(age.leaseId());
+    if (entry != null && !entry.attached && entry.version == age.version()) {
+      entry.storedAtMicros =
+          Math.min(entry.storedAtMicros, context.getNow() - age.seconds() * Context.SECOND);
+      scheduleExpiry(entry);
+    }
+  }
+
   void apply(SessionUpdate.Cursors cursors) {
     reportsByServer.put(cursors.server(), cursors);
     decodedReports.remove(cursors.server());
   }
 
   /** Returns an attached {@code state} as interrupted, with its owner's last reported cursor. */
-  State interrupt(State state, long wallMillis) {
+  State interrupt(State state) {
     SessionUpdate.Cursors cursors = reportsByServer.get(state.owner());
     return state.markInterrupted(
-        wallMillis,
         cursors == null
             ? Frontier.EMPTY
             : decodedReports
@@ -147,11 +188,42 @@ final class SessionTable {
     return quota.hasFreeBytes(user, newSession ? 2 : 1);
   }
 
-  void removeExpired(long wallMillis) {
-    while (!statesByExpiry.isEmpty()
-        && statesByExpiry.first().computeExpiryMillis() <= wallMillis) {
-      remove(statesByExpiry.first().key());
+  /** Returns whether the table has had the session without a connection for its expiry interval. */
+  boolean isExpired(SessionKey key) {
+    Entry entry = entries.get(key);
+    return entry != null && !entry.attached && entry.computeExpiryMicros() <= context.getNow();
+  }
+
+  /** Removes the expired tombstones, and returns each session that this server should end, once. */
+  List<State> pollExpired() {
+    List<State> expired = new ArrayList<>();
+    while (!entriesByDeadline.isEmpty()
+        && entriesByDeadline.first().deadlineMicros <= context.getNow()) {
+      State state = entriesByDeadline.removeFirst().state;
+      if (state.status() == SessionStatus.ENDED) {
+        remove(state.key());
+      } else {
+        expired.add(state);
+      }
     }
+    return expired;
+  }
+
+  /** Has {@link #pollExpired} return the session again after {@code delayMicros}. */
+  void postponeExpiry(SessionKey key, long delayMicros) {
+    setDeadline(Objects.requireNonNull(entries.get(key)), context.getNow() + delayMicros);
+  }
+
+  List<Age> listAges() {
+    return entries.values().stream()
+        .filter(entry -> !entry.attached)
+        .map(
+            entry ->
+                new Age(
+                    entry.computeLeaseId(),
+                    entry.version,
+                    context.getAge(entry.storedAtMicros) / Context.SECOND))
+        .toList();
   }
 
   void clear() {
@@ -178,13 +250,33 @@ final class SessionTable {
     remove(state.key());
     Entry entry = new Entry(state);
     entries.put(state.key(), entry);
-    if (state.status() != SessionStatus.ENDED) {
-      entriesByLeaseId.put(entry.computeLeaseId(), entry);
-    }
+    entriesByLeaseId.put(entry.computeLeaseId(), entry);
     quota.charge(entry.user, entry.computeBytes());
-    if (state.status() != SessionStatus.ATTACHED) {
-      statesByExpiry.add(state);
+    entry.storedAtMicros = context.getNow();
+    if (!entry.attached) {
+      scheduleExpiry(entry);
     }
+  }
+
+  /** The other servers stand in for an owner that is down or retired, or has no such entry. */
+  private void scheduleExpiry(Entry entry) {
+    boolean immediate =
+        entry.state.owner() == context.getSelfId() || entry.state.status() == SessionStatus.ENDED;
+    setDeadline(entry, entry.computeExpiryMicros() + (immediate ? 0 : getTurn() * TURN_MICROS));
+  }
+
+  private long getTurn() {
+    if (turnDigest != roster.getDigest()) {
+      turnDigest = roster.getDigest();
+      turn = 1 + roster.getMembers().stream().filter(id -> id < context.getSelfId()).count();
+    }
+    return turn;
+  }
+
+  private void setDeadline(Entry entry, long deadlineMicros) {
+    entriesByDeadline.remove(entry);
+    entry.deadlineMicros = deadlineMicros;
+    entriesByDeadline.add(entry);
   }
 
   private void remove(SessionKey key) {
@@ -192,7 +284,7 @@ final class SessionTable {
     if (entry != null) {
       quota.charge(entry.user, -entry.computeBytes());
       entriesByLeaseId.remove(entry.computeLeaseId());
-      statesByExpiry.remove(entry.state);
+      entriesByDeadline.remove(entry);
     }
   }
 }

@@ -11,31 +11,26 @@ import java.util.List;
 sealed interface SessionUpdate {
   Codec<SessionUpdate> CODEC = Codec.derive(SessionUpdate.class);
 
-  /**
-   * A client has connected to {@code server}, which revokes each lease with a lower epoch.
-   *
-   * @param resume whether the owner must hand the session over
-   * @param owner the owner in the table of {@code server}, or {@code Ids.NONE}. It answers even if
-   *     the session has expired in its own table.
-   */
-  @Tag(1)
-  record Claim(SessionKey key, long epoch, long server, boolean resume, long owner)
-      implements SessionUpdate {}
+  /** A client has connected. That revokes each lease of {@code key} with a lower epoch. */
+  @Tag(7)
+  record Claim(SessionKey key, long epoch) implements SessionUpdate {}
 
   /**
    * The stored state of a session.
    *
    * @param version orders the writes of one epoch, and is unique among all writes of the owner
+   * @param quorums all that must confirm a claim. Those of earlier owners remain until they have
+   *     confirmed the first write, since another claim may have overtaken it.
    * @param acknowledged the last reported cursor of an interrupted session, or empty
    */
-  @Tag(2)
+  @Tag(6)
   record State(
       SessionKey key,
       long epoch,
       long version,
       long owner,
+      List<Quorum> quorums,
       SessionStatus status,
-      long writtenAtMillis,
       SessionContent content,
       Frontier acknowledged)
       implements SessionUpdate {
@@ -50,44 +45,74 @@ sealed interface SessionUpdate {
       return Ids.mix(owner, epoch);
     }
 
-    long computeExpiryMillis() {
-      return status == SessionStatus.ATTACHED
-          ? Long.MAX_VALUE
-          : writtenAtMillis + 1000 * content.expirySeconds();
+    State withContent(SessionContent merged) {
+      return new State(key, epoch, version, owner, quorums, status, merged, acknowledged);
     }
 
-    State withContent(SessionContent merged) {
-      return new State(key, epoch, version, owner, status, writtenAtMillis, merged, acknowledged);
+    State withQuorums(List<Quorum> changed) {
+      return new State(key, epoch, version, owner, changed, status, content, acknowledged);
     }
 
     State withExchanges(long newVersion, byte[] exchanges) {
       SessionContent changed =
           new SessionContent(content.expirySeconds(), content.subscriptions(), exchanges);
       return new State(
-          key,
-          epoch,
-          newVersion,
-          owner,
-          SessionStatus.ATTACHED,
-          writtenAtMillis,
-          changed,
-          Frontier.EMPTY);
+          key, epoch, newVersion, owner, quorums, SessionStatus.ATTACHED, changed, Frontier.EMPTY);
     }
 
-    State markInterrupted(long wallMillis, Frontier cursor) {
+    State markInterrupted(Frontier cursor) {
       return new State(
-          key, epoch, version, owner, SessionStatus.INTERRUPTED, wallMillis, content, cursor);
+          key, epoch, version, owner, quorums, SessionStatus.INTERRUPTED, content, cursor);
     }
 
-    State markEnded(long wallMillis) {
-      SessionContent empty = SessionContent.createEmpty(content.expirySeconds());
+    /** Returns a tombstone that each server keeps for {@code expirySeconds}. */
+    State markEnded(long expirySeconds) {
+      SessionContent empty = SessionContent.createEmpty(expirySeconds);
       return new State(
-          key, epoch, version, owner, SessionStatus.ENDED, wallMillis, empty, Frontier.EMPTY);
+          key, epoch, version, owner, quorums, SessionStatus.ENDED, empty, Frontier.EMPTY);
     }
+  }
 
-    State transferTo(Claim claim) {
-      return new State(
-          key, claim.epoch(), 0, claim.server(), status, writtenAtMillis, content, acknowledged);
+  /** Replaces {@link State#quorums} of the session that has {@code leaseId}. */
+  @Tag(8)
+  record Quorums(long leaseId, List<Quorum> quorums) implements SessionUpdate {}
+
+  /** The witnesses of {@code owner}. They are changing if {@code next} differs. */
+  @Tag(9)
+  record Witnesses(long owner, long version, List<Long> current, List<Long> next)
+      implements SessionUpdate {}
+
+  /**
+   * Ends the updates of a checkpoint, with what its states do not show.
+   *
+   * @param highestEpoch is at least that of each claim so far
+   */
+  @Tag(10)
+  record Checkpoint(long highestEpoch, List<Age> ages) implements SessionUpdate {}
+
+  /** A server has had one state of a session without a connection for {@code seconds}. */
+  record Age(long leaseId, long version, long seconds) {}
+
+  /** A {@link Claim} that 0.2.0 stored. */
+  @Tag(1)
+  record HandoverClaim(SessionKey key, long epoch, long server, boolean resume, long owner)
+      implements SessionUpdate {}
+
+  /** A {@link State} that 0.2.0 stored. */
+  @Tag(2)
+  record WallClockState(
+      SessionKey key,
+      long epoch,
+      long version,
+      long owner,
+      SessionStatus status,
+      long writtenAtMillis,
+      SessionContent content,
+      Frontier acknowledged)
+      implements SessionUpdate {
+    State toState() {
+      List<Quorum> quorums = List.of(new Quorum(owner, true));
+      return new State(key, epoch, version, owner, quorums, status, content, acknowledged);
     }
   }
 

@@ -25,6 +25,7 @@ import io.netty.handler.codec.mqtt.MqttPubReplyMessageVariableHeader;
 import io.netty.handler.codec.mqtt.MqttReasonCodes.PubComp;
 import java.util.ArrayDeque;
 import java.util.HashSet;
+import java.util.List;
 import java.util.Objects;
 import java.util.Set;
 import org.jspecify.annotations.Nullable;
@@ -38,6 +39,7 @@ import org.jspecify.annotations.Nullable;
  */
 final class InboundFlow implements PublishSession.Listener {
   private static final int MAX_WAITING_RUNS = 16;
+  private static final int MAX_UNACKNOWLEDGED_RUNS = 64;
   private static final int MAX_WAITING_BYTES = 16 << 10;
 
   /** The session's end of the flow. */
@@ -62,6 +64,7 @@ final class InboundFlow implements PublishSession.Listener {
   private final ArrayDeque<InboundRun> waitingRuns = new ArrayDeque<>(1);
 
   private final ArrayDeque<InboundRun> publishedRuns = new ArrayDeque<>(1);
+  private final OrderedActions unsentAcks = new OrderedActions();
   private @Nullable MessageId nextUnnamed;
   private @Nullable MessageId lastNamed;
 
@@ -113,8 +116,8 @@ final class InboundFlow implements PublishSession.Listener {
   }
 
   /**
-   * Returns what later messages must follow. Messages that are not held reach the next server with
-   * its catch-up, so only the last write names them.
+   * Returns what later messages must follow. Messages that are not held reach the next server
+   * through a witness, so only the last write names them.
    */
   Frontier captureDependencies(boolean lastWrite) {
     return held || lastWrite ? acknowledgedToken.join(after) : after;
@@ -200,14 +203,15 @@ final class InboundFlow implements PublishSession.Listener {
 
   boolean needsBackpressure() {
     return waitingRuns.size() > MAX_WAITING_RUNS
+        || unsentAcks.getCount() > MAX_UNACKNOWLEDGED_RUNS
         || (!waitingRuns.isEmpty()
             && waitingRuns.stream().mapToInt(InboundRun::getBytes).sum() > MAX_WAITING_BYTES)
         || (publishSession != null && publishSession.needsBackpressure());
   }
 
-  /** Returns whether every message has an outcome. */
+  /** Returns whether every message has an outcome, and no acknowledgement is still to be sent. */
   boolean isIdle() {
-    return getLastRun() == null;
+    return getLastRun() == null && (unsentAcks.getCount() == 0 || recorder.isWriteRefused());
   }
 
   /** Drops the runs that are not yet published, with no acknowledgement. */
@@ -243,15 +247,12 @@ final class InboundFlow implements PublishSession.Listener {
       retainedReceipts.completeRun();
     }
     held = stored.held();
-    if (held) {
-      recorder.runWhenStored(() -> {});
-    }
     for (PendingAck ack : run.acks) {
       if (ack.receipt().stored == null) {
         ack.receipt().stored = stored;
       }
-      writeAck(ack);
     }
+    acknowledgeWhenSafe(run.acks);
     publishWaitingRuns();
     listener.onPublishProgress();
   }
@@ -289,11 +290,33 @@ final class InboundFlow implements PublishSession.Listener {
     listener.onPublishProgress();
   }
 
+  /**
+   * The client's next message may go to another server, which must order it after these. So a
+   * witness delivers them first, and held ones, which it cannot, are named by a write.
+   */
+  private void acknowledgeWhenSafe(List<PendingAck> acks) {
+    if (!recorder.isPersistent()) {
+      acks.forEach(this::writeAck);
+    } else if (held || !acks.isEmpty()) {
+      Runnable release =
+          unsentAcks.add(
+              () -> {
+                acks.forEach(this::writeAck);
+                listener.onPublishProgress();
+              });
+      if (held) {
+        recorder.runWhenStored(release);
+      } else {
+        recorder.runWhenConfirmed(acknowledgedToken, release);
+      }
+    }
+  }
+
   /** Acknowledgements keep the order of their packets. */
   private void acknowledgeAgain(PendingAck ack) {
     InboundRun lastRun = getLastRun();
     if (lastRun == null) {
-      writeAck(ack);
+      acknowledgeWhenSafe(List.of(ack));
     } else {
       SessionException.checkLimit(
           "packets that await one run", lastRun.acks.size(), 2L * Character.MAX_VALUE);

@@ -2,6 +2,7 @@ package io.meridel.server.mqtt;
 
 import io.meridel.server.mqtt.ExchangeWindow.Exchange;
 import io.meridel.server.mqtt.StoredSession.Stage;
+import io.meridel.wire.Frontier;
 import io.meridel.wire.message.MessageId;
 import io.netty.handler.codec.mqtt.MqttMessage;
 import io.netty.handler.codec.mqtt.MqttMessageType;
@@ -19,11 +20,12 @@ import org.jspecify.annotations.Nullable;
  * Sends one connection's messages in order, and runs their QoS 1 and QoS 2 exchanges.
  *
  * <p>A client recognizes a repeated QoS 2 message by its packet identifier, and only until PUBREL.
- * So the identifier is stored before the PUBLISH is sent, and the PUBREC before the PUBREL is.
+ * So the identifier is stored before the PUBLISH is sent, and the PUBREC before the PUBREL is. Any
+ * message waits for a witness, so that the session's next server has all that the client has.
  */
 final class OutboundFlow {
 
-  /** The limit on the QoS 2 messages that wait until their identifiers are stored. */
+  /** The limit on the messages of a persistent session that wait for a write or a witness. */
   private static final int MAX_STAGED_BYTES = 512 << 10;
 
   private record Staged(MqttPublishMessage packet, OutboundMessage message) {}
@@ -37,6 +39,7 @@ final class OutboundFlow {
   private final Runnable onUnblocked;
   private final ArrayDeque<OutboundMessage> unsent = new ArrayDeque<>(1);
   private final ArrayDeque<Staged> staged = new ArrayDeque<>(1);
+  private final OrderedActions stagedSends = new OrderedActions();
 
   /** The exchanges of earlier connections, which precede all of {@code unsent}. */
   private final ArrayDeque<Exchange> interrupted = new ArrayDeque<>(1);
@@ -143,7 +146,12 @@ final class OutboundFlow {
 
   /** Sends a QoS 0 {@code packet}, or returns false if it could reach the app before a message. */
   boolean sendIfIdle(MqttMessage packet) {
-    boolean idle = canWrite() && interrupted.isEmpty() && unsent.isEmpty() && unreleasedCount == 0;
+    boolean idle =
+        canWrite()
+            && interrupted.isEmpty()
+            && unsent.isEmpty()
+            && staged.isEmpty()
+            && unreleasedCount == 0;
     if (idle) {
       writer.write(packet);
     }
@@ -213,7 +221,8 @@ final class OutboundFlow {
     int qos = message.getQos();
     // Many clients give a QoS 2 message to the app only at PUBREL, so a lower QoS would overtake
     // it.
-    if ((qos < 2 ? unreleasedCount > 0 : stagedBytes >= MAX_STAGED_BYTES)
+    if ((qos < 2 && unreleasedCount > 0)
+        || stagedBytes >= MAX_STAGED_BYTES
         || (qos > 0 && (activeCount >= receiveMaximum || !window.canBegin()))) {
       return false;
     }
@@ -224,11 +233,16 @@ final class OutboundFlow {
     unreleasedCount += qos == 2 ? 1 : 0;
     int packetId = qos == 0 ? 0 : activate(window.begin(message));
     MqttPublishMessage packet = PacketWriter.createPublish(message, packetId, false, properties);
-    if (qos == 2 && recorder.isPersistent()) {
+    if (recorder.isPersistent()) {
       message.retain(memory);
       staged.add(new Staged(packet, message));
       stagedBytes += message.getContent().computeBytes();
-      recorder.runWhenStored(this::sendStaged);
+      Runnable release = stagedSends.add(this::sendStaged);
+      if (qos == 2) {
+        recorder.runWhenStored(release);
+      } else {
+        recorder.runWhenConfirmed(Frontier.EMPTY, release);
+      }
     } else {
       writer.writePublish(packet, message);
     }

@@ -5,6 +5,7 @@ import io.meridel.core.session.SessionLease;
 import io.meridel.core.session.SessionStatus;
 import io.meridel.server.loop.NodeLoop;
 import io.meridel.server.session.Tasks;
+import io.meridel.wire.Frontier;
 import io.meridel.wire.RefusalReason;
 import io.netty.handler.codec.mqtt.MqttConnectReturnCode;
 import io.netty.handler.codec.mqtt.MqttReasonCodes.Disconnect;
@@ -40,7 +41,15 @@ final class SessionRecorder {
   private @Nullable Runnable onFinished;
   private long storedVersion;
   private boolean writing;
+  private List<Runnable> unconfirmedActions = new ArrayList<>();
+  private Frontier unconfirmedToken = Frontier.EMPTY;
+  private boolean confirming;
+
+  /** Once set, no action runs, and only the last write is made. */
   private boolean writeRefused;
+
+  private boolean quotaExceeded;
+  private boolean lastWriteStarted;
   private volatile boolean revoked;
 
   /** Confined to the node's thread, where the task that sets it runs first. */
@@ -73,7 +82,7 @@ final class SessionRecorder {
 
   /** Returns the version that has all changes so far, or 0 while a write is pending. */
   long getStoredVersion() {
-    return writing ? 0 : storedVersion;
+    return writing || writeRefused ? 0 : storedVersion;
   }
 
   /**
@@ -92,6 +101,24 @@ final class SessionRecorder {
     }
   }
 
+  /**
+   * Runs {@code action} once each later server of the session is certain to have {@code token} and
+   * all that this server has delivered, and at once if the session is not persistent. It costs a
+   * round trip to a witness and no write. Actions run in order, and never after a refused write.
+   */
+  void runWhenConfirmed(Frontier token, Runnable action) {
+    if (!isPersistent()) {
+      action.run();
+    } else if (!writeRefused) {
+      unconfirmedActions.add(action);
+      unconfirmedToken = unconfirmedToken.join(token);
+      if (!confirming) {
+        confirming = true;
+        Tasks.post(executor, this::requestConfirmation);
+      }
+    }
+  }
+
   /** Makes the last write, releases the lease and then runs {@code action}. */
   void finish(SessionStatus finalStatus, Runnable action) {
     status = finalStatus;
@@ -101,7 +128,7 @@ final class SessionRecorder {
           action.run();
         };
     if (writeRefused) {
-      onFinished.run();
+      write();
     } else {
       runWhenStored(onFinished);
     }
@@ -117,22 +144,39 @@ final class SessionRecorder {
   }
 
   private void write() {
+    if (lastWriteStarted || (writeRefused && onFinished == null)) {
+      return;
+    }
+    Runnable finisher = onFinished;
+    lastWriteStarted = finisher != null;
+    if (finisher != null && quotaExceeded) {
+      finisher.run();
+      return;
+    }
     List<Runnable> actions = waitingActions;
     waitingActions = new ArrayList<>();
     SessionStatus writtenStatus = status;
     SessionContent content = listener.captureContent();
     callLease(
         target -> {
-          if (!target.write(
-              writtenStatus,
-              content,
-              version -> Tasks.post(executor, () -> completeWrite(version, actions)))) {
-            Tasks.post(executor, () -> handleRefusedWrite(createQuotaError()));
+          boolean accepted =
+              target.write(
+                  writtenStatus,
+                  content,
+                  version ->
+                      Tasks.post(
+                          executor,
+                          finisher != null ? finisher : () -> completeWrite(version, actions)));
+          if (!accepted) {
+            Tasks.post(executor, finisher != null ? finisher : this::handleQuotaExceeded);
           }
         });
   }
 
   private void completeWrite(long version, List<Runnable> actions) {
+    if (writeRefused) {
+      return;
+    }
     storedVersion = version;
     actions.forEach(Runnable::run);
     writing = !waitingActions.isEmpty();
@@ -141,12 +185,43 @@ final class SessionRecorder {
     }
   }
 
-  /** The stored state remains, and the next connection resumes it as after a crash. */
+  private void requestConfirmation() {
+    List<Runnable> actions = unconfirmedActions;
+    unconfirmedActions = new ArrayList<>();
+    Frontier token = unconfirmedToken;
+    unconfirmedToken = Frontier.EMPTY;
+    callLease(
+        target ->
+            target.confirmOwnership(
+                token, () -> Tasks.post(executor, () -> completeConfirmation(actions))));
+  }
+
+  private void completeConfirmation(List<Runnable> actions) {
+    if (writeRefused) {
+      return;
+    }
+    actions.forEach(Runnable::run);
+    confirming = !unconfirmedActions.isEmpty();
+    if (confirming) {
+      requestConfirmation();
+    }
+  }
+
+  /**
+   * The refused content may have the only copy of new filters, so no last write follows. The next
+   * connection resumes the stored state as after a crash.
+   */
+  private void handleQuotaExceeded() {
+    quotaExceeded = true;
+    handleRefusedWrite(createQuotaError());
+  }
+
   private void handleRefusedWrite(MqttException cause) {
     writeRefused = true;
     waitingActions.clear();
+    unconfirmedActions.clear();
     if (onFinished != null) {
-      onFinished.run();
+      write();
     } else {
       listener.onLeaseLost(cause);
     }
@@ -203,6 +278,14 @@ final class SessionRecorder {
     public void onSuperseded() {
       revoked = true;
       Tasks.post(executor, () -> handleRefusedWrite(createTakeoverError()));
+    }
+
+    @Override
+    public void onQuorumLost() {
+      MqttException cause =
+          MqttException.fromRefusal(
+              RefusalReason.NO_SECOND_SERVER, "no witness of the session's server is reachable");
+      Tasks.post(executor, () -> handleRefusedWrite(cause));
     }
 
     private void forwardLoss(MqttException cause) {

@@ -21,6 +21,9 @@ import org.jspecify.annotations.Nullable;
 final class FakeSessionEnvironment implements SessionEnvironment {
   private static final List<ServerInfo> SERVERS = List.of(new ServerInfo("a", "site", ""));
 
+  /** The fake node has no timer, so one of its cycles runs all the steps of a claim or a write. */
+  private static final int MAX_STEP_COUNT = 8;
+
   final ClientSessions sessions;
 
   @SuppressWarnings("NullAway") // Sessions do not use the log.
@@ -34,8 +37,10 @@ final class FakeSessionEnvironment implements SessionEnvironment {
 
   void runCycle(long monotonicMicros) {
     context.setTime(monotonicMicros, System.currentTimeMillis());
-    sessions.runCycle();
-    sessions.tick();
+    for (int count = 0; count < MAX_STEP_COUNT; count++) {
+      sessions.runCycle();
+      sessions.tick();
+    }
   }
 
   @Override
@@ -75,8 +80,28 @@ final class FakeSessionEnvironment implements SessionEnvironment {
   }
 
   @Override
-  public boolean isCurrent() {
+  public boolean isInView(long server) {
     return true;
+  }
+
+  @Override
+  public boolean isConnected(long server) {
+    return true;
+  }
+
+  @Override
+  public boolean hasDurablyDelivered(Frontier token) {
+    return true;
+  }
+
+  @Override
+  public Frontier getDelivered() {
+    return Frontier.EMPTY;
+  }
+
+  @Override
+  public Frontier collectUnstable(Predicate<String> sites) {
+    return Frontier.EMPTY;
   }
 
   @Override
@@ -85,8 +110,8 @@ final class FakeSessionEnvironment implements SessionEnvironment {
   }
 
   @Override
-  public boolean isLinkSilent(long server, long micros) {
-    return false;
+  public void queryDelivered(long server, Frontier token, Consumer<Frontier> onAnswer) {
+    throw new AssertionError("the roster has no other server " + server);
   }
 
   @Override

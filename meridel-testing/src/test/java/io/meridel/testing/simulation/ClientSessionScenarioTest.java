@@ -26,13 +26,14 @@ class ClientSessionScenarioTest {
   private static final SessionKey KEY = new SessionKey("crew", "board");
 
   /** One claim. {@code outcome} is the restored content, "new", or the cause of a refusal. */
-  private static final class Connection implements SessionLease.Listener {
+  static final class Connection implements SessionLease.Listener {
     final Scenario scenario;
     final SimulatedServer server;
     final SessionLease.Request request;
     @Nullable SessionLease lease;
     String outcome = "";
     Frontier acknowledged = Frontier.EMPTY;
+    boolean revoked;
 
     Connection(Scenario scenario, String serverName, SessionKey key) {
       this(scenario, serverName, new SessionLease.Request(key, true, true, false));
@@ -88,6 +89,7 @@ class ClientSessionScenarioTest {
 
     @Override
     public void onRevoked() {
+      revoked = true;
       execute(
           () -> {
             if (request.persistent()) {
@@ -104,6 +106,11 @@ class ClientSessionScenarioTest {
     @Override
     public void onSuperseded() {
       outcome = "superseded";
+    }
+
+    @Override
+    public void onQuorumLost() {
+      outcome = "no quorum";
     }
 
     private SessionLease getLease() {
@@ -290,6 +297,72 @@ class ClientSessionScenarioTest {
     restore.run();
     scenario.simulation.waitForOneView(scenario.simulation.getServers(), 30 * SECOND);
     assertThat(connectClean(scenario, "site2-1", "in the split")).isEqualTo("new");
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void mergeRefusesASessionThatTheOtherSideHasDiscarded(boolean persistent) {
+    Scenario scenario = new Scenario(2, 3);
+    SessionKey localKey = new SessionKey("crew", "local");
+    new Connection(scenario, "site1-1", KEY).write("discarded");
+    new Connection(scenario, "site2-1", localKey).write("moved");
+    new Connection(scenario, "site1-1", localKey).write("local");
+    Runnable heal = scenario.isolate(scenario.simulation.getSite(2));
+    scenario.runFor(3 * SECOND);
+    Connection clean =
+        new Connection(
+            scenario, "site2-1", new SessionLease.Request(KEY, false, persistent, false));
+    if (persistent) {
+      clean.write("replacement");
+    }
+    withholdBacklog(scenario, "site2");
+    heal.run();
+    scenario.runFor(3 * SECOND);
+
+    assertThat(new Connection(scenario, "site1-1", KEY).outcome).isEqualTo("catching_up");
+    assertThat(new Connection(scenario, "site1-2", localKey).outcome).isEqualTo("last at site1-1");
+  }
+
+  @Test
+  void mergeRefusesAnIdentifierThatTheOtherSideHasAssigned() {
+    Scenario scenario = new Scenario(2, 3);
+    Runnable heal = scenario.isolate(scenario.simulation.getSite(2));
+    scenario.runFor(3 * SECOND);
+    new Connection(scenario, "site2-1", new SessionLease.Request(KEY, false, true, true))
+        .write("assigned");
+    withholdBacklog(scenario, "site2");
+    heal.run();
+    scenario.runFor(3 * SECOND);
+
+    assertThat(new Connection(scenario, "site1-1", KEY).outcome).isEqualTo("catching_up");
+    assertThat(connectClean(scenario, "site1-1", "local")).isEqualTo("new");
+  }
+
+  @Test
+  void mergeRefusesWhileItLacksTheRelayedMessagesOfAnUnreachableSite() {
+    Scenario scenario = new Scenario(3, 2);
+    List<SimulatedServer> site1 = scenario.simulation.getSite(1);
+    Runnable heal = scenario.network.cut(site1, scenario.simulation.getSite(2));
+    scenario.network.cut(site1, scenario.simulation.getSite(3));
+    scenario.runFor(3 * SECOND);
+    connectClean(scenario, "site3-1", "traveller");
+    scenario.publishAndWait(scenario.simulation.addClient(scenario.getServer("site3-1")));
+    scenario.runFor(SECOND);
+    scenario.isolate(scenario.simulation.getSite(3));
+    withholdBacklog(scenario, "site3");
+    heal.run();
+    scenario.runFor(3 * SECOND);
+
+    assertThat(connectClean(scenario, "site1-1", "traveller")).isEqualTo("catching_up");
+  }
+
+  /** Keeps the batches of {@code site} from the servers of site 1. */
+  private static void withholdBacklog(Scenario scenario, String site) {
+    scenario.network.dropFrames(
+        (receiver, frame) ->
+            receiver.getSiteIndex() == 0
+                && frame instanceof ReplicationFrame.Transfer transfer
+                && transfer.batch().header().site().equals(site));
   }
 
   private static String connectClean(Scenario scenario, String serverName, String clientId) {

@@ -46,6 +46,7 @@ class DisabledRuleTest {
         "STREAMS_ADVANCE_TOGETHER",
         "BACKLOG_AVOIDS_NARROW_LINK",
         "STRAGGLER_LEAVES_VIEW",
+        "SESSION_QUORUMS_INTERSECT",
         "DAMAGED_BATCH_IS_NO_COPY"
       })
   @Tag("long")

@@ -1,0 +1,162 @@
+package io.meridel.testing.simulation;
+
+import static io.meridel.core.runtime.Context.SECOND;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.meridel.core.session.SessionKey;
+import io.meridel.testing.simulation.ClientSessionScenarioTest.Connection;
+import java.util.List;
+import java.util.stream.Stream;
+import org.junit.jupiter.api.Test;
+
+/** Which side of a fault may continue a session. */
+class SessionQuorumScenarioTest {
+  private static final SessionKey KEY = new SessionKey("crew", "board");
+
+  @Test
+  void siteWhoseViewIsStaleTakesNoSessionOver() {
+    Scenario scenario = new Scenario(2, 3);
+    Connection first = connect(scenario, "site1-1");
+    first.write("first");
+    first.server.kill();
+    scenario.runFor(3 * SECOND);
+    scenario.simulation.schedule(
+        SECOND / 100, () -> scenario.isolate(scenario.simulation.getSite(2)));
+
+    assertThat(connect(scenario, "site2-1").outcome).isEqualTo("unreachable site1-1");
+    assertThat(connect(scenario, "site1-2").outcome).isEqualTo("first");
+  }
+
+  @Test
+  void pairThatIsCutOffInTwoStepsKeepsItsSession() {
+    Scenario scenario = new Scenario(1, 5);
+    Connection owner = connect(scenario, "site1-5");
+    owner.write("first");
+    List<SimulatedServer> majority = listServers(scenario, "site1-1", "site1-2", "site1-3");
+    scenario.network.cut(listServers(scenario, "site1-4"), majority);
+    scenario.runFor(SECOND / 2);
+    Runnable resume = scenario.getServer("site1-2").pause();
+    scenario.network.cut(listServers(scenario, "site1-5"), majority);
+    scenario.runFor(2 * SECOND);
+    resume.run();
+    scenario.runFor(5 * SECOND);
+
+    assertThat(owner.write("in the split")).isPositive();
+    for (SimulatedServer server : majority) {
+      assertThat(connect(scenario, server.getName()).outcome).isEqualTo("unreachable site1-5");
+    }
+    assertThat(connect(scenario, "site1-4").outcome).isEqualTo("last at site1-5");
+  }
+
+  @Test
+  void ownerThatReachesOnlyAnotherSiteCompletesNoWrite() {
+    Scenario scenario = new Scenario(2, 3);
+    Connection owner = connect(scenario, "site1-1");
+    owner.write("first");
+    scenario.isolate(listServers(scenario, "site1-2", "site1-3"));
+    scenario.runFor(3 * SECOND);
+
+    assertThat(owner.write("on two disks")).isZero();
+    assertThat(connect(scenario, "site1-2").outcome).isEqualTo("first");
+    scenario.runFor(6 * SECOND);
+    assertThat(owner.outcome).isEqualTo("no quorum");
+  }
+
+  @Test
+  void serversOfAnIsolatedSiteFailOneAfterAnother() {
+    Scenario scenario = new Scenario(2, 5);
+    scenario.isolate(scenario.simulation.getSite(1));
+    scenario.runFor(3 * SECOND);
+    Connection owner = connect(scenario, "site1-1");
+    owner.write("first");
+    scenario.getServer("site1-5").kill();
+    scenario.runFor(4 * SECOND);
+    assertThat(owner.write("second")).isPositive();
+
+    for (String successor : List.of("site1-2", "site1-3")) {
+      owner.server.kill();
+      owner = connect(scenario, successor);
+      assertThat(owner.outcome).isEqualTo("second");
+      assertThat(owner.write("second")).isPositive();
+      scenario.runFor(4 * SECOND);
+    }
+  }
+
+  @Test
+  void remoteServerReplacesAWitnessThatIsDownUntilItReturns() {
+    Scenario scenario = new Scenario(2, 3);
+    SimulatedServer witness = scenario.getServer("site1-3");
+    witness.kill();
+    scenario.runFor(2 * SECOND);
+    Connection first = connect(scenario, "site1-1");
+    first.write("first");
+    scenario.runFor(4 * SECOND);
+    first.server.kill();
+    Connection second = connect(scenario, "site1-2");
+    assertThat(second.outcome).isEqualTo("first");
+    second.write("second");
+
+    witness.start();
+    first.server.start();
+    scenario.simulation.waitForOneView(scenario.simulation.getServers(), 20 * SECOND);
+    scenario.runFor(2 * SECOND);
+    scenario.isolate(scenario.simulation.getSite(1));
+    second.server.kill();
+    assertThat(connect(scenario, "site1-3").outcome).isEqualTo("second");
+  }
+
+  @Test
+  void sessionThatBeganWithoutWitnessesGetsThemWhenTheyReturn() {
+    Scenario scenario = new Scenario(2, 3);
+    Runnable heal = scenario.isolate(listServers(scenario, "site1-2", "site1-3"));
+    scenario.runFor(3 * SECOND);
+    Connection owner = connect(scenario, "site1-1");
+    assertThat(owner.write("first")).isPositive();
+    heal.run();
+    scenario.simulation.waitForOneView(scenario.simulation.getServers(), 20 * SECOND);
+    scenario.runFor(2 * SECOND);
+    owner.server.kill();
+
+    assertThat(connect(scenario, "site1-2").outcome).isEqualTo("first");
+  }
+
+  @Test
+  void sessionIsTakenOverThroughARelay() {
+    Scenario scenario = new Scenario(3, 3);
+    scenario.network.cut(scenario.simulation.getSite(1), scenario.simulation.getSite(3));
+    scenario.runFor(5 * SECOND);
+    Connection first = connect(scenario, "site1-2");
+    first.write("first");
+    first.server.kill();
+    scenario.runFor(3 * SECOND);
+
+    Connection second = connect(scenario, "site3-2");
+    assertThat(second.outcome).isEqualTo("first");
+    second.write("second");
+    scenario.runFor(SECOND);
+    assertThat(second.write("third")).isPositive();
+  }
+
+  @Test
+  void ownServerResumesASessionWhileAnotherSiteFlaps() {
+    Scenario scenario = new Scenario(3, 2);
+    scenario.startTraffic(scenario.simulation.getServers(), 50);
+    connect(scenario, "site1-1").write("first");
+    scenario.simulation.flap(
+        SECOND / 2, 2 * SECOND, () -> scenario.isolate(scenario.simulation.getSite(3)));
+
+    for (int count = 0; count < 20; count++) {
+      Connection connection = connect(scenario, "site1-1");
+      assertThat(connection.outcome).isEqualTo("last at site1-1");
+      connection.write("next");
+    }
+  }
+
+  private static Connection connect(Scenario scenario, String serverName) {
+    return new Connection(scenario, serverName, KEY);
+  }
+
+  private static List<SimulatedServer> listServers(Scenario scenario, String... names) {
+    return Stream.of(names).map(scenario::getServer).toList();
+  }
+}
