@@ -29,6 +29,7 @@ class MainTest {
           dev down --dir DIR                             | 1 | has no cluster
           dev heal --dir DIR site1                       | 1 | two lists or none
           dev cut --dir DIR site1                        | 2 | Missing required parameter
+          publish --server 127.0.0.1:1 track/7 -hold     | 2 | Unknown option: '-hold'
           """)
   void badInputGetsOneLineAndCreatesNoFile(
       String arguments, int expectedExitCode, String expectedMessage, @TempDir Path directory) {

@@ -20,6 +20,8 @@ public final class CommandLines {
     return root
         // A subject or payload that starts with '@' is text, not the name of an argument file.
         .setExpandAtFiles(false)
+        // A payload such as -hold must not pass for -h.
+        .setPosixClusteredShortOptionsAllowed(false)
         .registerConverter(Duration.class, Units::parseDuration)
         .registerConverter(ByteSize.class, text -> convertText(text, ByteSize::parse))
         .setCaseInsensitiveEnumValuesAllowed(true)

@@ -16,8 +16,18 @@ public record ProducerId(long high, long low) implements Comparable<ProducerId> 
     return new ProducerId(CONTROL_HIGH, low);
   }
 
+  /** Generates the id of an unnamed producer, which never has the tag of {@link NamedIds}. */
   public static ProducerId generate(RandomGenerator random) {
-    return new ProducerId(random.nextLong(), random.nextLong());
+    return generate(random, "");
+  }
+
+  /** Generates an id that also lacks that tag after {@link #bindToUser} with {@code user}. */
+  public static ProducerId generate(RandomGenerator random, String user) {
+    ProducerId id = new ProducerId(random.nextLong(), random.nextLong());
+    while (NamedIds.isNamed(id.bindToUser(user))) {
+      id = new ProducerId(id.high, Ids.mix(id.high, id.low));
+    }
+    return id;
   }
 
   public static ProducerId hashName(String name) {

@@ -81,6 +81,7 @@ public final class Publishing {
                         index,
                         context,
                         links,
+                        streams,
                         admission,
                         sequencer,
                         selector,
@@ -191,6 +192,7 @@ public final class Publishing {
   }
 
   public void runCycle() {
+    routers.forEach(Router::completeReceived);
     admissionControl.runCycle();
     probe.runCycle();
     if (!dueSessions.isEmpty()) {

@@ -4,6 +4,7 @@ import io.meridel.core.link.Links;
 import io.meridel.core.link.Peer;
 import io.meridel.core.runtime.Context;
 import io.meridel.core.runtime.LoadSignals;
+import io.meridel.core.stream.StreamTable;
 import io.meridel.wire.Frontier;
 import io.meridel.wire.Ids;
 import io.meridel.wire.peer.Lane;
@@ -20,11 +21,19 @@ import org.jspecify.annotations.Nullable;
  * epoch changes, and the sessions submit their unacknowledged runs again. Those are stored twice,
  * so lateness is no failure: a sequencer fails when its link does, or when it makes no progress
  * although the rest of the view does.
+ *
+ * <p>A run completes when this server has received its batch and that batch's past, so that later
+ * runs can follow it wherever a split falls. Until then a failure treats it as unacknowledged.
  */
 final class Router {
+  /**
+   * A server that is further behind a responsive sequencer completes its clients' runs anyway, and
+   * so does not slow them. Its control records keep waiting, since they can never be held.
+   */
+  private static final long MAX_ARRIVAL_WAIT_MICROS = 500 * Context.MILLISECOND;
 
   private record Outstanding(
-      int byteCount, long submittedAt, Consumer<Submission.Receipt> onStored) {}
+      int byteCount, long submittedAt, boolean control, Consumer<Submission.Receipt> onStored) {}
 
   private final int routerIndex;
   private final Context context;
@@ -34,6 +43,8 @@ final class Router {
   private final SequencerSelector selector;
   private final Runnable onFailure;
   private final ArrayDeque<Outstanding> outstanding = new ArrayDeque<>();
+  private final AwaitedArrivals messageArrivals;
+  private final AwaitedArrivals controlArrivals;
   private long outstandingBytes;
   private long target;
   private int targetStripeIndex;
@@ -53,6 +64,7 @@ final class Router {
       int routerIndex,
       Context context,
       Links links,
+      StreamTable streams,
       Admission admission,
       Sequencer sequencer,
       SequencerSelector selector,
@@ -60,6 +72,8 @@ final class Router {
     this.routerIndex = routerIndex;
     this.context = context;
     this.links = links;
+    this.messageArrivals = new AwaitedArrivals(streams);
+    this.controlArrivals = new AwaitedArrivals(streams);
     this.admission = admission;
     this.sequencer = sequencer;
     this.selector = selector;
@@ -86,7 +100,11 @@ final class Router {
       progressAt = context.getNow();
     }
     outstanding.add(
-        new Outstanding(submission.block().size(), context.getNow(), submission.onStored()));
+        new Outstanding(
+            submission.block().size(),
+            context.getNow(),
+            submission.isControl(),
+            submission.onStored()));
     outstandingBytes += submission.block().size();
     if (remote != null) {
       Frontier changed = dependencies.equals(sentDependencies) ? Frontier.EMPTY : dependencies;
@@ -111,6 +129,7 @@ final class Router {
               receipt -> {
                 if (epoch == submittedEpoch) {
                   complete(receipt);
+                  completeReceived();
                 }
               }),
           dependencies,
@@ -132,6 +151,7 @@ final class Router {
           new Submission.Receipt(
               stored.stream(), sequence, stored.dependencies(), stored.storedOn()));
     }
+    completeReceived();
   }
 
   void onRejected(SequencingFrame.ForwardRejected rejected) {
@@ -159,11 +179,32 @@ final class Router {
         ? stalled || (connectionLost && !remote.isResponsive())
         : stalled && selected != target) {
       fail(remote != null);
-    } else if (moving && outstanding.isEmpty()) {
+    } else if (moving && isIdle()) {
       connect(selected);
+    } else if (moving
+        && outstanding.isEmpty()
+        && messageArrivals.isEmpty()
+        && controlArrivals.hasStoredBefore(context.getNow() - MAX_ARRIVAL_WAIT_MICROS)) {
+      fail(false);
     } else {
       draining = moving;
     }
+  }
+
+  /** Completes the stored runs that have arrived here. */
+  void completeReceived() {
+    boolean completed = controlArrivals.completeReceived();
+    completed |= messageArrivals.completeReceived();
+    if (remote != null && remote.isResponsive()) {
+      completed |= messageArrivals.completeStoredBefore(context.getNow() - MAX_ARRIVAL_WAIT_MICROS);
+    }
+    if (completed && draining && isIdle()) {
+      connect(selector.select());
+    }
+  }
+
+  private boolean isIdle() {
+    return outstanding.isEmpty() && messageArrivals.isEmpty() && controlArrivals.isEmpty();
   }
 
   private long computeTimeoutMicros(boolean moving) {
@@ -178,10 +219,8 @@ final class Router {
     connectionLost = false;
     Outstanding run = outstanding.remove();
     outstandingBytes -= run.byteCount();
-    run.onStored().accept(receipt);
-    if (draining && outstanding.isEmpty()) {
-      connect(selector.select());
-    }
+    (run.control() ? controlArrivals : messageArrivals)
+        .add(receipt, context.getNow(), run.onStored());
   }
 
   private void fail(boolean stalled) {
@@ -192,8 +231,10 @@ final class Router {
         remote.reconnect();
       }
     }
-    boolean resubmit = !outstanding.isEmpty();
+    boolean resubmit = !isIdle();
     outstanding.clear();
+    messageArrivals.clear();
+    controlArrivals.clear();
     outstandingBytes = 0;
     if (local != null) {
       local.discardRoute(epoch);

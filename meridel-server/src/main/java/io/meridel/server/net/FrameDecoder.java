@@ -45,6 +45,10 @@ public final class FrameDecoder extends ChannelInboundHandlerAdapter {
     this.maxFrameBytes = maxFrameBytes;
   }
 
+  public boolean hasPartialFrame() {
+    return frame != null;
+  }
+
   @Override
   public void handlerAdded(ChannelHandlerContext context) {
     if (context.pipeline().get(SslHandler.class) == null) {

@@ -42,6 +42,7 @@ public final class ClientChannel {
   private final Runnable flushTask = this::flush;
   private @Nullable Future<?> idleCheck;
   private long lastPacketNanos;
+  private long lastInputNanos;
   private int requestCount;
   private boolean flushScheduled;
   private boolean closing;
@@ -175,6 +176,12 @@ public final class ClientChannel {
   /** Restarts the idle timeout. */
   public void recordPacket() {
     lastPacketNanos = System.nanoTime();
+    lastInputNanos = lastPacketNanos;
+  }
+
+  /** Restarts the idle timeout for a packet that is still arriving. */
+  void recordPartialPacket() {
+    lastInputNanos = System.nanoTime();
   }
 
   /** Returns whether the connection has been read since {@code startNanos} and gave no packet. */
@@ -239,7 +246,7 @@ public final class ClientChannel {
       return;
     }
     long remainingNanos =
-        pauseReasons.isEmpty() ? lastPacketNanos + timeoutNanos - System.nanoTime() : timeoutNanos;
+        pauseReasons.isEmpty() ? lastInputNanos + timeoutNanos - System.nanoTime() : timeoutNanos;
     if (remainingNanos <= 0) {
       action.run();
     } else {

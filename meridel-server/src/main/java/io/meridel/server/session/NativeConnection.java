@@ -19,6 +19,7 @@ import io.netty.channel.ChannelHandlerContext;
 import io.netty.channel.SimpleChannelInboundHandler;
 import io.netty.handler.codec.DecoderException;
 import java.io.IOException;
+import java.util.concurrent.TimeUnit;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -30,6 +31,8 @@ public final class NativeConnection extends SimpleChannelInboundHandler<ByteBuf>
   /** A session has one query at a time, but that of an ended session may still be pending. */
   private static final int MAX_FRONTIER_QUERIES = 4;
 
+  private static final long UPLOAD_NOTICE_INTERVAL_NANOS = TimeUnit.MILLISECONDS.toNanos(50);
+
   private final SessionServices services;
   private final ClientChannel client;
   private final NativeOutput output;
@@ -39,6 +42,10 @@ public final class NativeConnection extends SimpleChannelInboundHandler<ByteBuf>
   private long sessionNumber;
   private long continuingSessionNumber;
   private int frontierQueryCount;
+
+  /** When the partly read frame began or was last reported to the client, or 0 without one. */
+  private long partialFrameNanos;
+
   private boolean named;
   private boolean pacedByClient;
 
@@ -63,6 +70,7 @@ public final class NativeConnection extends SimpleChannelInboundHandler<ByteBuf>
       return;
     }
     client.recordPacket();
+    partialFrameNanos = 0;
     ClientFrame frame = ClientFrame.CODEC.decode(NettyBuffer.wrap(bytes));
     if (session == null) {
       if (!(frame instanceof ClientFrame.Hello hello)) {
@@ -106,6 +114,22 @@ public final class NativeConnection extends SimpleChannelInboundHandler<ByteBuf>
     } else {
       session.requests.handleFrame(frame);
     }
+  }
+
+  /** A client's pings queue behind a large frame on a slow link, so its progress replaces pongs. */
+  @Override
+  public void channelReadComplete(ChannelHandlerContext context) {
+    if (pacedByClient && decoder.hasPartialFrame() && !client.isClosing()) {
+      long nowNanos = System.nanoTime();
+      if (partialFrameNanos == 0) {
+        partialFrameNanos = nowNanos;
+      } else if (nowNanos - partialFrameNanos >= UPLOAD_NOTICE_INTERVAL_NANOS) {
+        partialFrameNanos = nowNanos;
+        client.recordPartialPacket();
+        client.runAfterNodeCycle(() -> output.send(new ServerFrame.PublishWaiting(0)));
+      }
+    }
+    context.fireChannelReadComplete();
   }
 
   @Override

@@ -37,6 +37,20 @@ class NativeProtocolTest {
   @RegisterExtension final SessionFixture server = new SessionFixture();
 
   @Test
+  void aSlowUploadGetsNoticesOfProgress() throws IOException, InterruptedException {
+    RawClient client = RawClient.connect(server, "");
+    byte[] frame = RawClient.encode(RawClient.createPublish(1, 1, "track/1", 100_000));
+    int offset = 0;
+    while (client.socket().getInputStream().available() == 0 && offset < frame.length - 100) {
+      client.socket().getOutputStream().write(frame, offset, 100);
+      offset += 100;
+      Thread.sleep(10);
+    }
+    assertThat(client.socket().getInputStream().available()).isPositive();
+    assertThat(client.receive(ServerFrame.PublishWaiting.class).windowBytes()).isZero();
+  }
+
+  @Test
   void handshakeFailuresNameTheCause() throws IOException {
     ProducerId producer = new ProducerId(1, 1);
     sendFirst(new ClientFrame.Hello(99, 0, producer, "", ""))
