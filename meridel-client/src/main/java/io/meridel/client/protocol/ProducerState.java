@@ -283,7 +283,9 @@ public final class ProducerState<T> {
     if (reason == RefusalReason.OVERLOADED) {
       return Retry.AT_SAME_SERVER;
     }
-    if (NUMBERING_REASONS.contains(reason) && unsent.getFirst().count() > 1) {
+    // The earlier messages of the run may be resends, or deletions that the quota lets pass.
+    if ((NUMBERING_REASONS.contains(reason) || reason == RefusalReason.RETAINED_QUOTA)
+        && unsent.getFirst().count() > 1) {
       splitFirstUnsent();
       return Retry.AFTER_SPLIT;
     }

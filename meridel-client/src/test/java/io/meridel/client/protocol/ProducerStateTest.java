@@ -21,6 +21,8 @@ import java.util.TreeMap;
 import net.jqwik.api.ForAll;
 import net.jqwik.api.Property;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.EnumSource;
 
 class ProducerStateTest {
   private static final int WINDOW_BYTES = 1000;
@@ -179,19 +181,21 @@ class ProducerStateTest {
     assertThat(state.getNextSequence()).isEqualTo(appended.size() + 1);
   }
 
-  @Test
-  void aReusedNumberRefusesNoEarlierMessageOfItsRun() {
-    ProducerState<String> state = createState(Long.MAX_VALUE, 1);
+  @ParameterizedTest
+  @EnumSource(names = {"SEQUENCE_CONFLICT", "RETAINED_QUOTA"})
+  void aReusedNumberOrFullQuotaRefusesNoEarlierMessageOfItsRun(RefusalReason reason) {
+    ProducerState<String> state =
+        createState(reason == RefusalReason.RETAINED_QUOTA ? 1 : Long.MAX_VALUE, 1);
     state.enqueue(3, 3, "abc");
     Transmission<String> whole = pollTransmission(state);
-    assertThat(state.onRefused(createRefused(whole, RefusalReason.SEQUENCE_CONFLICT)))
+    assertThat(state.onRefused(createRefused(whole, reason)))
         .isEqualTo(ProducerState.Retry.AFTER_SPLIT);
     assertThat(refused).isEmpty();
 
     state.startSession();
     Transmission<String> resend = pollTransmission(state);
     Transmission<String> conflicting = pollTransmission(state);
-    state.onRefused(createRefused(conflicting, RefusalReason.SEQUENCE_CONFLICT));
+    state.onRefused(createRefused(conflicting, reason));
     state.onStored(createStored(resend));
     assertThat(stored).containsExactly("a");
     assertThat(refused).containsExactly("b", "c");

@@ -13,9 +13,9 @@ import java.util.HashSet;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.Set;
 import java.util.function.Consumer;
-import org.jspecify.annotations.Nullable;
 
 /**
  * Which apps have joined which group. Joins and leaves are control records, so they are in causal
@@ -25,53 +25,98 @@ public final class Groups {
   /** An app in a group, and the name of its server. */
   public record Member(String name, String server) {}
 
+  /**
+   * Each member gets the whole list after a change, so the lists for this server's members together
+   * have this size at most.
+   */
+  private static final long MAX_REPORT_BYTES = 64 << 20;
+
+  /** The bytes of a member in a report, and of its two records, apart from the names. */
+  private static final int MEMBER_OVERHEAD_BYTES = 32;
+
+  private static final int RECORD_OVERHEAD_BYTES = 128;
+
   private static final class LocalMember {
     final ControlRecord.JoinGroup join;
+    final String user;
     final Consumer<List<Member>> listener;
-    @Nullable List<Member> reported;
+    boolean published;
+    boolean reported;
 
-    LocalMember(ControlRecord.JoinGroup join, Consumer<List<Member>> listener) {
+    LocalMember(ControlRecord.JoinGroup join, String user, Consumer<List<Member>> listener) {
       this.join = join;
+      this.user = user;
       this.listener = listener;
     }
+
+    long computeLogBytes() {
+      return RECORD_OVERHEAD_BYTES + join.group().length() + join.name().length();
+    }
+  }
+
+  /** A group with members at this server. {@code listBytes} includes the unreported joins. */
+  private static final class LocalGroup {
+    List<Member> reported = List.of();
+    long memberCount;
+    long listBytes;
   }
 
   private final Context context;
   private final Roster roster;
   private final CurrentView view;
+  private final JoinQuota quota;
   private final Map<Long, ControlRecord.JoinGroup> delivered = new LinkedHashMap<>();
   private final Map<Long, LocalMember> local = new LinkedHashMap<>();
   private final Map<Long, JoinPosition> positions = new LinkedHashMap<>();
-  private final Set<Long> publishedJoins = new HashSet<>();
+  private final Map<String, LocalGroup> localGroups = new HashMap<>();
+
+  /** The members that have left, until their leave is published. */
+  private final Map<Long, LocalMember> departed = new HashMap<>();
+
   private final Set<Long> publishedLeaves = new HashSet<>();
   private final Set<String> changedGroups = new HashSet<>();
   private long reportedViewId;
+  private long reportBytes;
+  private boolean hasUnpublishedChanges;
 
-  public Groups(Context context, Roster roster, CurrentView view) {
+  public Groups(Context context, Roster roster, CurrentView view, JoinQuota quota) {
     this.context = context;
     this.roster = roster;
     this.view = view;
+    this.quota = quota;
   }
 
-  /** Adds an app of this server. Running the result removes it. */
-  public Runnable join(String group, String name, Consumer<List<Member>> listener) {
+  /**
+   * Adds an app of this server. Running the result removes it.
+   *
+   * @throws JoinRefusedException if the log or the reports have no space for it
+   */
+  public Runnable join(String group, String name, String user, Consumer<List<Member>> listener) {
+    LocalGroup state = localGroups.getOrDefault(group, new LocalGroup());
+    long listBytes = state.listBytes + MEMBER_OVERHEAD_BYTES + name.length();
+    long ownReportBytes = (state.memberCount + 1) * listBytes;
+    // A group may take no more than it leaves free, so small groups can always be joined.
+    if (reportBytes - state.memberCount * state.listBytes + 2 * ownReportBytes > MAX_REPORT_BYTES) {
+      throw new JoinRefusedException(
+          "group %s has %d members at this server, and each gets a list of %d bytes; no more fit"
+              .formatted(group, state.memberCount, state.listBytes));
+    }
     long id = context.generateId();
-    local.put(
-        id,
+    LocalMember member =
         new LocalMember(
-            new ControlRecord.JoinGroup(id, context.getSelfId(), group, name), listener));
+            new ControlRecord.JoinGroup(id, context.getSelfId(), group, name), user, listener);
+    quota.charge(user, member.computeLogBytes());
+    localGroups.put(group, state);
+    resize(state, state.memberCount + 1, listBytes);
+    local.put(id, member);
     changedGroups.add(group);
-    return () -> {
-      local.remove(id);
-      changedGroups.add(group);
-    };
+    return () -> leave(id);
   }
 
   /** Applies a delivered record. Records of other kinds have no effect. */
   public void apply(ControlRecord record) {
     if (record instanceof ControlRecord.JoinGroup join) {
       delivered.put(join.membershipId(), join);
-      publishedJoins.remove(join.membershipId());
       changedGroups.add(join.group());
     } else if (record instanceof ControlRecord.LeaveGroup leave) {
       ControlRecord.JoinGroup join = delivered.remove(leave.membershipId());
@@ -103,48 +148,110 @@ public final class Groups {
   }
 
   /**
-   * Publishes the differences between this server's apps and the log, and tells apps of changes.
+   * Tells apps of changes, and publishes the differences between this server's apps and the log.
+   * Only the second needs space in the log.
    */
   public void tick(Publishing publishing) {
+    quota.tick();
     boolean viewChanged = reportedViewId != view.getId();
-    if (changedGroups.isEmpty() && !viewChanged) {
+    reportedViewId = view.getId();
+    if (viewChanged || !changedGroups.isEmpty()) {
+      hasUnpublishedChanges = true;
+      reportChanges(viewChanged);
+    }
+    if (hasUnpublishedChanges && quota.canPublish()) {
+      hasUnpublishedChanges = false;
+      publishChanges(publishing);
+    }
+  }
+
+  private void leave(long id) {
+    LocalMember member = local.remove(id);
+    if (member == null) {
       return;
     }
-    reportedViewId = view.getId();
-    Map<String, List<Member>> members = new HashMap<>();
-    local.forEach(
-        (id, member) -> {
-          if (!delivered.containsKey(id) && publishedJoins.add(id)) {
-            publishing.publishControl(member.join, token -> {});
-          }
-          if (viewChanged || changedGroups.contains(member.join.group())) {
-            members
-                .computeIfAbsent(member.join.group(), group -> new ArrayList<>())
-                .add(describe(member.join));
-          }
-        });
+    if (member.published) {
+      departed.put(id, member);
+    } else {
+      quota.release(member.user, member.computeLogBytes());
+    }
+    String group = member.join.group();
+    LocalGroup state = Objects.requireNonNull(localGroups.get(group));
+    resize(state, state.memberCount - 1, state.listBytes);
+    if (state.memberCount == 0) {
+      localGroups.remove(group);
+    }
+    changedGroups.add(group);
+  }
+
+  private void resize(LocalGroup group, long memberCount, long listBytes) {
+    reportBytes += memberCount * listBytes - group.memberCount * group.listBytes;
+    group.memberCount = memberCount;
+    group.listBytes = listBytes;
+  }
+
+  private void publishChanges(Publishing publishing) {
+    for (LocalMember member : local.values()) {
+      if (!member.published) {
+        member.published = true;
+        publishing.publishControl(member.join, _ -> {});
+      }
+    }
     delivered.forEach(
         (id, join) -> {
-          List<Member> group = members.get(join.group());
-          if (join.server() != context.getSelfId()) {
-            if (group != null && view.contains(join.server())) {
-              group.add(describe(join));
-            }
-          } else if (!local.containsKey(id) && publishedLeaves.add(id)) {
-            publishing.publishControl(new ControlRecord.LeaveGroup(id), token -> {});
+          if (join.server() == context.getSelfId()
+              && !local.containsKey(id)
+              && publishedLeaves.add(id)) {
+            // A membership of an earlier process has no charge.
+            LocalMember member = departed.remove(id);
+            publishing.publishControl(
+                new ControlRecord.LeaveGroup(id),
+                token -> {
+                  if (member != null) {
+                    quota.releaseWhenStable(member.user, member.computeLogBytes(), token);
+                  }
+                });
           }
         });
-    changedGroups.clear();
-    members.replaceAll(
-        (group, list) ->
-            list.stream()
-                .sorted(Comparator.comparing(Member::name).thenComparing(Member::server))
-                .toList());
+  }
+
+  private void reportChanges(boolean viewChanged) {
+    Map<String, List<Member>> members = new HashMap<>();
     for (LocalMember member : local.values()) {
-      List<Member> current = members.get(member.join.group());
-      if (current != null && !current.equals(member.reported)) {
-        member.reported = current;
-        member.listener.accept(current);
+      if (viewChanged || changedGroups.contains(member.join.group())) {
+        members
+            .computeIfAbsent(member.join.group(), _ -> new ArrayList<>())
+            .add(describe(member.join));
+      }
+    }
+    changedGroups.clear();
+    for (ControlRecord.JoinGroup join : delivered.values()) {
+      List<Member> group = members.get(join.group());
+      if (group != null && join.server() != context.getSelfId() && view.contains(join.server())) {
+        group.add(describe(join));
+      }
+    }
+    Set<String> updatedGroups = new HashSet<>();
+    members.forEach(
+        (group, list) -> {
+          LocalGroup state = Objects.requireNonNull(localGroups.get(group));
+          list.sort(Comparator.comparing(Member::name).thenComparing(Member::server));
+          resize(
+              state,
+              state.memberCount,
+              list.stream()
+                  .mapToLong(other -> MEMBER_OVERHEAD_BYTES + other.name().length())
+                  .sum());
+          if (!list.equals(state.reported)) {
+            state.reported = List.copyOf(list);
+            updatedGroups.add(group);
+          }
+        });
+    for (LocalMember member : local.values()) {
+      if (!member.reported || updatedGroups.contains(member.join.group())) {
+        member.reported = true;
+        member.listener.accept(
+            Objects.requireNonNull(localGroups.get(member.join.group())).reported);
       }
     }
   }

@@ -91,8 +91,17 @@ public interface Node {
   /**
    * Joins {@code group} under {@code name}. {@code listener} gets the group's members in this
    * server's view, sorted, at first and after each change. Running the result leaves the group.
+   *
+   * @param user whose quota the membership counts against
+   * @throws io.meridel.core.group.JoinRefusedException if a limit forbids it
    */
-  Runnable joinGroup(String group, String name, Consumer<List<Groups.Member>> listener);
+  Runnable joinGroup(
+      String group, String name, String user, Consumer<List<Groups.Member>> listener);
+
+  /**
+   * Returns the log budget that the cluster file or an operator has set. Any thread may call this.
+   */
+  long getLogBudgetBytes();
 
   /**
    * Passes true to {@code action} once this server has delivered what its component has

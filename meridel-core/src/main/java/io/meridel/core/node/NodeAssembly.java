@@ -12,6 +12,7 @@ import io.meridel.core.delivery.DeliveryRule;
 import io.meridel.core.delivery.DeliveryState;
 import io.meridel.core.delivery.GrantPolicy;
 import io.meridel.core.group.Groups;
+import io.meridel.core.group.JoinQuota;
 import io.meridel.core.journal.JoinPosition;
 import io.meridel.core.journal.Journal;
 import io.meridel.core.journal.JournalRecord;
@@ -121,7 +122,7 @@ public final class NodeAssembly implements ReplicatedState {
     journal = new Journal(context, syncQueue, streams);
     budget = new Budget(context.getLog(), segments);
     custody = new Custody(context, streams, journal, syncQueue, budget);
-    groups = new Groups(context, roster, view);
+    groups = new Groups(context, roster, view, new JoinQuota(context.getLog(), streams, budget));
     subscriptions = new Subscriptions(context, journal, streams, roster, view, this::readBatch);
     deliveryState =
         new DeliveryState(

@@ -122,9 +122,7 @@ public final class ProtocolNode implements Node {
     parts.sequencer.tick();
     parts.publishing.tick();
     parts.deliveryState.getDigestExpiry().tick(parts.admission::hasWholeHistory);
-    if (parts.budget.canPublishState()) {
-      parts.groups.tick(parts.publishing);
-    }
+    parts.groups.tick(parts.publishing);
     parts.queries.tick();
     parts.queryRounds.tick();
     parts.barrier.tick();
@@ -331,8 +329,14 @@ public final class ProtocolNode implements Node {
   }
 
   @Override
-  public Runnable joinGroup(String group, String name, Consumer<List<Groups.Member>> listener) {
-    return parts.groups.join(group, name, listener);
+  public Runnable joinGroup(
+      String group, String name, String user, Consumer<List<Groups.Member>> listener) {
+    return parts.groups.join(group, name, user, listener);
+  }
+
+  @Override
+  public long getLogBudgetBytes() {
+    return parts.retention.budgetAdjuster.getTargetBytes();
   }
 
   @Override

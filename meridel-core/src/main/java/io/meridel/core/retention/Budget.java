@@ -134,11 +134,21 @@ public final class Budget {
   }
 
   /**
-   * Returns whether groups and cursors may be published. An operator's record would queue behind
+   * Returns whether sessions and cursors may be published. An operator's record would queue behind
    * one that does not fit.
    */
   public boolean canPublishState() {
     return canPin(getUnitBytes() / 2, List.of());
+  }
+
+  /** Returns whether an app may join a group. That leaves space for the members' records. */
+  public boolean canAcceptJoin() {
+    return canPin(getUnitBytes() * 3 / 4, List.of());
+  }
+
+  /** Returns whether the join or leave of an accepted member may be published. */
+  public boolean canPublishGroupChange() {
+    return canPin(getUnitBytes() / 4, List.of());
   }
 
   /** Returns whether a batch fits and leaves space for journal records. */

@@ -23,7 +23,7 @@ public final class BudgetAdjuster {
   private final Budget budget;
   private final Watermarks watermarks;
   private final SpaceLedger ledger;
-  private long targetBytes;
+  private volatile long targetBytes;
   private long steppedAt;
 
   public BudgetAdjuster(Context context, Budget budget, SpaceLedger ledger) {
@@ -35,7 +35,7 @@ public final class BudgetAdjuster {
     this.targetBytes = log.getBudgetBytes();
   }
 
-  /** Returns the budget that the cluster file or an operator has set. */
+  /** Returns the budget that the cluster file or an operator has set. Thread-safe. */
   public long getTargetBytes() {
     return targetBytes;
   }

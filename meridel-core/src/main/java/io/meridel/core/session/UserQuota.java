@@ -8,23 +8,23 @@ import java.util.function.LongSupplier;
  * Counts bytes by user under one limit. A user may take no more than it leaves free, so it cannot
  * exhaust the limit for the others.
  */
-final class UserQuota {
+public final class UserQuota {
   private final LongSupplier limitBytes;
   private final Map<String, Long> bytesByUser = new HashMap<>();
   private long totalBytes;
 
-  UserQuota(LongSupplier limitBytes) {
+  public UserQuota(LongSupplier limitBytes) {
     this.limitBytes = limitBytes;
   }
 
   /** A negative {@code byteCount} releases bytes. */
-  void charge(String user, long byteCount) {
+  public void charge(String user, long byteCount) {
     totalBytes += byteCount;
     bytesByUser.merge(user, byteCount, (used, added) -> used + added == 0 ? null : used + added);
   }
 
   /** Returns whether the free bytes exceed {@code factor} times the bytes of {@code user}. */
-  boolean hasFreeBytes(String user, int factor) {
+  public boolean hasFreeBytes(String user, int factor) {
     return factor * bytesByUser.getOrDefault(user, 0L) < limitBytes.getAsLong() - totalBytes;
   }
 }

@@ -9,6 +9,7 @@ import io.netty.channel.ChannelFutureListener;
 import io.netty.channel.ChannelHandlerContext;
 import io.netty.channel.ChannelInboundHandlerAdapter;
 import io.netty.channel.WriteBufferWaterMark;
+import io.netty.channel.epoll.EpollChannelOption;
 import io.netty.channel.socket.DuplexChannel;
 import io.netty.handler.ssl.SslHandler;
 import io.netty.util.NetUtil;
@@ -34,6 +35,9 @@ public final class ClientChannel {
 
   /** Deliveries stop at the water mark, so only unread replies add up to this. */
   private static final long MAX_UNSENT_BYTES = 32 << 20;
+
+  /** The kernel would otherwise keep megabytes for each client that does not read. */
+  private static final long MAX_KERNEL_UNSENT_BYTES = 128 << 10;
 
   private final Channel channel;
   private final SessionServices services;
@@ -70,6 +74,7 @@ public final class ClientChannel {
             ClientProtocol.computeMaxClientFrameBytes(services.getConfig().messageLimits()));
     channel.pipeline().addLast(frameLimiter);
     channel.config().setWriteBufferWaterMark(WATER_MARK);
+    channel.config().setOption(EpollChannelOption.TCP_NOTSENT_LOWAT, MAX_KERNEL_UNSENT_BYTES);
     services.connections.charge(1);
     channel
         .closeFuture()

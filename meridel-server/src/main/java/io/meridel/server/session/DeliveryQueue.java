@@ -17,18 +17,25 @@ final class DeliveryQueue {
   /** The window while the total is exhausted. */
   private static final long MIN_WINDOW_BYTES = 16 << 10;
 
-  private final Queue<Delivery> deliveries = new ConcurrentLinkedQueue<>();
+  private record Entry(Delivery delivery, boolean fromDisk) {}
+
+  private final Queue<Entry> deliveries = new ConcurrentLinkedQueue<>();
   private final AtomicLong queuedBytes = new AtomicLong();
   private final AtomicBoolean drainScheduled = new AtomicBoolean();
   private final Quota total;
+  private final Quota history;
   private final Executor consumerExecutor;
   private final Runnable drainTask;
   private volatile @Nullable Runnable freeSpaceListener;
   private volatile boolean awaitsEmpty;
   private volatile boolean closed;
 
-  /** {@code drain} runs on {@code consumerExecutor} after deliveries are added. */
-  DeliveryQueue(Quota total, Executor consumerExecutor, Runnable drain) {
+  /**
+   * {@code drain} runs on {@code consumerExecutor} after deliveries are added. Those that were read
+   * from disk are charged to {@code history} too.
+   */
+  DeliveryQueue(Quota total, Quota history, Executor consumerExecutor, Runnable drain) {
+    this.history = history;
     this.total = total;
     this.consumerExecutor = consumerExecutor;
     this.drainTask =
@@ -65,10 +72,17 @@ final class DeliveryQueue {
 
   /** Takes ownership of {@code delivery}. */
   void add(Delivery delivery) {
+    add(delivery, false);
+  }
+
+  void add(Delivery delivery, boolean fromDisk) {
     int bytes = delivery.computeBytes();
     queuedBytes.addAndGet(bytes);
     total.charge(bytes);
-    deliveries.add(delivery);
+    if (fromDisk) {
+      history.charge(bytes);
+    }
+    deliveries.add(new Entry(delivery, fromDisk));
     // Checked after the add, so that either this thread or close() releases the delivery.
     if (closed) {
       discardAll();
@@ -84,19 +98,33 @@ final class DeliveryQueue {
   }
 
   @Nullable Delivery peek() {
-    return deliveries.peek();
+    Entry entry = deliveries.peek();
+    return entry == null ? null : entry.delivery();
+  }
+
+  /** Returns whether readers should take small turns, so that the history memory serves many. */
+  boolean isHistoryScarce() {
+    return history.isHalfUsed();
+  }
+
+  boolean hasHistory() {
+    return deliveries.stream().anyMatch(Entry::fromDisk);
   }
 
   /** Passes ownership of the next delivery to the caller. */
   @Nullable Delivery poll() {
-    Delivery delivery = deliveries.poll();
-    if (delivery != null) {
-      int bytes = delivery.computeBytes();
-      queuedBytes.addAndGet(-bytes);
-      total.release(bytes);
-      notifyIfDrained();
+    Entry entry = deliveries.poll();
+    if (entry == null) {
+      return null;
     }
-    return delivery;
+    int bytes = entry.delivery().computeBytes();
+    queuedBytes.addAndGet(-bytes);
+    total.release(bytes);
+    if (entry.fromDisk()) {
+      history.release(bytes);
+    }
+    notifyIfDrained();
+    return entry.delivery();
   }
 
   boolean isClosed() {

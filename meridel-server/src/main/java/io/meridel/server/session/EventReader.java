@@ -6,6 +6,7 @@ import io.meridel.wire.Frontier;
 import io.meridel.wire.Ids;
 import io.meridel.wire.client.ErrorCode;
 import java.util.ArrayDeque;
+import java.util.function.BooleanSupplier;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -20,14 +21,14 @@ final class EventReader {
   /** The least that an event counts for, which bounds the number of pending ones. */
   private static final int MIN_EVENT_BYTES = 16 << 10;
 
-  /** The most that a read counts for: a full batch, unless that has one larger message. */
+  /** The size of a full batch, unless that has one larger message. */
   static final int MAX_READ_BYTES = 512 << 10;
 
   private static final int MAX_EVENTS_PER_POLL = 256;
 
   private final Subscription subscription;
   private final DeliveryQueue queue;
-  private final Quota totalReadBytes;
+  private final Limits limits;
   private final Selector selector;
   private final ArrayDeque<Slot> slots = new ArrayDeque<>();
   private String waitReason = "";
@@ -64,8 +65,22 @@ final class EventReader {
     }
   }
 
+  /**
+   * What readers of history share.
+   *
+   * @param readBytes the reads in progress
+   * @param maxReadBytes the most that one read counts for
+   * @param hasMemory whether the batches that were read before leave space for another
+   */
+  record Limits(Quota readBytes, int maxReadBytes, BooleanSupplier hasMemory) {
+    boolean canRead() {
+      return !readBytes.isExhausted() && hasMemory.getAsBoolean();
+    }
+  }
+
   private static final class Slot {
     final int byteCount;
+    boolean fromDisk;
     @Nullable Delivery delivery;
 
     Slot(int byteCount) {
@@ -73,12 +88,11 @@ final class EventReader {
     }
   }
 
-  EventReader(
-      Subscription subscription, DeliveryQueue queue, Quota totalReadBytes, Selector selector) {
+  EventReader(Subscription subscription, DeliveryQueue queue, Limits limits, Selector selector) {
     this.selector = selector;
     this.subscription = subscription;
     this.queue = queue;
-    this.totalReadBytes = totalReadBytes;
+    this.limits = limits;
   }
 
   State poll() {
@@ -89,8 +103,8 @@ final class EventReader {
         return slots.isEmpty() ? State.STOPPED : State.READING;
       } else if (!queue.hasFreeSpace()) {
         return State.QUEUE_FULL;
-      } else if (pendingBytes >= MAX_PENDING_BYTES
-          || (totalReadBytes.isExhausted() && mayNeedDisk())) {
+      } else if (pendingBytes >= (queue.isHistoryScarce() ? MAX_READ_BYTES : MAX_PENDING_BYTES)
+          || (mayNeedDisk() && !limits.canRead())) {
         return State.READING;
       }
       Subscription.Event event = subscription.poll();
@@ -190,15 +204,16 @@ final class EventReader {
 
   private void readBatch(Subscription.Messages range) {
     int estimatedBytes = mayNeedDisk() ? subscription.estimateBatchBytes(range) : MAX_READ_BYTES;
-    Slot slot = addSlot(Math.clamp(estimatedBytes, MIN_EVENT_BYTES, MAX_READ_BYTES));
-    totalReadBytes.charge(slot.byteCount);
+    Slot slot = addSlot(Math.clamp(estimatedBytes, MIN_EVENT_BYTES, limits.maxReadBytes()));
+    limits.readBytes().charge(slot.byteCount);
     subscription.readBatch(
         range,
         batch -> {
-          totalReadBytes.release(slot.byteCount);
+          limits.readBytes().release(slot.byteCount);
           complete(slot, retainBatch(range, batch));
         });
     readFromCache = slot.delivery != null;
+    slot.fromDisk = !readFromCache;
   }
 
   private Slot addSlot(int byteCount) {
@@ -218,13 +233,14 @@ final class EventReader {
       if (delivery == null) {
         return;
       }
-      pendingBytes -= slots.removeFirst().byteCount;
+      Slot slot = slots.removeFirst();
+      pendingBytes -= slot.byteCount;
       if (ended) {
         delivery.release();
       } else {
         ended = delivery instanceof Delivery.Failure;
         queuedCount++;
-        queue.add(delivery);
+        queue.add(delivery, slot.fromDisk);
       }
     }
   }

@@ -1,6 +1,7 @@
 package io.meridel.server.session;
 
 import io.meridel.core.group.Groups;
+import io.meridel.core.group.JoinRefusedException;
 import io.meridel.server.loop.NodeLoop;
 import io.meridel.server.security.Permissions;
 import io.meridel.wire.client.ClientFrame;
@@ -8,8 +9,12 @@ import io.meridel.wire.client.ErrorCode;
 import io.meridel.wire.client.GroupMember;
 import io.meridel.wire.message.Subjects;
 import java.util.List;
+import java.util.Objects;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.Executor;
+import java.util.concurrent.atomic.AtomicReference;
 import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Validates one connection's requests to join groups, and passes them to the node's thread. The
@@ -39,16 +44,35 @@ record GroupRequests(NodeLoop loop, String user, Permissions permissions) {
     }
   }
 
-  /** Completes with the action that leaves. That and {@code listener} run on the node's thread. */
+  /**
+   * Completes with the action that leaves, which must run on the node's thread. {@code listener}
+   * runs on {@code executor}, and gets only the newest list if several wait.
+   */
   CompletableFuture<Runnable> join(
-      ClientFrame.JoinGroup request, Consumer<List<GroupMember>> listener) {
+      ClientFrame.JoinGroup request, Executor executor, Consumer<List<GroupMember>> listener) {
+    AtomicReference<@Nullable List<Groups.Member>> newest = new AtomicReference<>();
+    Runnable report =
+        () ->
+            listener.accept(
+                Objects.requireNonNull(newest.getAndSet(null)).stream()
+                    .map(GroupRequests::parseMember)
+                    .toList());
     return loop.call(
-        node ->
-            node.joinGroup(
+        node -> {
+          try {
+            return node.joinGroup(
                 request.group(),
                 request.name() + USER_SEPARATOR + user,
-                members ->
-                    listener.accept(members.stream().map(GroupRequests::parseMember).toList())));
+                user,
+                members -> {
+                  if (newest.getAndSet(members) == null) {
+                    executor.execute(report);
+                  }
+                });
+          } catch (JoinRefusedException e) {
+            throw new SessionException(ErrorCode.LIMIT_EXCEEDED, String.valueOf(e.getMessage()));
+          }
+        });
   }
 
   private static GroupMember parseMember(Groups.Member member) {

@@ -36,6 +36,8 @@ import org.slf4j.LoggerFactory;
 final class NativeRequests {
   private static final Logger LOG = LoggerFactory.getLogger(NativeRequests.class);
 
+  private static final ClientFrame NO_FRAME = new ClientFrame.Ping();
+
   private final SessionServices services;
   private final NodeLoop loop;
   private final ClientChannel client;
@@ -54,6 +56,12 @@ final class NativeRequests {
   /** The action that ends each request or membership. */
   private final Map<Long, Runnable> cancellations = new HashMap<>();
 
+  /** What the large requests have charged to {@link SessionServices#requestBytes}. */
+  private final Map<Long, Long> chargedBytesById = new HashMap<>();
+
+  /** The frame that is being handled, whose size a request is charged by. */
+  private ClientFrame currentFrame = NO_FRAME;
+
   NativeRequests(
       SessionServices services,
       ClientChannel client,
@@ -68,6 +76,7 @@ final class NativeRequests {
     this.groups = new GroupRequests(loop, user, permissions);
     this.client = client;
     this.output = output;
+    client.getChannel().pipeline().addLast(new UnsentLimiter(client, services.unsentBytes));
     this.user = user;
     this.batchWriter =
         new StripeWriter(
@@ -77,6 +86,12 @@ final class NativeRequests {
   }
 
   void handleFrame(ClientFrame frame) {
+    currentFrame = frame;
+    dispatchFrame(frame);
+    currentFrame = NO_FRAME;
+  }
+
+  private void dispatchFrame(ClientFrame frame) {
     switch (frame) {
       case ClientFrame.Credit(long id, int bytes) -> {
         NativeSubscription subscription = subscriptions.get(id);
@@ -223,6 +238,7 @@ final class NativeRequests {
     List<SubjectFilter> filters = parseFilters(request.filters());
     long id = request.id();
     reserveRequest(id);
+    chargeRequest(id, RequestBytes.estimateFilters(filters));
     awaitResult(
         id,
         services
@@ -343,7 +359,8 @@ final class NativeRequests {
     CompletableFuture<Runnable> leave =
         groups.join(
             request,
-            members -> runIfPending(id, () -> output.send(new ServerFrame.Members(id, members))));
+            task -> runIfPending(id, task),
+            members -> output.send(new ServerFrame.Members(id, members)));
     cancellations.put(
         id,
         () -> {
@@ -397,6 +414,14 @@ final class NativeRequests {
         SessionConfig.MAX_REQUESTS_PER_CONNECTION);
     services.requests.acquire(1);
     cancellations.put(id, () -> {});
+    chargeRequest(id, RequestBytes.estimateFrame(currentFrame));
+  }
+
+  private void chargeRequest(long id, long byteCount) {
+    if (byteCount > 0) {
+      services.requestBytes.acquire(byteCount);
+      chargedBytesById.merge(id, byteCount, Long::sum);
+    }
   }
 
   private void endRequest(long id) {
@@ -407,6 +432,7 @@ final class NativeRequests {
     Runnable cancellation = cancellations.remove(id);
     if (cancellation != null) {
       services.requests.release(1);
+      services.requestBytes.release(Objects.requireNonNullElse(chargedBytesById.remove(id), 0L));
       cancellation.run();
     }
   }

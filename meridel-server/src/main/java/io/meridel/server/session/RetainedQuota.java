@@ -12,6 +12,7 @@ import io.meridel.wire.message.MessageReader;
 import io.meridel.wire.message.RetainedMessage;
 import java.util.HashMap;
 import java.util.Map;
+import java.util.function.LongSupplier;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
@@ -20,7 +21,7 @@ import org.jspecify.annotations.Nullable;
  * state has it. A message that does not enlarge its subject always passes. Thread-safe.
  */
 final class RetainedQuota {
-  private final long limitBytes;
+  private final LongSupplier limit;
   private final Supplier<RetainedSource> source;
   private final Map<Key, Long> reservedByKey = new HashMap<>();
   private long reservedBytes;
@@ -31,8 +32,8 @@ final class RetainedQuota {
    */
   private record Key(String subject, @Nullable ProducerId producer) {}
 
-  RetainedQuota(long limitBytes, Supplier<RetainedSource> source) {
-    this.limitBytes = limitBytes;
+  RetainedQuota(LongSupplier limit, Supplier<RetainedSource> source) {
+    this.limit = limit;
     this.source = source;
   }
 
@@ -74,6 +75,7 @@ final class RetainedQuota {
     growthByKey.replaceAll((key, bytes) -> bytes - reservedByKey.getOrDefault(key, 0L));
     growthByKey.values().removeIf(bytes -> bytes <= 0);
     long addedBytes = growthByKey.values().stream().mapToLong(Long::longValue).sum();
+    long limitBytes = limit.getAsLong();
     if (addedBytes > 0 && stateBytes + reservedBytes + addedBytes > limitBytes) {
       throw new InvalidMessageException(
           RefusalReason.RETAINED_QUOTA,

@@ -4,8 +4,12 @@ import io.meridel.core.retained.RetainedSnapshot;
 import io.meridel.core.retained.StateScan;
 import io.meridel.wire.Frontier;
 import io.meridel.wire.client.ServerFrame;
+import io.meridel.wire.message.RetainedMessage;
 import io.meridel.wire.message.RetainedPage;
 import io.meridel.wire.message.SubjectFilter;
+import java.util.ArrayDeque;
+import java.util.ArrayList;
+import java.util.Deque;
 import java.util.List;
 
 /** Sends the matching part of a snapshot to a native client, as fast as its connection takes it. */
@@ -18,6 +22,10 @@ final class RetainedTransfer {
   private final StateScan scan;
   private final Frontier cursor;
   private final Runnable onComplete;
+
+  /** The rest of the subjects that were read. One subject can exceed a page. */
+  private final Deque<RetainedMessage> unsent = new ArrayDeque<>();
+
   private boolean scheduled;
   private boolean closed;
 
@@ -50,13 +58,20 @@ final class RetainedTransfer {
 
   private void sendPage() {
     scheduled = false;
-    if (closed) {
+    // Other transfers may have filled the connection since this task was posted.
+    if (closed || !client.isWritable()) {
       return;
     }
-    byte[] page =
-        RetainedPage.encodeMessages(
-            scan.readSubjects(PAGE_BYTES).stream().flatMap(List::stream).toList());
-    boolean last = scan.isFinished();
+    if (unsent.isEmpty()) {
+      scan.readSubjects(PAGE_BYTES).forEach(unsent::addAll);
+    }
+    List<RetainedMessage> messages = new ArrayList<>();
+    for (long byteCount = 0; byteCount < PAGE_BYTES && !unsent.isEmpty(); ) {
+      messages.add(unsent.remove());
+      byteCount += messages.getLast().computeBytes();
+    }
+    byte[] page = RetainedPage.encodeMessages(messages);
+    boolean last = unsent.isEmpty() && scan.isFinished();
     output.send(new ServerFrame.RetainedValues(id, last, last ? cursor : Frontier.EMPTY, page));
     if (last) {
       onComplete.run();

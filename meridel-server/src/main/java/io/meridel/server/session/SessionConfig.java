@@ -1,6 +1,7 @@
 package io.meridel.server.session;
 
 import com.sun.management.UnixOperatingSystemMXBean;
+import io.meridel.core.node.Node;
 import io.meridel.server.config.LocalConfig;
 import io.meridel.server.config.Settings;
 import io.meridel.wire.ServerInfo;
@@ -16,8 +17,7 @@ import org.slf4j.LoggerFactory;
  *     and pending requests are multiples of it.
  * @param bufferBytes the limit on each of these totals: partly read frames, published bytes without
  *     an outcome, and bytes that are queued for subscribers
- * @param retainedQuotaBytes the size beyond which this server's clients may not enlarge the
- *     retained state
+ * @param retainedQuotaBytes the setting that {@link #computeRetainedQuota} starts from
  */
 public record SessionConfig(
     long clusterId,
@@ -54,17 +54,18 @@ public record SessionConfig(
             MessageLimits.DEFAULT.maxSubjectBytes()),
         limitConnections(settings.maxConnections(), getFileLimit()),
         Math.min(MAX_BUFFER_BYTES, settings.cores() * BUFFER_BYTES_PER_CORE),
-        computeRetainedQuota(settings));
+        settings.retainedQuota().bytes());
   }
 
   /**
+   * Returns the size beyond which this server's clients may not enlarge the retained state now.
    * Both sides of a split can fill the quota. The files hold up to three times the state while they
    * are rewritten.
    */
-  public static long computeRetainedQuota(Settings settings) {
+  public static long computeRetainedQuota(long configuredBytes, Node node) {
     return Math.min(
-        settings.retainedQuota().bytes(),
-        Math.min(settings.logBudget().bytes() / 16, Runtime.getRuntime().maxMemory() / 4));
+        configuredBytes,
+        Math.min(node.getLogBudgetBytes() / 16, Runtime.getRuntime().maxMemory() / 4));
   }
 
   /** Sockets between {@code maxConnections} and this limit get an error that names the cause. */

@@ -23,6 +23,12 @@ public final class SessionServices implements AutoCloseable {
   final Quota requests;
   final Quota publishBytes;
   final Quota deliveryBytes;
+
+  /** The part of {@link #deliveryBytes} that was read from disk, and so is shared with nobody. */
+  final Quota historyBytes;
+
+  final Quota unsentBytes;
+  final Quota requestBytes;
   final Quota stripeBytes;
   final RetainedQuota retainedQuota;
   final StripeOffers stripeOffers = new StripeOffers();
@@ -65,12 +71,20 @@ public final class SessionServices implements AutoCloseable {
             scale * SessionConfig.REQUESTS_PER_ALLOWED_CONNECTION);
     publishBytes = new Quota("published bytes without an outcome", config.bufferBytes());
     deliveryBytes = new Quota("bytes queued for subscribers", config.bufferBytes());
+    historyBytes = new Quota("bytes of history queued for subscribers", 2 * config.bufferBytes());
+    unsentBytes = new Quota("bytes not yet sent to native clients", config.bufferBytes());
+    requestBytes =
+        new Quota("bytes of large tokens and filters on this server", config.bufferBytes());
     stripeBytes = new Quota("bytes queued on stripes", config.bufferBytes() / 4);
     retainedQuota =
-        new RetainedQuota(config.retainedQuotaBytes(), () -> loop.getNode().getRetained());
+        new RetainedQuota(
+            () -> SessionConfig.computeRetainedQuota(config.retainedQuotaBytes(), loop.getNode()),
+            () -> loop.getNode().getRetained());
     partialFrames = new FrameBudget(config.bufferBytes());
     handshakeFrames = new FrameBudget(config.bufferBytes() / 4);
-    hub = new SubscriptionHub(loop, config.bufferBytes());
+    hub =
+        new SubscriptionHub(
+            loop, config, () -> !historyBytes.isExhausted() && !unsentBytes.isExhausted());
     queries = new PendingQueries(loop);
     loop.addListener(hub);
     loop.addCycleHook(hub::pollReaders);

@@ -107,7 +107,12 @@ final class SharedMatcher {
       Frontier cursor,
       BiConsumer<Feed, Frontier> evictionListener) {
     this.executor = executor;
-    this.queue = new DeliveryQueue(inputBytes, executor, this::drainQueue);
+    this.queue =
+        new DeliveryQueue(
+            inputBytes,
+            new Quota("history in a matcher", Long.MAX_VALUE),
+            executor,
+            this::drainQueue);
     this.summaries = summaries;
     this.maxOutputBytes = maxOutputBytes;
     this.cursor = cursor;

@@ -73,7 +73,12 @@ final class SharedReader implements EventReader.Selector {
             subscription.getCursor(),
             owner::onEvicted);
     this.events =
-        new EventReader(subscription, matcher.getQueue(), resources.totalReadBytes(), this);
+        new EventReader(
+            subscription,
+            matcher.getQueue(),
+            new EventReader.Limits(
+                resources.totalReadBytes(), EventReader.MAX_READ_BYTES, () -> true),
+            this);
   }
 
   long getNextIndex() {

@@ -22,7 +22,7 @@ import org.jspecify.annotations.Nullable;
 public final class Subscriber {
   static final long PROGRESS_INTERVAL_NANOS = TimeUnit.SECONDS.toNanos(1);
 
-  private static final long STALL_TIMEOUT_MILLIS = 1_000;
+  static final long STALL_TIMEOUT_MILLIS = 1_000;
   private static final int MAX_BYTES_PER_DRAIN = 1 << 20;
 
   private final SessionServices services;
@@ -31,6 +31,8 @@ public final class Subscriber {
   private final String durableName;
   private final boolean withViews;
   private final SubscriptionLag lag;
+  private long cursorBytes;
+  private long chargedBytes;
   private List<SubjectFilter> filters;
   private @Nullable Feed feed;
   private @Nullable Frontier cursor;
@@ -101,6 +103,9 @@ public final class Subscriber {
       try {
         SessionException.checkLimit(
             "cursor entries", after.cursor().size(), SessionConfig.MAX_TOKEN_ENTRIES);
+        cursorBytes = RequestBytes.estimateCursor(after.cursor());
+        services.requestBytes.acquire(cursorBytes);
+        chargedBytes += cursorBytes;
       } catch (SessionException e) {
         close();
         throw e;
@@ -116,9 +121,7 @@ public final class Subscriber {
     SessionException.checkLimit(
         "characters in a filter", text.length(), config.messageLimits().maxSubjectBytes());
     SessionException.checkLimit(
-        "levels in a filter",
-        1 + text.chars().filter(next -> next == '/').count(),
-        SessionConfig.MAX_FILTER_LEVELS);
+        "levels in a filter", RequestBytes.countLevels(text), SessionConfig.MAX_FILTER_LEVELS);
     SubjectFilter filter;
     try {
       filter = SubjectFilter.parse(text);
@@ -139,6 +142,14 @@ public final class Subscriber {
     SessionException.checkLimit(
         "filters in a subscription", newFilters.size(), SessionConfig.MAX_FILTERS_PER_SUBSCRIPTION);
     services.filters.acquire(newFilters.size() - filters.size());
+    long byteCount = cursorBytes + RequestBytes.estimateFilters(newFilters);
+    try {
+      services.requestBytes.acquire(byteCount - chargedBytes);
+    } catch (SessionException e) {
+      services.filters.release(newFilters.size() - filters.size());
+      throw e;
+    }
+    chargedBytes = byteCount;
     filters = List.copyOf(newFilters);
     lag.setFilters(filters);
     if (feed != null) {
@@ -181,6 +192,7 @@ public final class Subscriber {
       detach();
       services.subscriptionLags.remove(lag);
       services.filters.release(filters.size());
+      services.requestBytes.release(chargedBytes);
       services.subscriptions.release(1);
     }
   }
@@ -188,7 +200,8 @@ public final class Subscriber {
   private void attach(Subscription.Start start) {
     feed =
         new Feed(
-            new DeliveryQueue(services.deliveryBytes, executor, this::drainQueue),
+            new DeliveryQueue(
+                services.deliveryBytes, services.historyBytes, executor, this::drainQueue),
             durableName,
             filters,
             withViews);
@@ -304,9 +317,8 @@ public final class Subscriber {
     sink.accept(delivery);
   }
 
-  /** A cursor does not say which views were shown, so a subscriber with views keeps its queue. */
   private void scheduleStallCheck() {
-    if (withViews || stallCheckScheduled) {
+    if (stallCheckScheduled) {
       return;
     }
     stallCheckScheduled = true;
@@ -315,15 +327,29 @@ public final class Subscriber {
         executor.schedule(
             () -> {
               stallCheckScheduled = false;
-              if (outputNanos == lastOutputNanos
-                  && !sink.isReady()
-                  && services.deliveryBytes.isHalfUsed()) {
-                detach();
-              } else {
+              if (outputNanos != lastOutputNanos || sink.isReady() || !tryFreeQueue()) {
                 resume();
               }
             },
             STALL_TIMEOUT_MILLIS,
             TimeUnit.MILLISECONDS);
+  }
+
+  /**
+   * Returns whether a stalled subscriber has given up its queue. A cursor does not say which views
+   * were shown, so one with views can only end, which it does if other readers wait for its memory.
+   */
+  private boolean tryFreeQueue() {
+    if (!withViews && services.deliveryBytes.isHalfUsed()) {
+      detach();
+    } else if (feed != null && services.historyBytes.isExhausted() && feed.queue.hasHistory()) {
+      process(
+          new Delivery.Failure(
+              new SessionException(
+                  ErrorCode.LIMIT_EXCEEDED,
+                  "this subscription with views has stalled while the server's memory for history"
+                      + " is full; resume it from its cursor")));
+    }
+    return feed == null;
   }
 }

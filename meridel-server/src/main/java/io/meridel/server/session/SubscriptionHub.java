@@ -10,6 +10,7 @@ import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
 
 /**
@@ -31,7 +32,7 @@ final class SubscriptionHub implements NodeListener {
   private static final EventReader.Selector SELECT_ALL = new EventReader.Selector() {};
 
   private final NodeLoop loop;
-  private final Quota totalReadBytes = new Quota("batch reads", MAX_TOTAL_READ_BYTES);
+  private final EventReader.Limits readLimits;
   private final SharedReaders sharedReaders;
   private final Map<Feed, EventReader> ownReaders = new HashMap<>();
   private final ArrayDeque<Runnable> deferredOpens = new ArrayDeque<>();
@@ -45,8 +46,15 @@ final class SubscriptionHub implements NodeListener {
   private boolean pollNeeded;
   private boolean polling;
 
-  SubscriptionHub(NodeLoop loop, long bufferBytes) {
+  /** {@code hasHistoryMemory} says whether a feed's own reader may read a batch from disk. */
+  SubscriptionHub(NodeLoop loop, SessionConfig config, BooleanSupplier hasHistoryMemory) {
+    long bufferBytes = config.bufferBytes();
     this.loop = loop;
+    this.readLimits =
+        new EventReader.Limits(
+            new Quota("batch reads", MAX_TOTAL_READ_BYTES),
+            Math.max(EventReader.MAX_READ_BYTES, config.messageLimits().maxPayloadBytes()),
+            hasHistoryMemory);
     this.sharedReaders = new SharedReaders(loop, bufferBytes, this::requestPoll, this::reopenFeed);
   }
 
@@ -133,7 +141,7 @@ final class SubscriptionHub implements NodeListener {
 
   private void pollOwnReader(Feed feed) {
     EventReader reader = Objects.requireNonNull(ownReaders.get(feed));
-    boolean hadTurn = !totalReadBytes.isExhausted();
+    boolean hadTurn = readLimits.canRead();
     EventReader.State state = pollReader(reader);
     if (state == EventReader.State.STOPPED) {
       // Until a shared reader arrives, the feed's own subscription holds back trimming.
@@ -182,10 +190,7 @@ final class SubscriptionHub implements NodeListener {
           }
           EventReader reader =
               new EventReader(
-                  feed.openSubscription(loop.getNode(), start),
-                  feed.queue,
-                  totalReadBytes,
-                  SELECT_ALL);
+                  feed.openSubscription(loop.getNode(), start), feed.queue, readLimits, SELECT_ALL);
           if (feed.canShareReader()) {
             reader.stopAtRecordEnd();
           }

@@ -98,7 +98,8 @@ public final class StatusCollector {
     return new ServerStatus.RetainedStatus(
         state.getMessageCount(),
         state.getByteCount(),
-        SessionConfig.computeRetainedQuota(config.settings()),
+        SessionConfig.computeRetainedQuota(
+            config.settings().retainedQuota().bytes(), loop.getNode()),
         source.isComplete());
   }
 

@@ -55,6 +55,7 @@ public final class FakeNode {
   long stableSequence;
   int subscriptionCount;
   int readCount;
+  boolean readsFromDisk;
   final List<ByteBuf> buffers = new ArrayList<>();
 
   private final FakeRetainedSource retained = new FakeRetainedSource();
@@ -151,8 +152,9 @@ public final class FakeNode {
                   case "compareTokens" ->
                       arguments[0].equals(arguments[1]) ? CausalOrder.EQUAL : null;
                   case "compactToken" -> arguments[0];
+                  case "getLogBudgetBytes" -> 1L << 30;
                   case "joinGroup" -> {
-                    ((Consumer<List<Groups.Member>>) arguments[2])
+                    ((Consumer<List<Groups.Member>>) arguments[3])
                         .accept(List.of(new Groups.Member((String) arguments[1], "a")));
                     yield (Runnable) () -> {};
                   }
@@ -307,7 +309,7 @@ public final class FakeNode {
     public void readBatch(Messages messages, Consumer<Batch> callback) {
       readCount++;
       Batch batch = batches.floorEntry(messages.firstSequence()).getValue();
-      if (random.nextBoolean()) {
+      if (!readsFromDisk && random.nextBoolean()) {
         callback.accept(batch);
       } else {
         pendingReads.add(() -> callback.accept(batch));

@@ -12,7 +12,7 @@ import org.junit.jupiter.api.Test;
 
 class RetainedQuotaTest {
   /** Two values of 1,000 bytes fit. */
-  private final RetainedQuota quota = new RetainedQuota(3000, FakeRetainedSource::new);
+  private final RetainedQuota quota = new RetainedQuota(() -> 3000, FakeRetainedSource::new);
 
   @Test
   void messagesInFlightCountOnceForEachSubject() {

@@ -1,6 +1,7 @@
 package io.meridel.testing.simulation;
 
 import io.meridel.core.group.Groups;
+import io.meridel.core.group.JoinRefusedException;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 
@@ -46,9 +47,15 @@ public final class SimulatedMember {
       Membership joined = new Membership(process);
       membership = joined;
       process.execute(
-          () ->
+          () -> {
+            try {
               joined.leave =
-                  process.getNode().joinGroup(group, name, members -> joined.members = members));
+                  process.getNode().joinGroup(group, name, "", members -> joined.members = members);
+            } catch (JoinRefusedException _) {
+              // The next reconnection joins again.
+              membership = joined.equals(membership) ? null : membership;
+            }
+          });
     }
   }
 

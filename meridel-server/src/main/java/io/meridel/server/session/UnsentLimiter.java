@@ -1,0 +1,83 @@
+package io.meridel.server.session;
+
+import io.netty.channel.Channel;
+import io.netty.channel.ChannelHandlerContext;
+import io.netty.channel.ChannelOutboundBuffer;
+import io.netty.channel.ChannelOutboundHandlerAdapter;
+import io.netty.channel.WriteBufferWaterMark;
+import java.util.concurrent.TimeUnit;
+
+/**
+ * Charges what a native connection has flushed and its socket has not taken. While the total is
+ * exhausted, the connection is writable only with nothing unsent, and is closed if it stalls.
+ */
+final class UnsentLimiter extends ChannelOutboundHandlerAdapter {
+  private static final WriteBufferWaterMark EXHAUSTED_WATER_MARK = new WriteBufferWaterMark(1, 1);
+  private static final long CHECK_INTERVAL_MILLIS = 100;
+
+  private final ClientChannel client;
+  private final Channel channel;
+  private final Quota total;
+  private final WriteBufferWaterMark usualWaterMark;
+  private long chargedBytes;
+  private boolean checkScheduled;
+
+  /** The first unsent buffer and its written bytes, which together show the socket's progress. */
+  private int firstBufferId;
+
+  private long firstBufferProgress;
+  private long stalledMillis;
+
+  UnsentLimiter(ClientChannel client, Quota total) {
+    this.client = client;
+    this.channel = client.getChannel();
+    this.total = total;
+    this.usualWaterMark = channel.config().getWriteBufferWaterMark();
+  }
+
+  @Override
+  public void flush(ChannelHandlerContext context) {
+    context.flush();
+    updateCharge();
+  }
+
+  /** Netty has no other access to the unsent bytes; its own idle handler reads them like this. */
+  private void updateCharge() {
+    ChannelOutboundBuffer unsent = channel.unsafe().outboundBuffer();
+    long byteCount = unsent == null ? 0 : unsent.totalPendingWriteBytes();
+    if (byteCount != chargedBytes) {
+      total.charge(byteCount - chargedBytes);
+      chargedBytes = byteCount;
+    }
+    channel
+        .config()
+        .setWriteBufferWaterMark(total.isExhausted() ? EXHAUSTED_WATER_MARK : usualWaterMark);
+    if (unsent == null || byteCount == 0) {
+      stalledMillis = 0;
+      return;
+    }
+    int bufferId = System.identityHashCode(unsent.current());
+    if (bufferId != firstBufferId || unsent.currentProgress() != firstBufferProgress) {
+      firstBufferId = bufferId;
+      firstBufferProgress = unsent.currentProgress();
+      stalledMillis = 0;
+    }
+    if (!checkScheduled) {
+      checkScheduled = true;
+      var _ =
+          channel
+              .eventLoop()
+              .schedule(this::checkProgress, CHECK_INTERVAL_MILLIS, TimeUnit.MILLISECONDS);
+    }
+  }
+
+  private void checkProgress() {
+    checkScheduled = false;
+    stalledMillis += CHECK_INTERVAL_MILLIS;
+    updateCharge();
+    if (stalledMillis >= Subscriber.STALL_TIMEOUT_MILLIS && total.isExhausted()) {
+      client.abort();
+      updateCharge();
+    }
+  }
+}

@@ -1,0 +1,76 @@
+package io.meridel.testing.process;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.meridel.client.MeridelClient;
+import io.meridel.client.OutgoingMessage;
+import io.meridel.client.PublishOutcome;
+import io.meridel.devcluster.ClusterSpec;
+import io.meridel.devcluster.LocalCluster;
+import io.meridel.wire.client.Token;
+import java.io.IOException;
+import java.time.Duration;
+import java.util.Collections;
+import java.util.Map;
+import java.util.concurrent.Callable;
+import java.util.concurrent.ExecutorService;
+import java.util.concurrent.Executors;
+import java.util.concurrent.Future;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.extension.RegisterExtension;
+
+/** A retained state at its quota, and reads that exceed what a connection may have unsent. */
+class RetainedLimitsTest {
+  @RegisterExtension final ProcessCluster harness = new ProcessCluster();
+
+  @Test
+  void quotaFollowsTheBudget() throws IOException {
+    LocalCluster cluster =
+        harness.start(ClusterSpec.create(1, 2).withSettings(Map.of("logBudget", "256MiB")));
+    new Operator(cluster).run("site1-1", "log set-budget 64MiB");
+    MeridelClient client = connectClient();
+
+    int storedCount = 0;
+    while (client.publish(createValue("big/" + storedCount, 100_000)).join()
+        instanceof PublishOutcome.Stored) {
+      storedCount++;
+    }
+
+    assertThat(storedCount).as("values within a quota of 4 MiB").isBetween(38, 42);
+    assertThat(cluster.fetchStatus("site1-1").at("/retained/quotaBytes").asLong())
+        .isEqualTo(4 << 20);
+  }
+
+  @Test
+  void largeSubjectAndConcurrentReadsKeepTheConnection() throws Exception {
+    harness.start(
+        ClusterSpec.create(1, 2).withSettings(Map.of("logBudget", "1GiB", "maxPayload", "8MiB")));
+    MeridelClient reader = connectClient();
+    Token start = reader.captureToken().join();
+    for (int index = 0; index < 6; index++) {
+      OutgoingMessage concurrent = createValue("large", 7 << 20).withFirstToken(start);
+      assertThat(connectClient().publish(concurrent).join())
+          .isInstanceOf(PublishOutcome.Stored.class);
+    }
+    assertThat(reader.publish(createValue("small", 600_000)).join())
+        .isInstanceOf(PublishOutcome.Stored.class);
+
+    assertThat(reader.getRetainedState("large").messages()).hasSize(6);
+
+    Callable<Integer> read = () -> reader.getRetainedState("small").messages().size();
+    try (ExecutorService executor = Executors.newCachedThreadPool()) {
+      for (Future<Integer> result : executor.invokeAll(Collections.nCopies(200, read))) {
+        assertThat(result.get()).isOne();
+      }
+    }
+  }
+
+  private MeridelClient connectClient() {
+    return harness.connectClient(
+        harness.createClientOptions("site1-1").setConnectTimeout(Duration.ofSeconds(40)));
+  }
+
+  private static OutgoingMessage createValue(String subject, int payloadBytes) {
+    return OutgoingMessage.of(subject, new byte[payloadBytes]).withRetain();
+  }
+}
