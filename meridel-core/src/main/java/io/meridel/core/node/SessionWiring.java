@@ -100,6 +100,11 @@ record SessionWiring(
   }
 
   @Override
+  public boolean hasRecentPause() {
+    return links.hasRecentProcessPause();
+  }
+
+  @Override
   public boolean isInView(long server) {
     return view.contains(server);
   }

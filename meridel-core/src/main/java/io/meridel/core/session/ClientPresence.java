@@ -76,7 +76,9 @@ final class ClientPresence {
       unwrittenClients.addAll(connectionCounts.keySet());
       unwrittenClients.addAll(closeMicrosByClient.keySet());
     }
-    if (pendingWriteCount == 0 && !unwrittenClients.isEmpty()) {
+    if (pendingWriteCount == 0
+        && !unwrittenClients.isEmpty()
+        && writer.canWrite(SessionWriter.SERVER_ACCOUNT)) {
       writeClients(new ArrayList<>(unwrittenClients), List.copyOf(unwrittenActions));
       unwrittenClients.clear();
       unwrittenActions.clear();

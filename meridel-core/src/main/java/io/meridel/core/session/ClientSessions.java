@@ -51,7 +51,7 @@ public final class ClientSessions implements SessionStore {
     this.roster = roster;
     this.environment = environment;
     table = new SessionTable(context, roster, environment::getBudgetBytes);
-    writer = new SessionWriter(environment);
+    writer = new SessionWriter(context, environment);
     witnessSets = new WitnessSets(roster);
     rounds = new QuorumRounds(context, environment, witnessSets);
     witnessSelector = new WitnessSelector(context, environment, witnessSets, rounds, writer);
@@ -168,7 +168,9 @@ public final class ClientSessions implements SessionStore {
     // An orphan's cursor is in the previous report, so it is written before the next one.
     orphanCandidates.forEach(this::closeIfOrphaned);
     orphanCandidates.clear();
-    if (unwrittenReport != null && !reportInFlight) {
+    if (unwrittenReport != null
+        && !reportInFlight
+        && writer.canWrite(SessionWriter.SERVER_ACCOUNT)) {
       reportInFlight = true;
       writer.add(
           SessionWriter.SERVER_ACCOUNT,

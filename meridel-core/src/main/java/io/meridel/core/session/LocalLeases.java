@@ -35,6 +35,7 @@ final class LocalLeases {
   private final ClientPresence presence;
   private final Consumer<SessionKey> onWritingEnded;
   private final Map<SessionKey, List<Lease>> leasesByKey = new HashMap<>();
+  private final ArrayDeque<Lease> unclaimed = new ArrayDeque<>();
   private final Set<Lease> undecided = new LinkedHashSet<>();
   private final Set<Lease> unwitnessed = new LinkedHashSet<>();
 
@@ -45,6 +46,8 @@ final class LocalLeases {
 
   /** Starts at a random value, so that a report of an earlier start matches no write of this. */
   private long lastVersion;
+
+  private long checkedAtMicros;
 
   /** {@code onWritingEnded} gets each key for which {@link #isWriting} becomes false. */
   LocalLeases(
@@ -101,7 +104,18 @@ final class LocalLeases {
         && environment.hasDelivered(undeliveredWrites.getFirst().token)) {
       changeWriterCount(undeliveredWrites.remove().key, -1);
     }
+    // A connection that was abandoned during a pause closes before it can revoke a later one.
+    while (!unclaimed.isEmpty() && !environment.hasRecentPause()) {
+      unclaimed.remove().publishClaim();
+    }
     undecided.removeIf(Lease::tryDecide);
+    RefusalReason blockReason = environment.findSendBlockReason();
+    if (blockReason != null && context.getAge(checkedAtMicros) >= Timing.REFRESH_INTERVAL_MICROS) {
+      checkedAtMicros = context.getNow();
+      leasesByKey
+          .values()
+          .forEach(leases -> leases.forEach(lease -> lease.failIfStalled(blockReason)));
+    }
     if (!unwitnessed.isEmpty() && witnesses.canReachWitness()) {
       unwitnessed.forEach(Lease::addWitnesses);
       unwitnessed.clear();
@@ -118,6 +132,7 @@ final class LocalLeases {
   private final class Lease implements SessionLease {
     private final Request request;
     private final SessionKey key;
+    private final String account;
     private final long epoch;
     private final Listener listener;
     private final long startedAtMicros = context.getNow();
@@ -145,6 +160,7 @@ final class LocalLeases {
     private List<Quorum> quorums = List.of();
 
     private int unstoredCount;
+    private long writeStartedAtMicros;
     private int unconfirmedCount;
     private Frontier lastToken = Frontier.EMPTY;
 
@@ -152,45 +168,59 @@ final class LocalLeases {
     private boolean ended;
 
     private boolean revoked;
+    private boolean writeFailed;
 
     Lease(Request request, long epoch, Listener listener) {
       this.request = request;
       this.key = request.key();
+      this.account = request.mayPublish() ? SessionWriter.PUBLISHER_ACCOUNT : key.user();
       this.epoch = epoch;
       this.listener = listener;
     }
 
     /** A server that cannot store records still serves the connections that need none. */
     void start() {
-      boolean needsRecords = request.persistent() || findResumable() != null;
       RefusalReason sendBlockReason = environment.findSendBlockReason();
-      RefusalReason blockReason =
-          sendBlockReason == RefusalReason.NO_SECOND_SERVER
-              ? sendBlockReason
-              : writer.canWrite(key.user()) ? null : RefusalReason.BUDGET_FULL;
+      RefusalReason blockReason = findRecordBlockReason();
       if (sendBlockReason == RefusalReason.DRAINING || sendBlockReason == RefusalReason.RETIRED) {
         listener.onRefused(sendBlockReason, "");
-        return;
-      }
-      if (blockReason != null && needsRecords) {
+      } else if (blockReason != null && needsRecords()) {
         listener.onRefused(blockReason, "a persistent session cannot be stored");
+      } else {
+        leasesByKey.computeIfAbsent(key, _ -> new ArrayList<>(1)).add(this);
+        unclaimed.add(this);
+        undecided.add(this);
+        mergeCheck = mergeBarrier.startCheck(request);
+      }
+    }
+
+    void publishClaim() {
+      if (ended) {
         return;
       }
       revokeBelow(key, epoch);
-      leasesByKey.computeIfAbsent(key, _ -> new ArrayList<>(1)).add(this);
-      undecided.add(this);
-      claimed = request.keyGenerated() || blockReason != null;
+      claimed = request.keyGenerated() || (findRecordBlockReason() != null && !needsRecords());
       if (!claimed) {
+        claimed = environment.findSendBlockReason() != null && !needsRecords();
         writer.add(
-            key.user(),
+            account,
             new SessionUpdate.Claim(key, epoch),
             token -> {
               claimed = true;
               claimToken = token;
             });
-        claimed = sendBlockReason != null && !needsRecords;
       }
-      mergeCheck = mergeBarrier.startCheck(request);
+    }
+
+    private boolean needsRecords() {
+      return request.persistent() || findResumable() != null;
+    }
+
+    private @Nullable RefusalReason findRecordBlockReason() {
+      if (environment.findSendBlockReason() == RefusalReason.NO_SECOND_SERVER) {
+        return RefusalReason.NO_SECOND_SERVER;
+      }
+      return writer.canWrite(account) ? null : RefusalReason.BUDGET_FULL;
     }
 
     /** Returns true once the listener has the outcome of the claim. */
@@ -216,6 +246,21 @@ final class LocalLeases {
       }
       refuse(state);
       return true;
+    }
+
+    void failIfStalled(RefusalReason reason) {
+      if (attached
+          && unstoredCount > 0
+          && context.getAge(writeStartedAtMicros) > Timing.REQUEST_TIMEOUT_MICROS) {
+        failWrite(reason);
+      }
+    }
+
+    private void failWrite(RefusalReason reason) {
+      if (!writeFailed) {
+        writeFailed = true;
+        listener.onWriteFailed(reason, "the session cannot be stored");
+      }
     }
 
     void revokeIfBelow(long laterEpoch) {
@@ -245,6 +290,10 @@ final class LocalLeases {
           token -> {
             if (status != SessionStatus.ATTACHED) {
               onStored.accept(version);
+              return;
+            }
+            if (writer.isOverdue(account)) {
+              failWrite(RefusalReason.BUDGET_FULL);
               return;
             }
             confirmOwnership(
@@ -277,7 +326,8 @@ final class LocalLeases {
             if (confirmed) {
               action.run();
             } else {
-              listener.onQuorumLost();
+              listener.onWriteFailed(
+                  RefusalReason.NO_SECOND_SERVER, "no witness of this server is reachable");
             }
           });
     }
@@ -348,14 +398,16 @@ final class LocalLeases {
     }
 
     private void addUpdate(SessionUpdate update, Consumer<Frontier> onStored) {
+      writeStartedAtMicros = unstoredCount == 0 ? context.getNow() : writeStartedAtMicros;
       if (unstoredCount++ == 0 && !writing) {
         changeWriterCount(key, 1);
       }
       writer.add(
-          key.user(),
+          account,
           update,
           token -> {
             unstoredCount--;
+            writeStartedAtMicros = context.getNow();
             lastToken = token;
             endWritingIfDone();
             onStored.accept(token);
@@ -396,7 +448,7 @@ final class LocalLeases {
 
     private boolean canStoreRecords() {
       return environment.findSendBlockReason() == null
-          && writer.canWrite(key.user())
+          && writer.canWrite(account)
           && writer.canWrite(SessionWriter.SERVER_ACCOUNT);
     }
 

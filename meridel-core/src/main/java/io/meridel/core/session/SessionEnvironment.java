@@ -38,6 +38,9 @@ public interface SessionEnvironment {
 
   boolean isInView(long server);
 
+  /** Returns whether a pause of this process has just ended. */
+  boolean hasRecentPause();
+
   /** Returns whether {@code server} is this one, a member of the view or a live neighbour. */
   boolean isConnected(long server);
 

@@ -36,8 +36,21 @@ public interface SessionLease {
   /** Releases the lease, or withdraws its claim. The listener hears no more. */
   void close();
 
-  /** What a connection asks for. */
-  record Request(SessionKey key, boolean resume, boolean persistent, boolean keyGenerated) {}
+  /**
+   * What a connection asks for.
+   *
+   * @param mayPublish whether the user may publish, which exempts its records from their quota
+   */
+  record Request(
+      SessionKey key,
+      boolean resume,
+      boolean persistent,
+      boolean keyGenerated,
+      boolean mayPublish) {
+    public Request(SessionKey key, boolean resume, boolean persistent, boolean keyGenerated) {
+      this(key, resume, persistent, keyGenerated, false);
+    }
+  }
 
   /**
    * A stored session.
@@ -66,7 +79,10 @@ public interface SessionLease {
     /** Replaces the outcomes of all confirmations after a revocation. A last write is allowed. */
     void onSuperseded();
 
-    /** Replaces the outcome of a confirmation for which no witness is in reach. */
-    void onQuorumLost();
+    /**
+     * Replaces the outcome of a write or confirmation for which the log has no space, or no witness
+     * is in reach. A last write is allowed.
+     */
+    void onWriteFailed(RefusalReason reason, String detail);
   }
 }

@@ -1,5 +1,7 @@
 package io.meridel.core.session;
 
+import io.meridel.core.runtime.Context;
+import io.meridel.core.runtime.Timing;
 import io.meridel.wire.ControlRecord;
 import io.meridel.wire.Frontier;
 import java.util.ArrayDeque;
@@ -15,11 +17,15 @@ import java.util.function.Consumer;
  * one was in flight, and a large record does not wait. The updates of one user keep their order.
  *
  * <p>A record pins the log until it is stable, and a client that may only read causes records too.
- * So a user's updates wait while its unstable bytes are over its share of a quota.
+ * So such a user's updates wait while its unstable bytes are over its share of a quota. After a
+ * timeout its account is <em>overdue</em>: the updates pass, and their sources must stop.
  */
 final class SessionWriter {
   /** The account of the updates that no client causes. No user name contains NUL. */
   static final String SERVER_ACCOUNT = "\0";
+
+  /** The account of all clients that could fill the log with messages anyway. It has no quota. */
+  static final String PUBLISHER_ACCOUNT = "\0publisher";
 
   /** The quota is this fraction of the log budget. */
   private static final int BUDGET_DIVISOR = 8;
@@ -42,20 +48,30 @@ final class SessionWriter {
     Frontier token = Frontier.EMPTY;
   }
 
+  private final Context context;
   private final SessionEnvironment environment;
   private final UserQuota unstableBytes;
   private final LinkedHashMap<String, ArrayDeque<Pending>> queuesByUser = new LinkedHashMap<>();
   private final ArrayDeque<Charge> charges = new ArrayDeque<>();
+  private final Map<String, Long> blockedMicrosByUser = new HashMap<>();
   private int inFlightCount;
   private long queuedBytes;
 
-  SessionWriter(SessionEnvironment environment) {
+  SessionWriter(Context context, SessionEnvironment environment) {
+    this.context = context;
     this.environment = environment;
     this.unstableBytes = new UserQuota(() -> environment.getBudgetBytes() / BUDGET_DIVISOR);
   }
 
   boolean canWrite(String user) {
-    return environment.hasSpaceForRecords() && unstableBytes.hasFreeBytes(user, 1);
+    return environment.hasSpaceForRecords()
+        && (user.equals(PUBLISHER_ACCOUNT) || unstableBytes.hasFreeBytes(user, 1));
+  }
+
+  /** Returns whether {@code user} has been unable to write for a whole request timeout. */
+  boolean isOverdue(String user) {
+    Long blockedMicros = blockedMicrosByUser.get(user);
+    return blockedMicros != null && context.getAge(blockedMicros) > Timing.REQUEST_TIMEOUT_MICROS;
   }
 
   void add(String user, SessionUpdate update, Consumer<Frontier> onStored) {
@@ -70,6 +86,7 @@ final class SessionWriter {
         && environment.isStable(charges.getFirst().token)) {
       charges.remove().bytesByUser.forEach((user, bytes) -> unstableBytes.charge(user, -bytes));
     }
+    blockedMicrosByUser.keySet().removeIf(this::canWrite);
     boolean published = true;
     while (published
         && queuedBytes > 0
@@ -109,7 +126,11 @@ final class SessionWriter {
       Map.Entry<String, ArrayDeque<Pending>> entry = queuesByUser.pollFirstEntry();
       String user = entry.getKey();
       ArrayDeque<Pending> queue = entry.getValue();
-      if (canWrite(user)) {
+      boolean blocked = !canWrite(user);
+      if (blocked) {
+        blockedMicrosByUser.putIfAbsent(user, context.getNow());
+      }
+      if (!blocked || (isOverdue(user) && environment.hasSpaceForRecords())) {
         long previousBytes = recordBytes;
         while (!queue.isEmpty() && recordBytes < MAX_RECORD_BYTES) {
           selected.add(queue.remove());
@@ -126,6 +147,9 @@ final class SessionWriter {
 
   private void charge(String user, long byteCount) {
     queuedBytes -= byteCount;
+    if (user.equals(PUBLISHER_ACCOUNT)) {
+      return;
+    }
     charges.getLast().bytesByUser.merge(user, byteCount, Long::sum);
     charges.getLast().byteCount += byteCount;
     unstableBytes.charge(user, byteCount);

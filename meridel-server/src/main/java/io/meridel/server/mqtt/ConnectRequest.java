@@ -67,6 +67,24 @@ record ConnectRequest(
     return login.getPermissions();
   }
 
+  /** Returns this request with no identifier, session or will. */
+  ConnectRequest toAnonymous() {
+    return new ConnectRequest(
+        login,
+        UUID.randomUUID().toString(),
+        true,
+        true,
+        keepAliveSeconds,
+        0,
+        receiveMaximum,
+        after,
+        from,
+        producer,
+        contractRequested,
+        bridge,
+        null);
+  }
+
   static long limitExpiry(long seconds) {
     return Math.min(seconds, MAX_EXPIRY_SECONDS);
   }

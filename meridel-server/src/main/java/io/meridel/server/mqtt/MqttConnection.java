@@ -19,6 +19,8 @@ import io.netty.handler.codec.mqtt.MqttConnectVariableHeader;
 import io.netty.handler.codec.mqtt.MqttDecoder;
 import io.netty.handler.codec.mqtt.MqttEncoder;
 import io.netty.handler.codec.mqtt.MqttMessage;
+import io.netty.handler.codec.mqtt.MqttMessageType;
+import io.netty.handler.codec.mqtt.MqttQoS;
 import io.netty.handler.codec.mqtt.MqttReasonCodes.Disconnect;
 import io.netty.handler.codec.mqtt.MqttUnacceptableProtocolVersionException;
 import io.netty.util.ReferenceCountUtil;
@@ -57,6 +59,7 @@ final class MqttConnection extends ChannelInboundHandlerAdapter {
   /** After a failure the decoder discards its input. */
   private boolean decoderFailed;
 
+  private @Nullable ConnectRequest connectRequest;
   private @Nullable MqttSession session;
 
   private MqttConnection(MqttServer server, Channel channel) {
@@ -114,13 +117,14 @@ final class MqttConnection extends ChannelInboundHandlerAdapter {
     }
   }
 
-  /** A client may publish and close without waiting for CONNACK, so the handshake still ends. */
   @Override
   public void userEventTriggered(ChannelHandlerContext context, Object event) {
     if (event instanceof ChannelInputShutdownEvent) {
       inputEnded = true;
-      if (accepted || earlyPackets.isEmpty()) {
+      if (accepted || session == null) {
         client.abort();
+      } else {
+        abandonHandshake(session);
       }
     }
   }
@@ -196,8 +200,39 @@ final class MqttConnection extends ChannelInboundHandlerAdapter {
     decoder.setMaxBytesInMessage(server.maxPacketBytes);
     client.setPaused(ClientChannel.PauseReason.HANDSHAKE, true);
     client.setIdleTimeout(0, client::abort);
+    openSession(request);
+  }
+
+  private void openSession(ConnectRequest request) {
+    connectRequest = request;
     session = new MqttSession(server, request, writer, () -> completeHandshake(request));
     session.open();
+  }
+
+  /**
+   * A client that has closed before CONNACK may long be at another server, so its CONNECT must not
+   * touch its session. Only its leading QoS 0 messages are stored, since it resends the others.
+   */
+  private void abandonHandshake(MqttSession abandoned) {
+    abandoned.detach();
+    boolean resendFound = false;
+    for (int count = earlyPackets.size(); count > 0; count--) {
+      MqttMessage packet = earlyPackets.remove();
+      boolean publish =
+          packet.decoderResult().isSuccess()
+              && packet.fixedHeader().messageType() == MqttMessageType.PUBLISH;
+      resendFound |= publish && packet.fixedHeader().qosLevel() != MqttQoS.AT_MOST_ONCE;
+      if (publish && !resendFound) {
+        earlyPackets.add(packet);
+      } else {
+        ReferenceCountUtil.release(packet);
+      }
+    }
+    if (earlyPackets.isEmpty() || client.isClosing()) {
+      client.abort();
+    } else {
+      openSession(Objects.requireNonNull(connectRequest).toAnonymous());
+    }
   }
 
   private void completeHandshake(ConnectRequest request) {

@@ -281,11 +281,8 @@ final class SessionRecorder {
     }
 
     @Override
-    public void onQuorumLost() {
-      MqttException cause =
-          MqttException.fromRefusal(
-              RefusalReason.NO_SECOND_SERVER, "no witness of the session's server is reachable");
-      Tasks.post(executor, () -> handleRefusedWrite(cause));
+    public void onWriteFailed(RefusalReason reason, String detail) {
+      Tasks.post(executor, () -> handleRefusedWrite(MqttException.fromRefusal(reason, detail)));
     }
 
     private void forwardLoss(MqttException cause) {

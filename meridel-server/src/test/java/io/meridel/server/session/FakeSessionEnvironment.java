@@ -80,6 +80,11 @@ final class FakeSessionEnvironment implements SessionEnvironment {
   }
 
   @Override
+  public boolean hasRecentPause() {
+    return false;
+  }
+
+  @Override
   public boolean isInView(long server) {
     return true;
   }

@@ -109,8 +109,8 @@ class ClientSessionScenarioTest {
     }
 
     @Override
-    public void onQuorumLost() {
-      outcome = "no quorum";
+    public void onWriteFailed(RefusalReason reason, String detail) {
+      outcome = reason.getCode();
     }
 
     private SessionLease getLease() {
@@ -410,6 +410,57 @@ class ClientSessionScenarioTest {
     assertThat(new Connection(scenario, "site1-1", new SessionKey("desk", "a")).write("a"))
         .isPositive();
     scenario.publishAndWait(scenario.simulation.addClient(reader.server));
+  }
+
+  @Test
+  void writeOfAReaderFailsWhenItsQuotaStaysUsedUp() {
+    Scenario scenario = createSmallLogs();
+    scenario.getServer("site1-3").kill();
+    scenario.runFor(2 * SECOND);
+    Connection reader = new Connection(scenario, "site1-1", KEY);
+    for (int count = 0; count < 20; count++) {
+      reader.write("x".repeat(16_000));
+    }
+    scenario.runFor(6 * SECOND);
+
+    assertThat(reader.outcome).isEqualTo("budget_full");
+    assertThat(new Connection(scenario, "site1-2", KEY).outcome).isEqualTo("last at site1-1");
+  }
+
+  @Test
+  void writesOfAPublisherAreLimitedOnlyByTheLog() {
+    Scenario scenario = createSmallLogs();
+    scenario.getServer("site1-3").kill();
+    scenario.runFor(2 * SECOND);
+    Connection publisher =
+        new Connection(scenario, "site1-1", new SessionLease.Request(KEY, true, true, false, true));
+    int storedCount = 0;
+    for (int count = 0; count < 400 && publisher.outcome.equals("new"); count++) {
+      storedCount += publisher.write("x".repeat(16_000)) == 0 ? 0 : 1;
+    }
+
+    assertThat(storedCount).isBetween(100, 260);
+    assertThat(publisher.outcome).isEqualTo("budget_full");
+  }
+
+  @Test
+  void claimThatIsWithdrawnRightAfterAPauseRevokesNothing() {
+    Scenario scenario = new Scenario(1, 3);
+    SimulatedServer paused = scenario.getServer("site1-3");
+    Runnable resume = paused.pause();
+    scenario.runFor(2 * SECOND);
+    Connection live = new Connection(scenario, "site1-1", KEY);
+    ServerProcess process = Objects.requireNonNull(paused.getProcess());
+    process.execute(
+        () -> {
+          SessionLease abandoned = paused.getNode().getSessions().claim(live.request, live);
+          scenario.simulation.schedule(SECOND / 20, () -> process.execute(abandoned::close));
+        });
+    resume.run();
+    scenario.runFor(5 * SECOND);
+
+    assertThat(live.revoked).isFalse();
+    assertThat(live.write("next")).isPositive();
   }
 
   @Test

@@ -175,7 +175,7 @@ class RandomSessionTest {
     }
 
     @Override
-    public void onQuorumLost() {
+    public void onWriteFailed(RefusalReason reason, String detail) {
       close();
     }
 

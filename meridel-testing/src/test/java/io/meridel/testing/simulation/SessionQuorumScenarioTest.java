@@ -59,7 +59,7 @@ class SessionQuorumScenarioTest {
     assertThat(owner.write("on two disks")).isZero();
     assertThat(connect(scenario, "site1-2").outcome).isEqualTo("first");
     scenario.runFor(6 * SECOND);
-    assertThat(owner.outcome).isEqualTo("no quorum");
+    assertThat(owner.outcome).isEqualTo("no_second_server");
   }
 
   @Test
