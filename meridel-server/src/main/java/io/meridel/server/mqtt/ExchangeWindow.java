@@ -44,6 +44,9 @@ final class ExchangeWindow {
 
     boolean subscriptionChanged;
 
+    /** Whether this connection has sent PUBREL. */
+    boolean released;
+
     /**
      * Whether the message is from the retained state. The log may lack it, so the next connection
      * only ends the exchange, and sends the state again.
@@ -85,6 +88,7 @@ final class ExchangeWindow {
   private final boolean persistent;
   private long chargedBytes;
   private int lastPacketId;
+  private int unacknowledgedStateCount;
 
   ExchangeWindow(Quota totalBytes, boolean persistent) {
     this.totalBytes = totalBytes;
@@ -122,12 +126,20 @@ final class ExchangeWindow {
             message.getLosses(),
             persistent ? message.computeCursorBefore() : Frontier.EMPTY);
     exchange.fromState = message.isFromState();
+    unacknowledgedStateCount += exchange.fromState ? 1 : 0;
     exchanges.put(lastPacketId, exchange);
     chargeBytes(exchange.computeBytes());
     return exchange;
   }
 
+  /** Notes the client's first answer to the PUBLISH of {@code exchange}. */
+  void markReceived(Exchange exchange) {
+    unacknowledgedStateCount -= exchange.fromState && exchange.stage == Stage.PUBLISH ? 1 : 0;
+    exchange.stage = Stage.RELEASE;
+  }
+
   void finish(Exchange exchange) {
+    markReceived(exchange);
     chargeBytes(exchange.restored ? 0 : -exchange.computeBytes());
     exchange.stage = Stage.NOTHING;
     if (!persistent) {
@@ -150,8 +162,14 @@ final class ExchangeWindow {
   }
 
   boolean hasUnacknowledgedStateMessage() {
+    return unacknowledgedStateCount > 0;
+  }
+
+  /** Returns whether a QoS 2 message before {@code exchange} may not have reached the app. */
+  boolean hasUnreleasedBefore(Exchange exchange) {
     return exchanges.values().stream()
-        .anyMatch(exchange -> exchange.fromState && exchange.stage == Stage.PUBLISH);
+        .takeWhile(next -> next.packetId != exchange.packetId)
+        .anyMatch(next -> next.qos == 2 && next.stage != Stage.NOTHING && !next.released);
   }
 
   /** Returns the oldest exchange whose message from the log the client may lack. */

@@ -37,6 +37,7 @@ final class HeaderMapping {
   private static final int MAX_STRING_BYTES = 0xFFFF;
 
   private static final char REPLACEMENT_CHARACTER = 0xFFFD;
+  private static final char BYTE_ORDER_MARK = 0xFEFF;
 
   private HeaderMapping() {}
 
@@ -99,7 +100,7 @@ final class HeaderMapping {
   static MqttProperties createProperties(List<Header> headers) {
     MqttProperties properties = new MqttProperties();
     for (Header header : headers) {
-      String value = sanitize(header.value());
+      String value = sanitizeProperty(header.value());
       try {
         switch (header.name()) {
           case String _ when header.equals(RetainedBlocks.MARKER) -> {}
@@ -120,7 +121,7 @@ final class HeaderMapping {
                       MqttProperties.CORRELATION_DATA, Base64.getDecoder().decode(value)));
           case ID, TOKEN, CURSOR, LOST ->
               properties.add(new UserProperty(RENAMED_PREFIX + header.name(), value));
-          default -> properties.add(new UserProperty(sanitize(header.name()), value));
+          default -> properties.add(new UserProperty(sanitizeProperty(header.name()), value));
         }
       } catch (IllegalArgumentException e) {
         properties.add(new UserProperty(header.name(), value));
@@ -145,6 +146,11 @@ final class HeaderMapping {
     StringBuilder sanitized = new StringBuilder();
     text.codePoints().forEach(next -> sanitized.appendCodePoint(isDisallowed(next) ? '?' : next));
     return sanitized.toString();
+  }
+
+  /** Paho Python takes U+FEFF in a property for a malformed packet, although MQTT allows it. */
+  private static String sanitizeProperty(String text) {
+    return sanitize(text).replace(BYTE_ORDER_MARK, '?');
   }
 
   private static boolean isDisallowed(int codePoint) {

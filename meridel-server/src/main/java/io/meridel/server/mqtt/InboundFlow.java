@@ -25,9 +25,11 @@ import io.netty.handler.codec.mqtt.MqttPubReplyMessageVariableHeader;
 import io.netty.handler.codec.mqtt.MqttReasonCodes.PubComp;
 import java.util.ArrayDeque;
 import java.util.HashSet;
+import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Objects;
 import java.util.Set;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -38,6 +40,7 @@ import org.jspecify.annotations.Nullable;
  * an immediate DISCONNECT, and what a client sends after reconnecting follows what it sent before.
  */
 final class InboundFlow implements PublishSession.Listener {
+  private static final int MAX_UNNUMBERED_NAMES = 256;
   private static final int MAX_WAITING_RUNS = 16;
   private static final int MAX_UNACKNOWLEDGED_RUNS = 64;
   private static final int MAX_WAITING_BYTES = 16 << 10;
@@ -87,8 +90,8 @@ final class InboundFlow implements PublishSession.Listener {
 
   private boolean held;
 
-  /** Set once an inferred producer has broken the numbering, which shows it to be the app's own. */
-  private boolean inferenceDisabled;
+  /** The inferred names that have broken the numbering, which shows them to be the app's own. */
+  private final LinkedHashSet<ProducerId> unnumberedNames = new LinkedHashSet<>();
 
   InboundFlow(
       SessionServices services,
@@ -180,6 +183,25 @@ final class InboundFlow implements PublishSession.Listener {
         () ->
             writer.writeReply(
                 MqttMessageType.PUBCOMP, packetId, code.byteValue(), MqttProperties.NO_PROPERTIES));
+  }
+
+  /** Makes the messages of the producer {@code name} count as the session's own. */
+  void requestName(ProducerId name) {
+    boolean first = requestedName == null;
+    requestedName = name.bindToUser(login.getUser());
+    if (first) {
+      recorder.runWhenStored(() -> {});
+    }
+  }
+
+  StoredSession.Names captureNames() {
+    return new StoredSession.Names(
+        Stream.ofNullable(requestedName).toList(), inferredMessages.capture());
+  }
+
+  void restoreNames(StoredSession.Names names) {
+    names.requested().forEach(name -> requestedName = name);
+    inferredMessages.restore(names.inferred());
   }
 
   /** Returns whether this session sent the message that {@code stream} has under {@code id}. */
@@ -276,7 +298,12 @@ final class InboundFlow implements PublishSession.Listener {
             || reason == RefusalReason.SEQUENCE_EXPIRED;
     InboundRun refused = waitingRuns.peek();
     if (refused != null && refused.kind == Kind.INFERRED && numbering) {
-      disableInference();
+      disableInference(refused, /* marked= */ false);
+      publishWaitingRuns();
+      return;
+    }
+    if (refused != null && refused.count > 1 && reason == RefusalReason.RETAINED_QUOTA) {
+      splitFirstRun();
       publishWaitingRuns();
       return;
     }
@@ -324,6 +351,21 @@ final class InboundFlow implements PublishSession.Listener {
     }
   }
 
+  /** The quota decides for a whole run, whose first messages may need no space. */
+  private void splitFirstRun() {
+    InboundRun run = waitingRuns.removeFirst();
+    for (InboundRun half : run.splitInHalves().reversed()) {
+      if (run.equals(recordedRun)) {
+        half.firstToken = null;
+        half.needsFirstToken = true;
+      }
+      waitingRuns.addFirst(half);
+    }
+    if (run.equals(recordedRun)) {
+      run.acks.forEach(ack -> retainedReceipts.release(ack.packet().packetId()));
+    }
+  }
+
   /** Returns what a retained resend replaces, and null for any other packet. */
   private @Nullable Frontier findFirstToken(Packet packet, boolean unreleased, long checksum) {
     boolean resent =
@@ -355,8 +397,11 @@ final class InboundFlow implements PublishSession.Listener {
   }
 
   private Kind selectKind(Publication message, boolean qos2) {
-    if (message.producer() != null && !(message.producerInferred() && inferenceDisabled)) {
-      return message.producerInferred() ? Kind.INFERRED : Kind.NAMED;
+    if (message.producer() != null && !message.producerInferred()) {
+      return Kind.NAMED;
+    } else if (message.producer() != null
+        && !unnumberedNames.contains(message.producer().bindToUser(login.getUser()))) {
+      return Kind.INFERRED;
     }
     return qos2 && recorder.isPersistent() ? Kind.RECORDED : Kind.UNNAMED;
   }
@@ -379,7 +424,9 @@ final class InboundFlow implements PublishSession.Listener {
           RefusalReason.SEQUENCE_GAP,
           "sequence " + message.sequence() + " follows " + lastNamed.sequence());
     }
-    requestedName = kind == Kind.NAMED ? producer : requestedName;
+    if (kind == Kind.NAMED && (lastNamed == null || !producer.equals(requestedName))) {
+      requestName(message.producer());
+    }
     lastNamed = new MessageId(producer, message.sequence());
     return lastNamed;
   }
@@ -397,19 +444,29 @@ final class InboundFlow implements PublishSession.Listener {
     listener.onPublishProgress();
   }
 
-  /** A number that skips ahead would be held for ever if the producer is the app's own property. */
+  /**
+   * If the properties are the app's own, a number that skips ahead would be held for ever, and a
+   * repeated one could lose a message.
+   */
   private void verifyInferred(InboundRun run) {
     run.blocked = true;
     MessageId id = run.first;
+    ProducerId marker = createMarker(id.producer()).producer();
+    boolean follows = inferredMessages.hasNumber(InboundReceipts.advance(id, -1));
     var _ =
         services
             .getLoop()
-            .call(node -> Objects.requireNonNullElse(node.findLastSequence(id.producer()), 0L))
+            .call(
+                node ->
+                    Stream.of(id.producer(), marker)
+                        .map(name -> Objects.requireNonNullElse(node.findLastSequence(name), 0L))
+                        .toList())
             .thenAcceptAsync(
-                lastSequence -> {
+                lastSequences -> {
                   run.blocked = false;
-                  if (id.sequence() > lastSequence + 1) {
-                    disableInference();
+                  boolean marked = lastSequences.getLast() > 0;
+                  if (marked || (!follows && id.sequence() > lastSequences.getFirst() + 1)) {
+                    disableInference(run, marked);
                   }
                   publishWaitingRuns();
                   listener.onPublishProgress();
@@ -417,23 +474,37 @@ final class InboundFlow implements PublishSession.Listener {
                 executor);
   }
 
-  /** Gives the waiting messages of inferred producers the ids of a new unnamed one. */
-  private void disableInference() {
-    inferenceDisabled = true;
+  /** Returns the id whose delivery tells every server that {@code name} does not count. */
+  private static MessageId createMarker(ProducerId name) {
+    return new MessageId(ProducerId.hashName("unnumbered\0" + name), 1);
+  }
+
+  /**
+   * Gives the waiting messages of the name of {@code cause} the ids of a new unnamed producer.
+   * Unless the name is {@code marked}, {@code cause} itself becomes its marker.
+   */
+  private void disableInference(InboundRun cause, boolean marked) {
+    ProducerId name = cause.first.producer();
+    if (!cause.marker) {
+      unnumberedNames.add(name);
+    }
+    if (unnumberedNames.size() > MAX_UNNUMBERED_NAMES) {
+      unnumberedNames.removeFirst();
+    }
+    if (!marked && !cause.marker) {
+      cause.marker = true;
+      cause.changeFirstId(createMarker(name));
+    }
     MessageId id = receipts.generateFirstId();
     for (InboundRun run : waitingRuns) {
-      if (run.kind != Kind.INFERRED) {
+      if (run.kind != Kind.INFERRED || !run.first.producer().equals(name)) {
         continue;
       }
-      PendingAck own = run.acks.isEmpty() ? null : run.acks.getFirst();
-      boolean acknowledged = own != null && own.receipt().id.equals(run.first);
-      boolean qos2 = own != null && acknowledged && own.packet().qos() == 2;
+      PendingAck own = run.findOwnAck();
+      boolean qos2 = own != null && own.packet().qos() == 2;
       run.kind = qos2 ? Kind.RECORDED : Kind.UNNAMED;
-      run.first = qos2 ? receipts.generateFirstId() : id;
+      run.changeFirstId(qos2 ? receipts.generateFirstId() : id);
       id = qos2 ? id : run.getNextId();
-      if (own != null && acknowledged) {
-        own.receipt().id = run.first;
-      }
       if (qos2) {
         blockUntilRecorded(run);
       }
@@ -457,9 +528,7 @@ final class InboundFlow implements PublishSession.Listener {
         closePublishSession();
         publishSession = new PublishSession(services, executor, run.first.producer(), this);
         nextInPublishSession = run.first;
-        if (run.kind == Kind.INFERRED
-            && run.first.sequence() > 1
-            && !inferredMessages.hasNumber(InboundReceipts.advance(run.first, -1))) {
+        if (run.kind == Kind.INFERRED && !run.marker) {
           verifyInferred(run);
           return;
         }

@@ -1,6 +1,7 @@
 package io.meridel.server.mqtt;
 
 import io.meridel.core.Publisher;
+import io.meridel.core.session.SessionKey;
 import io.meridel.wire.ProducerId;
 import io.meridel.wire.message.MessageId;
 import java.security.SecureRandom;
@@ -42,7 +43,14 @@ final class InboundReceipts {
   private final Map<Integer, Receipt> unreleased = new LinkedHashMap<>();
 
   /** All unnamed producers of a session share {@code high}. */
-  private MessageId nextId = new MessageId(ProducerId.generate(RANDOM), 1);
+  private MessageId nextId;
+
+  /** The ids identify the client, also in its later sessions, as No Local requires. */
+  InboundReceipts(SessionKey key) {
+    ProducerId client = ProducerId.hashName("mqtt\0" + key.user() + "\0" + key.clientId());
+    nextId = new MessageId(client, 1);
+    resetProducer();
+  }
 
   static MessageId advance(MessageId id, int count) {
     return new MessageId(id.producer(), id.sequence() + count);

@@ -3,10 +3,12 @@ package io.meridel.server.mqtt;
 import io.meridel.wire.Frontier;
 import io.meridel.wire.ProducerId;
 import io.meridel.wire.SharedBuffer;
+import io.meridel.wire.message.MessageBlock;
 import io.meridel.wire.message.MessageBlockBuilder;
 import io.meridel.wire.message.MessageDigests;
 import io.meridel.wire.message.MessageId;
 import io.meridel.wire.message.MessageLimits;
+import io.meridel.wire.message.MessageReader;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Objects;
@@ -48,6 +50,9 @@ final class InboundRun {
   /** Whether the run waits for a write of the session, a query or a delay. */
   boolean blocked;
 
+  /** Whether the run has broken an inferred numbering, and has the id that records that. */
+  boolean marker;
+
   private @Nullable MessageBlockBuilder builder = new MessageBlockBuilder();
   private @Nullable SharedBuffer block;
 
@@ -60,6 +65,20 @@ final class InboundRun {
 
   boolean isNamed() {
     return kind == Kind.NAMED || kind == Kind.INFERRED;
+  }
+
+  /** Returns the acknowledgement of a named run's one message, or null at QoS 0. */
+  @Nullable PendingAck findOwnAck() {
+    return !acks.isEmpty() && acks.getFirst().receipt().id.equals(first) ? acks.getFirst() : null;
+  }
+
+  /** Gives a named run's one message another id. */
+  void changeFirstId(MessageId id) {
+    PendingAck own = findOwnAck();
+    if (own != null) {
+      own.receipt().id = id;
+    }
+    first = id;
   }
 
   boolean canGrow() {
@@ -78,6 +97,27 @@ final class InboundRun {
     Objects.requireNonNull(builder)
         .add(message.subject(), message.encodedHeaders(), message.payload());
     count++;
+  }
+
+  /** Returns two runs with the messages and acknowledgements of this one. */
+  List<InboundRun> splitInHalves() {
+    int headCount = count / 2;
+    InboundRun head = new InboundRun(first, kind, after, firstToken);
+    InboundRun tail =
+        new InboundRun(InboundReceipts.advance(first, headCount), kind, after, firstToken);
+    MessageReader reader = MessageBlock.parse(getBlock()).createReader();
+    while (reader.advance()) {
+      InboundRun half = reader.getIndex() < headCount ? head : tail;
+      Objects.requireNonNull(half.builder).add(reader);
+      half.count++;
+    }
+    for (PendingAck ack : acks) {
+      MessageId id = ack.receipt().id;
+      boolean inTail =
+          id.producer().equals(first.producer()) && id.sequence() >= tail.first.sequence();
+      (inTail || !tail.acks.isEmpty() ? tail : head).acks.add(ack);
+    }
+    return List.of(head, tail);
   }
 
   int getBytes() {

@@ -4,16 +4,18 @@ import io.meridel.core.Publisher;
 import io.meridel.wire.ProducerId;
 import io.meridel.wire.message.MessageId;
 import java.util.ArrayDeque;
+import java.util.List;
 import org.jspecify.annotations.Nullable;
 
 /**
- * The messages of inferred producers that one connection has stored. Other clients may use the same
+ * The messages of inferred producers that one session has stored. Other clients may use the same
  * names, and across a split the same numbers, so a message is identified by its stream too.
  */
 final class InferredMessages {
   private static final int MAX_RANGES = 256;
+  private static final int MAX_STORED_RANGES = 4;
 
-  private record Range(ProducerId name, long stream, long firstSequence, long lastSequence) {
+  record Range(ProducerId name, long stream, long firstSequence, long lastSequence) {
     boolean contains(long messageStream, MessageId id) {
       return stream == messageStream
           && name.high() == id.producer().high()
@@ -37,6 +39,14 @@ final class InferredMessages {
       ranges.removeFirst();
     }
     ranges.add(new Range(id.producer(), stored.stream(), firstSequence, lastSequence));
+  }
+
+  List<Range> capture() {
+    return ranges.stream().skip(Math.max(0, ranges.size() - MAX_STORED_RANGES)).toList();
+  }
+
+  void restore(List<Range> stored) {
+    ranges.addAll(stored);
   }
 
   boolean contains(long stream, MessageId id) {

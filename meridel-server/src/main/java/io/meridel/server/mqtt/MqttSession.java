@@ -56,7 +56,7 @@ final class MqttSession
   private final EventLoop executor;
   private final Runnable onAccepted;
   private final SessionRecorder recorder;
-  private final InboundReceipts receipts = new InboundReceipts();
+  private final InboundReceipts receipts;
   private final RetainedReceipts retainedReceipts = new RetainedReceipts();
   private final InboundFlow inbound;
   private final SessionReader reader;
@@ -86,12 +86,13 @@ final class MqttSession
             !request.cleanStart(),
             expirySeconds > 0,
             request.clientIdAssigned());
+    receipts = new InboundReceipts(claim.key());
     recorder = new SessionRecorder(server.services.getLoop(), executor, claim, this);
     inbound =
         new InboundFlow(
             server.services, writer, recorder, receipts, retainedReceipts, request.login(), this);
-    reader = new SessionReader(server, writer, recorder, request.receiveMaximum(), this);
-    publishRequests = new PublishRequests(server, request, writer, inbound);
+    reader = new SessionReader(server, writer, recorder, request, this);
+    publishRequests = new PublishRequests(server, request, writer, inbound, reader);
     subscriptionRequests =
         new SubscriptionRequests(server.services.getConfig(), request, writer, reader, recorder);
     will = new PendingWill(request, executor, recorder, inbound, server.willBytes);
@@ -226,6 +227,7 @@ final class MqttSession
           TopicSubscriptions.decode(session.content().subscriptions()));
       receipts.restore(stored.receipts());
       retainedReceipts.restore(stored.retained());
+      inbound.restoreNames(stored.names());
       inbound.addDependency(stored.dependencies());
     }
     recorder.runWhenStored(() -> accept(session != null));
@@ -257,7 +259,8 @@ final class MqttSession
                 reader.captureWindow(),
                 receipts.capture(),
                 inbound.captureDependencies(phase == Phase.FINISHING),
-                retainedReceipts.capture())
+                retainedReceipts.capture(),
+                inbound.captureNames())
             .encode());
   }
 
@@ -313,6 +316,9 @@ final class MqttSession
     writer.writeConnectAck(sessionPresent, request.createAckProperties(server.maxPacketBytes));
     try {
       addDependencies(request.after(), request.from());
+      if (request.producer() != null) {
+        inbound.requestName(request.producer());
+      }
       subscriptionRequests.authorizeFilters();
       if (request.from() != null) {
         reader.seek(request.from());

@@ -28,6 +28,9 @@ final class OutboundFlow {
   /** The limit on the messages of a persistent session that wait for a write or a witness. */
   private static final int MAX_STAGED_BYTES = 512 << 10;
 
+  /** Mosquitto's default {@code max_inflight_messages}. It drops a QoS 2 message beyond that. */
+  private static final int BRIDGE_MAX_QOS_2_COUNT = 20;
+
   private record Staged(MqttPublishMessage packet, OutboundMessage message) {}
 
   private final PacketWriter writer;
@@ -36,7 +39,9 @@ final class OutboundFlow {
   private final ExchangeWindow window;
   private final LossReports losses;
   private final int receiveMaximum;
+  private final int maxQos2Count;
   private final Runnable onUnblocked;
+  private final QosBoundaryMeter boundaryMeter = new QosBoundaryMeter();
   private final ArrayDeque<OutboundMessage> unsent = new ArrayDeque<>(1);
   private final ArrayDeque<Staged> staged = new ArrayDeque<>(1);
   private final OrderedActions stagedSends = new OrderedActions();
@@ -49,6 +54,7 @@ final class OutboundFlow {
 
   private final Map<MessageId, OutboundMessage> reread = new HashMap<>();
   private int activeCount;
+  private int activeQos2Count;
   private int stagedBytes;
   private boolean paused;
 
@@ -62,14 +68,15 @@ final class OutboundFlow {
       UnsentMemory memory,
       ExchangeWindow window,
       LossReports losses,
-      int receiveMaximum,
+      ConnectRequest request,
       Runnable onUnblocked) {
     this.writer = writer;
     this.recorder = recorder;
     this.memory = memory;
     this.window = window;
     this.losses = losses;
-    this.receiveMaximum = receiveMaximum;
+    this.receiveMaximum = request.receiveMaximum();
+    this.maxQos2Count = request.bridge() ? BRIDGE_MAX_QOS_2_COUNT : receiveMaximum;
     this.onUnblocked = onUnblocked;
   }
 
@@ -190,13 +197,15 @@ final class OutboundFlow {
     if (!received) {
       unreleasedCount -= first && exchange.qos == 2 ? 1 : 0;
       activeCount -= exchange.active ? 1 : 0;
+      activeQos2Count -= exchange.active && exchange.qos == 2 ? 1 : 0;
       window.finish(exchange);
     } else if (first) {
-      exchange.stage = Stage.RELEASE;
+      window.markReceived(exchange);
       activate(exchange);
       recorder.runWhenStored(
           () -> {
             unreleasedCount--;
+            exchange.released = true;
             writer.writeReply(MqttMessageType.PUBREL, packetId);
             notifyIfDeferred();
           });
@@ -218,14 +227,27 @@ final class OutboundFlow {
 
   private boolean trySend() {
     OutboundMessage message = unsent.getFirst();
+    if (recorder.isPersistent()
+        && !message.isFromState()
+        && window.hasUnacknowledgedStateMessage()) {
+      // The next connection would resend this message, and only then the state that precedes it.
+      return false;
+    }
+    if (message.getQos() < 2
+        && message.getGrantedQos() == 2
+        && unreleasedCount > 0
+        && boundaryMeter.shouldRaise(System.nanoTime())) {
+      message.raiseQos();
+    }
     int qos = message.getQos();
     // Many clients give a QoS 2 message to the app only at PUBREL, so a lower QoS would overtake
     // it.
     if ((qos < 2 && unreleasedCount > 0)
         || stagedBytes >= MAX_STAGED_BYTES
-        || (qos > 0 && (activeCount >= receiveMaximum || !window.canBegin()))) {
+        || (qos > 0 && (!canActivate(qos) || !window.canBegin()))) {
       return false;
     }
+    boundaryMeter.recordSend(System.nanoTime());
     message.setLosses(losses.list());
     MqttProperties properties = writer.createProperties(message);
     losses.markSent(qos);
@@ -262,7 +284,11 @@ final class OutboundFlow {
   private boolean tryResend() {
     Exchange exchange = interrupted.getFirst();
     boolean answered = exchange.active || exchange.stage == Stage.NOTHING;
-    if (!answered && (activeCount >= receiveMaximum || unread.containsKey(exchange.id))) {
+    if (!answered && (!canActivate(exchange.qos) || unread.containsKey(exchange.id))) {
+      return false;
+    }
+    if (!answered && exchange.stage == Stage.RELEASE && window.hasUnreleasedBefore(exchange)) {
+      // A value of the state is stored in this stage from the start, and must not overtake.
       return false;
     }
     OutboundMessage message = reread.get(exchange.id);
@@ -274,6 +300,7 @@ final class OutboundFlow {
       writer.writePublish(
           PacketWriter.createPublish(message, activate(exchange), true, properties), message);
     } else if (!answered) {
+      exchange.released = true;
       writer.writeReply(MqttMessageType.PUBREL, activate(exchange));
     }
     reread.remove(exchange.id);
@@ -281,8 +308,13 @@ final class OutboundFlow {
     return true;
   }
 
+  private boolean canActivate(int qos) {
+    return activeCount < receiveMaximum && (qos < 2 || activeQos2Count < maxQos2Count);
+  }
+
   private int activate(Exchange exchange) {
     activeCount += exchange.active ? 0 : 1;
+    activeQos2Count += !exchange.active && exchange.qos == 2 ? 1 : 0;
     exchange.active = true;
     return exchange.packetId;
   }

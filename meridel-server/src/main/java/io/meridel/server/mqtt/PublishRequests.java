@@ -24,17 +24,23 @@ final class PublishRequests {
   private final ConnectRequest connect;
   private final PacketWriter writer;
   private final InboundFlow inbound;
+  private final SessionReader reader;
   private final TopicAliases topicAliases = new TopicAliases();
 
   /** Why the unanswered message cannot be accepted. */
   private @Nullable MqttException unansweredCause;
 
   PublishRequests(
-      MqttServer server, ConnectRequest connect, PacketWriter writer, InboundFlow inbound) {
+      MqttServer server,
+      ConnectRequest connect,
+      PacketWriter writer,
+      InboundFlow inbound,
+      SessionReader reader) {
     this.server = server;
     this.connect = connect;
     this.writer = writer;
     this.inbound = inbound;
+    this.reader = reader;
   }
 
   void publish(MqttPublishMessage packet) {
@@ -70,6 +76,9 @@ final class PublishRequests {
                   flags.isDup(),
                   message.retained(),
                   writer.isTokenRequested(header.properties())));
+      if (message.retained()) {
+        reader.markReplaced(topic);
+      }
     } catch (MqttException | InvalidMessageException e) {
       refuse(flags, MqttException.convert(e));
     }

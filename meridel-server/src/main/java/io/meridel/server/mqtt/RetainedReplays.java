@@ -3,6 +3,7 @@ package io.meridel.server.mqtt;
 import io.meridel.server.session.Delivery;
 import io.meridel.server.session.Quota;
 import io.meridel.wire.Frontier;
+import io.meridel.wire.Ids;
 import io.meridel.wire.message.Header;
 import io.meridel.wire.message.RetainedBlocks;
 import io.meridel.wire.message.RetainedMessage;
@@ -10,9 +11,10 @@ import java.nio.ByteBuffer;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
-import java.util.Objects;
+import java.util.Set;
 import java.util.function.Consumer;
 import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
@@ -25,6 +27,8 @@ import org.jspecify.annotations.Nullable;
  * keeps one causal order, and a topic never goes back to an older value.
  */
 final class RetainedReplays {
+  private static final int MAX_REPLACED_TOPICS = 1024;
+
   private static final class Replay {
     final TopicSubscriptions filters;
 
@@ -46,9 +50,14 @@ final class RetainedReplays {
 
   private final long clusterId;
   private final Quota references;
+  private final Predicate<RetainedMessage> isOwnValue;
   private final List<Replay> replays = new ArrayList<>(0);
 
-  RetainedReplays(long clusterId, Quota references) {
+  /** The topics on which the client has published since its SUBSCRIBE, by hash. */
+  private final Set<Long> replacedTopics = new HashSet<>();
+
+  RetainedReplays(long clusterId, Quota references, Predicate<RetainedMessage> isOwnValue) {
+    this.isOwnValue = isOwnValue;
     this.clusterId = clusterId;
     this.references = references;
   }
@@ -75,9 +84,13 @@ final class RetainedReplays {
   /** Returns the next value that the session's {@code position} covers, or null. */
   @Nullable OutboundMessage pollEarly(Frontier position) {
     for (Replay replay : replays) {
-      RetainedMessage value = replay.early.poll();
-      if (value != null) {
-        return createMessage(replay, value, position, () -> replay.early.push(value));
+      while (!replay.early.isEmpty()) {
+        RetainedMessage value = replay.early.remove();
+        OutboundMessage message =
+            createMessage(replay, value, position, () -> replay.early.push(value));
+        if (message != null) {
+          return message;
+        }
       }
     }
     return null;
@@ -98,12 +111,15 @@ final class RetainedReplays {
       sendsMessage &= replay.previous.match(content.subject(), false) != null;
       if (value.id().equals(content.id())) {
         replay.lateByTopic.remove(value.subject());
-        output.accept(
+        OutboundMessage late =
             createMessage(
                 replay,
                 value,
                 message.computeCursorBefore(),
-                () -> replay.lateByTopic.put(value.subject(), value)));
+                () -> replay.lateByTopic.put(value.subject(), value));
+        if (late != null) {
+          output.accept(late);
+        }
       }
     }
     return sendsMessage;
@@ -127,13 +143,28 @@ final class RetainedReplays {
   void clear() {
     replays.forEach(replay -> references.release(replay.referenceCount));
     replays.clear();
+    replacedTopics.clear();
   }
 
-  private OutboundMessage createMessage(
+  /** Notes a retained message from the client, which a state that is being sent may lack. */
+  void markReplaced(String topic) {
+    if (replacedTopics.size() < MAX_REPLACED_TOPICS) {
+      replacedTopics.add(Ids.hashName(topic));
+    }
+  }
+
+  /**
+   * Returns null for a value that No Local withholds. That includes one which the client has
+   * replaced, since it would never get the replacement.
+   */
+  private @Nullable OutboundMessage createMessage(
       Replay replay, RetainedMessage value, Frontier position, Runnable onDropped) {
-    TopicSubscriptions.Match match =
-        Objects.requireNonNull(replay.filters.match(value.subject(), false));
-    return new OutboundMessage(clusterId, value, match, position, onDropped);
+    boolean local =
+        isOwnValue.test(value)
+            || (!replacedTopics.isEmpty()
+                && replacedTopics.contains(Ids.hashName(value.subject())));
+    TopicSubscriptions.Match match = replay.filters.match(value.subject(), local);
+    return match == null ? null : new OutboundMessage(clusterId, value, match, position, onDropped);
   }
 
   private static boolean isRetained(Delivery.Message message) {

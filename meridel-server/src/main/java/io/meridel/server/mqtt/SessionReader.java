@@ -90,7 +90,7 @@ final class SessionReader implements Subscriber.Sink {
       MqttServer server,
       PacketWriter writer,
       SessionRecorder recorder,
-      int receiveMaximum,
+      ConnectRequest request,
       Listener listener) {
     this.services = server.services;
     this.client = writer.getClient();
@@ -101,10 +101,13 @@ final class SessionReader implements Subscriber.Sink {
     this.listener = listener;
     this.loader =
         new RetainedLoader(services, task -> Tasks.post(executor, task), listener::onReadFailure);
-    this.replays = new RetainedReplays(services.getConfig().clusterId(), server.retainedReferences);
+    this.replays =
+        new RetainedReplays(
+            services.getConfig().clusterId(),
+            server.retainedReferences,
+            value -> listener.isOwnMessage(value.origin().stream(), value.id()));
     this.window = new ExchangeWindow(server.exchangeBytes, recorder.isPersistent());
-    this.flow =
-        new OutboundFlow(writer, recorder, memory, window, losses, receiveMaximum, this::resume);
+    this.flow = new OutboundFlow(writer, recorder, memory, window, losses, request, this::resume);
   }
 
   void restore(StoredSession stored, TopicSubscriptions storedSubscriptions) {
@@ -179,6 +182,12 @@ final class SessionReader implements Subscriber.Sink {
   /** Throws a {@link SessionException} and changes nothing if a limit forbids {@code changed}. */
   void setSubscriptions(TopicSubscriptions changed) {
     changed.checkLimits(recorder.isPersistent());
+    if (!subscriptions.hasAllFilters(changed)
+        && subscriber != null
+        && (flow.peekUnsent() != null || subscriber.hasQueuedDeliveries())) {
+      // What waits was selected without the new filter, which also starts at the position.
+      suspend();
+    }
     if (changed.isEmpty() && !subscriptions.isEmpty()) {
       moveTo(new Start.Latest());
     } else if (subscriber != null && !rereading) {
@@ -245,6 +254,13 @@ final class SessionReader implements Subscriber.Sink {
   void runWhenPositioned(Runnable action) {
     positionWaiters.add(action);
     notifyPositionWaiters();
+  }
+
+  /** Notes that the client has published a retained message on {@code topic}. */
+  void markReplaced(String topic) {
+    if (subscriptions.isAwaitingRetained()) {
+      replays.markReplaced(topic);
+    }
   }
 
   /** Sends {@link CursorPackets} for the rest of the connection. */
@@ -356,6 +372,9 @@ final class SessionReader implements Subscriber.Sink {
               match != null && match.retainAsPublished(),
               match == null ? List.of() : match.identifiers());
       OutboundMessage resent = new OutboundMessage(clusterId, selection, message, original);
+      if (exchange.qos == 2) {
+        resent.raiseQos();
+      }
       resendOrderDiffers |= !flow.isFirstUnread(exchange);
       resendCursor = resendOrderDiffers ? resendCursor : resent.computeCursorAfter();
       resent.setCursor(resendCursor);
@@ -403,8 +422,11 @@ final class SessionReader implements Subscriber.Sink {
         Tasks.post(executor, this::resumeIfOpen);
         return;
       }
-      flow.add(Objects.requireNonNull(replays.pollEarly(((Start.After) findPosition()).cursor())));
-      flow.sendMessages();
+      OutboundMessage value = replays.pollEarly(((Start.After) findPosition()).cursor());
+      if (value != null) {
+        flow.add(value);
+        flow.sendMessages();
+      }
     }
   }
 
@@ -424,9 +446,9 @@ final class SessionReader implements Subscriber.Sink {
         && !flow.hasUnfinishedStateMessage()) {
       subscriptions = subscriptions.copyWithoutAwaitingRetained();
       if (!replays.isEmpty()) {
-        replays.clear();
         recorder.runWhenStored(() -> {});
       }
+      replays.clear();
     }
   }
 

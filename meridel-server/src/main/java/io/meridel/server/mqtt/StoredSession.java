@@ -2,6 +2,7 @@ package io.meridel.server.mqtt;
 
 import io.meridel.wire.Codec;
 import io.meridel.wire.Frontier;
+import io.meridel.wire.ProducerId;
 import io.meridel.wire.SharedBuffer;
 import io.meridel.wire.WireReader;
 import io.meridel.wire.message.MessageId;
@@ -13,7 +14,12 @@ import java.util.List;
  * payloads. These declarations are a disk format.
  */
 record StoredSession(
-    Position position, Window window, Receipts receipts, Frontier dependencies, Retained retained) {
+    Position position,
+    Window window,
+    Receipts receipts,
+    Frontier dependencies,
+    Retained retained,
+    Names names) {
   private static final Codec<StoredSession> CODEC = Codec.derive(StoredSession.class);
   private static final Codec<Prefix> PREFIX_CODEC = Codec.derive(Prefix.class);
 
@@ -30,7 +36,8 @@ record StoredSession(
             prefix.window,
             prefix.receipts,
             prefix.dependencies,
-            new Retained(true, PacketIdRange.EMPTY, List.of(), List.of(), Frontier.EMPTY));
+            new Retained(true, PacketIdRange.EMPTY, List.of(), List.of(), Frontier.EMPTY),
+            new Names(List.of(), List.of()));
   }
 
   byte[] encode() {
@@ -98,6 +105,13 @@ record StoredSession(
       List<Receipt> pending,
       Frontier pendingToken) {}
 
+  /**
+   * The named messages that count as the session's own.
+   *
+   * @param requested the last name that the client has asked for, if any
+   */
+  record Names(List<ProducerId> requested, List<InferredMessages.Range> inferred) {}
+
   /** Consecutive packet identifiers, which may wrap around. */
   record PacketIdRange(int first, int count) {
     static final PacketIdRange EMPTY = new PacketIdRange(0, 0);
@@ -140,6 +154,7 @@ record StoredSession(
             window.exchanges.stream().filter(next -> next.stage == Stage.RELEASE).toList()),
         receipts,
         dependencies,
-        retained);
+        retained,
+        names);
   }
 }

@@ -325,6 +325,18 @@ class MqttPublishTest {
   }
 
   @Test
+  void nameThatHasBrokenItsNumberingIsDeduplicatedByNoLaterConnection() throws IOException {
+    List<String> ids = new ArrayList<>();
+    for (String sequence : List.of("1", "5", "1", "1")) {
+      RawMqttClient client = new RawMqttClient(server);
+      client.connect(createConnect(""));
+      client.send(createPublish("hold", 1, 1, false, "producer", "app", "sequence", sequence));
+      ids.add(client.receiveReply(PUBACK, 1).get("id"));
+    }
+    assertThat(ids).doesNotHaveDuplicates();
+  }
+
+  @Test
   void credentialsAndPermissionsAreEnforced() throws IOException {
     assertThat(
             new RawMqttClient(server)

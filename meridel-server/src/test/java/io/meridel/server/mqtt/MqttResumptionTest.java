@@ -16,6 +16,7 @@ import io.netty.handler.codec.mqtt.MqttProperties;
 import io.netty.handler.codec.mqtt.MqttProperties.IntegerProperty;
 import io.netty.handler.codec.mqtt.MqttVersion;
 import java.io.IOException;
+import java.util.List;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.extension.RegisterExtension;
 
@@ -81,6 +82,25 @@ class MqttResumptionTest {
     RawMqttClient resumed = connect(createConnect("a", "after", ""));
     resumed.send(createPublish("hold", 2, 1, false));
     assertThat(resumed.receiveReply(PUBREC, 1)).containsEntry("id", id);
+  }
+
+  @Test
+  void noLocalCoversTheNamedMessagesOfAnEarlierConnection() throws IOException {
+    MqttProperties properties = new MqttProperties();
+    properties.add(new IntegerProperty(MqttProperties.SESSION_EXPIRY_INTERVAL, 600));
+    properties.add(new IntegerProperty(MqttProperties.RECEIVE_MAXIMUM, 1));
+    RawMqttClient first = connect(createConnect("a").properties(properties));
+    first.subscribeNoLocal("#");
+    server.deliver("first", "second");
+    first.receivePublish("first");
+    first.send(createPublish("own", 1, 1, false, "producer", "desk", "sequence", "1", "after", ""));
+    first.receiveReply(PUBACK, 1);
+    server.deliver("third");
+
+    RawMqttClient resumed = connect(createConnect("a"));
+    for (String topic : List.of("first", "second", "third")) {
+      resumed.receivePublish(topic);
+    }
   }
 
   @Test

@@ -32,10 +32,11 @@ import io.netty.handler.codec.mqtt.MqttMessageType;
 import io.netty.handler.codec.mqtt.MqttProperties;
 import io.netty.handler.codec.mqtt.MqttQoS;
 import io.netty.handler.codec.mqtt.MqttReasonCodes.Disconnect;
-import io.netty.handler.codec.mqtt.MqttSubscriptionOption;
+import io.netty.handler.codec.mqtt.MqttVersion;
 import java.io.IOException;
 import java.nio.ByteBuffer;
 import java.util.Arrays;
+import java.util.Collections;
 import java.util.List;
 import java.util.Map;
 import java.util.Random;
@@ -58,6 +59,74 @@ class MqttSubscribeTest {
     client.send(createReply(PUBREC, packetId));
     client.receiveReply(PUBREL, packetId);
     client.receivePublish("release");
+  }
+
+  @Test
+  void alternatingQosIsSentWithoutAWaitForEachMessage() throws Exception {
+    RawMqttClient client = connect(createConnect("a"));
+    client.subscribe("#", 2);
+    for (int count = 0; count < 200; count++) {
+      server.deliver("hold");
+      server.deliver(List.of(new Header("mqtt-qos", "0")), new byte[1], "release");
+    }
+    for (int packetId = 1; packetId <= 200; packetId++) {
+      client.receivePublish("hold");
+      Thread.sleep(20);
+      client.send(createReply(PUBREC, packetId));
+      if (client.receiveAny().fixedHeader().messageType() == MqttMessageType.PUBLISH) {
+        // The lower QoS has not waited for PUBREL, and its own release keeps the order.
+        client.receivePublish("hold");
+        assertThat(client.receivePublish("release").fixedHeader().qosLevel())
+            .isEqualTo(MqttQoS.EXACTLY_ONCE);
+        return;
+      }
+      assertThat(client.receivePublish("release").fixedHeader().qosLevel())
+          .isEqualTo(MqttQoS.AT_MOST_ONCE);
+    }
+    throw new AssertionError("each of 200 changes of QoS waited for a round trip");
+  }
+
+  @Test
+  void bridgeHasAtMost20UnfinishedQos2Exchanges() throws IOException {
+    RawMqttClient bridge =
+        connect(
+            createConnect("a")
+                .protocolVersion(MqttVersion.MQTT_3_1_1)
+                .willFlag(true)
+                .willTopic("$SYS/broker/connection/a/state")
+                .willMessage(new byte[1]));
+    bridge.subscribe("#", 2);
+    server.deliver(Collections.nCopies(21, "hold").toArray(String[]::new));
+    for (int count = 0; count < 20; count++) {
+      bridge.receivePublish("hold");
+    }
+    bridge.send(createReply(PUBREC, 1));
+    bridge.receive(PUBREL);
+    bridge.send(createReply(PUBCOMP, 1));
+    bridge.receivePublish("hold");
+  }
+
+  @Test
+  void filterThatIsAddedBehindStartsAtThePosition() throws IOException {
+    MqttProperties limits = new MqttProperties();
+    limits.add(new MqttProperties.IntegerProperty(MqttProperties.RECEIVE_MAXIMUM, 1));
+    RawMqttClient client = connect(createConnect("a").properties(limits));
+    client.subscribe("release/#", 1);
+    server.deliver("release/0", "release/1", "hold/2", "release/2");
+    client.receivePublish("release/0");
+    client.subscribe("hold/#", 1);
+    client.send(createReply(PUBACK, 1));
+    client.receivePublish("release/1");
+    client.send(createReply(PUBACK, 2));
+    client.receivePublish("hold/2");
+  }
+
+  @Test
+  void propertyHasNoByteOrderMark() throws IOException {
+    RawMqttClient client = connect(createConnect("a"));
+    client.subscribe("#", 0);
+    server.deliver(List.of(new Header("source", "\ufeffroster")), new byte[1], "a");
+    assertThat(receiveProperties(client, "a")).containsEntry("source", "?roster");
   }
 
   @Test
@@ -181,18 +250,7 @@ class MqttSubscribeTest {
   @Test
   void noLocalPassesTheMessagesOfAnotherClientWithTheSameOwnProperties() throws IOException {
     RawMqttClient first = connect(createConnect("first"));
-    first.send(
-        MqttMessageBuilders.subscribe()
-            .messageId(1)
-            .addSubscription(
-                "#",
-                new MqttSubscriptionOption(
-                    MqttQoS.AT_MOST_ONCE,
-                    true,
-                    false,
-                    MqttSubscriptionOption.RetainedHandlingPolicy.DONT_SEND_AT_SUBSCRIBE))
-            .build());
-    first.receive(MqttMessageType.SUBACK);
+    first.subscribeNoLocal("#");
     first.send(createPublish("own", 1, 1, false, "producer", "app", "sequence", "1"));
     first.receiveReply(PUBACK, 1);
     RawMqttClient second = connect(createConnect("second"));

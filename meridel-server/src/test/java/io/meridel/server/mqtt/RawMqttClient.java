@@ -25,6 +25,7 @@ import io.netty.handler.codec.mqtt.MqttQoS;
 import io.netty.handler.codec.mqtt.MqttReasonCodeAndPropertiesVariableHeader;
 import io.netty.handler.codec.mqtt.MqttReasonCodes.Disconnect;
 import io.netty.handler.codec.mqtt.MqttSubAckMessage;
+import io.netty.handler.codec.mqtt.MqttSubscriptionOption;
 import io.netty.handler.codec.mqtt.MqttVersion;
 import java.io.ByteArrayOutputStream;
 import java.io.IOException;
@@ -125,16 +126,37 @@ final class RawMqttClient {
     return ((MqttSubAckMessage) receive(MqttMessageType.SUBACK)).payload().reasonCodes().getFirst();
   }
 
+  /** Subscribes at QoS 1. */
+  void subscribeNoLocal(String filter) throws IOException {
+    send(createNoLocalSubscribe(filter));
+    receive(MqttMessageType.SUBACK);
+  }
+
+  static MqttMessage createNoLocalSubscribe(String filter) {
+    MqttSubscriptionOption option =
+        new MqttSubscriptionOption(
+            MqttQoS.AT_LEAST_ONCE,
+            true,
+            false,
+            MqttSubscriptionOption.RetainedHandlingPolicy.SEND_AT_SUBSCRIBE);
+    return MqttMessageBuilders.subscribe().messageId(1).addSubscription(filter, option).build();
+  }
+
   MqttMessage receive(MqttMessageType type) throws IOException {
+    MqttMessage packet = receiveAny();
+    assertThat(packet.fixedHeader().messageType()).as("%s", packet).isEqualTo(type);
+    return packet;
+  }
+
+  MqttMessage receiveAny() throws IOException {
     byte[] bytes = new byte[4096];
     while (codec.inboundMessages().isEmpty()) {
       int length = socket.getInputStream().read(bytes);
-      assertThat(length).as("end of stream, expected %s", type).isPositive();
+      assertThat(length).as("end of stream, expected a packet").isPositive();
       codec.writeInbound(Unpooled.copiedBuffer(bytes, 0, length));
     }
     MqttMessage packet = codec.readInbound();
     assertThat(packet.decoderResult().isSuccess()).isTrue();
-    assertThat(packet.fixedHeader().messageType()).as("%s", packet).isEqualTo(type);
     return packet;
   }
 

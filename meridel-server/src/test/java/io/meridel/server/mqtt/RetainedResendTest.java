@@ -13,10 +13,11 @@ import io.meridel.wire.ProducerId;
 import io.meridel.wire.RefusalReason;
 import io.meridel.wire.message.MessageId;
 import io.meridel.wire.message.RetainedBlocks;
+import io.netty.buffer.Unpooled;
 import io.netty.handler.codec.mqtt.MqttFixedHeader;
-import io.netty.handler.codec.mqtt.MqttMessage;
 import io.netty.handler.codec.mqtt.MqttMessageType;
 import io.netty.handler.codec.mqtt.MqttProperties;
+import io.netty.handler.codec.mqtt.MqttPublishMessage;
 import io.netty.handler.codec.mqtt.MqttQoS;
 import io.netty.handler.codec.mqtt.MqttReasonCodes.Disconnect;
 import java.io.IOException;
@@ -67,6 +68,23 @@ class RetainedResendTest {
   }
 
   @Test
+  void quotaRefusesNoDeletionBecauseALaterValueSharesItsRun() throws IOException {
+    // The fixture's quota takes 17 of these values.
+    for (int index = 0; index < 17; index++) {
+      server.deliver(List.of(), new byte[60_000], "full/" + index);
+      server.changeNode(FakeNode::retainLastRun);
+    }
+    server.deliver(List.of(), new byte[23_000], "full/last");
+    server.changeNode(FakeNode::retainLastRun);
+    RawMqttClient client = connect(false);
+    client.send(
+        createRetained(1, 1, false).replace(Unpooled.EMPTY_BUFFER),
+        createRetained(1, 2, false).replace(Unpooled.wrappedBuffer(new byte[900])));
+    client.receiveReply(MqttMessageType.PUBACK, 1);
+    client.expectDisconnect(Disconnect.QUOTA_EXCEEDED, "retained_quota");
+  }
+
+  @Test
   void sessionOfTheEarlierFormatTakesEveryResendForOne() {
     StoredSession.Prefix prefix =
         new StoredSession.Prefix(
@@ -113,7 +131,7 @@ class RetainedResendTest {
         });
   }
 
-  private static MqttMessage createRetained(int qos, int packetId, boolean duplicate) {
+  private static MqttPublishMessage createRetained(int qos, int packetId, boolean duplicate) {
     return createPublish(
         new MqttFixedHeader(MqttMessageType.PUBLISH, duplicate, MqttQoS.valueOf(qos), true, 0),
         "track",
