@@ -39,6 +39,7 @@ public final class BaselineDownload {
   private static final int MAX_QUERIES = 4;
   private static final int QUERIES_PER_RELAY = 3;
   private static final long PAGE_TIMEOUT = 3 * SECOND;
+  private static final long MAX_PAGE_TIMEOUT_MICROS = 20 * SECOND;
   private static final int MAX_PAGE_ATTEMPTS = 3;
   private static final int STAGED_BYTES_PER_MARK = 26;
 
@@ -61,6 +62,7 @@ public final class BaselineDownload {
     long afterStream;
     List<ProducerId> afterProducer = List.of();
     long requestId;
+    long firstRequestedAt;
     long requestedAt;
     int attemptCount;
 
@@ -92,6 +94,9 @@ public final class BaselineDownload {
   private Map<Long, Gap> gapsByStream = Map.of();
   private @Nullable Download download;
   private long queriedAt;
+
+  /** Follows the time that pages take, so that a slow link does not fill with their copies. */
+  private long pageTimeoutMicros = PAGE_TIMEOUT;
 
   /** The last checkpoint that exceeded the space for copies. */
   private long oversizedCheckpoint;
@@ -150,6 +155,7 @@ public final class BaselineDownload {
         || !budget.hasReserve(current.state.length + computeStagedBytes(page))) {
       return;
     }
+    setPageTimeout(2 * context.getAge(current.firstRequestedAt));
     recordExchange(current, page);
     if (!current.isForAdoption() && current.exchanges == null) {
       oversizedCheckpoint = current.checkpoint;
@@ -182,10 +188,11 @@ public final class BaselineDownload {
     }
     if (download != null) {
       download.source.require();
-      if (context.getAge(download.requestedAt) > PAGE_TIMEOUT) {
+      if (context.getAge(download.requestedAt) > pageTimeoutMicros) {
         if (download.attemptCount < MAX_PAGE_ATTEMPTS && download.source.isUsable()) {
           requestPage(download);
         } else {
+          setPageTimeout(download.source.isUsable() ? 2 * pageTimeoutMicros : 0);
           download = null;
         }
       }
@@ -196,6 +203,10 @@ public final class BaselineDownload {
       queriedAt = context.getNow();
       queryPersistentGaps();
     }
+  }
+
+  private void setPageTimeout(long timeoutMicros) {
+    pageTimeoutMicros = Math.clamp(timeoutMicros, PAGE_TIMEOUT, MAX_PAGE_TIMEOUT_MICROS);
   }
 
   private void stagePage(Download current, JournalRecord.Event page) {
@@ -290,7 +301,10 @@ public final class BaselineDownload {
   }
 
   private void requestPage(Download current) {
-    current.requestId = context.generateId();
+    if (current.attemptCount == 0) {
+      current.requestId = context.generateId();
+      current.firstRequestedAt = context.getNow();
+    }
     current.requestedAt = context.getNow();
     current.attemptCount++;
     current.source.send(current.createRequest());

@@ -25,7 +25,8 @@ import java.util.stream.Stream;
  *
  * <p>A range is replicated while a <em>partner</em>, another server of the roster, has confirmed it
  * in its current generation. A restart changes the generation, since the disk may be empty or old.
- * An unreachable partner's confirmations hold. What no reachable server confirms goes to {@link
+ * An unreachable partner's confirmations hold for a while, but do not permit a disk's replacement:
+ * the new disk could not catch up. What no reachable server confirms goes to {@link
  * CustodyRestorer}. A round waits for all reachable servers, so a late answer causes no copy.
  */
 public final class CustodyAudit {
@@ -34,11 +35,22 @@ public final class CustodyAudit {
   /** An unacknowledged batch is left to its sequencer for at least this many rounds. */
   private static final int UNACKNOWLEDGED_ROUNDS = 5;
 
+  /** Restarts and short cuts cause no copies. */
+  private static final long PARTNER_TIMEOUT_MICROS = 60 * Context.SECOND;
+
+  /** With heavy traffic, a new partner must be found before the others release their copies. */
+  private static final int PARTNER_TIMEOUTS_PER_BUDGET = 8;
+
   /** What one server has confirmed. */
   private static final class Partner {
     final RangeSet ranges = new RangeSet();
     long generation = Ids.NONE;
     long answeredAt;
+
+    /** When its link was last live, and the log's appended position at that time. */
+    long seenAt;
+
+    long seenPosition;
   }
 
   private final Context context;
@@ -51,6 +63,7 @@ public final class CustodyAudit {
   private final CustodyInventory inventory;
   private final CustodyRestorer restorer;
   private final Substitutions substitutions;
+  private final CustodyVerifier verifier;
   private final Map<Long, Partner> partners = new TreeMap<>();
 
   /** New custody, until it is acknowledged or its sequencer has had its time. */
@@ -87,6 +100,7 @@ public final class CustodyAudit {
     restorer = new CustodyRestorer(context, links, streams, custody, this::addPresumedPartner);
     substitutions = new Substitutions(custody);
     inventory = new CustodyInventory(context, streams, custody, contents, new InventoryChanges());
+    verifier = new CustodyVerifier(context, links, contents, inventory);
     custody.setListener(inventory);
   }
 
@@ -109,6 +123,10 @@ public final class CustodyAudit {
     // The coverage is surveyed only once no bytes are under-replicated.
     return hasCurrentPartners()
         && restorer.isCountComplete()
+        && verifier.isVerified()
+        && !contents.hasUnstableDamage()
+        && partners.entrySet().stream()
+            .allMatch(entry -> isLive(entry.getKey()) || entry.getValue().ranges.isEmpty())
         && (!restorer.isIdle() || coverage.isCovered());
   }
 
@@ -142,7 +160,7 @@ public final class CustodyAudit {
     if (previous != null && previous.generation != answer.generation()) {
       removePartner(sender.getId());
     }
-    Partner partner = partners.computeIfAbsent(sender.getId(), _ -> new Partner());
+    Partner partner = getOrCreatePartner(sender.getId());
     partner.generation = answer.generation();
     partner.answeredAt = context.getNow();
     List<StreamRange> confirmed =
@@ -159,6 +177,8 @@ public final class CustodyAudit {
   public void tick() {
     coverage.tick(hasCurrentPartners() && restorer.isIdle());
     inventory.tick();
+    verifier.tick();
+    removeAbsentPartners();
     awaitedPeers.removeIf(peer -> !peer.isLive());
     if (awaitedPeers.isEmpty()) {
       finishRound();
@@ -191,6 +211,38 @@ public final class CustodyAudit {
         removePartner(server);
       }
     }
+  }
+
+  private void removeAbsentPartners() {
+    for (long server : List.copyOf(partners.keySet())) {
+      Partner partner = partners.get(server);
+      if (isLive(server)) {
+        markSeen(partner);
+      } else if (!partner.ranges.isEmpty()
+          && (context.getAge(partner.seenAt) > PARTNER_TIMEOUT_MICROS
+              || context.getLog().getAppendedPosition() - partner.seenPosition
+                  > context.getLog().getBudgetBytes() / PARTNER_TIMEOUTS_PER_BUDGET)) {
+        partners.remove(server);
+        restorer.markAbsent(server);
+        partner.ranges.listRanges().forEach(restorer::add);
+        queriedAt = 0;
+      }
+    }
+  }
+
+  private Partner getOrCreatePartner(long server) {
+    return partners.computeIfAbsent(server, _ -> markSeen(new Partner()));
+  }
+
+  private Partner markSeen(Partner partner) {
+    partner.seenAt = context.getNow();
+    partner.seenPosition = context.getLog().getAppendedPosition();
+    return partner;
+  }
+
+  private boolean isLive(long server) {
+    Peer peer = links.find(server);
+    return peer != null && peer.isLive();
   }
 
   private void startRound() {
@@ -242,7 +294,7 @@ public final class CustodyAudit {
 
   /** The server's first answer has another generation, so the range is then queried. */
   private void addPresumedPartner(StreamRange range, long server) {
-    Partner partner = partners.computeIfAbsent(server, _ -> new Partner());
+    Partner partner = getOrCreatePartner(server);
     partner.generation = Ids.NONE;
     partner.ranges.add(range);
   }

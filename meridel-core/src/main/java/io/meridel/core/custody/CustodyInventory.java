@@ -18,6 +18,7 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.function.LongUnaryOperator;
+import org.jspecify.annotations.Nullable;
 
 /**
  * The ranges that this server has synced and keeps as a custodian. It is rebuilt from the log's
@@ -85,6 +86,15 @@ final class CustodyInventory implements Custody.Listener {
   /** Returns an id that changes when a reported range is lost, or none during the first scan. */
   long getGeneration() {
     return unscannedSegments.isEmpty() ? generation : Ids.NONE;
+  }
+
+  List<StreamRange> listKept() {
+    return kept.listRanges();
+  }
+
+  /** Returns the first part of {@code range} that this server keeps, or null. */
+  @Nullable StreamRange findFirstKept(StreamRange range) {
+    return kept.listOverlaps(range).stream().findFirst().orElse(null);
   }
 
   /** Returns the parts of {@code range} that this server can supply, or replace by its baseline. */

@@ -17,8 +17,10 @@ import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.function.LongUnaryOperator;
 import java.util.function.ObjLongConsumer;
 import java.util.stream.Stream;
@@ -75,6 +77,9 @@ final class CustodyRestorer {
   /** For each server that is catching up, the rounds since it last took a range back. */
   private final Map<Long, Integer> idleRoundsByServer = new HashMap<>();
 
+  /** The servers that are known to be unreachable, so that no chunk waits for their links. */
+  private final Set<Long> absentServers = new HashSet<>();
+
   /** {@code presumedPartnerHandler} gets each range that is left to an unreachable custodian. */
   CustodyRestorer(
       Context context,
@@ -106,6 +111,10 @@ final class CustodyRestorer {
   /** Returns whether every added range is confirmed. */
   boolean isIdle() {
     return unread.isEmpty() && missing.isEmpty();
+  }
+
+  void markAbsent(long server) {
+    absentServers.add(server);
   }
 
   void markRecovered(StreamRange range) {
@@ -153,6 +162,7 @@ final class CustodyRestorer {
 
   /** Starts a round: requests custody of the next chunks, and returns the ranges to query. */
   List<StreamRange> requestCopies() {
+    absentServers.removeIf(this::isLive);
     idleRoundsByServer.keySet().removeIf(server -> !isCatchingUp(server));
     idleRoundsByServer.replaceAll((_, count) -> count + 1);
     activeChunks.removeIf(chunk -> !missing.intersects(chunk.range));
@@ -196,8 +206,9 @@ final class CustodyRestorer {
         header.custodians().stream()
             .filter(server -> server != context.getSelfId() && roster.contains(server))
             .toList();
-    boolean reachable = named.stream().allMatch(this::isLive);
-    if (!reachable && recovered.contains(range) && !custody.hasRecord(location)) {
+    boolean connecting =
+        named.stream().anyMatch(server -> !isLive(server) && !absentServers.contains(server));
+    if (connecting && recovered.contains(range) && !custody.hasRecord(location)) {
       recovered.remove(range);
       presumedPartnerHandler.accept(range, named.getFirst());
       return;
@@ -210,7 +221,7 @@ final class CustodyRestorer {
         || !chunk.namedServers.equals(named)
         || chunk.byteCount + location.length()
             > Math.min(MAX_CHUNK_BYTES, log.getBudgetBytes() / MIN_CHUNKS_PER_BUDGET)) {
-      chunk = new Chunk(location, named, reachable ? 0 : -CONNECT_ROUNDS);
+      chunk = new Chunk(location, named, connecting ? -CONNECT_ROUNDS : 0);
       waitingChunks.add(chunk);
     }
     chunk.range = chunk.range.extend(range);

@@ -16,6 +16,9 @@ public interface DiskContents {
   /** Returns whether the disk alone restores the whole retained state. */
   boolean hasRetainedState();
 
+  /** Returns whether a batch that the baseline does not cover waits for its repair. */
+  boolean hasUnstableDamage();
+
   /** Returns a value that changes whenever this server's own baseline advances. */
   long getBaselineId();
 

@@ -218,6 +218,9 @@ public interface Log extends StreamArchive {
    */
   void scrub(long maxBytes, Runnable callback);
 
+  /** Like {@link #scrub}, for those synced of the batches at {@code locations}. */
+  void verifyBatches(List<BatchLocation> locations, Runnable callback);
+
   /**
    * Reads the batches in {@code range} again that {@link #findBatch} hides as damaged, and makes
    * the intact ones visible. {@code visitor} gets each result, and then {@code callback} runs.

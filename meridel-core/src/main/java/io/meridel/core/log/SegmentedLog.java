@@ -101,9 +101,9 @@ public final class SegmentedLog implements Log {
     checkpointer = new Checkpointer(parts, List.of(marks, archivedStreams), committer, allocator);
     rewriter = new SegmentRewriter(parts, allocator);
     scrubber = new Scrubber(parts, rewriter);
-    spillFiles = new SpillFiles(".spill", disk, blocks, tasks);
-    baselineFiles = new SpillFiles(".baseline", disk, blocks, tasks);
-    retainedFiles = new SpillFiles(".retained", disk, blocks, tasks);
+    spillFiles = new SpillFiles(SpillFiles.SPILL_SUFFIX, disk, blocks, tasks);
+    baselineFiles = new SpillFiles(SpillFiles.BASELINE_SUFFIX, disk, blocks, tasks);
+    retainedFiles = new SpillFiles(SpillFiles.RETAINED_SUFFIX, disk, blocks, tasks);
   }
 
   @Override
@@ -481,6 +481,12 @@ public final class SegmentedLog implements Log {
       page.add(entries.next().getValue());
     }
     return page;
+  }
+
+  @Override
+  public void verifyBatches(List<BatchLocation> locations, Runnable callback) {
+    scrubber.verifyBatches(
+        locations.stream().filter(parts.tail()::isSynced).toList(), (_, _) -> {}, callback);
   }
 
   @Override

@@ -21,7 +21,11 @@ public final class SpillFiles {
   public static final String SPILL_SUFFIX = ".spill";
   public static final String BASELINE_SUFFIX = ".baseline";
   public static final String RETAINED_SUFFIX = ".retained";
-  private static final int MAX_BLOCK_BYTES = 256 << 20;
+
+  /**
+   * A longer block is read only if the file has its last byte, since its length has no checksum.
+   */
+  private static final int MAX_UNCHECKED_BYTES = 16 << 20;
 
   /** Appends blocks to a new file. */
   public interface BlockWriter {
@@ -108,9 +112,14 @@ public final class SpillFiles {
   static byte[] requireBlock(BlockFiles blocks, String name, long offset) {
     ByteBuffer prefix = BlockFiles.readBytes(blocks.reader(), name, offset, Integer.BYTES);
     int length = prefix.remaining() == Integer.BYTES ? prefix.getInt() : 0;
-    // An empty block has no checksum, so it fails like any other invalid length.
-    return blocks.requireBytes(
-        name, offset + Integer.BYTES, length < 0 || length > MAX_BLOCK_BYTES ? 0 : length);
+    boolean valid =
+        length > 0
+            && (length <= MAX_UNCHECKED_BYTES
+                || BlockFiles.readBytes(
+                        blocks.reader(), name, offset + Integer.BYTES + length - 1, 1)
+                    .hasRemaining());
+    // An empty block has no checksum, so it fails like any other damage.
+    return blocks.requireBytes(name, offset + Integer.BYTES, valid ? length : 0);
   }
 
   /** Runs {@code task} on a disk thread, and then {@code callback} on the node's thread. */

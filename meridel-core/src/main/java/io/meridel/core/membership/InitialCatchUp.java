@@ -35,6 +35,7 @@ public final class InitialCatchUp {
   private final Map<Long, Target> targetsByServer = new HashMap<>();
   private CatchUpState state = CatchUpState.PENDING;
   private boolean established;
+  private long establishedEndIndex;
   private boolean foundHistory;
   private long queryId;
   private long queriedAt;
@@ -56,14 +57,22 @@ public final class InitialCatchUp {
     return state == CatchUpState.PENDING;
   }
 
-  /** Returns whether the log belongs to a founded cluster. */
+  /** Returns whether the members have been found to list this server. */
+  public boolean isListed() {
+    return isListed(state);
+  }
+
+  /**
+   * Returns whether the log durably belongs to a founded cluster. Empty peers then wait for it, so
+   * a crash must not undo that.
+   */
   public boolean isEstablished() {
-    return established;
+    return established && journal.getDurableEnd() >= establishedEndIndex;
   }
 
   /** Returns the events of a checkpoint. They follow its {@code established} flag. */
   public List<JournalRecord.Event> listLocalEvents() {
-    return established && state != CatchUpState.COMPLETE ? List.of(createEvent()) : List.of();
+    return established ? List.of(createEvent()) : List.of();
   }
 
   /** Applies an event of the journal or of a checkpoint. Other kinds have no effect. */
@@ -96,28 +105,48 @@ public final class InitialCatchUp {
       return;
     }
     boolean bootstrap = context.getConfig().bootstrap();
-    if (view.getDigest() == links.getRoster().getDigest()) {
+    boolean wholeView = view.getDigest() == links.getRoster().getDigest();
+    boolean hasFoundedPeer =
+        links.getLivePeers().stream().anyMatch(peer -> peer.getState().established());
+    // Until the log has caught up, its roster is that of a cluster file, which may be out of date.
+    if (wholeView && (established ? !isPending() : !hasFoundedPeer)) {
       setState(CatchUpState.COMPLETE);
-    } else if (!established
-        && (bootstrap
-            || links.getLivePeers().stream().anyMatch(peer -> peer.getState().established()))) {
+    } else if (!established && (bootstrap || hasFoundedPeer)) {
       setState(CatchUpState.PENDING);
     }
-    if (!established || !isPending()) {
-      return;
+    if (established && isPending()) {
+      advancePending(discovered, bootstrap);
     }
+    if (state == CatchUpState.UNLISTED && isListedByMembers()) {
+      setState(CatchUpState.PARTIAL);
+    }
+  }
+
+  private void advancePending(boolean discovered, boolean bootstrap) {
     List<Peer> sources =
         links.getLivePeers().stream()
             .filter(peer -> peer.getState().catchUp() != CatchUpState.PENDING)
             .toList();
     foundHistory |= !sources.isEmpty();
     queryTargets(sources);
-    if (discovered
-        && (sources.isEmpty()
-            ? bootstrap && !foundHistory
-            : sources.stream().allMatch(this::hasCaughtUpWith))) {
+    if (discovered && bootstrap && !foundHistory) {
       setState(CatchUpState.PARTIAL);
+    } else if (discovered
+        && !sources.isEmpty()
+        && sources.stream().allMatch(this::hasCaughtUpWith)) {
+      setState(CatchUpState.UNLISTED);
     }
+  }
+
+  /** The cluster file of a new server lists all new ones, so their rosters show no addition. */
+  private boolean isListedByMembers() {
+    List<Peer> members =
+        links.getLivePeers().stream().filter(peer -> isListed(peer.getState().catchUp())).toList();
+    return !members.isEmpty() && members.stream().allMatch(Peer::isListingSelf);
+  }
+
+  private static boolean isListed(CatchUpState candidate) {
+    return candidate == CatchUpState.PARTIAL || candidate == CatchUpState.COMPLETE;
   }
 
   private void queryTargets(List<Peer> sources) {
@@ -127,16 +156,13 @@ public final class InitialCatchUp {
     queriedAt = context.getNow();
     queryId = queryId == Ids.NONE ? context.generateId() : queryId;
     sources.stream()
-        .filter(peer -> peer.isListingSelf() && findTarget(peer) == null)
+        .filter(peer -> findTarget(peer) == null)
         .forEach(peer -> peer.send(new RepairFrame.CatchUpQuery(queryId)));
   }
 
-  /** A new server's own cluster file lists it, so only the others' rosters show its addition. */
   private boolean hasCaughtUpWith(Peer source) {
     Frontier target = findTarget(source);
-    return source.isListingSelf()
-        && target != null
-        && streams.covers(StreamState::getDelivered, target);
+    return target != null && streams.covers(StreamState::getDelivered, target);
   }
 
   private @Nullable Frontier findTarget(Peer peer) {
@@ -145,15 +171,19 @@ public final class InitialCatchUp {
   }
 
   private void setState(CatchUpState newState) {
-    established = true;
     state = newState;
     targetsByServer.clear();
     journal.append(createEvent());
+    if (!established) {
+      established = true;
+      establishedEndIndex = context.getLog().getJournalEnd();
+    }
   }
 
+  /** A server that is not listed catches up again after a restart. */
   private JournalRecord.Event createEvent() {
     return state == CatchUpState.COMPLETE
         ? new JournalRecord.Established()
-        : new JournalRecord.CatchUpIncomplete(isPending());
+        : new JournalRecord.CatchUpIncomplete(!isListed());
   }
 }

@@ -61,6 +61,11 @@ public final class Readiness {
     this.restoringRetained = restoringRetained;
   }
 
+  /** Returns false for a new server until the members list it. */
+  public boolean isListed() {
+    return initialCatchUp.isListed();
+  }
+
   /** Returns whether the log belongs to a founded cluster. */
   public boolean isEstablished() {
     return initialCatchUp.isEstablished();

@@ -26,6 +26,13 @@ record CoverageWiring(NodeAssembly parts) implements DiskContents {
   }
 
   @Override
+  public boolean hasUnstableDamage() {
+    return parts.retention.repair.listRanges().stream()
+        .anyMatch(
+            range -> range.lastSequence() > parts.retention.baselines.getSequence(range.stream()));
+  }
+
+  @Override
   public long getBaselineId() {
     return parts.retention.baselines.getId();
   }

@@ -24,8 +24,7 @@ import org.jspecify.annotations.Nullable;
 final class StateDownload {
   private static final long RETRY_INTERVAL_MICROS = Timing.TRANSFER_TIMEOUT_MICROS;
 
-  /** A page takes this long only on a link that carries under 10 kB/s. */
-  private static final long PAGE_TIMEOUT_MICROS = 30 * Context.SECOND;
+  private static final long INITIAL_PAGE_TIMEOUT_MICROS = 30 * Context.SECOND;
 
   /** A round of requests that found no whole state. */
   private record FailedRound(long startedAt, Map<Long, Long> incompleteBytes) {}
@@ -47,6 +46,10 @@ final class StateDownload {
   private long transferId;
   private long requestedAt;
   private long answeredAt;
+
+  /** Doubles each time that it expires, so that a page of any size crosses a link of any speed. */
+  private long pageTimeoutMicros = INITIAL_PAGE_TIMEOUT_MICROS;
+
   private long roundStartedAt;
   private int pageIndex;
   private int attempt;
@@ -98,9 +101,10 @@ final class StateDownload {
     }
     if (source == null) {
       startRound();
-    } else if (source.isLive() && context.getAge(answeredAt) < PAGE_TIMEOUT_MICROS) {
+    } else if (source.isLive() && context.getAge(answeredAt) < pageTimeoutMicros) {
       requestPage(source);
     } else {
+      pageTimeoutMicros *= source.isLive() ? 2 : 1;
       askNextServer();
     }
   }
@@ -136,7 +140,7 @@ final class StateDownload {
         .getLog()
         .getRetainedFiles()
         .submitTask(
-            () -> StatePages.applyPage(previous, page.messages(), origins),
+            () -> StatePages.appendPage(previous, page.messages(), origins),
             state -> {
               decoding = false;
               received = state;

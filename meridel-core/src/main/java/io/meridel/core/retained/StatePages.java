@@ -11,6 +11,9 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import java.util.Spliterator;
+import java.util.Spliterators;
+import java.util.stream.StreamSupport;
 
 /**
  * Converts between states and sequences of pages. The consecutive messages of a subject replace its
@@ -36,7 +39,15 @@ final class StatePages {
         .iterator();
   }
 
-  /** Encodes whole subjects until they count {@code targetBytes}. */
+  /** Returns each message of {@code state} as a group of its own, for {@link #appendPage}. */
+  static Iterator<List<RetainedMessage>> iterateMessages(RetainedState state) {
+    return StreamSupport.stream(
+            Spliterators.spliteratorUnknownSize(state.iterateFrom(""), Spliterator.ORDERED), false)
+        .flatMap(messages -> messages.stream().map(List::of))
+        .iterator();
+  }
+
+  /** Encodes whole groups until they count {@code targetBytes}. */
   static byte[] encodePage(Iterator<List<RetainedMessage>> subjects, long targetBytes) {
     List<RetainedMessage> messages = new ArrayList<>();
     for (long byteCount = 0; byteCount < targetBytes && subjects.hasNext(); ) {
@@ -51,7 +62,23 @@ final class StatePages {
       RetainedState state,
       byte[] page,
       Map<RetainedMessage.Origin, RetainedMessage.Origin> knownOrigins) {
-    List<RetainedMessage> messages = RetainedPage.decodeMessages(page, knownOrigins);
+    return applyMessages(state, RetainedPage.decodeMessages(page, knownOrigins));
+  }
+
+  /** Adds a page of a whole state, whose first subject may continue that of the previous page. */
+  static RetainedState appendPage(
+      RetainedState state,
+      byte[] page,
+      Map<RetainedMessage.Origin, RetainedMessage.Origin> knownOrigins) {
+    List<RetainedMessage> messages =
+        new ArrayList<>(RetainedPage.decodeMessages(page, knownOrigins));
+    if (!messages.isEmpty()) {
+      messages.addAll(0, state.getMessages(messages.getFirst().subject()));
+    }
+    return applyMessages(state, messages);
+  }
+
+  private static RetainedState applyMessages(RetainedState state, List<RetainedMessage> messages) {
     Map<String, List<RetainedMessage>> changes = new LinkedHashMap<>();
     int start = 0;
     for (int end = 1; end <= messages.size(); end++) {

@@ -22,7 +22,7 @@ final class StateServer {
   private static final class Transfer {
     final long id;
     final Frontier cursor;
-    final Iterator<List<RetainedMessage>> subjects;
+    final Iterator<List<RetainedMessage>> messages;
 
     /** Null while a page is being encoded. */
     @Nullable StatePage lastPage;
@@ -33,7 +33,7 @@ final class StateServer {
     Transfer(long id, RetainedSnapshot snapshot) {
       this.id = id;
       this.cursor = snapshot.cursor();
-      this.subjects = snapshot.state().iterateFrom("");
+      this.messages = StatePages.iterateMessages(snapshot.state());
     }
   }
 
@@ -90,9 +90,9 @@ final class StateServer {
         .getLog()
         .getRetainedFiles()
         .submitTask(
-            () -> StatePages.encodePage(transfer.subjects, PAGE_BYTES),
+            () -> StatePages.encodePage(transfer.messages, PAGE_BYTES),
             messages -> {
-              boolean last = !transfer.subjects.hasNext();
+              boolean last = !transfer.messages.hasNext();
               transfer.lastPage =
                   new StatePage(transfer.id, index, last, transfer.cursor, messages);
               peer.send(Lane.BACKLOG, transfer.lastPage);

@@ -79,6 +79,9 @@ public final class Admission {
     if (!readiness.isReady()) {
       return RefusalReason.CATCHING_UP;
     }
+    if (!readiness.isListed()) {
+      return RefusalReason.NO_SECOND_SERVER;
+    }
     if (budget.isFull()) {
       return budget.getRefusalReason();
     }

@@ -15,6 +15,7 @@ import java.util.Map;
 import java.util.Random;
 import java.util.TreeMap;
 import java.util.stream.Collectors;
+import java.util.stream.LongStream;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 
@@ -65,6 +66,24 @@ class RetainedStateTest {
       state = state.withMessages(Map.of(subject, List.of(createMessage(subject, rank))));
     }
     assertThat(scanRanks(state, ALL)).hasSize(50_000).isSorted();
+  }
+
+  @Test
+  void subjectSpansThePagesOfATransfer() {
+    List<RetainedMessage> values =
+        LongStream.range(0, 50).mapToObj(rank -> createMessage("a", rank)).toList();
+    RetainedState state =
+        RetainedState.EMPTY.withMessages(Map.of("a", values, "b", List.of(createMessage("b", 50))));
+    RetainedState copy = RetainedState.EMPTY;
+    int pageCount = 0;
+    for (var messages = StatePages.iterateMessages(state); messages.hasNext(); pageCount++) {
+      copy = StatePages.appendPage(copy, StatePages.encodePage(messages, 2000), new HashMap<>());
+    }
+    assertThat(pageCount).isGreaterThan(5);
+    assertThat(copy.getByteCount()).isEqualTo(state.getByteCount());
+    assertThat(copy.getMessages("a"))
+        .extracting(RetainedMessage::id)
+        .isEqualTo(values.stream().map(RetainedMessage::id).toList());
   }
 
   private SubjectFilter drawFilter() {

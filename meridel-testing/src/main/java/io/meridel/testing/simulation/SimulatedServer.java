@@ -1,9 +1,11 @@
 package io.meridel.testing.simulation;
 
 import io.meridel.core.NodeStatus;
+import io.meridel.core.log.BatchLocation;
 import io.meridel.core.log.DiskException;
 import io.meridel.core.log.simulated.SimulatedDisk;
 import io.meridel.core.node.Node;
+import io.meridel.wire.Ids;
 import io.meridel.wire.ServerInfo;
 import java.nio.charset.StandardCharsets;
 import java.util.ArrayList;
@@ -127,6 +129,18 @@ public final class SimulatedServer {
                   () ->
                       disk.flipBit(file.getKey(), offset, environment.random().nextInt(Byte.SIZE)));
             });
+  }
+
+  /** Inverts one bit in the body of the batch at {@code location}. */
+  public void flipBatchBit(BatchLocation location) {
+    String name =
+        disk.listFiles().keySet().stream()
+            .filter(
+                file ->
+                    file.startsWith(Ids.format(location.segment())) && file.endsWith(".segment"))
+            .findFirst()
+            .orElseThrow();
+    damageFile(name, () -> disk.flipBit(name, location.offset() + location.length() / 2, 0));
   }
 
   /** Stops the server and deletes one of its segments or cuts it short. */

@@ -32,7 +32,7 @@ final class SuccessiveWipes {
 
   /**
    * Waits until {@code servers} have caught up and report no under-replicated bytes. Returns false
-   * if some remain because no other server can take them.
+   * if some remain because no other server has space for them.
    */
   static boolean waitForReplication(Simulation simulation, List<SimulatedServer> servers) {
     long deadlineMicros = simulation.getNowMicros() + RESTORE_TIMEOUT_MICROS;
@@ -43,7 +43,7 @@ final class SuccessiveWipes {
         return true;
       }
       if (simulation.getNowMicros() > deadlineMicros) {
-        statuses.forEach(status -> requireNoCandidate(status, statuses));
+        statuses.forEach(status -> requireLackOfSpace(status, statuses));
         return false;
       }
       simulation.runFor(POLL_INTERVAL_MICROS);
@@ -53,17 +53,6 @@ final class SuccessiveWipes {
   /** Needs all servers running and connected, and leaves them so. */
   void run() {
     List<SimulatedServer> present = new ArrayList<>(simulation.getServers());
-    // A flipped bit that no read has found yet and a wipe would destroy both copies of a batch.
-    simulation.waitUntil(
-        "the messages from before the wipes are stable",
-        RESTORE_TIMEOUT_MICROS,
-        () ->
-            present.stream()
-                .map(SimulatedServer::getStatus)
-                .allMatch(
-                    status ->
-                        status.stableCount() == status.deliveredCount()
-                            && status.heldCount() == 0));
     requireReplication();
     Collections.shuffle(present, random);
     if (present.size() > 2) {
@@ -84,7 +73,7 @@ final class SuccessiveWipes {
     stopActions.forEach(Runnable::run);
     for (int index = 0; index < victims.size(); index++) {
       if (!waitForReplication(simulation, present)) {
-        environment.counters().increment("wipes postponed until the absent server returns");
+        environment.counters().increment("wipes postponed for lack of space");
         break;
       }
       environment.counters().increment("successive wipes");
@@ -115,20 +104,13 @@ final class SuccessiveWipes {
   }
 
   private static boolean isSettled(NodeStatus status) {
-    return status.log().custodyAudited() && (status.ready() || hasGap(status));
+    return status.log().custodyAudited() && status.ready();
   }
 
-  /** A server receives nothing of a stream beyond a batch that only the absent server has. */
-  private static boolean hasGap(NodeStatus status) {
-    return status.held().stream().anyMatch(held -> held.reason().equals("missing"));
-  }
-
-  private static void requireNoCandidate(NodeStatus status, List<NodeStatus> statuses) {
+  private static void requireLackOfSpace(NodeStatus status, List<NodeStatus> statuses) {
     boolean restorable =
         status.log().underReplicatedBytes() > 0
-            && statuses.stream()
-                .anyMatch(
-                    other -> other.acceptingSends() && !hasGap(other) && !other.equals(status));
+            && statuses.stream().anyMatch(other -> other.acceptingSends() && !other.equals(status));
     Environment.require(
         isSettled(status) && !restorable, () -> "custody is not restored in time: " + status);
   }

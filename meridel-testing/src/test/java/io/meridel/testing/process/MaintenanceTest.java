@@ -159,7 +159,8 @@ class MaintenanceTest {
     client.subscribe(
         new SubscriptionOptions().setDurableName("billing").addFilter("holds/#"),
         received::complete);
-    client.publish(OutgoingMessage.of("holds/7", new byte[100]).withRetain());
+    assertThat(client.publish(OutgoingMessage.of("holds/7", new byte[100]).withRetain()))
+        .succeedsWithin(TIMEOUT);
     assertThat(received).succeedsWithin(TIMEOUT);
     BulkLoad load = new BulkLoad(harness, List.of("site1-1"), 64 << 10);
     load.publishBytes(RetentionTest.BUDGET_BYTES * 3 / 2);

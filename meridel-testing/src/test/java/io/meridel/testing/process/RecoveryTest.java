@@ -53,18 +53,11 @@ class RecoveryTest {
     String present = harness.getServersExcept("site1-4");
     List<String> presentServers = cluster.getTopology().resolveServers(present);
     BulkLoad load = new BulkLoad(harness, presentServers, 16 << 10);
-    // A wiped server waits for an absent custodian (docs/retention.md). So a baseline must cover
-    // the founding's control records, and no later batch may have site1-4 as a custodian.
-    cluster.changeNetwork(network -> network.cut("site1-4", present));
-    cluster.waitForView(present, ProcessCluster.TIMEOUT);
-    load.publishBytes(RetentionTest.BUDGET_BYTES / 4);
-    cluster.changeNetwork(network -> network.heal("site1-4", present));
-    RetentionTest.waitUntilStable(cluster, load.getStoredCount());
-    cluster.changeNetwork(network -> network.cut("site1-4", present));
-    cluster.waitForView(present, ProcessCluster.TIMEOUT);
     load.addReader("site1-4", true);
+    load.publishBytes(1);
+    load.checkHistory();
     cluster.killServers("site1-4");
-    cluster.changeNetwork(network -> network.heal("site1-4", present));
+    cluster.waitForView(present, ProcessCluster.TIMEOUT);
     assertThat(load.publishUntilRefused(6 * RetentionTest.BUDGET_BYTES))
         .containsOnly("budget_full");
 

@@ -64,6 +64,47 @@ class CustodyScenarioTest {
     scenario.finish();
   }
 
+  /** No baseline covers the first batch, one of whose custodians then stops. */
+  @Test
+  void custodySharedWithAnAbsentServerIsCopiedBeforeTheOthersReleaseIt() {
+    SentMessage message = scenario.publishAndWait(simulation.addClient(present.getFirst()));
+    SimulatedServer stopped = scenario.getServer(message.getStoredOn().getLast());
+    List<SimulatedServer> running = simulation.getServersExcept(List.of(stopped));
+    scenario.runFor(3 * SECOND);
+    stopped.kill();
+    scenario.runFor(2 * SECOND);
+    assertThat(
+            scenario.getServer(message.getStoredOn().getFirst()).getStatus().log().custodyAudited())
+        .isFalse();
+    RetentionScenarioTest.publishBudgets(scenario, running.subList(0, 1), 1, 3 * SECOND);
+    for (SimulatedServer server : running) {
+      server.wipeDisk();
+      server.start();
+      assertThat(SuccessiveWipes.waitForReplication(simulation, running)).isTrue();
+    }
+    stopped.start();
+    scenario.finish();
+  }
+
+  /** The bit flips after the other servers have released their copies. */
+  @Test
+  void damagedCustodyIsRepairedBeforeTheNextDiskIsReplaced() {
+    List<SimulatedServer> custodians = storeWithSubstitute();
+    SentMessage message = simulation.getClients().getFirst().getMessages().getLast();
+    custodians
+        .getFirst()
+        .flipBatchBit(
+            getLog(custodians.getFirst()).findBatch(message.stream, message.streamSequence));
+    for (SimulatedServer server :
+        List.of(simulation.getServersExcept(custodians).getFirst(), custodians.getLast())) {
+      server.wipeDisk();
+      server.start();
+      assertThat(SuccessiveWipes.waitForReplication(simulation, present)).isTrue();
+    }
+    absent.start();
+    scenario.finish();
+  }
+
   @Test
   void secondWipeLosesMessagesWithoutTheAudit() {
     scenario.network.dropFrames((_, frame) -> frame instanceof CustodyFrame.CustodyQuery);

@@ -75,7 +75,7 @@ class EmptyDiskScenarioTest {
     added.forEach(SimulatedServer::start);
     for (SimulatedServer server : added) {
       scenario.runFor(5 * SECOND);
-      assertThat(isCatchingUp(server)).isTrue();
+      assertThat(server.getStatus().refusalReason()).isEqualTo("no_second_server");
       SimulatedCommand.addServer(simulation, member, server).await();
       simulation.waitUntil(
           server + " accepts sends", 10 * SECOND, () -> server.getStatus().acceptingSends());

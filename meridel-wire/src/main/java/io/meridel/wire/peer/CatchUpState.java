@@ -4,6 +4,8 @@ package io.meridel.wire.peer;
 public enum CatchUpState {
   /** It has not caught up with any server that has history. */
   PENDING,
+  /** It has caught up, and the members do not have its server in their rosters yet. */
+  UNLISTED,
   /** It may lack what the server's previous disk shared only with a server that is absent. */
   PARTIAL,
   /** It has been in a view of the whole roster. */
