@@ -50,7 +50,7 @@ public final class Groups {
     }
 
     long computeLogBytes() {
-      return RECORD_OVERHEAD_BYTES + join.group().length() + join.name().length();
+      return (long) RECORD_OVERHEAD_BYTES + join.group().length() + join.name().length();
     }
   }
 
@@ -240,7 +240,7 @@ public final class Groups {
               state,
               state.memberCount,
               list.stream()
-                  .mapToLong(other -> MEMBER_OVERHEAD_BYTES + other.name().length())
+                  .mapToLong(other -> (long) MEMBER_OVERHEAD_BYTES + other.name().length())
                   .sum());
           if (!list.equals(state.reported)) {
             state.reported = List.copyOf(list);
