@@ -85,7 +85,8 @@ final class MqttSession
             new SessionKey(request.user(), request.clientId()),
             !request.cleanStart(),
             expirySeconds > 0,
-            request.clientIdAssigned());
+            request.clientIdAssigned(),
+            !request.permissions().publish().isEmpty());
     receipts = new InboundReceipts(claim.key());
     recorder = new SessionRecorder(server.services.getLoop(), executor, claim, this);
     inbound =
