@@ -36,11 +36,14 @@ public final class ComponentBarrier {
   private static final class Waiter {
     final long startedAtMicros;
     final Predicate<String> sites;
+    final boolean viewOnly;
     final Consumer<Boolean> action;
     QueryRounds.@Nullable Round round;
     @Nullable Frontier target;
 
-    Waiter(long startedAtMicros, Predicate<String> sites, Consumer<Boolean> action) {
+    Waiter(
+        long startedAtMicros, Predicate<String> sites, boolean viewOnly, Consumer<Boolean> action) {
+      this.viewOnly = viewOnly;
       this.startedAtMicros = startedAtMicros;
       this.sites = sites;
       this.action = action;
@@ -72,7 +75,15 @@ public final class ComponentBarrier {
 
   /** Waits for what {@code sites} have acknowledged, and tells {@code action} whether it came. */
   public void add(Predicate<String> sites, Consumer<Boolean> action) {
-    Waiter waiter = new Waiter(context.getNow(), sites, action);
+    addWaiter(new Waiter(context.getNow(), sites, false, action));
+  }
+
+  /** Like {@link #add} for the members of the view, so it does not wait for a merge. */
+  public void addForView(Consumer<Boolean> action) {
+    addWaiter(new Waiter(context.getNow(), _ -> true, true, action));
+  }
+
+  private void addWaiter(Waiter waiter) {
     updateRound(waiter);
     waiters.add(waiter);
   }
@@ -82,17 +93,15 @@ public final class ComponentBarrier {
       return;
     }
     Frontier available = component.getAvailable();
-    Frontier known = streams.collectUndelivered(stream -> computeTarget(stream, available));
     blockReasons = null;
     for (int remaining = waiters.size(); remaining > 0; remaining--) {
       Waiter waiter = waiters.remove();
       updateRound(waiter);
       QueryRounds.Round round = waiter.round;
       if (waiter.target == null && round != null && round.isComplete(waiter.sites)) {
+        Frontier answered = round.getFrontier(waiter.sites);
         waiter.target =
-            known
-                .map((id, sequence) -> isOfSites(id, waiter.sites) ? sequence : 0)
-                .join(round.getFrontier(waiter.sites));
+            waiter.viewOnly ? answered : answered.join(selectReported(available, waiter.sites));
       }
       Frontier target = waiter.target;
       if (target != null && streams.covers(StreamState::getDelivered, target)) {
@@ -117,22 +126,18 @@ public final class ComponentBarrier {
     if (!component.isCurrent()) {
       waiter.round = null;
     } else if (waiter.round == null) {
-      waiter.round = rounds.requestRound(waiter.sites);
+      waiter.round =
+          waiter.viewOnly ? rounds.requestViewRound() : rounds.requestRound(waiter.sites);
     }
   }
 
-  private long computeTarget(StreamState stream, Frontier available) {
-    if (stream.isSideStream()) {
-      return 0;
-    }
-    return isOfSites(stream.getId(), component::isReachable)
-        ? stream.getKnown()
-        : available.get(stream.getId()) > stream.getReceived() ? available.get(stream.getId()) : 0;
-  }
-
-  private boolean isOfSites(long stream, Predicate<String> sites) {
-    String site = streams.get(stream).getSite();
-    return site.isEmpty() || sites.test(site);
+  /** Reports cover the part of a site that only other sites reach, which a round may not find. */
+  private Frontier selectReported(Frontier available, Predicate<String> sites) {
+    return streams.collectUndelivered(
+        stream ->
+            !stream.isSideStream() && (stream.getSite().isEmpty() || sites.test(stream.getSite()))
+                ? available.get(stream.getId())
+                : 0);
   }
 
   /**

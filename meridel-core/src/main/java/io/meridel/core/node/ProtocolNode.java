@@ -314,8 +314,7 @@ public final class ProtocolNode implements Node {
 
   @Override
   public void awaitViewSites(Consumer<Boolean> action) {
-    parts.barrier.add(
-        site -> parts.roster.getSiteMembers(site).stream().anyMatch(parts.view::contains), action);
+    parts.barrier.addForView(action);
   }
 
   @Override

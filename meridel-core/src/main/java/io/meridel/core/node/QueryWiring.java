@@ -7,6 +7,7 @@ import io.meridel.core.sequencing.Admission;
 import io.meridel.core.stream.StreamState;
 import io.meridel.core.stream.StreamTable;
 import io.meridel.wire.Frontier;
+import java.util.function.LongPredicate;
 
 /** Supplies this server's answers to frontier queries. */
 record QueryWiring(
@@ -29,13 +30,15 @@ record QueryWiring(
 
   /** The stored batches stand for an accepting server that has failed since it acknowledged. */
   @Override
-  public Frontier getAcknowledged() {
+  public Frontier getAcknowledged(LongPredicate sequencers) {
     return admission
         .getDependencies()
         .join(
             streams.collectUndelivered(
                 stream ->
-                    !stream.isSideStream() && stream.getSite().equals(site)
+                    !stream.isSideStream()
+                            && stream.getSite().equals(site)
+                            && sequencers.test(stream.getSequencer())
                         ? stream.getDurable()
                         : 0));
   }

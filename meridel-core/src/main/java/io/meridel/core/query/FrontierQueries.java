@@ -10,6 +10,7 @@ import java.util.ArrayList;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.function.Consumer;
+import java.util.function.LongPredicate;
 
 /**
  * Asks other servers for their frontiers, and answers them. Unlike a report, an answer was read
@@ -25,8 +26,11 @@ public final class FrontierQueries {
     /** Returns what is durably delivered. */
     Frontier getDelivered();
 
-    /** Returns what is delivered or acknowledged here, or stored for a sequencer of this site. */
-    Frontier getAcknowledged();
+    /**
+     * Returns what is delivered or acknowledged here, or stored for a local one of {@code
+     * sequencers}.
+     */
+    Frontier getAcknowledged(LongPredicate sequencers);
   }
 
   private record SentQuery(long sentAtMicros, Consumer<FrontierAnswer> onAnswer) {}
@@ -56,8 +60,8 @@ public final class FrontierQueries {
     router.sendToServer(server, new QueryMessage.AcknowledgedQuery(register(onAnswer)));
   }
 
-  void querySite(String site, Consumer<FrontierAnswer> onAnswer) {
-    router.sendToSite(site, new QueryMessage.SiteQuery(register(onAnswer)));
+  void querySite(String site, boolean viewOnly, Consumer<FrontierAnswer> onAnswer) {
+    router.sendToSite(site, new QueryMessage.SiteQuery(register(onAnswer), viewOnly));
   }
 
   void onDeliveredQuery(Endpoint origin, QueryMessage.DeliveredQuery query) {
@@ -65,8 +69,9 @@ public final class FrontierQueries {
     context.wakeAt(context.getNow());
   }
 
-  void onAcknowledgedQuery(Endpoint origin, QueryMessage.AcknowledgedQuery query) {
-    sendAnswer(origin, query.queryId(), source.getAcknowledged());
+  void onAcknowledgedQuery(
+      Endpoint origin, QueryMessage.AcknowledgedQuery query, LongPredicate sequencers) {
+    sendAnswer(origin, query.queryId(), source.getAcknowledged(sequencers));
   }
 
   void onAnswer(FrontierAnswer answer) {

@@ -15,10 +15,10 @@ import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import java.util.TreeMap;
 import java.util.TreeSet;
 import java.util.function.LongSupplier;
 import java.util.function.Predicate;
-import org.jspecify.annotations.Nullable;
 
 /**
  * Collects what the connected servers have acknowledged by now. A round asks the servers of this
@@ -28,6 +28,7 @@ import org.jspecify.annotations.Nullable;
 public final class QueryRounds {
   /** The answers to queries that were all sent after the round was requested. */
   public final class Round {
+    private final boolean viewOnly;
     private final Set<String> sites = new TreeSet<>();
     private final Set<Long> answeredServers = new TreeSet<>();
     private final Map<String, List<FrontierAnswer>> answersBySite = new HashMap<>();
@@ -35,6 +36,10 @@ public final class QueryRounds {
     private final Map<String, Frontier> frontiersBySite = new HashMap<>();
     private long startedAtMicros;
     private long sentAtMicros;
+
+    private Round(boolean viewOnly) {
+      this.viewOnly = viewOnly;
+    }
 
     /**
      * Returns whether each of the {@code selected} sites is out of reach, or has answered for all
@@ -60,6 +65,10 @@ public final class QueryRounds {
       return List.copyOf(answeredServers);
     }
 
+    private boolean isConnected(String site) {
+      return isInView(site) || isOwnSite(site) || (!viewOnly && isReachable.test(site));
+    }
+
     private void sendQueries() {
       sentAtMicros = context.getNow();
       for (String site : sites) {
@@ -70,14 +79,18 @@ public final class QueryRounds {
           listUnanswered(site)
               .forEach(server -> queries.queryAcknowledged(server, answer -> add(site, answer)));
         } else {
-          queries.querySite(site, answer -> add(site, answer));
+          queries.querySite(site, viewOnly, answer -> add(site, answer));
         }
       }
     }
 
     private void add(String site, FrontierAnswer answer) {
-      answeredServers.addAll(answer.servers());
-      answersBySite.computeIfAbsent(site, _ -> new ArrayList<>()).add(answer);
+      List<FrontierAnswer> answers = answersBySite.computeIfAbsent(site, _ -> new ArrayList<>());
+      // The answer of a part of the site that is still merging would name its backlog.
+      if (!viewOnly || answer.servers().stream().allMatch(view::contains)) {
+        answeredServers.addAll(answer.servers());
+        answers.add(answer);
+      }
     }
 
     private void updateCompleteSites() {
@@ -100,7 +113,9 @@ public final class QueryRounds {
       links.getRoster().getSiteMembers(site).stream().filter(view::contains).forEach(servers::add);
       if (site.equals(context.getSelf().site())) {
         servers.add(context.getSelfId());
-        links.getLiveSitePeers().stream().map(Peer::getId).forEach(servers::add);
+        if (!viewOnly) {
+          links.getLiveSitePeers().stream().map(Peer::getId).forEach(servers::add);
+        }
       }
       servers.removeAll(answeredServers);
       return servers;
@@ -118,7 +133,7 @@ public final class QueryRounds {
   private final LongSupplier intervalMicros;
   private final List<Round> activeRounds = new ArrayList<>();
   private final List<SiteRequest> siteRequests = new ArrayList<>();
-  private @Nullable Round nextRound;
+  private final Map<Boolean, Round> nextRoundsByViewOnly = new TreeMap<>();
   private long lastStartMicros;
 
   public QueryRounds(
@@ -143,29 +158,39 @@ public final class QueryRounds {
    * asking after {@link Timing#REQUEST_TIMEOUT_MICROS}.
    */
   public Round requestRound(Predicate<String> selected) {
-    if (nextRound == null) {
-      nextRound = new Round();
-    }
-    links.getRoster().getSites().stream().filter(selected).forEach(nextRound.sites::add);
-    return nextRound;
+    return requestRound(selected, false);
+  }
+
+  /** Like {@link #requestRound(Predicate)}, but it asks only the members of the view. */
+  public Round requestViewRound() {
+    return requestRound(this::isInView, true);
+  }
+
+  private Round requestRound(Predicate<String> selected, boolean viewOnly) {
+    Round round = nextRoundsByViewOnly.computeIfAbsent(viewOnly, Round::new);
+    links.getRoster().getSites().stream().filter(selected).forEach(round.sites::add);
+    return round;
   }
 
   public void onMessage(Endpoint origin, QueryMessage message) {
     switch (message) {
       case QueryMessage.DeliveredQuery query -> queries.onDeliveredQuery(origin, query);
-      case QueryMessage.AcknowledgedQuery query -> queries.onAcknowledgedQuery(origin, query);
-      case QueryMessage.SiteQuery(long queryId) ->
-          siteRequests.add(new SiteRequest(origin, queryId, requestRound(this::isOwnSite)));
+      case QueryMessage.AcknowledgedQuery query ->
+          queries.onAcknowledgedQuery(origin, query, view::contains);
+      case QueryMessage.SiteQuery(long queryId, boolean viewOnly) ->
+          siteRequests.add(
+              new SiteRequest(origin, queryId, requestRound(this::isOwnSite, viewOnly)));
       case FrontierAnswer answer -> queries.onAnswer(answer);
     }
   }
 
   public void tick() {
-    if (nextRound != null && context.getAge(lastStartMicros) >= intervalMicros.getAsLong()) {
+    if (!nextRoundsByViewOnly.isEmpty()
+        && context.getAge(lastStartMicros) >= intervalMicros.getAsLong()) {
       lastStartMicros = context.getNow();
-      nextRound.startedAtMicros = lastStartMicros;
-      activeRounds.add(nextRound);
-      nextRound = null;
+      nextRoundsByViewOnly.values().forEach(round -> round.startedAtMicros = lastStartMicros);
+      activeRounds.addAll(nextRoundsByViewOnly.values());
+      nextRoundsByViewOnly.clear();
     }
     for (Round round : activeRounds) {
       round.updateCompleteSites();
@@ -206,8 +231,7 @@ public final class QueryRounds {
     return site.equals(context.getSelf().site());
   }
 
-  private boolean isConnected(String site) {
-    return isReachable.test(site)
-        || links.getRoster().getSiteMembers(site).stream().anyMatch(view::contains);
+  private boolean isInView(String site) {
+    return links.getRoster().getSiteMembers(site).stream().anyMatch(view::contains);
   }
 }

@@ -6,11 +6,13 @@ import static org.assertj.core.api.Assertions.assertThat;
 import io.meridel.wire.Frontier;
 import io.meridel.wire.peer.LinkFrame;
 import io.meridel.wire.peer.PeerFrame;
+import io.meridel.wire.peer.ReplicationFrame;
 import io.meridel.wire.peer.RoutedFrame;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Objects;
 import java.util.function.Predicate;
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 
@@ -50,5 +52,28 @@ class ComponentBarrierScenarioTest {
     scenario.runFor(3 * SECOND);
 
     assertThat(results).containsExactly(true, true);
+  }
+
+  @Test
+  void barrierOfTheViewPassesWhileASiteMergesWithItsOtherHalf() {
+    Scenario scenario = new Scenario(2, 4);
+    List<SimulatedServer> half = scenario.simulation.getSite(1).subList(0, 2);
+    List<SimulatedServer> others = scenario.simulation.getServersExcept(half);
+    Runnable heal = scenario.isolate(half);
+    scenario.runFor(3 * SECOND);
+    scenario.publishAndWait(scenario.simulation.addClient(half.getFirst()));
+    scenario.network.dropFrames(
+        (receiver, frame) ->
+            others.contains(receiver) && frame instanceof ReplicationFrame.Transfer);
+    heal.run();
+    scenario.runFor(3 * SECOND);
+    List<Boolean> results = new ArrayList<>();
+    for (SimulatedServer reader : others) {
+      Objects.requireNonNull(reader.getProcess())
+          .execute(() -> reader.getNode().awaitViewSites(results::add));
+    }
+    scenario.runFor(SECOND);
+
+    assertThat(results).hasSameSizeAs(others).containsOnly(true);
   }
 }

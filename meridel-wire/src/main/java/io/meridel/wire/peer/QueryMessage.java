@@ -14,9 +14,12 @@ public sealed interface QueryMessage extends RoutedMessage {
   @Tag(164)
   record AcknowledgedQuery(long queryId) implements QueryMessage {}
 
-  /** An {@link AcknowledgedQuery} for all servers of the receiver's site that it can reach. */
+  /**
+   * An {@link AcknowledgedQuery} for the servers of the receiver's site that it can reach, or for
+   * those in its view.
+   */
   @Tag(165)
-  record SiteQuery(long queryId) implements QueryMessage {}
+  record SiteQuery(long queryId, boolean viewOnly) implements QueryMessage {}
 
   /** {@code frontier} joins the answers of {@code servers}. */
   @Tag(166)
