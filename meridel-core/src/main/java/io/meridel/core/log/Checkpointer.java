@@ -168,6 +168,7 @@ final class Checkpointer {
                 addCheckpoint(manifest, id, result, newRuns)
                     .withReplayStart(request.capture().getEnd()),
             () -> {
+              parts.states().addState(id, request.state().array());
               result.cacheUpdates().forEach(Runnable::run);
               parts.tail().remove(request.capture());
               result

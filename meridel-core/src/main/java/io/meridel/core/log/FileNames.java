@@ -9,6 +9,7 @@ import java.util.regex.Pattern;
 final class FileNames {
   static final String MANIFEST = "manifest";
   static final String NEW_MANIFEST = "manifest.tmp";
+  static final String SCRUB_POSITION = "scrub";
   static final String NEW_SEGMENT = "segment.tmp";
 
   private static final Pattern APPENDED_SEGMENT = Pattern.compile("0[0-9a-f]{15}\\.segment");

@@ -10,7 +10,8 @@ record LogParts(
     IndexFiles indexFiles,
     CheckpointedIndex index,
     Tail tail,
-    Catalog catalog) {
+    Catalog catalog,
+    CheckpointStates states) {
   BlockFiles getBlocks() {
     return indexFiles.blocks();
   }

@@ -46,7 +46,7 @@ final class Recovery {
     // Older checkpoints are read too, so that damage in them refuses the start.
     byte[] state = null;
     for (Manifest.Checkpoint checkpoint : manifest.checkpoints()) {
-      state = checkpoint.readState(parts.getBlocks());
+      state = parts.states().getState(checkpoint.id());
     }
     manifest.segments().forEach(this::checkFileSizes);
     if (state != null) {

@@ -1,11 +1,15 @@
 package io.meridel.core.log;
 
+import java.nio.ByteBuffer;
 import java.util.Collections;
 import java.util.List;
 import java.util.function.BiConsumer;
 import java.util.stream.IntStream;
 
-/** Verifies the indexes and the synced batches of all segments, a bounded amount at a time. */
+/**
+ * Verifies the indexes and the synced batches of all segments, a bounded amount at a time, and the
+ * checkpoints once in each pass. A file keeps its position, since a pass can take a day.
+ */
 final class Scrubber {
   /** Bounds the time for which one task occupies the queue that compactions use too. */
   private static final long MAX_TASK_BYTES = 4 << 20;
@@ -19,6 +23,7 @@ final class Scrubber {
   Scrubber(LogParts parts, SegmentRewriter rewriter) {
     this.parts = parts;
     this.rewriter = rewriter;
+    this.nextSegment = readPosition();
   }
 
   void scrub(long maxBytes, Runnable callback) {
@@ -27,8 +32,12 @@ final class Scrubber {
       verifyRemaining(maxBytes, callback);
       return;
     }
-    long segment =
-        findSegmentFrom(nextSegment <= parts.tail().getActive().getId() ? nextSegment : 0);
+    if (nextSegment > parts.tail().getActive().getId()) {
+      nextSegment = 0;
+      parts.states().repairFiles(() -> scrub(maxBytes, callback));
+      return;
+    }
+    long segment = findSegmentFrom(nextSegment);
     nextSegment = segment + 1;
     fileName = parts.catalog().getFileName(segment);
     SegmentSummary summary = parts.index().getSummary(segment);
@@ -39,10 +48,12 @@ final class Scrubber {
         .disk()
         .submit(
             Disk.Queue.BULK,
-            () ->
-                summary == null
-                    ? new IndexFiles.Loaded(SegmentContent.createEmpty(), true)
-                    : parts.indexFiles().load(summary),
+            () -> {
+              writePosition(segment);
+              return summary == null
+                  ? new IndexFiles.Loaded(SegmentContent.createEmpty(), true)
+                  : parts.indexFiles().load(summary);
+            },
             loaded -> {
               if (!loaded.indexIntact()) {
                 rewriter.repairIndex(segment);
@@ -120,6 +131,30 @@ final class Scrubber {
     // A batch that is hidden already is left to its repair, which learns the result.
     batches = batches.stream().filter(batch -> !parts.catalog().isDamaged(batch)).toList();
     verifyFrom(batches, Collections.nCopies(batches.size(), fileName), (_, _) -> {}, callback);
+  }
+
+  /** The position is only a hint, so it is not synced and a damaged one means the start. */
+  private long readPosition() {
+    try {
+      int length = BlockFiles.CHECKSUM_BYTES + Long.BYTES;
+      return parts.getBlocks().requireBlock(FileNames.SCRUB_POSITION, 0, length).getLong();
+    } catch (DiskException _) {
+      return 0;
+    }
+  }
+
+  private void writePosition(long segment) {
+    ByteBuffer block =
+        parts
+            .getBlocks()
+            .encodeBlock(
+                FileNames.SCRUB_POSITION, 0, ByteBuffer.allocate(Long.BYTES).putLong(0, segment));
+    try (Disk.Output output = parts.disk().open(FileNames.SCRUB_POSITION)) {
+      output.allocate(block.remaining());
+      output.write(0, block);
+    } catch (DiskFullException _) {
+      // The next segment tries again.
+    }
   }
 
   /** Every segment from the start of the tail on exists, whether or not it has a summary. */

@@ -79,7 +79,16 @@ public final class SegmentedLog implements Log {
     index.update(List.of(), manifest.segments());
     tail = new Tail(manifest.replayStart().journalIndex());
     Catalog catalog = new Catalog(disk, tail, index);
-    parts = new LogParts(disk, tasks, manifests, indexFiles, index, tail, catalog);
+    parts =
+        new LogParts(
+            disk,
+            tasks,
+            manifests,
+            indexFiles,
+            index,
+            tail,
+            catalog,
+            new CheckpointStates(disk, tasks, manifests, blocks));
     allocator = new SegmentAllocator(disk, blocks.diskId(), config, this::onSegmentReady);
     committer = new GroupCommitter(disk, this::onDurable);
     reader = new BatchReader(disk, catalog, config);
@@ -455,7 +464,7 @@ public final class SegmentedLog implements Log {
 
   @Override
   public byte[] readCheckpoint(long id) {
-    return parts.manifests().get().getCheckpoint(id).readState(parts.getBlocks());
+    return parts.states().getState(id);
   }
 
   @Override

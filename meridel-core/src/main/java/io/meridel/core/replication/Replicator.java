@@ -307,6 +307,7 @@ public final class Replicator {
       admit(stream, arrival);
       return;
     }
+    stream.describeOrigin(header);
     streams.advanceKnown(stream, header.computeLastSequence());
     if (!gate.offer(stream, arrival)) {
       fetcher.suspend(stream, arrival.batch());

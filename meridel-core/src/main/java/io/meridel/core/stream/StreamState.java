@@ -199,10 +199,15 @@ public final class StreamState {
     this.site = site;
   }
 
-  /** Takes over what {@code header} says about the stream as a whole. */
-  public void describe(BatchHeader header) {
+  /** Takes over the origin and the kind of the stream, also from a batch that is not stored. */
+  public void describeOrigin(BatchHeader header) {
     setOrigin(header.sequencer(), header.site());
     sideStream = header.sideStream();
+  }
+
+  /** Takes over what {@code header} says about the stream as a whole. */
+  public void describe(BatchHeader header) {
+    describeOrigin(header);
     advanceAcknowledged(header.acknowledgedSequence());
     if (header.firstSequence() == 1) {
       opening = header.dependencies();

@@ -282,6 +282,36 @@ final class DamageTest {
     assertThat(original.damagedRanges).containsExactly(new StreamRange(STREAM, sequence, sequence));
   }
 
+  @Test
+  void scrubContinuesAfterEachRestart() {
+    BatchLocation location = original.log.findBatch(STREAM, CHECKPOINTED_COUNT - 1);
+    original.disk.flipBit(getFileName(location), location.offset() + 500, 0);
+
+    for (int start = 0; start < 5 && original.damagedRanges.isEmpty(); start++) {
+      original.disk.killProcess();
+      original.start();
+      for (int step = 0; step < 2; step++) {
+        original.log.scrub(Long.MAX_VALUE, () -> {});
+        original.drainEvents();
+      }
+    }
+
+    assertThat(original.damagedRanges).containsExactly(location.getRange());
+  }
+
+  @Test
+  void runningLogServesADamagedCheckpointFromMemoryAndRepairsItsFile() {
+    original.restart();
+    original.disk.flipBit(original.listFiles(".checkpoint").getFirst(), 5, 0);
+
+    assertThat(original.log.readCheckpoint(original.log.listCheckpoints().getFirst()))
+        .containsExactly(1, 2, 3);
+    scrubAll(original);
+
+    original.restart();
+    assertThat(original.replayedState).containsExactly(1, 2, 3);
+  }
+
   /**
    * Fuzzes every parser: whatever the files hold, the log refuses to start or serves true bytes.
    */
