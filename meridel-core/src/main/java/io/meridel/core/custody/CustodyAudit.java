@@ -15,6 +15,7 @@ import java.util.ArrayList;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.Set;
 import java.util.TreeMap;
 import java.util.function.LongUnaryOperator;
@@ -215,7 +216,7 @@ public final class CustodyAudit {
 
   private void removeAbsentPartners() {
     for (long server : List.copyOf(partners.keySet())) {
-      Partner partner = partners.get(server);
+      Partner partner = Objects.requireNonNull(partners.get(server));
       if (isLive(server)) {
         markSeen(partner);
       } else if (!partner.ranges.isEmpty()
