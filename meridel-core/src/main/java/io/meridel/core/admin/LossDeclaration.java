@@ -5,12 +5,15 @@ import static io.meridel.core.runtime.Context.MILLISECOND;
 import io.meridel.core.delivery.Deliverer;
 import io.meridel.core.delivery.DeliveryRule;
 import io.meridel.core.link.Links;
+import io.meridel.core.log.BatchLocation;
+import io.meridel.core.log.Log;
 import io.meridel.core.roster.Roster;
 import io.meridel.core.runtime.Context;
 import io.meridel.core.runtime.Timing;
 import io.meridel.core.sequencing.Publishing;
 import io.meridel.core.stream.StreamState;
 import io.meridel.core.stream.StreamTable;
+import io.meridel.wire.BatchHeader;
 import io.meridel.wire.ControlRecord;
 import io.meridel.wire.Frontier;
 import io.meridel.wire.Ids;
@@ -20,12 +23,17 @@ import io.meridel.wire.client.ErrorCode;
 import io.meridel.wire.peer.AdminFrame;
 import io.meridel.wire.peer.PeerFrame;
 import java.util.Collection;
+import java.util.Comparator;
 import java.util.HexFormat;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.Optional;
+import java.util.Set;
 import java.util.TreeMap;
+import java.util.TreeSet;
 import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Declares the next messages of a stream or producer lost, at a server that waits for them. Every
@@ -43,6 +51,14 @@ public final class LossDeclaration extends Operation {
    * may have stored messages with a new one that no reachable server knows.
    */
   public record Request(String id, List<ServerInfo> servers, boolean dryRun) {}
+
+  /**
+   * A held batch that waits for the stream or producer {@code id}.
+   *
+   * @param hasKnownPast whether that is a retired server's stream with a known opening frontier,
+   *     whose declaration hides no predecessor
+   */
+  private record Wait(String id, long storedAtMillis, boolean hasKnownPast) {}
 
   private final StreamTable streams;
   private final Deliverer deliverer;
@@ -75,6 +91,7 @@ public final class LossDeclaration extends Operation {
     request.servers().stream()
         .filter(server -> mergedRoster.find(server.computeId()) == null)
         .forEach(server -> mergedRoster.apply(new ControlRecord.AddServer(server)));
+    requireCurrentFile();
     String id = request.id();
     if (!id.matches("[0-9a-f]{16}|[0-9a-f]{32}")) {
       throw new AdminException(
@@ -162,6 +179,71 @@ public final class LossDeclaration extends Operation {
     declare();
   }
 
+  /** A file that lacks a member may also lack a server that only retired ones know. */
+  private void requireCurrentFile() {
+    Set<Long> unlisted = new TreeSet<>(roster.getMembers());
+    request.servers().forEach(server -> unlisted.remove(server.computeId()));
+    if (!unlisted.isEmpty()) {
+      throw AdminException.createConflict(
+          "the cluster file lacks "
+              + formatNames(unlisted)
+              + " and so is out of date; give one that lists every server that was ever added");
+    }
+  }
+
+  /**
+   * Tokens leave out what a stream's opening frontier implies. If that is lost, any held message
+   * that is older than the stream's successors may precede them, and must be delivered first.
+   */
+  private void requireNoHiddenPredecessor() {
+    List<Wait> waits =
+        deliverer.listHeld().stream()
+            .map(this::describeWait)
+            .filter(Objects::nonNull)
+            .sorted(Comparator.comparingLong(Wait::storedAtMillis).thenComparing(Wait::id))
+            .toList();
+    Optional<Wait> first =
+        waits.stream().filter(Wait::hasKnownPast).findFirst().or(() -> waits.stream().findFirst());
+    if (waits.stream().anyMatch(wait -> wait.id().equals(request.id()))
+        && !first.orElseThrow().id().equals(request.id())) {
+      throw AdminException.createConflict(
+          "the messages that wait for "
+              + first.orElseThrow().id()
+              + " may precede those that wait for "
+              + request.id()
+              + "; declare "
+              + first.orElseThrow().id()
+              + " first");
+    }
+  }
+
+  /** Returns null unless {@code held} waits for messages that this server has not received. */
+  private @Nullable Wait describeWait(Deliverer.HeldStream held) {
+    Log log = context.getLog();
+    BatchLocation location =
+        log.findBatch(held.stream().getId(), held.stream().getDeliveryAppended() + 1);
+    BatchHeader header = location == null ? null : log.readHeader(location);
+    if (header != null && held.blockReason() instanceof DeliveryRule.MissingDependency missing) {
+      StreamState awaited = streams.get(missing.stream());
+      return awaited.getReceived() > awaited.getDeliveryAppended()
+          ? null
+          : new Wait(
+              Ids.format(awaited.getId()),
+              header.timestampMillis(),
+              awaited.getOpening() != null && roster.isRetired(awaited.getSequencer()));
+    }
+    if (header != null && held.blockReason() instanceof DeliveryRule.ProducerGap gap) {
+      long next = log.getProducerMark(gap.producer()) + 1;
+      return responder
+                  .answerQuery(new AdminFrame.LossQuery(Ids.NONE, Ids.NONE, gap.producer(), next))
+                  .storedSequence()
+              == next
+          ? null
+          : new Wait(gap.producer().toString(), header.timestampMillis(), false);
+    }
+    return null;
+  }
+
   private void declare() {
     Collection<AdminFrame.LossAnswer> answers = answersByServer.values();
     long stored =
@@ -181,6 +263,11 @@ public final class LossDeclaration extends Operation {
     }
     Frontier opening =
         answers.stream().map(AdminFrame.LossAnswer::opening).reduce(Frontier.EMPTY, Frontier::join);
+    if (query.stream() != Ids.NONE
+        && opening.isEmpty()
+        && streams.get(query.stream()).getOpening() == null) {
+      requireNoHiddenPredecessor();
+    }
     ControlRecord record =
         query.stream() == Ids.NONE
             ? new ControlRecord.LostProducerRange(query.producer(), query.firstSequence(), last)

@@ -85,6 +85,30 @@ class RosterChangeTest {
                 && status.path("stableCount").asLong() == messageCount);
   }
 
+  /** Each of the two finds the other in its cluster file. */
+  @Test
+  void newServersRefuseSendsBeforeTheirAddition() throws IOException {
+    LocalCluster cluster = harness.start(1, 2);
+    Operator operator = new Operator(cluster);
+    String added = cluster.addServer("site1") + "," + cluster.addServer("site1");
+    cluster.startServers(added);
+    operator.waitForStatus(
+        added,
+        "both have met all others",
+        status -> status.path("ready").asBoolean() && status.path("neighbors").size() == 3);
+    operator.waitForStatus(
+        added,
+        "sends are refused",
+        status -> status.path("refusalReason").asText().equals("no_second_server"));
+    for (String server : added.split(",", -1)) {
+      operator.run(
+          "site1-1",
+          "roster add " + server + " --config " + cluster.getDirectory().getConfigFile());
+    }
+    operator.waitForStatus(
+        added, "sends are accepted", status -> status.path("acceptingSends").asBoolean());
+  }
+
   @Test
   void retiringBothHoldersCopiesTheirMessagesFirst() throws IOException {
     LocalCluster cluster = harness.start(2, 2);

@@ -13,7 +13,9 @@ import io.meridel.core.Subscription;
 import io.meridel.core.admin.LossDeclaration;
 import io.meridel.core.admin.Operation;
 import io.meridel.core.admin.RosterChange;
+import io.meridel.testing.ExpectedFailure;
 import io.meridel.wire.Frontier;
+import io.meridel.wire.Ids;
 import io.meridel.wire.ProducerId;
 import io.meridel.wire.RefusalReason;
 import io.meridel.wire.ServerInfo;
@@ -229,18 +231,69 @@ class OperationsScenarioTest {
     SimulatedCommand.retireServers(simulation, server, List.of(retired), true).await();
     String waitingFor = server.getStatus().held().getFirst().waitingFor();
 
-    var withoutFile = new LossDeclaration.Request(waitingFor.substring(0, 16), List.of(), true);
-    assertThat(
-            SimulatedCommand.start(
-                    simulation, server, admin -> admin.startLossDeclaration(withoutFile))
-                .await()
-                .message())
-        .contains("would declare");
+    assertThat(declareWithFile(simulation, server, waitingFor, List.of(server)))
+        .contains("the cluster file lacks site1-2");
     assertThat(SimulatedCommand.declareLost(simulation, server, waitingFor).await().message())
         .contains(added + " did not answer");
     simulation.removeServer(retired);
     heal.run();
     scenario.finish();
+  }
+
+  /** No reachable server can know of the server that the retired one added. */
+  @Test
+  @ExpectedFailure(bug = "K4", message = "would declare")
+  void declarationWithAnOldClusterFileIsRefused() {
+    Scenario scenario = createScenario(new Settings(List.of(2, 1)));
+    Simulation simulation = scenario.simulation;
+    List<SimulatedServer> oldFile = simulation.getServers();
+    SimulatedServer server = scenario.getServer("site1-1");
+    SimulatedServer retired = scenario.getServer("site2-1");
+    scenario.isolate(simulation.getSite(2));
+    SimulatedServer added = simulation.addServer(retired);
+    added.start();
+    scenario.runFor(2 * SECOND);
+    SimulatedCommand.addServer(simulation, retired, added).await();
+    SimulatedClient client = simulation.addClient(retired);
+    scenario.publishAndWait(client);
+    client.moveTo(server);
+    scenario.publishAndWait(client);
+    SimulatedCommand.retireServers(simulation, server, List.of(retired), true).await();
+
+    assertThat(
+            declareWithFile(
+                simulation, server, server.getStatus().held().getFirst().waitingFor(), oldFile))
+        .doesNotContain("would declare");
+  }
+
+  /** Only the opening frontier of the later lost stream says that the hold precedes the release. */
+  @Test
+  void declarationWaitsForHeldMessagesThatTheLostStreamMayFollow() {
+    Scenario scenario = createScenario(Settings.createUniform(1, 2));
+    Simulation simulation = scenario.simulation;
+    SimulatedServer server = scenario.getServer("site1-1");
+    List<SentMessage> messages = new ArrayList<>();
+    // The order of the ids is the opposite of that of the messages.
+    for (long lostStream : List.of(2L, 1L)) {
+      SimulatedClient client = simulation.addClient(server);
+      client.includeToken(Frontier.of(lostStream, 5));
+      messages.add(scenario.publishAndWait(client));
+      scenario.runFor(SECOND);
+    }
+    String earlier = Ids.format(2);
+    String later = Ids.format(1);
+
+    assertThat(SimulatedCommand.declareLost(simulation, server, later + ":5").await().message())
+        .contains("declare " + earlier + " first");
+    for (String stream : List.of(earlier, later)) {
+      assertThat(SimulatedCommand.declareLost(simulation, server, stream + ":5").await().message())
+          .startsWith("declared");
+      scenario.runFor(SECOND);
+    }
+
+    assertThat(scenario.getSubscriber(server).getDeliveries())
+        .extracting(SimulatedSubscriber.Delivery::message)
+        .isEqualTo(messages);
   }
 
   /** The operator takes a site for destroyed that is only cut off. */
@@ -403,6 +456,21 @@ class OperationsScenarioTest {
         scenario.publishAndWait(scenario.simulation.addClient(scenario.getServer("site2-1")));
     scenario.waitForDelivery(message, List.of(first), 5 * SECOND);
     scenario.runFor(5 * SECOND);
+  }
+
+  private static String declareWithFile(
+      Simulation simulation,
+      SimulatedServer server,
+      String waitingFor,
+      List<SimulatedServer> file) {
+    var request =
+        new LossDeclaration.Request(
+            waitingFor.substring(0, 16),
+            file.stream().map(SimulatedServer::getInfo).toList(),
+            true);
+    return SimulatedCommand.start(simulation, server, admin -> admin.startLossDeclaration(request))
+        .await()
+        .message();
   }
 
   private static Scenario createScenario(Settings settings) {
