@@ -123,7 +123,9 @@ public final class NodeAssembly implements ReplicatedState {
     budget = new Budget(context.getLog(), segments);
     custody = new Custody(context, streams, journal, syncQueue, budget);
     groups = new Groups(context, roster, view, new JoinQuota(context.getLog(), streams, budget));
-    subscriptions = new Subscriptions(context, journal, streams, roster, view, this::readBatch);
+    subscriptions =
+        new Subscriptions(
+            context, journal, streams, roster, view, this::readBatch, this::requestWholeRound);
     deliveryState =
         new DeliveryState(
             context, streams, counts, this::deliverControlRecord, retainedBatches::onDelivered);
@@ -329,5 +331,9 @@ public final class NodeAssembly implements ReplicatedState {
     if (record instanceof ControlRecord.JoinGroup join) {
       groups.addPosition(new JoinPosition(join.membershipId(), stream, sequence));
     }
+  }
+
+  private QueryRounds.Round requestWholeRound() {
+    return queryRounds.requestRound(_ -> true);
   }
 }

@@ -152,8 +152,10 @@ public final class HistoryLeases {
     if (protectedIndex < 0) {
       long index = timeline.findByTime(context.getNow() - LEASE_MICROS).index();
       protectedIndex =
-          readers.findLowestIndexFrom(
-              Math.max(Math.max(index, minProtectedIndex), journal.getFirstIndex()));
+          Math.min(
+              readers.findLowestIndexFrom(
+                  Math.max(Math.max(index, minProtectedIndex), journal.getFirstIndex())),
+              readers.findLowestIndexFrom(journal.getFirstIndex(), computeStepBytes()));
     }
     return protectedIndex;
   }
@@ -164,18 +166,17 @@ public final class HistoryLeases {
    * So subscribers never slow traffic much below that rate, whatever their number and their lag.
    *
    * <p>Its index shows the batches that it skips, but moves in steps of whole records. So it also
-   * suffices to read half of the bytes, which allows for whole batches and for their records.
+   * suffices to average half of that rate, at any lag, or to wait for this server's disk.
    */
   void recordBlockedFloor() {
     long index = findProtectedIndex();
-    long stepBytes = budget.getUnpinnedBytes() / (LEASE_MICROS / GRACE_MICROS);
+    long stepBytes = computeStepBytes();
     if (index >= requiredIndex) {
       requiredIndex = Math.min(timeline.findIndexAfter(index, stepBytes), journal.getDurableEnd());
       requiredAtMicros = context.getNow();
-      readers.resetReadBytes();
+
     } else if (context.getAge(requiredAtMicros) >= GRACE_MICROS) {
-      minProtectedIndex =
-          Math.min(requiredIndex, readers.findLowestIndexFrom(index, stepBytes / 2));
+      minProtectedIndex = Math.min(requiredIndex, readers.findLowestIndexFrom(index, stepBytes));
       requiredIndex = minProtectedIndex;
       protectedIndex = -1;
     }
@@ -229,6 +230,10 @@ public final class HistoryLeases {
       queryingPeers.forEach(peer -> peer.send(frame));
       queryingPeers.clear();
     }
+  }
+
+  private long computeStepBytes() {
+    return budget.getUnpinnedBytes() / (LEASE_MICROS / GRACE_MICROS);
   }
 
   private boolean isEvaluated() {

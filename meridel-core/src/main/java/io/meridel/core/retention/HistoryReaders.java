@@ -5,8 +5,6 @@ public interface HistoryReaders {
   /** Returns the lowest journal index from {@code minIndex} on that one needs, or the maximum. */
   long findLowestIndexFrom(long minIndex);
 
-  /** The same for those that have read {@code minReadBytes} since {@link #resetReadBytes}. */
-  long findLowestIndexFrom(long minIndex, long minReadBytes);
-
-  void resetReadBytes();
+  /** The same for those that read {@code minBytesPerSecond}, or that wait for this server. */
+  long findLowestIndexFrom(long minIndex, long minBytesPerSecond);
 }

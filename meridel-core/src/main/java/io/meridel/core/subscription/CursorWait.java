@@ -1,12 +1,16 @@
 package io.meridel.core.subscription;
 
 import io.meridel.core.Subscription;
+import io.meridel.core.query.QueryRounds;
+import io.meridel.core.roster.Roster;
 import io.meridel.core.runtime.Context;
 import io.meridel.core.runtime.Timing;
 import io.meridel.core.stream.StreamState;
 import io.meridel.core.stream.StreamTable;
 import io.meridel.wire.Frontier;
+import java.util.Set;
 import java.util.function.BooleanSupplier;
+import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -30,13 +34,24 @@ final class CursorWait {
   private final Context context;
   private final StreamTable streams;
   private final BooleanSupplier isViewComplete;
+  private final Supplier<QueryRounds.Round> roundSource;
+  private final Roster roster;
   private final Frontier cursor;
   private @Nullable Cause cause;
   private String reason = "";
   private long changedAtMicros;
+  private QueryRounds.@Nullable Round round;
+  private long askedAtMicros;
 
   CursorWait(
-      Context context, StreamTable streams, BooleanSupplier isViewComplete, Frontier cursor) {
+      Context context,
+      StreamTable streams,
+      Roster roster,
+      BooleanSupplier isViewComplete,
+      Supplier<QueryRounds.Round> roundSource,
+      Frontier cursor) {
+    this.roster = roster;
+    this.roundSource = roundSource;
     this.context = context;
     this.streams = streams;
     this.isViewComplete = isViewComplete;
@@ -50,6 +65,7 @@ final class CursorWait {
             : isViewComplete.getAsBoolean() ? Cause.NONEXISTENT : Cause.UNREACHABLE;
     if (current != cause) {
       cause = current;
+      round = null;
       changedAtMicros = context.getNow();
       reason =
           "the cursor is ahead of server "
@@ -60,6 +76,21 @@ final class CursorWait {
     return new Subscription.Wait(
         reason,
         current == Cause.NONEXISTENT
-            && context.getAge(changedAtMicros) > Timing.SEARCH_TIMEOUT_MICROS);
+            && context.getAge(changedAtMicros) > Timing.SEARCH_TIMEOUT_MICROS
+            && isAbsenceConfirmed());
+  }
+
+  /**
+   * The view and the known streams may be out of date. Only every server's answer to a question
+   * asked now, with all that it names delivered here, shows that nobody has the messages.
+   */
+  private boolean isAbsenceConfirmed() {
+    if (round == null || context.getAge(askedAtMicros) > Timing.REQUEST_TIMEOUT_MICROS) {
+      round = roundSource.get();
+      askedAtMicros = context.getNow();
+    }
+    return round.isComplete(_ -> true)
+        && Set.copyOf(round.listAnsweredServers()).containsAll(roster.getMembers())
+        && streams.covers(StreamState::getDelivered, round.getFrontier(_ -> true));
   }
 }

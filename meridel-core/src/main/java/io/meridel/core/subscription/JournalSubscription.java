@@ -8,6 +8,7 @@ import io.meridel.core.journal.JournalPosition;
 import io.meridel.core.journal.JournalRecord;
 import io.meridel.core.log.BatchLocation;
 import io.meridel.core.log.Log;
+import io.meridel.core.query.QueryRounds;
 import io.meridel.core.roster.Roster;
 import io.meridel.core.runtime.Context;
 import io.meridel.core.stream.StreamTable;
@@ -25,6 +26,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.function.Consumer;
+import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -74,7 +76,8 @@ final class JournalSubscription implements Subscription {
   private long scanIndex;
   private long viewId;
   private long progressAt;
-  private long readBytes;
+  private double recentReadBytes;
+  private long readAtMicros;
   private long reportedLag;
   private long lagReportedAt;
   private long prefetchedIndex = -1;
@@ -90,6 +93,7 @@ final class JournalSubscription implements Subscription {
       CurrentView currentView,
       BatchSource batchSource,
       EventCache eventCache,
+      Supplier<QueryRounds.Round> roundSource,
       Start start,
       boolean withViews,
       Consumer<JournalSubscription> usageListener) {
@@ -108,7 +112,12 @@ final class JournalSubscription implements Subscription {
     this.locator = new CursorLocator(journal, streams);
     this.cursorWait =
         new CursorWait(
-            context, streams, () -> currentView.getDigest() == roster.getDigest(), startCursor);
+            context,
+            streams,
+            roster,
+            () -> currentView.getDigest() == roster.getDigest(),
+            roundSource,
+            startCursor);
     switch (start) {
       case Start.Earliest _ -> {
         journal.skipLostRecords(journal.getFirstIndex());
@@ -147,13 +156,18 @@ final class JournalSubscription implements Subscription {
         firstIndex, pendingReads.isEmpty() ? eventIndex : pendingReads.element().journalIndex());
   }
 
-  /** Returns the size of the batches that were read since {@link #resetReadBytes}. */
-  long getReadBytes() {
-    return readBytes;
+  /**
+   * Returns the bytes that it reads in a second. The average decays exponentially, so a fast reader
+   * can pause for longer than a slow one before it counts as stalled.
+   */
+  double getReadRate() {
+    return recentReadBytes
+        * StrictMath.exp(-(double) context.getAge(readAtMicros) / Context.SECOND);
   }
 
-  void resetReadBytes() {
-    readBytes = 0;
+  /** Returns whether the subscriber waits for this server's disk or pacing. */
+  boolean isDelayedByServer() {
+    return prefetching || !pendingReads.isEmpty() || replayPacer.isBlocked();
   }
 
   ReplayPacer getReplayPacer() {
@@ -233,7 +247,8 @@ final class JournalSubscription implements Subscription {
                 read.sequence(),
                 batch -> {
                   pendingReads.remove(read);
-                  readBytes += batch == null ? 0 : batch.bytes().size();
+                  recentReadBytes = getReadRate() + (batch == null ? 0 : batch.bytes().size());
+                  readAtMicros = context.getNow();
                   progressAt = batch == null ? progressAt : context.getNow();
                   callback.accept(batch);
                 });

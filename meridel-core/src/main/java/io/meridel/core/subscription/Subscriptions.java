@@ -5,6 +5,7 @@ import static io.meridel.core.runtime.Context.SECOND;
 import io.meridel.core.Subscription;
 import io.meridel.core.journal.Journal;
 import io.meridel.core.link.Links;
+import io.meridel.core.query.QueryRounds;
 import io.meridel.core.retention.HistoryReaders;
 import io.meridel.core.roster.Roster;
 import io.meridel.core.runtime.Context;
@@ -15,6 +16,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
+import java.util.function.Supplier;
 
 /** Opens subscriptions, and measures how far the live ones lag behind delivery. */
 public final class Subscriptions implements HistoryReaders {
@@ -38,6 +40,7 @@ public final class Subscriptions implements HistoryReaders {
   private final Roster roster;
   private final CurrentView view;
   private final BatchSource batchSource;
+  private final Supplier<QueryRounds.Round> roundSource;
 
   private final OpenSubscriptions open = new OpenSubscriptions();
 
@@ -54,7 +57,9 @@ public final class Subscriptions implements HistoryReaders {
       StreamTable streams,
       Roster roster,
       CurrentView view,
-      BatchSource batchSource) {
+      BatchSource batchSource,
+      Supplier<QueryRounds.Round> roundSource) {
+    this.roundSource = roundSource;
     this.context = context;
     this.journal = journal;
     this.streams = streams;
@@ -73,6 +78,7 @@ public final class Subscriptions implements HistoryReaders {
             view,
             batchSource,
             eventCache,
+            roundSource,
             start,
             withViews,
             open::updateSubscription);
@@ -159,18 +165,15 @@ public final class Subscriptions implements HistoryReaders {
 
   /** A damaged batch is given up only after a catch-up, which its readers must not block. */
   @Override
-  public long findLowestIndexFrom(long minIndex, long minReadBytes) {
+  public long findLowestIndexFrom(long minIndex, long minBytesPerSecond) {
     return open.getActive().keySet().stream()
-        .filter(subscription -> subscription.getReadBytes() >= minReadBytes)
+        .filter(
+            subscription ->
+                subscription.isDelayedByServer() || subscription.getReadRate() >= minBytesPerSecond)
         .filter(subscription -> !subscription.isAwaitingRepair())
         .mapToLong(JournalSubscription::getNeededIndex)
         .filter(index -> index >= minIndex)
         .reduce(Long.MAX_VALUE, Math::min);
-  }
-
-  @Override
-  public void resetReadBytes() {
-    open.getActive().keySet().forEach(JournalSubscription::resetReadBytes);
   }
 
   /** Time in which there was nothing to read is no pause, although nobody polls during it. */

@@ -46,7 +46,13 @@ final class SubscriptionsTest {
     BatchSource stalledSource = (_, _, callback) -> readCallbacks.add(callback);
     subscriptions =
         new Subscriptions(
-            context, parts.journal, parts.streams, parts.roster, parts.view, stalledSource);
+            context,
+            parts.journal,
+            parts.streams,
+            parts.roster,
+            parts.view,
+            stalledSource,
+            () -> parts.queryRounds.requestRound(_ -> true));
     appendRecord();
     measureLagAfter(0);
   }

@@ -10,6 +10,7 @@ import io.meridel.core.NodeStatus;
 import io.meridel.core.Subscription;
 import io.meridel.core.node.NodeAssembly;
 import io.meridel.core.node.ProtocolNode;
+import io.meridel.testing.ExpectedFailure;
 import io.meridel.wire.Frontier;
 import java.util.HashMap;
 import java.util.List;
@@ -145,6 +146,87 @@ class HistoryScenarioTest {
     assertThat(server.getStatus().log().historyStartsAfter()).isNotEmpty();
     assertThat(subscriber.getTrimCount()).isZero();
     subscriber.setMessagesPerSecond(100_000);
+    scenario.finish();
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void overloadTrimsNoFastSubscriberThatPausesOrWaitsForTheDisk(boolean waitsForDisk) {
+    Scenario scenario = new Scenario(Settings.createUniform(1, 3).limitBudget(BUDGET_BYTES));
+    SimulatedServer server = scenario.getServer("site1-1");
+    SimulatedSubscriber subscriber = scenario.getSubscriber(server);
+    subscriber.setMessagesPerSecond(200);
+    scenario.startTraffic(server, 400, 1, PAYLOAD_BYTES);
+    scenario.runFor(4 * SECOND);
+
+    if (waitsForDisk) {
+      server.delayNextRead(4 * SECOND);
+    } else {
+      subscriber.setMessagesPerSecond(1);
+    }
+    scenario.runFor((waitsForDisk ? 5 : 2) * SECOND);
+
+    subscriber.setMessagesPerSecond(100_000);
+    scenario.finish();
+    assertThat(subscriber.getTrimCount()).isZero();
+  }
+
+  @Test
+  void replayThatIsMinutesBehindIsNotTrimmedWhileItReads() {
+    Scenario scenario = new Scenario(Settings.createUniform(1, 3).limitBudget(BUDGET_BYTES));
+    SimulatedServer server = scenario.getServer("site1-1");
+    scenario.startTraffic(server, 4, 1, PAYLOAD_BYTES);
+    scenario.runFor(60 * SECOND);
+    SimulatedSubscriber replay = scenario.simulation.addSubscriber(server, false);
+    replay.setMessagesPerSecond(40);
+    scenario.runFor(SECOND);
+
+    scenario.startTraffic(server, 400, 1, PAYLOAD_BYTES);
+    scenario.runFor(3 * SECOND);
+
+    replay.setMessagesPerSecond(100_000);
+    scenario.finish();
+    assertThat(replay.getTrimCount()).isZero();
+  }
+
+  @Test
+  @ExpectedFailure(bug = "K7", message = "(?s).*trims of the slow subscriber.*")
+  void subscriberThatReadsVerySlowlyIsNotTrimmed() {
+    Scenario scenario = new Scenario(Settings.createUniform(1, 3).limitBudget(BUDGET_BYTES));
+    SimulatedServer server = scenario.getServer("site1-1");
+    SimulatedSubscriber slow = scenario.getSubscriber(server);
+    slow.setMessagesPerSecond(5);
+    scenario.startTraffic(server, 200, 1, PAYLOAD_BYTES);
+
+    scenario.runFor(6 * SECOND);
+    slow.setMessagesPerSecond(100_000);
+    scenario.finish();
+
+    assertThat(slow.getTrimCount()).as("trims of the slow subscriber").isZero();
+  }
+
+  /** The message is on its way from another site, and the pause outlasts the search. */
+  @Test
+  void pauseDoesNotTurnACursorWaitIntoALoss() {
+    Scenario scenario = new Scenario(2, 2);
+    SimulatedServer remote = scenario.getServer("site2-1");
+    SimulatedServer server = scenario.getServer("site1-1");
+    SimulatedClient client = scenario.simulation.addClient(remote);
+    client.publish();
+    scenario.simulation.waitUntil(
+        "the message is delivered", SECOND, () -> remote.getStatus().deliveredCount() == 1);
+    Subscription waiting =
+        server
+            .getNode()
+            .openSubscription(new Subscription.Start.After(remote.getNode().getDelivered()), false);
+    assertThat(waiting.getWait().reason()).contains("no server of the cluster has them");
+
+    Runnable resume = server.pause();
+    scenario.runFor(12 * SECOND);
+
+    assertThat(waiting.getWait().permanent()).isFalse();
+    resume.run();
+    waiting.close();
     scenario.finish();
   }
 
