@@ -9,13 +9,14 @@ import java.util.Collection;
 import java.util.Comparator;
 import java.util.List;
 import java.util.Optional;
+import java.util.stream.Stream;
 
 /**
  * Decides which servers keep a copy of a durable subscription. Each has two, in its site where
  * possible, since clients fail over there. Rendezvous hashing spreads them.
  */
 record CopyPlacement(long selfId, Roster roster, SharedCopies shared) {
-  private static final int MIN_COPY_COUNT = 1;
+  private static final int MIN_COPY_COUNT = 2;
 
   /** Returns whether this server, which has no copy of {@code name}, must create one. */
   boolean needsCopy(String name) {
@@ -47,16 +48,33 @@ record CopyPlacement(long selfId, Roster roster, SharedCopies shared) {
 
   /** Returns the other servers of the roster that have all that {@code local} needs. */
   List<Long> listCompleteHolders(DurableCopy local) {
-    return shared.listUndeleted(local.name()).stream()
-        .filter(
-            copy ->
-                copy.isSameSubscription(local)
-                    && !copy.limitExceeded()
-                    && shared.isComplete(copy.id()))
+    return streamComplete(local)
         .map(DurableCopy::server)
-        .filter(server -> server != selfId && roster.contains(server))
+        .filter(server -> server != selfId)
         .distinct()
         .toList();
+  }
+
+  /** Returns the name of a subscription whose complete copies are all at {@code servers}. */
+  Optional<String> findCopyOnlyAt(Collection<Long> servers) {
+    return shared
+        .streamCopies()
+        .filter(copy -> servers.contains(copy.server()) && isComplete(copy))
+        .filter(copy -> streamComplete(copy).map(DurableCopy::server).allMatch(servers::contains))
+        .map(DurableCopy::name)
+        .findFirst();
+  }
+
+  private Stream<DurableCopy> streamComplete(DurableCopy copy) {
+    return shared.getCopies(copy.name()).values().stream()
+        .filter(other -> other.isSameSubscription(copy) && isComplete(other));
+  }
+
+  private boolean isComplete(DurableCopy copy) {
+    return roster.contains(copy.server())
+        && !shared.isDeleted(copy.id())
+        && !copy.limitExceeded()
+        && shared.isComplete(copy.id());
   }
 
   private boolean isSuccessor(DurableCopy copy, List<Long> holders) {

@@ -110,7 +110,7 @@ final class CursorExchange {
       return false;
     }
     if (peer.isLive() && round.askedServers.add(server)) {
-      peer.send(new SubscriptionFrame.CursorQuery(round.id, local));
+      peer.send(new SubscriptionFrame.CursorQuery(round.id, local, false));
     }
     // The links inside a site are always open, and others are opened on demand.
     return peer.isLive() || (!peer.isLocal() && isInView.test(server));

@@ -31,6 +31,7 @@ import io.meridel.wire.Frontier;
 import io.meridel.wire.Ids;
 import io.meridel.wire.client.ClientProtocol;
 import io.meridel.wire.client.ErrorCode;
+import io.meridel.wire.peer.CatchUpState;
 import io.meridel.wire.peer.SubscriptionFrame;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
@@ -52,13 +53,14 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * Durable subscriptions. Each server at which one was attached has a <em>copy</em>: filters and a
- * cursor in its journal, which pin its history. Servers publish their copies as control records, so
- * every server lists all copies, a copy that its client has left follows the acknowledgements of
- * the others, and {@link Tombstones} let a deletion reach them all.
+ * cursor in its journal, which pin its history. {@link CopyPlacement} adds a second one. Servers
+ * publish their copies as control records, so every server lists all copies, a copy without a
+ * client follows the acknowledgements of the others, and {@link Tombstones} let a deletion reach
+ * them all.
  *
- * <p>A published cursor outlives its server's disk, until it is deleted. A wiped server restores
- * its copies from the shared list, and each copy of a retired server is taken over by one
- * successor.
+ * <p>A published cursor outlives its server's disk, until it is deleted. A copy that is restored or
+ * inherited after its server has trimmed needed messages is <em>incomplete</em>, and sends its
+ * clients to a complete one.
  */
 public final class DurableSubscriptions {
   public static final int MAX_COPY_COUNT = 20_000;
@@ -172,8 +174,8 @@ public final class DurableSubscriptions {
   /** The names that may lack a copy. */
   private final LinkedHashSet<String> orphanedNames = new LinkedHashSet<>();
 
-  /** The copies that must ask the servers of another generation's copies for their cursors. */
-  private final Set<String> mergingNames = new LinkedHashSet<>();
+  /** The copies that must ask the servers of the others for their cursors. */
+  private final Set<String> staleNames = new LinkedHashSet<>();
 
   /** The copies that exceeded their limits at a cursor that has since proved to be out of date. */
   private final Set<String> revivedNames = new LinkedHashSet<>();
@@ -185,6 +187,8 @@ public final class DurableSubscriptions {
   private Predicate<String> isOwnerRemoved = _ -> false;
   private long queriedAtMicros;
   private long gapsCheckedAtMicros;
+  private long handedOverAtMicros;
+  private long handOverCount;
 
   public DurableSubscriptions(
       Context context,
@@ -331,6 +335,7 @@ public final class DurableSubscriptions {
 
   /** Deletes this server's copy, and the other copies once their servers are reachable. */
   public void delete(String name, Caller caller, Runnable onDurable) {
+    checkMember(ErrorCode.CONFLICT);
     checkReady(name);
     List<Long> ids = listCopyIds(name, caller);
     Set<DurableIdentity> identities = new LinkedHashSet<>();
@@ -359,6 +364,7 @@ public final class DurableSubscriptions {
 
   /** Limits the bytes that each copy may keep. {@code limitBytes} is 0 for no limit. */
   public void setLimit(String name, long limitBytes, Runnable onDurable) {
+    checkMember(ErrorCode.CONFLICT);
     List<DurableCopy> copies = streamCopies(name).toList();
     if (copies.isEmpty()) {
       throw createNotFound(name);
@@ -397,6 +403,22 @@ public final class DurableSubscriptions {
         .toList();
   }
 
+  /** Says for which subscription this server's disk is still needed. */
+  public Optional<String> describeSoleCopy() {
+    return streamSoleCopies()
+        .findFirst()
+        .map(
+            copy ->
+                "no other available server has the unacknowledged messages of "
+                    + formatPinName(copy.name())
+                    + "; let its app catch up, or delete it");
+  }
+
+  /** See {@link CopyPlacement#findCopyOnlyAt}. */
+  Optional<String> findCopyOnlyAt(List<Long> servers) {
+    return placement.findCopyOnlyAt(servers).map(DurablePins::formatPinName);
+  }
+
   /** Forgets the shared list, before that of an adopted baseline is applied. */
   public void clearShared() {
     shared.clearCopies();
@@ -406,7 +428,10 @@ public final class DurableSubscriptions {
   /** Applies a delivered record. Records of other kinds have no effect. */
   void apply(ControlRecord record) {
     switch (record) {
-      case ControlRecord.UnfilteredDurableCopy old -> apply(old.upgradeFormat());
+      case ControlRecord.UnfilteredDurableCopy old -> {
+        apply(old.upgradeFormat());
+        shared.markLegacy(old.id());
+      }
       case DurableCopy copy -> applyCopy(copy, true);
       case ControlRecord.IncompleteDurableCopy(DurableCopy copy) -> applyCopy(copy, false);
       case ControlRecord.DurableProgress progress -> shared.applyProgress(progress);
@@ -446,8 +471,14 @@ public final class DurableSubscriptions {
                               local.getIdentity(),
                               limitBytes,
                               limits.findLimit(local).map(DurableLimit::version).orElse(0L) + 1)));
-      case ControlRecord.AddServer _, ControlRecord.RetireServer _ ->
-          orphanedNames.addAll(shared.getNames());
+      case ControlRecord.AddServer _, ControlRecord.RetireServer _ -> {
+        shared
+            .streamCopies()
+            .filter(copy -> shared.isLegacy(copy) && roster.isRetired(copy.server()))
+            .toList()
+            .forEach(copy -> shared.removeCopy(copy.name(), copy.id()));
+        orphanedNames.addAll(shared.getNames());
+      }
       default -> {}
     }
   }
@@ -514,6 +545,9 @@ public final class DurableSubscriptions {
     DurableCopy queried = query.copy();
     String name = queried.name();
     boolean deleted = shared.isDeleted(queried.id()) || tombstones.isDeleted(queried);
+    if (query.handsOver() && !deleted) {
+      acceptHandOver(queried);
+    }
     DurableCopy local = pins.findCopy(name);
     // Only the server of a copy can tell that another generation has not been deleted.
     boolean merges =
@@ -558,14 +592,15 @@ public final class DurableSubscriptions {
     reviveCopies();
     pins.tick(this::onLimitExceeded);
     queryPinningCursors();
-    mergingNames.forEach(name -> exchange.fetchCursors(name, () -> {}));
-    mergingNames.clear();
+    staleNames.forEach(name -> exchange.fetchCursors(name, () -> {}));
+    staleNames.clear();
     exchange.tick();
     checkGaps();
     if (!roster.contains(context.getSelfId())) {
       return;
     }
-    for (int count = 0; count < MAX_TAKEOVERS_PER_TICK && !orphanedNames.isEmpty(); count++) {
+    handOverCopies();
+    for (int count = Math.min(orphanedNames.size(), MAX_TAKEOVERS_PER_TICK); count > 0; count--) {
       takeOverCopies(orphanedNames.removeFirst());
     }
     if (space.canWriteState() && peers.isReady()) {
@@ -666,6 +701,53 @@ public final class DurableSubscriptions {
     }
   }
 
+  private Stream<DurableCopy> streamSoleCopies() {
+    return pins.listCopies().stream()
+        .filter(
+            copy ->
+                placement.listCompleteHolders(copy).stream().noneMatch(this::isAvailable)
+                    && pins.isComplete(copy));
+  }
+
+  /** A server whose disk was empty may not have published its gaps yet. */
+  private boolean isAvailable(long server) {
+    Peer peer = peers.links().find(server);
+    return peer != null && peer.isLive()
+        ? !peers.links().isLeaving(server) && peer.getState().catchUp() != CatchUpState.PENDING
+        : peers.isInView(server);
+  }
+
+  /** A leaving server offers the copies that only it has to its neighbours in turn. */
+  private void handOverCopies() {
+    Links links = peers.links();
+    if (!links.isLeaving(context.getSelfId())
+        || context.getAge(handedOverAtMicros) < Timing.REFRESH_INTERVAL_MICROS) {
+      return;
+    }
+    handedOverAtMicros = context.getNow();
+    List<Peer> candidates =
+        links.getLivePeers().stream().filter(peer -> !links.isLeaving(peer.getId())).toList();
+    List<Peer> local = candidates.stream().filter(Peer::isLocal).toList();
+    // A site peer is asked first, and then every other time.
+    List<Peer> asked = local.isEmpty() || handOverCount % 2 == 1 ? candidates : local;
+    for (DurableCopy copy :
+        asked.isEmpty() ? List.<DurableCopy>of() : streamSoleCopies().toList()) {
+      asked
+          .get(Math.floorMod(copy.id() + handOverCount / 2, asked.size()))
+          .send(new SubscriptionFrame.CursorQuery(Ids.NONE, copy, true));
+    }
+    handOverCount++;
+  }
+
+  private void acceptHandOver(DurableCopy copy) {
+    if (pins.findCopy(copy.name()) == null
+        && peers.isReady()
+        && pins.getCopyCount() < MAX_COPY_COUNT
+        && streams.implies(copy.cursor().join(computeProgress(copy)), pins.getFloor())) {
+      inheritCopy(List.of(copy));
+    }
+  }
+
   private void reviveCopies() {
     for (String name : revivedNames) {
       DurableCopy copy = pins.findCopy(name);
@@ -693,6 +775,7 @@ public final class DurableSubscriptions {
       }
       if (pins.isComplete(copy) != shared.isComplete(copy.id())) {
         replicator.markChanged(copy.name());
+        staleNames.add(copy.name());
       }
     }
   }
@@ -720,7 +803,7 @@ public final class DurableSubscriptions {
     if (copy.isSameGeneration(local)) {
       followCursor(local, copy.cursor());
     } else if (copy.isSameSubscription(local)) {
-      mergingNames.add(copy.name());
+      staleNames.add(copy.name());
     }
   }
 
@@ -737,6 +820,12 @@ public final class DurableSubscriptions {
 
   private void takeOverCopies(String name) {
     List<DurableCopy> copies = shared.listUndeleted(name);
+    if (!peers.isReady()
+        && copies.stream()
+            .anyMatch(copy -> shared.isLegacy(copy) && copy.server() != context.getSelfId())) {
+      orphanedNames.add(name);
+      return;
+    }
     if (pins.findCopy(name) != null || placement.isResponsibleFor(name)) {
       replicator.markChanged(name);
     }
@@ -758,7 +847,8 @@ public final class DurableSubscriptions {
     queriedAtMicros = context.getNow();
     for (String name : pins.listLimitingNames()) {
       SubscriptionFrame.CursorQuery query =
-          new SubscriptionFrame.CursorQuery(Ids.NONE, Objects.requireNonNull(pins.findCopy(name)));
+          new SubscriptionFrame.CursorQuery(
+              Ids.NONE, Objects.requireNonNull(pins.findCopy(name)), false);
       peers.links().getLivePeers().forEach(peer -> peer.send(query));
     }
   }
@@ -901,6 +991,7 @@ public final class DurableSubscriptions {
               + caller.user()
               + " has no permission to create durable subscriptions; see meridel user add --durable");
     }
+    checkMember(ErrorCode.UNAVAILABLE);
     checkCopyCount();
     Frontier cursor =
         switch (request.start()) {
@@ -1026,6 +1117,13 @@ public final class DurableSubscriptions {
           "this server is catching up, and cannot tell yet whether "
               + formatPinName(name)
               + " exists");
+    }
+  }
+
+  /** A retired server publishes nothing, so no other would learn of the change. */
+  private void checkMember(ErrorCode code) {
+    if (roster.isRetired(context.getSelfId())) {
+      throw new AdminException(code, context.getSelf().name() + " is retired; use another server");
     }
   }
 

@@ -24,6 +24,7 @@ import java.util.Collection;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.Set;
 import java.util.TreeMap;
 import java.util.TreeSet;
@@ -42,6 +43,7 @@ public final class RetirementRisk {
   private final Deliverer deliverer;
   private final RetainedStore retained;
   private final Publishing publishing;
+  private final DurableSubscriptions durableSubscriptions;
 
   /** For each retired server that was not drained, a frontier that includes its retirement. */
   private final Map<Long, Frontier> retirementByServer = new TreeMap<>();
@@ -59,7 +61,8 @@ public final class RetirementRisk {
       Replicator replicator,
       Deliverer deliverer,
       RetainedStore retained,
-      Publishing publishing) {
+      Publishing publishing,
+      DurableSubscriptions durableSubscriptions) {
     this.context = context;
     this.roster = roster;
     this.links = links;
@@ -70,6 +73,7 @@ public final class RetirementRisk {
     this.deliverer = deliverer;
     this.retained = retained;
     this.publishing = publishing;
+    this.durableSubscriptions = durableSubscriptions;
   }
 
   /**
@@ -84,6 +88,11 @@ public final class RetirementRisk {
       }
     }
     return holders;
+  }
+
+  /** Names a durable subscription whose unacknowledged messages only {@code servers} have. */
+  Optional<String> findStrandedSubscription(List<Long> servers) {
+    return durableSubscriptions.findCopyOnlyAt(servers);
   }
 
   /** Returns the streams with messages that exist, and that no reachable server offers. */

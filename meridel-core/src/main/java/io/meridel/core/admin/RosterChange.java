@@ -22,6 +22,7 @@ import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.Optional;
 import java.util.Set;
 import java.util.TreeMap;
 import java.util.stream.Stream;
@@ -189,6 +190,7 @@ public final class RosterChange extends Operation {
   }
 
   private void checkRisk(List<Long> silent, List<Long> others, Set<Long> unoffered) {
+    Optional<String> subscription = risk.findStrandedSubscription(silent);
     String reason;
     if (silent.size() + others.size() >= 2) {
       reason =
@@ -201,6 +203,8 @@ public final class RosterChange extends Operation {
               + Ids.format(unoffered.iterator().next());
     } else if (!risk.hasRetainedState()) {
       reason = context.getSelf().name() + " lacks the retained state";
+    } else if (subscription.isPresent()) {
+      reason = "No other server has the unacknowledged messages of " + subscription.get();
     } else {
       return;
     }

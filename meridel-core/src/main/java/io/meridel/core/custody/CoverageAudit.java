@@ -14,6 +14,8 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.Optional;
+import java.util.function.Supplier;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
@@ -33,13 +35,20 @@ public final class CoverageAudit {
   private final Links links;
   private final Roster roster;
   private final DiskContents contents;
+  private final Supplier<Optional<String>> durableDeficit;
   private final Map<Long, Long> incarnationsByServer = new HashMap<>();
   private final Map<Long, Retirement> retirementsByCommand = new LinkedHashMap<>();
   private @Nullable CoverageSurvey survey;
   private long surveyedBaselineId;
   private long surveyedRosterDigest;
 
-  public CoverageAudit(Context context, Links links, DiskContents contents) {
+  /** {@code durableDeficit} names a durable subscription that has no other complete copy. */
+  public CoverageAudit(
+      Context context,
+      Links links,
+      DiskContents contents,
+      Supplier<Optional<String>> durableDeficit) {
+    this.durableDeficit = durableDeficit;
     this.context = context;
     this.links = links;
     this.roster = links.getRoster();
@@ -61,7 +70,8 @@ public final class CoverageAudit {
                 context, links, contents, 2, listCandidates(leavingServers, addedServers));
     retirementsByCommand.put(commandId, new Retirement(retirementSurvey, context.getNow()));
     retirementSurvey.tick();
-    return retirementSurvey.listDeficits();
+    return Stream.concat(retirementSurvey.listDeficits().stream(), durableDeficit.get().stream())
+        .toList();
   }
 
   /** Discards the surveys of {@link #pollRetirement}, since a hand-over has begun again. */
@@ -84,7 +94,10 @@ public final class CoverageAudit {
 
   /** Returns whether this disk and another one have all the contents. */
   boolean isCovered() {
-    return survey != null && contents.hasRetainedState() && survey.listDeficits().isEmpty();
+    return survey != null
+        && contents.hasRetainedState()
+        && survey.listDeficits().isEmpty()
+        && durableDeficit.get().isEmpty();
   }
 
   /** {@code custodyConfirmed} is whether no batch in this server's custody may lack a partner. */

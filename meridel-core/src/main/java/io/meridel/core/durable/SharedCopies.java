@@ -24,8 +24,12 @@ public final class SharedCopies {
 
   private final Set<Long> incompleteIds = new HashSet<>();
 
+  /** The copies whose last record is from release 0.1.0. */
+  private final Set<Long> legacyIds = new HashSet<>();
+
   /** {@code complete}: the copy's server has every match that the cursor does not cover. */
   public void putCopy(DurableCopy copy, boolean complete) {
+    legacyIds.remove(copy.id());
     if (complete) {
       incompleteIds.remove(copy.id());
     } else {
@@ -38,6 +42,7 @@ public final class SharedCopies {
 
   public void removeCopy(String name, long id) {
     deletedIds.remove(id);
+    legacyIds.remove(id);
     incompleteIds.remove(id);
 
     progressById.remove(id);
@@ -59,6 +64,15 @@ public final class SharedCopies {
 
   public boolean isDeleted(long id) {
     return deletedIds.contains(id);
+  }
+
+  public void markLegacy(long id) {
+    legacyIds.add(id);
+  }
+
+  /** Release 0.1.0 ended such a copy with no tombstone, and at its server's retirement. */
+  public boolean isLegacy(DurableCopy copy) {
+    return legacyIds.contains(copy.id());
   }
 
   public boolean isComplete(long id) {

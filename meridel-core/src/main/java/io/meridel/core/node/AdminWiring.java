@@ -56,7 +56,8 @@ record AdminWiring(Readiness readiness, Links links, CurrentView view, Publishin
             parts.replicator,
             parts.deliverer,
             parts.retained,
-            parts.publishing);
+            parts.publishing,
+            durableSubscriptions);
     LossResponder responder =
         new LossResponder(
             parts.context,

@@ -79,7 +79,12 @@ public final class RetentionAssembly {
     custodyConfirmation =
         new CustodyConfirmation(context, parts.roster, parts.links, parts.streams, parts.budget);
     DiskContents contents = new CoverageWiring(parts);
-    coverage = new CoverageAudit(context, parts.links, contents);
+    coverage =
+        new CoverageAudit(
+            context,
+            parts.links,
+            contents,
+            () -> parts.administration.durableSubscriptions.describeSoleCopy());
     custodyAudit =
         new CustodyAudit(context, parts.links, parts.streams, parts.custody, contents, coverage);
     rangeFetcher =

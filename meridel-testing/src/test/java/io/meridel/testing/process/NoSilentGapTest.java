@@ -104,8 +104,12 @@ class NoSilentGapTest {
     MeridelClient moved = connect("site1-2");
     assertThat(new RecordingSubscriber(moved, createDurable("quiet", "tracks/#")).awaitEvents(1))
         .containsExactly("coal-12");
-    new RecordingSubscriber(moved, createDurable("stranded", "public/#").startAtEarliest())
-        .awaitError(ErrorCode.CURSOR_TRIMMED);
+    MeridelClient roaming = harness.connectClient(harness.createClientOptions("site1-2,site1-3"));
+    assertThat(
+            new RecordingSubscriber(
+                    roaming, createDurable("stranded", "public/#").startAtEarliest())
+                .awaitEvents(ROUND_COUNT))
+        .isEqualTo(publicPayloads);
   }
 
   @Test
@@ -120,7 +124,8 @@ class NoSilentGapTest {
     }
     publish(publisher, "track/1", "4");
     waitUntil(
-        "site1-2 knows the cursor", () -> listCopies("site1-2").equals(listCopies("site1-1")));
+        "site1-2 knows the cursor",
+        () -> listCursors("site1-2").contains(listCursors("site1-1").getFirst()));
     expectRefusal(publisher, createDurable("billing", "crew/#"), ErrorCode.CONFLICT);
     expectRefusal(connect("site1-1"), createDurable("billing", "#"), ErrorCode.CONFLICT);
 
@@ -137,7 +142,7 @@ class NoSilentGapTest {
     waitUntil(
         "a successor replaces the copy",
         () -> !listCopies("site1-2").findValuesAsText("server").contains("site1-1"));
-    assertThat(listCopies("site1-2")).hasSize(1);
+    waitUntil("there are two copies", () -> listCopies("site1-2").size() == 2);
     assertThat(new RecordingSubscriber(publisher, options).awaitEvents(1)).containsExactly("4");
   }
 
@@ -149,7 +154,7 @@ class NoSilentGapTest {
     Stream.of("1", "2").forEach(payload -> publish(local, "track/1", payload));
     SubscriptionOptions options = createDurable("billing", "track/#");
     new RecordingSubscriber(local, options).close();
-    waitUntil("site2-1 knows the subscription", () -> listCopies("site2-1").size() == 1);
+    waitUntil("site2-1 knows the subscription", () -> listCopies("site2-1").size() == 2);
 
     cluster.changeNetwork(network -> network.cut("site1", "site2"));
     RecordingSubscriber remote = new RecordingSubscriber(connect("site2-1"), options);
@@ -278,6 +283,10 @@ class NoSilentGapTest {
     return Operator.parseLines(operator.run(server, "subscriptions list --json"))
         .getFirst()
         .path("subscriptions");
+  }
+
+  private List<String> listCursors(String server) {
+    return listCopies(server).findValuesAsText("cursor");
   }
 
   private AuthorityState readExampleState() {

@@ -218,12 +218,15 @@ class DurableDeletionScenarioTest {
     scenario.runFor(3 * SECOND);
   }
 
+  /** The new copy has a second one beside it. */
   private void assertOnlyNewCopy(SimulatedServer holder) {
     scenario.runFor(15 * SECOND);
     for (SimulatedServer server : scenario.simulation.getServers()) {
       List<DurableSubscriptions.Listing> listings = getSubscriptions(server).listCopies();
-      assertThat(listings).map(listing -> listing.copy().cursor()).containsExactly(Frontier.EMPTY);
-      assertThat(listings.getFirst().server()).isEqualTo(holder.getName());
+      assertThat(listings)
+          .map(listing -> listing.copy().cursor())
+          .containsExactly(Frontier.EMPTY, Frontier.EMPTY);
+      assertThat(listings).map(DurableSubscriptions.Listing::server).contains(holder.getName());
     }
   }
 

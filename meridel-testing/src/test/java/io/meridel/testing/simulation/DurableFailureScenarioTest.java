@@ -5,15 +5,21 @@ import static io.meridel.core.runtime.Context.SECOND;
 import static io.meridel.testing.simulation.DurableApp.getSubscriptions;
 import static io.meridel.testing.simulation.DurableApp.listIds;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import io.meridel.core.admin.Administration;
+import io.meridel.core.admin.Operation;
+import io.meridel.wire.ControlRecord;
 import io.meridel.wire.ControlRecord.DurableCopy;
 import io.meridel.wire.Frontier;
+import io.meridel.wire.Ids;
 import io.meridel.wire.client.ErrorCode;
 import io.meridel.wire.peer.SubscriptionFrame;
 import java.util.ArrayList;
 import java.util.List;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
 /**
@@ -41,6 +47,119 @@ class DurableFailureScenarioTest {
     }
 
     assertThat(app.received).isEqualTo(listIds(releases));
+  }
+
+  @ParameterizedTest
+  @CsvSource({"#, false", "#, true", "track/release, false", "track/release, true"})
+  void messagesOutliveTheFirstServerAndOtherServersNameTheirHolder(String filter, boolean retires) {
+    DurableApp app = createAppBehindFloor(filter);
+    SimulatedServer other = listOtherServers().getFirst();
+    SimulatedServer second = findSecondHolder();
+    if (retires) {
+      assertThat(
+              SimulatedCommand.retireServers(simulation, other, List.of(first), false)
+                  .await()
+                  .state())
+          .isEqualTo(Operation.State.DONE);
+      first.kill();
+    } else {
+      first.kill();
+      first.wipeDisk();
+      first.start();
+    }
+    scenario.runFor(8 * SECOND);
+
+    // A wiped server catches up from a log that is pinned, and not from spill files.
+    boolean isRestored = !retires && filter.equals("#");
+    for (SimulatedServer server : retires || isRestored ? List.of(other) : List.of(other, first)) {
+      assertThat(app.moveTo(server).attach()).as(server.getName()).isNull();
+      assertThat(app.error.getCode()).isEqualTo(ErrorCode.UNAVAILABLE);
+      assertThat(app.error).hasMessageContaining(second.getName() + "]");
+    }
+    scenario.runFor(2 * SECOND);
+    assertThat(second.getStatus().log().custodyAudited()).isEqualTo(isRestored);
+    app.moveTo(second).readAndAcknowledge(Integer.MAX_VALUE);
+
+    assertThat(app.received).isEqualTo(listIds(releases));
+    simulation.waitUntil(
+        "the second disk may go", 20 * SECOND, () -> second.getStatus().log().custodyAudited());
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void lastCompleteCopyIsNotRetired(boolean isReachable) {
+    createAppBehindFloor("track/release");
+    SimulatedServer other = listOtherServers().getFirst();
+    SimulatedServer second = findSecondHolder();
+    second.kill();
+    second.wipeDisk();
+    second.start();
+    scenario.runFor(10 * SECOND);
+    if (!isReachable) {
+      first.kill();
+    }
+
+    SimulatedCommand retirement =
+        SimulatedCommand.retireServers(simulation, other, List.of(first), false);
+    scenario.runFor(15 * SECOND);
+
+    assertThat(retirement.isDone()).isFalse();
+    assertThat(retirement.toString())
+        .contains("unacknowledged messages of durable subscription board");
+  }
+
+  @Test
+  void holdersThatLeaveTogetherHandTheirCopiesOver() {
+    DurableApp app = new DurableApp(simulation, first, NAME, "#");
+    publishRelease();
+    scenario.runFor(2 * SECOND);
+    SimulatedServer other = listOtherServers().getFirst();
+    List<SimulatedServer> holders = List.of(first, findSecondHolder());
+
+    SimulatedCommand retirement = SimulatedCommand.retireServers(simulation, other, holders, false);
+    retirement.await();
+
+    assertThat(retirement.isDone()).isTrue();
+    app.moveTo(other).readAndAcknowledge(Integer.MAX_VALUE);
+    assertThat(app.received).isEqualTo(listIds(releases));
+    scenario.runFor(SECOND);
+    assertThatThrownBy(() -> getSubscriptions(first).setLimit(NAME, 0, () -> {}))
+        .hasMessageContaining("is retired");
+    assertThatThrownBy(
+            () -> getSubscriptions(first).delete(NAME, SimulatedDurable.CALLER, () -> {}))
+        .hasMessageContaining("is retired");
+  }
+
+  @Test
+  void acknowledgementOutlivesTheDiskThatTookIt() {
+    DurableApp app = new DurableApp(simulation, first, NAME, "#");
+    scenario.runFor(2 * SECOND);
+    for (int count = 0; count < 2; count++) {
+      publishRelease();
+      app.readAndAcknowledge(Integer.MAX_VALUE);
+    }
+
+    first.kill();
+    first.wipeDisk();
+    first.start();
+    scenario.runFor(8 * SECOND);
+    app.readAndAcknowledge(Integer.MAX_VALUE);
+
+    assertThat(app.received).isEqualTo(listIds(releases));
+  }
+
+  @Test
+  void copyOfRelease010EndsWithItsServer() {
+    SimulatedServer retired = scenario.getServer("site1-4");
+    Administration administration = first.getNode().getAdministration();
+    SimulatedCommand.retireServers(simulation, first, List.of(retired), false).await();
+
+    administration.apply(
+        new ControlRecord.UnfilteredDurableCopy(
+            7, Ids.hashName(retired.getName()), NAME, "app", Frontier.EMPTY, false));
+    administration.apply(new ControlRecord.RetireServer(retired.getName()));
+
+    assertThat(getSubscriptions(first).listCopies()).isEmpty();
   }
 
   @Test
@@ -145,6 +264,32 @@ class DurableFailureScenarioTest {
     scenario.runFor(SECOND);
 
     assertThat(app.attach()).as("%s", app.error).isNotNull();
+  }
+
+  /** Returns an app whose messages only the servers with a copy have. */
+  private DurableApp createAppBehindFloor(String filter) {
+    DurableApp app = new DurableApp(simulation, first, NAME, filter);
+    publishRelease();
+    publishRelease();
+    scenario.runFor(2 * SECOND);
+    List<SimulatedServer> others = listOtherServers();
+    // The servers without a copy trim before the others are full.
+    SimulatedClient bulk = simulation.addClient(others.getFirst());
+    while (others.stream()
+        .anyMatch(server -> server.getStatus().log().historyStartsAfter().isEmpty())) {
+      bulk.publish(1, 20_000);
+      scenario.runFor(50 * MILLISECOND);
+    }
+    if (!filter.equals("#")) {
+      publishBulk(others.getFirst(), 4);
+    }
+    return app;
+  }
+
+  private SimulatedServer findSecondHolder() {
+    List<SimulatedServer> holders = simulation.getServersExcept(listOtherServers());
+    assertThat(holders).hasSize(2).startsWith(first);
+    return holders.getLast();
   }
 
   private void publishRelease() {

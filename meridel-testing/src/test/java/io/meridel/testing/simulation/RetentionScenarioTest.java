@@ -7,7 +7,6 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.meridel.core.Rule;
 import io.meridel.core.Subscription;
-import io.meridel.wire.ControlRecord;
 import io.meridel.wire.Frontier;
 import io.meridel.wire.peer.ReplicationFrame;
 import io.meridel.wire.peer.SubscriptionFrame;
@@ -263,19 +262,12 @@ class RetentionScenarioTest {
     Scenario scenario = createScenario(1, 2);
     SimulatedServer server = scenario.getServer("site1-1");
     SimulatedDurable durable = new SimulatedDurable(scenario.simulation, "billing");
-    List<ControlRecord> records = new ArrayList<>();
-    scenario.network.setArrivalObserver(
-        (_, frame) -> {
-          if (frame instanceof ReplicationFrame.Transfer transfer) {
-            records.addAll(transfer.batch().header().controlRecords());
-          }
-        });
     durable.visit(server);
     scenario.runFor(3 * SECOND);
     scenario.publishAndWait(scenario.simulation.addClient(server));
     scenario.runFor(SECOND / 10);
     Frontier cursor = server.getNode().getDelivered();
-    long copyId = ((ControlRecord.DurableCopy) records.getLast()).id();
+    long copyId = DurableApp.getSubscriptions(server).listCopies().getFirst().copy().id();
     Scenario.injectFrame(
         scenario.getServer("site1-2"),
         server,

@@ -140,9 +140,13 @@ class SpillScenarioTest {
     simulation.runFor(2 * SECOND);
 
     assertThat(getSubscriptions().listCopies())
-        .hasSize(2)
+        .hasSize(3)
         .anyMatch(listing -> listing.copy().id() == copyId);
     assertThat(app.attach()).isEqualTo(cursor);
+    for (SimulatedServer successor : simulation.getServersExcept(List.of(server))) {
+      assertThat(DurableApp.getSubscriptions(successor).listCopies().getFirst().copy().cursor())
+          .isEqualTo(cursor);
+    }
   }
 
   @Test
@@ -180,20 +184,15 @@ class SpillScenarioTest {
     DurableApp app = createApp("absent", "track/release");
     publishRelease(0);
     publishPastBudget(server);
-    ObservedDisk disk = server.getObservedDisk();
-    disk.listFiles().keySet().stream()
-        .filter(name -> name.endsWith(".spill"))
-        .toList()
-        .forEach(disk::delete);
-    if (restarts) {
-      server.kill();
-      server.start();
-      simulation.waitUntil(
-          "the server is ready", 10 * SECOND, () -> server.getStatus().acceptingSends());
-    }
+    SimulatedServer second = simulation.getServer("site1-2");
+    deleteSpillFiles(server, restarts);
 
     app.readAndAcknowledge(1);
+    assertThat(app.error).hasMessageContaining("subscribe at one of [site1-2]");
 
+    deleteSpillFiles(second, restarts);
+    simulation.runFor(2 * SECOND);
+    app.moveTo(second).readAndAcknowledge(1);
     assertThat(app.trimmed).isTrue();
   }
 
@@ -304,6 +303,20 @@ class SpillScenarioTest {
     releaser = simulation.addClient(server);
     hold = simulation.addClient(server).publish();
     simulation.runFor(SECOND);
+  }
+
+  private void deleteSpillFiles(SimulatedServer damaged, boolean restarts) {
+    ObservedDisk disk = damaged.getObservedDisk();
+    disk.listFiles().keySet().stream()
+        .filter(name -> name.endsWith(".spill"))
+        .toList()
+        .forEach(disk::delete);
+    if (restarts) {
+      damaged.kill();
+      damaged.start();
+      simulation.waitUntil(
+          "the server is ready", 10 * SECOND, () -> damaged.getStatus().acceptingSends());
+    }
   }
 
   private void publishRelease(int payloadBytes) {

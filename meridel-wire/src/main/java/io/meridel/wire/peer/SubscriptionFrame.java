@@ -10,9 +10,12 @@ public sealed interface SubscriptionFrame extends PeerFrame {
   /**
    * Reports the sender's {@code copy}, and asks what the receiver knows of its subscription. A
    * receiver with a copy answers once it has stored the cursor.
+   *
+   * @param handsOver asks a receiver without a copy to create one, if it has all the messages
    */
   @Tag(58)
-  record CursorQuery(long queryId, ControlRecord.DurableCopy copy) implements SubscriptionFrame {}
+  record CursorQuery(long queryId, ControlRecord.DurableCopy copy, boolean handsOver)
+      implements SubscriptionFrame {}
 
   /**
    * The copy {@code id} is {@code deleted}, or some copy has the acknowledged {@code cursor}.
