@@ -233,7 +233,7 @@ final class OutboundFlow {
       // The next connection would resend this message, and only then the state that precedes it.
       return false;
     }
-    if (message.getQos() < 2
+    if (message.getQos() == 1
         && message.getGrantedQos() == 2
         && unreleasedCount > 0
         && boundaryMeter.shouldRaise(System.nanoTime())) {

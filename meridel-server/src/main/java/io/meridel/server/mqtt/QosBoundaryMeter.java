@@ -3,9 +3,9 @@ package io.meridel.server.mqtt;
 import java.util.concurrent.TimeUnit;
 
 /**
- * Decides when a session gets messages of a lower QoS at QoS 2. Each such message behind a QoS 2
- * one waits for a round trip to the client and a session write, and all later ones wait too. So a
- * session that does little else than wait there would fall behind without bound.
+ * Decides when a session gets QoS 1 messages at QoS 2. Each such message behind a QoS 2 one waits
+ * for a round trip to the client and a session write, and all later ones wait too. So a session
+ * that does little else than wait there would fall behind without bound.
  */
 final class QosBoundaryMeter {
   private static final int MIN_WAIT_COUNT = 16;

@@ -67,9 +67,9 @@ class MqttSubscribeTest {
     client.subscribe("#", 2);
     for (int count = 0; count < 200; count++) {
       server.deliver("hold");
-      server.deliver(List.of(new Header("mqtt-qos", "0")), new byte[1], "release");
+      server.deliver(List.of(new Header("mqtt-qos", "1")), new byte[1], "release");
     }
-    for (int packetId = 1; packetId <= 200; packetId++) {
+    for (int packetId = 1; packetId <= 200; packetId += 2) {
       client.receivePublish("hold");
       Thread.sleep(20);
       client.send(createReply(PUBREC, packetId));
@@ -81,9 +81,9 @@ class MqttSubscribeTest {
         return;
       }
       assertThat(client.receivePublish("release").fixedHeader().qosLevel())
-          .isEqualTo(MqttQoS.AT_MOST_ONCE);
+          .isEqualTo(MqttQoS.AT_LEAST_ONCE);
     }
-    throw new AssertionError("each of 200 changes of QoS waited for a round trip");
+    throw new AssertionError("each of 100 changes of QoS waited for a round trip");
   }
 
   @Test
