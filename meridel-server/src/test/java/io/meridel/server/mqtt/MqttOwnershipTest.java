@@ -6,14 +6,55 @@ import static io.meridel.server.mqtt.RawMqttClient.createSubscribe;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.meridel.server.session.SessionFixture;
+import io.netty.handler.codec.mqtt.MqttMessageType;
+import io.netty.handler.codec.mqtt.MqttProperties;
 import java.io.IOException;
 import java.util.concurrent.Semaphore;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.extension.RegisterExtension;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** What a connection may do before it is certain that it owns its session. */
 class MqttOwnershipTest {
   @RegisterExtension final SessionFixture server = new SessionFixture();
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void acknowledgementWaitsUntilTheNextServerWouldKnowTheMessage(boolean held) throws IOException {
+    RawMqttClient client = new RawMqttClient(server);
+    client.connect(createConnect("a"));
+    server.changeNode(
+        node -> {
+          node.held = held;
+          node.setConfirmationsPaused(true);
+        });
+    client.send(createPublish("track/1", 1, 1, false));
+    server.waitUntil(
+        "the message is stored", () -> server.queryNode(node -> node.runs.size() == 1));
+    client.expectNoPacket();
+
+    server.changeNode(node -> node.setConfirmationsPaused(false));
+    client.receiveReply(MqttMessageType.PUBACK, 1);
+  }
+
+  @ParameterizedTest
+  @ValueSource(ints = {0, 1})
+  void deliveryWaitsUntilTheNextServerWouldHaveTheMessage(int qos) throws IOException {
+    RawMqttClient persistent = new RawMqttClient(server);
+    persistent.connect(createConnect("a"));
+    persistent.subscribe("track/#", qos);
+    RawMqttClient clean = new RawMqttClient(server);
+    clean.connect(createConnect("b").properties(MqttProperties.NO_PROPERTIES));
+    clean.subscribe("track/#", qos);
+    server.changeNode(node -> node.setConfirmationsPaused(true));
+    server.deliver("track/1");
+    clean.receivePublish("track/1");
+    persistent.expectNoPacket();
+
+    server.changeNode(node -> node.setConfirmationsPaused(false));
+    persistent.receivePublish("track/1");
+  }
 
   @Test
   void abandonedCleanStartLeavesTheSessionAndItsConnection() throws IOException {

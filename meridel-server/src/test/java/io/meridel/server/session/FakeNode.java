@@ -51,6 +51,10 @@ public final class FakeNode {
   public @Nullable RefusalReason refusal;
 
   public int refusedCount;
+
+  /** Whether runs are acknowledged as held. */
+  public boolean held;
+
   long trimmedSequence;
   long stableSequence;
   int subscriptionCount;
@@ -90,6 +94,11 @@ public final class FakeNode {
       pausedWrites.forEach(Runnable::run);
       pausedWrites.clear();
     }
+  }
+
+  /** While paused, no write of a session and no token is confirmed. */
+  public void setConfirmationsPaused(boolean paused) {
+    sessionEnvironment.confirmationsPaused = paused;
   }
 
   public int countPausedWrites() {
@@ -262,7 +271,7 @@ public final class FakeNode {
                     first,
                     token,
                     List.of("a", "b"),
-                    false));
+                    held));
           });
       setWritesPaused(writesPaused);
     }

@@ -25,6 +25,7 @@ final class FakeSessionEnvironment implements SessionEnvironment {
   private static final int MAX_STEP_COUNT = 8;
 
   final ClientSessions sessions;
+  boolean confirmationsPaused;
 
   @SuppressWarnings("NullAway") // Sessions do not use the log.
   private final Context context =
@@ -96,7 +97,7 @@ final class FakeSessionEnvironment implements SessionEnvironment {
 
   @Override
   public boolean hasDurablyDelivered(Frontier token) {
-    return true;
+    return !confirmationsPaused;
   }
 
   @Override

@@ -9,6 +9,7 @@ import io.meridel.core.session.SessionContent;
 import io.meridel.core.session.SessionKey;
 import io.meridel.core.session.SessionLease;
 import io.meridel.core.session.SessionStatus;
+import io.meridel.testing.ExpectedFailure;
 import io.meridel.wire.Frontier;
 import io.meridel.wire.RefusalReason;
 import io.meridel.wire.peer.ReplicationFrame;
@@ -354,6 +355,20 @@ class ClientSessionScenarioTest {
     scenario.runFor(3 * SECOND);
 
     assertThat(connectClean(scenario, "site1-1", "traveller")).isEqualTo("catching_up");
+  }
+
+  @Test
+  @ExpectedFailure(bug = "K36", message = "catching_up")
+  void mergeAdmitsAClientFromTheOtherSide() {
+    Scenario scenario = new Scenario(2, 3);
+    Runnable heal = scenario.isolate(scenario.simulation.getSite(2));
+    scenario.runFor(3 * SECOND);
+    connectClean(scenario, "site2-1", "traveller");
+    withholdBacklog(scenario, "site2");
+    heal.run();
+    scenario.runFor(3 * SECOND);
+
+    assertThat(connectClean(scenario, "site1-1", "traveller")).isEqualTo("new");
   }
 
   /** Keeps the batches of {@code site} from the servers of site 1. */

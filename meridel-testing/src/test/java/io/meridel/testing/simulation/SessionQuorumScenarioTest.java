@@ -3,11 +3,18 @@ package io.meridel.testing.simulation;
 import static io.meridel.core.runtime.Context.SECOND;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.meridel.core.node.ProtocolNode;
 import io.meridel.core.session.SessionKey;
+import io.meridel.testing.ExpectedFailure;
 import io.meridel.testing.simulation.ClientSessionScenarioTest.Connection;
+import io.meridel.wire.ControlRecord;
+import java.util.HexFormat;
 import java.util.List;
+import java.util.Objects;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** Which side of a fault may continue a session. */
 class SessionQuorumScenarioTest {
@@ -150,6 +157,61 @@ class SessionQuorumScenarioTest {
       assertThat(connection.outcome).isEqualTo("last at site1-1");
       connection.write("next");
     }
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void sessionThatVersion020StoredContinues(boolean ownerKilled) {
+    // A claim, an attached state of site1-1 with "first", and exchanges with "second".
+    List<byte[]> updates =
+        Stream.of(
+                "01046372657705626f61726480808080e8cabfde189488e0a68898e8f56b0100",
+                "02046372657705626f61726480808080e8cabfde18079488e0a68898e8f56b0080d095ffbc31901c"
+                    + "010005666972737400",
+                "05b0ffdfb9bcbb94b0e20108067365636f6e64")
+            .map(HexFormat.of()::parseHex)
+            .toList();
+    Scenario scenario = new Scenario(2, 3);
+    SimulatedServer owner = scenario.getServer("site1-1");
+    Objects.requireNonNull(owner.getProcess())
+        .execute(
+            () ->
+                ((ProtocolNode) owner.getNode())
+                    .getParts()
+                    .publishing
+                    .publishControl(new ControlRecord.SessionUpdates(updates), _ -> {}));
+    scenario.runFor(SECOND);
+    if (ownerKilled) {
+      owner.kill();
+    }
+    scenario.isolate(scenario.simulation.getSite(2));
+
+    assertThat(connect(scenario, "site2-1").outcome).isEqualTo("unreachable site1-1");
+    assertThat(connect(scenario, "site1-2").outcome).isEqualTo("second");
+  }
+
+  @Test
+  @ExpectedFailure(bug = "K26", message = "unreachable site1-1")
+  void sessionOfTwoServersThatFailTogetherIsTakenOver() {
+    Scenario scenario = new Scenario(1, 5);
+    connect(scenario, "site1-1").write("first");
+    listServers(scenario, "site1-1", "site1-2").forEach(SimulatedServer::kill);
+    scenario.runFor(10 * SECOND);
+
+    assertThat(connect(scenario, "site1-3").outcome).isEqualTo("first");
+  }
+
+  @Test
+  @ExpectedFailure(bug = "K26", message = "the send has an outcome")
+  void sendWhoseOnlyOtherServerFailsGetsAnOutcome() {
+    Scenario scenario = new Scenario(1, 2);
+    SimulatedClient client = scenario.simulation.addClient(scenario.getServer("site1-1"));
+    scenario.publishAndWait(client);
+    scenario.getServer("site1-2").pause();
+    SentMessage message = client.publish();
+
+    scenario.simulation.waitUntil(
+        "the send has an outcome", 10 * SECOND, () -> message.isStored() || message.isRefused());
   }
 
   private static Connection connect(Scenario scenario, String serverName) {
