@@ -24,7 +24,7 @@ class UnreceivedAcknowledgementScenarioTest {
 
   @Test
   void anotherAppAtTheServerFollowsTheAcknowledgedMessage() {
-    checkReleaseFollowsHold(SECOND / 10);
+    checkReleaseFollowsHold(SECOND * 2 / 5);
   }
 
   @Test
