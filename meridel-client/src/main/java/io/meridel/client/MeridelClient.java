@@ -57,7 +57,7 @@ public final class MeridelClient implements AutoCloseable {
         Math.min(MAX_CHECK_INTERVAL_MILLIS, options.failoverTimeout.toMillis() / 16);
     ProducerId unboundProducer =
         options.producerName == null
-            ? ProducerId.generate(new SecureRandom())
+            ? ProducerId.generate(new SecureRandom(), options.user)
             : ProducerId.hashName(options.producerName);
     producer = unboundProducer.bindToUser(options.user);
     threads = CallbackExecutors.createExecutor(options.threadFactory);

@@ -12,6 +12,8 @@ public enum Rule {
   DEDUPLICATE,
   /** A message depends on its client's token, which carries its causes across a failover. */
   DEPEND_ON_CLIENT_TOKEN,
+  /** Every copy of a message depends on what its first server had delivered. */
+  FIX_PAST_BEFORE_FIRST_COPY,
   /**
    * Only causally closed frontiers omit implied entries; a frontier of received data is literal.
    */

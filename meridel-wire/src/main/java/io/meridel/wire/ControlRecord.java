@@ -43,7 +43,10 @@ public sealed interface ControlRecord {
   record LostProducerRange(ProducerId producer, long firstSequence, long lastSequence)
       implements ControlRecord {}
 
-  /** The numbers of {@code name} up to {@code lastSequence} are delivered, and have no digests. */
+  /**
+   * The numbers of {@code name} up to {@code lastSequence} are delivered, and have no digests. With
+   * 0, it says that a held message of the name may wait for such a number.
+   */
   @Tag(40)
   record UndigestedPrefix(ProducerId name, long lastSequence) implements ControlRecord {}
 

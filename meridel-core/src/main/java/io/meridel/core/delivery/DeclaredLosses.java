@@ -8,8 +8,11 @@ import io.meridel.wire.BatchHeader;
 import io.meridel.wire.ControlRecord;
 import io.meridel.wire.Frontier;
 import io.meridel.wire.ProducerRun;
+import java.util.Collection;
+import java.util.LinkedHashMap;
 import java.util.LinkedHashSet;
 import java.util.List;
+import java.util.Map;
 import java.util.Set;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
@@ -22,18 +25,26 @@ public final class DeclaredLosses {
   private final Set<ControlRecord.LostStreamRange> streamRanges = new LinkedHashSet<>();
   private final Set<ControlRecord.LostProducerRange> producerRanges = new LinkedHashSet<>();
 
+  /** The names, by their high half, whose gaps may end with a message that has no digest. */
+  private final Map<Long, ControlRecord.UndigestedPrefix> gapNames = new LinkedHashMap<>();
+
   /** Applies a delivered record. Records of other kinds and repeated records have no effect. */
   public void apply(ControlRecord record) {
     if (record instanceof ControlRecord.LostStreamRange range) {
       streamRanges.add(range);
     } else if (record instanceof ControlRecord.LostProducerRange range) {
       producerRanges.add(range);
+    } else if (record instanceof ControlRecord.UndigestedPrefix prefix
+        && prefix.lastSequence() == 0) {
+      gapNames.put(prefix.name().high(), prefix);
     }
   }
 
   /** Returns the applied records, from which {@link #apply} restores this state. */
   public List<ControlRecord> listRecords() {
-    return Stream.<ControlRecord>concat(streamRanges.stream(), producerRanges.stream()).toList();
+    return Stream.of(streamRanges, producerRanges, gapNames.values())
+        .<ControlRecord>flatMap(Collection::stream)
+        .toList();
   }
 
   public boolean contains(long stream, long sequence) {
@@ -80,7 +91,12 @@ public final class DeclaredLosses {
       return false;
     }
     ProducerRun run = header.runs().getFirst();
-    long next = log.getProducerMark(run.producer().getNumberingKey()) + 1;
+    ControlRecord.UndigestedPrefix named = gapNames.get(run.producer().high());
+    long next =
+        1
+            + Math.max(
+                log.getProducerMark(run.producer().getNumberingKey()),
+                named == null ? 0 : log.getProducerMark(named.name()));
     return next < run.firstSequence()
         && producerRanges.stream()
             .noneMatch(

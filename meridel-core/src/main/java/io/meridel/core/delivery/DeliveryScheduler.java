@@ -4,6 +4,7 @@ import io.meridel.core.stream.SequenceWaiters;
 import io.meridel.core.stream.StreamState;
 import io.meridel.wire.BatchHeader;
 import io.meridel.wire.Frontier;
+import io.meridel.wire.NamedIds;
 import io.meridel.wire.ProducerId;
 import io.meridel.wire.ProducerRun;
 import java.util.LinkedHashSet;
@@ -118,6 +119,12 @@ final class DeliveryScheduler {
       producerWaiters
           .removeReached(run.producer().getNumberingKey(), run.getLastSequence())
           .forEach(this::wake);
+      if (!NamedIds.isNamed(run.producer())) {
+        // The run may be a name's last one without digests.
+        producerWaiters
+            .removeReached(NamedIds.getNumberingKey(run.producer()), run.getLastSequence())
+            .forEach(this::wake);
+      }
     }
   }
 

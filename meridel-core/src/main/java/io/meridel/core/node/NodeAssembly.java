@@ -176,7 +176,6 @@ public final class NodeAssembly implements ReplicatedState {
                 context.getLog(), streams, deliverer, replicator::isOffered));
     sequencer =
         new Sequencer(context, roster, links, streams, view, budget, custody, replicator, encoder);
-    publishing = new Publishing(context, links, streams, admission, sequencer);
 
     router = new MessageRouter(context, links, control::findNextLeader, this::onRoutedMessage);
     queries =
@@ -193,6 +192,7 @@ public final class NodeAssembly implements ReplicatedState {
             queries,
             control.exchange::isReachable,
             control.reports::getIntervalMicros);
+    publishing = new Publishing(context, links, streams, view, admission, sequencer, queryRounds);
     BarrierWiring component = new BarrierWiring(links, readiness, control.exchange);
     barrier = new ComponentBarrier(context, streams, deliverer, component, queryRounds);
     sessions =

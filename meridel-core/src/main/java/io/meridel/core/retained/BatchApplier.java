@@ -104,11 +104,9 @@ record BatchApplier(
     RetainedBlocks.Trailer trailer = RetainedBlocks.decodeTrailer(batch.getBody());
     List<Integer> counts = delivery.duplicateCounts();
     BatchHeader header = batch.header();
-    // A side stream can start after a gap in a producer's numbers, which no dependency names.
     boolean needsBatchPast =
-        !header.sideStream()
-            && trailer.runs().stream()
-                .anyMatch(run -> NamedIds.isNamed(header.runs().get(run.runIndex()).producer()));
+        trailer.runs().stream()
+            .anyMatch(run -> NamedIds.isNamed(header.runs().get(run.runIndex()).producer()));
     return new ReplacementRule.Input(
         batch,
         trailer,

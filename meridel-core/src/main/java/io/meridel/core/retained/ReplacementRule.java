@@ -33,8 +33,7 @@ final class ReplacementRule {
    * A delivered batch.
    *
    * @param pasts one for each frontier of {@code trailer}
-   * @param batchPast the past of the batch's last message, or null if no producer is named or the
-   *     stream is a side stream
+   * @param batchPast the past of the batch's last message, or null if no producer is named
    * @param duplicateCounts for a run's index, how many leading messages the state has seen before
    */
   record Input(
@@ -104,7 +103,8 @@ final class ReplacementRule {
               id.sequence() > context.producerMark()
                   ? input.pasts().get(context.frontierIndex())
                   : null,
-              input.batchPast(),
+              // No dependency names the messages before a gap in a producer's numbers.
+              header.sideStream() && !context.isGapless() ? null : input.batchPast(),
               offset < duplicateCount);
         }
       }

@@ -165,15 +165,8 @@ public final class Admission {
     return budget.isAtDigestLimit() && !hasWholeHistory(name);
   }
 
-  /**
-   * Returns whether every other server of this site, and one of each other site, answers. A view
-   * outlasts a cut by some hundred milliseconds, so it alone does not prove that.
-   */
-  boolean isLinkedToAllSites() {
-    return links.getSiteLinks().stream().filter(Peer::isLive).count()
-            == roster.getSites().size() - 1
-        && links.getLiveSitePeers().stream().filter(Peer::isLive).count()
-            == roster.getSiteMembers(context.getSelf().site()).size() - 1;
+  HeldNames getHeldNames() {
+    return heldNames;
   }
 
   /** Returns whether the journal records before {@code index} are durable. */

@@ -5,6 +5,7 @@ import io.meridel.core.Rule;
 import io.meridel.core.runtime.Context;
 import io.meridel.wire.ControlRecord;
 import io.meridel.wire.Frontier;
+import io.meridel.wire.NamedIds;
 import io.meridel.wire.ProducerId;
 import io.meridel.wire.ProducerRun;
 import io.meridel.wire.RefusalReason;
@@ -48,6 +49,7 @@ final class PublishSession implements Publisher {
   private final ArrayDeque<Entry> submitted = new ArrayDeque<>();
   private final ArrayDeque<Entry> queued = new ArrayDeque<>();
   private PredecessorProbe.@Nullable Wait predecessorWait;
+  private HistoryChecks.@Nullable Check gapCheck;
   private @Nullable ProducerRun firstRun;
   private Frontier lastStoredToken = Frontier.EMPTY;
 
@@ -59,6 +61,8 @@ final class PublishSession implements Publisher {
   private long predecessorJournalEnd = -1;
   private long generation;
   private boolean hasDigests;
+  private boolean nameRequested;
+  private boolean nameStored;
   private boolean holding;
   private boolean submittedAsHeld;
   private boolean refusing;
@@ -84,7 +88,9 @@ final class PublishSession implements Publisher {
   @Override
   public void publish(long firstSequence, int count, Frontier token, SharedBuffer block) {
     if (nextSequence == 0) {
-      hasDigests = publishing.getNamedProducers().hasDigests(producer);
+      // An older client can draw an unnamed id with the tag, whose marks look like digests.
+      hasDigests =
+          !NamedIds.isNamed(producer) && publishing.getNamedProducers().hasDigests(producer);
     }
     if (hasDigests) {
       // Protocol version 1 tells neither that a producer is named nor what it has sent before.
@@ -296,8 +302,16 @@ final class PublishSession implements Publisher {
     boolean skipsNumbers =
         admission.isShareable(entry.token())
             && hasProducerGap()
-            && admission.hasWholeHistory(producer)
-            && admission.isLinkedToAllSites();
+            && admission.hasWholeHistory(producer);
+    if (skipsNumbers) {
+      if (gapCheck == null) {
+        gapCheck = publishing.getHistoryChecks().startCheck(0, this::wake);
+      }
+      if (!gapCheck.isDone()) {
+        return false;
+      }
+      skipsNumbers = gapCheck.hasPassed(0);
+    }
     if (!skipsNumbers && !publishing.getHeldRouter().isAtLimit()) {
       return submitHeld(entry);
     }
@@ -314,7 +328,7 @@ final class PublishSession implements Publisher {
   private boolean submitHeld(Entry first) {
     boolean producerGap = hasProducerGap();
     if (!publishing.getHeldRouter().isOpen(!holding)
-        || !(producerGap || isImplicitPastDurable(first))) {
+        || !(producerGap ? isNameStored(first) : isImplicitPastDurable(first))) {
       return true;
     }
     Frontier token = first.token().join(lastStoredToken);
@@ -339,6 +353,21 @@ final class PublishSession implements Publisher {
     submittedAsHeld = true;
     publishing.getHeldRouter().submit(runs, startsHolding);
     return false;
+  }
+
+  /**
+   * A digest id has only half of its name, and the missing predecessor may be stored under the
+   * whole one. So all servers learn the name before such a run is held.
+   */
+  private boolean isNameStored(Entry entry) {
+    if (!NamedIds.isNamed(entry.run().producer())) {
+      return true;
+    }
+    if (!nameRequested) {
+      nameRequested = true;
+      publishing.announceName(producer, () -> nameStored = true);
+    }
+    return nameStored;
   }
 
   private void wake() {
@@ -399,7 +428,8 @@ final class PublishSession implements Publisher {
     long mark = publishing.getNamedProducers().findLastDelivered(entry.runs());
     SharedBuffer envelope =
         RetainedBlocks.createEnvelope(
-            entry.block(), new RetainedBlocks.Context(predecessors, mark, received.resent()));
+            entry.block(),
+            new RetainedBlocks.Context(predecessors, mark, received.resent(), !hasProducerGap()));
     entry.block().release();
     return new Entry(entry.run(), entry.runs(), token, List.of(), envelope, entry.acceptedAt(), 0);
   }

@@ -4,12 +4,15 @@ import static io.meridel.core.runtime.Context.SECOND;
 
 import io.meridel.core.NodeStatus;
 import io.meridel.core.Publisher;
+import io.meridel.core.Rule;
 import io.meridel.core.admission.AdmissionControl;
 import io.meridel.core.link.Links;
 import io.meridel.core.link.Peer;
+import io.meridel.core.query.QueryRounds;
 import io.meridel.core.runtime.Context;
 import io.meridel.core.stream.StreamTable;
 import io.meridel.core.stream.Stripes;
+import io.meridel.core.view.CurrentView;
 import io.meridel.wire.ControlRecord;
 import io.meridel.wire.Frontier;
 import io.meridel.wire.ProducerId;
@@ -46,6 +49,9 @@ public final class Publishing {
   private final LocalControlWriter localControlWriter;
   private final Set<PublishSession> busySessions = new LinkedHashSet<>();
   private final LinkedHashSet<PublishSession> dueSessions = new LinkedHashSet<>();
+  private final Set<ResendChecker> dueCheckers = new LinkedHashSet<>();
+  private final ArrayDeque<Runnable> dueAnnouncements = new ArrayDeque<>();
+  private final HistoryChecks historyChecks;
   private final NamedProducers namedProducers;
   private final UndeliveredSubjects undeliveredSubjects;
   private final AdmissionControl admissionControl;
@@ -60,7 +66,14 @@ public final class Publishing {
   private int publishRate;
 
   public Publishing(
-      Context context, Links links, StreamTable streams, Admission admission, Sequencer sequencer) {
+      Context context,
+      Links links,
+      StreamTable streams,
+      CurrentView view,
+      Admission admission,
+      Sequencer sequencer,
+      QueryRounds rounds) {
+    this.historyChecks = new HistoryChecks(context, links.getRoster(), view, streams, rounds);
     this.context = context;
     this.admission = admission;
     this.undeliveredSubjects = new UndeliveredSubjects(streams);
@@ -120,6 +133,9 @@ public final class Publishing {
    * retained messages that it has acknowledged on the subjects with {@code subjectHashes}.
    */
   public Frontier captureFrontier(Collection<Long> subjectHashes) {
+    if (!context.isEnabled(Rule.FIX_PAST_BEFORE_FIRST_COPY)) {
+      return Frontier.EMPTY;
+    }
     return admission.getReceivedDependencies().join(undeliveredSubjects.findTokens(subjectHashes));
   }
 
@@ -130,14 +146,16 @@ public final class Publishing {
   private Publisher openSession(
       ProducerId producer, boolean predecessorInToken, Publisher.Listener listener) {
     nextRouterIndex = (nextRouterIndex + 1) % routers.size();
-    return new PublishSession(
-        this,
-        routers.get(nextRouterIndex),
-        context,
-        admission,
-        producer,
-        predecessorInToken,
-        listener);
+    PublishSession session =
+        new PublishSession(
+            this,
+            routers.get(nextRouterIndex),
+            context,
+            admission,
+            producer,
+            predecessorInToken,
+            listener);
+    return new ResendChecker(this, admission, context.getLog(), producer, session);
   }
 
   /**
@@ -194,6 +212,14 @@ public final class Publishing {
   public void runCycle() {
     routers.forEach(Router::completeReceived);
     admissionControl.runCycle();
+    if (!dueCheckers.isEmpty()) {
+      List<ResendChecker> checkers = List.copyOf(dueCheckers);
+      dueCheckers.clear();
+      checkers.forEach(ResendChecker::submitChecked);
+    }
+    while (!dueAnnouncements.isEmpty()) {
+      dueAnnouncements.remove().run();
+    }
     probe.runCycle();
     if (!dueSessions.isEmpty()) {
       dueSessions.removeIf(session -> !session.submitQueued());
@@ -213,6 +239,7 @@ public final class Publishing {
     routers.forEach(router -> router.tick(selected, stripeCount));
     heldRouter.tick(selected);
     probe.tick();
+    historyChecks.tick();
     undeliveredSubjects.removeDelivered();
     localControlWriter.resubmitIfClosed();
     if (selected == context.getSelfId()) {
@@ -230,6 +257,22 @@ public final class Publishing {
     busySessions.add(session);
     dueSessions.add(session);
     publishedBytes += byteCount;
+  }
+
+  void schedule(ResendChecker checker) {
+    dueCheckers.add(checker);
+    context.wakeAt(context.getNow());
+  }
+
+  /** Publishes {@code name} in the next cycle, since a session cannot schedule another one. */
+  void announceName(ProducerId name, Runnable onStored) {
+    dueAnnouncements.add(
+        () -> publishControl(new ControlRecord.UndigestedPrefix(name, 0), _ -> onStored.run()));
+    context.wakeAt(context.getNow());
+  }
+
+  HistoryChecks getHistoryChecks() {
+    return historyChecks;
   }
 
   /** Returns whether runs may be submitted to {@code router} now. */

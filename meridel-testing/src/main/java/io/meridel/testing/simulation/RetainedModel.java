@@ -30,7 +30,7 @@ final class RetainedModel {
       long stream,
       long sequence,
       boolean deletion,
-      boolean sideStream,
+      boolean afterGap,
       @Nullable Frontier context,
       Frontier batchPast) {
     boolean replaces(Copy other) {
@@ -39,7 +39,7 @@ final class RetainedModel {
       }
       return other.id.producer().getNumberingKey().equals(id.producer().getNumberingKey())
           ? other.id.sequence() < id.sequence()
-              && (!NamedIds.isNamed(id.producer()) || sideStream || other.isIn(batchPast))
+              && (!NamedIds.isNamed(id.producer()) || afterGap || other.isIn(batchPast))
           : other.isIn(context);
     }
 
@@ -76,7 +76,7 @@ final class RetainedModel {
                       header.stream(),
                       sequence,
                       reader.getPayloadLength() == 0,
-                      header.sideStream(),
+                      header.sideStream() && !context.isGapless(),
                       run.firstSequence() + offset > context.producerMark() ? clock : null,
                       past.advance(header.stream(), sequence)));
         }

@@ -71,8 +71,15 @@ public final class SimulatedClient {
    * Makes this a named producer, whose messages have digests. It must precede the first message.
    */
   public void useDigests() {
+    useDigests(1);
+  }
+
+  /** Does the same, and takes the numbers below {@code firstNewSequence} for possible resends. */
+  void useDigests(long firstNewSequence) {
     named = true;
-    state = new ProducerState<>(true, 1, 1, servers.size(), context, new OutcomeListener());
+    state =
+        new ProducerState<>(
+            true, 1, firstNewSequence, servers.size(), context, new OutcomeListener());
   }
 
   /** Gives up messages that have waited this long for admission. By default they keep waiting. */

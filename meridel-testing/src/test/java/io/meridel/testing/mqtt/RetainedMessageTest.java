@@ -100,7 +100,7 @@ class RetainedMessageTest {
                   .applyUserProperties()
                   .send())
           .succeedsWithin(TIMEOUT);
-      assertThat(readValues("named")).containsExactly("unnamed", sequence);
+      assertThat(readValues("named")).containsExactly(sequence);
     }
     client.disconnect().join();
   }

@@ -74,8 +74,7 @@ class RetainedStateTest {
       publishStored(
           harness.connectClient(harness.createClientOptions("site1").setProducer("app", sequence)),
           createValue("tracks/7", "named " + sequence));
-      assertThat(readValues(north, "tracks/#"))
-          .containsExactly("new", "resent", "version 1", "named " + sequence);
+      assertThat(readValues(north, "tracks/#")).containsExactly("named " + sequence);
     }
     publishStored(
         harness.connectClient(harness.createClientOptions("site1").setProducer("app", 3, 3)),

@@ -4,11 +4,14 @@ import static io.meridel.testing.simulation.EventQueue.MILLISECOND;
 import static io.meridel.testing.simulation.EventQueue.SECOND;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.meridel.testing.ExpectedFailure;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.List;
 import java.util.Map;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** Every copy of a message has the causal past from before its first transmission. */
 class ResendScenarioTest {
@@ -47,6 +50,88 @@ class ResendScenarioTest {
     assertUndelivered(release, south);
     heal.run();
     assertThat(finish()).isEmpty();
+  }
+
+  @Test
+  @ExpectedFailure(bug = "ordering-1", message = "the release before its hold")
+  void outboxWithoutTokensWaitsForTheCausesAcrossASplit() {
+    splitSites();
+    publishHold(addClient("site1-1"));
+    SimulatedClient client = addNamedClient("site1-1");
+    SentMessage release = publishRelease(client);
+    client.moveTo(south.getFirst());
+    client.restartWithoutToken(1);
+    waitForOutcomes(client);
+    assertUndelivered(release, south);
+  }
+
+  @Test
+  @ExpectedFailure(bug = "ordering-8", message = "the release before its hold")
+  void failoverAcrossASplitWaitsAlthoughTheFirstServerHasNotAnswered() {
+    splitSites();
+    publishHold(addClient("site1-1"));
+    SimulatedClient client = addClient("site1-1");
+    north.getFirst().pause();
+    SentMessage release = sendRetained(client, true);
+    client.moveTo(south.getFirst());
+    waitForOutcomes(client);
+    assertUndelivered(release, south);
+  }
+
+  @Test
+  void outboxWithoutTokensWaitsForItsHeldCopies() {
+    Runnable heal = splitSites();
+    SentMessage hold = publishHold(addClient("site1-1"));
+    SimulatedClient client = addNamedClient("site2-1");
+    scenario.publishAndWait(client);
+    client.observe(hold, hold.getToken());
+    SentMessage release = scenario.publishAndWait(client);
+    scenario.publishAndWait(client);
+    client.moveTo(south.getLast());
+    client.restartWithoutToken(3);
+    waitForOutcomes(client);
+    assertUndelivered(release, south);
+    heal.run();
+    finish();
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void possibleResendThatIsNewRemovesAnotherProducersHold(boolean serverAbsent) {
+    if (serverAbsent) {
+      south.getLast().kill();
+      scenario.runFor(2 * SECOND);
+    }
+    publishHold(addClient("site1-1"));
+    publishRelease(addUndeclaredClient("site1-1"));
+    scenario.runFor(SECOND);
+    assertThat(oracle.readState(south.getFirst())).isEmpty();
+  }
+
+  @Test
+  @ExpectedFailure(bug = "K11", message = "the state after the release")
+  void possibleResendThatIsNewRemovesAnotherProducersHoldInASplit() {
+    splitSites();
+    publishHold(addClient("site1-1"));
+    publishRelease(addUndeclaredClient("site1-1"));
+    scenario.runFor(SECOND);
+    assertThat(oracle.readState(north.getFirst())).as("the state after the release").isEmpty();
+  }
+
+  /** The view is whole until the cut is noticed. */
+  @Test
+  void possibleResendKeepsALaterHoldJustAfterACut() {
+    SimulatedClient client = addNamedClient("site2-1");
+    Runnable heal = scenario.isolate(north);
+    publishRelease(client);
+    SimulatedClient holder = addClient("site1-1");
+    SentMessage laterHold = sendRetained(holder, false);
+    waitForOutcomes(holder);
+    client.moveTo(north.getFirst());
+    client.restartWithoutToken(1);
+    waitForOutcomes(client);
+    heal.run();
+    assertThat(finish()).isEqualTo(Map.of(TRACK, List.of(laterHold)));
   }
 
   @Test
@@ -150,6 +235,13 @@ class ResendScenarioTest {
   private SimulatedClient addNamedClient(String server) {
     SimulatedClient client = addClient(server);
     client.useDigests();
+    return client;
+  }
+
+  /** Returns a named producer any of whose messages may be a resend. */
+  private SimulatedClient addUndeclaredClient(String server) {
+    SimulatedClient client = addClient(server);
+    client.useDigests(Long.MAX_VALUE);
     return client;
   }
 

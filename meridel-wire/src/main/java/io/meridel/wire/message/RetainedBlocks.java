@@ -25,6 +25,7 @@ public final class RetainedBlocks {
   public static final Header MARKER = new Header("meridel-retain", "1");
 
   private static final int ENVELOPE_TAG = 1 << 30;
+  private static final long GAPLESS_FLAG = 1L << 62;
   private static final int SKIPPABLE_FRAME_MAGIC = 0x184D2A50;
   private static final Codec<Context> CONTEXT_CODEC = Codec.derive(Context.class);
   private static final Codec<Trailer> TRAILER_CODEC = Codec.derive(Trailer.class);
@@ -37,20 +38,33 @@ public final class RetainedBlocks {
    *     number, so these copies of them replace nothing
    * @param resent whether the client fixed {@code predecessors} for all copies. The server adds
    *     nothing to them, since its frontier can cover successors of another copy of the run.
+   * @param gapless whether the run's dependencies cover all earlier messages of its producer
    */
-  public record Context(Frontier predecessors, long producerMark, boolean resent) {
-    public static final Context EMPTY = new Context(Frontier.EMPTY, 0, false);
+  public record Context(Frontier predecessors, long producerMark, boolean resent, boolean gapless) {
+    public static final Context EMPTY = new Context(Frontier.EMPTY, 0, false, false);
 
     public static Context createForResend(Frontier firstToken) {
-      return new Context(firstToken, 0, true);
+      return new Context(firstToken, 0, true, false);
     }
   }
 
   /** The contexts of a batch, ascending by run, with each distinct frontier once. */
   public record Trailer(List<Frontier> frontiers, List<Run> runs) {}
 
-  /** The context of the run at {@code runIndex} of the header. */
-  public record Run(int runIndex, int frontierIndex, long producerMark) {}
+  /**
+   * The context of the run at {@code runIndex} of the header.
+   *
+   * @param flaggedMark {@link Context#producerMark}, with bit 62 set if the run is gapless
+   */
+  public record Run(int runIndex, int frontierIndex, long flaggedMark) {
+    public long producerMark() {
+      return flaggedMark & ~GAPLESS_FLAG;
+    }
+
+    public boolean isGapless() {
+      return (flaggedMark & GAPLESS_FLAG) != 0;
+    }
+  }
 
   private RetainedBlocks() {}
 
@@ -135,7 +149,11 @@ public final class RetainedBlocks {
             frontierIndexes.computeIfAbsent(
                 context.predecessors(), absent -> frontierIndexes.size());
         for (int index = firstRunIndex; index < runIndex; index++) {
-          runs.add(new Run(index, frontierIndex, context.producerMark()));
+          runs.add(
+              new Run(
+                  index,
+                  frontierIndex,
+                  context.producerMark() | (context.gapless() ? GAPLESS_FLAG : 0)));
         }
       }
     }

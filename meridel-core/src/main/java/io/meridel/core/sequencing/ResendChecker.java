@@ -1,0 +1,201 @@
+package io.meridel.core.sequencing;
+
+import io.meridel.core.Publisher;
+import io.meridel.core.log.Log;
+import io.meridel.wire.Frontier;
+import io.meridel.wire.ProducerId;
+import io.meridel.wire.ProducerRun;
+import io.meridel.wire.RefusalReason;
+import io.meridel.wire.SendHistory;
+import io.meridel.wire.SharedBuffer;
+import io.meridel.wire.message.RetainedBlocks;
+import java.util.ArrayDeque;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.function.BooleanSupplier;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Looks for earlier copies of a named producer's possible resends, and then passes its runs on in
+ * order.
+ *
+ * <ul>
+ *   <li>A run depends on the copies that are held here, so it does not overtake their causes.
+ *   <li>A retained run without a first token replaces other producers' values only if it proves to
+ *       be new. Otherwise this server's frontier may cover successors of an earlier copy.
+ *   <li>A run is refused for a reused number only if no server can have a copy of it.
+ * </ul>
+ */
+final class ResendChecker implements Publisher {
+  /** A stored message is on two disks, so one silent server cannot hide it. */
+  private static final int MAX_SILENT_SERVERS = 1;
+
+  /** {@code submission} returns false while the run must wait. */
+  private record Run(SharedBuffer block, BooleanSupplier submission) {}
+
+  private final Publishing publishing;
+  private final Admission admission;
+  private final ProducerId producer;
+  private final Publisher target;
+  private final UndigestedCopies undigestedCopies;
+  private final ArrayDeque<Run> waiting = new ArrayDeque<>(1);
+
+  ResendChecker(
+      Publishing publishing, Admission admission, Log log, ProducerId producer, Publisher target) {
+    this.publishing = publishing;
+    this.admission = admission;
+    this.producer = producer;
+    this.target = target;
+    this.undigestedCopies = new UndigestedCopies(log, producer, this::wake);
+  }
+
+  @Override
+  public void publish(long firstSequence, int count, Frontier token, SharedBuffer block) {
+    enqueue(block, () -> target.publish(firstSequence, count, token, block));
+  }
+
+  @Override
+  public void publishNamed(
+      List<ProducerRun> messages, SendHistory history, Frontier token, SharedBuffer block) {
+    if (history == SendHistory.NEVER_SENT) {
+      enqueue(block, () -> target.publishNamed(messages, history, token, block));
+    } else {
+      enqueue(new Run(block, new PossibleResend(messages, history, token, block)::trySubmit));
+    }
+  }
+
+  @Override
+  public void close() {
+    waiting.forEach(run -> run.block().release());
+    waiting.clear();
+    undigestedCopies.close();
+    target.close();
+  }
+
+  /** Passes on the runs whose checks have ended. */
+  void submitChecked() {
+    while (!waiting.isEmpty() && waiting.element().submission().getAsBoolean()) {
+      waiting.remove().block().release();
+    }
+  }
+
+  private void enqueue(SharedBuffer block, Runnable submission) {
+    if (waiting.isEmpty()) {
+      submission.run();
+    } else {
+      enqueue(
+          new Run(
+              block,
+              () -> {
+                submission.run();
+                return true;
+              }));
+    }
+  }
+
+  private void enqueue(Run run) {
+    run.block().retain();
+    waiting.add(run);
+    if (waiting.size() == 1) {
+      submitChecked();
+    }
+  }
+
+  private void wake() {
+    publishing.schedule(this);
+  }
+
+  private final class PossibleResend {
+    private final List<ProducerRun> messages;
+    private final SendHistory history;
+    private final Frontier token;
+    private final SharedBuffer block;
+
+    /** What the run replaces if it is new. It is from before the check, so no copy precedes it. */
+    private @Nullable Frontier pastIfNew;
+
+    private HistoryChecks.@Nullable Check check;
+
+    PossibleResend(
+        List<ProducerRun> messages, SendHistory history, Frontier token, SharedBuffer block) {
+      this.messages = messages;
+      this.history = history;
+      this.token = token;
+      this.block = block;
+      if (RetainedBlocks.isEnvelope(block)
+          && RetainedBlocks.decodeContext(block).predecessors().isEmpty()) {
+        pastIfNew =
+            token.join(publishing.captureFrontier(RetainedBlocks.hashRetainedSubjects(block)));
+        check = startCheck();
+      }
+    }
+
+    boolean trySubmit() {
+      boolean conflicting =
+          history == SendHistory.UNKNOWN
+              && publishing.getNamedProducers().findRefusal(producer, messages, history)
+                  == RefusalReason.SEQUENCE_CONFLICT;
+      if (conflicting && check == null) {
+        check = startCheck();
+      }
+      if (check != null && !check.isDone()) {
+        return false;
+      }
+      List<HeldNames.Span> spans = admission.getHeldNames().findSpans(producer);
+      if (spans == null) {
+        wake();
+        return false;
+      }
+      List<HeldNames.Span> copies = spans.stream().filter(this::overlaps).toList();
+      List<HeldNames.Span> awaited = selectAwaited(copies);
+      List<ProducerRun> ids = undigestedCopies.selectIds(messages, awaited);
+      if (ids == null) {
+        return false;
+      }
+      Frontier dependencies =
+          awaited.stream().map(admission.getHeldNames()::readToken).reduce(token, Frontier::join);
+      SharedBuffer checked = block;
+      if (pastIfNew != null && copies.isEmpty() && hasPassed(MAX_SILENT_SERVERS)) {
+        dependencies = dependencies.join(pastIfNew);
+        checked =
+            RetainedBlocks.createEnvelope(block, RetainedBlocks.Context.createForResend(pastIfNew));
+      }
+      // Like a message that this process has sent, it is stored beside the conflicting one.
+      target.publishNamed(
+          ids, conflicting && !hasPassed(0) ? SendHistory.SENT : history, dependencies, checked);
+      return true;
+    }
+
+    private HistoryChecks.Check startCheck() {
+      return publishing.getHistoryChecks().startCheck(MAX_SILENT_SERVERS, ResendChecker.this::wake);
+    }
+
+    private boolean hasPassed(int maxSilentCount) {
+      return check != null && check.hasPassed(maxSilentCount);
+    }
+
+    private boolean overlaps(HeldNames.Span span) {
+      return span.firstNumber() <= messages.getLast().getLastSequence()
+          && span.lastNumber() >= messages.getFirst().firstSequence();
+    }
+
+    /** Leaves out the copies behind a number that is not here, since they may wait for this run. */
+    private List<HeldNames.Span> selectAwaited(List<HeldNames.Span> copies) {
+      if (copies.isEmpty()) {
+        return copies;
+      }
+      long nextNumber =
+          Math.max(
+              messages.getFirst().firstSequence(),
+              publishing.getNamedProducers().getLastSequence(producer) + 1);
+      List<HeldNames.Span> awaited = new ArrayList<>();
+      for (HeldNames.Span span : copies) {
+        if (span.firstNumber() <= nextNumber) {
+          awaited.add(span);
+          nextNumber = Math.max(nextNumber, span.lastNumber() + 1);
+        }
+      }
+      return awaited;
+    }
+  }
+}

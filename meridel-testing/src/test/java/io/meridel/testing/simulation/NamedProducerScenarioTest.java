@@ -1,0 +1,262 @@
+package io.meridel.testing.simulation;
+
+import static io.meridel.testing.simulation.EventQueue.MILLISECOND;
+import static io.meridel.testing.simulation.EventQueue.SECOND;
+import static java.nio.charset.StandardCharsets.UTF_8;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.meridel.core.Publisher;
+import io.meridel.core.retained.StateScan;
+import io.meridel.testing.ExpectedFailure;
+import io.meridel.wire.Frontier;
+import io.meridel.wire.ProducerId;
+import io.meridel.wire.RefusalReason;
+import io.meridel.wire.SendHistory;
+import io.meridel.wire.SharedBuffer;
+import io.meridel.wire.message.Header;
+import io.meridel.wire.message.MessageBlockBuilder;
+import io.meridel.wire.message.MessageDigests;
+import io.meridel.wire.message.RetainedBlocks;
+import io.meridel.wire.message.SubjectFilter;
+import io.meridel.wire.peer.ReplicationFrame;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Objects;
+import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
+import org.junit.jupiter.api.Test;
+
+/** Gaps, reused numbers and messages without digests. Each message has a process of its own. */
+class NamedProducerScenarioTest {
+  private static final ProducerId NAME = ProducerId.hashName("yard");
+
+  private final Scenario scenario = new Scenario(Settings.createUniform(2, 3), _ -> false);
+  private final Simulation simulation = scenario.simulation;
+  private final SimulatedServer north = scenario.getServer("site1-1");
+  private final SimulatedServer south = scenario.getServer("site2-1");
+
+  private static final class Outcome implements Publisher.Listener {
+    Publisher.@Nullable Stored stored;
+    @Nullable RefusalReason refusal;
+
+    @Override
+    public void onStored(Publisher.Stored outcome) {
+      stored = outcome;
+    }
+
+    @Override
+    public void onRefused(long firstSequence, RefusalReason reason) {
+      refusal = reason;
+    }
+
+    Frontier getToken() {
+      assertThat(refusal).isNull();
+      Publisher.Stored run = Objects.requireNonNull(stored);
+      return run.dependencies().advance(run.stream(), run.streamSequence());
+    }
+  }
+
+  @Test
+  void gapIsRefusedWhenAllServersAnswer() {
+    assertThat(publishNew(south, 2, "release").refusal).isEqualTo(RefusalReason.SEQUENCE_GAP);
+  }
+
+  /** The second server's own links stay up, and its view is whole until the cut is reported. */
+  @Test
+  void successorOfAMessageBehindAFreshCutIsHeld() {
+    SimulatedServer next = scenario.getServer("site2-3");
+    scenario.runFor(SECOND);
+    Runnable heal = scenario.isolate(simulation.getSite(1).subList(0, 2));
+    publishNew(north, 1, "hold");
+    assertThat(publishNew(next, 2, "release").refusal).isNull();
+    heal.run();
+    assertDeliveredCount(2);
+  }
+
+  @Test
+  void resendOfAMessageBehindAFreshCutIsNoConflict() {
+    Runnable heal = scenario.isolate(simulation.getSite(1));
+    publishNew(north, 1, "north");
+    publishNew(south, 1, "south");
+    scenario.runFor(20 * MILLISECOND);
+    assertThat(publish(south, 1, SendHistory.UNKNOWN, Frontier.EMPTY, "north").refusal).isNull();
+    heal.run();
+    assertDeliveredCount(2);
+  }
+
+  /** One side gets the other's value under a reused number before the release, and one after. */
+  @Test
+  void serversAgreeOnASubjectAfterAReusedNumberAndAHeldRelease() {
+    Runnable heal = splitSites();
+    Frontier cause = publishUndigested(south, ProducerId.hashName("crew"), 1, Frontier.EMPTY);
+    publishRetained(south, 1, Frontier.EMPTY, "south");
+    publishRetained(north, 1, Frontier.EMPTY, "north");
+    healWithLateSouthValue(heal, publishRetained(north, 2, cause, ""));
+    assertDeliveredCount(4);
+    assertThat(readValues(south)).isEqualTo(readValues(north)).containsExactly("south");
+  }
+
+  @Test
+  @ExpectedFailure(bug = "K12", message = "the values at the two sites")
+  void serversAgreeOnASubjectAfterAReusedNumberAndAGap() {
+    List<SimulatedServer> pair =
+        List.of(scenario.getServer("site1-3"), scenario.getServer("site2-3"));
+    Runnable healPair = scenario.isolate(pair);
+    Runnable healSites =
+        scenario.network.cut(
+            simulation.getSite(1).subList(0, 2), simulation.getSite(2).subList(0, 2));
+    scenario.runFor(5 * SECOND);
+    publishRetained(north, 1, Frontier.EMPTY, "north");
+    publishRetained(south, 1, Frontier.EMPTY, "south");
+    Frontier release = publishRetained(pair.getFirst(), 2, Frontier.EMPTY, "");
+    healWithLateSouthValue(
+        () -> {
+          healPair.run();
+          healSites.run();
+        },
+        release);
+    assertDeliveredCount(3);
+    assertThat(readValues(south)).as("the values at the two sites").isEqualTo(readValues(north));
+  }
+
+  @Test
+  void successorWithADigestIsDeliveredAfterAnUndigestedMessageAcrossASplit() {
+    publishUndigested(north, NAME, 1, Frontier.EMPTY);
+    assertDeliveredCount(1);
+    Runnable heal = splitSites();
+    publishUndigested(north, NAME, 2, Frontier.EMPTY);
+    publishNew(south, 3, "release").getToken();
+    simulation.getSite(2).forEach(SimulatedServer::losePower);
+    simulation.getSite(2).forEach(SimulatedServer::start);
+    heal.run();
+    assertDeliveredCount(3);
+  }
+
+  @Test
+  void resendOfAHeldUndigestedMessageIsDeliveredOnceAndOtherContentIsKept() {
+    Runnable heal = splitSites();
+    Frontier cause = publishUndigested(south, ProducerId.hashName("crew"), 1, Frontier.EMPTY);
+    publishUndigested(north, NAME, 2, publishUndigested(north, NAME, 1, cause));
+    publish(north, 1, SendHistory.UNKNOWN, Frontier.EMPTY, "1").getToken();
+    publish(north, 2, SendHistory.UNKNOWN, Frontier.EMPTY, "other content").getToken();
+    heal.run();
+    assertDeliveredCount(4);
+  }
+
+  @Test
+  @ExpectedFailure(bug = "operator-5", message = "delivered messages")
+  void resendOfAnUnreachableUndigestedMessageIsDeliveredOnce() {
+    Runnable heal = splitSites();
+    publishUndigested(north, NAME, 1, Frontier.EMPTY);
+    publish(south, 1, SendHistory.UNKNOWN, Frontier.EMPTY, "1").getToken();
+    heal.run();
+    assertDeliveredCount(1);
+  }
+
+  @Test
+  @ExpectedFailure(bug = "K14", message = "delivered messages")
+  void undigestedResendOfAnUnreachableMessageIsDeliveredOnce() {
+    Runnable heal = splitSites();
+    publishNew(north, 1, "1");
+    publishUndigested(south, NAME, 1, Frontier.EMPTY);
+    heal.run();
+    assertDeliveredCount(1);
+  }
+
+  /** The first site gets the retained value of the second only after {@code release}. */
+  private void healWithLateSouthValue(Runnable heal, Frontier release) {
+    Runnable forward =
+        scenario.network.dropFrames(
+            (receiver, frame) ->
+                receiver.getSiteIndex() == 0
+                    && frame instanceof ReplicationFrame.Transfer transfer
+                    && transfer.batch().header().site().equals("site2")
+                    && transfer.batch().header().hasRetained());
+    heal.run();
+    simulation.waitUntil(
+        "the release is delivered", 20 * SECOND, () -> north.getNode().hasDelivered(release));
+    forward.run();
+  }
+
+  private Runnable splitSites() {
+    Runnable heal = scenario.isolate(simulation.getSite(1));
+    scenario.runFor(2 * SECOND);
+    return heal;
+  }
+
+  private void assertDeliveredCount(long expectedCount) {
+    scenario.runFor(10 * SECOND);
+    assertThat(simulation.getServers().stream().map(server -> server.getStatus().deliveredCount()))
+        .as("delivered messages")
+        .containsOnly(expectedCount);
+  }
+
+  private List<String> readValues(SimulatedServer server) {
+    List<String> values = new ArrayList<>();
+    StateScan scan =
+        new StateScan(
+            server.getNode().getRetained().getLatestState(), List.of(SubjectFilter.parse("#")));
+    scan.readSubjects(Long.MAX_VALUE)
+        .forEach(
+            subject -> subject.forEach(value -> values.add(new String(value.payload(), UTF_8))));
+    return values;
+  }
+
+  private Outcome publishNew(SimulatedServer server, long sequence, String payload) {
+    return publish(server, sequence, SendHistory.NEVER_SENT, Frontier.EMPTY, payload);
+  }
+
+  private Outcome publish(
+      SimulatedServer server, long sequence, SendHistory history, Frontier token, String payload) {
+    SharedBuffer block = createBlock(payload, List.of());
+    return awaitOutcome(
+        server,
+        NAME,
+        publisher ->
+            publisher.publishNamed(
+                MessageDigests.computeRuns(NAME, sequence, block), history, token, block));
+  }
+
+  private Frontier publishRetained(
+      SimulatedServer server, long sequence, Frontier token, String payload) {
+    SharedBuffer block =
+        RetainedBlocks.createEnvelope(
+            createBlock(payload, List.of(RetainedBlocks.MARKER)), RetainedBlocks.Context.EMPTY);
+    return awaitOutcome(
+            server,
+            NAME,
+            publisher ->
+                publisher.publishNamed(
+                    MessageDigests.computeRuns(NAME, sequence, block),
+                    SendHistory.NEVER_SENT,
+                    token,
+                    block))
+        .getToken();
+  }
+
+  /** Publishes as a client of 0.1.0, with the number as the payload. */
+  private Frontier publishUndigested(
+      SimulatedServer server, ProducerId name, long sequence, Frontier token) {
+    SharedBuffer block = createBlock(String.valueOf(sequence), List.of());
+    return awaitOutcome(server, name, publisher -> publisher.publish(sequence, 1, token, block))
+        .getToken();
+  }
+
+  private static SharedBuffer createBlock(String payload, List<Header> headers) {
+    MessageBlockBuilder builder = new MessageBlockBuilder();
+    builder.add("track/7", headers, payload.getBytes(UTF_8));
+    return builder.build();
+  }
+
+  private Outcome awaitOutcome(
+      SimulatedServer server, ProducerId name, Consumer<Publisher> action) {
+    Outcome outcome = new Outcome();
+    Objects.requireNonNull(server.getProcess())
+        .execute(() -> action.accept(server.getNode().openPublisher(name, outcome)));
+    simulation.waitUntil(
+        "the message has an outcome",
+        10 * SECOND,
+        () -> outcome.stored != null || outcome.refusal != null);
+    return outcome;
+  }
+}
