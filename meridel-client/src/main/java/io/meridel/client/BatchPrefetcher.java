@@ -11,6 +11,7 @@ import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CompletionException;
 import java.util.concurrent.ConcurrentLinkedQueue;
 import java.util.concurrent.Executor;
+import java.util.concurrent.RejectedExecutionException;
 import java.util.concurrent.atomic.AtomicBoolean;
 
 /**
@@ -86,7 +87,11 @@ final class BatchPrefetcher {
     for (int end = batchesPerTask; end <= unassigned.size(); end += batchesPerTask) {
       List<Entry> group = unassigned.subList(end - batchesPerTask, end);
       group.forEach(Entry::assignBuffer);
-      threads.execute(() -> group.forEach(entry -> entry.open(true)));
+      try {
+        threads.execute(() -> group.forEach(entry -> entry.open(true)));
+      } catch (RejectedExecutionException clientIsClosed) {
+        // The listener's thread opens or removes the batches itself.
+      }
     }
   }
 

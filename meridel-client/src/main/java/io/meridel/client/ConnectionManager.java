@@ -11,6 +11,7 @@ import io.meridel.wire.client.ClientProtocol;
 import io.meridel.wire.client.ErrorCode;
 import io.meridel.wire.client.ServerFrame;
 import java.io.IOException;
+import java.net.InetAddress;
 import java.net.InetSocketAddress;
 import java.nio.ByteBuffer;
 import java.security.cert.CertificateException;
@@ -26,6 +27,7 @@ import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.CountDownLatch;
+import java.util.concurrent.Executor;
 import java.util.concurrent.TimeUnit;
 import javax.net.ssl.SSLHandshakeException;
 import org.jspecify.annotations.Nullable;
@@ -53,6 +55,7 @@ final class ConnectionManager {
   private final ExchangeTable exchanges;
   private final FailureDetector detector;
   private final FailbackTimer failbackTimer = new FailbackTimer(new SplittableRandom());
+  private final List<ServerAddress> addresses;
   private final FailbackProbe failbackProbe;
   private final CompletableFuture<ServerFrame.Welcome> firstWelcome = new CompletableFuture<>();
   private final CountDownLatch closed = new CountDownLatch(1);
@@ -73,12 +76,18 @@ final class ConnectionManager {
     this.producer = producer;
     this.pipeline = pipeline;
     this.exchanges = exchanges;
-    this.failbackProbe = new FailbackProbe(options);
+    Executor lookupThreads = CallbackExecutors.createExecutor(options.threadFactory);
+    this.addresses =
+        options.servers.stream()
+            .map(listed -> new ServerAddress(listed, InetAddress::getAllByName, lookupThreads))
+            .toList();
+    this.failbackProbe = new FailbackProbe(options, addresses.get(0));
     this.detector = new FailureDetector(options.failoverTimeout.toMillis(), options.servers.size());
   }
 
   /** Starts the thread and waits for the first connection. */
   void start() {
+    addresses.stream().skip(1).forEach(ServerAddress::startRenewal);
     options.threadFactory.newThread(this::runConnections).start();
     MeridelException.awaitResult(
         firstWelcome,
@@ -167,7 +176,7 @@ final class ConnectionManager {
   }
 
   private void runConnections() {
-    List<InetSocketAddress> servers = new ArrayList<>(options.servers);
+    List<ServerAddress> servers = new ArrayList<>(addresses);
     int serverCount = servers.size();
     if (!options.orderedFailover) {
       Collections.shuffle(servers.subList(1, serverCount));
@@ -175,51 +184,63 @@ final class ConnectionManager {
     ReconnectBudget budget = new ReconnectBudget(serverCount);
     int shortConnectionCount = 0;
     long delayMillis = MIN_RECONNECT_MILLIS;
-    try {
-      for (int index = 0;
-          closed.getCount() > 0;
-          index = returning ? 0 : (index + 1) % serverCount) {
-        returning = false;
-        atFirstServer = index == 0;
-        long startNanos = System.nanoTime();
-        boolean accepted = runConnection(servers.get(index));
-        if (accepted
-            && closed.await(
-                budget.chargeAttempt(TimeUnit.NANOSECONDS.toMillis(System.nanoTime())),
-                TimeUnit.MILLISECONDS)) {
+    for (int index = 0; closed.getCount() > 0; index = returning ? 0 : (index + 1) % serverCount) {
+      returning = false;
+      atFirstServer = index == 0;
+      long startNanos = System.nanoTime();
+      boolean accepted = runConnection(servers.get(index));
+      if (accepted
+          && awaitClosed(budget.chargeAttempt(TimeUnit.NANOSECONDS.toMillis(System.nanoTime())))) {
+        return;
+      }
+      if (System.nanoTime() - startNanos >= STABLE_CONNECTION_NANOS) {
+        shortConnectionCount = 0;
+        delayMillis = MIN_RECONNECT_MILLIS;
+      } else if (++shortConnectionCount % serverCount == 0) {
+        // Jitter keeps the clients of a restarted server from arriving together.
+        long jitteredMillis = new SplittableRandom().nextLong(delayMillis / 2, delayMillis);
+        if (awaitClosed(jitteredMillis)) {
           return;
         }
-        if (System.nanoTime() - startNanos >= STABLE_CONNECTION_NANOS) {
-          shortConnectionCount = 0;
-          delayMillis = MIN_RECONNECT_MILLIS;
-        } else if (++shortConnectionCount % serverCount == 0) {
-          // Jitter keeps the clients of a restarted server from arriving together.
-          long jitteredMillis = new SplittableRandom().nextLong(delayMillis / 2, delayMillis);
-          if (closed.await(jitteredMillis, TimeUnit.MILLISECONDS)) {
-            return;
-          }
-          delayMillis = Math.min(MAX_RECONNECT_MILLIS, 2 * delayMillis);
-        }
+        delayMillis = Math.min(MAX_RECONNECT_MILLIS, 2 * delayMillis);
       }
+    }
+  }
+
+  /** Only {@link #close} ends the connection thread, so an interrupt just shortens the wait. */
+  private boolean awaitClosed(long millis) {
+    try {
+      return closed.await(millis, TimeUnit.MILLISECONDS);
     } catch (InterruptedException e) {
-      LOGGER.log(
-          System.Logger.Level.ERROR,
-          "the connection thread was interrupted; the client stays disconnected",
-          e);
+      return false;
+    }
+  }
+
+  private static void joinThread(Thread thread) {
+    while (thread.isAlive()) {
+      try {
+        thread.join();
+      } catch (InterruptedException e) {
+        LOGGER.log(System.Logger.Level.DEBUG, "the connection thread was interrupted", e);
+      }
     }
   }
 
   /** Returns whether the server accepted the connection. */
-  private boolean runConnection(InetSocketAddress address) throws InterruptedException {
-    String server = address.getHostString() + ":" + address.getPort();
+  private boolean runConnection(ServerAddress listed) {
+    String server = listed.toString();
     Connection attempt = null;
     Thread writer = null;
     try {
+      InetSocketAddress address = listed.resolve();
       attempt = new Connection();
       setConnection(attempt, false);
       writer = establish(attempt, address);
       readFrames(attempt, address);
-    } catch (IOException | RuntimeException | OutOfMemoryError e) {
+    } catch (Throwable e) {
+      if (writer == null) {
+        listed.recordFailure();
+      }
       Throwable cause = e.getCause() instanceof CertificateException rejection ? rejection : e;
       String message = Objects.requireNonNullElse(cause.getMessage(), cause.toString());
       String reason = attempt == null ? message : attempt.close(message);
@@ -235,10 +256,12 @@ final class ConnectionManager {
           server,
           reason);
     }
+    // An interrupt has closed this connection, and must not close the next.
+    Thread.interrupted();
     setConnection(null, false);
     if (writer != null) {
       // A later session's outcome recycles buffers that this writer may still be reading.
-      writer.join();
+      joinThread(writer);
       pipeline.onDisconnected();
       exchanges.onDisconnected();
     }

@@ -16,9 +16,11 @@ final class FailbackProbe {
   private static final System.Logger LOGGER = System.getLogger(FailbackProbe.class.getName());
 
   private final ClientOptions options;
+  private final ServerAddress firstServer;
   private volatile @Nullable Connection connection;
 
-  FailbackProbe(ClientOptions options) {
+  FailbackProbe(ClientOptions options, ServerAddress firstServer) {
+    this.firstServer = firstServer;
     this.options = options;
   }
 
@@ -38,6 +40,7 @@ final class FailbackProbe {
                   onAccepted.run();
                 }
               } catch (IOException | RuntimeException e) {
+                firstServer.recordFailure();
                 LOGGER.log(System.Logger.Level.DEBUG, "the probe of the first server failed", e);
               }
             })
@@ -57,7 +60,7 @@ final class FailbackProbe {
     Connection probe = new Connection();
     connection = probe;
     try {
-      probe.open(options.servers.get(0), options.sslEngineFactory, hello);
+      probe.open(firstServer.resolve(), options.sslEngineFactory, hello);
       List<Frontier> remaining = cursors.get();
       do {
         int count = Math.min(remaining.size(), ClientFrame.CheckMove.MAX_CURSOR_COUNT);

@@ -47,7 +47,7 @@ final class Stripe {
         }
         frames.add(Optional.of(connection.receiveFrame(ClientProtocol.MAX_SERVER_FRAME_BYTES)));
       }
-    } catch (IOException | RuntimeException | OutOfMemoryError e) {
+    } catch (Throwable e) {
       close(Objects.requireNonNullElse(e.getMessage(), e.toString()));
     } finally {
       connection.recycleReadBuffer();

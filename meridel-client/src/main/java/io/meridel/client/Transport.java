@@ -4,7 +4,6 @@ import java.io.EOFException;
 import java.io.IOException;
 import java.net.InetSocketAddress;
 import java.net.StandardSocketOptions;
-import java.net.UnknownHostException;
 import java.nio.ByteBuffer;
 import java.nio.channels.SocketChannel;
 import java.util.List;
@@ -21,12 +20,8 @@ final class Transport {
 
   void connect(InetSocketAddress address, @Nullable SslEngineFactory sslEngineFactory)
       throws IOException {
-    InetSocketAddress resolved = new InetSocketAddress(address.getHostString(), address.getPort());
-    if (resolved.isUnresolved()) {
-      throw new UnknownHostException("cannot resolve host " + address.getHostString());
-    }
     channel.setOption(StandardSocketOptions.TCP_NODELAY, true);
-    channel.connect(resolved);
+    channel.connect(address);
     if (sslEngineFactory != null) {
       tls =
           new TlsStream(

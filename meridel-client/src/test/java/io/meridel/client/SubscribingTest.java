@@ -25,6 +25,7 @@ import java.util.List;
 import java.util.concurrent.BlockingQueue;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.LinkedBlockingQueue;
+import java.util.concurrent.atomic.AtomicInteger;
 import java.util.concurrent.locks.LockSupport;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
@@ -154,6 +155,76 @@ class SubscribingTest {
     long id = openSubscription(new SubscriptionOptions(), messages::add);
     server.sendFrame(new ServerFrame.Failure(id, ErrorCode.UNAVAILABLE, "under repair"));
     assertThat(server.takeFrame(ClientFrame.Subscribe.class).cursor()).isEqualTo(START);
+  }
+
+  @Test
+  void aCheckedExceptionOfTheListenerIsReported() throws Exception {
+    CompletableFuture<MeridelException> failure = new CompletableFuture<>();
+    SubscriptionListener listener =
+        new SubscriptionListener() {
+          @Override
+          public void onMessage(Message message) {
+            SubscribingTest.<RuntimeException>throwUnchecked(new IOException("disk full"));
+          }
+
+          @Override
+          public void onError(MeridelException error) {
+            failure.complete(error);
+          }
+        };
+    server.sendFrame(
+        createDelivery(openSubscription(new SubscriptionOptions(), listener), Frontier.EMPTY));
+    assertThat(failure.get()).hasCauseInstanceOf(IOException.class);
+  }
+
+  @Test
+  void aCallbackWaitsUntilAThreadCanBeStarted() throws Exception {
+    AtomicInteger failureCount = new AtomicInteger();
+    SerialExecutor executor =
+        new SerialExecutor(
+            CallbackExecutors.createExecutor(
+                task -> {
+                  if (failureCount.getAndDecrement() > 0) {
+                    throw new OutOfMemoryError("unable to create native thread");
+                  }
+                  return ClientOptions.createDaemonThread(task);
+                }));
+    failureCount.set(3);
+    BlockingQueue<Integer> results = new LinkedBlockingQueue<>();
+
+    executor.execute(
+        () -> SubscribingTest.<RuntimeException>throwUnchecked(new IOException("expected")));
+    executor.execute(() -> results.add(1));
+
+    assertThat(results.take()).isOne();
+  }
+
+  @Test
+  void onDrainedFollowsTheLastMessageWhileTheTimerOfAWaitIsQueued() throws Exception {
+    CompletableFuture<Integer> drainedCount = new CompletableFuture<>();
+    SubscriptionListener listener =
+        new SubscriptionListener() {
+          @Override
+          public void onMessage(Message message) {
+            messages.add(message);
+            LockSupport.parkNanos(700_000_000);
+          }
+
+          @Override
+          public void onDrained() {
+            drainedCount.complete(messages.size());
+          }
+        };
+    long id = openSubscription(new SubscriptionOptions(), listener);
+    server.sendFrame(new ServerFrame.Waiting(id, "behind"));
+    server.sendFrame(new ServerFrame.Waiting(id, ""));
+    server.sendFrame(createDelivery(id, Frontier.EMPTY));
+    assertThat(drainedCount.get()).isEqualTo(2);
+  }
+
+  @SuppressWarnings("unchecked") // Other JVM languages throw checked exceptions in this way.
+  private static <T extends Throwable> void throwUnchecked(Throwable failure) throws T {
+    throw (T) failure;
   }
 
   @Test
