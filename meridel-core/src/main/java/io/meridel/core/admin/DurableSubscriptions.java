@@ -7,6 +7,7 @@ import io.meridel.core.Subscription;
 import io.meridel.core.durable.CopyReplicator;
 import io.meridel.core.durable.DurableLimits;
 import io.meridel.core.durable.DurablePins;
+import io.meridel.core.durable.FilterQuota;
 import io.meridel.core.durable.LogSpace;
 import io.meridel.core.durable.SharedCopies;
 import io.meridel.core.durable.Tombstones;
@@ -161,6 +162,7 @@ public final class DurableSubscriptions {
   private final SharedCopies shared = new SharedCopies();
   private final Tombstones tombstones = new Tombstones();
   private final DurableLimits limits = new DurableLimits();
+  private final FilterQuota filterQuota = new FilterQuota();
   private final CopyReplicator replicator;
   private final CopyPlacement placement;
   private final CursorExchange exchange;
@@ -442,6 +444,7 @@ public final class DurableSubscriptions {
           findLocalCopy(name, List.of(id)).ifPresent(_ -> removeLocalCopy(name));
         }
         shared.removeCopy(name, id);
+        releaseFilters(name);
       }
       case ControlRecord.DeleteDurableCopies(String name, List<Long> ids) -> {
         findLocalCopy(name, ids).ifPresent(_ -> removeLocalCopy(name));
@@ -680,6 +683,7 @@ public final class DurableSubscriptions {
 
   private void applyCopy(DurableCopy copy, boolean complete) {
     shared.putCopy(copy, complete);
+    filterQuota.addCopy(copy);
     if (tombstones.isDeleted(copy)) {
       shared.markDeleted(copy.id());
     }
@@ -992,6 +996,13 @@ public final class DurableSubscriptions {
               + " has no permission to create durable subscriptions; see meridel user add --durable");
     }
     checkMember(ErrorCode.UNAVAILABLE);
+    if (!filterQuota.hasSpace(request.filters())) {
+      throw new AdminException(
+          ErrorCode.LIMIT_EXCEEDED,
+          "the large filters of all durable subscriptions would exceed the limit of "
+              + FilterQuota.MAX_BYTES
+              + " bytes of memory");
+    }
     checkCopyCount();
     Frontier cursor =
         switch (request.start()) {
@@ -1026,6 +1037,7 @@ public final class DurableSubscriptions {
 
   private DurableCopy storeChange(DurableCopy changed) {
     DurableCopy copy = limits.applyLimit(changed);
+    filterQuota.addCopy(copy);
     journal.append(pins.putCopy(copy, computeProgress(copy)));
     replicator.markChanged(copy.name());
     return copy;
@@ -1084,7 +1096,14 @@ public final class DurableSubscriptions {
     unloggedNames.remove(name);
     replicator.markChanged(name);
     confirmedNames.remove(name);
+    releaseFilters(name);
     endAttachment(name, createDeletedError(name));
+  }
+
+  private void releaseFilters(String name) {
+    if (pins.findCopy(name) == null && shared.getCopies(name).isEmpty()) {
+      filterQuota.removeName(name);
+    }
   }
 
   private void endAttachment(String name, AdminException cause) {

@@ -12,12 +12,26 @@ import java.util.function.Consumer;
  * matching filters, not on the number of filters. Not thread-safe.
  */
 public final class FilterTrie<T> {
+  /** A parsed level, and its node in a trie. */
+  private static final int LEVEL_BYTES = 256;
+
+  private static final int CHARACTER_BYTES = 4;
+
   private final Level<T> root = new Level<>();
 
   /** Wildcards are ordinary keys of {@code children}, because no subject contains them. */
   private static final class Level<T> {
     final Map<String, Level<T>> children = HashMap.newHashMap(1);
     final Set<T> values = LinkedHashSet.newLinkedHashSet(1);
+  }
+
+  /** Estimates the heap that a subscription keeps for {@code filter}. */
+  public static long estimateBytes(String filter) {
+    return LEVEL_BYTES * countLevels(filter) + (long) CHARACTER_BYTES * filter.length();
+  }
+
+  public static long countLevels(String filter) {
+    return 1 + filter.chars().filter(next -> next == '/').count();
   }
 
   public void add(SubjectFilter filter, T value) {

@@ -1,5 +1,6 @@
 package io.meridel.server.session;
 
+import io.meridel.core.subscription.FilterTrie;
 import io.meridel.wire.Frontier;
 import io.meridel.wire.client.ClientFrame;
 import io.meridel.wire.message.SubjectFilter;
@@ -11,11 +12,6 @@ import java.util.List;
  */
 final class RequestBytes {
   private static final int ALLOWANCE_BYTES = 1280;
-
-  /** A parsed level, and its node in a trie. */
-  private static final int FILTER_LEVEL_BYTES = 256;
-
-  private static final int FILTER_CHARACTER_BYTES = 4;
 
   /** A token's entry has at least 9 bytes in a frame and 16 in memory, and is copied once. */
   private static final int FRAME_EXPANSION = 4;
@@ -35,16 +31,12 @@ final class RequestBytes {
   static long estimateFilters(List<SubjectFilter> filters) {
     return filters.stream()
         .map(SubjectFilter::toString)
-        .mapToLong(
-            text ->
-                subtractAllowance(
-                    FILTER_LEVEL_BYTES * countLevels(text)
-                        + (long) FILTER_CHARACTER_BYTES * text.length()))
+        .mapToLong(text -> subtractAllowance(FilterTrie.estimateBytes(text)))
         .sum();
   }
 
   static long countLevels(String filter) {
-    return 1 + filter.chars().filter(next -> next == '/').count();
+    return FilterTrie.countLevels(filter);
   }
 
   private static long subtractAllowance(long byteCount) {

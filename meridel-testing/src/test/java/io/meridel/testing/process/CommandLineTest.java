@@ -6,6 +6,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import com.fasterxml.jackson.databind.JsonNode;
 import com.fasterxml.jackson.databind.ObjectMapper;
+import io.meridel.client.MeridelClient;
 import io.meridel.devcluster.LocalCluster;
 import java.io.BufferedWriter;
 import java.io.IOException;
@@ -199,6 +200,44 @@ class CommandLineTest {
 
   private static List<String> getFields(List<JsonNode> lines, String field) {
     return lines.stream().map(line -> line.path(field).asText()).toList();
+  }
+
+  @Test
+  void durableSubscriberAcknowledgesAllThatItPrintedBeforeASignal() throws Exception {
+    LocalCluster cluster = harness.start(1, 2);
+    String server = "--server=" + cluster.describeServer("site1-1").client();
+    MeridelClient client = harness.connectClient(harness.createClientOptions("site1-1"));
+    List<JsonNode> printed = new ArrayList<>();
+    for (int run = 0; run < 3; run++) {
+      RunningCommand subscriber = startCommand("subscribe", server, "--jsonl", "--durable=board");
+      while (subscriber.countLines() < 20 && subscriber.process().isAlive()) {
+        Operator.publishStored(client, "hold");
+      }
+      subscriber.process().toHandle().destroy();
+      printed.addAll(subscriber.finish(143));
+    }
+
+    assertThat(getFields(printed, "id")).hasSizeGreaterThan(59).doesNotHaveDuplicates();
+  }
+
+  @Test
+  void idleTimeoutFailsWhileTheOnlyServerIsPaused() throws Exception {
+    LocalCluster cluster = harness.start(1, 2);
+    Operator.publishStored(harness.connectClient(harness.createClientOptions("site1-1")), "hold");
+    RunningCommand subscriber =
+        startCommand(
+            "subscribe",
+            "--server",
+            cluster.describeServer("site1-1").client(),
+            "--jsonl",
+            "--idle-timeout=2s");
+    waitUntil("the message is printed", () -> subscriber.countLines() == 1);
+
+    cluster.pauseServers("site1-1");
+
+    subscriber.finish(1);
+    cluster.resumeServers("site1-1");
+    assertThat(Files.readString(subscriber.errorFile())).contains("messages may be missing");
   }
 
   private RunningCommand startCommand(Object... arguments) throws IOException {

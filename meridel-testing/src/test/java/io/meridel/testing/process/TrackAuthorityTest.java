@@ -101,6 +101,27 @@ class TrackAuthorityTest {
         .containsExactly("tracks/T8/holds/grain-40");
   }
 
+  @Test
+  void keepsARenewalThatAConcurrentReleaseSpares() throws IOException {
+    LocalCluster cluster = harness.start(2, 2);
+    MeridelClient north = harness.connectClient(harness.createClientOptions("site1"));
+    MeridelClient south = harness.connectClient(harness.createClientOptions("site2"));
+    startAuthority(cluster.describeServer("site1-1").client());
+    waitUntil("the state is committed", () -> readState().getCursor().isPresent());
+    publishEvent(south, "T7", "hold", "coal-12");
+    waitUntil("the hold is committed", () -> readState().getAppliedCount() == 1);
+
+    cluster.changeNetwork(network -> network.cut("site1", "site2"));
+    publishEvent(north, "T7", "hold", "coal-12");
+    publishEvent(south, "T7", "release", "coal-12");
+    publishEvent(south, "T7", "hold", "grain-40");
+    cluster.changeNetwork(NetworkFaults::healAll);
+    waitUntil("all messages are committed", () -> readState().getAppliedCount() == 4);
+
+    assertThat(readState().getHolds("T7")).containsOnlyKeys("coal-12", "grain-40");
+    assertThat(Files.readString(directory.resolve("output"))).contains("CONFLICT on track T7");
+  }
+
   private static void publishEvent(
       MeridelClient client, String track, String action, String train) {
     byte[] payload =

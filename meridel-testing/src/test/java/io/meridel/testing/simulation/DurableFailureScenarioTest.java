@@ -17,6 +17,7 @@ import io.meridel.wire.client.ErrorCode;
 import io.meridel.wire.peer.SubscriptionFrame;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
@@ -146,6 +147,25 @@ class DurableFailureScenarioTest {
     app.readAndAcknowledge(Integer.MAX_VALUE);
 
     assertThat(app.received).isEqualTo(listIds(releases));
+  }
+
+  @Test
+  void largeFiltersAreLimitedInBytes() {
+    String[] filters =
+        IntStream.range(0, 60).mapToObj(index -> index + "/x".repeat(63)).toArray(String[]::new);
+    Scenario large = new Scenario(1, 2);
+    SimulatedServer server = large.getServer("site1-1");
+    int count = 0;
+    while (count < 200
+        && new DurableApp(large.simulation, server, NAME + count, filters).error == null) {
+      count++;
+    }
+
+    assertThat(count).isBetween(100, 199);
+    assertThat(new DurableApp(large.simulation, server, "small", "track/#").error).isNull();
+    getSubscriptions(server).delete(NAME + 0, SimulatedDurable.CALLER, () -> {});
+    large.runFor(3 * SECOND);
+    assertThat(new DurableApp(large.simulation, server, NAME + count, filters).error).isNull();
   }
 
   @Test
