@@ -549,9 +549,13 @@ final class JournalSubscription implements Subscription {
               shownViewId,
               nextViewId));
     }
+    if (batch.isLoss()
+        && streams.implies(startCursor, Frontier.of(batch.stream(), batch.firstSequence()))
+        && !streams.implies(startCursor, LostRanges.getNoticePosition(batch))) {
+      coveredSequence = 0;
+    }
     for (LostRange lost : LostRanges.listRanges(batch, coveredSequence)) {
-      events.add(
-          new Lost(lost, Frontier.of(batch.stream(), batch.lastSequence()), shownSet.getCursor()));
+      events.add(new Lost(lost, LostRanges.getNoticePosition(batch), shownSet.getCursor()));
     }
   }
 

@@ -2,6 +2,7 @@ package io.meridel.core.subscription;
 
 import io.meridel.core.journal.DeliveredBatch;
 import io.meridel.wire.ControlRecord;
+import io.meridel.wire.Frontier;
 import io.meridel.wire.Ids;
 import io.meridel.wire.client.LostRange;
 import java.util.ArrayList;
@@ -10,6 +11,19 @@ import java.util.List;
 /** Extracts the losses that subscribers are told of. */
 public final class LostRanges {
   private LostRanges() {}
+
+  /**
+   * Returns what a cursor covers once its reader has been told of the losses in {@code batch}.
+   * Covering lost messages is not enough: the reader may have got them from a server that no longer
+   * has them.
+   */
+  static Frontier getNoticePosition(DeliveredBatch batch) {
+    Frontier end = Frontier.of(batch.stream(), batch.lastSequence());
+    return batch.isLoss()
+            && batch.controlRecords().getFirst() instanceof ControlRecord.LostStreamRange range
+        ? end.join(range.declaration())
+        : end;
+  }
 
   /**
    * Returns the losses that {@code batch} reports to a reader who has its stream up to {@code

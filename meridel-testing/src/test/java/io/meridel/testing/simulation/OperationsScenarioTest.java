@@ -20,6 +20,7 @@ import io.meridel.wire.ProducerId;
 import io.meridel.wire.RefusalReason;
 import io.meridel.wire.ServerInfo;
 import io.meridel.wire.SharedBuffer;
+import io.meridel.wire.client.LostRange;
 import io.meridel.wire.peer.ReplicationFrame;
 import java.nio.ByteBuffer;
 import java.util.ArrayList;
@@ -294,6 +295,54 @@ class OperationsScenarioTest {
     assertThat(scenario.getSubscriber(server).getDeliveries())
         .extracting(SimulatedSubscriber.Delivery::message)
         .isEqualTo(messages);
+  }
+
+  @Test
+  @ExpectedFailure(bug = "runbook-8", message = "servers that accept sends")
+  void sidesThatRetireEachOtherKeepARoster() {
+    Scenario scenario = createScenario(Settings.createUniform(2, 2));
+    Simulation simulation = scenario.simulation;
+    Runnable heal = scenario.isolate(simulation.getSite(1));
+    for (int site = 1; site <= 2; site++) {
+      SimulatedCommand.retireServers(
+              simulation, simulation.getSite(site).getFirst(), simulation.getSite(3 - site), true)
+          .await();
+    }
+    heal.run();
+    scenario.runFor(20 * SECOND);
+    assertThat(simulation.getServers())
+        .as("servers that accept sends")
+        .anyMatch(server -> server.getStatus().acceptingSends());
+  }
+
+  @Test
+  void cursorThatCoversLostMessagesGetsTheNotice() {
+    Scenario scenario = createScenario(Settings.createUniform(1, 2));
+    SimulatedServer server = scenario.getServer("site1-1");
+    Frontier lost = Frontier.of(1, 5);
+    Frontier cursor = server.getNode().getDelivered().join(lost);
+    SimulatedClient client = scenario.simulation.addClient(server);
+    client.includeToken(lost);
+    scenario.publishAndWait(client);
+    SimulatedCommand.declareLost(scenario.simulation, server, Ids.format(1) + ":5").await();
+    scenario.runFor(SECOND);
+
+    Subscription.Event notice =
+        server.getNode().openSubscription(new Subscription.Start.After(cursor), false).poll();
+
+    assertThat(notice)
+        .isInstanceOfSatisfying(
+            Subscription.Lost.class,
+            loss -> {
+              assertThat(loss.range())
+                  .isEqualTo(new LostRange(LostRange.Kind.STREAM, Ids.format(1), 1, 5));
+              assertThat(
+                      server
+                          .getNode()
+                          .openSubscription(new Subscription.Start.After(loss.cursor()), false)
+                          .poll())
+                  .isInstanceOf(Subscription.Messages.class);
+            });
   }
 
   /** The operator takes a site for destroyed that is only cut off. */
