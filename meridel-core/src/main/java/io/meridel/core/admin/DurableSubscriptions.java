@@ -716,9 +716,10 @@ public final class DurableSubscriptions {
   /** A server whose disk was empty may not have published its gaps yet. */
   private boolean isAvailable(long server) {
     Peer peer = peers.links().find(server);
-    return peer != null && peer.isLive()
-        ? !peers.links().isLeaving(server) && peer.getState().catchUp() != CatchUpState.PENDING
-        : peers.isInView(server);
+    if (peer == null || !peer.isLive()) {
+      return peers.isInView(server);
+    }
+    return !peers.links().isLeaving(server) && peer.getState().catchUp() != CatchUpState.PENDING;
   }
 
   /** A leaving server offers the copies that only it has to its neighbours in turn. */
@@ -733,7 +734,7 @@ public final class DurableSubscriptions {
         links.getLivePeers().stream().filter(peer -> !links.isLeaving(peer.getId())).toList();
     List<Peer> local = candidates.stream().filter(Peer::isLocal).toList();
     // A site peer is asked first, and then every other time.
-    List<Peer> asked = local.isEmpty() || handOverCount % 2 == 1 ? candidates : local;
+    List<Peer> asked = (local.isEmpty() || handOverCount % 2 == 1) ? candidates : local;
     for (DurableCopy copy :
         asked.isEmpty() ? List.<DurableCopy>of() : streamSoleCopies().toList()) {
       asked

@@ -9,6 +9,7 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.meridel.core.admin.Administration;
 import io.meridel.core.admin.Operation;
+import io.meridel.testing.ExpectedFailure;
 import io.meridel.wire.ControlRecord;
 import io.meridel.wire.ControlRecord.DurableCopy;
 import io.meridel.wire.Frontier;
@@ -180,6 +181,21 @@ class DurableFailureScenarioTest {
     administration.apply(new ControlRecord.RetireServer(retired.getName()));
 
     assertThat(getSubscriptions(first).listCopies()).isEmpty();
+  }
+
+  @Test
+  @ExpectedFailure(bug = "K18", message = "(?s).*messages across the cut.*")
+  void appThatCrossesACutRepeatsNothingThatItHasAcknowledged() {
+    DurableApp app = new DurableApp(simulation, first, NAME, "#");
+    scenario.runFor(2 * SECOND);
+    publishRelease();
+    scenario.isolate(List.of(first));
+    scenario.runFor(2 * SECOND);
+    app.readAndAcknowledge(Integer.MAX_VALUE);
+
+    app.moveTo(scenario.getServer("site1-2")).readAndAcknowledge(Integer.MAX_VALUE);
+
+    assertThat(app.received).as("messages across the cut").isEqualTo(listIds(releases));
   }
 
   @Test
