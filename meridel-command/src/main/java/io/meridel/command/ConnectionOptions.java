@@ -1,6 +1,7 @@
 package io.meridel.command;
 
 import io.meridel.client.ClientOptions;
+import io.meridel.server.security.Credentials;
 import java.time.Duration;
 import java.util.List;
 import picocli.CommandLine.Mixin;
@@ -27,6 +28,12 @@ public final class ConnectionOptions {
 
   public List<String> getServers() {
     return servers;
+  }
+
+  /** Returns whether the command runs as the user {@code name}. */
+  public boolean isUser(String name) {
+    Credentials given = credentials.readCredentials();
+    return given != null && given.user().equals(name);
   }
 
   /** Returns options for a client that fails over among all listed servers. */

@@ -163,6 +163,7 @@ public final class MeridelServer implements AutoCloseable {
     commands.registerWith(services.getAdminCommands());
     if (security != null) {
       security.registerWith(services.getAdminCommands());
+      loop.addCycleHook(() -> security.startIfUsersAreKnown(loop.getNode()));
     }
     commands.watchUsers(authenticator);
     resourceClosers.push(services::close);
@@ -238,10 +239,10 @@ public final class MeridelServer implements AutoCloseable {
       ServerAddresses addresses,
       @Nullable SecurityCommands security) {
     administration.config.setListener(
-        (key, value) -> {
-          addresses.applyEntry(key, value);
+        entry -> {
+          addresses.applyEntry(entry.key(), entry.value());
           if (security != null) {
-            security.applyEntry(key, value);
+            security.applyEntry(entry);
           }
         });
     addresses.announce(administration);
@@ -253,7 +254,10 @@ public final class MeridelServer implements AutoCloseable {
       return null;
     }
     ReloadingAuthenticator authenticator =
-        new ReloadingAuthenticator(new SecurityDirectory(directory));
+        new ReloadingAuthenticator(
+            new SecurityDirectory(directory),
+            config.server().id(),
+            SecurityCommands.createStorage(loop));
     resourceClosers.push(authenticator::close);
     return authenticator;
   }

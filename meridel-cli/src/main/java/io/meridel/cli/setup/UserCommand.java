@@ -84,11 +84,13 @@ public final class UserCommand {
       @Parameters(paramLabel = "NAME", description = "The user.") String name,
       @Mixin PermissionOptions permissions) {
     try (AdminClient client = new AdminClient(connection)) {
-      client.runOperation(
-          spec.commandLine(),
+      runChange(
+          client,
+          connection.isUser(name),
           "set-permissions",
           Map.of(
-              "name", name, "permissions", JsonFiles.formatLine(permissions.createPermissions())));
+              "name", name, "permissions", JsonFiles.formatLine(permissions.createPermissions())),
+          "changed the permissions of user " + name);
     }
   }
 
@@ -100,7 +102,12 @@ public final class UserCommand {
     SecurityDirectory security = target.findSecurityDirectory();
     if (security == null) {
       try (AdminClient client = target.connect()) {
-        client.runOperation(spec.commandLine(), "remove-user", Map.of("name", name));
+        runChange(
+            client,
+            target.readCredentials().user().equals(name),
+            "remove-user",
+            Map.of("name", name),
+            "removed user " + name);
       }
       return;
     }
@@ -137,10 +144,25 @@ public final class UserCommand {
       }
       credentials.write(file);
       spec.commandLine().getOut().printf("Wrote %s.%n", file);
-      client.runOperation(
-          spec.commandLine(),
+      runChange(
+          client,
+          target.readCredentials().user().equals(user.name()),
           "add-user",
-          Map.of("user", JsonFiles.formatLine(user), "replace", replace));
+          Map.of("user", JsonFiles.formatLine(user), "replace", replace),
+          "added user " + user.name());
+    }
+  }
+
+  private void runChange(
+      AdminClient client,
+      boolean ownUser,
+      String command,
+      Map<String, ?> arguments,
+      String result) {
+    if (ownUser) {
+      client.runOwnUserChange(spec.commandLine(), command, arguments, result);
+    } else {
+      client.runOperation(spec.commandLine(), command, arguments);
     }
   }
 

@@ -260,6 +260,34 @@ class SecuredClusterTest {
   }
 
   @Test
+  void administratorChangesAndRemovesItself() {
+    Path first = directory.resolve("operator-1.json");
+    Path second = directory.resolve("operator-2.json");
+    changeUser(
+        getCredentialsFile("rail", "admin"), "add", "operator", "--admin", "--output", first);
+
+    assertThat(changeUser(first, "add", "operator", "--admin", "--replace", "--output", second))
+        .contains("added user operator");
+    assertThat(changeUser(second, "remove", "operator")).contains("removed user operator");
+    assertThat(changeUser(getCredentialsFile("rail", "admin"), "list")).doesNotContain("operator");
+  }
+
+  private static String changeUser(Path credentialsFile, Object... arguments) {
+    return runCommand(
+            Stream.of(
+                    List.of("user"),
+                    List.of(arguments),
+                    List.of(
+                        "--server",
+                        addresses.getFirst().client(),
+                        "--credentials",
+                        credentialsFile))
+                .flatMap(List::stream)
+                .toArray())
+        .requireSuccess();
+  }
+
+  @Test
   void servesNobodyWhileTheUsersFileIsUnreadable() throws Exception {
     String monitorLogin = "monitor:" + readCredentials("rail", "monitor").password();
     try (MeridelClient client = connect(0, "app")) {

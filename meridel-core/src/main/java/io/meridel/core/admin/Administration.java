@@ -2,6 +2,7 @@ package io.meridel.core.admin;
 
 import io.meridel.core.journal.JournalRecord;
 import io.meridel.core.link.Peer;
+import io.meridel.core.membership.Readiness;
 import io.meridel.core.runtime.Context;
 import io.meridel.core.runtime.Timing;
 import io.meridel.wire.ControlRecord;
@@ -10,6 +11,7 @@ import io.meridel.wire.client.ErrorCode;
 import io.meridel.wire.peer.AdminFrame;
 import io.meridel.wire.peer.PeerFrame;
 import io.meridel.wire.peer.SubscriptionFrame;
+import java.util.ArrayList;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
@@ -35,7 +37,10 @@ public final class Administration {
   public final Drain drain;
   public final ReplicatedConfig config;
   public final ConfigAnnouncer announcer;
+  public final LocalSettings localSettings;
   public final BudgetSetting budget;
+  private final ConfigFetcher fetcher;
+  private final Readiness readiness;
   private final LossResponder lossResponder;
   private final Function<RosterChange.Request, Operation> rosterChangeFactory;
   private final Function<LossDeclaration.Request, Operation> lossDeclarationFactory;
@@ -48,6 +53,9 @@ public final class Administration {
       Context context,
       ReplicatedConfig config,
       ConfigAnnouncer announcer,
+      ConfigFetcher fetcher,
+      LocalSettings localSettings,
+      Readiness readiness,
       BudgetSetting budget,
       DurableSubscriptions durableSubscriptions,
       Drain drain,
@@ -59,6 +67,9 @@ public final class Administration {
     this.context = context;
     this.config = config;
     this.announcer = announcer;
+    this.fetcher = fetcher;
+    this.localSettings = localSettings;
+    this.readiness = readiness;
     this.budget = budget;
     this.configChangeFactory = configChangeFactory;
     this.lossResponder = lossResponder;
@@ -67,6 +78,11 @@ public final class Administration {
     this.durableSubscriptions = durableSubscriptions;
     this.drain = drain;
     this.risk = risk;
+  }
+
+  /** Returns whether this server has caught up with the servers that it reaches. */
+  public boolean isReady() {
+    return readiness.isReady();
   }
 
   /** Starts a roster change, and returns the id for {@link #pollOperation}. */
@@ -108,6 +124,8 @@ public final class Administration {
       case AdminFrame.DrainQuery query -> sender.send(drain.answer(query));
       case SubscriptionFrame.CursorQuery query -> durableSubscriptions.onQuery(sender, query);
       case SubscriptionFrame.CursorAnswer answer -> durableSubscriptions.onAnswer(sender, answer);
+      case AdminFrame.ConfigQuery query -> sender.send(config.answerQuery(query));
+      case AdminFrame.ConfigPage page -> fetcher.onPage(sender, page);
       case AdminFrame.LossQuery query -> sender.send(lossResponder.answerQuery(query));
       default ->
           leasesById.values().forEach(lease -> lease.operation().onAnswer(sender.getId(), frame));
@@ -116,6 +134,7 @@ public final class Administration {
 
   public void tick() {
     announcer.tick();
+    fetcher.tick();
     budget.tick();
     drain.tick();
     risk.tick();
@@ -148,15 +167,17 @@ public final class Administration {
       case JournalRecord.DrainChanged changed -> drain.restore(changed.leavingServers());
       case JournalRecord.BudgetChanged changed -> budget.restore(changed);
       case JournalRecord.BudgetEntryHandled handled -> budget.restore(handled);
+      case JournalRecord.LocalSettingChanged changed -> localSettings.restore(changed);
       default -> durableSubscriptions.replay(event);
     }
   }
 
   /** Returns the events from which {@link #replay} restores the state outside the snapshot. */
   public List<JournalRecord.Event> listLocalEvents() {
-    return Stream.concat(
-            durableSubscriptions.listEvents().stream(), Stream.of(budget.createHandledEvent()))
-        .toList();
+    List<JournalRecord.Event> events = new ArrayList<>(durableSubscriptions.listEvents());
+    events.add(budget.createHandledEvent());
+    events.addAll(localSettings.listEvents());
+    return events;
   }
 
   public Snapshot createSnapshot() {

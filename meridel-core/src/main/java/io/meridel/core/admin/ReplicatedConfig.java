@@ -2,11 +2,14 @@ package io.meridel.core.admin;
 
 import io.meridel.wire.ControlRecord;
 import io.meridel.wire.ControlRecord.ConfigEntry;
+import io.meridel.wire.Ids;
+import io.meridel.wire.peer.AdminFrame;
+import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
-import java.util.function.BiConsumer;
+import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -14,17 +17,19 @@ import org.jspecify.annotations.Nullable;
  * key. A change overrides all that its server had delivered, and wall clocks order concurrent ones.
  */
 public final class ReplicatedConfig {
+  private static final int MAX_PAGE_CHARACTERS = 32 << 10;
   private static final Comparator<ConfigEntry> PRECEDENCE =
       Comparator.comparingLong(ConfigEntry::version).thenComparing(ConfigEntry::value);
 
-  private final Map<String, ConfigEntry> entriesByKey = new TreeMap<>();
-  private BiConsumer<String, String> listener = (_, _) -> {};
+  private final TreeMap<String, ConfigEntry> entriesByKey = new TreeMap<>();
+  private Consumer<ConfigEntry> listener = _ -> {};
   private long highestVersion;
+  private long digest;
 
-  /** Passes each key and value to {@code newListener}, now and during each later delivery. */
-  public void setListener(BiConsumer<String, String> newListener) {
+  /** Passes each entry to {@code newListener}, now and during each later delivery. */
+  public void setListener(Consumer<ConfigEntry> newListener) {
     listener = newListener;
-    entriesByKey.forEach((key, entry) -> listener.accept(key, entry.value()));
+    entriesByKey.values().forEach(listener);
   }
 
   public @Nullable ConfigEntry findEntry(String key) {
@@ -43,8 +48,30 @@ public final class ReplicatedConfig {
     ConfigEntry previous = entriesByKey.get(entry.key());
     if (previous == null || PRECEDENCE.compare(previous, entry) < 0) {
       entriesByKey.put(entry.key(), entry);
-      listener.accept(entry.key(), entry.value());
+      digest ^= hashEntry(entry) ^ (previous == null ? 0 : hashEntry(previous));
+      listener.accept(entry);
     }
+  }
+
+  long getDigest() {
+    return digest;
+  }
+
+  AdminFrame.ConfigPage answerQuery(AdminFrame.ConfigQuery query) {
+    List<ConfigEntry> page = new ArrayList<>();
+    int characterCount = 0;
+    for (ConfigEntry entry : entriesByKey.tailMap(query.afterKey(), false).values()) {
+      if (characterCount >= MAX_PAGE_CHARACTERS || query.knownDigests().contains(digest)) {
+        break;
+      }
+      page.add(entry);
+      characterCount += entry.key().length() + entry.value().length();
+    }
+    return new AdminFrame.ConfigPage(digest, page);
+  }
+
+  private static long hashEntry(ConfigEntry entry) {
+    return Ids.mix(Ids.hashName(entry.key()), entry.version());
   }
 
   List<ControlRecord> listRecords() {

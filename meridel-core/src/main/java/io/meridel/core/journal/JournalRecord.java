@@ -192,4 +192,8 @@ public record JournalRecord(JournalPosition before, Event event) {
   /** This server has acted on the replicated budgets up to {@code version}. */
   @Tag(90)
   public record BudgetEntryHandled(long version) implements Event {}
+
+  /** A value that only this server keeps. */
+  @Tag(95)
+  public record LocalSettingChanged(String key, String value) implements Event {}
 }

@@ -4,8 +4,10 @@ import io.meridel.core.admin.Administration;
 import io.meridel.core.admin.BudgetSetting;
 import io.meridel.core.admin.ConfigAnnouncer;
 import io.meridel.core.admin.ConfigChange;
+import io.meridel.core.admin.ConfigFetcher;
 import io.meridel.core.admin.Drain;
 import io.meridel.core.admin.DurableSubscriptions;
+import io.meridel.core.admin.LocalSettings;
 import io.meridel.core.admin.LossDeclaration;
 import io.meridel.core.admin.LossResponder;
 import io.meridel.core.admin.RemainderDeclaration;
@@ -75,6 +77,13 @@ record AdminWiring(Readiness readiness, Links links, CurrentView view, Publishin
             config,
             parts.publishing,
             () -> parts.admission.findSendBlockReason() == null),
+        new ConfigFetcher(
+            parts.context,
+            parts.links,
+            config,
+            () -> parts.admission.findSendBlockReason() != null),
+        new LocalSettings(parts.journal),
+        parts.readiness,
         new BudgetSetting(
             parts.context, parts.journal, parts.budget, parts.retention.budgetAdjuster, config),
         durableSubscriptions,

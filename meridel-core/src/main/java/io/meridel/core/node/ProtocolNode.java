@@ -171,6 +171,8 @@ public final class ProtocolNode implements Node {
           AdminFrame.DrainProgress _,
           SubscriptionFrame.CursorQuery _,
           SubscriptionFrame.CursorAnswer _,
+          AdminFrame.ConfigQuery _,
+          AdminFrame.ConfigPage _,
           AdminFrame.LossQuery _,
           AdminFrame.LossAnswer _ ->
           parts.administration.onFrame(peer, frame);

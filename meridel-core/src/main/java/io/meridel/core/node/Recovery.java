@@ -157,6 +157,7 @@ public final class Recovery implements Log.Replay {
           JournalRecord.SpillUnread _,
           JournalRecord.DrainChanged _,
           JournalRecord.BudgetEntryHandled _,
+          JournalRecord.LocalSettingChanged _,
           JournalRecord.BudgetChanged _ ->
           parts.administration.replay(event);
       case JournalRecord.RetainedSaved _, JournalRecord.RetainedUnsaved _ ->

@@ -38,6 +38,9 @@ public final class OperatorCommands {
   private final LocalConfig config;
   private final NodeLoop loop;
 
+  /** Confined to the node's thread. */
+  private boolean ready;
+
   /** One copy of a durable subscription, with its cursor as text. */
   public record DurableListing(
       String name,
@@ -67,12 +70,16 @@ public final class OperatorCommands {
   }
 
   /**
-   * Deletes this server's MQTT sessions and subscription copies of removed users, now and after
-   * each change of the users.
+   * Deletes this server's MQTT sessions and subscription copies of removed users, after each change
+   * of the users or of the server's readiness.
    */
   public void watchUsers(Authenticator authenticator) {
     // The owner is empty if the subscription was created without security.
-    Predicate<String> isRemoved = owner -> !owner.isEmpty() && authenticator.isUserAbsent(owner);
+    Predicate<String> isRemoved =
+        owner ->
+            !owner.isEmpty()
+                && authenticator.isOwnerRemoved(
+                    owner, loop.getNode().getAdministration().isReady());
     Runnable deletion =
         () ->
             loop.execute(
@@ -84,7 +91,13 @@ public final class OperatorCommands {
                   loop.getNode().getSessions().endSessionsOfRemovedUsers(isRemoved);
                 });
     authenticator.addListener(deletion);
-    deletion.run();
+    loop.addCycleHook(
+        () -> {
+          if (ready != loop.getNode().getAdministration().isReady()) {
+            ready = !ready;
+            deletion.run();
+          }
+        });
   }
 
   private CompletableFuture<?> changeRoster(JsonNode request) {
@@ -175,7 +188,7 @@ public final class OperatorCommands {
     ControlRecord.DurableCopy copy = listing.copy();
     return new DurableListing(
         copy.name(),
-        copy.owner(),
+        Authenticator.parseUser(copy.owner()),
         listing.server(),
         copy.filters(),
         new Token(clusterId, copy.cursor()).toString(),

@@ -4,16 +4,18 @@ import static io.meridel.server.admin.AdminRequests.readText;
 
 import com.fasterxml.jackson.databind.JsonNode;
 import io.meridel.core.admin.ConfigChange;
+import io.meridel.core.node.Node;
 import io.meridel.server.config.JsonFiles;
 import io.meridel.server.loop.NodeLoop;
+import io.meridel.server.security.FileEdits;
 import io.meridel.server.security.Permissions;
 import io.meridel.server.security.ReloadingAuthenticator;
 import io.meridel.server.security.RevokedKeys;
 import io.meridel.server.security.Sha256;
-import io.meridel.server.security.UserChanges;
 import io.meridel.server.security.UsersFile;
 import io.meridel.server.security.UsersFile.User;
 import io.meridel.server.session.AdminCommands;
+import io.meridel.wire.ControlRecord.ConfigEntry;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
@@ -46,12 +48,36 @@ public final class SecurityCommands {
   }
 
   /** Applies an entry of the replicated configuration, if it is about users or keys. */
-  public void applyEntry(String key, String value) {
-    if (key.startsWith(REVOKED_PREFIX)) {
-      revokedKeys.revokeKey(key.substring(REVOKED_PREFIX.length()));
+  public void applyEntry(ConfigEntry entry) {
+    if (entry.key().startsWith(REVOKED_PREFIX)) {
+      revokedKeys.revokeKey(entry.key().substring(REVOKED_PREFIX.length()));
     } else {
-      authenticator.applyEntry(key, value);
+      authenticator.applyEntry(entry);
     }
+  }
+
+  /** Runs on the node's thread. Admits users once the node has their changes. */
+  public void startIfUsersAreKnown(Node node) {
+    if (node.isCatchUpPending()) {
+      authenticator.markCatchingUp();
+    } else if (!authenticator.isStarted()) {
+      authenticator.start(node.getAdministration().localSettings.getValues());
+    }
+  }
+
+  /** Returns a storage in the log of {@code loop}'s node. */
+  public static FileEdits.Storage createStorage(NodeLoop loop) {
+    return new FileEdits.Storage() {
+      @Override
+      public void storeLocal(String key, String value) {
+        loop.execute(() -> loop.getNode().getAdministration().localSettings.setValue(key, value));
+      }
+
+      @Override
+      public void announce(String key, String value) {
+        loop.execute(() -> loop.getNode().getAdministration().announcer.announceEntry(key, value));
+      }
+    };
   }
 
   private CompletableFuture<?> addUser(JsonNode request) {
@@ -61,9 +87,7 @@ public final class SecurityCommands {
           "user " + user.name() + " exists; --replace gives it a new password and permissions");
     }
     checkUser(user);
-    return startChange(
-        UserChanges.formatAddition(user, authenticator.findFileEntry(user.name())),
-        "added user " + user.name());
+    return startChange(authenticator.formatAddition(user), "added user " + user.name());
   }
 
   private CompletableFuture<?> setPermissions(JsonNode request) {
@@ -75,14 +99,13 @@ public final class SecurityCommands {
             JsonFiles.parse(readText(request, "permissions"), Permissions.class));
     checkUser(user);
     return startChange(
-        UserChanges.formatPermissions(user, authenticator.findFileEntry(name)),
-        "changed the permissions of user " + name);
+        authenticator.formatPermissions(user), "changed the permissions of user " + name);
   }
 
   private CompletableFuture<?> removeUser(JsonNode request) {
     String name = requireUser(readText(request, "name")).name();
     requireOtherAdministrator(name);
-    return startChange(UserChanges.formatRemoval(name), "removed user " + name);
+    return startChange(authenticator.formatRemoval(name), "removed user " + name);
   }
 
   private CompletableFuture<?> listUsers() {

@@ -60,9 +60,9 @@ public final class HttpListener {
       return reject(HttpResponseStatus.METHOD_NOT_ALLOWED, "the method must be GET or HEAD");
     }
     String path = new QueryStringDecoder(request.uri()).rawPath();
-    if (!authenticator.isAvailable() && !path.equals("/health")) {
-      return reject(
-          HttpResponseStatus.SERVICE_UNAVAILABLE, "the server cannot read its users file");
+    String unavailableReason = authenticator.findUnavailableReason();
+    if (unavailableReason != null && !path.equals("/health")) {
+      return reject(HttpResponseStatus.SERVICE_UNAVAILABLE, unavailableReason);
     }
     if (!HttpEndpoints.isPublic(path)
         && !isAuthenticated(request.headers().get(HttpHeaderNames.AUTHORIZATION, ""))) {

@@ -82,7 +82,7 @@ final class MqttSession
     expirySeconds = ConnectRequest.limitExpiry(request.expirySeconds());
     SessionLease.Request claim =
         new SessionLease.Request(
-            new SessionKey(request.user(), request.clientId()),
+            new SessionKey(request.login().getOwner(), request.clientId()),
             !request.cleanStart(),
             expirySeconds > 0,
             request.clientIdAssigned(),

@@ -7,19 +7,36 @@ public interface Authenticator {
   /** The authenticator of a cluster without security. */
   Authenticator ALLOW_ALL = (user, password) -> Permissions.ALL;
 
+  /** No user name has this character. */
+  char GENERATION_SEPARATOR = '#';
+
+  /** Returns the user name in a result of {@link #getOwner}. */
+  static String parseUser(String owner) {
+    int index = owner.indexOf(GENERATION_SEPARATOR);
+    return index < 0 ? owner : owner.substring(0, index);
+  }
+
   /** Returns the user's permissions, or null if refused. Absent credentials are empty strings. */
   @Nullable Permissions authenticate(String user, String password);
 
-  /** Returns false while the users file is unreadable or invalid, when every user is refused. */
-  default boolean isAvailable() {
-    return true;
+  /** Returns why this server refuses every user, or null if it knows them. */
+  default @Nullable String findUnavailableReason() {
+    return null;
   }
 
   /**
-   * Returns whether this server has a valid users file without {@code user}. That includes a new
-   * user whose entry has reached only other servers.
+   * Returns the owner of {@code user}'s sessions and durable subscriptions, which no later user of
+   * that name shares.
    */
-  default boolean isUserAbsent(String user) {
+  default String getOwner(String user) {
+    return user;
+  }
+
+  /**
+   * Returns whether {@code owner} is removed. A user who is only absent counts once this server has
+   * {@code caughtUp}. That includes a new user whose entry is only in the files of other servers.
+   */
+  default boolean isOwnerRemoved(String owner, boolean caughtUp) {
     return false;
   }
 

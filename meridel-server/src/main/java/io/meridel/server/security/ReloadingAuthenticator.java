@@ -1,8 +1,10 @@
 package io.meridel.server.security;
 
 import io.meridel.server.net.ThrottledLog;
+import io.meridel.server.security.UsersFile.User;
+import io.meridel.wire.ControlRecord.ConfigEntry;
 import java.util.Map;
-import java.util.Objects;
+import java.util.SequencedMap;
 import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.Executors;
@@ -15,10 +17,13 @@ import org.slf4j.LoggerFactory;
 
 /**
  * Authenticates against the users file and the replicated {@link UserChanges}. It reads the file
- * again, so that edits need no restart. While the file is unreadable or invalid, every user is
- * refused.
+ * again, so that edits need no restart. Every user is refused until {@link #start}, and while the
+ * file is unreadable or invalid.
  */
 public final class ReloadingAuthenticator implements Authenticator, AutoCloseable {
+  public static final String CATCHING_UP_REASON =
+      "the server started with an empty disk, and does not know its users until it has caught up";
+
   private static final Logger LOG = LoggerFactory.getLogger("security");
   static final long RELOAD_INTERVAL_SECONDS = 1;
 
@@ -26,19 +31,28 @@ public final class ReloadingAuthenticator implements Authenticator, AutoCloseabl
   private final ThrottledLog refusals = new ThrottledLog("security");
   private final Set<Runnable> listeners = ConcurrentHashMap.newKeySet();
   private final ScheduledExecutorService timer;
+  private final FileEdits edits;
+  private final UserChanges changes;
+
+  /** Null while every user is refused. */
+  private volatile @Nullable Map<String, User> usersByName;
 
   /** Null while the file is unreadable or invalid. */
-  private volatile @Nullable Map<String, UsersFile.User> usersByName;
+  private @Nullable FileContent file;
 
-  private final UserChanges changes = new UserChanges();
-  private volatile Map<String, UsersFile.User> fileUsers;
+  private volatile boolean started;
+  private volatile boolean catchingUp;
   private volatile boolean lastReadFailed;
 
+  private record FileContent(Map<String, User> users, long modifiedAtMillis) {}
+
   @SuppressWarnings("FutureReturnValueIgnored") // Closing the timer cancels the task.
-  public ReloadingAuthenticator(SecurityDirectory directory) {
+  public ReloadingAuthenticator(
+      SecurityDirectory directory, String serverName, FileEdits.Storage storage) {
     this.directory = directory;
-    fileUsers = readUsers();
-    usersByName = fileUsers;
+    edits = new FileEdits(serverName, storage);
+    changes = new UserChanges(edits);
+    file = readFile();
     timer =
         Executors.newSingleThreadScheduledExecutor(
             Thread.ofPlatform().daemon().name("users").factory());
@@ -46,13 +60,36 @@ public final class ReloadingAuthenticator implements Authenticator, AutoCloseabl
         this::reload, RELOAD_INTERVAL_SECONDS, RELOAD_INTERVAL_SECONDS, TimeUnit.SECONDS);
   }
 
+  public boolean isStarted() {
+    return started;
+  }
+
+  /** Notes that the log is recovered, and that {@link #start} waits for other servers. */
+  public void markCatchingUp() {
+    catchingUp = true;
+  }
+
+  /**
+   * Admits users, once {@link #applyEntry} has had the cluster's changes.
+   *
+   * @param localValues what {@link FileEdits.Storage#storeLocal} got in earlier starts
+   */
+  public synchronized void start(Map<String, String> localValues) {
+    edits.restore(localValues);
+    started = true;
+    if (file != null) {
+      changes.observeFile(file.users, file.modifiedAtMillis);
+      updateUsers();
+    }
+  }
+
   @Override
   public @Nullable Permissions authenticate(String name, String password) {
-    Map<String, UsersFile.User> current = usersByName;
+    Map<String, User> current = usersByName;
     if (current == null) {
       return null;
     }
-    UsersFile.User user = current.get(name);
+    User user = current.get(name);
     if (user != null && user.hasPassword(password)) {
       return user.getPermissions();
     }
@@ -65,14 +102,34 @@ public final class ReloadingAuthenticator implements Authenticator, AutoCloseabl
   }
 
   @Override
-  public boolean isAvailable() {
-    return usersByName != null;
+  public @Nullable String findUnavailableReason() {
+    if (usersByName != null) {
+      return null;
+    }
+    return started
+        ? "the server cannot read its users file"
+        : catchingUp
+            ? CATCHING_UP_REASON
+            : "the server does not know its users until it has recovered its log";
   }
 
   @Override
-  public boolean isUserAbsent(String user) {
-    Map<String, UsersFile.User> current = usersByName;
-    return current != null && !current.containsKey(user);
+  public synchronized String getOwner(String user) {
+    long generation = changes.getGeneration(user);
+    return generation == 0 ? user : user + GENERATION_SEPARATOR + generation;
+  }
+
+  @Override
+  public synchronized boolean isOwnerRemoved(String owner, boolean caughtUp) {
+    Map<String, User> current = usersByName;
+    String user = Authenticator.parseUser(owner);
+    // A cluster that had no security accepted any name, but no generation.
+    String suffix = owner.substring(user.length());
+    long generation = suffix.matches(".[0-9]{1,18}") ? Long.parseLong(suffix.substring(1)) : 0;
+    if (current == null || generation != changes.getGeneration(user)) {
+      return generation < changes.getGeneration(user);
+    }
+    return !current.containsKey(user) && (caughtUp || changes.isRemoved(user));
   }
 
   @Override
@@ -82,20 +139,29 @@ public final class ReloadingAuthenticator implements Authenticator, AutoCloseabl
   }
 
   /** Applies an entry of the replicated configuration, if it is about a user. */
-  public synchronized void applyEntry(String key, String value) {
-    if (changes.applyEntry(key, value) && usersByName != null) {
-      usersByName = changes.mergeWith(fileUsers);
-      listeners.forEach(Runnable::run);
+  public synchronized void applyEntry(ConfigEntry entry) {
+    if (changes.applyEntry(entry) && usersByName != null) {
+      updateUsers();
     }
   }
 
-  /** Returns the current users, which are none while the file is invalid. */
-  public Map<String, UsersFile.User> getUsers() {
-    return Objects.requireNonNullElse(usersByName, Map.of());
+  /** Returns the current users, which are none while every user is refused. */
+  public Map<String, User> getUsers() {
+    Map<String, User> current = usersByName;
+    return current == null ? Map.of() : current;
   }
 
-  public UsersFile.@Nullable User findFileEntry(String name) {
-    return fileUsers.get(name);
+  /** Returns the replicated entries that add or replace {@code user}. */
+  public synchronized SequencedMap<String, String> formatAddition(User user) {
+    return changes.formatAddition(user, System.currentTimeMillis());
+  }
+
+  public synchronized SequencedMap<String, String> formatPermissions(User user) {
+    return changes.formatPermissions(user);
+  }
+
+  public synchronized SequencedMap<String, String> formatRemoval(String name) {
+    return changes.formatRemoval(name);
   }
 
   @Override
@@ -107,31 +173,52 @@ public final class ReloadingAuthenticator implements Authenticator, AutoCloseabl
   void reload() {
     try {
       // The node's thread takes the lock too, so it is not held while the file is read.
-      Map<String, UsersFile.User> loaded = readUsers();
+      FileContent loaded = readFile();
       lastReadFailed = false;
-      if (usersByName != null && loaded.equals(fileUsers)) {
-        return;
-      }
-      setFileUsers(loaded);
-      LOG.info("loaded {} users from {}", loaded.size(), directory.getUsersFile());
+      setFile(loaded);
     } catch (RuntimeException e) {
-      if (!lastReadFailed || usersByName == null) {
-        lastReadFailed = true;
-        return;
+      if (lastReadFailed) {
+        refuseAll(e);
       }
-      setFileUsers(null);
-      LOG.error("refusing all users until the users file is valid: {}", e.getMessage());
+      lastReadFailed = true;
+    }
+  }
+
+  private synchronized void setFile(FileContent loaded) {
+    boolean changed = file == null || !loaded.users.equals(file.users);
+    file = loaded;
+    if (started) {
+      changes.observeFile(loaded.users, loaded.modifiedAtMillis);
+    }
+    if (started && changed) {
+      updateUsers();
+      LOG.info("loaded {} users from {}", loaded.users.size(), directory.getUsersFile());
+    }
+  }
+
+  private synchronized void refuseAll(RuntimeException cause) {
+    if (file != null) {
+      file = null;
+      usersByName = null;
+      LOG.error("refusing all users until the users file is valid: {}", cause.getMessage());
+      listeners.forEach(Runnable::run);
+    }
+  }
+
+  private void updateUsers() {
+    usersByName = Map.copyOf(changes.mergeUsers());
+    if (changes.getKeptAdministrator() != null) {
+      LOG.warn(
+          "concurrent changes have removed all administrators, so user {} remains one until another exists",
+          changes.getKeptAdministrator());
     }
     listeners.forEach(Runnable::run);
   }
 
-  private synchronized void setFileUsers(@Nullable Map<String, UsersFile.User> loaded) {
-    fileUsers = Objects.requireNonNullElse(loaded, fileUsers);
-    usersByName = loaded == null ? null : changes.mergeWith(loaded);
-  }
-
-  private Map<String, UsersFile.User> readUsers() {
-    return UsersFile.read(directory).users().stream()
-        .collect(Collectors.toUnmodifiableMap(UsersFile.User::name, user -> user));
+  private FileContent readFile() {
+    return new FileContent(
+        UsersFile.read(directory).users().stream()
+            .collect(Collectors.toUnmodifiableMap(User::name, user -> user)),
+        Math.min(directory.getUsersFile().toFile().lastModified(), System.currentTimeMillis()));
   }
 }

@@ -2,89 +2,258 @@ package io.meridel.server.security;
 
 import io.meridel.server.config.JsonFiles;
 import io.meridel.server.security.UsersFile.User;
+import io.meridel.wire.ControlRecord.ConfigEntry;
+import java.util.Comparator;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.LinkedHashMap;
+import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.SequencedMap;
+import java.util.Set;
+import java.util.stream.Collectors;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
- * The replicated changes to the users of the users file.
+ * The users of the users file, with their replicated changes.
  *
  * <p>A user's password and permissions have separate keys, so that new permissions on one side of a
- * split do not undo a removal or a new password on the other. A change lapses when the user's entry
- * in the file is edited, so that a removal from the file is never overridden. A removal does not.
+ * split do not undo a removal or a new password on the other. {@link FileEdits} can override a
+ * change, but no removal.
  */
-public final class UserChanges {
+final class UserChanges {
   private static final String PASSWORD_PREFIX = "password/";
   private static final String PERMISSIONS_PREFIX = "permissions/";
 
-  /**
-   * The value of a key.
-   *
-   * @param fileEntryHash the hash of the user's entry in the file when the change was made
-   * @param user supplies the password or the permissions. Null is a removal.
-   */
-  public record Change(String fileEntryHash, @Nullable User user) {}
+  /** Its keys end with a generation, whose passwords they all override, whatever their versions. */
+  private static final String REMOVAL_PREFIX = "removed/";
 
-  private final Map<String, Change> passwordsByUser = new HashMap<>();
-  private final Map<String, Change> permissionsByUser = new HashMap<>();
+  private record Delivered(String name, UserChange change, long version) {
+    long getGeneration() {
+      return Objects.requireNonNullElse(change.generation(), 0L);
+    }
+  }
+
+  private final FileEdits edits;
+  private final Map<String, Delivered> changesByKey = new HashMap<>();
+  private final Map<String, Delivered> removalsByName = new HashMap<>();
+  private Map<String, User> fileUsers = Map.of();
+  private long modifiedAtMillis;
+  private boolean fileObserved;
+  private @Nullable String keptAdministrator;
+
+  UserChanges(FileEdits edits) {
+    this.edits = edits;
+  }
 
   /** Returns the entries that add or replace {@code user}. */
-  public static SequencedMap<String, String> formatAddition(User user, @Nullable User fileEntry) {
-    SequencedMap<String, String> entries = formatPermissions(user, fileEntry);
-    entries.put(PASSWORD_PREFIX + user.name(), formatChange(user, fileEntry));
+  SequencedMap<String, String> formatAddition(User user, long nowMillis) {
+    long generation = getGeneration(user.name());
+    if (!mergeUsers().containsKey(user.name())) {
+      generation = Math.max(generation + 1, nowMillis);
+    }
+    SequencedMap<String, String> entries = formatPermissions(user);
+    entries.put(PASSWORD_PREFIX + user.name(), formatChange(user.name(), user, generation, false));
     return entries;
   }
 
-  public static SequencedMap<String, String> formatPermissions(
-      User user, @Nullable User fileEntry) {
+  SequencedMap<String, String> formatPermissions(User user) {
+    String change = formatChange(user.name(), user, 0, !user.getPermissions().admin());
+    return new LinkedHashMap<>(Map.of(PERMISSIONS_PREFIX + user.name(), change));
+  }
+
+  SequencedMap<String, String> formatRemoval(String name) {
+    long generation = getGeneration(name);
     return new LinkedHashMap<>(
-        Map.of(PERMISSIONS_PREFIX + user.name(), formatChange(user, fileEntry)));
+        Map.of(
+            REMOVAL_PREFIX + name + "/" + generation, formatChange(name, null, generation, true)));
   }
 
-  public static SequencedMap<String, String> formatRemoval(String name) {
-    return new LinkedHashMap<>(Map.of(PASSWORD_PREFIX + name, formatChange(null, null)));
-  }
-
-  /** Returns false if {@code key} is not about a user. */
-  boolean applyEntry(String key, String value) {
-    boolean password = key.startsWith(PASSWORD_PREFIX);
-    if (!password && !key.startsWith(PERMISSIONS_PREFIX)) {
+  /** Returns false if {@code entry} changes no user. */
+  boolean applyEntry(ConfigEntry entry) {
+    String key = entry.key();
+    if (Stream.of(PASSWORD_PREFIX, PERMISSIONS_PREFIX, REMOVAL_PREFIX).anyMatch(key::startsWith)) {
+      String name = parseName(key);
+      Delivered delivered =
+          new Delivered(name, JsonFiles.parse(entry.value(), UserChange.class), entry.version());
+      if (key.startsWith(REMOVAL_PREFIX)) {
+        removalsByName.merge(
+            name,
+            delivered,
+            (first, second) -> first.getGeneration() > second.getGeneration() ? first : second);
+        key = PASSWORD_PREFIX + name;
+      } else {
+        changesByKey.put(key, delivered);
+      }
+      Delivered removal = removalsByName.get(name);
+      if (removal != null && removal.getGeneration() >= getGeneration(name)) {
+        changesByKey.put(PASSWORD_PREFIX + name, removal);
+      }
+      if (fileObserved) {
+        edits.markRecent(key);
+        observeKey(key);
+      }
+      return true;
+    }
+    String announcedKey = edits.applyEntry(key, entry.value());
+    if (announcedKey == null || !fileObserved || isOverridden(announcedKey)) {
       return false;
     }
-    (password ? passwordsByUser : permissionsByUser)
-        .put(key.substring(key.indexOf('/') + 1), JsonFiles.parse(value, Change.class));
-    return true;
+    observeKey(announcedKey);
+    return isOverridden(announcedKey);
   }
 
-  Map<String, User> mergeWith(Map<String, User> fileUsers) {
+  /** Follows each valid read of the file. The first call needs all changes so far. */
+  void observeFile(Map<String, User> users, long fileModifiedAtMillis) {
+    if (!fileObserved || !users.equals(fileUsers)) {
+      fileObserved = true;
+      fileUsers = users;
+      modifiedAtMillis = fileModifiedAtMillis;
+      Set<String> keys = new HashSet<>(edits.listKeys());
+      keys.addAll(changesByKey.keySet());
+      for (String name : users.keySet()) {
+        keys.addAll(List.of(PASSWORD_PREFIX + name, PERMISSIONS_PREFIX + name));
+      }
+      keys.forEach(this::observeKey);
+    }
+    edits.completeRead();
+  }
+
+  long getGeneration(String name) {
+    Delivered password = changesByKey.get(PASSWORD_PREFIX + name);
+    return password == null ? 0 : password.getGeneration();
+  }
+
+  /** Returns whether the log has the removal of the present generation of {@code name}. */
+  boolean isRemoved(String name) {
+    Delivered password = changesByKey.get(PASSWORD_PREFIX + name);
+    return password != null && password.change.user() == null;
+  }
+
+  /** Returns the user whose removal or demotion the last {@link #mergeUsers} suspended, or null. */
+  @Nullable String getKeptAdministrator() {
+    return keptAdministrator;
+  }
+
+  Map<String, User> mergeUsers() {
     Map<String, User> users = new HashMap<>(fileUsers);
-    passwordsByUser.forEach(
-        (name, change) -> {
-          if (change.user() == null) {
-            users.remove(name);
-          } else if (change.fileEntryHash().equals(hashEntry(fileUsers.get(name)))) {
-            users.put(name, change.user());
+    changesByKey.forEach(
+        (key, delivered) -> {
+          User changed = delivered.change.user();
+          if (!key.startsWith(PASSWORD_PREFIX)) {
+            return;
+          } else if (changed == null) {
+            users.remove(delivered.name);
+          } else if (!isOverridden(key)) {
+            users.put(
+                delivered.name, combine(changed, fileUsers.getOrDefault(delivered.name, changed)));
           }
         });
-    permissionsByUser.forEach(
-        (name, change) -> {
-          User changed = change.user();
-          if (changed != null && change.fileEntryHash().equals(hashEntry(fileUsers.get(name)))) {
-            users.computeIfPresent(
-                name,
-                (_, user) -> User.create(name, user.passwordSha256(), changed.getPermissions()));
+    changesByKey.forEach(
+        (key, delivered) -> {
+          User changed = delivered.change.user();
+          if (key.startsWith(PERMISSIONS_PREFIX) && changed != null && !isOverridden(key)) {
+            users.computeIfPresent(delivered.name, (_, user) -> combine(user, changed));
           }
         });
-    return Map.copyOf(users);
+    keptAdministrator = null;
+    if (users.values().stream().noneMatch(user -> user.getPermissions().admin())) {
+      keepAdministrator(users);
+    }
+    return users;
   }
 
-  private static String formatChange(@Nullable User user, @Nullable User fileEntry) {
-    return JsonFiles.formatLine(new Change(hashEntry(fileEntry), user));
+  /**
+   * Concurrent changes can each rely on an administrator that another one removes. The latest of
+   * them has no effect while no administrator exists. A change that relied on a user who then left
+   * the file is not among them, so an edit never revives anyone.
+   */
+  private void keepAdministrator(Map<String, User> users) {
+    Map<String, Delivered> cycle =
+        changesByKey.entrySet().stream()
+            .filter(entry -> !entry.getValue().change.otherAdministrators().isEmpty())
+            .filter(entry -> !isOverridden(entry.getKey()))
+            .map(Map.Entry::getValue)
+            .collect(
+                Collectors.toMap(
+                    Delivered::name,
+                    delivered -> delivered,
+                    (first, second) -> first.change.user() == null ? first : second));
+    boolean reduced = true;
+    while (reduced) {
+      Set<String> names = Set.copyOf(cycle.keySet());
+      reduced =
+          cycle.values().removeIf(next -> !names.containsAll(next.change.otherAdministrators()));
+    }
+    cycle.values().stream()
+        .filter(next -> next.change.user() == null || users.containsKey(next.name))
+        .max(Comparator.comparingLong(Delivered::version).thenComparing(Delivered::name))
+        .ifPresent(
+            latest -> {
+              User administrator = Objects.requireNonNull(latest.change.administrator());
+              users.merge(latest.name, administrator, UserChanges::combine);
+              keptAdministrator = latest.name;
+            });
+  }
+
+  private boolean isOverridden(String key) {
+    Delivered delivered = changesByKey.get(key);
+    return delivered != null && edits.isOverridden(key, delivered.version);
+  }
+
+  private void observeKey(String key) {
+    User entry = fileUsers.get(parseName(key));
+    boolean password = key.startsWith(PASSWORD_PREFIX);
+    String hash = password ? getPasswordHash(entry) : hashEntry(entry);
+    Delivered delivered = changesByKey.get(key);
+    FileEdits.Change change = null;
+    if (delivered != null && delivered.change.user() != null) {
+      UserChange value = delivered.change;
+      change =
+          new FileEdits.Change(
+              delivered.version,
+              password || value.filePassword() == null
+                  ? value.filePassword()
+                  : value.fileEntryHash(),
+              value.fileEntryHash().equals(hashEntry(entry)));
+    }
+    edits.observe(key, hash, modifiedAtMillis, change);
+  }
+
+  private String formatChange(String name, @Nullable User user, long generation, boolean demotes) {
+    Map<String, User> users = mergeUsers();
+    User previous = users.get(name);
+    boolean removesAdministrator = demotes && previous != null && previous.getPermissions().admin();
+    Stream<User> others = removesAdministrator ? users.values().stream() : Stream.empty();
+    return JsonFiles.formatLine(
+        new UserChange(
+            hashEntry(fileUsers.get(name)),
+            getPasswordHash(fileUsers.get(name)),
+            user,
+            generation,
+            removesAdministrator ? previous : null,
+            others
+                .filter(other -> other.getPermissions().admin() && !other.name().equals(name))
+                .map(User::name)
+                .toList()));
+  }
+
+  private static User combine(User withPassword, User withPermissions) {
+    return User.create(
+        withPassword.name(), withPassword.passwordSha256(), withPermissions.getPermissions());
+  }
+
+  private static String parseName(String key) {
+    return key.split("/", -1)[1];
+  }
+
+  private static String getPasswordHash(@Nullable User entry) {
+    return entry == null ? FileEdits.ABSENT : entry.passwordSha256();
   }
 
   private static String hashEntry(@Nullable User entry) {
-    return entry == null ? "absent" : Sha256.computeHex(JsonFiles.formatLine(entry));
+    return entry == null ? FileEdits.ABSENT : Sha256.computeHex(JsonFiles.formatLine(entry));
   }
 }

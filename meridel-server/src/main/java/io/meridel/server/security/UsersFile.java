@@ -1,6 +1,7 @@
 package io.meridel.server.security;
 
 import com.fasterxml.jackson.annotation.JsonIgnore;
+import com.fasterxml.jackson.annotation.JsonInclude;
 import io.meridel.server.config.ByteSize;
 import io.meridel.server.config.ClusterConfig;
 import io.meridel.server.config.ConfigException;
@@ -18,9 +19,10 @@ import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /** The users of a cluster, by name. */
-public record UsersFile(List<User> users) implements Authenticator {
+public record UsersFile(@JsonInclude(JsonInclude.Include.ALWAYS) List<User> users)
+    implements Authenticator {
   public UsersFile {
-    users = Objects.requireNonNullElse(users, List.of());
+    JsonFiles.requireKey("users", users);
     Set<String> names = new HashSet<>();
     for (User user : users) {
       if (!names.add(user.name())) {

@@ -9,6 +9,7 @@ import org.jspecify.annotations.Nullable;
 public final class Login {
   private final Authenticator authenticator;
   private final String user;
+  private final String owner;
   private final String password;
   private final Permissions permissions;
 
@@ -16,6 +17,7 @@ public final class Login {
       Authenticator authenticator, String user, String password, Permissions permissions) {
     this.authenticator = authenticator;
     this.user = user;
+    this.owner = authenticator.getOwner(user);
     this.password = password;
     this.permissions = permissions;
   }
@@ -32,6 +34,11 @@ public final class Login {
 
   public String getUser() {
     return user;
+  }
+
+  /** See {@link Authenticator#getOwner}. */
+  public String getOwner() {
+    return owner;
   }
 
   /** Returns the permissions at the time of the authentication. */
@@ -60,11 +67,12 @@ public final class Login {
             ErrorCode.UNAVAILABLE, "the permissions of user " + user + " have changed; reconnect");
   }
 
-  /** Without a users file the fault is this server's, so the client tries another. */
+  /** Without its users the fault is this server's, so the client tries another. */
   private static SessionException createRefusal(
       Authenticator authenticator, ErrorCode code, String message) {
-    return authenticator.isAvailable()
+    String reason = authenticator.findUnavailableReason();
+    return reason == null
         ? new SessionException(code, message)
-        : new SessionException(ErrorCode.UNAVAILABLE, "the server cannot read its users file");
+        : new SessionException(ErrorCode.UNAVAILABLE, reason);
   }
 }

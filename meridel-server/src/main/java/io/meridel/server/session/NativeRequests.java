@@ -72,7 +72,8 @@ final class NativeRequests {
     this.protocolVersion = protocolVersion;
     this.services = services;
     this.loop = services.getLoop();
-    this.durables = DurableRequests.create(loop, user, permissions);
+    this.durables =
+        DurableRequests.create(loop, services.getAuthenticator().getOwner(user), permissions);
     this.groups = new GroupRequests(loop, user, permissions);
     this.client = client;
     this.output = output;

@@ -2,37 +2,216 @@ package io.meridel.server.security;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.meridel.server.config.JsonFiles;
 import io.meridel.server.security.UsersFile.User;
+import io.meridel.wire.ControlRecord.ConfigEntry;
+import java.util.ArrayList;
+import java.util.Collections;
+import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.stream.Collectors;
+import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 
 class UserChangesTest {
   private static final User IN_FILE = createUser("file", "track/#");
+  private static final User CHANGED = createUser("log", "yard/#");
+  private static final User EDITED = createUser("edited", "track/#");
 
-  private final UserChanges changes = new UserChanges();
+  private final List<ConfigEntry> log = new ArrayList<>();
+  private long nowMillis = 1000;
+
+  static final class MemoryStorage implements FileEdits.Storage {
+    final Map<String, String> localValues = new HashMap<>();
+    final Map<String, String> announcements = new HashMap<>();
+
+    @Override
+    public void storeLocal(String key, String value) {
+      localValues.put(key, value);
+    }
+
+    @Override
+    public void announce(String key, String value) {
+      announcements.put(key, value);
+    }
+  }
+
+  /** One process of a server, which has delivered the log so far. */
+  private final class Server {
+    final MemoryStorage storage;
+    final UserChanges changes;
+    int deliveredCount;
+
+    Server(String name, MemoryStorage storage, User... fileUsers) {
+      this.storage = storage;
+      FileEdits edits = new FileEdits(name, storage);
+      changes = new UserChanges(edits);
+      deliverLog();
+      edits.restore(storage.localValues);
+      editFile(fileUsers);
+    }
+
+    Server(String name, User... fileUsers) {
+      this(name, new MemoryStorage(), fileUsers);
+    }
+
+    Map<String, User> editFile(User... users) {
+      changes.observeFile(
+          Stream.of(users).collect(Collectors.toMap(User::name, user -> user)), ++nowMillis);
+      appendToLog(storage.announcements);
+      storage.announcements.clear();
+      return changes.mergeUsers();
+    }
+
+    Map<String, User> deliverLog() {
+      while (deliveredCount < log.size()) {
+        changes.applyEntry(log.get(deliveredCount++));
+      }
+      return changes.mergeUsers();
+    }
+
+    void addUser(User user) {
+      appendToLog(changes.formatAddition(user, nowMillis));
+      deliverLog();
+    }
+  }
 
   @Test
   void changeLapsesWhenTheUsersEntryInTheFileIsEdited() {
-    User changed = createUser("log", "yard/#");
-    UserChanges.formatAddition(changed, IN_FILE).forEach(changes::applyEntry);
-    User edited = createUser("edited", "track/#");
+    Server server = new Server("a", IN_FILE);
+    server.addUser(CHANGED);
 
-    assertThat(changes.mergeWith(Map.of("crew", IN_FILE))).containsEntry("crew", changed);
-    assertThat(changes.mergeWith(Map.of("crew", edited))).containsEntry("crew", edited);
-    assertThat(changes.mergeWith(Map.of())).isEmpty();
+    assertThat(server.editFile(IN_FILE)).containsEntry("crew", CHANGED);
+    assertThat(server.editFile(EDITED)).containsEntry("crew", EDITED);
+    assertThat(server.editFile()).isEmpty();
   }
 
   @Test
   void permissionsUndoNeitherANewPasswordNorARemoval() {
-    UserChanges.formatAddition(createUser("new", "track/#"), IN_FILE).forEach(changes::applyEntry);
-    UserChanges.formatPermissions(createUser("file", "yard/#"), IN_FILE)
-        .forEach(changes::applyEntry);
-    assertThat(changes.mergeWith(Map.of("crew", IN_FILE)))
-        .containsEntry("crew", createUser("new", "yard/#"));
+    Server server = new Server("a", IN_FILE);
+    server.addUser(createUser("new", "track/#"));
+    appendToLog(server.changes.formatPermissions(createUser("file", "yard/#")));
+    assertThat(server.deliverLog()).containsEntry("crew", createUser("new", "yard/#"));
+    assertThat(server.editFile(createUser("file", "depot/#")))
+        .containsEntry("crew", createUser("new", "depot/#"));
 
-    UserChanges.formatRemoval("crew").forEach(changes::applyEntry);
-    assertThat(changes.mergeWith(Map.of("crew", createUser("stale", "#")))).isEmpty();
+    appendToLog(server.changes.formatRemoval("crew"));
+    server.deliverLog();
+    assertThat(server.editFile(createUser("stale", "#"))).isEmpty();
+  }
+
+  @Test
+  void changeAppliesWhereTheFileWasEditedEarlier() {
+    Server edited = new Server("b", IN_FILE);
+    edited.editFile(EDITED);
+    new Server("a", IN_FILE).addUser(CHANGED);
+
+    assertThat(edited.deliverLog()).containsEntry("crew", CHANGED);
+    assertThat(new Server("b", edited.storage, EDITED).deliverLog()).containsEntry("crew", CHANGED);
+    assertThat(new Server("new", EDITED).deliverLog()).containsEntry("crew", CHANGED);
+  }
+
+  @Test
+  void editOverridesAnEarlierChangeThatArrivesLater() {
+    Server cutOff = new Server("b", IN_FILE);
+    new Server("a", IN_FILE).addUser(CHANGED);
+    cutOff.editFile();
+
+    assertThat(cutOff.deliverLog()).isEmpty();
+  }
+
+  @Test
+  void overriddenChangeReturnsAtNoServer() {
+    Server server = new Server("a");
+    server.addUser(CHANGED);
+    Server stopped = new Server("stopped");
+    server.editFile(EDITED);
+
+    assertThat(server.editFile()).isEmpty();
+    assertThat(new Server("a", server.storage).deliverLog()).as("restarted").isEmpty();
+    assertThat(new Server("a").deliverLog()).as("wiped").isEmpty();
+    assertThat(new Server("new").deliverLog()).as("new").isEmpty();
+    assertThat(stopped.deliverLog()).as("stopped").isEmpty();
+  }
+
+  @Test
+  void changeOfTheEarlierFormatIsEvaluatedOnceByItsRule() {
+    String value =
+        "{\"fileEntryHash\":\"%s\",\"user\":%s}"
+            .formatted(
+                Sha256.computeHex(JsonFiles.formatLine(IN_FILE)), JsonFiles.formatLine(CHANGED));
+    appendToLog(
+        Map.of(
+            "password/crew", value,
+            "permissions/crew", value,
+            "password/gone", "{\"fileEntryHash\":\"absent\"}"));
+    User removed = User.create("gone", IN_FILE.passwordSha256(), Permissions.ALL);
+
+    assertThat(new Server("a", IN_FILE, removed).deliverLog()).isEqualTo(Map.of("crew", CHANGED));
+    Server edited = new Server("b", EDITED);
+    assertThat(edited.deliverLog()).isEqualTo(Map.of("crew", EDITED));
+    assertThat(edited.editFile(IN_FILE)).isEqualTo(Map.of("crew", IN_FILE));
+  }
+
+  @Test
+  void onlyAnAdditionAfterARemovalChangesTheGeneration() {
+    Server server = new Server("a", IN_FILE);
+    server.addUser(CHANGED);
+    assertThat(server.changes.getGeneration("crew")).isZero();
+    appendToLog(server.changes.formatRemoval("crew"));
+    server.deliverLog();
+    server.addUser(CHANGED);
+    long generation = server.changes.getGeneration("crew");
+    server.addUser(EDITED);
+
+    assertThat(new Server("b", IN_FILE).changes.getGeneration("crew"))
+        .isEqualTo(generation)
+        .isNotZero();
+  }
+
+  @Test
+  void removalWinsOverAConcurrentPasswordWithALaterVersion() {
+    Server left = new Server("a", IN_FILE);
+    Server right = new Server("b", IN_FILE);
+    appendToLog(left.changes.formatRemoval("crew"));
+    right.addUser(CHANGED);
+
+    assertThat(left.deliverLog()).isEmpty();
+    Collections.reverse(log);
+    assertThat(new Server("c", IN_FILE).deliverLog()).isEmpty();
+  }
+
+  @Test
+  void concurrentRemovalsKeepOneAdministrator() {
+    User[] users = {createAdministrator("first"), createAdministrator("second")};
+    Server left = new Server("a", users);
+    Server right = new Server("b", users);
+    appendToLog(left.changes.formatRemoval("second"));
+    appendToLog(right.changes.formatRemoval("first"));
+
+    assertThat(left.deliverLog())
+        .isEqualTo(right.deliverLog())
+        .isEqualTo(Map.of("first", users[0]));
+  }
+
+  @Test
+  void editThatLeavesNoAdministratorRevivesNone() {
+    User[] users = {createAdministrator("first"), createAdministrator("second")};
+    Server server = new Server("a", users);
+    appendToLog(server.changes.formatRemoval("second"));
+    server.deliverLog();
+
+    assertThat(server.editFile(users[1])).isEmpty();
+  }
+
+  private void appendToLog(Map<String, String> entries) {
+    nowMillis++;
+    entries.forEach((key, value) -> log.add(new ConfigEntry(key, value, nowMillis)));
+  }
+
+  private static User createAdministrator(String name) {
+    return User.create(name, Sha256.computeHex(name), Permissions.ALL);
   }
 
   private static User createUser(String password, String filter) {

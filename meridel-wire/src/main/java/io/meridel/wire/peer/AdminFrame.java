@@ -58,4 +58,20 @@ public sealed interface AdminFrame extends PeerFrame {
       implements AdminFrame {
     public static final long NOT_STORED = Long.MAX_VALUE;
   }
+
+  /**
+   * Asks for the configuration entries after {@code afterKey}.
+   *
+   * @param knownDigests the configurations that the sender has whole, and that need no answer
+   */
+  @Tag(190)
+  record ConfigQuery(List<Long> knownDigests, String afterKey) implements AdminFrame {}
+
+  /**
+   * Answers a {@link ConfigQuery}. An empty page is the last.
+   *
+   * @param digest of the sender's whole configuration
+   */
+  @Tag(191)
+  record ConfigPage(long digest, List<ControlRecord.ConfigEntry> entries) implements AdminFrame {}
 }

@@ -1,0 +1,71 @@
+package io.meridel.core.admin;
+
+import io.meridel.core.link.Links;
+import io.meridel.core.link.Peer;
+import io.meridel.core.runtime.Context;
+import io.meridel.wire.peer.AdminFrame;
+import java.util.List;
+import java.util.Objects;
+import java.util.function.BooleanSupplier;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Copies the {@link ReplicatedConfig} from neighbours while this server refuses sends. A full log
+ * delivers nothing, and the changes that would free it or lock a user out are among its backlog.
+ * Registers merge in any order, and a neighbour has only entries that are stored.
+ */
+public final class ConfigFetcher {
+  private static final long INTERVAL_MICROS = 2 * Context.SECOND;
+
+  private final Context context;
+  private final Links links;
+  private final ReplicatedConfig config;
+  private final BooleanSupplier isBlocked;
+  private long activeAtMicros;
+  private int roundCount;
+
+  /** The digest of the last configuration that was copied whole. */
+  private long mergedDigest;
+
+  /** The digest at the first page of the present copy. */
+  private @Nullable Long copiedDigest;
+
+  private @Nullable Peer source;
+
+  public ConfigFetcher(
+      Context context, Links links, ReplicatedConfig config, BooleanSupplier isBlocked) {
+    this.context = context;
+    this.links = links;
+    this.config = config;
+    this.isBlocked = isBlocked;
+    activeAtMicros = context.getNow();
+  }
+
+  void tick() {
+    if (context.getAge(activeAtMicros) < INTERVAL_MICROS) {
+      return;
+    }
+    activeAtMicros = context.getNow();
+    List<Peer> peers = isBlocked.getAsBoolean() ? links.getLivePeers() : List.of();
+    if (!peers.isEmpty()) {
+      source = peers.get(Math.floorMod(roundCount++, peers.size()));
+      copiedDigest = null;
+      source.send(new AdminFrame.ConfigQuery(List.of(config.getDigest(), mergedDigest), ""));
+    }
+  }
+
+  void onPage(Peer sender, AdminFrame.ConfigPage page) {
+    page.entries().forEach(config::apply);
+    if (!sender.equals(source)) {
+      return;
+    }
+    if (page.entries().isEmpty()) {
+      mergedDigest = Objects.requireNonNullElse(copiedDigest, mergedDigest);
+      source = null;
+    } else {
+      activeAtMicros = context.getNow();
+      copiedDigest = Objects.requireNonNullElse(copiedDigest, page.digest());
+      sender.send(new AdminFrame.ConfigQuery(List.of(), page.entries().getLast().key()));
+    }
+  }
+}
