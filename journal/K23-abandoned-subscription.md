@@ -1,0 +1,21 @@
+# K23: one durable subscription that never acknowledges stops servers
+
+## Symptom
+
+Found by the project's own records. The default user can fill a log in this way.
+
+## Cause
+
+A finite log cannot keep every unacknowledged message and go on. The brief refuses sends then, so `app` gets no default limit.
+
+## Fix
+
+The operator's remedies now work on full servers: running the app ([client-8](client-8-full-server-locks-out.md)), a limit ([client-12](client-12-limit-on-full-server.md)) and the deletion.
+
+## Cost
+
+With the [second copy](K8-second-copy.md), it fills two servers.
+
+## Tests
+
+`DurableFailureScenarioTest.fullServerThatRestartsLetsItsAppAcknowledge` and `limitEndsTheCopiesOnFullServers`.

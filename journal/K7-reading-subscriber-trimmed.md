@@ -1,0 +1,26 @@
+# K7: connected, reading subscribers were trimmed
+
+## Symptom
+
+Found by the project's own records. They ended with `cursor_trimmed` in overload and after a slow disk read.
+
+## Cause
+
+Protection ended for good after one half second with too little progress, even if the server was the cause, and at a lag of 30 s.
+
+## Fix
+
+A subscription is protected at any lag while its decaying average rate is at least half of the documented one, or while it waits for the server's disk or pacing.
+
+**Open:** a slower reader is still trimmed. A finite log must either end it or make every subscriber of its server wait for it. The latter breaks the
+promise of 1 s, which `subscriberBelowMinimumRateIsTrimmedAndDelaysNoOther` checks, and gives that power to any user who may subscribe. The rate is relative to
+the budget, so a very large log protects only by its size. A durable subscription makes the other choice, and needs a permission.
+
+## Cost
+
+A fast subscriber that stops can delay its server for some seconds in place of 0.5 s, if the log turns over in that time.
+
+## Tests
+
+`HistoryScenarioTest.overloadTrimsNoFastSubscriberThatPausesOrWaitsForTheDisk` and `replayThatIsMinutesBehindIsNotTrimmedWhileItReads`.
+`subscriberThatReadsVerySlowlyIsNotTrimmed` is expected to fail.

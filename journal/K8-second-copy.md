@@ -1,0 +1,29 @@
+# K8: a durable subscription lost its messages with one server
+
+## Symptom
+
+Found by the project's own records. After a move, a wipe, a retirement or a damaged spill file it got `CURSOR_TRIMMED`.
+
+## Cause
+
+Only the servers at which it had been attached kept its messages.
+
+## Fix
+
+- `CopyPlacement` gives each subscription a second copy.
+- A copy publishes whether it is complete. An incomplete one answers `UNAVAILABLE` with the names of the complete ones.
+- A server with the only complete copy is not audited and not retired. If it is leaving, it offers the copy to neighbours that still have the history.
+
+An incomplete copy does not fetch spill files, so after a wipe there is one complete copy until the app catches up.
+
+**Open:** a persistent MQTT session pins nothing. A pin without a bound would let any MQTT user stop a site, and one of a quarter of the budget
+adds nothing, since half of the budget is always kept. No other attempt was made. The session ends with an error.
+
+## Cost
+
+Twice the pinned bytes and scans. An abandoned subscription without a limit fills two servers, so a cluster of three then refuses all sends. A client must list the second server.
+
+## Tests
+
+`DurableFailureScenarioTest.messagesOutliveTheFirstServerAndOtherServersNameTheirHolder`, `lastCompleteCopyIsNotRetired`, `holdersThatLeaveTogetherHandTheirCopiesOver`
+and `NoSilentGapTest`. `AbsentSessionTest` is expected to fail.
