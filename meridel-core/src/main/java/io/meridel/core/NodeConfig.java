@@ -3,6 +3,7 @@ package io.meridel.core;
 import io.meridel.wire.ServerInfo;
 import java.util.List;
 import java.util.Set;
+import java.util.function.LongSupplier;
 
 /**
  * The settings of one node.
@@ -22,7 +23,38 @@ public record NodeConfig(
     boolean streamPerServer,
     int relayFanout,
     boolean pacedMerges,
-    Set<Rule> disabledRules) {
+    Set<Rule> disabledRules,
+    Host host) {
+  /**
+   * What the server finds on its machine.
+   *
+   * @param defaultBudget whether the log's budget is computed, since the cluster file has none
+   * @param fileSystemBytes gives the present size of the log's file system
+   * @param outdatedFile whether an earlier disk knew servers that the cluster file lacks
+   */
+  public record Host(boolean defaultBudget, LongSupplier fileSystemBytes, boolean outdatedFile) {
+    public static final Host DEFAULT = new Host(false, () -> Long.MAX_VALUE, false);
+  }
+
+  public NodeConfig(
+      String name,
+      List<ServerInfo> servers,
+      boolean bootstrap,
+      boolean streamPerServer,
+      int relayFanout,
+      boolean pacedMerges,
+      Set<Rule> disabledRules) {
+    this(
+        name,
+        servers,
+        bootstrap,
+        streamPerServer,
+        relayFanout,
+        pacedMerges,
+        disabledRules,
+        Host.DEFAULT);
+  }
+
   public static NodeConfig createDefault(String name, List<ServerInfo> servers) {
     return new NodeConfig(name, servers, false, false, 2, true, Set.of());
   }

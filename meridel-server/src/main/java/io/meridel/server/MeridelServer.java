@@ -120,7 +120,7 @@ public final class MeridelServer implements AutoCloseable {
 
   private void open(boolean bootstrap, Consumer<Throwable> failureHandler) throws IOException {
     ServerConfig addresses = config.server();
-    long diskBytes = config.checkDiskBytes();
+    config.checkDiskBytes();
     ReloadingAuthenticator users = openUsers();
     Authenticator authenticator = Objects.requireNonNullElse(users, Authenticator.ALLOW_ALL);
     if (tls != null) {
@@ -193,7 +193,7 @@ public final class MeridelServer implements AutoCloseable {
                   random,
                   listener,
                   nowMicros);
-          node.getAdministration().budget.setDiskBytes(diskBytes);
+
           followConfig(node.getAdministration(), serverAddresses, security);
           return node;
         });

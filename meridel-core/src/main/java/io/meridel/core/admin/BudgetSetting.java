@@ -6,7 +6,11 @@ import io.meridel.core.retention.Budget;
 import io.meridel.core.retention.BudgetAdjuster;
 import io.meridel.core.runtime.Context;
 import io.meridel.wire.ControlRecord.ConfigEntry;
+import java.util.Comparator;
 import java.util.List;
+import java.util.Objects;
+import java.util.function.BooleanSupplier;
+import java.util.function.Predicate;
 
 /**
  * This server's log budget. The latest change applies, whether it came from the cluster file, a
@@ -16,30 +20,54 @@ public final class BudgetSetting {
   /** The name in the key of a budget for all servers. No server name has this character. */
   public static final String ALL_SERVERS = "*";
 
+  /** Each server states under this key for which configured budget the latest entry applies. */
+  private static final String BASIS_PREFIX = "budget-basis/";
+
+  /** The configured budget of a cluster file that has none. */
+  private static final long UNCONFIGURED = 0;
+
+  /** The basis of an entry that a later change has overridden. */
+  private static final long OVERRIDDEN = -1;
+
   private final Context context;
+  private final ConfigAnnouncer announcer;
+  private final BooleanSupplier isCatchUpPending;
   private final Journal journal;
   private final Budget budget;
   private final BudgetAdjuster adjuster;
   private final ReplicatedConfig config;
   private final List<String> keys;
   private final long configuredBytes;
+  private final long startBytes;
+
+  /** Its two values are equal unless an operator has set the budget. */
   private JournalRecord.BudgetChanged current;
+
   private long handledVersion;
-  private long diskBytes = Long.MAX_VALUE;
+  private String announcedBasis = "";
+  private boolean startedEmpty;
 
   public BudgetSetting(
       Context context,
       Journal journal,
       Budget budget,
       BudgetAdjuster adjuster,
-      ReplicatedConfig config) {
+      ReplicatedConfig config,
+      ConfigAnnouncer announcer,
+      BooleanSupplier isCatchUpPending) {
+    this.announcer = announcer;
+    this.isCatchUpPending = isCatchUpPending;
     this.context = context;
     this.journal = journal;
     this.budget = budget;
     this.adjuster = adjuster;
     this.config = config;
     keys = List.of(formatKey(ALL_SERVERS), formatKey(context.getSelf().name()));
-    configuredBytes = context.getLog().getBudgetBytes();
+    configuredBytes =
+        context.getConfig().host().defaultBudget()
+            ? UNCONFIGURED
+            : context.getLog().getBudgetBytes();
+    startBytes = context.getLog().getBudgetBytes();
     current = new JournalRecord.BudgetChanged(configuredBytes, configuredBytes);
   }
 
@@ -48,13 +76,9 @@ public final class BudgetSetting {
     return "budget/" + serverName;
   }
 
-  /** Sets the size of the file system, which no later budget may exceed. */
-  public void setDiskBytes(long byteCount) {
-    diskBytes = byteCount;
-  }
-
   /** Throws an {@link AdminException} unless this server can adopt {@code budgetBytes}. */
   public void checkBudget(long budgetBytes) {
+    long diskBytes = context.getConfig().host().fileSystemBytes().getAsLong();
     if (budgetBytes > diskBytes) {
       throw AdminException.createConflict(
           "a budget of "
@@ -85,18 +109,62 @@ public final class BudgetSetting {
   }
 
   void tick() {
-    for (String key : keys) {
-      ConfigEntry entry = config.findEntry(key);
-      if (entry != null && entry.version() > handledVersion) {
-        handledVersion = entry.version();
-        try {
-          changeBudget(Long.parseLong(entry.value()), () -> {});
-        } catch (AdminException refusal) {
-          context.logWarning("keeping the log budget: " + refusal.getMessage());
-        }
-        journal.append(createHandledEvent());
-      }
+    if (isCatchUpPending.getAsBoolean()) {
+      startedEmpty = true;
+      return;
     }
+    keys.stream()
+        .map(config::findEntry)
+        .filter(Objects::nonNull)
+        .max(Comparator.comparingLong(ConfigEntry::version))
+        .ifPresent(this::handleEntry);
+    startedEmpty = false;
+  }
+
+  private void handleEntry(ConfigEntry entry) {
+    long budgetBytes = Long.parseLong(entry.value());
+    if (entry.version() > handledVersion) {
+      handledVersion = entry.version();
+      try {
+        if (!startedEmpty || isInForce(entry)) {
+          changeBudget(budgetBytes, () -> {});
+        }
+      } catch (AdminException refusal) {
+        context.logWarning("keeping the log budget: " + refusal.getMessage());
+      }
+      journal.append(createHandledEvent());
+    }
+    String basis =
+        formatBasis(entry, adjuster.getTargetBytes() == budgetBytes ? configuredBytes : OVERRIDDEN);
+    if (!basis.equals(announcedBasis)) {
+      announcedBasis = basis;
+      announcer.announceEntry(BASIS_PREFIX + context.getSelf().name(), basis);
+    }
+  }
+
+  /**
+   * An empty log cannot tell whether the cluster file has changed since {@code entry}. The basis
+   * that this server stated does, or for a new server that of the others.
+   */
+  private boolean isInForce(ConfigEntry entry) {
+    List<String> bases = listBases(entry, (BASIS_PREFIX + context.getSelf().name())::equals);
+    if (bases.isEmpty()) {
+      bases = listBases(entry, key -> key.startsWith(BASIS_PREFIX));
+    }
+    return bases.isEmpty() || bases.contains(formatBasis(entry, configuredBytes));
+  }
+
+  private List<String> listBases(ConfigEntry entry, Predicate<String> keyFilter) {
+    return config.listRecords().stream()
+        .map(ConfigEntry.class::cast)
+        .filter(basis -> keyFilter.test(basis.key()))
+        .map(ConfigEntry::value)
+        .filter(value -> value.startsWith(entry.version() + " "))
+        .toList();
+  }
+
+  private static String formatBasis(ConfigEntry entry, long basisBytes) {
+    return entry.version() + " " + basisBytes;
   }
 
   JournalRecord.BudgetChanged getCurrent() {
@@ -116,10 +184,20 @@ public final class BudgetSetting {
   }
 
   void completeRecovery() {
-    if (current.configuredBytes() != configuredBytes) {
-      current = new JournalRecord.BudgetChanged(configuredBytes, configuredBytes);
+    // Releases before 0.3.0 recorded the computed default as the configured budget.
+    boolean kept =
+        current.budgetBytes() != current.configuredBytes()
+            && (current.configuredBytes() == configuredBytes
+                || current.configuredBytes() == startBytes)
+            && current.budgetBytes() <= context.getConfig().host().fileSystemBytes().getAsLong();
+    var next =
+        new JournalRecord.BudgetChanged(
+            kept ? current.budgetBytes() : configuredBytes, configuredBytes);
+    if (!next.equals(current)) {
+      current = next;
       journal.append(current);
-    } else if (current.budgetBytes() != configuredBytes) {
+    }
+    if (kept) {
       context.logInfo(
           "the log budget is " + current.budgetBytes() + " bytes, as an operator set it");
       adjuster.restoreTargetBytes(current.budgetBytes());

@@ -23,6 +23,15 @@ import java.util.stream.Stream;
  * custody. A drain lasts, across restarts, until it is cancelled. A retired server always drains.
  */
 public final class Drain {
+  /** The data directory as a backup, for which a drain is the first step. */
+  public interface Backup {
+    /** Returns whether it has all that this server has delivered, or a baseline in its place. */
+    boolean isComplete();
+
+    /** Asks for a baseline that it lacks. Returns true while one is expected. */
+    boolean requestBaseline();
+  }
+
   private final Roster roster;
   private final Links links;
   private final CurrentView view;
@@ -33,6 +42,7 @@ public final class Drain {
   private final ViewInstaller installer;
   private final CustodyTransfer custodyTransfer;
   private final CoverageAudit coverage;
+  private final Backup backup;
   private final Context context;
 
   /** The servers whose copies do not count, with this one, or none without a drain. */
@@ -54,7 +64,8 @@ public final class Drain {
       Publishing publishing,
       ViewInstaller installer,
       CustodyTransfer custodyTransfer,
-      CoverageAudit coverage) {
+      CoverageAudit coverage,
+      Backup backup) {
     this.context = context;
     this.roster = roster;
     this.links = links;
@@ -66,6 +77,7 @@ public final class Drain {
     this.installer = installer;
     this.custodyTransfer = custodyTransfer;
     this.coverage = coverage;
+    this.backup = backup;
   }
 
   /** Returns whether this server is draining or retired. */
@@ -101,13 +113,18 @@ public final class Drain {
         started = true;
         AdminFrame.DrainProgress progress =
             pollHandOver(new AdminFrame.DrainQuery(Ids.NONE, self, List.of(), true));
-        if (progress.done()) {
+        if (progress.done() && backup.requestBaseline()) {
+          report("waiting for a baseline of the trimmed history");
+        } else if (progress.done()) {
           finish(
               "drained "
                   + context.getSelf().name()
                   + ", which handed over "
                   + progress.transferredBytes()
-                  + " bytes");
+                  + " bytes"
+                  + (backup.isComplete()
+                      ? ""
+                      : "; its data directory is no complete backup until all servers are in its view"));
         } else {
           report(describe(context.getSelf().name(), progress));
         }

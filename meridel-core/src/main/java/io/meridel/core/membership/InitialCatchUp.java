@@ -37,6 +37,7 @@ public final class InitialCatchUp {
   private boolean established;
   private long establishedEndIndex;
   private boolean foundHistory;
+  private boolean warnedOfFile;
   private long queryId;
   private long queriedAt;
 
@@ -109,7 +110,7 @@ public final class InitialCatchUp {
     boolean hasFoundedPeer =
         links.getLivePeers().stream().anyMatch(peer -> peer.getState().established());
     // Until the log has caught up, its roster is that of a cluster file, which may be out of date.
-    if (wholeView && (established ? !isPending() : !hasFoundedPeer)) {
+    if (wholeView && (established ? !isPending() : !hasFoundedPeer && mayFound())) {
       setState(CatchUpState.COMPLETE);
     } else if (!established && (bootstrap || hasFoundedPeer)) {
       setState(CatchUpState.PENDING);
@@ -120,6 +121,16 @@ public final class InitialCatchUp {
     if (state == CatchUpState.UNLISTED && isListedByMembers()) {
       setState(CatchUpState.PARTIAL);
     }
+  }
+
+  private boolean mayFound() {
+    boolean outdatedFile = context.getConfig().host().outdatedFile();
+    if (outdatedFile && !warnedOfFile) {
+      warnedOfFile = true;
+      context.logWarning(
+          "an earlier data directory knew servers that the cluster file lacks; waiting for one that has the history. Use the newest cluster file, or --bootstrap for a new cluster");
+    }
+    return !outdatedFile;
   }
 
   private void advancePending(boolean discovered, boolean bootstrap) {

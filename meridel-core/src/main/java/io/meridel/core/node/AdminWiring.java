@@ -46,7 +46,8 @@ record AdminWiring(Readiness readiness, Links links, CurrentView view, Publishin
             parts.publishing,
             parts.installer,
             parts.retention.custodyTransfer,
-            parts.retention.coverage);
+            parts.retention.coverage,
+            new BackupWiring(parts));
     RetirementRisk risk =
         new RetirementRisk(
             parts.context,
@@ -69,14 +70,16 @@ record AdminWiring(Readiness readiness, Links links, CurrentView view, Publishin
             parts.retention.baselines,
             parts.retention.repair::mayBecomeReadable);
     ReplicatedConfig config = new ReplicatedConfig();
-    return new Administration(
-        parts.context,
-        config,
+    ConfigAnnouncer announcer =
         new ConfigAnnouncer(
             parts.context,
             config,
             parts.publishing,
-            () -> parts.admission.findSendBlockReason() == null),
+            () -> parts.admission.findSendBlockReason() == null);
+    return new Administration(
+        parts.context,
+        config,
+        announcer,
         new ConfigFetcher(
             parts.context,
             parts.links,
@@ -85,7 +88,13 @@ record AdminWiring(Readiness readiness, Links links, CurrentView view, Publishin
         new LocalSettings(parts.journal),
         parts.readiness,
         new BudgetSetting(
-            parts.context, parts.journal, parts.budget, parts.retention.budgetAdjuster, config),
+            parts.context,
+            parts.journal,
+            parts.budget,
+            parts.retention.budgetAdjuster,
+            config,
+            announcer,
+            parts.initialCatchUp::isPending),
         durableSubscriptions,
         drain,
         risk,

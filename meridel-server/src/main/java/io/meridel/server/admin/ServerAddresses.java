@@ -1,6 +1,7 @@
 package io.meridel.server.admin;
 
 import io.meridel.core.admin.Administration;
+import io.meridel.server.config.AddedServersFile;
 import io.meridel.server.config.JsonFiles;
 import io.meridel.server.config.LocalConfig;
 import io.meridel.wire.ServerInfo;
@@ -20,6 +21,7 @@ public final class ServerAddresses {
   public record Announcement(ServerInfo server, String clientAddress) {}
 
   private final Announcement own;
+  private final AddedServersFile addedServers;
   private final Consumer<ServerInfo> peerListener;
   private final Map<String, String> clientAddresses = new ConcurrentHashMap<>();
 
@@ -28,6 +30,7 @@ public final class ServerAddresses {
    */
   public ServerAddresses(LocalConfig config, Consumer<ServerInfo> peerListener) {
     this.peerListener = peerListener;
+    addedServers = new AddedServersFile(config);
     own = new Announcement(config.getServerInfo(), config.server().client().toString());
     config
         .cluster()
@@ -47,6 +50,7 @@ public final class ServerAddresses {
       Announcement announcement = JsonFiles.parse(value, Announcement.class);
       clientAddresses.put(announcement.server().name(), announcement.clientAddress());
       peerListener.accept(announcement.server());
+      addedServers.recordServer(announcement.server().name());
     }
   }
 

@@ -29,10 +29,9 @@ public record LocalConfig(
   }
 
   /**
-   * Returns the size of the data directory's file system, or throws a {@link ConfigException} if
-   * the log budget exceeds it.
+   * Throws a {@link ConfigException} if the log budget exceeds the data directory's file system.
    */
-  public long checkDiskBytes() {
+  public void checkDiskBytes() {
     Path directory = getDataDirectory();
     long diskBytes = readDiskBytes(directory);
     if (settings.logBudget().bytes() > diskBytes) {
@@ -40,7 +39,6 @@ public record LocalConfig(
           "logBudget %s of %s exceeds the %d MiB of the file system at %s; lower it in the cluster file"
               .formatted(settings.logBudget(), server.id(), diskBytes >> 20, directory));
     }
-    return diskBytes;
   }
 
   /** {@code path} need not exist. A file system that reports no size counts as unlimited. */
@@ -67,6 +65,10 @@ public record LocalConfig(
         settings.streamPerServer(),
         settings.relayFanout(),
         settings.pacedMerges(),
-        Set.of());
+        Set.of(),
+        new NodeConfig.Host(
+            !ClusterRules.merge(cluster.settings(), server.settings()).containsKey("logBudget"),
+            () -> readDiskBytes(getDataDirectory()),
+            new AddedServersFile(this).isClusterFileOutdated()));
   }
 }

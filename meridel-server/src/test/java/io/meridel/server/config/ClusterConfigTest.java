@@ -53,6 +53,19 @@ class ClusterConfigTest {
   }
 
   @Test
+  void fileIsOutdatedWhileItLacksAServerThatAnEarlierDataDirectoryKnew() throws IOException {
+    Files.createDirectories(directory.resolve("data"));
+    LocalConfig config = LocalConfig.read(writeFile(VALID), "a");
+    new AddedServersFile(config).recordServer("b");
+    assertThat(config.createNodeConfig(false).host().outdatedFile()).isFalse();
+    new AddedServersFile(config).recordServer("c");
+    assertThat(config.createNodeConfig(false).host().outdatedFile()).isTrue();
+    LocalConfig updated =
+        LocalConfig.read(writeFile(VALID.replace("\"id\": \"b\"", "\"id\": \"c\"")), "a");
+    assertThat(updated.createNodeConfig(false).host().outdatedFile()).isFalse();
+  }
+
+  @Test
   void readsWhatItWritesAndWhatEditorsSave() throws IOException {
     ClusterConfig expected = ClusterConfig.read(writeFile(VALID));
     assertThat(ClusterConfig.read(writeFile("\uFEFF\r\n" + VALID.replace("\n", "\r\n"))))

@@ -93,7 +93,8 @@ final class ServerProcess implements NodeListener {
             settings.streamPerServer,
             settings.relayFanout,
             settings.pacedMerges,
-            settings.disabledRules);
+            settings.disabledRules,
+            settings.host);
     node =
         new ProtocolNode(
             config,

@@ -3,6 +3,7 @@ package io.meridel.testing.simulation;
 import static io.meridel.testing.simulation.EventQueue.MILLISECOND;
 import static io.meridel.testing.simulation.EventQueue.SECOND;
 
+import io.meridel.core.NodeConfig;
 import io.meridel.core.Rule;
 import io.meridel.wire.message.Compression;
 import java.lang.reflect.Field;
@@ -60,6 +61,7 @@ public final class Settings {
   public int maxClientCount = 64;
 
   public boolean bootstrap;
+  public NodeConfig.Host host = NodeConfig.Host.DEFAULT;
   public boolean streamPerServer;
   public int relayFanout = 2;
   public boolean pacedMerges = true;

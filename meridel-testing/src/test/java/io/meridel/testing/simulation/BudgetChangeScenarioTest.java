@@ -3,8 +3,15 @@ package io.meridel.testing.simulation;
 import static io.meridel.testing.simulation.EventQueue.SECOND;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.meridel.core.NodeConfig;
+import io.meridel.core.admin.BudgetSetting;
+import io.meridel.core.admin.ConfigChange;
 import java.util.List;
+import java.util.Map;
+import java.util.TreeMap;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 
 /** An operator lowers the budget of a running server. */
 class BudgetChangeScenarioTest {
@@ -60,6 +67,49 @@ class BudgetChangeScenarioTest {
     assertThat(server.getUsedBytes()).isLessThanOrEqualTo(64 * MIB);
     scenario.publishAndWait(scenario.simulation.addClient(server));
     scenario.finish();
+  }
+
+  @Test
+  void operatorsBudgetOutlastsTheGrowthOfTheFileSystem() {
+    long[] fileSystemBytes = {200 * MIB};
+    Settings settings = Settings.createUniform(1, 2).limitBudget(150 * MIB);
+    settings.host = new NodeConfig.Host(true, () -> fileSystemBytes[0], false);
+    Scenario scenario = new Scenario(settings);
+    SimulatedServer server = scenario.getServer("site1-1");
+    fileSystemBytes[0] = 800 * MIB;
+    changeBudget(server, 400 * MIB);
+    scenario.runFor(SECOND);
+    settings.budgetBytes = 600 * MIB;
+    scenario.simulation.getServers().forEach(SimulatedServer::kill);
+    scenario.simulation.getServers().forEach(SimulatedServer::start);
+    assertThat(scenario.simulation.getServers())
+        .extracting(each -> each.getStatus().log().budgetBytes())
+        .containsExactly(400L * MIB, 600L * MIB);
+  }
+
+  @ParameterizedTest
+  @CsvSource({"256, 64", "1024, 1024"})
+  void wipedServerAppliesAReplicatedBudgetOnlyWithTheSameFile(
+      long fileMebibytes, long expectedMebibytes) {
+    Settings settings = Settings.createUniform(1, 2).limitBudget(256 * MIB);
+    Scenario scenario = new Scenario(settings);
+    SimulatedServer server = scenario.getServer("site1-1");
+    var entries =
+        new TreeMap<>(
+            Map.of(BudgetSetting.formatKey(BudgetSetting.ALL_SERVERS), Long.toString(64 * MIB)));
+    SimulatedCommand.start(
+            scenario.simulation,
+            server,
+            admin ->
+                admin.startConfigChange(
+                    new ConfigChange.Request(entries, List.of(), "set the budget")))
+        .await();
+    scenario.runFor(2 * SECOND);
+    settings.budgetBytes = fileMebibytes * MIB;
+    server.wipeDisk();
+    server.start();
+    scenario.runFor(5 * SECOND);
+    assertThat(server.getStatus().log().budgetBytes()).isEqualTo(expectedMebibytes * MIB);
   }
 
   private static void changeBudget(SimulatedServer server, long budgetBytes) {

@@ -19,6 +19,7 @@ import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** Custody that a disk has lost is counted and restored, while one server is absent. */
 class CustodyScenarioTest {
@@ -88,9 +89,11 @@ class CustodyScenarioTest {
   }
 
   /** The bit flips after the other servers have released their copies. */
-  @Test
-  void damagedCustodyIsRepairedBeforeTheNextDiskIsReplaced() {
-    List<SimulatedServer> custodians = storeWithSubstitute();
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void damagedCustodyIsRepairedBeforeTheNextDiskIsReplaced(boolean reversed) {
+    List<SimulatedServer> custodians =
+        reversed ? storeWithSubstitute().reversed() : storeWithSubstitute();
     SentMessage message = simulation.getClients().getFirst().getMessages().getLast();
     custodians
         .getFirst()

@@ -3,6 +3,7 @@ package io.meridel.testing.simulation;
 import static io.meridel.testing.simulation.EventQueue.SECOND;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.meridel.core.admin.Administration;
 import io.meridel.core.admin.LossDeclaration;
 import io.meridel.core.admin.Operation;
 import io.meridel.core.admin.RemainderDeclaration;
@@ -12,7 +13,6 @@ import io.meridel.core.log.simulated.SimulatedDisk;
 import io.meridel.core.node.ProtocolNode;
 import io.meridel.wire.Frontier;
 import io.meridel.wire.Ids;
-import io.meridel.wire.peer.RepairFrame;
 import io.meridel.wire.peer.RetainedFrame;
 import java.util.List;
 import java.util.Map;
@@ -58,13 +58,12 @@ class DiskRemovalScenarioTest {
     start(Settings.createUniform(1, serverCount));
     List<SentMessage> values = publishValues(simulation.getServers().getFirst(), 20, 1000);
     trimLogs();
+    simulation.schedule(
+        30 * SECOND,
+        scenario.network.dropFrames((_, frame) -> frame instanceof RetainedFrame.StatePage));
     for (SimulatedServer old : simulation.getServers()) {
       SimulatedServer added = simulation.addServer(old);
-      simulation.schedule(
-          8 * SECOND,
-          scenario.network.dropFrames(
-              (receiver, frame) ->
-                  receiver.equals(added) && frame instanceof RepairFrame.BaselinePage));
+
       added.start();
       scenario.runFor(SECOND);
       var request =
@@ -181,6 +180,32 @@ class DiskRemovalScenarioTest {
     assertThat(getBaselines(present.getFirst()).findOffer(frontier)).isEqualTo(Baselines.NONE);
     scenario.runFor(15 * SECOND);
     assertThat(getBaselines(present.getFirst()).findOffer(frontier)).isEqualTo(copyId);
+  }
+
+  @Test
+  void drainSaysWhetherItsDirectoryIsACompleteBackup() {
+    start(Settings.createUniform(1, 5));
+    SimulatedServer server = simulation.getServers().getFirst();
+    blockBaselines();
+    RetentionScenarioTest.publishBudgets(scenario, List.of(server), 1, 2 * SECOND);
+    assertThat(
+            SimulatedCommand.start(simulation, server, Administration::startDrain)
+                .await()
+                .message())
+        .contains("drained", "no complete backup");
+    simulation.getServers().getLast().start();
+    simulation.waitForOneView(simulation.getServers(), 30 * SECOND);
+    assertThat(
+            SimulatedCommand.start(simulation, server, Administration::startDrain)
+                .await()
+                .message())
+        .contains("drained")
+        .doesNotContain("backup");
+    Runnable restoreBackup = server.createBackup();
+    simulation.getServers().forEach(SimulatedServer::wipeDisk);
+    restoreBackup.run();
+    simulation.getServers().forEach(SimulatedServer::start);
+    finishWithAddedServers();
   }
 
   @Test

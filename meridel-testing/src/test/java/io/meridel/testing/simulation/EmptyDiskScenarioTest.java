@@ -3,6 +3,7 @@ package io.meridel.testing.simulation;
 import static io.meridel.testing.simulation.EventQueue.SECOND;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.meridel.core.NodeConfig;
 import io.meridel.core.NodeStatus;
 import io.meridel.core.node.ProtocolNode;
 import io.meridel.wire.peer.ReplicationFrame;
@@ -96,6 +97,16 @@ class EmptyDiskScenarioTest {
         "both accept sends",
         10 * SECOND,
         () -> present.stream().allMatch(server -> server.getStatus().acceptingSends()));
+  }
+
+  @Test
+  void serversWithAnOutdatedClusterFileFoundNoCluster() {
+    Settings settings = Settings.createUniform(1, 2);
+    settings.host = new NodeConfig.Host(false, () -> Long.MAX_VALUE, true);
+    Simulation simulation = new Simulation(1, settings);
+    simulation.getServers().forEach(SimulatedServer::start);
+    simulation.runFor(20 * SECOND);
+    assertThat(simulation.getServers()).allMatch(EmptyDiskScenarioTest::isCatchingUp);
   }
 
   private static Runnable dropBatches(Scenario scenario) {
