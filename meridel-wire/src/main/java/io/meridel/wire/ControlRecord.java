@@ -50,6 +50,10 @@ public sealed interface ControlRecord {
   @Tag(40)
   record UndigestedPrefix(ProducerId name, long lastSequence) implements ControlRecord {}
 
+  /** {@code token} is of the producer's message that the first one of {@code stream} waited for. */
+  @Tag(41)
+  record GapPredecessor(long stream, Frontier token) implements ControlRecord {}
+
   /** A {@link DurableCopy} as release 0.1.0 stored it. */
   @Tag(8)
   record UnfilteredDurableCopy(

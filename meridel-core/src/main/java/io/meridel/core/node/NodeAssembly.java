@@ -10,6 +10,7 @@ import io.meridel.core.delivery.DeclaredLosses;
 import io.meridel.core.delivery.Deliverer;
 import io.meridel.core.delivery.DeliveryRule;
 import io.meridel.core.delivery.DeliveryState;
+import io.meridel.core.delivery.GapPredecessors;
 import io.meridel.core.delivery.GrantPolicy;
 import io.meridel.core.group.Groups;
 import io.meridel.core.group.JoinQuota;
@@ -111,6 +112,7 @@ public final class NodeAssembly implements ReplicatedState {
   public final ClientSessions sessions;
   public final RetentionAssembly retention;
   public final DeclaredLosses losses = new DeclaredLosses();
+  public final GapPredecessors gaps;
   public final Administration administration;
 
   public NodeAssembly(Context context, Network network, BatchEncoder encoder) {
@@ -132,8 +134,10 @@ public final class NodeAssembly implements ReplicatedState {
     grantPolicy = new GrantPolicy(context, subscriptions, view);
     DeliveryRule deliveryRule = new DeliveryRule(context, streams, links, view, budget, losses);
 
+    gaps = new GapPredecessors(context, streams, this::publishControl);
     deliverer =
-        new Deliverer(context, streams, journal, deliveryRule, deliveryState, counts, grantPolicy);
+        new Deliverer(
+            context, streams, journal, deliveryRule, deliveryState, counts, grantPolicy, gaps);
     keepRule = new KeepRule(context, streams, custody, new ThirdCopyPolicy(context, roster, links));
     ledger = new SpaceLedger(context, streams, keepRule, segments);
     custody.setObserver(ledger);
@@ -271,6 +275,7 @@ public final class NodeAssembly implements ReplicatedState {
     controlRecords.addAll(groups.listMemberships());
     controlRecords.addAll(sessions.listRecords());
     controlRecords.addAll(losses.listRecords());
+    controlRecords.addAll(gaps.listRecords());
     controlRecords.addAll(administration.listRecords());
     List<JournalRecord.Event> localEvents = new ArrayList<>(journal.listLocalEvents());
     localEvents.addAll(administration.listLocalEvents());
@@ -308,6 +313,7 @@ public final class NodeAssembly implements ReplicatedState {
     groups.apply(record);
     sessions.apply(record);
     losses.apply(record);
+    gaps.apply(record);
     administration.apply(record);
   }
 
@@ -317,6 +323,10 @@ public final class NodeAssembly implements ReplicatedState {
       case SessionFrame frame ->
           sessions.onFrame(origin.site(), frame, reply -> router.send(origin, reply));
     }
+  }
+
+  private void publishControl(ControlRecord record) {
+    publishing.publishControl(record, _ -> {});
   }
 
   private void readBatch(long stream, long sequence, Consumer<@Nullable Batch> callback) {

@@ -301,7 +301,7 @@ public final class ProtocolNode implements Node {
   @Override
   public @Nullable CausalOrder compareTokens(Frontier first, Frontier second) {
     // An adoption delivers a stream before the archived streams that it implies.
-    return parts.retention.adoption.isPending() ? null : parts.streams.compare(first, second);
+    return parts.retention.adoption.isPending() ? null : parts.gaps.compare(first, second);
   }
 
   @Override

@@ -144,6 +144,9 @@ final class PublishSession implements Publisher {
         (nextSequence != 0 && run.firstSequence() != nextSequence) || admission.isDeclaredLost(run)
             ? RefusalReason.SEQUENCE_GAP
             : admission.findRefusal();
+    if (refusal == null && RetainedBlocks.isEnvelope(block) && !publishing.hasRestoredSubjects()) {
+      refusal = RefusalReason.CATCHING_UP;
+    }
     if (refusal != null) {
       refuse(run.firstSequence(), refusal);
     } else {

@@ -54,6 +54,7 @@ public final class Publishing {
   private final HistoryChecks historyChecks;
   private final NamedProducers namedProducers;
   private final UndeliveredSubjects undeliveredSubjects;
+  private final HeldSubjectScan heldSubjectScan;
   private final AdmissionControl admissionControl;
   private final ProducerId controlProducer;
   private final PublishSession controlSession;
@@ -77,6 +78,7 @@ public final class Publishing {
     this.context = context;
     this.admission = admission;
     this.undeliveredSubjects = new UndeliveredSubjects(streams);
+    this.heldSubjectScan = new HeldSubjectScan(context, streams, undeliveredSubjects);
     this.localControlWriter = new LocalControlWriter(context.getRandom(), admission, sequencer);
     this.probe = new PredecessorProbe(context, links, streams, admission.getAvailability());
     this.heldRouter =
@@ -211,6 +213,7 @@ public final class Publishing {
 
   public void runCycle() {
     routers.forEach(Router::completeReceived);
+    heldSubjectScan.runCycle();
     admissionControl.runCycle();
     if (!dueCheckers.isEmpty()) {
       List<ResendChecker> checkers = List.copyOf(dueCheckers);
@@ -286,6 +289,11 @@ public final class Publishing {
 
   NamedProducers getNamedProducers() {
     return namedProducers;
+  }
+
+  /** Returns whether a frontier covers the held retained messages from before this start. */
+  boolean hasRestoredSubjects() {
+    return heldSubjectScan.isComplete();
   }
 
   UndeliveredSubjects getUndeliveredSubjects() {

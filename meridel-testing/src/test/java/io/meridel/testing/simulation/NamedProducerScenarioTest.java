@@ -6,8 +6,10 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.meridel.core.Publisher;
+import io.meridel.core.node.ProtocolNode;
 import io.meridel.core.retained.StateScan;
 import io.meridel.testing.ExpectedFailure;
+import io.meridel.wire.CausalOrder;
 import io.meridel.wire.Frontier;
 import io.meridel.wire.ProducerId;
 import io.meridel.wire.RefusalReason;
@@ -117,6 +119,47 @@ class NamedProducerScenarioTest {
         release);
     assertDeliveredCount(3);
     assertThat(readValues(south)).as("the values at the two sites").isEqualTo(readValues(north));
+  }
+
+  @Test
+  void messagesOnBothSidesOfAGapCompareInCausalOrder() {
+    Runnable heal = splitSites();
+    Frontier hold = publishNew(north, 1, "hold").getToken();
+    Frontier release = publishNew(south, 2, "release").getToken();
+    Frontier secondHold = publishUndigested(south, ProducerId.hashName("crew"), 1, release);
+    Frontier unrelated = publishUndigested(north, ProducerId.hashName("other"), 1, Frontier.EMPTY);
+    heal.run();
+    simulation.waitUntil(
+        "the tokens can be compared",
+        10 * SECOND,
+        () -> north.getNode().compareTokens(hold, secondHold) != null);
+    assertThat(north.getNode().compareTokens(hold, secondHold)).isEqualTo(CausalOrder.BEFORE);
+    assertDeliveredCount(4);
+    ((ProtocolNode) north.getNode()).getParts().retention.baselines.requestCheckpoint(true);
+    scenario.runFor(SECOND);
+    north.losePower();
+    north.start();
+    scenario.runFor(5 * SECOND);
+    for (SimulatedServer server : simulation.getServers()) {
+      assertThat(server.getNode().compareTokens(release, hold)).isEqualTo(CausalOrder.AFTER);
+      assertThat(server.getNode().compareTokens(hold, secondHold)).isEqualTo(CausalOrder.BEFORE);
+      assertThat(server.getNode().compareTokens(unrelated, secondHold))
+          .isEqualTo(CausalOrder.CONCURRENT);
+    }
+  }
+
+  @Test
+  @ExpectedFailure(bug = "ordering-3", message = "the order of the first copy and the successor")
+  void firstCopyPrecedesTheSuccessorOfItsResend() {
+    Runnable heal = splitSites();
+    Frontier hold = publishNew(north, 1, "hold").getToken();
+    publish(south, 1, SendHistory.SENT, Frontier.EMPTY, "hold");
+    Frontier release = publishNew(south, 2, "release").getToken();
+    heal.run();
+    assertDeliveredCount(2);
+    assertThat(north.getNode().compareTokens(hold, release))
+        .as("the order of the first copy and the successor")
+        .isEqualTo(CausalOrder.BEFORE);
   }
 
   @Test

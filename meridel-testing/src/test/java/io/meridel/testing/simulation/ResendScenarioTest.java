@@ -163,13 +163,18 @@ class ResendScenarioTest {
     assertThat(finish()).isEmpty();
   }
 
-  @Test
-  void releaseRemovesAHeldHoldAndOtherSubjectsDoNotWait() {
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void releaseRemovesAHeldHoldAndOtherSubjectsDoNotWait(boolean restarts) {
     Runnable heal = splitSites();
     SentMessage cause = scenario.publishAndWait(addClient("site1-1"));
     SimulatedClient holder = addClient("site2-1");
     holder.observe(cause, cause.getToken());
     assertThat(publishHold(holder).isHeld()).isTrue();
+    if (restarts) {
+      south.getFirst().losePower();
+      south.getFirst().start();
+    }
     assertThat(publishRelease(addClient("site2-1")).isHeld()).isTrue();
     SimulatedClient other = addClient("site2-1");
     SentMessage unrelated = sendRetained(other, "track/8", false);

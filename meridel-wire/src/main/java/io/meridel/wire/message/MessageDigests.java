@@ -45,7 +45,7 @@ public final class MessageDigests {
       MessageReader reader) {
     byte[] subject = reader.copySubject();
     prefix.clear().putLong(name.high()).putLong(name.low()).putLong(sequence);
-    digest.update(prefix.putInt(subject.length).putInt(reader.getHeadersLength()).array());
+    digest.update(prefix.putInt(subject.length).putInt(reader.getHeadersLength()).flip());
     digest.update(subject);
     digest.update(reader.getHeadersView());
     digest.update(reader.getPayloadView());

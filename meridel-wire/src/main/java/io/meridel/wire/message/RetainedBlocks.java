@@ -102,8 +102,12 @@ public final class RetainedBlocks {
 
   /** Returns {@link #hashSubject} of each retained message of a valid block or envelope. */
   public static List<Long> hashRetainedSubjects(SharedBuffer block) {
+    return hashRetainedSubjects(MessageBlock.parse(unwrapBlock(block)));
+  }
+
+  public static List<Long> hashRetainedSubjects(MessageBlock messages) {
     List<Long> hashes = new ArrayList<>();
-    MessageReader reader = MessageBlock.parse(unwrapBlock(block)).createReader();
+    MessageReader reader = messages.createReader();
     while (reader.advance()) {
       if (reader.isRetained()) {
         hashes.add(hashSubject(reader.getSubject()));

@@ -1,0 +1,189 @@
+package io.meridel.core.delivery;
+
+import io.meridel.core.runtime.Context;
+import io.meridel.core.runtime.Timing;
+import io.meridel.core.stream.StreamState;
+import io.meridel.core.stream.StreamTable;
+import io.meridel.core.stream.Stripes;
+import io.meridel.wire.BatchHeader;
+import io.meridel.wire.CausalOrder;
+import io.meridel.wire.ControlRecord;
+import io.meridel.wire.Frontier;
+import io.meridel.wire.ProducerId;
+import io.meridel.wire.ProducerRun;
+import java.util.ArrayDeque;
+import java.util.HashMap;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.function.Consumer;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The message that precedes each side stream that starts after a gap in its producer's numbers. No
+ * frontier names that dependency, so tokens would compare as concurrent without it.
+ *
+ * <p>The stream's sequencer and custodians publish that message's token when they deliver it, so
+ * that all servers compare alike.
+ */
+public final class GapPredecessors {
+  private final Context context;
+  private final StreamTable streams;
+  private final Consumer<ControlRecord> controlPublisher;
+  private final Map<Long, Frontier> tokensByStream = new LinkedHashMap<>();
+
+  /** For a producer's high half, the number that each stream waits for. */
+  private final Map<Long, Map<Long, Long>> awaitedNumbers = new HashMap<>();
+
+  /** When this server delivered the first batch of each stream whose record may still come. */
+  private final Map<Long, Long> deliveredAtMicros = new LinkedHashMap<>();
+
+  public GapPredecessors(
+      Context context, StreamTable streams, Consumer<ControlRecord> controlPublisher) {
+    this.context = context;
+    this.streams = streams;
+    this.controlPublisher = controlPublisher;
+  }
+
+  /** Applies a delivered record. Records of other kinds have no effect. */
+  public void apply(ControlRecord record) {
+    if (record instanceof ControlRecord.GapPredecessor(long stream, Frontier token)) {
+      tokensByStream.merge(stream, token, Frontier::join);
+    }
+  }
+
+  /** Returns records from which {@link #apply} restores this state. */
+  public List<ControlRecord> listRecords() {
+    return tokensByStream.entrySet().stream()
+        .<ControlRecord>map(
+            entry -> new ControlRecord.GapPredecessor(entry.getKey(), entry.getValue()))
+        .toList();
+  }
+
+  /** Like {@link StreamTable#compare}. It is also null while a gap may still order the tokens. */
+  public @Nullable CausalOrder compare(Frontier first, Frontier second) {
+    CausalOrder order = streams.compare(first, second);
+    if (order != CausalOrder.CONCURRENT) {
+      return order;
+    }
+    if (impliesAcrossGaps(second, first)) {
+      return CausalOrder.BEFORE;
+    }
+    if (impliesAcrossGaps(first, second)) {
+      return CausalOrder.AFTER;
+    }
+    return followsOpenGap(first.join(second)) ? null : order;
+  }
+
+  void onBlocked(BatchHeader header) {
+    if (!startsAfterGap(header)
+        || !(header.sequencer() == context.getSelfId()
+            || header.custodians().contains(context.getSelfId()))) {
+      return;
+    }
+    ProducerRun run = header.runs().getFirst();
+    ProducerId key = run.producer().getNumberingKey();
+    if (context.getLog().getProducerMark(key) < run.firstSequence() - 1) {
+      awaitedNumbers
+          .computeIfAbsent(key.high(), _ -> new LinkedHashMap<>())
+          .put(header.stream(), run.firstSequence() - 1);
+    }
+  }
+
+  void onDelivered(BatchHeader header) {
+    if (startsAfterGap(header)) {
+      deliveredAtMicros.values().removeIf(this::hasTimedOut);
+      deliveredAtMicros.put(header.stream(), context.getNow());
+      removeAwaited(header.runs().getFirst().producer(), header.stream());
+    }
+    if (awaitedNumbers.isEmpty()) {
+      return;
+    }
+    long sequence = header.firstSequence();
+    for (ProducerRun run : header.runs()) {
+      Map<Long, Long> awaited = awaitedNumbers.getOrDefault(run.producer().high(), Map.of());
+      for (Map.Entry<Long, Long> entry : new LinkedHashMap<>(awaited).entrySet()) {
+        long offset = entry.getValue() - run.firstSequence();
+        if (offset >= 0 && offset < run.count()) {
+          controlPublisher.accept(
+              new ControlRecord.GapPredecessor(entry.getKey(), header.getToken(sequence + offset)));
+          removeAwaited(run.producer(), entry.getKey());
+        }
+      }
+      sequence += run.count();
+    }
+  }
+
+  private static boolean startsAfterGap(BatchHeader header) {
+    return header.firstSequence() == 1 && Stripes.hasSingleProducer(header);
+  }
+
+  private void removeAwaited(ProducerId producer, long stream) {
+    awaitedNumbers.computeIfPresent(
+        producer.high(),
+        (_, awaited) -> {
+          awaited.remove(stream);
+          return awaited.isEmpty() ? null : awaited;
+        });
+  }
+
+  private boolean impliesAcrossGaps(Frontier later, Frontier earlier) {
+    Map<Long, Frontier> gaps = selectGapsAfter(earlier.subtract(later));
+    Frontier extended = later;
+    for (int count = Integer.MAX_VALUE; gaps.size() < count; ) {
+      count = gaps.size();
+      for (long stream : List.copyOf(gaps.keySet())) {
+        if (streams.implies(extended, Frontier.of(stream, 1))) {
+          extended = extended.join(gaps.remove(stream));
+        }
+      }
+    }
+    return !extended.equals(later) && streams.implies(extended, earlier);
+  }
+
+  /**
+   * Returns the gaps that lead to an entry of {@code targets}, also through other gaps. Searching
+   * in this direction keeps old gaps from costing a walk through all later streams.
+   */
+  private Map<Long, Frontier> selectGapsAfter(Frontier targets) {
+    Map<Long, Frontier> gaps = new LinkedHashMap<>();
+    ArrayDeque<Frontier> unvisited = new ArrayDeque<>();
+    targets.forEach((stream, sequence) -> unvisited.add(Frontier.of(stream, sequence)));
+    while (!unvisited.isEmpty()) {
+      Frontier target = unvisited.remove();
+      tokensByStream.forEach(
+          (stream, token) -> {
+            if (!gaps.containsKey(stream) && streams.implies(token, target)) {
+              gaps.put(stream, token);
+              unvisited.add(Frontier.of(stream, 1));
+            }
+          });
+    }
+    return gaps;
+  }
+
+  private boolean followsOpenGap(Frontier token) {
+    return Stream.concat(
+            streams.getUndelivered().stream()
+                .filter(
+                    stream ->
+                        stream.isSideStream()
+                            && Stripes.decodeIndex(stream.getId()) == Stripes.SINGLE_PRODUCER_INDEX
+                            && stream.getDeliveryAppended() == 0),
+            deliveredAtMicros.entrySet().stream()
+                .filter(entry -> !hasTimedOut(entry.getValue()))
+                .map(entry -> streams.get(entry.getKey()))
+                .filter(stream -> stream.getStable() == 0))
+        .map(StreamState::getId)
+        .anyMatch(
+            stream ->
+                !tokensByStream.containsKey(stream)
+                    && streams.implies(token, Frontier.of(stream, 1)));
+  }
+
+  /** No record comes if its three publishers had the predecessor before the stream, or crashed. */
+  private boolean hasTimedOut(long startMicros) {
+    return context.getAge(startMicros) > Timing.REQUEST_TIMEOUT_MICROS;
+  }
+}
