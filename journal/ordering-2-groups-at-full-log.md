@@ -11,12 +11,16 @@ All of `Groups.tick` was skipped without space, although only its publishing nee
 
 ## Fix
 
-Reports need no space. A join is refused with `limit_exceeded` and the reason `budget_full` while the space for the records of accepted
-members is still left.
+Reports need no space. A join at a full log is accepted within its user's quota, and published when its record fits. Joins leave space for
+leaves.
+
+## Failed attempt
+
+Refusing such a join ended the membership of an app that had only reconnected ([logfix-3](logfix-3-rejoin-at-full-log.md)).
 
 ## Cost
 
-An app that reconnects at such a server loses its membership, and gets an empty list. It must join again.
+Apps at other servers do not see the new member until the log has space.
 
 ## Tests
 

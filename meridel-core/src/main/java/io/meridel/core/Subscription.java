@@ -20,11 +20,16 @@ public interface Subscription {
   @Nullable Event poll();
 
   /**
-   * Reads the batch of {@code messages}, which {@link #poll} has just returned. {@code callback}
-   * runs at once or later and borrows the batch. It gets null if the batch was freed or is being
-   * repaired.
+   * Reads the batch of {@code messages}, which {@link #poll} has returned. Only the last event's is
+   * kept from being freed. {@code callback} runs at once or later and borrows the batch. It gets
+   * null if the batch was freed or is being repaired.
    */
   void readBatch(Messages messages, Consumer<@Nullable Batch> callback);
+
+  /** Returns whether the batch of {@code messages} is damaged here, and no other server has it. */
+  default boolean isUnobtainable(Messages messages) {
+    return false;
+  }
 
   /** Returns an upper bound of the size of the batch that {@link #readBatch} would pass. */
   default int estimateBatchBytes(Messages messages) {

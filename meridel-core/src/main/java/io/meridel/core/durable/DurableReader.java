@@ -57,6 +57,7 @@ final class DurableReader implements Subscription {
   private Frontier cursor;
   private @Nullable Trimmed trimmed;
   private @Nullable Batch polledBatch;
+  private @Nullable Messages polledMessages;
   private long minChunkId;
   private boolean loading;
   private boolean unreadable;
@@ -115,8 +116,13 @@ final class DurableReader implements Subscription {
     if (journalReader != null) {
       journalReader.readBatch(messages, callback);
     } else {
-      callback.accept(polledBatch);
+      callback.accept(messages.equals(polledMessages) ? polledBatch : null);
     }
+  }
+
+  @Override
+  public boolean isUnobtainable(Messages messages) {
+    return journalReader != null && journalReader.isUnobtainable(messages);
   }
 
   @Override
@@ -253,6 +259,7 @@ final class DurableReader implements Subscription {
         new Messages(stream, sequence, 1, cursor, source.viewId(), source.nextViewId());
     cursor = cursor.advance(stream, sequence);
     polledBatch = source.batch();
+    polledMessages = event;
     return id.sequence() <= coveredMarks.getOrDefault(id.producer(), 0L) ? null : event;
   }
 

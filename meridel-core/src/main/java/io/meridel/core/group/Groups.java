@@ -27,9 +27,12 @@ public final class Groups {
 
   /**
    * Each member gets the whole list after a change, so the lists for this server's members together
-   * have this size at most.
+   * have this size at most. A group may take no more than it leaves free.
    */
   private static final long MAX_REPORT_BYTES = 64 << 20;
+
+  /** The limit on the number of memberships bounds the lists up to this size. */
+  private static final long SMALL_LIST_BYTES = 1 << 10;
 
   /** The bytes of a member in a report, and of its two records, apart from the names. */
   private static final int MEMBER_OVERHEAD_BYTES = 32;
@@ -77,7 +80,8 @@ public final class Groups {
   private final Set<String> changedGroups = new HashSet<>();
   private long reportedViewId;
   private long reportBytes;
-  private boolean hasUnpublishedChanges;
+  private boolean hasUnpublishedJoins;
+  private boolean hasUnpublishedLeaves;
 
   public Groups(Context context, Roster roster, CurrentView view, JoinQuota quota) {
     this.context = context;
@@ -89,14 +93,17 @@ public final class Groups {
   /**
    * Adds an app of this server. Running the result removes it.
    *
-   * @throws JoinRefusedException if the log or the reports have no space for it
+   * @throws JoinRefusedException if the quota of {@code user} or the reports have no space for it
    */
   public Runnable join(String group, String name, String user, Consumer<List<Member>> listener) {
     LocalGroup state = localGroups.getOrDefault(group, new LocalGroup());
     long listBytes = state.listBytes + MEMBER_OVERHEAD_BYTES + name.length();
     long ownReportBytes = (state.memberCount + 1) * listBytes;
-    // A group may take no more than it leaves free, so small groups can always be joined.
-    if (reportBytes - state.memberCount * state.listBytes + 2 * ownReportBytes > MAX_REPORT_BYTES) {
+    // Members of other servers can take the total past the limit, which must not close small
+    // groups.
+    if (listBytes > SMALL_LIST_BYTES
+        && reportBytes - state.memberCount * state.listBytes + 2 * ownReportBytes
+            > MAX_REPORT_BYTES) {
       throw new JoinRefusedException(
           "group %s has %d members at this server, and each gets a list of %d bytes; no more fit"
               .formatted(group, state.memberCount, state.listBytes));
@@ -156,12 +163,17 @@ public final class Groups {
     boolean viewChanged = reportedViewId != view.getId();
     reportedViewId = view.getId();
     if (viewChanged || !changedGroups.isEmpty()) {
-      hasUnpublishedChanges = true;
+      hasUnpublishedJoins = true;
+      hasUnpublishedLeaves = true;
       reportChanges(viewChanged);
     }
-    if (hasUnpublishedChanges && quota.canPublish()) {
-      hasUnpublishedChanges = false;
-      publishChanges(publishing);
+    if (hasUnpublishedJoins && quota.canPublishJoin()) {
+      hasUnpublishedJoins = false;
+      publishJoins(publishing);
+    }
+    if (hasUnpublishedLeaves && quota.canPublishLeave()) {
+      hasUnpublishedLeaves = false;
+      publishLeaves(publishing);
     }
   }
 
@@ -190,13 +202,16 @@ public final class Groups {
     group.listBytes = listBytes;
   }
 
-  private void publishChanges(Publishing publishing) {
+  private void publishJoins(Publishing publishing) {
     for (LocalMember member : local.values()) {
       if (!member.published) {
         member.published = true;
         publishing.publishControl(member.join, _ -> {});
       }
     }
+  }
+
+  private void publishLeaves(Publishing publishing) {
     delivered.forEach(
         (id, join) -> {
           if (join.server() == context.getSelfId()

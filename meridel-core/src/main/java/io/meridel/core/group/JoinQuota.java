@@ -35,10 +35,6 @@ public final class JoinQuota {
   }
 
   void charge(String user, long byteCount) {
-    if (!budget.canAcceptJoin()) {
-      throw new JoinRefusedException(
-          budget.getRefusalReason().getCode() + ": the log has no space for a group membership");
-    }
     if (!quota.hasFreeBytes(user, 1)) {
       throw new JoinRefusedException(
           "this user's group memberships, with those whose end is not stable yet, have used their"
@@ -59,7 +55,12 @@ public final class JoinQuota {
     newest.token = leaveToken;
   }
 
-  boolean canPublish() {
+  /** Joins leave space for leaves. */
+  boolean canPublishJoin() {
+    return budget.canAcceptJoin();
+  }
+
+  boolean canPublishLeave() {
     return budget.canPublishGroupChange();
   }
 

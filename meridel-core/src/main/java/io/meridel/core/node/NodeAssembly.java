@@ -52,6 +52,7 @@ import io.meridel.core.status.NeighborReports;
 import io.meridel.core.status.StatusReporter;
 import io.meridel.core.stream.MessageCounts;
 import io.meridel.core.stream.StreamTable;
+import io.meridel.core.subscription.BatchSource;
 import io.meridel.core.subscription.Subscriptions;
 import io.meridel.core.view.CurrentView;
 import io.meridel.wire.Batch;
@@ -127,7 +128,7 @@ public final class NodeAssembly implements ReplicatedState {
     groups = new Groups(context, roster, view, new JoinQuota(context.getLog(), streams, budget));
     subscriptions =
         new Subscriptions(
-            context, journal, streams, roster, view, this::readBatch, this::requestWholeRound);
+            context, journal, streams, roster, view, createBatchSource(), this::requestWholeRound);
     deliveryState =
         new DeliveryState(
             context, streams, counts, this::deliverControlRecord, retainedBatches::onDelivered);
@@ -327,6 +328,20 @@ public final class NodeAssembly implements ReplicatedState {
 
   private void publishControl(ControlRecord record) {
     publishing.publishControl(record, _ -> {});
+  }
+
+  private BatchSource createBatchSource() {
+    return new BatchSource() {
+      @Override
+      public void readBatch(long stream, long sequence, Consumer<@Nullable Batch> callback) {
+        NodeAssembly.this.readBatch(stream, sequence, callback);
+      }
+
+      @Override
+      public boolean isUnobtainable(long stream, long sequence) {
+        return retention.repair.isUnobtainable(stream, sequence);
+      }
+    };
   }
 
   private void readBatch(long stream, long sequence, Consumer<@Nullable Batch> callback) {

@@ -44,6 +44,7 @@ import org.jspecify.annotations.Nullable;
  */
 public final class DamageRepair {
   private static final long REPAIR_INTERVAL = 60 * MILLISECOND;
+  private static final long SEARCH_ATTEMPT_COUNT = Timing.SEARCH_TIMEOUT_MICROS / REPAIR_INTERVAL;
   private static final int MAX_ACTIVE_RANGES = 32;
   private static final long ROTATION_INTERVAL = 4 * SECOND;
   private static final int MAX_REPORTED_RANGES = 20;
@@ -76,6 +77,9 @@ public final class DamageRepair {
 
   /** The attempts at each range in a row that had the whole roster in the view and no offer. */
   private final Map<StreamRange, Integer> attemptCounts = new HashMap<>();
+
+  /** The last of those attempts in a row at which the local bytes were proven wrong too. */
+  private final Map<StreamRange, Integer> corruptCounts = new HashMap<>();
 
   private long repairedAt;
   private long nextScrubAt;
@@ -141,6 +145,19 @@ public final class DamageRepair {
     return damaged.intersects(range) && !rereader.isCorrupt(range);
   }
 
+  /** Returns whether a damaged message is stable, and a whole search has found no other copy. */
+  public boolean isUnobtainable(long stream, long sequence) {
+    return damaged.intersects(stream, sequence, sequence)
+        && sequence <= streams.get(stream).getStable()
+        && attemptCounts.entrySet().stream()
+            .anyMatch(
+                search ->
+                    search.getValue() > SEARCH_ATTEMPT_COUNT
+                        && search.getKey().stream() == stream
+                        && search.getKey().firstSequence() <= sequence
+                        && sequence <= search.getKey().lastSequence());
+  }
+
   /** Returns the messages that were damaged and have been repaired since the start. */
   public long getRepairedCount() {
     return repairedCount;
@@ -169,6 +186,7 @@ public final class DamageRepair {
     // The active ranges rotate, so that those with no reachable copy do not block the others.
     List<StreamRange> ranges = damaged.listRanges().stream().flatMap(this::splitRange).toList();
     attemptCounts.keySet().retainAll(Set.copyOf(ranges));
+    corruptCounts.keySet().retainAll(attemptCounts.keySet());
     long offset = context.getNow() / ROTATION_INTERVAL * MAX_ACTIVE_RANGES;
     for (int index = 0; index < Math.min(ranges.size(), MAX_ACTIVE_RANGES); index++) {
       repairRange(ranges.get((int) ((offset + index) % ranges.size())));
@@ -240,10 +258,19 @@ public final class DamageRepair {
       syncQueue.runWhenDurable(this::limitClaims);
     } else if (view.getDigest() != roster.getDigest()) {
       attemptCounts.clear();
-    } else if (rangeFetcher.isObtainable(range) || !rereader.isCorrupt(range)) {
+      corruptCounts.clear();
+    } else if (rangeFetcher.isObtainable(range)) {
       attemptCounts.remove(range);
-    } else if (attemptCounts.merge(range, 1, Integer::sum)
-        > Timing.SEARCH_TIMEOUT_MICROS / REPAIR_INTERVAL) {
+      corruptCounts.remove(range);
+    } else {
+      attemptCounts.merge(range, 1, Integer::sum);
+      if (!rereader.isCorrupt(range)) {
+        corruptCounts.remove(range);
+        return;
+      }
+      if (corruptCounts.merge(range, 1, Integer::sum) <= SEARCH_ATTEMPT_COUNT) {
+        return;
+      }
       StreamState state = streams.get(stream);
       if (first <= state.getStable()) {
         abandonHistory(new StreamRange(stream, first, Math.min(last, state.getStable())));

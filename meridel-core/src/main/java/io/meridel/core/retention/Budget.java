@@ -141,12 +141,12 @@ public final class Budget {
     return canPin(getUnitBytes() / 2, List.of());
   }
 
-  /** Returns whether an app may join a group. That leaves space for the members' records. */
+  /** Returns whether a group join may be published. That leaves space for the leaves. */
   public boolean canAcceptJoin() {
     return canPin(getUnitBytes() * 3 / 4, List.of());
   }
 
-  /** Returns whether the join or leave of an accepted member may be published. */
+  /** Returns whether the leave of a group member may be published. */
   public boolean canPublishGroupChange() {
     return canPin(getUnitBytes() / 4, List.of());
   }

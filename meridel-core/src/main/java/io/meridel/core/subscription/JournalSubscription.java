@@ -258,6 +258,11 @@ final class JournalSubscription implements Subscription {
   }
 
   @Override
+  public boolean isUnobtainable(Messages messages) {
+    return batchSource.isUnobtainable(messages.stream(), messages.firstSequence());
+  }
+
+  @Override
   public int estimateBatchBytes(Messages messages) {
     Log log = context.getLog();
     BatchLocation location =

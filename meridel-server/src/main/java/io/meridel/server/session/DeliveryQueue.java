@@ -28,6 +28,7 @@ final class DeliveryQueue {
   private final Runnable drainTask;
   private volatile @Nullable Runnable freeSpaceListener;
   private volatile boolean awaitsEmpty;
+  private volatile boolean paused;
   private volatile boolean closed;
 
   /**
@@ -50,7 +51,17 @@ final class DeliveryQueue {
   }
 
   boolean hasFreeSpace() {
-    return queuedBytes.get() < getWindowBytes();
+    return !paused && queuedBytes.get() < getWindowBytes();
+  }
+
+  /** A paused queue has no free space, even if it is empty. */
+  void setPaused(boolean value) {
+    paused = value;
+    notifyIfDrained();
+  }
+
+  boolean isPaused() {
+    return paused;
   }
 
   /**
@@ -144,7 +155,9 @@ final class DeliveryQueue {
 
   private void notifyIfDrained() {
     Runnable listener = freeSpaceListener;
-    if (listener != null && queuedBytes.get() < (awaitsEmpty ? 1 : getWindowBytes() / 2)) {
+    if (listener != null
+        && !paused
+        && queuedBytes.get() < (awaitsEmpty ? 1 : getWindowBytes() / 2)) {
       freeSpaceListener = null;
       listener.run();
     }

@@ -6,6 +6,7 @@ import io.meridel.wire.Frontier;
 import io.meridel.wire.Ids;
 import io.meridel.wire.client.ErrorCode;
 import java.util.ArrayDeque;
+import java.util.Objects;
 import java.util.function.BooleanSupplier;
 import org.jspecify.annotations.Nullable;
 
@@ -31,6 +32,10 @@ final class EventReader {
   private final Limits limits;
   private final Selector selector;
   private final ArrayDeque<Slot> slots = new ArrayDeque<>();
+
+  /** The steps that queue again what {@link #unload} took back, in event order. */
+  private ArrayDeque<Runnable> reloads = new ArrayDeque<>();
+
   private String waitReason = "";
   private boolean ended;
   private boolean readFromCache;
@@ -81,6 +86,8 @@ final class EventReader {
   private static final class Slot {
     final int byteCount;
     boolean fromDisk;
+    boolean unloaded;
+    Subscription.@Nullable Messages range;
     @Nullable Delivery delivery;
 
     Slot(int byteCount) {
@@ -107,6 +114,10 @@ final class EventReader {
           || (mayNeedDisk() && !limits.canRead())) {
         return State.READING;
       }
+      if (!reloads.isEmpty()) {
+        reloads.remove().run();
+        continue;
+      }
       Subscription.Event event = subscription.poll();
       reportWait();
       selector.reachIndex(subscription.getJournalIndex() - (event == null ? 0 : 1));
@@ -119,6 +130,40 @@ final class EventReader {
       load(event);
     }
     return State.YIELDED;
+  }
+
+  /**
+   * Frees the queued batches, which later polls read again. The queue's consumer must not run
+   * meanwhile.
+   */
+  void unload() {
+    ArrayDeque<Runnable> steps = new ArrayDeque<>();
+    for (Delivery delivery = queue.poll(); delivery != null; delivery = queue.poll()) {
+      steps.add(createReload(delivery));
+    }
+    for (Slot slot : slots) {
+      Subscription.Messages range = slot.range;
+      slot.unloaded = true;
+      steps.add(
+          slot.delivery != null
+              ? createReload(slot.delivery)
+              : () -> readBatch(Objects.requireNonNull(range)));
+    }
+    slots.clear();
+    pendingBytes = 0;
+    steps.addAll(reloads);
+    reloads = steps;
+    // A queued failure ends the reader again.
+    ended &= reloads.isEmpty();
+  }
+
+  private Runnable createReload(Delivery delivery) {
+    if (delivery instanceof Delivery.WholeBatch batch) {
+      Subscription.Messages range = batch.range();
+      batch.release();
+      return () -> readBatch(range);
+    }
+    return () -> addMarker(delivery);
   }
 
   void stopAtRecordEnd() {
@@ -205,12 +250,15 @@ final class EventReader {
   private void readBatch(Subscription.Messages range) {
     int estimatedBytes = mayNeedDisk() ? subscription.estimateBatchBytes(range) : MAX_READ_BYTES;
     Slot slot = addSlot(Math.clamp(estimatedBytes, MIN_EVENT_BYTES, limits.maxReadBytes()));
+    slot.range = range;
     limits.readBytes().charge(slot.byteCount);
     subscription.readBatch(
         range,
         batch -> {
           limits.readBytes().release(slot.byteCount);
-          complete(slot, retainBatch(range, batch));
+          if (!slot.unloaded) {
+            complete(slot, retainBatch(range, batch));
+          }
         });
     readFromCache = slot.delivery != null;
     slot.fromDisk = !readFromCache;
@@ -245,7 +293,13 @@ final class EventReader {
     }
   }
 
-  private static Delivery retainBatch(Subscription.Messages range, @Nullable Batch batch) {
+  private Delivery retainBatch(Subscription.Messages range, @Nullable Batch batch) {
+    if (batch == null && subscription.isUnobtainable(range)) {
+      return createFailure(
+          ErrorCode.INTERNAL_ERROR,
+          "batch %s:%d is damaged on this server, and no other server has it; see log.damaged in its status"
+              .formatted(Ids.format(range.stream()), range.firstSequence()));
+    }
     if (batch == null) {
       return createFailure(
           ErrorCode.UNAVAILABLE,

@@ -17,6 +17,7 @@ import org.slf4j.LoggerFactory;
  *     and pending requests are multiples of it.
  * @param bufferBytes the limit on each of these totals: partly read frames, published bytes without
  *     an outcome, and bytes that are queued for subscribers
+ * @param requestBytes the limit on the heap for large tokens and filters
  * @param retainedQuotaBytes the setting that {@link #computeRetainedQuota} starts from
  */
 public record SessionConfig(
@@ -25,6 +26,7 @@ public record SessionConfig(
     MessageLimits messageLimits,
     int maxConnections,
     long bufferBytes,
+    long requestBytes,
     long retainedQuotaBytes) {
   /** The published bytes of one connection that may lack an outcome. */
   public static final int PUBLISH_WINDOW_BYTES = 16 << 20;
@@ -54,6 +56,7 @@ public record SessionConfig(
             MessageLimits.DEFAULT.maxSubjectBytes()),
         limitConnections(settings.maxConnections(), getFileLimit()),
         Math.min(MAX_BUFFER_BYTES, settings.cores() * BUFFER_BYTES_PER_CORE),
+        Runtime.getRuntime().maxMemory() / 8,
         settings.retainedQuota().bytes());
   }
 

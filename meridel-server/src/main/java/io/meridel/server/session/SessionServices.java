@@ -74,7 +74,7 @@ public final class SessionServices implements AutoCloseable {
     historyBytes = new Quota("bytes of history queued for subscribers", 2 * config.bufferBytes());
     unsentBytes = new Quota("bytes not yet sent to native clients", config.bufferBytes());
     requestBytes =
-        new Quota("bytes of large tokens and filters on this server", config.bufferBytes());
+        new Quota("bytes of large tokens and filters on this server", config.requestBytes());
     stripeBytes = new Quota("bytes queued on stripes", config.bufferBytes() / 4);
     retainedQuota =
         new RetainedQuota(

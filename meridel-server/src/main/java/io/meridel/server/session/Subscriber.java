@@ -40,6 +40,10 @@ public final class Subscriber {
   private boolean stallCheckScheduled;
   private boolean progressPending;
   private boolean progressScheduled;
+
+  /** Whether the node's thread is the queue's consumer for the moment. */
+  private boolean unloading;
+
   private boolean closed;
 
   /** A protocol's end of a subscription. */
@@ -170,6 +174,9 @@ public final class Subscriber {
   /** Continues in a later task, after the sink became ready. */
   public void resume() {
     if (feed != null) {
+      if (feed.queue.isPaused() && !unloading && sink.isReady()) {
+        feed.queue.setPaused(false);
+      }
       if (feed.queue.peek() != null) {
         feed.queue.scheduleDrain();
       }
@@ -217,7 +224,7 @@ public final class Subscriber {
 
   private void drainQueue() {
     long drainedBytes = 0;
-    while (feed != null) {
+    while (feed != null && !unloading) {
       Delivery next = feed.queue.peek();
       if (next == null) {
         return;
@@ -337,19 +344,28 @@ public final class Subscriber {
 
   /**
    * Returns whether a stalled subscriber has given up its queue. A cursor does not say which views
-   * were shown, so one with views can only end, which it does if other readers wait for its memory.
+   * were shown, so one with views keeps its reader and its events, and frees only their batches.
    */
   private boolean tryFreeQueue() {
     if (!withViews && services.deliveryBytes.isHalfUsed()) {
       detach();
-    } else if (feed != null && services.historyBytes.isExhausted() && feed.queue.hasHistory()) {
-      process(
-          new Delivery.Failure(
-              new SessionException(
-                  ErrorCode.LIMIT_EXCEEDED,
-                  "this subscription with views has stalled while the server's memory for history"
-                      + " is full; resume it from its cursor")));
+    } else if (withViews
+        && feed != null
+        && !unloading
+        && services.historyBytes.isHalfUsed()
+        && feed.queue.hasHistory()) {
+      unloading = true;
+      feed.queue.setPaused(true);
+      services.hub.unloadFeed(
+          feed,
+          () ->
+              Tasks.post(
+                  executor,
+                  () -> {
+                    unloading = false;
+                    resume();
+                  }));
     }
-    return feed == null;
+    return feed == null || unloading;
   }
 }

@@ -85,6 +85,19 @@ final class SubscriptionHub implements NodeListener {
         });
   }
 
+  /** Thread-safe. Empties a paused queue for later, and then runs {@code callback}. */
+  void unloadFeed(Feed feed, Runnable callback) {
+    loop.execute(
+        () -> {
+          EventReader reader = ownReaders.get(feed);
+          if (reader != null) {
+            reader.unload();
+            activateFeed(feed);
+          }
+          callback.run();
+        });
+  }
+
   /** Thread-safe. A feed has one report in the node's queue at most. */
   void reportLag(Feed feed, int millis) {
     if (feed.unreportedLagMillis.getAndSet(Math.max(1, millis)) == 0) {

@@ -76,6 +76,49 @@ class ClientMemoryTest {
   }
 
   @Test
+  void stalledSubscriptionsWithViewsFreeTheirBatchesAndContinue() throws IOException {
+    deliverLargeBatches(200);
+    server.changeNode(fake -> fake.readsFromDisk = true);
+    RawClient client = RawClient.connect(server, "");
+    for (int id = 1; id <= 3; id++) {
+      client.send(
+          new ClientFrame.Subscribe(
+              id,
+              List.of(),
+              ClientFrame.StartPosition.AFTER_CURSOR,
+              Frontier.EMPTY,
+              true,
+              "",
+              Frontier.EMPTY,
+              0));
+      client.receive(ServerFrame.Subscribed.class);
+    }
+    server.waitUntil("history is queued", () -> server.getServices().historyBytes.getUsed() > 0);
+    server.waitUntil(
+        "the batches are freed", () -> !server.getServices().historyBytes.isHalfUsed());
+
+    for (int id = 1; id <= 3; id++) {
+      client.send(new ClientFrame.Credit(id, 64 << 20));
+      for (long sequence = 1; sequence <= 200; sequence++) {
+        assertThat(client.receive(ServerFrame.BatchDelivery.class).firstSequence())
+            .isEqualTo(sequence);
+      }
+    }
+  }
+
+  @Test
+  void batchThatNoServerHasEndsTheSubscriptionWithItsCause() throws IOException {
+    deliverLargeBatches(1);
+    server.changeNode(fake -> fake.batchesUnobtainable = true);
+    RawClient client = RawClient.connect(server, "");
+
+    client.send(RawClient.createSubscribe(1, 0, 1 << 20));
+
+    client.receive(ServerFrame.Subscribed.class);
+    client.expectFailure(1, ErrorCode.INTERNAL_ERROR, "no other server has it");
+  }
+
+  @Test
   void stalledConnectionsKeepLittleInTheKernelAndInTheServer() throws IOException {
     deliverLargeBatches(100);
     RawClient first = subscribeAndStall();

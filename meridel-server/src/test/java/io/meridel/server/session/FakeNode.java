@@ -60,6 +60,7 @@ public final class FakeNode {
   int subscriptionCount;
   int readCount;
   boolean readsFromDisk;
+  boolean batchesUnobtainable;
   final List<ByteBuf> buffers = new ArrayList<>();
 
   private final FakeRetainedSource retained = new FakeRetainedSource();
@@ -317,13 +318,19 @@ public final class FakeNode {
     @Override
     public void readBatch(Messages messages, Consumer<Batch> callback) {
       readCount++;
-      Batch batch = batches.floorEntry(messages.firstSequence()).getValue();
+      Batch batch =
+          batchesUnobtainable ? null : batches.floorEntry(messages.firstSequence()).getValue();
       if (!readsFromDisk && random.nextBoolean()) {
         callback.accept(batch);
       } else {
         pendingReads.add(() -> callback.accept(batch));
         loop.execute(() -> pendingReads.remove(random.nextInt(pendingReads.size())).run());
       }
+    }
+
+    @Override
+    public boolean isUnobtainable(Messages messages) {
+      return batchesUnobtainable;
     }
 
     @Override

@@ -74,6 +74,7 @@ public final class SessionFixture implements BeforeEachCallback, AfterEachCallba
             new MessageLimits(MAX_PAYLOAD_BYTES, 1024),
             MAX_CONNECTIONS,
             BUFFER_BYTES,
+            BUFFER_BYTES,
             1 << 20);
     services =
         new SessionServices(

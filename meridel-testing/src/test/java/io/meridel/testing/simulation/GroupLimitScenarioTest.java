@@ -26,16 +26,52 @@ class GroupLimitScenarioTest {
     scenario.simulation.addMember("crew", peer);
     scenario.isolate(scenario.simulation.getSite(1));
     RetentionScenarioTest.publishUntilFull(scenario, server);
-    for (int round = 0; round < 400 && refusals.isEmpty(); round++) {
-      joinAndLeave(scenario, server, "user" + round, 2);
-    }
-    assertThat(refusals).isNotEmpty().allMatch(refusal -> refusal.contains("budget_full"));
+    useSpaceForJoins(scenario, server);
     assertThat(member.getVisibleMembers()).hasSize(2);
 
     peer.kill();
     scenario.runFor(3 * SECOND);
 
     assertThat(member.getVisibleMembers()).containsExactly(member.getIdentity());
+  }
+
+  /** The client library joins again after a reconnection, and a refusal of that is final. */
+  @Test
+  void joinAtFullLogIsPublishedOnceThereIsSpace() {
+    Scenario scenario = new Scenario(Settings.createUniform(2, 2).limitBudget(BUDGET_BYTES));
+    SimulatedServer server = scenario.getServer("site1-1");
+    SimulatedMember observer = scenario.simulation.addMember("crew", scenario.getServer("site1-2"));
+    Runnable heal = scenario.isolate(scenario.simulation.getSite(1));
+    RetentionScenarioTest.publishUntilFull(scenario, server);
+    useSpaceForJoins(scenario, server);
+
+    SimulatedMember member = scenario.simulation.addMember("crew", server);
+    scenario.runFor(SECOND);
+    assertThat(member.getVisibleMembers()).hasSize(2);
+    assertThat(observer.getVisibleMembers()).hasSize(1);
+    heal.run();
+    scenario.runFor(30 * SECOND);
+
+    assertThat(observer.getVisibleMembers()).hasSize(2);
+  }
+
+  @Test
+  void membersAtOtherServersDoNotCloseSmallGroups() {
+    Scenario scenario = new Scenario(1, 4);
+    for (SimulatedServer server : scenario.simulation.getServers()) {
+      Objects.requireNonNull(server.getProcess())
+          .execute(
+              () -> {
+                for (int index = 0; index < 300; index++) {
+                  server.getNode().joinGroup("consoles", "x".repeat(200), "app", _ -> {});
+                }
+              });
+    }
+    scenario.runFor(3 * SECOND);
+
+    joinAndLeave(scenario, scenario.getServer("site1-1"), "app", 1);
+
+    assertThat(refusals).isEmpty();
   }
 
   @Test
@@ -78,6 +114,12 @@ class GroupLimitScenarioTest {
     joinAndLeave(scenario, server, "app", 10);
 
     assertThat(refusals).isEmpty();
+  }
+
+  private void useSpaceForJoins(Scenario scenario, SimulatedServer server) {
+    for (int round = 0; round < 150; round++) {
+      joinAndLeave(scenario, server, "user" + round, 2);
+    }
   }
 
   private void joinAndLeave(Scenario scenario, SimulatedServer server, String user, int count) {

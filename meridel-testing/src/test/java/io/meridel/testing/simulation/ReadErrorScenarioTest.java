@@ -3,8 +3,10 @@ package io.meridel.testing.simulation;
 import static io.meridel.testing.simulation.EventQueue.SECOND;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.meridel.core.Subscription;
 import io.meridel.core.log.Disk;
 import io.meridel.core.log.simulated.SimulatedDisk.ReadFault;
+import io.meridel.wire.Frontier;
 import java.util.List;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -70,9 +72,23 @@ class ReadErrorScenarioTest {
             .map(other -> failSegmentReads(other, false))
             .toList();
     scenario.runFor(60 * SECOND);
+    Subscription subscription =
+        server.getNode().openSubscription(new Subscription.Start.Earliest(), false);
+    String[] damage = server.getStatus().log().damaged().getFirst().split("[:.]+", -1);
+    Subscription.Messages damaged =
+        new Subscription.Messages(
+            Long.parseUnsignedLong(damage[0], 16),
+            Long.parseLong(damage[1]),
+            1,
+            Frontier.EMPTY,
+            0,
+            0);
+    assertThat(subscription.isUnobtainable(damaged)).isTrue();
     ends.forEach(Runnable::run);
     scenario.runFor(2 * SECOND);
 
+    assertThat(subscription.isUnobtainable(damaged)).isFalse();
+    subscription.close();
     assertReadableCount(scenario, server, server.getStatus().deliveredCount());
   }
 
