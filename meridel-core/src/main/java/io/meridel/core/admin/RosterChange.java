@@ -31,9 +31,9 @@ import org.jspecify.annotations.Nullable;
 /**
  * Adds and retires servers. A reachable server is drained, and is retired once two that remain have
  * the rest of its disk. An unreachable one is retired only if no acknowledged message can have both
- * of its custodians out of reach. The replacement of a reachable server first waits until no disk
- * has the only copy of anything. A plain retirement does not, since it may be the only way to free
- * the space for the copies.
+ * of its custodians out of reach. The replacement of a server that is reachable and not draining
+ * first waits until no disk has the only copy of anything. A plain retirement does not, since it
+ * may be the only way to free the space for the copies.
  */
 public final class RosterChange extends Operation {
   private static final long QUERY_INTERVAL = 200 * MILLISECOND;
@@ -168,10 +168,10 @@ public final class RosterChange extends Operation {
 
   private List<String> listUnderReplicated() {
     if (draining
+        || retiring.stream().allMatch(links::isLeaving)
         || request.force()
         || request.dryRun()
-        || request.added().isEmpty()
-        || retiring.isEmpty()) {
+        || request.added().isEmpty()) {
       return List.of();
     }
     return survey.pollServers(
@@ -196,7 +196,7 @@ public final class RosterChange extends Operation {
       reason =
           "Acknowledged messages may exist only on two of "
               + formatNames(Stream.concat(silent.stream(), others.stream()).toList())
-              + ", which are unreachable, catching up, retired without a drain, or in no view of all servers since their disks were empty";
+              + ", which are unreachable, catching up, retired without a drain, or in no view of all servers since their disks were replaced";
     } else if (!unoffered.isEmpty()) {
       reason =
           "No reachable server offers awaited messages of stream "

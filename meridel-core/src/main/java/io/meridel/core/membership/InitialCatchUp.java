@@ -9,10 +9,12 @@ import io.meridel.core.runtime.Timing;
 import io.meridel.core.stream.StreamState;
 import io.meridel.core.stream.StreamTable;
 import io.meridel.core.view.CurrentView;
+import io.meridel.wire.ControlRecord;
 import io.meridel.wire.Frontier;
 import io.meridel.wire.Ids;
 import io.meridel.wire.peer.CatchUpState;
 import io.meridel.wire.peer.RepairFrame;
+import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -38,6 +40,12 @@ public final class InitialCatchUp {
   private long establishedEndIndex;
   private boolean foundHistory;
   private boolean warnedOfFile;
+  private boolean newServer;
+  private boolean stampChecked;
+
+  /** The recorded stamp of the data directory, or 0. */
+  private long stamp;
+
   private long queryId;
   private long queriedAt;
 
@@ -73,7 +81,12 @@ public final class InitialCatchUp {
 
   /** Returns the events of a checkpoint. They follow its {@code established} flag. */
   public List<JournalRecord.Event> listLocalEvents() {
-    return established ? List.of(createEvent()) : List.of();
+    List<JournalRecord.Event> events =
+        new ArrayList<>(established ? List.of(createEvent()) : List.of());
+    if (stamp != 0) {
+      events.add(new JournalRecord.DirectoryStamped(stamp));
+    }
+    return events;
   }
 
   /** Applies an event of the journal or of a checkpoint. Other kinds have no effect. */
@@ -84,6 +97,8 @@ public final class InitialCatchUp {
     } else if (event instanceof JournalRecord.CatchUpIncomplete incomplete) {
       established = true;
       state = incomplete.pending() ? CatchUpState.PENDING : CatchUpState.PARTIAL;
+    } else if (event instanceof JournalRecord.DirectoryStamped stamped) {
+      stamp = stamped.stamp();
     }
   }
 
@@ -102,6 +117,9 @@ public final class InitialCatchUp {
 
   /** {@code discovered} is whether this server has had the time to find its peers. */
   void tick(boolean discovered) {
+    if (!stampChecked) {
+      checkStamp();
+    }
     if (state == CatchUpState.COMPLETE) {
       return;
     }
@@ -118,8 +136,21 @@ public final class InitialCatchUp {
     if (established && isPending()) {
       advancePending(discovered, bootstrap);
     }
-    if (state == CatchUpState.UNLISTED && isListedByMembers()) {
-      setState(CatchUpState.PARTIAL);
+    if (!isListed()) {
+      awaitListing();
+    }
+  }
+
+  /** A directory that was copied may be an old backup. */
+  private void checkStamp() {
+    stampChecked = true;
+    long current = context.getConfig().host().directoryStamp().getAsLong();
+    if (stamp != current) {
+      if (stamp != 0 && state == CatchUpState.COMPLETE) {
+        setState(CatchUpState.PARTIAL);
+      }
+      stamp = current;
+      journal.append(new JournalRecord.DirectoryStamped(stamp));
     }
   }
 
@@ -150,10 +181,24 @@ public final class InitialCatchUp {
   }
 
   /** The cluster file of a new server lists all new ones, so their rosters show no addition. */
-  private boolean isListedByMembers() {
+  private void awaitListing() {
     List<Peer> members =
         links.getLivePeers().stream().filter(peer -> isListed(peer.getState().catchUp())).toList();
-    return !members.isEmpty() && members.stream().allMatch(Peer::isListingSelf);
+    if (members.isEmpty()) {
+      return;
+    }
+    // A disk that is older than its server's addition has replaced none.
+    newServer |=
+        members.stream().noneMatch(Peer::isListingSelf)
+            && members.stream().anyMatch(peer -> peer.getState().ready())
+            && links.getRoster().listChanges().stream()
+                .noneMatch(
+                    change ->
+                        change instanceof ControlRecord.AddServer add
+                            && add.server().computeId() == context.getSelfId());
+    if (!isPending() && members.stream().allMatch(Peer::isListingSelf)) {
+      setState(newServer ? CatchUpState.COMPLETE : CatchUpState.PARTIAL);
+    }
   }
 
   private static boolean isListed(CatchUpState candidate) {

@@ -165,9 +165,11 @@ public final class RetentionAssembly {
 
   public void tick() {
     parts.budget.setPeers(parts.links.getLivePeers());
-    long pinIndex = Math.max(pins.getLimitIndex(), parts.journal.getFirstIndex());
+    long retainedIndex = parts.retained.isStalled() ? parts.retained.getPinIndex() : Long.MAX_VALUE;
+    long pinIndex =
+        Math.max(Math.min(pins.getLimitIndex(), retainedIndex), parts.journal.getFirstIndex());
     reclaimer.setPinIndex(pinIndex < parts.journal.getDurableEnd() ? pinIndex : Long.MAX_VALUE);
-    parts.budget.setPinAdvancing(pins.isAdvancing());
+    parts.budget.setPinAdvancing(pins.isAdvancing() && retainedIndex == Long.MAX_VALUE);
     parts.leases.tick();
     budgetAdjuster.tick();
     download.tick();

@@ -151,9 +151,17 @@ public final class RetainedStore implements RetainedSource {
 
   /** Returns the first journal index whose batches must stay in the log, or the maximum. */
   public long getPinIndex() {
-    return batches.unsaved.isEmpty() || download != null
+    return batches.unsaved.isEmpty() || (download != null && download.isReceiving())
         ? Long.MAX_VALUE
         : batches.unsaved.element().journalIndex();
+  }
+
+  /**
+   * Returns whether no reachable server has the whole state. The log may then have the only record
+   * of the later changes, and stays pinned.
+   */
+  public boolean isStalled() {
+    return download != null && download.isStalled();
   }
 
   public void onFrame(Peer peer, RetainedFrame frame) {

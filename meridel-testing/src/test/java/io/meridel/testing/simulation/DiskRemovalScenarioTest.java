@@ -3,6 +3,7 @@ package io.meridel.testing.simulation;
 import static io.meridel.testing.simulation.EventQueue.SECOND;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.meridel.core.NodeConfig;
 import io.meridel.core.admin.Administration;
 import io.meridel.core.admin.LossDeclaration;
 import io.meridel.core.admin.Operation;
@@ -129,6 +130,90 @@ class DiskRemovalScenarioTest {
         .contains("only on two of site2-1, site2-2");
     holder.start();
     scenario.finish();
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void unreachableServerIsRetiredAfterARestartOfItsPartnerButNotAfterARestore(boolean restored) {
+    long[] stamp = {1};
+    Settings settings = Settings.createUniform(1, 3);
+    settings.host = new NodeConfig.Host(false, () -> Long.MAX_VALUE, false, () -> stamp[0]);
+    start(settings);
+    SimulatedServer partner = scenario.getServer("site1-1");
+    scenario.runFor(SECOND);
+    scenario.getServer("site1-2").kill();
+    partner.kill();
+    stamp[0] += restored ? 1 : 0;
+    partner.start();
+    scenario.runFor(3 * SECOND);
+    assertThat(
+            SimulatedCommand.retireServers(
+                    simulation, partner, List.of(scenario.getServer("site1-2")), false)
+                .await()
+                .state())
+        .isEqualTo(restored ? Operation.State.REFUSED : Operation.State.DONE);
+  }
+
+  @Test
+  void deadServerIsRetiredAfterTheAdditionOfItsSuccessor() {
+    start(Settings.createUniform(1, 3));
+    SimulatedServer member = scenario.getServer("site1-1");
+    SimulatedServer dead = scenario.getServer("site1-3");
+    dead.kill();
+    SimulatedServer added = simulation.addServer(member);
+    added.start();
+    scenario.runFor(SECOND);
+    SimulatedCommand.addServer(simulation, member, added).await();
+    assertThat(
+            SimulatedCommand.retireServers(simulation, member, List.of(dead), false)
+                .await()
+                .state())
+        .isEqualTo(Operation.State.DONE);
+  }
+
+  @Test
+  void drainedServerOfTwoIsReplaced() {
+    start(Settings.createUniform(1, 2));
+    SimulatedServer old = scenario.getServer("site1-1");
+    SimulatedServer added = simulation.addServer(old);
+    added.start();
+    scenario.runFor(3 * SECOND);
+    SimulatedCommand.start(simulation, old, Administration::startDrain).await();
+    scenario.runFor(7 * SECOND);
+    var request =
+        new RosterChange.Request(List.of(added.getInfo()), List.of(old.getName()), false, false);
+    assertThat(
+            SimulatedCommand.start(simulation, old, admin -> admin.startRosterChange(request))
+                .await()
+                .state())
+        .isEqualTo(Operation.State.DONE);
+  }
+
+  /** The state's files are unreadable at both servers for longer than their logs last. */
+  @Test
+  void laterValuesStayInTheLogWhileNoServerHasTheState() {
+    start(Settings.createUniform(1, 2));
+    List<SimulatedServer> servers = simulation.getServers();
+    publishValues(servers.getFirst(), 2, 0);
+    trimLogs();
+    servers.forEach(SimulatedServer::kill);
+    List<Runnable> endFaults =
+        servers.stream()
+            .map(
+                server ->
+                    server.failReads(SimulatedDisk.ReadFault.createOutage(".*\\.retained", false)))
+            .toList();
+    servers.forEach(SimulatedServer::start);
+    scenario.runFor(6 * SECOND);
+    SentMessage later = publishValues(servers.getFirst(), 1, 0).getFirst();
+    scenario.startTraffic(servers.getFirst(), 200, 1, 4000);
+    simulation.waitUntil(
+        "sends are refused",
+        10 * SECOND,
+        () -> "budget_full".equals(servers.getFirst().getStatus().refusalReason()));
+    scenario.stopTraffic();
+    endFaults.forEach(Runnable::run);
+    assertThat(finish()).containsKey("track/1").containsEntry("track/0", List.of(later));
   }
 
   @Test

@@ -6,8 +6,8 @@ public enum CatchUpState {
   PENDING,
   /** It has caught up, and the members do not have its server in their rosters yet. */
   UNLISTED,
-  /** It may lack what the server's previous disk shared only with a server that is absent. */
+  /** It may lack what the server's previous log shared only with a server that is absent. */
   PARTIAL,
-  /** It has been in a view of the whole roster. */
+  /** It has been in a view of the whole roster, or is the first log of an added server. */
   COMPLETE
 }
