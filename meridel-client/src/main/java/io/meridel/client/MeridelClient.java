@@ -199,13 +199,19 @@ public final class MeridelClient implements AutoCloseable {
   }
 
   /**
-   * Returns the causal past of a message that the app decides on now: the context, what the server
-   * has delivered, and the messages that it has acknowledged on {@code retainedSubjects}. An outbox
-   * stores it with the message, for {@link OutgoingMessage#withFirstToken}. It fails after the
-   * publish timeout.
+   * Returns the causal past of {@code messages}, on which the app decides now: the context, what
+   * the server has delivered, and the acknowledged values that they replace. An outbox stores it
+   * with them, for {@link OutgoingMessage#withFirstToken}. It fails after the publish timeout.
    */
-  public CompletableFuture<Token> captureToken(String... retainedSubjects) {
-    List<Long> hashes = Arrays.stream(retainedSubjects).map(RetainedBlocks::hashSubject).toList();
+  public CompletableFuture<Token> captureToken(OutgoingMessage... messages) {
+    List<Long> hashes =
+        Arrays.stream(messages)
+            .filter(OutgoingMessage::isRetained)
+            .map(
+                message ->
+                    RetainedBlocks.hashSubject(
+                        message.subject(), !message.payload().hasRemaining()))
+            .toList();
     Frontier known = context.getFrontier();
     return Request.send(
             exchanges,

@@ -70,7 +70,8 @@ final class PendingRun {
       PendingRun part =
           new PendingRun(reader.getHeadersLength() + reader.getPayloadLength(), startNanos);
       if (reader.isRetained()) {
-        part.markRetained(RetainedBlocks.hashSubject(reader.getSubject()));
+        part.markRetained(
+            RetainedBlocks.hashSubject(reader.getSubject(), reader.getPayloadLength() == 0));
       }
       part.block.add(reader);
       part.callbacks.add(callbacks.get(reader.getIndex()));

@@ -420,7 +420,7 @@ final class PublishPipeline {
       bufferedBytes -= run.getChargedBytes();
       run.add(subject, headers, payload, callback);
       if (message.isRetained()) {
-        run.markRetained(RetainedBlocks.hashSubject(message.subject()));
+        run.markRetained(RetainedBlocks.hashSubject(message.subject(), !payload.hasRemaining()));
       }
       bufferedBytes += run.getChargedBytes();
 

@@ -2,6 +2,7 @@ package io.meridel.cli.messaging;
 
 import io.meridel.client.MeridelClient;
 import io.meridel.client.MeridelException;
+import io.meridel.client.OutgoingMessage;
 import io.meridel.command.CommandException;
 import io.meridel.command.ConnectionOptions;
 import java.util.ArrayList;
@@ -24,16 +25,21 @@ public final class TokenCommand implements Callable<Integer> {
   @Spec private CommandSpec spec;
   @Mixin private ConnectionOptions connection;
 
-  @Parameters(paramLabel = "SUBJECT", description = "The subjects of the retained messages.")
+  @Parameters(
+      paramLabel = "SUBJECT",
+      description = "The retained subjects that the messages delete.")
   private List<String> subjects = new ArrayList<>();
 
   @Override
   public Integer call() throws InterruptedException {
-    subjects.forEach(subject -> ArgumentText.requireDecoded("SUBJECT", subject));
+    OutgoingMessage[] deletions =
+        subjects.stream()
+            .map(
+                subject ->
+                    OutgoingMessage.createDeletion(ArgumentText.requireDecoded("SUBJECT", subject)))
+            .toArray(OutgoingMessage[]::new);
     try (MeridelClient client = MeridelClient.connect(connection.createClientOptions())) {
-      spec.commandLine()
-          .getOut()
-          .println(client.captureToken(subjects.toArray(String[]::new)).get());
+      spec.commandLine().getOut().println(client.captureToken(deletions).get());
       spec.commandLine().getOut().flush();
       return 0;
     } catch (ExecutionException e) {

@@ -121,7 +121,7 @@ public final class ProducerState<T> {
     }
     Frontier token =
         context.getFrontier().join(Objects.requireNonNullElse(firstToken, Frontier.EMPTY));
-    Run<T> run = new Run<>(nextSequence, count, blockBytes, token, firstToken, messages);
+    Run<T> run = new Run<>(nextSequence, count, blockBytes, token, token, firstToken, messages);
     nextSequence += count;
     unsent.addLast(run);
     return run;
@@ -140,7 +140,7 @@ public final class ProducerState<T> {
           Math.max(possiblyAppendedSequence, inFlight.getLast().run().getLastSequence());
     }
     requeueFrom(0);
-    // A run without a copy also follows what the next server has, which may be far ahead.
+    // A run without a copy follows the server that takes it, and none that has refused it.
     fixedSequence = possiblyAppendedSequence;
     queriedSequence = -1;
     session++;
@@ -176,7 +176,7 @@ public final class ProducerState<T> {
     }
     for (Run<T> run : listUnfixedRuns()) {
       if (run.firstSequence() <= queriedSequence && run.firstToken == null) {
-        run.token = run.token.join(answer.frontier());
+        run.token = run.context.join(answer.frontier());
       }
     }
     fixedSequence = Math.max(fixedSequence, queriedSequence);
@@ -419,6 +419,7 @@ public final class ProducerState<T> {
               run.firstSequence() + index,
               1,
               listener.getBlockBytes(parts.get(index)),
+              run.context,
               run.token,
               run.firstToken,
               parts.get(index)));
@@ -441,19 +442,24 @@ public final class ProducerState<T> {
     private final @Nullable Frontier firstToken;
     private final T messages;
 
-    /** The context at the time of {@link #enqueue}, and the frontiers from before any copy. */
+    /** The client's context at the time of {@link #enqueue}. */
+    private final Frontier context;
+
+    /** {@link #context}, and the last frontier from before any copy. */
     private Frontier token;
 
     private Run(
         long firstSequence,
         int count,
         int blockBytes,
+        Frontier context,
         Frontier token,
         @Nullable Frontier firstToken,
         T messages) {
       this.firstSequence = firstSequence;
       this.count = count;
       this.blockBytes = blockBytes;
+      this.context = context;
       this.token = token;
       this.firstToken = firstToken;
       this.messages = messages;

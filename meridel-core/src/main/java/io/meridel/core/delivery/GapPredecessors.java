@@ -13,6 +13,7 @@ import io.meridel.wire.ProducerId;
 import io.meridel.wire.ProducerRun;
 import java.util.ArrayDeque;
 import java.util.HashMap;
+import java.util.Iterator;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
@@ -133,9 +134,12 @@ public final class GapPredecessors {
     Frontier extended = later;
     for (int count = Integer.MAX_VALUE; gaps.size() < count; ) {
       count = gaps.size();
-      for (long stream : List.copyOf(gaps.keySet())) {
-        if (streams.implies(extended, Frontier.of(stream, 1))) {
-          extended = extended.join(gaps.remove(stream));
+      for (Iterator<Map.Entry<Long, Frontier>> rest = gaps.entrySet().iterator();
+          rest.hasNext(); ) {
+        Map.Entry<Long, Frontier> gap = rest.next();
+        if (streams.implies(extended, Frontier.of(gap.getKey(), 1))) {
+          extended = extended.join(gap.getValue());
+          rest.remove();
         }
       }
     }

@@ -51,8 +51,8 @@ public interface Node {
 
   /**
    * Returns the past of a message that is published now: what this server has delivered, and the
-   * retained messages that it has acknowledged on the subjects with {@code subjectHashes}. A
-   * publisher that puts it into the token of every copy gives all copies that past.
+   * acknowledged values that retained messages with {@code subjectHashes} replace. A publisher that
+   * puts it into the token of every copy gives all copies that past.
    */
   Frontier captureFrontier(Collection<Long> subjectHashes);
 

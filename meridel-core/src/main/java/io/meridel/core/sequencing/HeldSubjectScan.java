@@ -104,7 +104,8 @@ final class HeldSubjectScan {
       BatchHeader header = batch.header();
       subjects.addRun(
           header.stream(),
-          header.getToken(header.computeLastSequence()),
+          true,
+          header.computeLastSequence(),
           RetainedBlocks.hashRetainedSubjects(MessageBlock.parseBody(batch.getBody())));
     }
     endRead();

@@ -164,7 +164,9 @@ final class PublishSession implements Publisher {
    */
   private Frontier findReplacedTokens(SharedBuffer block) {
     return RetainedBlocks.isEnvelope(block) && !RetainedBlocks.decodeContext(block).resent()
-        ? publishing.getUndeliveredSubjects().findTokens(RetainedBlocks.hashRetainedSubjects(block))
+        ? publishing
+            .getUndeliveredSubjects()
+            .findTokens(RetainedBlocks.hashRetainedSubjects(block), admission.getDependencies())
         : Frontier.EMPTY;
   }
 
@@ -446,7 +448,8 @@ final class PublishSession implements Publisher {
           .getUndeliveredSubjects()
           .addRun(
               receipt.stream(),
-              lastStoredToken,
+              submittedAsHeld,
+              lastStoredToken.get(receipt.stream()),
               RetainedBlocks.hashRetainedSubjects(entry.block()));
     }
     entry.block().release();

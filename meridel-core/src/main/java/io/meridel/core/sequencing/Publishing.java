@@ -77,7 +77,7 @@ public final class Publishing {
     this.historyChecks = new HistoryChecks(context, links.getRoster(), view, streams, rounds);
     this.context = context;
     this.admission = admission;
-    this.undeliveredSubjects = new UndeliveredSubjects(streams);
+    this.undeliveredSubjects = new UndeliveredSubjects(context.getLog(), streams);
     this.heldSubjectScan = new HeldSubjectScan(context, streams, undeliveredSubjects);
     this.localControlWriter = new LocalControlWriter(context.getRandom(), admission, sequencer);
     this.probe = new PredecessorProbe(context, links, streams, admission.getAvailability());
@@ -132,13 +132,14 @@ public final class Publishing {
 
   /**
    * Returns what a message that is published now must follow: this server's deliveries, and the
-   * retained messages that it has acknowledged on the subjects with {@code subjectHashes}.
+   * acknowledged values that retained messages with {@code subjectHashes} replace.
    */
   public Frontier captureFrontier(Collection<Long> subjectHashes) {
     if (!context.isEnabled(Rule.FIX_PAST_BEFORE_FIRST_COPY)) {
       return Frontier.EMPTY;
     }
-    return admission.getReceivedDependencies().join(undeliveredSubjects.findTokens(subjectHashes));
+    Frontier received = admission.getReceivedDependencies();
+    return received.join(undeliveredSubjects.findTokens(subjectHashes, received));
   }
 
   public NodeStatus.AdmissionStatus createAdmissionStatus() {

@@ -1,65 +1,115 @@
 package io.meridel.core.sequencing;
 
-import io.meridel.core.stream.StreamState;
+import io.meridel.core.log.BatchLocation;
+import io.meridel.core.log.Log;
 import io.meridel.core.stream.StreamTable;
+import io.meridel.wire.BatchHeader;
 import io.meridel.wire.Frontier;
-import java.util.ArrayDeque;
+import io.meridel.wire.message.RetainedBlocks;
 import java.util.Collection;
-import java.util.HashMap;
+import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 
 /**
- * The retained messages that this server has acknowledged and not delivered, by the hash of their
- * subject. A later message of the subject follows them, and no other message waits for them.
+ * The retained values that this server has acknowledged and not delivered, by subject.
+ *
+ * <p>A later message of the subject follows them. Only a deletion follows a held one: it would
+ * leave no trace otherwise, while a value stays beside it like one from the other side of a split.
+ * So a held value delays only the producers that delete it.
  */
 final class UndeliveredSubjects {
-  private record Run(long lastSequence, List<Long> subjectHashes) {}
+  /** Bounds the heap to about 6 MiB. Further values count as values of every subject. */
+  private static final int MAX_ENTRIES = 1 << 16;
 
+  private static final class StreamValues {
+    final boolean sideStream;
+
+    /** In ascending order of the sequence numbers. */
+    final LinkedHashMap<Long, Long> sequencesBySubject = new LinkedHashMap<>();
+
+    long lastUnlistedSequence;
+
+    StreamValues(boolean sideStream) {
+      this.sideStream = sideStream;
+    }
+
+    long findLastSequence(long subjectHash) {
+      return sideStream && !RetainedBlocks.isDeletion(subjectHash)
+          ? 0
+          : Math.max(
+              lastUnlistedSequence,
+              sequencesBySubject.getOrDefault(RetainedBlocks.toValueHash(subjectHash), 0L));
+    }
+  }
+
+  private final Log log;
   private final StreamTable streams;
-  private final Map<Long, Frontier> tokensBySubject = new HashMap<>();
-  private final Map<Long, ArrayDeque<Run>> runsByStream = new HashMap<>();
+  private final Map<Long, StreamValues> valuesByStream = new LinkedHashMap<>();
+  private int entryCount;
 
-  UndeliveredSubjects(StreamTable streams) {
+  UndeliveredSubjects(Log log, StreamTable streams) {
+    this.log = log;
     this.streams = streams;
   }
 
-  /** Adds a run of {@code stream}, whose last message has {@code token}. */
-  void addRun(long stream, Frontier token, List<Long> subjectHashes) {
-    runsByStream
-        .computeIfAbsent(stream, _ -> new ArrayDeque<>())
-        .add(new Run(token.get(stream), subjectHashes));
-    for (Long hash : subjectHashes) {
-      tokensBySubject.merge(hash, token, (earlier, _) -> selectUndelivered(earlier).join(token));
+  /** Adds the retained messages of a run that ends at {@code lastSequence} of {@code stream}. */
+  void addRun(long stream, boolean sideStream, long lastSequence, List<Long> subjectHashes) {
+    StreamValues values = valuesByStream.computeIfAbsent(stream, _ -> new StreamValues(sideStream));
+    for (long hash : subjectHashes) {
+      if (RetainedBlocks.isDeletion(hash)) {
+        continue;
+      }
+      Long previous = values.sequencesBySubject.get(hash);
+      if (previous != null) {
+        values.sequencesBySubject.putLast(hash, Math.max(previous, lastSequence));
+      } else if (entryCount < MAX_ENTRIES) {
+        values.sequencesBySubject.putLast(hash, lastSequence);
+        entryCount++;
+      } else {
+        values.lastUnlistedSequence = Math.max(values.lastUnlistedSequence, lastSequence);
+      }
     }
   }
 
-  /** Returns what a frontier of this server's deliveries lacks of the messages of the subjects. */
-  Frontier findTokens(Collection<Long> subjectHashes) {
+  /**
+   * Returns what {@code known} lacks of the values that messages with {@code subjectHashes} follow.
+   */
+  Frontier findTokens(Collection<Long> subjectHashes, Frontier known) {
     Frontier tokens = Frontier.EMPTY;
-    for (Long hash : subjectHashes) {
-      tokens = tokens.join(tokensBySubject.getOrDefault(hash, Frontier.EMPTY));
+    if (subjectHashes.isEmpty()) {
+      return tokens;
     }
-    return selectUndelivered(tokens);
+    for (Map.Entry<Long, StreamValues> entry : valuesByStream.entrySet()) {
+      long sequence =
+          subjectHashes.stream().mapToLong(entry.getValue()::findLastSequence).max().orElse(0);
+      if (sequence
+          > Math.max(known.get(entry.getKey()), streams.get(entry.getKey()).getDelivered())) {
+        tokens = tokens.join(readToken(entry.getKey(), sequence));
+      }
+    }
+    return tokens;
   }
 
   void removeDelivered() {
-    runsByStream.forEach(
-        (stream, runs) -> {
-          long delivered = streams.get(stream).getDelivered();
-          while (!runs.isEmpty() && runs.element().lastSequence() <= delivered) {
-            runs.remove().subjectHashes().forEach(this::removeIfDelivered);
-          }
-        });
-    runsByStream.values().removeIf(ArrayDeque::isEmpty);
+    valuesByStream.entrySet().removeIf(entry -> removeDelivered(entry.getKey(), entry.getValue()));
   }
 
-  private void removeIfDelivered(Long hash) {
-    tokensBySubject.computeIfPresent(
-        hash, (_, token) -> streams.covers(StreamState::getDelivered, token) ? null : token);
+  /** Returns whether nothing of {@code stream} remains. */
+  private boolean removeDelivered(long stream, StreamValues values) {
+    long delivered = streams.get(stream).getDelivered();
+    LinkedHashMap<Long, Long> sequences = values.sequencesBySubject;
+    while (!sequences.isEmpty() && sequences.firstEntry().getValue() <= delivered) {
+      sequences.pollFirstEntry();
+      entryCount--;
+    }
+    return sequences.isEmpty() && values.lastUnlistedSequence <= delivered;
   }
 
-  private Frontier selectUndelivered(Frontier token) {
-    return streams.selectAbove(StreamState::getDelivered, token);
+  /** The position alone orders the delivery while the batch has not arrived. */
+  private Frontier readToken(long stream, long sequence) {
+    BatchLocation location = log.findBatch(stream, sequence);
+    BatchHeader header = location == null ? null : log.readHeader(location);
+    return header == null ? Frontier.of(stream, sequence) : header.getToken(sequence);
   }
 }

@@ -22,7 +22,6 @@ import java.util.List;
 import java.util.Objects;
 import java.util.function.Predicate;
 import java.util.function.Supplier;
-import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /** A publishing app on the client library's own resend, refusal and context logic. */
@@ -350,9 +349,8 @@ public final class SimulatedClient {
     for (SentMessage message : transmission.run().messages()) {
       if (transmission.history() == SendHistory.NEVER_SENT) {
         message.firstToken = transmission.firstToken();
-        if (process.equals(message.sendProcess)) {
-          message.requiredPast = message.deliveredAtSend;
-        }
+        message.requiredPast =
+            process.equals(message.sendProcess) ? message.deliveredAtSend : Frontier.EMPTY;
       }
       // The message must not keep a killed process in memory.
       message.sendProcess = null;
@@ -463,8 +461,11 @@ public final class SimulatedClient {
     @Override
     public List<Long> getRetainedSubjectHashes(List<SentMessage> run) {
       return run.stream()
-          .flatMap(message -> Stream.ofNullable(message.retainedSubject))
-          .map(RetainedBlocks::hashSubject)
+          .filter(message -> message.retainedSubject != null)
+          .map(
+              message ->
+                  RetainedBlocks.hashSubject(
+                      Objects.requireNonNull(message.retainedSubject), message.deletion))
           .toList();
     }
 

@@ -9,6 +9,7 @@ import java.util.ArrayList;
 import java.util.Collections;
 import java.util.List;
 import java.util.Map;
+import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
@@ -181,6 +182,50 @@ class ResendScenarioTest {
     scenario.waitForDelivery(unrelated, south, SECOND);
     heal.run();
     assertThat(finish()).isEqualTo(Map.of("track/8", List.of(unrelated)));
+  }
+
+  @Test
+  void valueDoesNotWaitForAHeldValueOfItsSubject() {
+    publishValueBesideHeldValue();
+  }
+
+  @Test
+  @ExpectedFailure(bug = "retained-8", message = "the values after the heal")
+  void valueReplacesAHeldValueOfItsSubject() {
+    SentMessage value = publishValueBesideHeldValue();
+    assertThat(finish().get(TRACK)).as("the values after the heal").containsExactly(value);
+  }
+
+  @Test
+  void heldValuesOfOneSubjectDoNotAccumulateInTheHeap() {
+    splitSites();
+    SentMessage cause = scenario.publishAndWait(addClient("site1-1"));
+    SimulatedClient visitor = addClient("site2-1");
+    visitor.observe(cause, cause.getToken());
+    scenario.simulation.getSettings().messageDecorator = message -> message.retainedSubject = TRACK;
+    List<Long> heapBytes = new ArrayList<>();
+    for (int round = 0; round < 2; round++) {
+      IntStream.range(0, 20).forEach(_ -> visitor.publish(1000, 0));
+      waitForOutcomes(visitor);
+      heapBytes.add(
+          HeapEstimator.estimateBytes(south.getFirst().getNode()).entrySet().stream()
+              .filter(entry -> entry.getKey().matches("(?i).*subject.*"))
+              .mapToLong(Map.Entry::getValue)
+              .sum());
+    }
+    assertThat(heapBytes.getLast()).isPositive().isEqualTo(heapBytes.getFirst());
+  }
+
+  private SentMessage publishValueBesideHeldValue() {
+    Runnable heal = splitSites();
+    SentMessage cause = scenario.publishAndWait(addClient("site1-1"));
+    SimulatedClient visitor = addClient("site2-1");
+    visitor.observe(cause, cause.getToken());
+    assertThat(publishHold(visitor).isHeld()).isTrue();
+    SentMessage value = publishHold(addClient("site2-1"));
+    scenario.waitForDelivery(value, south, SECOND);
+    heal.run();
+    return value;
   }
 
   @Test

@@ -105,7 +105,7 @@ public sealed interface ServerFrame {
 
   /**
    * What the server had delivered after it received {@link ClientFrame.GetFrontier}, and the
-   * retained messages that it had acknowledged on the query's subjects, held ones included.
+   * acknowledged values that the query's retained messages replace.
    */
   @Tag(62)
   record SessionFrontier(long session, Frontier frontier) implements ServerFrame {}

@@ -95,9 +95,21 @@ public final class RetainedBlocks {
     return TRAILER_CODEC.decode(body.slice(end - length, length));
   }
 
-  /** Returns the key by which a frontier query names a subject. A collision adds a dependency. */
-  public static long hashSubject(String subject) {
-    return Ids.hashName(subject);
+  /**
+   * Returns the key by which a frontier query names a retained message. Its lowest bit is {@code
+   * deletion}. A collision adds a dependency.
+   */
+  public static long hashSubject(String subject, boolean deletion) {
+    return toValueHash(Ids.hashName(subject)) | (deletion ? 1 : 0);
+  }
+
+  public static boolean isDeletion(long subjectHash) {
+    return (subjectHash & 1) != 0;
+  }
+
+  /** Returns the hash of the values that a message with {@code subjectHash} can replace. */
+  public static long toValueHash(long subjectHash) {
+    return subjectHash & ~1L;
   }
 
   /** Returns {@link #hashSubject} of each retained message of a valid block or envelope. */
@@ -110,7 +122,7 @@ public final class RetainedBlocks {
     MessageReader reader = messages.createReader();
     while (reader.advance()) {
       if (reader.isRetained()) {
-        hashes.add(hashSubject(reader.getSubject()));
+        hashes.add(hashSubject(reader.getSubject(), reader.getPayloadLength() == 0));
       }
     }
     return hashes;
