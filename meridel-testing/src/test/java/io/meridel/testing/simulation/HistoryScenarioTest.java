@@ -12,6 +12,7 @@ import io.meridel.core.node.NodeAssembly;
 import io.meridel.core.node.ProtocolNode;
 import io.meridel.testing.ExpectedFailure;
 import io.meridel.wire.Frontier;
+import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -222,10 +223,14 @@ class HistoryScenarioTest {
     assertThat(waiting.getWait().reason()).contains("no server of the cluster has them");
 
     Runnable resume = server.pause();
+    List<Subscription.Wait> waits = new ArrayList<>();
+    // This runs first after the pause, before any frame is read.
+    server.getProcess().executeControl(() -> waits.add(waiting.getWait()));
     scenario.runFor(12 * SECOND);
-
-    assertThat(waiting.getWait().permanent()).isFalse();
     resume.run();
+    scenario.runFor(SECOND);
+
+    assertThat(waits).singleElement().matches(wait -> !wait.permanent());
     waiting.close();
     scenario.finish();
   }
