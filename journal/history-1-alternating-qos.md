@@ -10,4 +10,4 @@
 
 **Cost.** This departs from MQTT's rule of the lower QoS, and the manual lists it. Alternation with QoS 0, or with a filter that is granted a lower QoS, is still limited.
 
-**Test.** `MqttSubscribeTest.alternatingQosIsSentWithoutAWaitForEachMessage` and `QosBoundaryMeterTest`.
+**Test.** `MqttSubscribeTest.alternatingQosIsSentWithoutAWaitForEachMessage` and `QosBoundaryMeterTest`. `QosOrderTest.alternationWithQos0NeedsNoRoundTripForEachMessage` is expected to fail.

@@ -34,6 +34,7 @@ public final class ClientSessions implements SessionStore {
   private final AbsentSites absentSites;
   private final ClientPresence presence;
   private final MergeBarrier mergeBarrier;
+  private final Wills wills;
   private final LocalLeases leases;
   private final SessionExpiry expiry;
 
@@ -58,6 +59,7 @@ public final class ClientSessions implements SessionStore {
     absentSites = new AbsentSites(roster);
     presence = new ClientPresence(context, absentSites, writer);
     mergeBarrier = new MergeBarrier(context, roster, environment, absentSites, presence, table);
+    wills = new Wills(context, environment, writer);
     leases =
         new LocalLeases(
             context,
@@ -69,6 +71,7 @@ public final class ClientSessions implements SessionStore {
             witnessSelector,
             mergeBarrier,
             presence,
+            wills,
             orphanCandidates::add);
     expiry = new SessionExpiry(table, rounds, leases, writer);
   }
@@ -80,6 +83,11 @@ public final class ClientSessions implements SessionStore {
         Math.max(highestEpoch, context.getWallMillis() << EPOCH_RANDOM_BITS)
             + context.getRandom().nextLong(1, 1 << (EPOCH_RANDOM_BITS - 4));
     return leases.open(request, highestEpoch, listener);
+  }
+
+  @Override
+  public Wills getWills() {
+    return wills;
   }
 
   @Override
@@ -110,6 +118,7 @@ public final class ClientSessions implements SessionStore {
           highestEpoch = Math.max(highestEpoch, checkpoint.highestEpoch());
           leases.revokePersistentBelow(checkpoint.highestEpoch());
           checkpoint.ages().forEach(table::apply);
+          wills.dropOrphans();
         }
         case SessionUpdate.Exchanges exchanges -> {
           State reattached = table.apply(exchanges, update);
@@ -117,6 +126,7 @@ public final class ClientSessions implements SessionStore {
             applyState(reattached);
           }
         }
+        case SessionUpdate.Will will -> wills.apply(will);
         case SessionUpdate.Cursors cursors -> table.apply(cursors);
         case SessionUpdate.Presence clients -> presence.apply(clients);
       }
@@ -131,6 +141,7 @@ public final class ClientSessions implements SessionStore {
       updates.add(
           SessionUpdate.CODEC.encode(new SessionUpdate.Checkpoint(highestEpoch, table.listAges())));
     }
+    wills.listRecords().forEach(record -> updates.add(SessionUpdate.CODEC.encode(record)));
     return updates.isEmpty() ? List.of() : List.of(new ControlRecord.SessionUpdates(updates));
   }
 
@@ -165,6 +176,7 @@ public final class ClientSessions implements SessionStore {
     }
     witnessSelector.tick();
     expiry.tick();
+    wills.tick();
     // An orphan's cursor is in the previous report, so it is written before the next one.
     orphanCandidates.forEach(this::closeIfOrphaned);
     orphanCandidates.clear();

@@ -33,6 +33,7 @@ final class LocalLeases {
   private final WitnessSelector witnesses;
   private final MergeBarrier mergeBarrier;
   private final ClientPresence presence;
+  private final Wills wills;
   private final Consumer<SessionKey> onWritingEnded;
   private final Map<SessionKey, List<Lease>> leasesByKey = new HashMap<>();
   private final ArrayDeque<Lease> unclaimed = new ArrayDeque<>();
@@ -60,6 +61,7 @@ final class LocalLeases {
       WitnessSelector witnesses,
       MergeBarrier mergeBarrier,
       ClientPresence presence,
+      Wills wills,
       Consumer<SessionKey> onWritingEnded) {
     this.context = context;
     this.roster = roster;
@@ -70,6 +72,7 @@ final class LocalLeases {
     this.witnesses = witnesses;
     this.mergeBarrier = mergeBarrier;
     this.presence = presence;
+    this.wills = wills;
     this.onWritingEnded = onWritingEnded;
   }
 
@@ -88,6 +91,7 @@ final class LocalLeases {
   }
 
   void revokeBelow(SessionKey key, long epoch) {
+    wills.revokeBelow(key, epoch);
     leasesByKey.getOrDefault(key, List.of()).forEach(lease -> lease.revokeIfBelow(epoch));
   }
 
@@ -152,6 +156,8 @@ final class LocalLeases {
     private boolean present;
 
     private boolean presenceRecorded;
+    private byte @Nullable [] unstoredWill;
+    private Wills.@Nullable Will will;
 
     /** Whether a whole attached state has been written, to which later writes can refer. */
     private boolean attached;
@@ -236,7 +242,9 @@ final class LocalLeases {
           return true;
         }
       }
-      if (present && ((presenceRecorded && unstoredCount == 0) || !canStoreRecords())) {
+      if (present
+          && ((presenceRecorded && unstoredCount == 0 && unstoredWill == null)
+              || !canStoreRecords())) {
         listener.onGranted(restored);
         return true;
       }
@@ -342,20 +350,22 @@ final class LocalLeases {
     }
 
     @Override
-    public void confirm(Runnable action) {
-      environment.awaitSites(
-          _ -> true,
-          passed -> {
-            if (!ended && passed) {
-              action.run();
-            } else if (!ended) {
-              confirm(action);
-            }
-          });
+    public void setWill(byte[] willContent) {
+      unstoredWill = willContent;
+    }
+
+    @Override
+    public Wills.@Nullable Will takeWill() {
+      Wills.Will taken = will;
+      will = null;
+      return taken;
     }
 
     @Override
     public void close() {
+      if (will != null) {
+        will.remove();
+      }
       release();
       ended = true;
       undecided.remove(this);
@@ -522,6 +532,9 @@ final class LocalLeases {
       Objects.requireNonNull(mergeCheck).close();
       present = true;
       presence.addConnection(request, () -> presenceRecorded = true);
+      if (unstoredWill != null) {
+        will = wills.add(key, epoch, unstoredWill, () -> unstoredWill = null);
+      }
       writing = true;
       changeWriterCount(key, 1);
       content = stored == null ? content : stored.content();

@@ -27,11 +27,14 @@ public interface SessionLease {
   /** Lets the next connection have the session. The listener still hears of a revocation. */
   void release();
 
+  /** Sets a will, which is stored before the grant. It must directly follow the claim. */
+  void setWill(byte[] content);
+
   /**
-   * Runs {@code action} once this server has caught up with its component, unless that revokes or
-   * closes the lease.
+   * Returns the will of a granted lease once, or null. {@link #close} removes one that is not
+   * taken.
    */
-  void confirm(Runnable action);
+  Wills.@Nullable Will takeWill();
 
   /** Releases the lease, or withdraws its claim. The listener hears no more. */
   void close();

@@ -93,6 +93,19 @@ sealed interface SessionUpdate {
   /** A server has had one state of a session without a connection for {@code seconds}. */
   record Age(long leaseId, long version, long seconds) {}
 
+  /**
+   * The will of the connection that has {@code epoch}, or its removal if {@code content} is empty.
+   * Only {@code owner} keeps it.
+   */
+  @Tag(20)
+  @SuppressWarnings("ArrayRecordComponent") // The array is never modified or compared.
+  record Will(SessionKey key, long epoch, long owner, long startId, byte[] content)
+      implements SessionUpdate {
+    Will createRemoval() {
+      return new Will(key, epoch, owner, startId, new byte[0]);
+    }
+  }
+
   /** A {@link Claim} that 0.2.0 stored. */
   @Tag(1)
   record HandoverClaim(SessionKey key, long epoch, long server, boolean resume, long owner)

@@ -13,7 +13,7 @@ public final class MqttServer {
   final SessionServices services;
   final OpenSessions sessions;
   final UnsentMemory unsentMemory;
-  final Quota willBytes;
+  final WillPublisher wills;
   final Quota exchangeBytes;
   final Quota retainedReferences;
   final int maxPacketBytes;
@@ -24,7 +24,7 @@ public final class MqttServer {
     this.services = services;
     SessionConfig config = services.getConfig();
     unsentMemory = new UnsentMemory(config.bufferBytes());
-    willBytes = new Quota("bytes of delayed MQTT wills", config.bufferBytes() / 2);
+    wills = new WillPublisher(services);
     exchangeBytes = new Quota("bytes of unfinished MQTT exchanges", config.bufferBytes() / 2);
     retainedReferences =
         new Quota("retained messages that wait for MQTT subscribers", config.bufferBytes() / 8);
@@ -44,9 +44,13 @@ public final class MqttServer {
     return unsentMemory.quota.getUsed();
   }
 
-  /** Ends all connections and stores their sessions. The node must still be running. */
+  /**
+   * Ends all connections, stores their sessions and publishes their wills. The node must still be
+   * running.
+   */
   public void shutDown() {
     sessions.shutDown();
+    wills.shutDown();
   }
 
   void closeConnection(PacketWriter writer, MqttException cause) {

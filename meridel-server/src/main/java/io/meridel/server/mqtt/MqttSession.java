@@ -5,6 +5,7 @@ import io.meridel.core.session.SessionContent;
 import io.meridel.core.session.SessionKey;
 import io.meridel.core.session.SessionLease;
 import io.meridel.core.session.SessionStatus;
+import io.meridel.core.session.Wills;
 import io.meridel.server.session.ClientChannel;
 import io.meridel.server.session.SessionException;
 import io.meridel.wire.Frontier;
@@ -44,8 +45,6 @@ final class MqttSession
     DETACHING,
     /** The last write is in flight. */
     FINISHING,
-    /** Only the will remains. */
-    DETACHED,
     CLOSED
   }
 
@@ -62,7 +61,6 @@ final class MqttSession
   private final SessionReader reader;
   private final PublishRequests publishRequests;
   private final SubscriptionRequests subscriptionRequests;
-  private final PendingWill will;
   private Phase phase = Phase.CLAIMING;
   private long expirySeconds;
   private @Nullable TopicSubscriptions storedSubscriptions;
@@ -96,12 +94,16 @@ final class MqttSession
     publishRequests = new PublishRequests(server, request, writer, inbound, reader);
     subscriptionRequests =
         new SubscriptionRequests(server.services.getConfig(), request, writer, reader, recorder);
-    will = new PendingWill(request, executor, recorder, inbound, server.willBytes);
   }
 
   void open() {
     server.sessions.add(executor, this);
-    recorder.claim();
+    ConnectRequest.Will will = request.will();
+    recorder.claim(
+        will == null
+            ? null
+            : StoredWill.create(
+                will, request.login(), receipts.generateFirstId().producer(), expirySeconds));
   }
 
   /** Handles any packet after CONNACK. An exception that it throws leads to {@link #fail}. */
@@ -167,9 +169,7 @@ final class MqttSession
     }
   }
 
-  /** Ends the connection with no will, since it is the server that leaves. */
   void shutDown() {
-    will.cancel();
     fail(new MqttException(Disconnect.SERVER_SHUTTING_DOWN, "the server is stopping"));
     onPublishProgress();
   }
@@ -180,7 +180,7 @@ final class MqttSession
       close();
     } else if (phase == Phase.ATTACHING || phase == Phase.CONNECTED) {
       if (phase == Phase.ATTACHING) {
-        will.cancel();
+        recorder.takeWill(Wills.Will::remove);
       }
       phase = Phase.DETACHING;
       // A client may disconnect right after SUBSCRIBE, so the reader first gets its position.
@@ -210,7 +210,7 @@ final class MqttSession
     if (cursor != null) {
       reportedCursor = Map.entry(recorder.getStoredVersion(), cursor);
     }
-    if (reportedCursor != null && phase.compareTo(Phase.DETACHED) < 0) {
+    if (reportedCursor != null && phase != Phase.CLOSED) {
       cursorsByVersion.put(reportedCursor.getKey(), reportedCursor.getValue());
     }
   }
@@ -236,9 +236,6 @@ final class MqttSession
 
   @Override
   public void onLeaseLost(MqttException cause) {
-    if (recorder.isRevoked()) {
-      will.cancel();
-    }
     if (recorder.isWriteRefused()) {
       inbound.discardWaitingRuns();
     }
@@ -295,8 +292,6 @@ final class MqttSession
       phase = Phase.FINISHING;
       SessionStatus status = expirySeconds == 0 ? SessionStatus.ENDED : SessionStatus.DETACHED;
       reader.runWhenPositioned(() -> recorder.finish(status, this::scheduleWill));
-    } else if (phase == Phase.DETACHED && !will.isPending()) {
-      close();
     } else {
       closeIfFailed();
     }
@@ -341,7 +336,7 @@ final class MqttSession
     }
     expirySeconds = ConnectRequest.limitExpiry(seconds);
     if (header.reasonCode() == Disconnect.NORMAL_DISCONNECT.byteValue()) {
-      will.cancel();
+      recorder.takeWill(Wills.Will::remove);
     }
     writer.close();
     detach();
@@ -361,10 +356,10 @@ final class MqttSession
   }
 
   private void scheduleWill() {
-    phase = Phase.DETACHED;
-    inbound.closePublishSession();
-    will.schedule(expirySeconds, this::flush);
-    onPublishProgress();
+    long finalExpirySeconds = expirySeconds;
+    Frontier dependencies = inbound.captureDependencies(true);
+    recorder.takeWill(will -> server.wills.schedule(will, finalExpirySeconds, dependencies));
+    close();
   }
 
   private void close() {

@@ -3,6 +3,7 @@ package io.meridel.server.mqtt;
 import io.meridel.core.session.SessionContent;
 import io.meridel.core.session.SessionLease;
 import io.meridel.core.session.SessionStatus;
+import io.meridel.core.session.Wills;
 import io.meridel.server.loop.NodeLoop;
 import io.meridel.server.session.Tasks;
 import io.meridel.wire.Frontier;
@@ -12,6 +13,7 @@ import io.netty.handler.codec.mqtt.MqttReasonCodes.Disconnect;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Objects;
+import java.util.Optional;
 import java.util.concurrent.Executor;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
@@ -63,8 +65,15 @@ final class SessionRecorder {
     this.listener = listener;
   }
 
-  void claim() {
-    loop.execute(() -> lease = loop.getNode().getSessions().claim(request, new EventForwarder()));
+  void claim(@Nullable StoredWill will) {
+    byte[] willContent = will == null ? null : StoredWill.CODEC.encode(will);
+    loop.execute(
+        () -> {
+          lease = loop.getNode().getSessions().claim(request, new EventForwarder());
+          if (willContent != null) {
+            lease.setWill(willContent);
+          }
+        });
   }
 
   boolean isPersistent() {
@@ -134,9 +143,9 @@ final class SessionRecorder {
     }
   }
 
-  /** Runs {@code action} unless the client has by now connected anywhere in the component. */
-  void confirm(Runnable action) {
-    callLease(target -> target.confirm(() -> Tasks.post(executor, action)));
+  /** Passes the connection's will to {@code action} on the node's thread, unless it is taken. */
+  void takeWill(Consumer<Wills.Will> action) {
+    callLease(target -> Optional.ofNullable(target.takeWill()).ifPresent(action));
   }
 
   void close() {

@@ -19,6 +19,14 @@ public interface Authenticator {
   /** Returns the user's permissions, or null if refused. Absent credentials are empty strings. */
   @Nullable Permissions authenticate(String user, String password);
 
+  /**
+   * Returns the permissions of a user who has authenticated earlier, or null if it no longer has
+   * that password. The default is for authenticators that ignore passwords.
+   */
+  default @Nullable Permissions findPermissions(String user, String passwordSha256) {
+    return authenticate(user, "");
+  }
+
   /** Returns why this server refuses every user, or null if it knows them. */
   default @Nullable String findUnavailableReason() {
     return null;

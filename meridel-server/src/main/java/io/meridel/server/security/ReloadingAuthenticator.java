@@ -102,6 +102,14 @@ public final class ReloadingAuthenticator implements Authenticator, AutoCloseabl
   }
 
   @Override
+  public @Nullable Permissions findPermissions(String name, String passwordSha256) {
+    User user = getUsers().get(name);
+    return user != null && user.passwordSha256().equals(passwordSha256)
+        ? user.getPermissions()
+        : null;
+  }
+
+  @Override
   public @Nullable String findUnavailableReason() {
     if (usersByName != null) {
       return null;

@@ -13,7 +13,7 @@ public final class Sha256 {
     return text.matches("[0-9a-f]{64}");
   }
 
-  static String computeHex(String text) {
+  public static String computeHex(String text) {
     return computeHex(text.getBytes(StandardCharsets.UTF_8));
   }
 

@@ -152,7 +152,7 @@ public final class ClientChannel {
   public void setPaused(PauseReason reason, boolean paused) {
     if (paused ? pauseReasons.add(reason) : pauseReasons.remove(reason)) {
       recordPacket();
-      channel.config().setAutoRead(closing || pauseReasons.isEmpty());
+      updateReading();
     }
   }
 
@@ -215,7 +215,7 @@ public final class ClientChannel {
     cancelIdleCheck();
     idleCheck = channel.eventLoop().schedule(this::abort, LINGER_MILLIS, TimeUnit.MILLISECONDS);
     channel.pipeline().addFirst(new InputDiscarder());
-    channel.config().setAutoRead(true);
+    updateReading();
     ChannelFuture written = channel.writeAndFlush(channel.alloc().buffer(0));
     SslHandler tls = channel.pipeline().get(SslHandler.class);
     (tls == null ? written : tls.closeOutbound())
@@ -228,6 +228,13 @@ public final class ClientChannel {
   public void abort() {
     closing = true;
     var _ = channel.close();
+  }
+
+  /** Netty takes a paused socket out of epoll at the end of its input, and cannot add it again. */
+  private void updateReading() {
+    if (!((DuplexChannel) channel).isInputShutdown()) {
+      channel.config().setAutoRead(closing || pauseReasons.isEmpty());
+    }
   }
 
   private void scheduleLoginCheck(Login login, Consumer<SessionException> handler) {

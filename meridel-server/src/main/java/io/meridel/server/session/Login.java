@@ -2,6 +2,7 @@ package io.meridel.server.session;
 
 import io.meridel.server.security.Authenticator;
 import io.meridel.server.security.Permissions;
+import io.meridel.server.security.Sha256;
 import io.meridel.wire.client.ErrorCode;
 import org.jspecify.annotations.Nullable;
 
@@ -46,10 +47,12 @@ public final class Login {
     return permissions;
   }
 
-  /** Checks the current users, for a message that outlives its connection, such as a will. */
-  public boolean canPublishNow(String subject) {
-    Permissions current = authenticator.authenticate(user, password);
-    return current != null && current.canPublish(subject);
+  /**
+   * Returns what {@link Authenticator#findPermissions} takes, for a message that outlives its
+   * connection.
+   */
+  public String hashPassword() {
+    return Sha256.computeHex(password);
   }
 
   /** Returns why the credentials no longer give {@link #getPermissions}, or null if they do. */

@@ -5,7 +5,9 @@ import static io.meridel.server.mqtt.RawMqttClient.createPublish;
 import static io.meridel.server.mqtt.RawMqttClient.createSubscribe;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.meridel.server.session.FakeNode;
 import io.meridel.server.session.SessionFixture;
+import io.meridel.wire.RefusalReason;
 import io.netty.handler.codec.mqtt.MqttMessageType;
 import io.netty.handler.codec.mqtt.MqttProperties;
 import java.io.IOException;
@@ -24,12 +26,16 @@ class MqttOwnershipTest {
   void acknowledgementWaitsUntilTheNextServerWouldKnowTheMessage(boolean held) throws IOException {
     RawMqttClient client = new RawMqttClient(server);
     client.connect(createConnect("a"));
+    server.changeNode(node -> node.setWritesPaused(true));
+    client.send(createPublish("track/1", 1, 1, false));
+    server.waitUntil(
+        "the run is accepted", () -> server.queryNode(FakeNode::countPausedWrites) == 1);
     server.changeNode(
         node -> {
           node.held = held;
           node.setConfirmationsPaused(true);
+          node.setWritesPaused(false);
         });
-    client.send(createPublish("track/1", 1, 1, false));
     server.waitUntil(
         "the message is stored", () -> server.queryNode(node -> node.runs.size() == 1));
     client.expectNoPacket();
@@ -54,6 +60,18 @@ class MqttOwnershipTest {
 
     server.changeNode(node -> node.setConfirmationsPaused(false));
     persistent.receivePublish("track/1");
+  }
+
+  @Test
+  void refusedWillIsPublishedOnceTheServerAcceptsSends() throws IOException {
+    RawMqttClient client = new RawMqttClient(server);
+    client.connect(createConnect("a").willFlag(true).willTopic("will").willMessage(new byte[1]));
+    server.changeNode(node -> node.refusal = RefusalReason.BUDGET_FULL);
+    client.socket.close();
+    server.waitUntil("the will is refused", () -> server.queryNode(node -> node.refusedCount > 0));
+
+    server.changeNode(node -> node.refusal = null);
+    server.waitUntil("the will is stored", () -> server.queryNode(node -> node.runs.size() == 1));
   }
 
   @Test

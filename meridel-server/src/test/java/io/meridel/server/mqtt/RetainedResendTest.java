@@ -10,6 +10,7 @@ import io.meridel.server.session.SessionFixture;
 import io.meridel.wire.Codec;
 import io.meridel.wire.Frontier;
 import io.meridel.wire.ProducerId;
+import io.meridel.wire.ProducerRun;
 import io.meridel.wire.RefusalReason;
 import io.meridel.wire.message.MessageId;
 import io.meridel.wire.message.RetainedBlocks;
@@ -65,6 +66,26 @@ class RetainedResendTest {
     publishRetained(connect(false), qos, 1, false);
     server.deliver("hold");
     assertThat(publishRetained(connect(false), qos, 2, true)).isEqualTo(2);
+  }
+
+  @Test
+  void qos1ResendKeepsItsIdOnlyUntilThePuback() throws IOException {
+    RawMqttClient first = connect(false);
+    server.changeNode(node -> node.setWritesPaused(true));
+    first.send(createRetained(1, 1, false));
+    server.waitUntil(
+        "the run is accepted", () -> server.queryNode(FakeNode::countPausedWrites) == 1);
+    RawMqttClient second = new RawMqttClient(server);
+    second.send(createConnect("a").build());
+    first.expectDisconnect(Disconnect.SESSION_TAKEN_OVER, "identifier");
+    server.changeNode(node -> node.setWritesPaused(false));
+    second.receive(MqttMessageType.CONNACK);
+    publishRetained(second, 1, 1, true);
+    publishRetained(connect(false), 1, 1, true);
+
+    List<ProducerRun> runs =
+        server.queryNode(node -> node.runs.stream().map(FakeNode.StoredRun::run).toList());
+    assertThat(runs.get(1)).isEqualTo(runs.get(0)).isNotEqualTo(runs.get(2));
   }
 
   @Test

@@ -1,0 +1,198 @@
+package io.meridel.core.session;
+
+import io.meridel.core.runtime.Context;
+import io.meridel.wire.Ids;
+import java.util.Comparator;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.TreeSet;
+import java.util.function.Consumer;
+
+/**
+ * The wills of this server's connections. A will is in the log, and this server's checkpoints keep
+ * it, so it outlasts the process. It ends when its client connects again, at any server.
+ */
+public final class Wills {
+  /** Every checkpoint holds the stored wills, so they take this fraction of the log budget. */
+  private static final int BUDGET_DIVISOR = 64;
+
+  private static final long MAX_BYTES = 32 << 20;
+  private static final int ENTRY_OVERHEAD_BYTES = 64;
+
+  private final Context context;
+  private final SessionEnvironment environment;
+  private final SessionWriter writer;
+  private final UserQuota quota;
+  private final Map<SessionKey, Will> willsByKey = new LinkedHashMap<>();
+  private final TreeSet<Will> scheduled =
+      new TreeSet<>(
+          Comparator.comparingLong((Will will) -> will.dueAtMicros)
+              .thenComparingLong(will -> will.record.epoch()));
+  private Consumer<Will> orphanListener = _ -> {};
+
+  /** Tells the records of this start from those of earlier ones. */
+  private long startId = Ids.NONE;
+
+  /** One connection's will, whose content the node does not interpret. */
+  public final class Will {
+    private final SessionUpdate.Will record;
+    private final boolean stored;
+    private Runnable onDue = () -> {};
+    private Runnable onEnded = () -> {};
+    private long dueAtMicros;
+    private boolean ended;
+
+    private Will(SessionUpdate.Will record, boolean stored) {
+      this.record = record;
+      this.stored = stored;
+    }
+
+    public byte[] getContent() {
+      return record.content();
+    }
+
+    /** Sets the action that follows {@link #remove} or the client's next connection. */
+    public void setEndListener(Runnable listener) {
+      onEnded = listener;
+      if (ended) {
+        listener.run();
+      }
+    }
+
+    /**
+     * Runs {@code action} after {@code delayMicros}, once this server accepts sends and has caught
+     * up with its component, unless the will has ended by then.
+     */
+    public void schedule(long delayMicros, Runnable action) {
+      if (!ended) {
+        dueAtMicros = context.getNow() + delayMicros;
+        onDue = action;
+        scheduled.add(this);
+      }
+    }
+
+    /** Ends a will that is published or withdrawn. */
+    public void remove() {
+      if (!ended && stored) {
+        writer.add(record.key().user(), record.createRemoval(), _ -> {});
+      }
+      end();
+    }
+
+    private void end() {
+      if (!ended) {
+        ended = true;
+        willsByKey.remove(record.key());
+        scheduled.remove(this);
+        quota.charge(record.key().user(), -computeStoredBytes());
+        onEnded.run();
+      }
+    }
+
+    private boolean isOrphan() {
+      return record.startId() != startId;
+    }
+
+    private long computeStoredBytes() {
+      return stored
+          ? (long) ENTRY_OVERHEAD_BYTES + record.key().clientId().length() + record.content().length
+          : 0;
+    }
+  }
+
+  Wills(Context context, SessionEnvironment environment, SessionWriter writer) {
+    this.context = context;
+    this.environment = environment;
+    this.writer = writer;
+    quota = new UserQuota(() -> Math.min(MAX_BYTES, environment.getBudgetBytes() / BUDGET_DIVISOR));
+  }
+
+  /** Passes each will that an earlier start of this server has left, now and at its delivery. */
+  public void setOrphanListener(Consumer<Will> listener) {
+    orphanListener = listener;
+    willsByKey.values().stream().filter(Will::isOrphan).toList().forEach(listener);
+  }
+
+  /** Runs {@code onStored} at once if the user's quotas leave the will only in memory. */
+  Will add(SessionKey key, long epoch, byte[] content, Runnable onStored) {
+    if (startId == Ids.NONE) {
+      startId = context.generateId();
+    }
+    revokeBelow(key, Long.MAX_VALUE);
+    SessionUpdate.Will record =
+        new SessionUpdate.Will(key, epoch, context.getSelfId(), startId, content);
+    Will will = put(record, writer.canWrite(key.user()) && quota.hasFreeBytes(key.user(), 1));
+    if (will.stored) {
+      writer.add(key.user(), record, _ -> onStored.run());
+    } else {
+      onStored.run();
+    }
+    return will;
+  }
+
+  void apply(SessionUpdate.Will record) {
+    if (record.owner() != context.getSelfId()) {
+      return;
+    }
+    Will present = willsByKey.get(record.key());
+    if (record.content().length == 0) {
+      if (present != null && present.record.epoch() == record.epoch()) {
+        present.end();
+      }
+    } else if (record.startId() != startId
+        && (present == null || (present.isOrphan() && present.record.epoch() < record.epoch()))) {
+      revokeBelow(record.key(), record.epoch());
+      orphanListener.accept(put(record, true));
+    }
+  }
+
+  void revokeBelow(SessionKey key, long epoch) {
+    Will will = willsByKey.get(key);
+    if (will == null || will.record.epoch() >= epoch) {
+      return;
+    }
+    // A replay of the log has the claim that ends an orphan, but may have a will after its claim.
+    if (will.isOrphan()) {
+      will.end();
+    } else {
+      will.remove();
+    }
+  }
+
+  /** A baseline skips the claims that it covers, so the clients may have connected again. */
+  void dropOrphans() {
+    willsByKey.values().stream().filter(Will::isOrphan).toList().forEach(Will::end);
+  }
+
+  List<SessionUpdate.Will> listRecords() {
+    return willsByKey.values().stream()
+        .filter(will -> will.stored)
+        .map(will -> will.record)
+        .toList();
+  }
+
+  void tick() {
+    while (!scheduled.isEmpty()
+        && scheduled.first().dueAtMicros <= context.getNow()
+        && environment.findSendBlockReason() == null) {
+      Will will = scheduled.removeFirst();
+      environment.awaitSites(
+          _ -> true,
+          passed -> {
+            if (!passed) {
+              will.schedule(Context.SECOND, will.onDue);
+            } else if (!will.ended) {
+              will.onDue.run();
+            }
+          });
+    }
+  }
+
+  private Will put(SessionUpdate.Will record, boolean stored) {
+    Will will = new Will(record, stored);
+    willsByKey.put(record.key(), will);
+    quota.charge(record.key().user(), will.computeStoredBytes());
+    return will;
+  }
+}

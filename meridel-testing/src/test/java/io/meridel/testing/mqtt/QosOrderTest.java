@@ -1,0 +1,151 @@
+package io.meridel.testing.mqtt;
+
+import static io.meridel.testing.process.ProcessCluster.TIMEOUT;
+import static io.meridel.testing.process.ProcessCluster.waitUntil;
+import static java.nio.charset.StandardCharsets.UTF_8;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.meridel.client.MeridelClient;
+import io.meridel.client.OutgoingMessage;
+import io.meridel.devcluster.LocalCluster;
+import io.meridel.server.config.Address;
+import io.meridel.testing.ExpectedFailure;
+import io.meridel.testing.process.ProcessCluster;
+import io.meridel.wire.message.Header;
+import io.netty.buffer.ByteBuf;
+import io.netty.buffer.ByteBufUtil;
+import io.netty.buffer.Unpooled;
+import io.netty.channel.embedded.EmbeddedChannel;
+import io.netty.handler.codec.mqtt.MqttEncoder;
+import io.netty.handler.codec.mqtt.MqttMessage;
+import io.netty.handler.codec.mqtt.MqttMessageBuilders;
+import io.netty.handler.codec.mqtt.MqttMessageType;
+import io.netty.handler.codec.mqtt.MqttQoS;
+import java.io.ByteArrayOutputStream;
+import java.io.IOException;
+import java.io.InputStream;
+import java.net.Socket;
+import java.util.List;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.extension.RegisterExtension;
+
+/** What keeps the lower QoS levels in order, at a paused server and behind QoS 2. */
+class QosOrderTest {
+  private static final int CONNACK = 0x20;
+  private static final int PUBACK = 0x40;
+  private static final byte PUBREC = 0x50;
+  private static final int QOS_2_PUBLISH = 0x34;
+
+  @RegisterExtension final ProcessCluster harness = new ProcessCluster();
+  private LocalCluster cluster;
+
+  @BeforeEach
+  void startCluster() throws IOException {
+    cluster = harness.start(1, 3);
+  }
+
+  @Test
+  void persistentSessionStoresNoHoldAfterItsRelease() throws IOException {
+    assertThat(moveFromPausedServer(false)).containsExactly("hold", "release", "end");
+  }
+
+  @Test
+  @ExpectedFailure(bug = "K13", message = "the order after the move")
+  void cleanSessionStoresNoHoldAfterItsRelease() throws IOException {
+    assertThat(moveFromPausedServer(true))
+        .as("the order after the move")
+        .containsExactly("hold", "release", "end");
+  }
+
+  @Test
+  @ExpectedFailure(bug = "history-1", message = "round trips for 100 messages at QoS 2")
+  void alternationWithQos0NeedsNoRoundTripForEachMessage() throws Exception {
+    MeridelClient publisher = harness.connectClient(harness.createClientOptions("site1-1"));
+    try (Socket socket = connect("site1-1", false)) {
+      InputStream input = socket.getInputStream();
+      send(
+          socket,
+          MqttMessageBuilders.subscribe()
+              .messageId(1)
+              .addSubscription(MqttQoS.EXACTLY_ONCE, "t")
+              .build());
+      input.skipNBytes(5);
+      for (int count = 0; count < 100; count++) {
+        var _ = publisher.publish("t", new byte[1]);
+        var _ =
+            publisher.publish(
+                OutgoingMessage.of("t", new byte[1])
+                    .withHeaders(List.of(new Header("mqtt-qos", "0"))));
+      }
+      // The client answers what has arrived once every 20 ms, like one with that round trip.
+      ByteArrayOutputStream replies = new ByteArrayOutputStream();
+      int roundTripCount = 0;
+      for (int messageCount = 0; messageCount < 200; ) {
+        int header = input.read();
+        byte[] body = input.readNBytes(input.read());
+        messageCount += header >> 4 == MqttMessageType.PUBLISH.value() ? 1 : 0;
+        if (header == QOS_2_PUBLISH) {
+          replies.writeBytes(new byte[] {PUBREC, 2, body[3], body[4]});
+        }
+        if (input.available() == 0 && replies.size() > 0) {
+          Thread.sleep(20);
+          replies.writeTo(socket.getOutputStream());
+          replies.reset();
+          roundTripCount++;
+        }
+      }
+      assertThat(roundTripCount).as("round trips for 100 messages at QoS 2").isLessThan(75);
+    }
+  }
+
+  private List<String> moveFromPausedServer(boolean clean) throws IOException {
+    List<String> payloads = harness.collectPayloads("site1-2", "track");
+    try (Socket paused = connect("site1-1", clean)) {
+      cluster.pauseServers("site1-1");
+      send(paused, createPublish("hold"));
+      cluster.waitForView("site1-2,site1-3", TIMEOUT);
+      try (Socket moved = connect("site1-2", clean)) {
+        for (String payload : List.of("hold", "release")) {
+          send(moved, createPublish(payload));
+          assertThat(moved.getInputStream().readNBytes(4)[0]).isEqualTo((byte) PUBACK);
+        }
+      }
+      cluster.resumeServers("site1-1");
+      cluster.waitForView("site1", TIMEOUT);
+      paused.getInputStream().readAllBytes();
+    }
+    harness
+        .connectClient(harness.createClientOptions("site1-1"))
+        .publish("track", "end".getBytes(UTF_8))
+        .join();
+    waitUntil("the last message is delivered", () -> payloads.contains("end"));
+    return payloads;
+  }
+
+  private Socket connect(String server, boolean clean) throws IOException {
+    Address address = Address.parse(cluster.describeServer(server).mqtt());
+    Socket socket = new Socket(address.host(), address.port());
+    socket.setSoTimeout((int) TIMEOUT.toMillis());
+    send(socket, MqttMessageBuilders.connect().clientId("desk").cleanSession(clean).build());
+    assertThat(socket.getInputStream().readNBytes(4)).startsWith(CONNACK).endsWith(0);
+    return socket;
+  }
+
+  private static MqttMessage createPublish(String payload) {
+    return MqttMessageBuilders.publish()
+        .topicName("track")
+        .qos(MqttQoS.AT_LEAST_ONCE)
+        .messageId(1)
+        .payload(Unpooled.copiedBuffer(payload, UTF_8))
+        .build();
+  }
+
+  private static void send(Socket socket, MqttMessage packet) throws IOException {
+    EmbeddedChannel encoder = new EmbeddedChannel(MqttEncoder.INSTANCE);
+    encoder.writeOutbound(packet);
+    ByteBuf bytes = encoder.readOutbound();
+    socket.getOutputStream().write(ByteBufUtil.getBytes(bytes));
+    bytes.release();
+  }
+}

@@ -1,0 +1,63 @@
+package io.meridel.testing.mqtt;
+
+import static io.meridel.testing.process.ProcessCluster.TIMEOUT;
+import static io.meridel.testing.process.ProcessCluster.waitUntil;
+import static java.nio.charset.StandardCharsets.UTF_8;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import com.hivemq.client.mqtt.mqtt5.Mqtt5BlockingClient;
+import io.meridel.devcluster.LocalCluster;
+import io.meridel.testing.process.ProcessCluster;
+import java.io.IOException;
+import java.util.List;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.extension.RegisterExtension;
+
+/** Wills whose server stops. */
+class WillTest {
+  @RegisterExtension final ProcessCluster harness = new ProcessCluster();
+
+  @Test
+  void willOutlastsItsServerUnlessTheClientHasReturned() throws IOException {
+    LocalCluster cluster = harness.start(1, 3);
+    List<String> wills = harness.collectPayloads("site1-2", "will/#");
+    try (StockClients clients = new StockClients(cluster)) {
+      connect(clients, "site1-1", "disconnected", 0).disconnect();
+      connect(clients, "site1-1", "stopped", 0);
+      connect(clients, "site1-1", "delayed", 2);
+      ProcessCluster.terminateServer(cluster, "site1-1");
+      waitUntil("the will without a delay is delivered", () -> wills.contains("stopped"));
+      cluster.startServers("site1-1");
+      waitUntil("the delayed will is delivered", () -> wills.contains("delayed"));
+
+      cluster.waitForView("site1", TIMEOUT);
+      connect(clients, "site1-1", "moved", 0);
+      connect(clients, "site1-1", "crashed", 1);
+      cluster.killServers("site1-1");
+      cluster.waitForView("site1-2,site1-3", TIMEOUT);
+      Mqtt5BlockingClient moved = connect(clients, "site1-2", "moved", 0);
+      cluster.startServers("site1-1");
+      waitUntil("the will is delivered after the crash", () -> wills.contains("crashed"));
+      assertThat(wills).containsExactly("stopped", "delayed", "crashed");
+      moved.disconnect();
+    }
+  }
+
+  /** Only a persistent session can delay its will. */
+  private static Mqtt5BlockingClient connect(
+      StockClients clients, String server, String clientId, int delaySeconds) {
+    Mqtt5BlockingClient client =
+        clients.createHiveMqBuilder(server).identifier(clientId).useMqttVersion5().buildBlocking();
+    client
+        .connectWith()
+        .sessionExpiryInterval(delaySeconds)
+        .willPublish()
+        .topic("will/" + clientId)
+        .payload(clientId.getBytes(UTF_8))
+        .retain(true)
+        .delayInterval(delaySeconds)
+        .applyWillPublish()
+        .send();
+    return client;
+  }
+}
