@@ -98,8 +98,10 @@ final class CustodianSelector {
   private double computeScore(long server, boolean local, int minFreePermille) {
     ServerState state = links.getState(server);
     Peer peer = links.find(server);
-    int score = state.offeredKibibytes() > 0 ? 32 : 0;
-    score += state.freePermille() > 0 ? 16 : 0;
+    int score = state.offeredKibibytes() > 0 ? 64 : 0;
+    score += state.freePermille() > 0 ? 32 : 0;
+    // The audit counts no copy at a server outside the roster.
+    score += links.getRoster().contains(server) ? 16 : 0;
     score +=
         (links.getServingSiteMembers().contains(server) && state.freePermille() >= minFreePermille)
             ? 8

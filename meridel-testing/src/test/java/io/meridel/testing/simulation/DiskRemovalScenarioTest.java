@@ -172,6 +172,27 @@ class DiskRemovalScenarioTest {
   }
 
   @Test
+  void onlyServerOfASiteIsReplacedUnderLoad() {
+    start(new Settings(List.of(2, 1)));
+    SimulatedServer old = scenario.getServer("site2-1");
+    SimulatedServer added = simulation.addServer(old);
+    added.start();
+    SimulatedClient client = scenario.startTraffic(old, 50, 1, 500);
+    scenario.runFor(8 * SECOND);
+    assertThat(client.getMessages())
+        .filteredOn(SentMessage::isStored)
+        .isNotEmpty()
+        .noneMatch(message -> message.getStoredOn().contains(added.getName()));
+    var request =
+        new RosterChange.Request(List.of(added.getInfo()), List.of(old.getName()), false, false);
+    assertThat(
+            SimulatedCommand.start(simulation, old, admin -> admin.startRosterChange(request))
+                .await()
+                .state())
+        .isEqualTo(Operation.State.DONE);
+  }
+
+  @Test
   void drainedServerOfTwoIsReplaced() {
     start(Settings.createUniform(1, 2));
     SimulatedServer old = scenario.getServer("site1-1");
