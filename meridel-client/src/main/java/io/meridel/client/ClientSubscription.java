@@ -24,12 +24,6 @@ import org.jspecify.annotations.Nullable;
  * it received; frames that are still queued for the listener stay queued.
  */
 public final class ClientSubscription implements AutoCloseable {
-  private static final long MIN_REPORTED_LAG_NANOS = 10_000_000;
-  private static final long LAG_REPORT_INTERVAL_NANOS = 20_000_000;
-
-  /** A merge cannot be the cause of a lag with less queued, so light subscribers never report. */
-  private static final int MIN_REPORTED_QUEUE_BYTES = 16 << 10;
-
   private final ExchangeTable table;
   private final Executor threads;
   private final SerialExecutor executor;
@@ -174,7 +168,7 @@ public final class ClientSubscription implements AutoCloseable {
       }
       if (!closed) {
         processedCursor = event.computeCursorAfter();
-        receiver.returnCredit(event.computeCostBytes(), receivedNanos);
+        receiver.returnCredit(event, receivedNanos);
         if (queuedEventCount.get() == 0) {
           listener.onDrained();
         }
@@ -243,13 +237,12 @@ public final class ClientSubscription implements AutoCloseable {
     private ClientFrame.StartPosition start;
     private Frontier receivedCursor;
     private @Nullable Runnable stateCallback;
-    private long queuedBytes;
     private int unreturnedBytes;
 
     /** A server that must wait says so before it accepts the subscription. */
     private boolean waitAnnounced;
 
-    private long lagReportedNanos = System.nanoTime();
+    private final LagEstimator lag = new LagEstimator(System.nanoTime());
 
     Receiver(SubscriptionOptions options) {
       filters = List.copyOf(options.filters);
@@ -274,7 +267,7 @@ public final class ClientSubscription implements AutoCloseable {
               withViews,
               durableName,
               durableName.isEmpty() ? Frontier.EMPTY : acknowledgedCursor,
-              windowBytes - queuedBytes);
+              windowBytes - lag.getQueuedBytes());
       ServerFrame.DurableAttached attached = attachment;
       return attached == null
           ? request
@@ -314,11 +307,13 @@ public final class ClientSubscription implements AutoCloseable {
       ServerFrame.SubscriptionEvent event =
           Exchange.requireType(reply, ServerFrame.SubscriptionEvent.class);
       receivedCursor = event.computeCursorAfter();
-      queuedBytes += event.computeCostBytes();
       if (event instanceof ServerFrame.BatchDelivery delivery) {
         batches.add(delivery.batch());
       }
       long receivedNanos = System.nanoTime();
+      reportLag(
+          lag.recordReceived(
+              event.computeCostBytes(), LagEstimator.countMessages(event), receivedNanos));
       queuedEventCount.incrementAndGet();
       executor.execute(() -> dispatchEvent(event, frameBuffer, receivedNanos));
       return false;
@@ -360,17 +355,18 @@ public final class ClientSubscription implements AutoCloseable {
       started.completeExceptionally(MeridelException.createClosed());
     }
 
-    void returnCredit(int bytes, long receivedNanos) {
+    private void reportLag(int lagMillis) {
+      if (lagMillis != LagEstimator.NO_REPORT) {
+        table.send(new ClientFrame.Lag(id, lagMillis));
+      }
+    }
+
+    void returnCredit(ServerFrame.SubscriptionEvent event, long receivedNanos) {
       long nowNanos = System.nanoTime();
+      int bytes = event.computeCostBytes();
       synchronized (table) {
-        if (queuedBytes >= MIN_REPORTED_QUEUE_BYTES
-            && nowNanos - receivedNanos >= MIN_REPORTED_LAG_NANOS
-            && nowNanos - lagReportedNanos >= LAG_REPORT_INTERVAL_NANOS) {
-          lagReportedNanos = nowNanos;
-          long lagMillis = Math.min((nowNanos - receivedNanos) / 1_000_000, Integer.MAX_VALUE);
-          table.send(new ClientFrame.Lag(id, (int) lagMillis));
-        }
-        queuedBytes -= bytes;
+        reportLag(
+            lag.recordProcessed(bytes, LagEstimator.countMessages(event), receivedNanos, nowNanos));
         unreturnedBytes += bytes;
         if (unreturnedBytes >= windowBytes / 8) {
           table.send(new ClientFrame.Credit(id, unreturnedBytes));

@@ -167,10 +167,13 @@ public final class AdmissionControl {
   }
 
   void queueNextRun(QueuedPublisher publisher) {
-    long recentBytes = rates.getRecentBytes(publisher) + publisher.peekCostBytes();
-    boolean light =
-        recentBytes * LIGHT_PRODUCER_RATIO < 1024L * context.getLoad().getMaxProducerRate();
-    (light ? lightQueue : queue).addFlow(publisher);
+    (isLight(publisher) ? lightQueue : queue).addFlow(publisher);
+  }
+
+  /** The view's rates trail by over a second, so a bulk producer that has just begun counts too. */
+  private boolean isLight(FairQueue.Flow flow) {
+    return (rates.getRecentBytes(flow) + flow.peekCostBytes()) * LIGHT_PRODUCER_RATIO
+        < Math.max(1024L * context.getLoad().getMaxProducerRate(), rates.getMaxRecentBytes());
   }
 
   private int countWaiting() {
@@ -225,6 +228,7 @@ public final class AdmissionControl {
     }
     busyPublishers.removeIf(QueuedPublisher::isIdle);
     queue.removeEmptyFlows();
+    queue.moveFlows(this::isLight, lightQueue);
     lightQueue.removeEmptyFlows();
   }
 

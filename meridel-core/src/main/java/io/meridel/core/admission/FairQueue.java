@@ -4,8 +4,10 @@ import static io.meridel.core.runtime.Context.MILLISECOND;
 import static io.meridel.core.runtime.Context.SECOND;
 
 import java.util.Comparator;
+import java.util.List;
 import java.util.PriorityQueue;
 import java.util.function.BooleanSupplier;
+import java.util.function.Predicate;
 
 /**
  * Shares a byte rate equally among flows, by self-clocked fair queueing behind a token bucket. A
@@ -50,6 +52,15 @@ final class FairQueue {
   /** Forgets the flows that have dropped their items. */
   void removeEmptyFlows() {
     turns.removeIf(turn -> turn.flow().peekCostBytes() == 0);
+  }
+
+  /** Queues the flows that {@code filter} accepts at {@code target} instead. */
+  void moveFlows(Predicate<Flow> filter, FairQueue target) {
+    List<Flow> moved = turns.stream().map(Turn::flow).filter(filter).toList();
+    if (!moved.isEmpty()) {
+      turns.removeIf(turn -> filter.test(turn.flow()));
+      moved.forEach(target::addFlow);
+    }
   }
 
   void addTokens(double bytesPerSecond, long elapsedMicros) {

@@ -11,6 +11,7 @@ final class ProducerRates {
 
   private final Map<FairQueue.Flow, long[]> bytesByProducer = new LinkedHashMap<>();
   private long intervalMicros;
+  private long maxRecentBytes;
   private long stepBytes;
   private long refusedStepBytes;
   private double totalRate;
@@ -20,7 +21,9 @@ final class ProducerRates {
   private double unthrottledRate;
 
   void addBytes(FairQueue.Flow producer, int byteCount) {
-    bytesByProducer.computeIfAbsent(producer, _ -> new long[1])[0] += byteCount;
+    long[] recentBytes = bytesByProducer.computeIfAbsent(producer, _ -> new long[1]);
+    recentBytes[0] += byteCount;
+    maxRecentBytes = Math.max(maxRecentBytes, recentBytes[0]);
     stepBytes += byteCount;
   }
 
@@ -48,6 +51,11 @@ final class ProducerRates {
   long getRecentBytes(FairQueue.Flow producer) {
     long[] byteCount = bytesByProducer.get(producer);
     return byteCount == null ? 0 : byteCount[0];
+  }
+
+  /** Returns the highest {@link #getRecentBytes} of any producer. */
+  long getMaxRecentBytes() {
+    return maxRecentBytes;
   }
 
   /**
@@ -95,6 +103,7 @@ final class ProducerRates {
       // It falls slowly, or a server that has just yielded would count as light and take it back.
       producerRate = Math.max(rate, (2 * producerRate + rate) / 3);
       bytesByProducer.clear();
+      maxRecentBytes = 0;
       intervalMicros = 0;
     }
   }

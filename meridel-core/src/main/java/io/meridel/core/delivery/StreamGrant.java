@@ -71,12 +71,9 @@ final class StreamGrant {
 
   /** Returns the messages a second that deliver the stream's backlog in {@code seconds}. */
   double computeRequiredRate(double seconds) {
-    // A side stream's dependencies come from clients and prove nothing about the backlog.
-    return stream.isSideStream()
-        ? 0
-        : Math.max(
-            DelayController.MIN_RATE_TO_GROWTH * growthPerSecond,
-            growthPerSecond + (stream.getKnown() - stream.getDelivered()) / seconds);
+    return Math.max(
+        DelayController.MIN_RATE_TO_GROWTH * growthPerSecond,
+        growthPerSecond + (stream.getKnown() - stream.getDelivered()) / seconds);
   }
 
   /**

@@ -94,6 +94,9 @@ final class FetchRequest {
     }
   }
 
+  /** The sessions that the present parent has ended since the last batch arrived. */
+  private int lostSessionCount;
+
   FetchRequest(Context context, StreamState stream, int windowBytes) {
     this.context = context;
     this.stream = stream;
@@ -248,6 +251,7 @@ final class FetchRequest {
   void recordAppend(Batch batch) {
     leadEstimator.recordAppend(batch.bytes().size(), batch.header().timestampMillis());
     appendedAt = context.getNow();
+    lostSessionCount = 0;
     retryCount = 0;
   }
 
@@ -263,6 +267,7 @@ final class FetchRequest {
               + source.peer().getInfo().name());
     }
     boolean backlogInFlight = false;
+    lostSessionCount = source.equals(getSource()) ? lostSessionCount : 0;
     if (session != null && !session.source.equals(source)) {
       backlogInFlight = backlog && isParentAhead() && session.source.peer().isResponsive();
       cancelPreviousSession();
@@ -289,6 +294,17 @@ final class FetchRequest {
                 windowBytes,
                 context.getSelfId(),
                 source.upstream()));
+  }
+
+  /** Repeats a request whose batches the parent has lost with a connection. */
+  void restartAfterLoss() {
+    lostSessionCount++;
+    restart();
+  }
+
+  /** Returns whether the parent answers on its control connection and cannot send any batch. */
+  boolean isParentFailing() {
+    return lostSessionCount > 1;
   }
 
   /** Repeats the request, since frames of the current one may be lost. */

@@ -16,6 +16,7 @@ final class LinkController {
   private static final double RECOVERY_GAIN = 0.15;
   private static final double MAX_DECREASE = 0.5;
   private static final double MIN_BYTES = 16 << 10;
+  private static final double SMALL_WINDOW_BYTES = 2 * MIN_BYTES;
   private static final double INITIAL_BYTES = 128 << 10;
   private static final double MAX_BYTES = 256 << 20;
 
@@ -23,6 +24,14 @@ final class LinkController {
   private static final long SITE_FEEDBACK_DELAY = 200 * MILLISECOND;
 
   private static final long WIDE_AREA_FEEDBACK_DELAY = 80 * MILLISECOND;
+
+  /** The base delay rises towards the samples at this pace, and is forgotten far more slowly. */
+  private static final double BASE_RISE_MICROS = 4000 * MILLISECOND;
+
+  private static final double BASE_DECAY_MICROS = 60_000 * MILLISECOND;
+
+  /** Above this, a queue would take too much of the second that live traffic has. */
+  private static final long MAX_BASE_DELAY = 300 * MILLISECOND;
 
   /** A batch of {@code length} bytes, whose stream has a lead of {@code leadMillis}. */
   record Acknowledgement(int length, long latencyMicros, int leadMillis) {}
@@ -32,6 +41,11 @@ final class LinkController {
   private double peakBytes = INITIAL_BYTES;
   private long limitedAt;
   private long congestedAt;
+
+  /** The delay that remains with the smallest window, and so is not this sender's queue. */
+  private double baseDelay;
+
+  private long updatedAt;
 
   LinkController(boolean insideSite) {
     feedbackDelay = insideSite ? SITE_FEEDBACK_DELAY : WIDE_AREA_FEEDBACK_DELAY;
@@ -47,14 +61,17 @@ final class LinkController {
   }
 
   /** In one round trip the window moves a part of the way to the size that gives the target. */
-  void update(long now, Acknowledgement batch, long delay, long roundTrip) {
+  void update(long now, Acknowledgement batch, long measuredDelay, long roundTrip) {
+    updateBaseDelay(now, measuredDelay);
+    long delay = Math.max(0, measuredDelay - (long) baseDelay);
     long latency = batch.latencyMicros();
     int leadMillis = batch.leadMillis();
     peakBytes = Math.max(peakBytes, windowBytes);
     double change = GAIN * Math.clamp((double) (TARGET_DELAY - delay) / (roundTrip + 1), -1, 1);
-    if (delay > TARGET_DELAY + BUSY_DELAY) {
+    if (measuredDelay > TARGET_DELAY + BUSY_DELAY) {
       // A full buffer hides how large the excess is. The rest of it waits in this server's socket.
-      double excess = Math.max(0, latency - roundTrip - 2 * TARGET_DELAY) / (latency + 1.0);
+      double excess =
+          Math.max(0, latency - roundTrip - 2 * (TARGET_DELAY + baseDelay)) / (latency + 1.0);
       change = Math.max(-MAX_DECREASE, change - excess);
     }
     if (delay > BUSY_DELAY) {
@@ -84,6 +101,17 @@ final class LinkController {
       // A batch that exceeds the window stands for several round trips.
       double factor = Math.clamp(1 + change * batch.length() / windowBytes, 1 - MAX_DECREASE, 2);
       windowBytes = Math.clamp(windowBytes * factor, MIN_BYTES, MAX_BYTES);
+    }
+  }
+
+  /** Jitter, a longer route and other traffic add a delay that no smaller window removes. */
+  private void updateBaseDelay(long now, long delay) {
+    double elapsedMicros = (double) Math.min(now - updatedAt, (long) BASE_RISE_MICROS);
+    updatedAt = now;
+    if (windowBytes < SMALL_WINDOW_BYTES && delay > baseDelay) {
+      baseDelay += (Math.min(delay, MAX_BASE_DELAY) - baseDelay) * elapsedMicros / BASE_RISE_MICROS;
+    } else {
+      baseDelay -= baseDelay * elapsedMicros / BASE_DECAY_MICROS;
     }
   }
 }

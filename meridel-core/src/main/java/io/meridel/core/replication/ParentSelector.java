@@ -135,6 +135,7 @@ final class ParentSelector {
     boolean unreachable =
         current == null
             || isUnreachable(current.peer())
+            || request.isParentFailing()
             || (!request.isParentAhead() && isLikelyCutOff(current, live));
     Source standby =
         standbys.findBest(
@@ -149,7 +150,7 @@ final class ParentSelector {
       moveCount = request.isParentAhead() || standbys.isAnyAhead() ? moveCount : 0;
       backlogRoute.selectLink();
       probe(preferred);
-    } else if (unreachable) {
+    } else if (unreachable && !request.isParentFailing()) {
       moveTo(standby);
     } else {
       moveTo(standby);

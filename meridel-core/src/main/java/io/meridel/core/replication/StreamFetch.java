@@ -169,7 +169,7 @@ final class StreamFetch {
       standbys.removeIf(source::equals);
       request.cancel();
     } else {
-      request.restart();
+      request.restartAfterLoss();
     }
   }
 
