@@ -10,4 +10,4 @@
 
 **Cost.** See [session quorums](session-quorums.md#cost).
 
-**Test.** `SessionQuorumScenarioTest.pairThatIsCutOffInTwoStepsKeepsItsSession` and `RandomSessionTest`. The reproduction on real processes passes.
+**Test.** `SessionQuorumScenarioTest.pairThatSeemsToLeaveInTwoStepsKeepsItsSession` and `RandomSessionTest`. The reproduction on real processes passes.

@@ -255,7 +255,10 @@ final class OutboundFlow {
     unreleasedCount += qos == 2 ? 1 : 0;
     int packetId = qos == 0 ? 0 : activate(window.begin(message));
     MqttPublishMessage packet = PacketWriter.createPublish(message, packetId, false, properties);
-    if (recorder.isPersistent()) {
+    if (recorder.isPersistent()
+        && (qos == 2
+            || !staged.isEmpty()
+            || !recorder.isConfirmed(message.getStream(), message.getStreamSequence()))) {
       message.retain(memory);
       staged.add(new Staged(packet, message));
       stagedBytes += message.getContent().computeBytes();

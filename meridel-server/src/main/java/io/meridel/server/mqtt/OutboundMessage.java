@@ -86,6 +86,10 @@ final class OutboundMessage {
     this.cursorOverride = Frontier.EMPTY;
   }
 
+  long getStreamSequence() {
+    return streamSequence;
+  }
+
   long getStream() {
     return stream;
   }

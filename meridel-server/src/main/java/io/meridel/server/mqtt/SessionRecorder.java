@@ -45,6 +45,7 @@ final class SessionRecorder {
   private boolean writing;
   private List<Runnable> unconfirmedActions = new ArrayList<>();
   private Frontier unconfirmedToken = Frontier.EMPTY;
+  private Frontier confirmedFrontier = Frontier.EMPTY;
   private boolean confirming;
 
   /** Once set, no action runs, and only the last write is made. */
@@ -128,6 +129,11 @@ final class SessionRecorder {
     }
   }
 
+  /** Returns whether an earlier {@link #runWhenConfirmed} is known to have covered a message. */
+  boolean isConfirmed(long stream, long sequence) {
+    return confirmedFrontier.get(stream) >= sequence;
+  }
+
   /** Makes the last write, releases the lease and then runs {@code action}. */
   void finish(SessionStatus finalStatus, Runnable action) {
     status = finalStatus;
@@ -200,15 +206,18 @@ final class SessionRecorder {
     Frontier token = unconfirmedToken;
     unconfirmedToken = Frontier.EMPTY;
     callLease(
-        target ->
-            target.confirmOwnership(
-                token, () -> Tasks.post(executor, () -> completeConfirmation(actions))));
+        target -> {
+          Frontier delivered = loop.getNode().getDelivered();
+          target.confirmOwnership(
+              token, () -> Tasks.post(executor, () -> completeConfirmation(delivered, actions)));
+        });
   }
 
-  private void completeConfirmation(List<Runnable> actions) {
+  private void completeConfirmation(Frontier delivered, List<Runnable> actions) {
     if (writeRefused) {
       return;
     }
+    confirmedFrontier = delivered;
     actions.forEach(Runnable::run);
     confirming = !unconfirmedActions.isEmpty();
     if (confirming) {

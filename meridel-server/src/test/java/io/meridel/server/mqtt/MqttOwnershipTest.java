@@ -75,6 +75,23 @@ class MqttOwnershipTest {
   }
 
   @Test
+  void backlogWaitsForOneConfirmation() throws IOException {
+    server.deliver("track/1");
+    server.deliver("track/2");
+    MqttProperties properties = new MqttProperties();
+    properties.add(new MqttProperties.IntegerProperty(MqttProperties.SESSION_EXPIRY_INTERVAL, 600));
+    properties.add(new MqttProperties.IntegerProperty(MqttProperties.RECEIVE_MAXIMUM, 1));
+    RawMqttClient client = new RawMqttClient(server);
+    client.connect(createConnect("a").properties(properties));
+    client.subscribe("track/#", 1, "from", "earliest");
+    client.receivePublish("track/1");
+    server.changeNode(node -> node.setConfirmationsPaused(true));
+    client.send(RawMqttClient.createReply(MqttMessageType.PUBACK, 1));
+
+    client.receivePublish("track/2");
+  }
+
+  @Test
   void abandonedCleanStartLeavesTheSessionAndItsConnection() throws IOException {
     RawMqttClient live = new RawMqttClient(server);
     live.connect(createConnect("a"));

@@ -141,7 +141,7 @@ public final class FakeNode {
                     sessionEnvironment.runCycle(loop.getMonotonicMicros());
                     yield Long.MAX_VALUE;
                   }
-                  case "captureFrontier" -> Frontier.of(STREAM, lastSequence);
+                  case "captureFrontier", "getDelivered" -> Frontier.of(STREAM, lastSequence);
                   case "findLastSequence" ->
                       runs.stream()
                           .map(StoredRun::run)

@@ -35,16 +35,19 @@ class SessionQuorumScenarioTest {
   }
 
   @Test
-  void pairThatIsCutOffInTwoStepsKeepsItsSession() {
+  void pairThatSeemsToLeaveInTwoStepsKeepsItsSession() {
     Scenario scenario = new Scenario(1, 5);
     Connection owner = connect(scenario, "site1-5");
     owner.write("first");
     List<SimulatedServer> majority = listServers(scenario, "site1-1", "site1-2", "site1-3");
-    scenario.network.cut(listServers(scenario, "site1-4"), majority);
-    scenario.runFor(SECOND / 2);
+    SimulatedServer partner = scenario.getServer("site1-4");
+    partner.kill();
+    scenario.runFor(3 * SECOND);
+    // The paused server misses the partner's return, and so sees the owner leave alone.
     Runnable resume = scenario.getServer("site1-2").pause();
-    scenario.network.cut(listServers(scenario, "site1-5"), majority);
-    scenario.runFor(2 * SECOND);
+    partner.start();
+    scenario.runFor(6 * SECOND);
+    scenario.isolate(majority);
     resume.run();
     scenario.runFor(5 * SECOND);
 
