@@ -1,5 +1,11 @@
 package io.meridel.core.admin;
 
+import static io.meridel.core.admin.DurableErrors.checkLimit;
+import static io.meridel.core.admin.DurableErrors.checkOwner;
+import static io.meridel.core.admin.DurableErrors.createDeletedError;
+import static io.meridel.core.admin.DurableErrors.createLimitError;
+import static io.meridel.core.admin.DurableErrors.createNotFound;
+import static io.meridel.core.admin.DurableErrors.createRecreatedError;
 import static io.meridel.core.durable.DurablePins.formatPinName;
 
 import io.meridel.core.Rule;
@@ -32,9 +38,7 @@ import io.meridel.wire.Frontier;
 import io.meridel.wire.Ids;
 import io.meridel.wire.client.ClientProtocol;
 import io.meridel.wire.client.ErrorCode;
-import io.meridel.wire.peer.CatchUpState;
 import io.meridel.wire.peer.SubscriptionFrame;
-import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.Comparator;
@@ -70,8 +74,6 @@ public final class DurableSubscriptions {
   private static final int MAX_FILTER_CHARACTERS = 8192;
 
   private static final int MAX_TAKEOVERS_PER_TICK = 64;
-
-  private static final int MAX_GAP_CHECKS_PER_TICK = 64;
 
   /**
    * A client's user. An administrator may use the subscriptions of every user.
@@ -166,6 +168,7 @@ public final class DurableSubscriptions {
   private final CopyReplicator replicator;
   private final CopyPlacement placement;
   private final CursorExchange exchange;
+  private final CopyCoverage coverage;
   private final Map<String, Attached> attachmentsByName = new HashMap<>();
 
   /**
@@ -182,15 +185,14 @@ public final class DurableSubscriptions {
   /** The copies that exceeded their limits at a cursor that has since proved to be out of date. */
   private final Set<String> revivedNames = new LinkedHashSet<>();
 
+  /** The copies without filters whose subscriptions may have got some. */
+  private final Set<String> unfilteredNames = new LinkedHashSet<>();
+
   /** The copies of which a neighbour has said, since the start, that they are not deleted. */
   private final Set<String> confirmedNames = new HashSet<>();
 
-  private final ArrayDeque<String> uncheckedNames = new ArrayDeque<>();
   private Predicate<String> isOwnerRemoved = _ -> false;
   private long queriedAtMicros;
-  private long gapsCheckedAtMicros;
-  private long handedOverAtMicros;
-  private long handOverCount;
 
   public DurableSubscriptions(
       Context context,
@@ -211,6 +213,7 @@ public final class DurableSubscriptions {
     this.replicator = new CopyReplicator(context, roster, pins, shared, peers);
     this.placement = new CopyPlacement(context.getSelfId(), roster, shared);
     this.exchange = new CursorExchange(context, peers.links(), peers::isInView, pins, shared);
+    this.coverage = new CopyCoverage(context, streams, pins, shared, placement, peers);
   }
 
   /** Attaches to a subscription, which is created if no server is known to have it. */
@@ -407,13 +410,7 @@ public final class DurableSubscriptions {
 
   /** Says for which subscription this server's disk is still needed. */
   public Optional<String> describeSoleCopy() {
-    return streamSoleCopies()
-        .findFirst()
-        .map(
-            copy ->
-                "no other available server has the unacknowledged messages of "
-                    + formatPinName(copy.name())
-                    + "; let its app catch up, or delete it");
+    return coverage.describeSoleCopy();
   }
 
   /** See {@link CopyPlacement#findCopyOnlyAt}. */
@@ -593,16 +590,17 @@ public final class DurableSubscriptions {
 
   void tick() {
     reviveCopies();
+    adoptFilters();
     pins.tick(this::onLimitExceeded);
     queryPinningCursors();
     staleNames.forEach(name -> exchange.fetchCursors(name, () -> {}));
     staleNames.clear();
     exchange.tick();
-    checkGaps();
+    coverage.checkGaps(this::onCompletenessChanged);
     if (!roster.contains(context.getSelfId())) {
       return;
     }
-    handOverCopies();
+    coverage.handOverCopies();
     for (int count = Math.min(orphanedNames.size(), MAX_TAKEOVERS_PER_TICK); count > 0; count--) {
       takeOverCopies(orphanedNames.removeFirst());
     }
@@ -618,7 +616,7 @@ public final class DurableSubscriptions {
     }
     Frontier cursor =
         request.start() instanceof Subscription.Start.After ? request.readCursor() : copy.cursor();
-    pins.closeGap(name, computeProgress(copy));
+    pins.closeGap(name, coverage.computeProgress(copy));
     // An undelivered cursor may rely on opening frontiers that this server lacks.
     if (pins.hasMatchesAfter(name, cursor)
         || !streams.covers(StreamState::getDelivered, cursor)
@@ -689,6 +687,10 @@ public final class DurableSubscriptions {
     }
     noteIfOrphaned(copy);
     followCopy(copy);
+    DurableCopy local = pins.findCopy(copy.name());
+    if (local != null && local.filters().isEmpty()) {
+      unfilteredNames.add(copy.name());
+    }
   }
 
   private void applyTombstones(String name) {
@@ -705,52 +707,33 @@ public final class DurableSubscriptions {
     }
   }
 
-  private Stream<DurableCopy> streamSoleCopies() {
-    return pins.listCopies().stream()
-        .filter(
-            copy ->
-                placement.listCompleteHolders(copy).stream().noneMatch(this::isAvailable)
-                    && pins.isComplete(copy));
-  }
-
-  /** A server whose disk was empty may not have published its gaps yet. */
-  private boolean isAvailable(long server) {
-    Peer peer = peers.links().find(server);
-    if (peer == null || !peer.isLive()) {
-      return peers.isInView(server);
-    }
-    return !peers.links().isLeaving(server) && peer.getState().catchUp() != CatchUpState.PENDING;
-  }
-
-  /** A leaving server offers the copies that only it has to its neighbours in turn. */
-  private void handOverCopies() {
-    Links links = peers.links();
-    if (!links.isLeaving(context.getSelfId())
-        || context.getAge(handedOverAtMicros) < Timing.REFRESH_INTERVAL_MICROS) {
-      return;
-    }
-    handedOverAtMicros = context.getNow();
-    List<Peer> candidates =
-        links.getLivePeers().stream().filter(peer -> !links.isLeaving(peer.getId())).toList();
-    List<Peer> local = candidates.stream().filter(Peer::isLocal).toList();
-    // A site peer is asked first, and then every other time.
-    List<Peer> asked = (local.isEmpty() || handOverCount % 2 == 1) ? candidates : local;
-    for (DurableCopy copy :
-        asked.isEmpty() ? List.<DurableCopy>of() : streamSoleCopies().toList()) {
-      asked
-          .get(Math.floorMod(copy.id() + handOverCount / 2, asked.size()))
-          .send(new SubscriptionFrame.CursorQuery(Ids.NONE, copy, true));
-    }
-    handOverCount++;
-  }
-
   private void acceptHandOver(DurableCopy copy) {
     if (pins.findCopy(copy.name()) == null
         && peers.isReady()
         && pins.getCopyCount() < MAX_COPY_COUNT
-        && streams.implies(copy.cursor().join(computeProgress(copy)), pins.getFloor())) {
+        && streams.implies(copy.cursor().join(coverage.computeProgress(copy)), pins.getFloor())) {
       inheritCopy(List.of(copy));
     }
+  }
+
+  /** A gap may close by a cursor that another server has not published. */
+  private void onCompletenessChanged(String name) {
+    replicator.markChanged(name);
+    staleNames.add(name);
+  }
+
+  /** A copy of release 0.1.0 takes the filters that another copy has got from the client. */
+  private void adoptFilters() {
+    for (String name : unfilteredNames) {
+      DurableCopy local = pins.findCopy(name);
+      if (local != null && local.filters().isEmpty()) {
+        shared.listSameGeneration(local).stream()
+            .filter(copy -> !copy.filters().isEmpty())
+            .findFirst()
+            .ifPresent(copy -> storeChange(local.withFilters(copy.filters())));
+      }
+    }
+    unfilteredNames.clear();
   }
 
   private void reviveCopies() {
@@ -761,36 +744,6 @@ public final class DurableSubscriptions {
       }
     }
     revivedNames.clear();
-  }
-
-  /** Publishes the gaps that damage or a baseline has opened, and those that have closed. */
-  private void checkGaps() {
-    if (uncheckedNames.isEmpty()
-        && context.getAge(gapsCheckedAtMicros) >= Timing.REFRESH_INTERVAL_MICROS) {
-      gapsCheckedAtMicros = context.getNow();
-      pins.listCopies().forEach(copy -> uncheckedNames.add(copy.name()));
-    }
-    for (int count = Math.min(uncheckedNames.size(), MAX_GAP_CHECKS_PER_TICK); count > 0; count--) {
-      DurableCopy copy = pins.findCopy(uncheckedNames.remove());
-      if (copy == null) {
-        continue;
-      }
-      if (!pins.isComplete(copy)) {
-        pins.closeGap(copy.name(), computeProgress(copy));
-      }
-      if (pins.isComplete(copy) != shared.isComplete(copy.id())) {
-        replicator.markChanged(copy.name());
-        staleNames.add(copy.name());
-      }
-    }
-  }
-
-  /** Returns a frontier up to which {@code copy} matches nothing after its cursor. */
-  private Frontier computeProgress(DurableCopy copy) {
-    return shared.listSameGeneration(copy).stream()
-        .filter(other -> streams.implies(copy.cursor(), other.cursor()))
-        .map(other -> shared.getProgress(other.id()))
-        .reduce(Frontier.EMPTY, Frontier::join);
   }
 
   /**
@@ -816,9 +769,9 @@ public final class DurableSubscriptions {
     DurableCopy local = pins.findCopy(copy.name());
     if (local != null && local.id() == copy.id()) {
       replicator.markAdvanced(copy.name());
-    } else if (local == null
-        || copy.server() == context.getSelfId()
-        || roster.isRetired(copy.server())) {
+    } else if (copy.server() == context.getSelfId()
+        || roster.isRetired(copy.server())
+        || (local == null && placement.needsCopy(copy.name()))) {
       orphanedNames.add(copy.name());
     }
   }
@@ -1039,7 +992,7 @@ public final class DurableSubscriptions {
   private DurableCopy storeChange(DurableCopy changed) {
     DurableCopy copy = limits.applyLimit(changed);
     filterQuota.addCopy(copy);
-    journal.append(pins.putCopy(copy, computeProgress(copy)));
+    journal.append(pins.putCopy(copy, coverage.computeProgress(copy)));
     replicator.markChanged(copy.name());
     return copy;
   }
@@ -1149,43 +1102,5 @@ public final class DurableSubscriptions {
 
   private void checkCopyCount() {
     checkLimit("durable subscriptions on this server", pins.getCopyCount() + 1, MAX_COPY_COUNT);
-  }
-
-  private static void checkLimit(String item, int count, int limit) {
-    if (count > limit) {
-      throw new AdminException(
-          ErrorCode.LIMIT_EXCEEDED, count + " " + item + " exceed the limit of " + limit);
-    }
-  }
-
-  private static void checkOwner(String name, String owner, Caller caller) {
-    if (!caller.admin() && !owner.equals(caller.user())) {
-      throw new AdminException(
-          ErrorCode.NOT_AUTHORIZED, formatPinName(name) + " belongs to another user");
-    }
-  }
-
-  private static AdminException createLimitError(DurableCopy copy) {
-    return new AdminException(
-        ErrorCode.LIMIT_EXCEEDED,
-        formatPinName(copy.name())
-            + " has ended: its unacknowledged messages exceeded its limit of "
-            + copy.limitBytes()
-            + " bytes, and are no longer kept; delete it to use the name again");
-  }
-
-  private static AdminException createDeletedError(String name) {
-    return new AdminException(ErrorCode.NOT_FOUND, formatPinName(name) + " was deleted");
-  }
-
-  private static AdminException createRecreatedError(String name) {
-    return new AdminException(
-        ErrorCode.NOT_FOUND,
-        formatPinName(name)
-            + " was deleted and created again, and this client cannot tell the two apart; subscribe again without a cursor, or upgrade the client to 0.3.0");
-  }
-
-  private static AdminException createNotFound(String name) {
-    return new AdminException(ErrorCode.NOT_FOUND, formatPinName(name) + " does not exist");
   }
 }

@@ -170,6 +170,22 @@ class DurableFailureScenarioTest {
   }
 
   @Test
+  void secondCopyOfRelease010TakesTheFiltersOfTheFirst() {
+    ControlRecord record =
+        new ControlRecord.UnfilteredDurableCopy(
+            7, Ids.hashName(first.getName()), NAME, "app", Frontier.EMPTY, false);
+    simulation.getServers().forEach(server -> server.getNode().getAdministration().apply(record));
+    scenario.runFor(2 * SECOND);
+
+    new DurableApp(simulation, first, NAME, "track/#");
+    scenario.runFor(2 * SECOND);
+
+    assertThat(getSubscriptions(first).listCopies())
+        .hasSize(2)
+        .allMatch(listing -> listing.copy().filters().equals(List.of("track/#")));
+  }
+
+  @Test
   void copyOfRelease010EndsWithItsServer() {
     SimulatedServer retired = scenario.getServer("site1-4");
     Administration administration = first.getNode().getAdministration();

@@ -1,0 +1,130 @@
+package io.meridel.core.admin;
+
+import static io.meridel.core.durable.DurablePins.formatPinName;
+
+import io.meridel.core.durable.DurablePins;
+import io.meridel.core.durable.SharedCopies;
+import io.meridel.core.link.Links;
+import io.meridel.core.link.Peer;
+import io.meridel.core.runtime.Context;
+import io.meridel.core.runtime.Timing;
+import io.meridel.core.stream.StreamTable;
+import io.meridel.wire.ControlRecord.DurableCopy;
+import io.meridel.wire.Frontier;
+import io.meridel.wire.Ids;
+import io.meridel.wire.peer.CatchUpState;
+import io.meridel.wire.peer.SubscriptionFrame;
+import java.util.ArrayDeque;
+import java.util.List;
+import java.util.Optional;
+import java.util.function.Consumer;
+import java.util.stream.Stream;
+
+/** Tracks which local copies of durable subscriptions are complete, and which exist only here. */
+final class CopyCoverage {
+  private static final int MAX_GAP_CHECKS_PER_TICK = 64;
+
+  private final Context context;
+  private final StreamTable streams;
+  private final DurablePins pins;
+  private final SharedCopies shared;
+  private final CopyPlacement placement;
+  private final DurableSubscriptions.Peers peers;
+  private final ArrayDeque<String> uncheckedNames = new ArrayDeque<>();
+  private long gapsCheckedAtMicros;
+  private long handedOverAtMicros;
+  private long handOverCount;
+
+  CopyCoverage(
+      Context context,
+      StreamTable streams,
+      DurablePins pins,
+      SharedCopies shared,
+      CopyPlacement placement,
+      DurableSubscriptions.Peers peers) {
+    this.context = context;
+    this.streams = streams;
+    this.pins = pins;
+    this.shared = shared;
+    this.placement = placement;
+    this.peers = peers;
+  }
+
+  /** Passes {@code listener} each copy whose completeness differs from its published one. */
+  void checkGaps(Consumer<String> listener) {
+    if (uncheckedNames.isEmpty()
+        && context.getAge(gapsCheckedAtMicros) >= Timing.REFRESH_INTERVAL_MICROS) {
+      gapsCheckedAtMicros = context.getNow();
+      pins.listCopies().forEach(copy -> uncheckedNames.add(copy.name()));
+    }
+    for (int count = Math.min(uncheckedNames.size(), MAX_GAP_CHECKS_PER_TICK); count > 0; count--) {
+      DurableCopy copy = pins.findCopy(uncheckedNames.remove());
+      if (copy == null) {
+        continue;
+      }
+      if (!pins.isComplete(copy)) {
+        pins.closeGap(copy.name(), computeProgress(copy));
+      }
+      if (pins.isComplete(copy) != shared.isComplete(copy.id())) {
+        listener.accept(copy.name());
+      }
+    }
+  }
+
+  /** Returns a frontier up to which {@code copy} matches nothing after its cursor. */
+  Frontier computeProgress(DurableCopy copy) {
+    return shared.listSameGeneration(copy).stream()
+        .filter(other -> streams.implies(copy.cursor(), other.cursor()))
+        .map(other -> shared.getProgress(other.id()))
+        .reduce(Frontier.EMPTY, Frontier::join);
+  }
+
+  Optional<String> describeSoleCopy() {
+    return streamSoleCopies()
+        .findFirst()
+        .map(
+            copy ->
+                "no other available server has the unacknowledged messages of "
+                    + formatPinName(copy.name())
+                    + "; let its app catch up, or delete it");
+  }
+
+  /** A leaving server offers the copies that only it has to its neighbours in turn. */
+  void handOverCopies() {
+    Links links = peers.links();
+    if (!links.isLeaving(context.getSelfId())
+        || context.getAge(handedOverAtMicros) < Timing.REFRESH_INTERVAL_MICROS) {
+      return;
+    }
+    handedOverAtMicros = context.getNow();
+    List<Peer> candidates =
+        links.getLivePeers().stream().filter(peer -> !links.isLeaving(peer.getId())).toList();
+    List<Peer> local = candidates.stream().filter(Peer::isLocal).toList();
+    // A site peer is asked first, and then every other time.
+    List<Peer> asked = (local.isEmpty() || handOverCount % 2 == 1) ? candidates : local;
+    for (DurableCopy copy :
+        asked.isEmpty() ? List.<DurableCopy>of() : streamSoleCopies().toList()) {
+      asked
+          .get(Math.floorMod(copy.id() + handOverCount / 2, asked.size()))
+          .send(new SubscriptionFrame.CursorQuery(Ids.NONE, copy, true));
+    }
+    handOverCount++;
+  }
+
+  private Stream<DurableCopy> streamSoleCopies() {
+    return pins.listCopies().stream()
+        .filter(
+            copy ->
+                placement.listCompleteHolders(copy).stream().noneMatch(this::isAvailable)
+                    && pins.isComplete(copy));
+  }
+
+  /** A server whose disk was empty may not have published its gaps yet. */
+  private boolean isAvailable(long server) {
+    Peer peer = peers.links().find(server);
+    if (peer == null || !peer.isLive()) {
+      return peers.isInView(server);
+    }
+    return !peers.links().isLeaving(server) && peer.getState().catchUp() != CatchUpState.PENDING;
+  }
+}
