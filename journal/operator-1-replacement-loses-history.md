@@ -27,5 +27,5 @@ A retirement lasts as long as the catch-up of the second remaining server. Two p
 ## Tests
 
 `DiskRemovalScenarioTest.retirementWaitsUntilTwoRemainingServersHaveTheHistory` and `everyServerIsReplacedInTurnAndEachDiskIsDiscardedAtOnce`. The
-reproduction on real processes keeps 10,300 messages and 100 values. `RetentionOracle` no longer expects a server that was created after a send to
-have synced it.
+reproduction on real processes keeps 10,300 messages and 100 values. `RetentionOracle` no longer expects an added server to have synced
+what all others had synced before it existed.

@@ -13,6 +13,8 @@ The command read only the files of the manifest. The journal lists the others.
 
 It follows the newest checkpoint and the records after it, and checks every block of the files that they name, and of each baseline copy.
 
+It also refuses the directory of a running server, whose freed files it reported as damage.
+
 ## Cost
 
 None.

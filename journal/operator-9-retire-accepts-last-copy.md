@@ -17,8 +17,8 @@ backup.
 
 ## Cost
 
-A new server looks like a wiped one. So retiring a dead server after an addition needs `--force`, while `roster replace` does not. The command needs a
-direct link to every member.
+Retiring a dead server after another's wipe needs `--force`, and the command needs a direct link to every member. See also
+[diskfix-2](diskfix-2-retirement-after-addition.md) and [diskfix-3](diskfix-3-retirement-after-restore.md).
 
 ## Tests
 

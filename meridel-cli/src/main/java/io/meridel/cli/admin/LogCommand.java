@@ -6,6 +6,7 @@ import io.meridel.core.log.LogInspector;
 import io.meridel.server.config.ByteSize;
 import io.meridel.server.config.ClusterConfig;
 import io.meridel.server.disk.DirectoryReader;
+import io.meridel.server.disk.FileDisk;
 import java.io.IOException;
 import java.io.PrintWriter;
 import java.nio.file.Files;
@@ -38,6 +39,11 @@ public final class LogCommand {
       description = "Check every checksum. Exits with 1 if anything is damaged.")
   void verifyLog(@Parameters(paramLabel = "DIRECTORY", description = DIRECTORY) Path directory)
       throws IOException {
+    if (FileDisk.isInUse(directory)) {
+      throw new CommandException(
+          directory
+              + " is in use by a server, whose changes would look like damage; stop it first");
+    }
     LogTotals totals = new LogVerifier(spec.commandLine().getOut());
     scanLog(directory, totals);
     requireNoNestedCopy(directory);

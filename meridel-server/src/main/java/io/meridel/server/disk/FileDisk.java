@@ -179,6 +179,20 @@ public final class FileDisk implements Disk, AutoCloseable {
     }
   }
 
+  /** Returns whether a server has locked {@code directory}, without changing it. */
+  public static boolean isInUse(Path directory) throws IOException {
+    Path path = directory.resolve(LOCK_FILE);
+    if (!Files.exists(path)) {
+      return false;
+    }
+    if (LOCKED_DIRECTORIES.contains(directory.toRealPath())) {
+      return true;
+    }
+    try (FileChannel channel = FileChannel.open(path, StandardOpenOption.READ)) {
+      return channel.tryLock(0, Long.MAX_VALUE, true) == null;
+    }
+  }
+
   /** Returns the change time of the lock file, which nothing writes and no copy can preserve. */
   public static long readStamp(Path directory) {
     Path path = directory.resolve(LOCK_FILE);

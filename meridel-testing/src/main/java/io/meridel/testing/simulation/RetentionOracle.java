@@ -8,7 +8,9 @@ import io.meridel.checker.Violation;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.TreeMap;
+import java.util.stream.Collectors;
 
 /**
  * Checks, all through a run that trims, the size of each disk and what the custodians still have.
@@ -20,10 +22,8 @@ final class RetentionOracle {
   private final Simulation simulation;
   private final Environment environment;
 
-  /** The last check before each server existed. */
-  private final Map<SimulatedServer, Long> creationTimes = new HashMap<>();
-
-  private long checkedAtMicros;
+  /** For each server, the messages that all earlier servers had synced before it existed. */
+  private final Map<SimulatedServer, Set<SentMessage>> earlierMessages = new HashMap<>();
 
   RetentionOracle(Simulation simulation) {
     this.simulation = simulation;
@@ -36,7 +36,13 @@ final class RetentionOracle {
 
   private void runChecks() {
     for (SimulatedServer server : simulation.getServers()) {
-      creationTimes.putIfAbsent(server, checkedAtMicros);
+      if (!earlierMessages.containsKey(server)) {
+        earlierMessages.put(
+            server,
+            earlierMessages.isEmpty() || !simulation.getSettings().changesRoster
+                ? Set.of()
+                : listSyncedMessages());
+      }
       long usedBytes = server.getUsedBytes();
       // A power loss can bring back deleted files, which the next start deletes again.
       if (server.hasPower() && usedBytes > simulation.getSettings().budgetBytes) {
@@ -50,7 +56,7 @@ final class RetentionOracle {
                     + sumFileSizesByKind(server)));
       }
     }
-    checkedAtMicros = simulation.getNowMicros();
+
     for (int count = 0;
         count < SAMPLED_MESSAGE_COUNT && !simulation.getClients().isEmpty();
         count++) {
@@ -61,19 +67,9 @@ final class RetentionOracle {
     }
   }
 
-  /**
-   * P2: until every server that existed at its send has synced a message, each acknowledging server
-   * alone can supply it.
-   */
+  /** P2: until every server has synced a message, each acknowledging server alone can supply it. */
   private void checkCustody(SentMessage message) {
-    if (!message.isStored()
-        || simulation.getServers().stream()
-            .filter(server -> creationTimes.getOrDefault(server, 0L) <= message.sendMicros)
-            .allMatch(
-                server ->
-                    server
-                        .getObservedDisk()
-                        .hasSynced(message.producer, message.producerSequence))) {
+    if (!message.isStored() || isSyncedAt(simulation.getServers(), message)) {
       return;
     }
     for (String name : message.storedOn) {
@@ -88,6 +84,23 @@ final class RetentionOracle {
         }
       }
     }
+  }
+
+  private Set<SentMessage> listSyncedMessages() {
+    List<SimulatedServer> known =
+        simulation.getServers().stream().filter(earlierMessages::containsKey).toList();
+    return simulation.getClients().stream()
+        .flatMap(client -> client.getMessages().stream())
+        .filter(message -> message.isStored() && isSyncedAt(known, message))
+        .collect(Collectors.toSet());
+  }
+
+  private boolean isSyncedAt(List<SimulatedServer> servers, SentMessage message) {
+    return servers.stream()
+        .allMatch(
+            server ->
+                server.getObservedDisk().hasSynced(message.producer, message.producerSequence)
+                    || earlierMessages.getOrDefault(server, Set.of()).contains(message));
   }
 
   private static Map<String, Long> sumFileSizesByKind(SimulatedServer server) {

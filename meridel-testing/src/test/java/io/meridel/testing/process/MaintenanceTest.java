@@ -165,9 +165,10 @@ class MaintenanceTest {
     BulkLoad load = new BulkLoad(harness, List.of("site1-1"), 64 << 10);
     load.publishBytes(RetentionTest.BUDGET_BYTES * 3 / 2);
     load.waitUntilStable(0);
-    cluster.killServers("site1");
     Path directory = Path.of(cluster.describeServer("site1-1").dataDir());
     String command = "log verify " + directory;
+    assertThat(Operator.execute(1, command)).contains("is in use");
+    cluster.killServers("site1");
     Operator.execute(0, command);
 
     for (String suffix : List.of(".retained", ".spill")) {

@@ -147,6 +147,8 @@ class CustodyScenarioTest {
     SimulatedServer added = simulation.addServer(absent);
     // It never starts, so the oracles must not expect it to have the stable messages.
     simulation.removeServer(added);
+    assertThat(replaceAbsentServer(added).message())
+        .contains("only on two of " + custodians.getLast() + ", " + absent);
     SimulatedServer replaced = simulation.getServersExcept(custodians).getFirst();
     var administration = custodians.getLast().getNode().getAdministration();
     long operation =
@@ -173,6 +175,25 @@ class CustodyScenarioTest {
         30 * SECOND,
         () -> administration.pollOperation(operation).state() == Operation.State.DONE);
     assertThat(sumUnderReplicatedBytes()).isZero();
+  }
+
+  @Test
+  void absentServerIsReplacedAndNoDiskThenHasTheOnlyCopy() {
+    List<SimulatedServer> custodians = storeWithSubstitute();
+    SimulatedServer added = simulation.addServer(absent);
+    // It never starts, so nothing becomes stable.
+    simulation.removeServer(added);
+    assertThat(replaceAbsentServer(added).state()).isEqualTo(Operation.State.DONE);
+    for (SimulatedServer server : custodians) {
+      assertThat(SuccessiveWipes.waitForReplication(simulation, present)).isTrue();
+      long deliveredCount = server.getStatus().deliveredCount();
+      server.wipeDisk();
+      server.start();
+      simulation.waitUntil(
+          server + " has all messages",
+          60 * SECOND,
+          () -> server.getStatus().deliveredCount() >= deliveredCount);
+    }
   }
 
   @Test
@@ -289,6 +310,14 @@ class CustodyScenarioTest {
     return log.readHeader(log.findBatch(message.stream, message.streamSequence))
         .custodians()
         .contains(server.getInfo().computeId());
+  }
+
+  private Operation.Progress replaceAbsentServer(SimulatedServer added) {
+    var request =
+        new RosterChange.Request(List.of(added.getInfo()), List.of(absent.getName()), false, false);
+    return SimulatedCommand.start(
+            simulation, present.getFirst(), admin -> admin.startRosterChange(request))
+        .await();
   }
 
   private static KeepRule.Need findNeed(SimulatedServer server, SentMessage message) {
