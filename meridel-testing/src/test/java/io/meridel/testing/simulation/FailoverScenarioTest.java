@@ -116,7 +116,12 @@ class FailoverScenarioTest {
     List<List<String>> linkedRoleSamples = new ArrayList<>();
     // With jitter, only about one sample in ten has a link in the site.
     int sampleCount = degradation == Degradation.JITTER ? 150 : 25;
-    for (int index = 0; index < sampleCount; index++) {
+    int minLinkedCount = degradation == Degradation.JITTER ? 5 : 10;
+    // Which samples have a link is chance, so the fault lasts until there are enough of them.
+    for (int index = 0;
+        index < sampleCount
+            || (linkedRoleSamples.size() < minLinkedCount && index < 4 * sampleCount);
+        index++) {
       scenario.runFor(200 * MILLISECOND);
       victimRoleSamples.add(faultyServer.getStatus().roles());
       if (simulation.getNowMicros() - sitePingMicros.get() < 400 * MILLISECOND) {
@@ -141,7 +146,7 @@ class FailoverScenarioTest {
         .allSatisfy(roles -> assertThat(roles).isSubsetOf("leader", "gateway"));
     // With no link in its site, a server must fetch from another site for itself.
     assertThat(linkedRoleSamples)
-        .hasSizeGreaterThanOrEqualTo(degradation == Degradation.JITTER ? 5 : 10)
+        .hasSizeGreaterThanOrEqualTo(minLinkedCount)
         .filteredOn(roles -> roles.contains("gateway"))
         .as("samples as a gateway despite a link in its site")
         .hasSizeLessThanOrEqualTo(
