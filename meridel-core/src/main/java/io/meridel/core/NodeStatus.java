@@ -85,13 +85,15 @@ public record NodeStatus(
    * @param deliveryP99Millis an upper bound, or null if it delivers no live traffic
    * @param backlogCount the messages that it knows and lacks, apart from live traffic
    * @param catchUpSeconds null if that backlog is not shrinking
+   * @param hasSpace false if its log is full or it is being drained
    */
   public record NeighborStatus(
       String id,
       String site,
       @Nullable Long deliveryP99Millis,
       long backlogCount,
-      @Nullable Double catchUpSeconds) {}
+      @Nullable Double catchUpSeconds,
+      boolean hasSpace) {}
 
   /** The installed regular view. */
   public record ViewStatus(String id, List<String> members) {}
@@ -126,6 +128,7 @@ public record NodeStatus(
    * @param direct whether the site is this one, or this server has a link to it
    * @param relays without a direct link, the linked sites that have one
    * @param unreachableSeconds since the last path, or since this server's start; null if reachable
+   * @param unreachableSinceStart whether this server has had no path, so the cut may be older
    * @param backlogCount messages from the site that are known to exist and not delivered here
    * @param catchUpSeconds 0 if only live traffic is in flight, and null if the backlog is not
    *     shrinking
@@ -136,6 +139,7 @@ public record NodeStatus(
       boolean direct,
       List<String> relays,
       @Nullable Double unreachableSeconds,
+      boolean unreachableSinceStart,
       long backlogCount,
       @Nullable Double catchUpSeconds) {}
 

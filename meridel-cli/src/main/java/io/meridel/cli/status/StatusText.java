@@ -158,7 +158,8 @@ final class StatusText {
 
   private static String formatPath(JsonNode site) {
     if (!site.path("reachable").asBoolean()) {
-      return "no, for " + formatSeconds(site.path("unreachableSeconds"));
+      return (site.path("unreachableSinceStart").asBoolean() ? "no, for at least " : "no, for ")
+          + formatSeconds(site.path("unreachableSeconds"));
     }
     if (site.path("direct").asBoolean(true)) {
       return "yes";

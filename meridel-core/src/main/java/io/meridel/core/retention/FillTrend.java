@@ -62,11 +62,15 @@ final class FillTrend {
     return Math.max(0, distance) * seconds / (current.level() - first.level());
   }
 
-  /** Returns whether the last step is older than all steps together took. */
+  /** Returns whether the last step is much older than any step took. */
   private boolean isIdle() {
-    long lastMicros = samples.getLast().timeMicros();
-    return current.timeMicros() - lastMicros
-        > Math.max(PEAK_MEMORY_MICROS / 12, lastMicros - samples.element().timeMicros());
+    long maxStepMicros = 0;
+    long lastMicros = samples.element().timeMicros();
+    for (Sample sample : samples) {
+      maxStepMicros = Math.max(maxStepMicros, sample.timeMicros() - lastMicros);
+      lastMicros = sample.timeMicros();
+    }
+    return current.timeMicros() - lastMicros > Math.max(PEAK_MEMORY_MICROS / 12, 3 * maxStepMicros);
   }
 
   private long getPeakLevel() {

@@ -197,6 +197,7 @@ public final class BacklogReporter {
         direct,
         reachable && !direct ? neighbors.listRelays(site) : List.of(),
         reachable ? null : (double) context.getAge(reachableAt) / SECOND,
+        !reachable && !lastReachableTimes.containsKey(site),
         backlog,
         backlogTrends
             .getOrDefault(site, new Trend())

@@ -87,7 +87,8 @@ public final class NeighborReports {
         report.backlogCount(),
         report.backlogCount() > 0 && report.catchUpSeconds() == 0
             ? null
-            : (double) report.catchUpSeconds());
+            : (double) report.catchUpSeconds(),
+        peer.getState().freePermille() > 0);
   }
 
   private StatusReport getReport(Peer peer) {

@@ -46,7 +46,8 @@ public final class ClientChannel {
   private final Runnable flushTask = this::flush;
   private @Nullable Future<?> idleCheck;
   private long lastPacketNanos;
-  private long lastInputNanos;
+  private volatile long lastInputNanos;
+  private volatile boolean reading = true;
   private int requestCount;
   private boolean flushScheduled;
   private boolean closing;
@@ -152,6 +153,7 @@ public final class ClientChannel {
   public void setPaused(PauseReason reason, boolean paused) {
     if (paused ? pauseReasons.add(reason) : pauseReasons.remove(reason)) {
       recordPacket();
+      reading = pauseReasons.isEmpty();
       updateReading();
     }
   }
@@ -187,6 +189,11 @@ public final class ClientChannel {
   /** Restarts the idle timeout for a packet that is still arriving. */
   void recordPartialPacket() {
     lastInputNanos = System.nanoTime();
+  }
+
+  /** Returns for how long the connection has been read and gave no input. Thread-safe. */
+  long getSilenceMillis() {
+    return reading ? TimeUnit.NANOSECONDS.toMillis(System.nanoTime() - lastInputNanos) : 0;
   }
 
   /** Returns whether the connection has been read since {@code startNanos} and gave no packet. */

@@ -87,6 +87,11 @@ final class NativeSubscription implements Subscriber.Sink {
     return client.formatAddress();
   }
 
+  @Override
+  public long getSilenceMillis() {
+    return client.getSilenceMillis();
+  }
+
   static boolean acceptsGap(ClientFrame.Subscribe request) {
     return request.start() == ClientFrame.StartPosition.EARLIEST;
   }

@@ -59,6 +59,11 @@ public final class Subscriber {
 
     /** Names the client for operators. Any thread may call it. */
     String describeClient();
+
+    /** Returns for how long a client that must send pings has sent nothing. Thread-safe. */
+    default long getSilenceMillis() {
+      return 0;
+    }
   }
 
   /**
@@ -92,7 +97,7 @@ public final class Subscriber {
     this.durableName = durableName;
     this.withViews = withViews;
     this.filters = List.of();
-    this.lag = new SubscriptionLag(sink::describeClient, durableName);
+    this.lag = new SubscriptionLag(sink::describeClient, sink::getSilenceMillis, durableName);
     services.subscriptions.acquire(1);
     try {
       setFilters(filters);
@@ -115,6 +120,7 @@ public final class Subscriber {
         throw e;
       }
     }
+    lag.setStart(start);
     services.subscriptionLags.add(lag);
     attach(start);
   }

@@ -3,8 +3,10 @@ package io.meridel.server.session;
 import io.meridel.core.NodeStatus;
 import io.meridel.core.Subscription;
 import io.meridel.wire.BatchHeader;
+import io.meridel.wire.client.ClientProtocol;
 import io.meridel.wire.message.SubjectFilter;
 import java.util.List;
+import java.util.function.LongSupplier;
 import java.util.function.Supplier;
 
 /**
@@ -18,12 +20,13 @@ public final class SubscriptionLag {
    * A subscription in the status.
    *
    * @param lagMillis the age of its current message, including the wait in a Java client's queue
-   * @param replaying whether it has been behind since it was opened
+   * @param replaying whether it started at the oldest message, and has been behind since
    */
   public record Status(
       String client, String durableName, List<String> filters, long lagMillis, boolean replaying) {}
 
   private final Supplier<String> clientName;
+  private final LongSupplier silenceMillis;
   private final String durableName;
   private volatile List<SubjectFilter> filters = List.of();
   private volatile long messageTimeMillis;
@@ -33,9 +36,15 @@ public final class SubscriptionLag {
 
   private volatile long clientLagMillis;
   private volatile long clientReportedAtMillis;
-  private volatile boolean replaying = true;
+  private volatile boolean replaying;
 
-  SubscriptionLag(Supplier<String> clientName, String durableName) {
+  /** The first message that the sink took after the client's last input, and when it took it. */
+  private volatile long unconfirmedTimeMillis;
+
+  private volatile long unconfirmedAtMillis;
+
+  SubscriptionLag(Supplier<String> clientName, LongSupplier silenceMillis, String durableName) {
+    this.silenceMillis = silenceMillis;
     this.clientName = clientName;
     this.durableName = durableName;
   }
@@ -44,12 +53,21 @@ public final class SubscriptionLag {
     this.filters = filters;
   }
 
+  /** A subscriber that resumes from a cursor has not asked for old messages: it is late. */
+  void setStart(Subscription.Start start) {
+    replaying = start instanceof Subscription.Start.Earliest;
+  }
+
   void recordTaken(Delivery delivery, long nowMillis) {
     long timeMillis = getMessageTime(delivery, nowMillis);
-    if (replaying
-        && (delivery instanceof Delivery.WholeBatch || delivery instanceof Delivery.Selection)
-        && nowMillis - timeMillis <= NodeStatus.LatencyStatus.LIMIT_MILLIS) {
-      replaying = false;
+    if (delivery instanceof Delivery.WholeBatch || delivery instanceof Delivery.Selection) {
+      if (nowMillis - timeMillis <= NodeStatus.LatencyStatus.LIMIT_MILLIS) {
+        replaying = false;
+      }
+      if (!hasUnconfirmedMessage(nowMillis)) {
+        unconfirmedTimeMillis = timeMillis;
+        unconfirmedAtMillis = nowMillis;
+      }
     }
     takenAtMillis = nowMillis;
     messageTimeMillis = timeMillis;
@@ -69,6 +87,19 @@ public final class SubscriptionLag {
   }
 
   long computeLagMillis(long nowMillis) {
+    // The socket of a stopped process still takes messages, so only its missing pings show it.
+    if (silenceMillis.getAsLong() > ClientProtocol.MAX_PING_INTERVAL_MILLIS
+        && hasUnconfirmedMessage(nowMillis)) {
+      return Math.max(nowMillis - unconfirmedTimeMillis, computeReportedLagMillis(nowMillis));
+    }
+    return computeReportedLagMillis(nowMillis);
+  }
+
+  private boolean hasUnconfirmedMessage(long nowMillis) {
+    return unconfirmedAtMillis > nowMillis - silenceMillis.getAsLong();
+  }
+
+  private long computeReportedLagMillis(long nowMillis) {
     long takenAt = takenAtMillis;
     long serverLagMillis =
         takenAt < nowMillis - SAMPLE_VALIDITY_MILLIS

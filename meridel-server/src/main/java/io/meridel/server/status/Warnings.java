@@ -83,6 +83,16 @@ final class Warnings {
     } else if (pinnedPercent > PINNED_LIMIT_PERCENT && node.acceptingSends()) {
       addWarning("log_filling", pinnedPercent + "% of the log budget is pinned.");
     }
+    List<String> fullServers =
+        node.neighbors().stream()
+            .filter(neighbor -> !neighbor.hasSpace())
+            .map(NodeStatus.NeighborStatus::id)
+            .toList();
+    if (!fullServers.isEmpty()) {
+      addWarning(
+          "neighbor_full",
+          "These linked servers are full or draining: " + String.join(", ", fullServers) + ".");
+    }
   }
 
   private void checkRetained(ServerStatus.RetainedStatus retained) {

@@ -5,7 +5,7 @@ import {createElement, createShape, createTable, fetchResource, updateContent} f
 
 /**
  * @typedef {{site: string, reachable: boolean, direct: boolean, relays: string[],
- *   unreachableSeconds: ?number, backlogCount: number, catchUpSeconds: ?number}} Site
+ *   unreachableSeconds: ?number, unreachableSinceStart: boolean, backlogCount: number, catchUpSeconds: ?number}} Site
  * @typedef {{id: string, site: string, deliveryP99Millis: ?number, backlogCount: number,
  *   catchUpSeconds: ?number}} Neighbor
  * @typedef {{client: string, durableName: string, filters: string[], lagMillis: number,
@@ -211,7 +211,9 @@ function renderSites(status, previous, sites) {
     if (site.site === status.site) return 'local';
     if (!site.reachable) {
       const seconds = site.unreachableSeconds ?? 0;
-      return `none since ${formatPastTime(seconds)}`;
+      return site.unreachableSinceStart
+        ? `none for at least ${formatDuration(seconds)}`
+        : `none since ${formatPastTime(seconds)}`;
     }
     if (site.direct) return 'direct';
     return site.relays.length > 2 ? `via ${site.relays.length} sites` : `via ${site.relays.join(' or ') || 'other sites'}`;

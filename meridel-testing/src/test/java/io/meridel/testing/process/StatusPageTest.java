@@ -18,6 +18,8 @@ import org.junit.jupiter.api.io.TempDir;
 class StatusPageTest {
   private static final String PANEL_OFFSETS =
       "[...document.querySelectorAll('.tile, section')].map((panel) => panel.offsetTop - document.querySelector('main').offsetTop).join()";
+  private static final String CLIPPED_CELL_COUNT =
+      "[...document.querySelectorAll('#subscriptions td, dd .badges')].filter((cell) => cell.scrollWidth > cell.clientWidth).length";
 
   @RegisterExtension final ProcessCluster harness = new ProcessCluster();
   @TempDir Path directory;
@@ -67,7 +69,10 @@ class StatusPageTest {
     CompletableFuture<Boolean> resumed = new CompletableFuture<>();
     MeridelClient reader = harness.connectClient(harness.createClientOptions("site1-1"));
     reader.subscribe(
-        new SubscriptionOptions().addFilter("yard/#").setDurableName("signal-box").startAtLatest(),
+        new SubscriptionOptions()
+            .addFilter("yard/#")
+            .setDurableName("signal-box-of-the-north-yard-7")
+            .startAtLatest(),
         _ -> resumed.join());
     try {
       waitUntil(
@@ -77,6 +82,7 @@ class StatusPageTest {
             return browser.getText("#summary").contains("lag of a live subscription");
           });
       assertThat(browser.getText("#subscriptions")).contains("signal-box", "yard/#");
+      assertThat(browser.evaluateScript(CLIPPED_CELL_COUNT)).isEqualTo("0");
     } finally {
       resumed.complete(true);
     }

@@ -69,4 +69,30 @@ class FillForecastScenarioTest {
         });
     assertThat(server.getStatus().log().secondsUntilFull()).isZero();
   }
+
+  @Test
+  void forecastEndsSoonAfterTheTraffic() {
+    scenario.getServer("site1-3").kill();
+    scenario.runFor(5 * SECOND);
+    scenario.startTraffic(server, 5, 1, 4000);
+    scenario.runFor(30 * SECOND);
+    assertThat(server.getStatus().log().secondsUntilFull()).isPositive();
+
+    scenario.stopTraffic();
+    scenario.runFor(10 * SECOND);
+
+    assertThat(server.getStatus().log().secondsUntilFull()).isNull();
+  }
+
+  @Test
+  void neighborShowsThatALogIsFull() {
+    SimulatedServer neighbor = scenario.getServer("site1-2");
+    scenario.getServer("site1-3").kill();
+
+    RetentionScenarioTest.publishUntilFull(scenario, server);
+    scenario.runFor(SECOND);
+
+    assertThat(neighbor.getStatus().neighbors())
+        .anyMatch(other -> other.id().equals("site1-1") && !other.hasSpace());
+  }
 }

@@ -55,6 +55,12 @@ class StatusScenarioTest {
     scenario.runFor(20 * SECOND);
     assertThat(findSite(server, "site3").relays()).isEmpty();
     assertThat(findSite(server, "site3").unreachableSeconds()).isCloseTo(20, within(3.0));
+    assertThat(findSite(server, "site3").unreachableSinceStart()).isFalse();
+
+    server.kill();
+    server.start();
+    scenario.runFor(5 * SECOND);
+    assertThat(findSite(server, "site3").unreachableSinceStart()).isTrue();
   }
 
   @Test

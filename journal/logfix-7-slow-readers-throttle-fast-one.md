@@ -1,0 +1,14 @@
+# logfix-7: many slow readers of history throttled a fast one
+
+## Symptom
+
+Found by an independent tester of the fixes to the log and the client limits, a model. Beside 125 slow readers, a fast one got 258 of 400
+messages of 1 MB in 40 s. In 0.2.0 the server exited.
+
+## Cause
+
+Readers of history share a total, and a slow one keeps its part for 1 s before it is freed.
+
+## State
+
+Open. No fix has been tried, and no test of the project shows it.
