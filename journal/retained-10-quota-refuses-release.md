@@ -12,7 +12,7 @@ A run is refused as a whole.
 ## Fix
 
 The client splits a run on that refusal, as it does for a reused number. Crediting a run's deletions was rejected, since concurrent runs
-could each claim the same bytes.
+could each claim the same bytes. For MQTT the server halves a refused run until its first message is the refused one.
 
 ## Cost
 
@@ -20,4 +20,4 @@ One more round trip before a refusal. A client of 0.2.0 still refuses the whole 
 
 ## Tests
 
-`ProducerStateTest.aReusedNumberOrFullQuotaRefusesNoEarlierMessageOfItsRun`.
+`ProducerStateTest.aReusedNumberOrFullQuotaRefusesNoEarlierMessageOfItsRun` and `RetainedResendTest.quotaRefusesNoDeletionBecauseALaterValueSharesItsRun`.

@@ -16,7 +16,6 @@ import java.util.EnumSet;
 import java.util.HashSet;
 import java.util.Objects;
 import java.util.Set;
-import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
 import org.jspecify.annotations.Nullable;
 
@@ -36,8 +35,10 @@ final class WillPublisher {
   private final Quota totalBytes;
   private final ThrottledLog log = new ThrottledLog("mqtt");
 
-  /** The ends of the wills that had no delay. */
-  private final Set<CompletableFuture<Boolean>> dueWills = new HashSet<>();
+  /** The wills that had no delay, and have not ended. */
+  private final Set<Wills.Will> dueWills = new HashSet<>();
+
+  private Runnable onNoneDue = () -> {};
 
   WillPublisher(SessionServices services) {
     this.services = services;
@@ -64,15 +65,14 @@ final class WillPublisher {
     totalBytes.charge(bytes);
     long delaySeconds =
         totalBytes.isExhausted() ? 0 : Math.min(content.delaySeconds(), expirySeconds);
-    CompletableFuture<Boolean> ended = new CompletableFuture<>();
     if (delaySeconds == 0) {
-      dueWills.add(ended);
+      dueWills.add(will);
     }
     will.setEndListener(
         () -> {
           totalBytes.release(bytes);
-          dueWills.remove(ended);
-          ended.complete(true);
+          dueWills.remove(will);
+          notifyIfNoneDue();
         });
     will.schedule(
         TimeUnit.SECONDS.toMicros(delaySeconds),
@@ -84,10 +84,19 @@ final class WillPublisher {
     var _ =
         services
             .getLoop()
-            .call(_ -> CompletableFuture.allOf(dueWills.toArray(CompletableFuture<?>[]::new)))
-            .thenCompose(all -> all.thenApply(_ -> true))
+            .callAndAwait(
+                (_, listener) -> {
+                  onNoneDue = listener;
+                  notifyIfNoneDue();
+                })
             .completeOnTimeout(false, SHUTDOWN_TIMEOUT_MILLIS, TimeUnit.MILLISECONDS)
             .join();
+  }
+
+  private void notifyIfNoneDue() {
+    if (dueWills.isEmpty()) {
+      onNoneDue.run();
+    }
   }
 
   /** No connection has told when it ended, so the whole delay applies. */
