@@ -85,7 +85,7 @@ groups:
         for: 15m
         labels: {severity: warning}
         annotations:
-          summary: "{{ $labels.instance }} has not confirmed the second copies of its custody."
+          summary: "{{ $labels.instance }} has not confirmed that all on its disk has a second copy."
       - alert: MeridelStabilityStalled
         expr: meridel_delivered_messages_total offset 15m > meridel_stable_messages_total
         for: 1m

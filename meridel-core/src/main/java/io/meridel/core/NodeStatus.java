@@ -108,7 +108,7 @@ public record NodeStatus(
    * @param damaged the first ranges that wait for repair, as {@code stream:first..last}
    * @param repairedCount the messages repaired since the server started
    * @param underReplicatedBytes the batches of which this server is the only known custodian
-   * @param custodyAudited false while {@code underReplicatedBytes} may be too low after a start
+   * @param custodyAudited false while this disk may have the only copy of anything else
    */
   public record LogStatus(
       long usedBytes,

@@ -236,7 +236,7 @@ public final class PrometheusMetrics {
         log.underReplicatedBytes());
     addGauge(
         "meridel_log_custody_audited",
-        "1 if the count of under-replicated bytes is complete",
+        "1 if this disk has the only copy of nothing but its under-replicated bytes",
         log.custodyAudited() ? 1 : 0);
     addGauge("meridel_log_budget_bytes", "The log budget", log.budgetBytes());
     addGauge(

@@ -177,6 +177,7 @@ class DiskRemovalScenarioTest {
     SimulatedServer old = scenario.getServer("site2-1");
     SimulatedServer added = simulation.addServer(old);
     added.start();
+    scenario.runFor(3 * SECOND);
     SimulatedClient client = scenario.startTraffic(old, 50, 1, 500);
     scenario.runFor(8 * SECOND);
     assertThat(client.getMessages())

@@ -38,7 +38,7 @@ public sealed interface CustodyFrame extends PeerFrame {
    * @param kept the parts that are in the sender's custody or under its baseline
    * @param recorded the parts for which the sender has a custody record
    * @param underReplicatedBytes the sender's custody that no other server has confirmed
-   * @param audited whether {@code underReplicatedBytes} is complete
+   * @param audited whether the sender's disk has the only copy of nothing else
    */
   @Tag(101)
   record CustodyAnswer(
