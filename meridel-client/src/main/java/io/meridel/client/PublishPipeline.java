@@ -90,6 +90,10 @@ final class PublishPipeline {
 
   private long bufferedBytes;
   private long refusalCount;
+
+  /** Whether the callback thread has a refusal to report, and has begun none since. */
+  private boolean refusalQueued;
+
   private boolean closed;
   private String unknownReason = "timeout";
   private boolean retryPending;
@@ -182,7 +186,10 @@ final class PublishPipeline {
     runLocked(
         () -> {
           // The app must not continue behind refused messages that it cannot know of yet.
-          if (state.getRefusal() != null && deferredRefusals.isEmpty() && !closed) {
+          if (state.getRefusal() != null
+              && deferredRefusals.isEmpty()
+              && !refusalQueued
+              && !closed) {
             state.resume();
             if (connection != null
                 && !state.isSessionOpen()
@@ -606,7 +613,13 @@ final class PublishPipeline {
       if (report == null) {
         return;
       }
-      finishRun(run, report);
+      refusalQueued = true;
+      finishRun(
+          run,
+          () -> {
+            runLocked(() -> refusalQueued = false);
+            report.run();
+          });
     }
   }
 

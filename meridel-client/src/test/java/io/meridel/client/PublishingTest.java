@@ -166,6 +166,28 @@ class PublishingTest {
   }
 
   @Test
+  void resumeHasNoEffectBeforeTheCallbackOfARefusal() throws Exception {
+    try (MeridelClient client = MeridelClient.connect(server.getAddress())) {
+      CompletableFuture<Boolean> callbackEnd = new CompletableFuture<>();
+      client.publish(OutgoingMessage.of("earlier", PAYLOAD), outcome -> callbackEnd.join());
+      ClientFrame.Publish run = server.takeFrame(ClientFrame.Publish.class);
+      server.sendStored(run);
+      CompletableFuture<PublishOutcome> hold = client.publish("hold", PAYLOAD);
+      server.takeFrame(ClientFrame.Publish.class);
+      server.sendFrame(new ServerFrame.Refused(run.session(), 2, RefusalReason.BUDGET_FULL));
+      waitUntilRefusing(client);
+
+      client.resumePublishing();
+      CompletableFuture<PublishOutcome> release = client.publish("release", PAYLOAD);
+      boolean refusedAtOnce = release.isDone();
+      callbackEnd.complete(true);
+
+      assertThat(refusedAtOnce).isTrue();
+      assertRefused(hold, "budget_full");
+    }
+  }
+
+  @Test
   void closeReportsOutcomesInOrder() throws Exception {
     List<Class<?>> outcomes = new CopyOnWriteArrayList<>();
     MeridelClient client = MeridelClient.connect(server.getAddress());

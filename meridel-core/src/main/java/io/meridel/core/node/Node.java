@@ -56,6 +56,9 @@ public interface Node {
    */
   Frontier captureFrontier(Collection<Long> subjectHashes);
 
+  /** Returns {@link #captureFrontier}, or null while this server is catching up. */
+  @Nullable Frontier findCurrentFrontier(Collection<Long> subjectHashes);
+
   /** Returns the highest delivered number of the producer {@code name}, or null while not ready. */
   @Nullable Long findLastSequence(ProducerId name);
 

@@ -264,6 +264,13 @@ public final class ProtocolNode implements Node {
   }
 
   @Override
+  public @Nullable Frontier findCurrentFrontier(Collection<Long> subjectHashes) {
+    return parts.readiness.isReady() && parts.publishing.hasRestoredSubjects()
+        ? captureFrontier(subjectHashes)
+        : null;
+  }
+
+  @Override
   public @Nullable Long findLastSequence(ProducerId name) {
     return parts.readiness.isReady() ? parts.publishing.getLastSequence(name) : null;
   }

@@ -293,7 +293,7 @@ public final class Publishing {
   }
 
   /** Returns whether a frontier covers the held retained messages from before this start. */
-  boolean hasRestoredSubjects() {
+  public boolean hasRestoredSubjects() {
     return heldSubjectScan.isComplete();
   }
 

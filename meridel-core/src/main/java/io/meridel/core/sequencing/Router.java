@@ -195,7 +195,7 @@ final class Router {
   void completeReceived() {
     boolean completed = controlArrivals.completeReceived();
     completed |= messageArrivals.completeReceived();
-    if (remote != null && remote.isResponsive()) {
+    if (remote == null || remote.isResponsive()) {
       completed |= messageArrivals.completeStoredBefore(context.getNow() - MAX_ARRIVAL_WAIT_MICROS);
     }
     if (completed && draining && isIdle()) {

@@ -149,7 +149,7 @@ final class NativeRequests {
       case ClientFrame.GetCurrentFrontier(long id, List<Long> subjectHashes) ->
           runQuery(
               id,
-              () -> services.captureFrontier(subjectHashes),
+              () -> services.queries.findCurrentFrontier(subjectHashes),
               frontier -> new ServerFrame.CurrentFrontier(id, frontier));
       case ClientFrame.CheckMove(long id, String currentServer, List<Frontier> cursors) ->
           runQuery(

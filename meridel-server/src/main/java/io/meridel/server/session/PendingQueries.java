@@ -80,6 +80,18 @@ final class PendingQueries implements NodeListener {
     return result;
   }
 
+  /** Fails while this server is catching up, so that the client asks another one. */
+  CompletableFuture<Frontier> findCurrentFrontier(List<Long> subjectHashes) {
+    CompletableFuture<Frontier> result = new CompletableFuture<>();
+    loop.execute(
+        () ->
+            completeOrFail(
+                result,
+                loop.getNode().findCurrentFrontier(subjectHashes),
+                "this server is catching up"));
+    return result;
+  }
+
   CompletableFuture<Frontier> awaitDelivered(Frontier cursor) {
     return submit(comparisons, node -> node.hasDelivered(cursor) ? cursor : null);
   }

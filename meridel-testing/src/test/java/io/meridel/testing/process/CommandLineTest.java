@@ -174,6 +174,39 @@ class CommandLineTest {
         .containsExactly("hold 1", "release 1");
   }
 
+  @Test
+  void resendWithItsFirstTokenIsHeldAcrossASplit() throws Exception {
+    LocalCluster cluster = harness.start(2, 2);
+    String north = cluster.describeServer("site1-1").client();
+    String south = cluster.describeServer("site2-1").client();
+    cluster.changeNetwork(network -> network.cut("site1", "site2"));
+    startCommand("publish", "--server", north, "--retain", "track/7", "hold").finish(0);
+    String token = new Operator(cluster).run("site1-1", "token track/7").strip();
+
+    List<String> heldFields = new ArrayList<>();
+    for (String server : List.of(north, south)) {
+      RunningCommand publisher =
+          startCommand(
+              "publish",
+              "--server",
+              server,
+              "--producer=yard",
+              "--first-sequence=1",
+              "--first-token",
+              token,
+              "--retain",
+              "track/7",
+              "");
+      heldFields.addAll(getFields(publisher.finish(0), "held"));
+    }
+
+    assertThat(heldFields).containsExactly("false", "true");
+    assertThat(
+            getFields(
+                startCommand("retained", "list", "--server", north, "--jsonl").finish(0), "type"))
+        .containsExactly("state");
+  }
+
   private List<String> publishAsYard(String server, int expectedExitCode, String... payloads)
       throws IOException, InterruptedException {
     RunningCommand publisher =

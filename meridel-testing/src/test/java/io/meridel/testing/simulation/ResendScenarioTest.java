@@ -229,6 +229,19 @@ class ResendScenarioTest {
   }
 
   @Test
+  void outboxGetsNoTokenFromAServerThatIsCatchingUp() {
+    SimulatedServer server = north.getFirst();
+    server.kill();
+    publishHold(addClient("site1-2"));
+    server.start();
+    assertThat(server.getNode().findCurrentFrontier(List.of())).isNull();
+    scenario.simulation.waitUntil(
+        "the server gives a token",
+        10 * SECOND,
+        () -> server.getNode().findCurrentFrontier(List.of()) != null);
+  }
+
+  @Test
   void producersThatStayInAnIsolatedSiteAreNotHeld() {
     Scenario sites = new Scenario(2, 4);
     List<SimulatedServer> site = sites.simulation.getSite(1);

@@ -1,0 +1,15 @@
+# ordering-3: Ordered messages compared as concurrent
+
+**Found by** an independent tester of ordering, a model.
+
+**How it showed.** A named producer continued without a token across a split. Its hold compared as concurrent with its release and with all that followed.
+
+**Cause.** The release waited for a number, and no frontier names that dependency.
+
+**Fix.** The sequencer and the custodians of such a stream publish the token of the message that closes the gap. A comparison that finds no order follows those records, and waits while one is due.
+
+**Still open.** There is no record for a gap of an earlier version, if all three servers delivered the predecessor before they had the stream, or if they crash just then. The copies of a resent message also have unrelated tokens. Both would need the position of every old message.
+
+**Cost.** A new control record, which checkpoints keep. A comparison of otherwise concurrent tokens waits for the heal if one follows an open gap.
+
+**Test.** `NamedProducerScenarioTest.messagesOnBothSidesOfAGapCompareInCausalOrder`; `firstCopyPrecedesTheSuccessorOfItsResend` is an expected failure.

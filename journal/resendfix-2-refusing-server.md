@@ -1,0 +1,11 @@
+# resendfix-2: A refusing server got a new producer held at the next one
+
+**Found by** an independent tester of the fixes for resends, a model.
+
+**How it showed.** In a split, a lone server refused a new client. Its messages were then held at the other site until the heal.
+
+**Cause.** The first fix of [ordering-8](ordering-8-failover-overtakes-cause.md) kept each server's frontier in a run's token, even if the run had no copy there.
+
+**Fix.** The next server's frontier replaces it.
+
+**Test.** `ProducerStateTest.aRunWithoutACopyFollowsOnlyTheNextServer`.
