@@ -28,13 +28,16 @@ import io.netty.buffer.ByteBufUtil;
 import io.netty.handler.codec.mqtt.MqttConnectReturnCode;
 import io.netty.handler.codec.mqtt.MqttMessage;
 import io.netty.handler.codec.mqtt.MqttMessageBuilders;
+import io.netty.handler.codec.mqtt.MqttMessageIdVariableHeader;
 import io.netty.handler.codec.mqtt.MqttMessageType;
 import io.netty.handler.codec.mqtt.MqttProperties;
+import io.netty.handler.codec.mqtt.MqttPublishMessage;
 import io.netty.handler.codec.mqtt.MqttQoS;
 import io.netty.handler.codec.mqtt.MqttReasonCodes.Disconnect;
 import io.netty.handler.codec.mqtt.MqttVersion;
 import java.io.IOException;
 import java.nio.ByteBuffer;
+import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.Collections;
 import java.util.List;
@@ -69,21 +72,26 @@ class MqttSubscribeTest {
       server.deliver("hold");
       server.deliver(List.of(new Header("mqtt-qos", "1")), new byte[1], "release");
     }
-    for (int packetId = 1; packetId <= 200; packetId += 2) {
-      client.receivePublish("hold");
-      Thread.sleep(20);
-      client.send(createReply(PUBREC, packetId));
-      if (client.receiveAny().fixedHeader().messageType() == MqttMessageType.PUBLISH) {
-        // The lower QoS has not waited for PUBREL, and its own release keeps the order.
-        client.receivePublish("hold");
-        assertThat(client.receivePublish("release").fixedHeader().qosLevel())
-            .isEqualTo(MqttQoS.EXACTLY_ONCE);
-        return;
+    List<Integer> releaseLevels = new ArrayList<>();
+    while (releaseLevels.size() < 200 && !releaseLevels.contains(2)) {
+      MqttMessage next = client.receiveAny();
+      if (next instanceof MqttPublishMessage packet) {
+        packet.release();
+        int packetId = packet.variableHeader().packetId();
+        int qos = packet.fixedHeader().qosLevel().value();
+        if (packet.variableHeader().topicName().equals("release")) {
+          releaseLevels.add(qos);
+        } else {
+          Thread.sleep(50);
+        }
+        client.send(createReply(qos == 1 ? PUBACK : PUBREC, packetId));
+      } else {
+        client.send(
+            createReply(
+                PUBCOMP, ((MqttMessageIdVariableHeader) next.variableHeader()).messageId()));
       }
-      assertThat(client.receivePublish("release").fixedHeader().qosLevel())
-          .isEqualTo(MqttQoS.AT_LEAST_ONCE);
     }
-    throw new AssertionError("each of 100 changes of QoS waited for a round trip");
+    assertThat(releaseLevels).startsWith(1, 1, 1).endsWith(2);
   }
 
   @Test
