@@ -108,6 +108,10 @@ public final class ClientSessions implements SessionStore {
     }
     for (byte[] update : updates) {
       switch (SessionUpdate.CODEC.decode(update)) {
+        case SessionUpdate.Revocation revocation -> {
+          highestEpoch = Math.max(highestEpoch, revocation.epoch());
+          leases.revokeBelow(revocation.key(), revocation.epoch());
+        }
         case Claim claim -> observeEpoch(claim.key(), claim.epoch());
         case SessionUpdate.HandoverClaim claim -> observeEpoch(claim.key(), claim.epoch());
         case State state -> applyState(state);
@@ -116,7 +120,7 @@ public final class ClientSessions implements SessionStore {
         case SessionUpdate.Witnesses witnesses -> witnessSets.apply(witnesses);
         case SessionUpdate.Checkpoint checkpoint -> {
           highestEpoch = Math.max(highestEpoch, checkpoint.highestEpoch());
-          leases.revokePersistentBelow(checkpoint.highestEpoch());
+          leases.fencePersistentBelow(checkpoint.highestEpoch());
           checkpoint.ages().forEach(table::apply);
           wills.dropOrphans();
         }
@@ -207,7 +211,7 @@ public final class ClientSessions implements SessionStore {
 
   private void observeEpoch(SessionKey key, long epoch) {
     highestEpoch = Math.max(highestEpoch, epoch);
-    leases.revokeBelow(key, epoch);
+    leases.fenceBelow(key, epoch);
   }
 
   private boolean isAttachedHere(State state) {

@@ -95,12 +95,17 @@ final class LocalLeases {
     leasesByKey.getOrDefault(key, List.of()).forEach(lease -> lease.revokeIfBelow(epoch));
   }
 
+  void fenceBelow(SessionKey key, long epoch) {
+    revokeBelow(key, epoch);
+    leasesByKey.getOrDefault(key, List.of()).forEach(lease -> lease.fenceIfBelow(epoch));
+  }
+
   /** A baseline skips the claims that it covers, so any up to {@code epoch} may have been made. */
-  void revokePersistentBelow(long epoch) {
+  void fencePersistentBelow(long epoch) {
     leasesByKey.values().stream()
         .flatMap(List::stream)
         .filter(lease -> lease.request.persistent())
-        .forEach(lease -> lease.revokeIfBelow(epoch));
+        .forEach(lease -> lease.fenceIfBelow(epoch));
   }
 
   void tick() {
@@ -110,7 +115,7 @@ final class LocalLeases {
     }
     // A connection that was abandoned during a pause closes before it can revoke a later one.
     while (!unclaimed.isEmpty() && !environment.hasRecentPause()) {
-      unclaimed.remove().publishClaim();
+      unclaimed.remove().publishRevocation();
     }
     undecided.removeIf(Lease::tryDecide);
     RefusalReason blockReason = environment.findSendBlockReason();
@@ -143,9 +148,10 @@ final class LocalLeases {
     private final Set<Quorum> askedQuorums = new HashSet<>();
     private final Set<Quorum> confirmedQuorums = new HashSet<>();
 
-    /** Whether the claim is stored, or need not be. */
+    /** Whether the revocation is stored, or need not be. */
     private boolean claimed;
 
+    private boolean claimPublished;
     private @Nullable Frontier claimToken;
     private SessionContent content = SessionContent.createEmpty(0);
     private MergeBarrier.@Nullable Check mergeCheck;
@@ -173,7 +179,9 @@ final class LocalLeases {
     /** Whether the lease is refused, revoked or closed. */
     private boolean ended;
 
-    private boolean revoked;
+    /** Whether a later claim or write is delivered, or the lease is closed. */
+    private boolean fenced;
+
     private boolean writeFailed;
 
     Lease(Request request, long epoch, Listener listener) {
@@ -200,7 +208,7 @@ final class LocalLeases {
       }
     }
 
-    void publishClaim() {
+    void publishRevocation() {
       if (ended) {
         return;
       }
@@ -208,13 +216,7 @@ final class LocalLeases {
       claimed = request.keyGenerated() || (findRecordBlockReason() != null && !needsRecords());
       if (!claimed) {
         claimed = environment.findSendBlockReason() != null && !needsRecords();
-        writer.add(
-            account,
-            new SessionUpdate.Claim(key, epoch),
-            token -> {
-              claimed = true;
-              claimToken = token;
-            });
+        writer.add(account, new SessionUpdate.Revocation(key, epoch), _ -> claimed = true);
       }
     }
 
@@ -234,11 +236,15 @@ final class LocalLeases {
       State state = findResumable();
       MergeBarrier.Check check = Objects.requireNonNull(mergeCheck);
       if (!present) {
-        // Each of the three makes progress only when it is called.
+        // Both make progress only when they are called.
         boolean hasQuorum = !request.persistent() || trySelectQuorum();
-        boolean inherited = state == null || tryInherit(state);
         boolean passed = check.tryPass(state);
-        if (claimed && hasQuorum && inherited && passed && !isWriting(key) && !tryGrant(state)) {
+        if (claimed
+            && passed
+            && !isWriting(key)
+            && (state == null || tryInherit(state))
+            && hasQuorum
+            && !tryGrant(state)) {
           return true;
         }
       }
@@ -274,9 +280,15 @@ final class LocalLeases {
     void revokeIfBelow(long laterEpoch) {
       if (epoch < laterEpoch && !ended) {
         ended = true;
-        revoked = true;
         undecided.remove(this);
         listener.onRevoked();
+      }
+    }
+
+    void fenceIfBelow(long laterEpoch) {
+      revokeIfBelow(laterEpoch);
+      if (epoch < laterEpoch && !fenced) {
+        fenced = true;
         if (unconfirmedCount > 0) {
           listener.onSuperseded();
         }
@@ -320,7 +332,7 @@ final class LocalLeases {
 
     @Override
     public void confirmOwnership(Frontier token, Runnable action) {
-      if (revoked) {
+      if (fenced) {
         listener.onSuperseded();
         return;
       }
@@ -328,7 +340,7 @@ final class LocalLeases {
       rounds.confirm(
           quorums,
           token,
-          () -> ended,
+          () -> fenced,
           confirmed -> {
             unconfirmedCount--;
             if (confirmed) {
@@ -368,6 +380,7 @@ final class LocalLeases {
       }
       release();
       ended = true;
+      fenced = true;
       undecided.remove(this);
       if (mergeCheck != null) {
         mergeCheck.close();
@@ -472,9 +485,19 @@ final class LocalLeases {
 
     /**
      * Returns whether {@code state} has all that its owners will ever confirm. An owner that is in
-     * the view first makes its last write, which spares the client any repeats.
+     * the view first stores what it has read and makes its last write, which spares the client any
+     * repeats.
      */
     private boolean tryInherit(State state) {
+      if (state.status() == SessionStatus.ATTACHED
+          && state.owner() != context.getSelfId()
+          && environment.isInView(state.owner())) {
+        return false;
+      }
+      if (!claimPublished) {
+        claimPublished = true;
+        writer.add(account, new SessionUpdate.Claim(key, epoch), stored -> claimToken = stored);
+      }
       Frontier token = claimToken;
       for (Quorum quorum : state.quorums()) {
         if (token != null && askedQuorums.add(quorum)) {
@@ -489,10 +512,7 @@ final class LocalLeases {
               });
         }
       }
-      return confirmedQuorums.containsAll(state.quorums())
-          && (state.status() != SessionStatus.ATTACHED
-              || state.owner() == context.getSelfId()
-              || !environment.isInView(state.owner()));
+      return confirmedQuorums.containsAll(state.quorums());
     }
 
     private void refuse(@Nullable State state) {

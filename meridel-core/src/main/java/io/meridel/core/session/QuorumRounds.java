@@ -6,6 +6,7 @@ import io.meridel.core.runtime.Timing;
 import io.meridel.wire.Frontier;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
+import java.util.Comparator;
 import java.util.HashMap;
 import java.util.HashSet;
 import java.util.LinkedHashMap;
@@ -200,15 +201,14 @@ final class QuorumRounds {
     return true;
   }
 
-  /** One witness is enough while the owner answers. */
+  /** One witness is enough while the owner answers, and those of its site are the nearest. */
   private void sendQueries(Quorum quorum, Pipeline pipeline, Round round) {
     List<Long> witnesses = sets.listRequired(quorum);
     witnesses.removeIf(witness -> !environment.isConnected(witness));
-    for (long preferred : new long[] {pipeline.preferredWitness, context.getSelfId()}) {
-      if (witnesses.remove(Long.valueOf(preferred))) {
-        witnesses.addFirst(preferred);
-      }
-    }
+    witnesses.sort(
+        Comparator.comparing((Long witness) -> witness != context.getSelfId())
+            .thenComparing(witness -> !sets.isInSiteOf(quorum.owner(), witness))
+            .thenComparing(witness -> witness != pipeline.preferredWitness));
     long witnessCount =
         environment.isConnected(quorum.owner())
             ? 1 + context.getAge(round.startedAtMicros) / HEDGE_INTERVAL_MICROS

@@ -79,7 +79,10 @@ public interface SessionLease {
     /** A later connection has claimed the client identifier, and waits for {@link #release}. */
     void onRevoked();
 
-    /** Replaces the outcomes of all confirmations after a revocation. A last write is allowed. */
+    /**
+     * Replaces the outcomes of all confirmations once a later lease may proceed. A last write is
+     * allowed.
+     */
     void onSuperseded();
 
     /**

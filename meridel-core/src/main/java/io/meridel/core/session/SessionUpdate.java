@@ -11,7 +11,11 @@ import java.util.List;
 sealed interface SessionUpdate {
   Codec<SessionUpdate> CODEC = Codec.derive(SessionUpdate.class);
 
-  /** A client has connected. That revokes each lease of {@code key} with a lower epoch. */
+  /** A client has connected. Each lease of {@code key} with a lower epoch must finish. */
+  @Tag(11)
+  record Revocation(SessionKey key, long epoch) implements SessionUpdate {}
+
+  /** Like a {@link Revocation}, and those leases can confirm nothing more. */
   @Tag(7)
   record Claim(SessionKey key, long epoch) implements SessionUpdate {}
 

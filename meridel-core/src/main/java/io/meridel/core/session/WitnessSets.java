@@ -77,6 +77,11 @@ final class WitnessSets {
     return new ArrayList<>(required);
   }
 
+  boolean isInSiteOf(long owner, long witness) {
+    ServerInfo info = roster.find(owner);
+    return info != null && roster.getSiteMembers(info.site()).contains(witness);
+  }
+
   /** Returns whether the servers that {@code isIncluded} accepts contain {@code quorum}. */
   boolean containsQuorum(Quorum quorum, Predicate<Long> isIncluded) {
     List<Long> usable = listUsable(quorum);

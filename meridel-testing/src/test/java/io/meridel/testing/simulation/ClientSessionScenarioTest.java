@@ -35,6 +35,7 @@ class ClientSessionScenarioTest {
     String outcome = "";
     Frontier acknowledged = Frontier.EMPTY;
     boolean revoked;
+    boolean finishesWhenRevoked = true;
 
     Connection(Scenario scenario, String serverName, SessionKey key) {
       this(scenario, serverName, new SessionLease.Request(key, true, true, false));
@@ -91,6 +92,9 @@ class ClientSessionScenarioTest {
     @Override
     public void onRevoked() {
       revoked = true;
+      if (!finishesWhenRevoked) {
+        return;
+      }
       execute(
           () -> {
             if (request.persistent()) {

@@ -164,9 +164,12 @@ class RandomSessionTest {
       throw new AssertionError("six sessions exceed the quota");
     }
 
+    /** A connection goes on writing until its messages have outcomes. */
     @Override
     public void onRevoked() {
-      close();
+      session.simulation.schedule(
+          Settings.choose(session.simulation.getRandom(), 0L, 100 * MILLISECOND, 2 * SECOND),
+          this::close);
     }
 
     @Override

@@ -1,16 +1,22 @@
 package io.meridel.testing.simulation;
 
 import static io.meridel.core.runtime.Context.SECOND;
+import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.meridel.core.node.ProtocolNode;
+import io.meridel.core.session.SessionContent;
 import io.meridel.core.session.SessionKey;
+import io.meridel.core.session.SessionLease;
+import io.meridel.core.session.SessionStatus;
 import io.meridel.testing.ExpectedFailure;
 import io.meridel.testing.simulation.ClientSessionScenarioTest.Connection;
 import io.meridel.wire.ControlRecord;
+import io.meridel.wire.Frontier;
 import java.util.HexFormat;
 import java.util.List;
 import java.util.Objects;
+import java.util.concurrent.atomic.AtomicInteger;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -128,6 +134,46 @@ class SessionQuorumScenarioTest {
     owner.server.kill();
 
     assertThat(connect(scenario, "site1-2").outcome).isEqualTo("first");
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"site1-1", "site1-2", "site2-1"})
+  void revokedOwnerCompletesItsWritesBeforeTheSessionMoves(String successor) {
+    Scenario scenario = new Scenario(2, 3);
+    Connection owner = connect(scenario, "site1-1");
+    owner.write("first");
+    owner.finishesWhenRevoked = false;
+    SessionLease lease = Objects.requireNonNull(owner.lease);
+    SessionContent last = new SessionContent(3600, new byte[1], "confirmed".getBytes(UTF_8));
+    Runnable finish =
+        () -> {
+          lease.write(SessionStatus.DETACHED, last, _ -> {});
+          lease.close();
+        };
+    scenario.simulation.schedule(
+        SECOND, () -> owner.execute(() -> lease.confirmOwnership(Frontier.EMPTY, finish)));
+
+    assertThat(connect(scenario, successor).outcome).isEqualTo("confirmed");
+  }
+
+  @Test
+  void ownerReturnsToTheWitnessOfItsSiteAfterAStall() {
+    Scenario scenario = new Scenario(2, 2);
+    Connection owner = connect(scenario, "site1-1");
+    owner.write("first");
+    SessionLease lease = Objects.requireNonNull(owner.lease);
+    AtomicInteger confirmedCount = new AtomicInteger();
+    Runnable confirm =
+        () -> lease.confirmOwnership(Frontier.EMPTY, confirmedCount::incrementAndGet);
+    Runnable resume = scenario.getServer("site1-2").pause();
+    owner.execute(confirm);
+    scenario.runFor(SECOND / 4);
+    resume.run();
+    scenario.runFor(3 * SECOND);
+    owner.execute(confirm);
+    scenario.runFor(SECOND / 100);
+
+    assertThat(confirmedCount).hasValue(2);
   }
 
   @Test
