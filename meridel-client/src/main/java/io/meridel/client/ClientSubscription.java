@@ -357,7 +357,10 @@ public final class ClientSubscription implements AutoCloseable {
 
     private void reportLag(int lagMillis) {
       if (lagMillis != LagEstimator.NO_REPORT) {
-        table.send(new ClientFrame.Lag(id, lagMillis));
+        table.send(
+            lag.isPredicted()
+                ? new ClientFrame.PredictedLag(id, lagMillis)
+                : new ClientFrame.Lag(id, lagMillis));
       }
     }
 

@@ -28,6 +28,7 @@ final class LagEstimator {
   private long processedNanos;
   private long lastWaitNanos;
   private long reportedNanos;
+  private boolean predicted;
 
   LagEstimator(long nowNanos) {
     processedNanos = nowNanos;
@@ -39,6 +40,11 @@ final class LagEstimator {
       return delivery.count();
     }
     return event instanceof ServerFrame.FilteredDelivery delivery ? delivery.messages().size() : 0;
+  }
+
+  /** Returns whether the last report was a prediction, and not a wait that has passed. */
+  boolean isPredicted() {
+    return predicted;
   }
 
   long getQueuedBytes() {
@@ -76,6 +82,7 @@ final class LagEstimator {
       return NO_REPORT;
     }
     reportedNanos = nowNanos;
+    predicted = lagNanos > lastWaitNanos;
     return (int) Math.min(lagNanos / 1_000_000, Integer.MAX_VALUE);
   }
 }

@@ -16,6 +16,7 @@ class LagEstimatorTest {
     processLiveMessages(5 * MILLISECOND);
 
     assertThat(estimator.recordReceived(100 * MESSAGE_BYTES, 100, nowNanos)).isBetween(490, 510);
+    assertThat(estimator.isPredicted()).isTrue();
   }
 
   @Test
@@ -32,6 +33,7 @@ class LagEstimatorTest {
 
     assertThat(estimator.recordProcessed(100 * MESSAGE_BYTES, 100, 0, 3000 * MILLISECOND))
         .isEqualTo(3000);
+    assertThat(estimator.isPredicted()).isFalse();
   }
 
   private void processLiveMessages(long listenerNanos) {

@@ -106,6 +106,12 @@ final class NativeRequests {
           subscription.reportLag(millis);
         }
       }
+      case ClientFrame.PredictedLag(long id, int millis) -> {
+        NativeSubscription subscription = subscriptions.get(id);
+        if (subscription != null) {
+          subscription.reportPredictedLag(millis);
+        }
+      }
       case ClientFrame.JoinStripe(String key) -> {
         services.stripeOffers.acceptOffer(key, client.getChannel());
         // The main connection's idle timeout applies to its stripes.

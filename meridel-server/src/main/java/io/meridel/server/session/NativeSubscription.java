@@ -105,6 +105,10 @@ final class NativeSubscription implements Subscriber.Sink {
     subscriber.reportLag(millis);
   }
 
+  void reportPredictedLag(int millis) {
+    subscriber.reportPredictedLag(millis);
+  }
+
   void resume() {
     subscriber.resume();
   }

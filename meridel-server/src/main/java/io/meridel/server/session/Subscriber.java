@@ -194,6 +194,11 @@ public final class Subscriber {
   /** Notes that a delivery waited {@code millis} after the sink took it. */
   void reportLag(int millis) {
     lag.recordClientLag(millis, System.currentTimeMillis());
+    reportPredictedLag(millis);
+  }
+
+  /** Paces merges by a lag that the status does not show. */
+  void reportPredictedLag(int millis) {
     if (feed != null) {
       services.hub.reportLag(feed, millis);
     }

@@ -37,6 +37,18 @@ class SubscriberTest {
   }
 
   @Test
+  void statusShowsAMeasuredLagAndNoPredictedOne() throws IOException {
+    RawClient client = subscribe(0, UNLIMITED_CREDIT);
+
+    client.send(
+        new ClientFrame.Lag(1, 100), new ClientFrame.PredictedLag(1, 900), new ClientFrame.Ping());
+    client.receive(ServerFrame.Pong.class);
+
+    assertThat(server.getServices().listSlowestSubscriptions(1).getFirst().lagMillis())
+        .isLessThan(900);
+  }
+
+  @Test
   void filteredSubscribersAtTheHeadShareOneCoreSubscription() throws IOException {
     RawClient overlapping = subscribe(0, UNLIMITED_CREDIT, "a/+", "a/#");
     RawClient exact = subscribe(0, UNLIMITED_CREDIT, "b");

@@ -189,6 +189,10 @@ public sealed interface ClientFrame {
   @Tag(15)
   record Lag(long id, int millis) implements ClientFrame {}
 
+  /** The queued events will probably wait {@code millis}. That paces merges, and is no status. */
+  @Tag(16)
+  record PredictedLag(long id, int millis) implements ClientFrame {}
+
   /** Ends subscription {@code id}, leaves a group or drops a pending request. There is no reply. */
   @Tag(6)
   record Cancel(long id) implements ClientFrame {}
