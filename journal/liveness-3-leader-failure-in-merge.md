@@ -1,15 +1,28 @@
-# liveness-3: a leader's failure during a merge stops messages between connected sites (open)
+# liveness-3: a leader's failure during a merge stopped messages between connected sites
 
 ## Symptom
 
-Found by an independent tester of liveness, a model. As in liveness-2, after the failure of a site's leader.
+Found by an independent tester of liveness, a model. As in liveness-2, for 30 s after the failure of a site's leader.
 
-## State
+## Cause
 
-Reproduced in the simulator. No fix has been tried. The site's grant vanishes with its leader, so the other sites deliver backlog that it
-lacks, and their new messages depend on that. Keeping the last grant for the time of an election would cover it, and could starve a merge
-over flapping links.
+A site's grant counted only while its group was connected and in sync. During the election the other sites delivered all the backlog that
+they held.
+
+## Failed attempt
+
+Freezing the grants for 3 s. The slow site itself had no waiting batches, so it was not frozen, ran ahead, and the sites were never in sync
+again.
+
+## Fix
+
+`GrantHold`: when a granting group disappears, the streams whose backlog has waited over 1 s keep their grant for 1 s. For 2 s more, the
+grants of all connected groups count, in sync or not.
+
+## Cost
+
+A merge pauses for 1 s, at most once in 6 s.
 
 ## Tests
 
-`DelayBoundScenarioTest.leaderFailureDuringMergeDelaysNothingBetweenConnectedSites`, an expected failure.
+`DelayBoundScenarioTest.leaderFailureDuringMergeDelaysNothingBetweenConnectedSites`.

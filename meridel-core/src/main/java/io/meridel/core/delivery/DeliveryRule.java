@@ -43,6 +43,14 @@ public final class DeliveryRule {
   /** Some member of the view has not granted this backlog. */
   public record Paced() implements BlockReason {}
 
+  /** What a server that is not ready knows of the view that it will join. */
+  public enum StartPhase {
+    /** Its site may have a view whose grant is not known yet, so no backlog is delivered. */
+    AWAITING_LEADER,
+    FOLLOWING,
+    ALONE
+  }
+
   private final Context context;
   private final StreamTable streams;
   private final Links links;
@@ -50,6 +58,7 @@ public final class DeliveryRule {
   private final Budget budget;
   private final DeclaredLosses losses;
 
+  private StartPhase startPhase = StartPhase.AWAITING_LEADER;
   private long grantDelay = Long.MAX_VALUE;
 
   public DeliveryRule(
@@ -80,6 +89,10 @@ public final class DeliveryRule {
     grantDelay = delayMicros;
   }
 
+  public void setStartPhase(StartPhase phase) {
+    startPhase = phase;
+  }
+
   @Nullable BlockReason findBlockReason(HeldQueue queue, HeldQueue.Entry entry) {
     BatchHeader header = entry.header();
     BlockReason missing = queue.findMissingDependency(header, streams);
@@ -93,11 +106,18 @@ public final class DeliveryRule {
     if (!hasSecondCopy(queue.getStream(), entry)) {
       return new NoSecondCopy();
     }
-    // Live batches that queued up behind backlog are backlog too. A server that is not ready takes
-    // no sends, so nothing can come to depend on its lead.
+    boolean ready = links.getState(context.getSelfId()).ready();
+    if (!ready
+        && startPhase == StartPhase.AWAITING_LEADER
+        && context.getConfig().pacedMerges()
+        && !isUrgent(queue, entry)
+        && header.firstSequence() > queue.getStream().getStable()) {
+      return new Paced();
+    }
+    // Live batches that queued up behind backlog are backlog too.
     boolean paced =
         (entry.backlog() || context.getAge(entry.receivedAt()) > grantDelay)
-            && links.getState(context.getSelfId()).ready()
+            && (ready || startPhase == StartPhase.FOLLOWING)
             && context.getConfig().pacedMerges()
             && !isUrgent(queue, entry);
     if (!paced || header.firstSequence() <= computeGrantedSequence(queue.getStream())) {

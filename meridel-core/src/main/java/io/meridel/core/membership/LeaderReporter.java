@@ -125,7 +125,8 @@ final class LeaderReporter {
             overlay.findAll(overlay.getInSyncGroups(), Announcement.Progress.class).stream()
                 .map(Announcement.Progress::load)
                 .toList(),
-            siteLoad);
+            siteLoad,
+            Ids.hashName(context.getSelf().site()));
     for (Peer peer : links.getLiveSitePeers()) {
       sender.sendReport(
           peer,

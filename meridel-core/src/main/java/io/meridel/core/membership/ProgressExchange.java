@@ -2,6 +2,7 @@ package io.meridel.core.membership;
 
 import static io.meridel.core.runtime.Context.MILLISECOND;
 
+import io.meridel.core.delivery.DeliveryRule;
 import io.meridel.core.journal.Journal;
 import io.meridel.core.link.Links;
 import io.meridel.core.link.Peer;
@@ -43,6 +44,7 @@ public final class ProgressExchange {
   private final Ejection ejection;
   private final LeaderReporter leaderReporter;
   private final DeliveryLagMeter lagMeter;
+  private final long startedAt;
 
   /** The aggregate of all connected groups. Losing a leader keeps the last one. */
   private ProgressTable componentTable = new ProgressTable();
@@ -69,6 +71,7 @@ public final class ProgressExchange {
       Election election,
       Ejection ejection) {
     this.context = context;
+    this.startedAt = context.getNow();
     this.links = links;
     this.streams = streams;
     this.journal = journal;
@@ -103,6 +106,20 @@ public final class ProgressExchange {
   public List<ProgressAggregator.Minimum> computeMinimums() {
     updateTables();
     return aggregator.listMinimums();
+  }
+
+  /** Returns how backlog is paced while this server is not ready. */
+  public DeliveryRule.StartPhase findStartPhase() {
+    if (election.findLeaderReport() != null) {
+      return DeliveryRule.StartPhase.FOLLOWING;
+    }
+    List<Peer> sitePeers = links.getLiveSitePeers();
+    boolean mayFindLeader =
+        sitePeers.size() + 1 < links.getRoster().getSiteMembers(context.getSelf().site()).size()
+            || sitePeers.stream().anyMatch(peer -> peer.getState().ready());
+    return mayFindLeader && context.getAge(startedAt) < Timing.DISCOVERY_TIMEOUT_MICROS
+        ? DeliveryRule.StartPhase.AWAITING_LEADER
+        : DeliveryRule.StartPhase.ALONE;
   }
 
   public void onReport(Peer peer, MembershipFrame.Report report) {
@@ -147,15 +164,23 @@ public final class ProgressExchange {
         lagMeter.measureLagMicros(
             componentTable, context.getLoad().getPropagationDelayMicros(), context.getNow());
     Peer leader = election.getLeader();
-    return leader != null && election.isSingleton() ? reports.getLagMicros(leader) : lagMicros;
+    return leader != null && isLagBehindLeader() ? reports.getLagMicros(leader) : lagMicros;
+  }
+
+  private boolean isLagBehindLeader() {
+    return election.getLeader() != null && election.isSingleton();
   }
 
   private LoadReport createLoadReport(long lagMicros) {
     LoadSignals load = context.getLoad();
     boolean ejected = links.getState(context.getSelfId()).ejected();
     long queueLagMicros = ejected ? 0 : load.computeOwnQueueLagMicros(lagMicros);
+    int otherLagMillis = toCoarseMillis(lagMeter.getOtherLagMicros());
+    boolean hasSlowSource = !isLagBehindLeader() && otherLagMillis < toCoarseMillis(lagMicros);
     return new LoadReport(
         toCoarseMillis(lagMicros),
+        hasSlowSource ? Ids.hashName(lagMeter.getSlowestSite()) : 0,
+        hasSlowSource ? otherLagMillis : toCoarseMillis(lagMicros),
         toCoarseMillis(ejected ? 0 : Math.max(queueLagMicros, load.getSequencingLagMicros())),
         0,
         toCoarseMillis(queueLagMicros),
@@ -196,7 +221,8 @@ public final class ProgressExchange {
       componentTable = reports.getTable(leader);
     }
     aggregator.updateAsFollower(
-        new ProgressAggregator.Source(Ids.NONE, componentTable, view.getMembers().size() > 1));
+        new ProgressAggregator.Source(Ids.NONE, componentTable, view.getMembers().size() > 1),
+        election.findLeaderReport() != null);
   }
 
   /**

@@ -66,6 +66,7 @@ public final class ControlPlane {
     this.installer = installer;
     aggregator =
         new ProgressAggregator(
+            context,
             streams,
             new DataPlaneAdapter(replicator, deliveryRule),
             context.isEnabled(Rule.EXPAND_ONLY_CLOSED_FRONTIERS)
@@ -115,6 +116,7 @@ public final class ControlPlane {
     deliveryRule.setGrantDelay(propagationMicros);
     grantPolicy.tick(propagationMicros);
     exchange.tick();
+    deliveryRule.setStartPhase(exchange.findStartPhase());
     flusher.tick();
     coordinator.tick();
     if (election.isCatchingUp()) {

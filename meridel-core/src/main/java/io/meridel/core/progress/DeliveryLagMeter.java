@@ -6,6 +6,8 @@ import io.meridel.core.stream.StreamChanges;
 import io.meridel.core.stream.StreamState;
 import io.meridel.core.stream.StreamTable;
 import java.util.ArrayDeque;
+import java.util.Map;
+import java.util.TreeMap;
 import java.util.function.Predicate;
 
 /**
@@ -19,7 +21,9 @@ public final class DeliveryLagMeter {
 
   private final StreamChanges changes;
   private final Predicate<StreamState> liveFilter;
-  private final ArrayDeque<Sample> samples = new ArrayDeque<>();
+  private final Map<String, ArrayDeque<Sample>> samplesBySite = new TreeMap<>();
+  private String slowestSite = "";
+  private long otherLagMicros;
 
   /** {@code liveFilter} selects the streams that count. */
   public DeliveryLagMeter(StreamTable streams, Predicate<StreamState> liveFilter) {
@@ -35,9 +39,36 @@ public final class DeliveryLagMeter {
     changes.drain(
         stream -> {
           if (stream.getKnown() > stream.getDelivered() && liveFilter.test(stream)) {
-            samples.add(new Sample(stream, stream.getKnown(), now));
+            samplesBySite
+                .computeIfAbsent(stream.getSite(), _ -> new ArrayDeque<>())
+                .add(new Sample(stream, stream.getKnown(), now));
           }
         });
+    long maxLagMicros = 0;
+    otherLagMicros = 0;
+    for (Map.Entry<String, ArrayDeque<Sample>> source : samplesBySite.entrySet()) {
+      long lagMicros = measureSourceLag(source.getValue(), reachable, propagationMicros, now);
+      otherLagMicros = Math.max(otherLagMicros, Math.min(lagMicros, maxLagMicros));
+      if (lagMicros > maxLagMicros) {
+        maxLagMicros = lagMicros;
+        slowestSite = source.getKey();
+      }
+    }
+    return maxLagMicros;
+  }
+
+  /** Returns the site whose messages had the last measured lag. */
+  public String getSlowestSite() {
+    return slowestSite;
+  }
+
+  /** Returns the last measured lag of the messages of all other sites. */
+  public long getOtherLagMicros() {
+    return otherLagMicros;
+  }
+
+  private long measureSourceLag(
+      ArrayDeque<Sample> samples, ProgressTable reachable, long propagationMicros, long now) {
     for (; !samples.isEmpty(); samples.remove()) {
       Sample sample = samples.element();
       StreamState stream = sample.stream();

@@ -1,5 +1,6 @@
 package io.meridel.core.progress;
 
+import io.meridel.core.runtime.Context;
 import io.meridel.core.stream.StreamChanges;
 import io.meridel.core.stream.StreamState;
 import io.meridel.core.stream.StreamTable;
@@ -41,6 +42,7 @@ public final class ProgressAggregator {
   private final StreamTable streams;
   private final StreamChanges changes;
   private final DataPlane dataPlane;
+  private final GrantHold grantHold;
   private final ToLongFunction<StreamState> reportedPrefix;
   private final ProgressTable ownTable = new ProgressTable();
   private final ProgressTable groupTable = new ProgressTable();
@@ -52,6 +54,7 @@ public final class ProgressAggregator {
   private final Map<Long, Long> recentlyPending = new HashMap<>();
 
   private ProgressTable trackingTable = componentTable;
+  private boolean wasJoining;
   private Frontier compactDelivered = Frontier.EMPTY;
   private Set<Long> leaderTrackedStreams = Set.of();
   private List<Source> members = List.of();
@@ -59,7 +62,11 @@ public final class ProgressAggregator {
 
   /** {@code reportedPrefix} gives the prefix that this server reports as delivered. */
   public ProgressAggregator(
-      StreamTable streams, DataPlane dataPlane, ToLongFunction<StreamState> reportedPrefix) {
+      Context context,
+      StreamTable streams,
+      DataPlane dataPlane,
+      ToLongFunction<StreamState> reportedPrefix) {
+    this.grantHold = new GrantHold(context);
     this.streams = streams;
     this.changes = streams.openChangeFeed();
     this.dataPlane = dataPlane;
@@ -122,8 +129,16 @@ public final class ProgressAggregator {
     return pending;
   }
 
-  /** Updates the own table. The grant is that of {@code leader} if it is granting, else the own. */
-  public void updateAsFollower(Source leader) {
+  /**
+   * Updates the own table. The grant is that of {@code leader} if it is granting, else the own. A
+   * server that is {@code joining} the leader's view stays behind what that holds back, since the
+   * view would have to deliver its lead at once.
+   */
+  public void updateAsFollower(Source leader, boolean joining) {
+    if (joining != wasJoining) {
+      wasJoining = joining;
+      markAll(ownTable);
+    }
     if (trackingTable.equals(componentTable)) {
       markAll(componentTable);
       List.of(groupTable, componentTable, grantingMinimum, laggingMinimum)
@@ -134,7 +149,12 @@ public final class ProgressAggregator {
       ProgressRow component = leader.table().get(stream);
       ProgressRow own = describeOwn(stream);
       putOwn(own, component.tracked());
-      applyGrant(own, leader.granting() ? component : own);
+      boolean heldBack =
+          joining && component.getGranted() < Math.min(component.getAvailable(), own.getGranted());
+      applyGrant(
+          own,
+          grantHold.limitGrant(
+              own, leader.granting() || heldBack ? component : own, component.getGranted()));
     }
   }
 
@@ -156,8 +176,13 @@ public final class ProgressAggregator {
       }
       aggregate.tracked |= leaderTrackedStreams.contains(stream);
       ProgressRow group = aggregate.toRow(own);
-      groups.forEach(other -> aggregate.add(other.table().get(stream), other.granting()));
-      ProgressRow component = aggregate.toRow(own);
+      long connectedGrant = Frontier.MAX_SEQUENCE;
+      for (Source other : groups) {
+        ProgressRow row = other.table().get(stream);
+        aggregate.add(row, other.granting());
+        connectedGrant = Math.min(connectedGrant, row.getGranted());
+      }
+      ProgressRow component = grantHold.limitGrant(own, aggregate.toRow(own), connectedGrant);
       ProgressRow empty = ProgressRow.createEmpty(stream);
       putOwn(own, aggregate.tracked);
       grantingMinimum.put(aggregate.tracked ? granting.toMinimum(stream) : empty);
@@ -186,7 +211,11 @@ public final class ProgressAggregator {
 
   private List<Long> takeChangedStreams(List<Source> newMembers, List<Source> newGroups) {
     changes.drain(this::markOwnChange);
+    changedStreams.addAll(grantHold.takeHeldStreams());
     if (!newMembers.equals(members) || !newGroups.equals(groups)) {
+      if (groups.stream().anyMatch(group -> group.granting() && !newGroups.contains(group))) {
+        grantHold.start();
+      }
       changedStreams.addAll(leaderTrackedStreams);
       markAll(ownTable);
       markAll(componentTable);

@@ -3,7 +3,6 @@ package io.meridel.testing.simulation;
 import static io.meridel.testing.simulation.EventQueue.MILLISECOND;
 import static io.meridel.testing.simulation.EventQueue.SECOND;
 
-import io.meridel.testing.ExpectedFailure;
 import io.meridel.wire.peer.ReplicationFrame;
 import java.util.Collections;
 import java.util.HashSet;
@@ -67,7 +66,6 @@ class DelayBoundScenarioTest {
   }
 
   @Test
-  @ExpectedFailure(bug = "liveness-1", message = "P6: site2-. got")
   void narrowUplinkOfOneSiteThrottlesNoOtherSite() {
     Scenario scenario = new Scenario(3, 2);
     SimulatedServer narrow = scenario.getServer("site3-1");
@@ -82,7 +80,6 @@ class DelayBoundScenarioTest {
   }
 
   @Test
-  @ExpectedFailure(bug = "liveness-2", message = "P6: site2-. got")
   void restartDuringMergeDelaysNothingBetweenConnectedSites() {
     Scenario scenario = new Scenario(3, 3);
     SimulatedClient client = startMergeOverNarrowLinks(scenario);
@@ -96,7 +93,6 @@ class DelayBoundScenarioTest {
   }
 
   @Test
-  @ExpectedFailure(bug = "liveness-3", message = "P6: site2-. got")
   void leaderFailureDuringMergeDelaysNothingBetweenConnectedSites() {
     Scenario scenario =
         new Scenario(Settings.createUniform(3, 3), server -> server.getSiteIndex() == 1);
