@@ -10,7 +10,8 @@ Found by an independent tester of the clients and connectors, a model. The recre
 
 ## Fix
 
-The client first asks for the identity, and then deletes that. A server that knows it to be deleted does nothing. The request is now repeated after a failover.
+The client first asks for the identity, and then deletes that. A server that knows it to be deleted does nothing.
+Repeating the request after a failover was tried and undone: a refusal with `UNAVAILABLE` then became a wait with no reason.
 
 ## Cost
 

@@ -49,7 +49,10 @@ record Request<R, T extends @Nullable Object>(
 
   @Override
   public boolean isRepeatable() {
-    return !(frameFactory.apply(1) instanceof ClientFrame.Admin);
+    ClientFrame frame = frameFactory.apply(1);
+    return !(frame instanceof ClientFrame.Admin
+        || frame instanceof ClientFrame.FindDurable
+        || frame instanceof ClientFrame.DeleteGeneration);
   }
 
   @Override

@@ -69,7 +69,7 @@ final class CursorExchange {
   void onAnswer(long sender, SubscriptionFrame.CursorAnswer answer) {
     Round round = activeByName.get(answer.name());
     if (round != null && round.id == answer.queryId() && round.unansweredServers.remove(sender)) {
-      if (!round.needsAllAnswers) {
+      if (!round.needsAllAnswers && answer.stored()) {
         round.unansweredServers.clear();
       }
       advanceRound(answer.name(), round);

@@ -74,6 +74,7 @@ public final class DurableSubscriptions {
   private static final int MAX_FILTER_CHARACTERS = 8192;
 
   private static final int MAX_TAKEOVERS_PER_TICK = 64;
+  private static final int MAX_CONFIRMATIONS_PER_QUERY = 64;
 
   /**
    * A client's user. An administrator may use the subscriptions of every user.
@@ -561,6 +562,9 @@ public final class DurableSubscriptions {
             .filter(copy -> copy.isSameGeneration(queried) || (merges && copy.equals(local)))
             .map(DurableCopy::cursor)
             .reduce(Frontier.EMPTY, Frontier::join);
+    boolean follows = !deleted && local != null && local.isSameGeneration(queried);
+    // Other servers' acknowledgements go on while this log is full, so it keeps them in memory.
+    boolean stores = follows && space.hasFreeSpace();
     // The requester lacks the opening frontiers that a compact cursor relies on.
     SubscriptionFrame.CursorAnswer answer =
         new SubscriptionFrame.CursorAnswer(
@@ -569,10 +573,13 @@ public final class DurableSubscriptions {
             queried.id(),
             queried.cursor().covers(cursor) ? Frontier.EMPTY : streams.expand(cursor),
             deleted,
+            stores,
             tombstones.findDeletion(name, queried.getIdentity()).stream().toList(),
             limits.findLimit(queried).stream().toList());
-    if (!deleted && local != null && local.isSameGeneration(queried)) {
+    if (follows) {
       followCopy(queried);
+    }
+    if (stores) {
       if (unloggedNames.remove(name)) {
         journal.append(pins.putCopy(Objects.requireNonNull(pins.findCopy(name))));
       }
@@ -803,7 +810,15 @@ public final class DurableSubscriptions {
       return;
     }
     queriedAtMicros = context.getNow();
-    for (String name : pins.listLimitingNames()) {
+    Set<String> names = new LinkedHashSet<>(pins.listLimitingNames());
+    if (!peers.isReady()) {
+      pins.listCopies().stream()
+          .map(DurableCopy::name)
+          .filter(name -> !confirmedNames.contains(name))
+          .limit(MAX_CONFIRMATIONS_PER_QUERY)
+          .forEach(names::add);
+    }
+    for (String name : names) {
       SubscriptionFrame.CursorQuery query =
           new SubscriptionFrame.CursorQuery(
               Ids.NONE, Objects.requireNonNull(pins.findCopy(name)), false);

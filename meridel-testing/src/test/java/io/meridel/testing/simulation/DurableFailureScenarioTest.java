@@ -246,11 +246,13 @@ class DurableFailureScenarioTest {
   @Test
   void fullServerThatRestartsLetsItsAppAcknowledge() {
     DurableApp app = new DurableApp(simulation, first, NAME, "#");
+    DurableApp idle = new DurableApp(simulation, first, "idle", "none/#");
     fillHolders();
     first.kill();
     first.start();
     scenario.runFor(3 * SECOND);
     assertThat(first.getStatus().ready()).isFalse();
+    assertThat(idle.attach()).as("%s", idle.error).isNotNull();
 
     app.readAndAcknowledge(Integer.MAX_VALUE);
 
@@ -274,6 +276,25 @@ class DurableFailureScenarioTest {
             simulation.getServers().stream()
                 .allMatch(server -> server.getStatus().acceptingSends()));
     assertThat(app.error.getCode()).isEqualTo(ErrorCode.LIMIT_EXCEEDED);
+  }
+
+  @Test
+  void acknowledgementsAtAnotherServerAddNothingToAFullLog() {
+    new DurableApp(simulation, first, NAME, "#");
+    DurableApp healthy = new DurableApp(simulation, first, "healthy", "none/#");
+    fillHolders();
+    SimulatedServer other = listOtherServers().getFirst();
+    SimulatedClient client = simulation.addClient(other);
+    healthy.moveTo(other).attach();
+    long journalEnd = first.getProcess().getLog().getJournalEnd();
+
+    for (int count = 0; count < 50; count++) {
+      scenario.publishAndWait(client);
+      scenario.runFor(10 * MILLISECOND);
+      healthy.acknowledge(other.getNode().getDelivered());
+    }
+
+    assertThat(first.getProcess().getLog().getJournalEnd() - journalEnd).isLessThan(10);
   }
 
   @Test
@@ -312,7 +333,14 @@ class DurableFailureScenarioTest {
         scenario.getServer("site1-2"),
         first,
         new SubscriptionFrame.CursorAnswer(
-            0, NAME, ended.id(), first.getNode().getDelivered(), false, List.of(), List.of()));
+            0,
+            NAME,
+            ended.id(),
+            first.getNode().getDelivered(),
+            false,
+            false,
+            List.of(),
+            List.of()));
     scenario.runFor(SECOND);
 
     assertThat(app.attach()).as("%s", app.error).isNotNull();
@@ -367,7 +395,10 @@ class DurableFailureScenarioTest {
   /** Returns the servers that have no copy. */
   private List<SimulatedServer> listOtherServers() {
     List<String> holders =
-        getSubscriptions(first).listCopies().stream().map(listing -> listing.server()).toList();
+        getSubscriptions(first).listCopies().stream()
+            .filter(listing -> listing.copy().name().equals(NAME))
+            .map(listing -> listing.server())
+            .toList();
     return simulation.getServers().stream()
         .filter(server -> !holders.contains(server.getName()))
         .toList();
