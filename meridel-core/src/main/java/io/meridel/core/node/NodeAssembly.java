@@ -3,6 +3,7 @@ package io.meridel.core.node;
 import io.meridel.core.BatchEncoder;
 import io.meridel.core.Network;
 import io.meridel.core.admin.Administration;
+import io.meridel.core.admin.LocalSettings;
 import io.meridel.core.checkpoint.NodeSnapshot;
 import io.meridel.core.checkpoint.ReplicatedState;
 import io.meridel.core.delivery.ComponentBarrier;
@@ -217,7 +218,8 @@ public final class NodeAssembly implements ReplicatedState {
                 component,
                 barrier,
                 router,
-                queries));
+                queries,
+                this::getLocalSettings));
     retention = new RetentionAssembly(this);
     retained =
         new RetainedStore(
@@ -230,6 +232,10 @@ public final class NodeAssembly implements ReplicatedState {
             budget::hasReserve,
             retention.adoption::isPending);
     administration = AdminWiring.createAdministration(this);
+  }
+
+  private LocalSettings getLocalSettings() {
+    return administration.localSettings;
   }
 
   StatusReporter createStatusReporter() {

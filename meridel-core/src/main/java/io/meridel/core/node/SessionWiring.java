@@ -1,5 +1,6 @@
 package io.meridel.core.node;
 
+import io.meridel.core.admin.LocalSettings;
 import io.meridel.core.delivery.ComponentBarrier;
 import io.meridel.core.journal.Journal;
 import io.meridel.core.link.Links;
@@ -21,6 +22,7 @@ import io.meridel.wire.peer.SessionFrame;
 import java.util.List;
 import java.util.function.Consumer;
 import java.util.function.Predicate;
+import java.util.function.Supplier;
 import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
 
@@ -38,7 +40,8 @@ record SessionWiring(
     ComponentBarrier.Component component,
     ComponentBarrier barrier,
     MessageRouter router,
-    FrontierQueries queries)
+    FrontierQueries queries,
+    Supplier<LocalSettings> localSettings)
     implements SessionEnvironment {
   @Override
   public void publish(ControlRecord.SessionUpdates record, Consumer<Frontier> onStored) {
@@ -48,6 +51,21 @@ record SessionWiring(
   @Override
   public @Nullable RefusalReason findSendBlockReason() {
     return admission.findSendBlockReason();
+  }
+
+  @Override
+  public boolean isViewWhole() {
+    return view.getDigest() == links.getRoster().getDigest();
+  }
+
+  @Override
+  public @Nullable String findLocalValue(String key) {
+    return localSettings.get().getValues().get(key);
+  }
+
+  @Override
+  public void storeLocalValue(String key, String value) {
+    localSettings.get().setValue(key, value);
   }
 
   @Override

@@ -38,6 +38,14 @@ public interface SessionEnvironment {
 
   boolean isInView(long server);
 
+  /** Returns whether the view has every server of the roster. */
+  boolean isViewWhole();
+
+  /** Returns a value that only this server's log keeps, or null. */
+  @Nullable String findLocalValue(String key);
+
+  void storeLocalValue(String key, String value);
+
   /** Returns whether a pause of this process has just ended. */
   boolean hasRecentPause();
 

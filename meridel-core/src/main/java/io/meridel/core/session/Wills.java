@@ -2,12 +2,15 @@ package io.meridel.core.session;
 
 import io.meridel.core.runtime.Context;
 import io.meridel.wire.Ids;
+import java.util.Collections;
 import java.util.Comparator;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.TreeMap;
 import java.util.TreeSet;
 import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
 
 /**
  * The wills of this server's connections. A will is in the log, and this server's checkpoints keep
@@ -20,6 +23,14 @@ public final class Wills {
   private static final long MAX_BYTES = 32 << 20;
   private static final int ENTRY_OVERHEAD_BYTES = 64;
 
+  /**
+   * A removal needs a second server. While one is late, this local value voids the wills up to its
+   * epoch.
+   */
+  private static final String VOID_EPOCH_KEY = "wills/void-epoch";
+
+  private static final long WITHDRAWAL_TIMEOUT_MICROS = 100 * Context.MILLISECOND;
+
   private final Context context;
   private final SessionEnvironment environment;
   private final SessionWriter writer;
@@ -29,6 +40,16 @@ public final class Wills {
       new TreeSet<>(
           Comparator.comparingLong((Will will) -> will.dueAtMicros)
               .thenComparingLong(will -> will.record.epoch()));
+
+  /** When each will whose removal is not yet stored was withdrawn, by epoch. */
+  private final TreeMap<Long, Long> withdrawalTimes = new TreeMap<>();
+
+  private Runnable onWithdrawalsStored = () -> {};
+
+  /** What earlier starts have left under {@link #VOID_EPOCH_KEY}. Null until it is first read. */
+  private @Nullable Long inheritedVoidEpoch;
+
+  private long voidEpoch;
   private Consumer<Will> orphanListener = _ -> {};
 
   /** Tells the records of this start from those of earlier ones. */
@@ -72,8 +93,21 @@ public final class Wills {
       }
     }
 
-    /** Ends a will that is published or withdrawn. */
+    /** Ends a will that must not be published, not even after a restart. */
     public void remove() {
+      if (!ended && stored) {
+        long epoch = record.epoch();
+        withdrawalTimes.put(epoch, context.getNow());
+        writer.add(record.key().user(), record.createRemoval(), _ -> withdrawalTimes.remove(epoch));
+        if (environment.findSendBlockReason() != null) {
+          updateVoidEpoch();
+        }
+      }
+      end();
+    }
+
+    /** Ends a will that its publisher has handled, and would handle alike after a restart. */
+    public void complete() {
       if (!ended && stored) {
         writer.add(record.key().user(), record.createRemoval(), _ -> {});
       }
@@ -112,6 +146,12 @@ public final class Wills {
   public void setOrphanListener(Consumer<Will> listener) {
     orphanListener = listener;
     willsByKey.values().stream().filter(Will::isOrphan).toList().forEach(listener);
+  }
+
+  /** Runs {@code action} once the log has the removal of each withdrawn will. */
+  public void runWhenWithdrawalsStored(Runnable action) {
+    onWithdrawalsStored = action;
+    updateVoidEpoch();
   }
 
   /** Runs {@code onStored} at once if the user's quotas leave the will only in memory. */
@@ -173,10 +213,19 @@ public final class Wills {
   }
 
   void tick() {
+    updateVoidEpoch();
     while (!scheduled.isEmpty()
         && scheduled.first().dueAtMicros <= context.getNow()
         && environment.findSendBlockReason() == null) {
       Will will = scheduled.removeFirst();
+      if (will.isOrphan() && will.record.epoch() <= getInheritedVoidEpoch()) {
+        will.complete();
+        continue;
+      } else if (will.isOrphan() && !environment.isViewWhole()) {
+        // Its client has had the whole downtime to connect to any of the absent servers.
+        will.schedule(Context.SECOND, will.onDue);
+        continue;
+      }
       environment.awaitSites(
           _ -> true,
           passed -> {
@@ -186,6 +235,31 @@ public final class Wills {
               will.onDue.run();
             }
           });
+    }
+  }
+
+  private long getInheritedVoidEpoch() {
+    if (inheritedVoidEpoch == null) {
+      String text = environment.findLocalValue(VOID_EPOCH_KEY);
+      inheritedVoidEpoch = text == null ? 0 : Long.parseLong(text);
+      voidEpoch = inheritedVoidEpoch;
+    }
+    return inheritedVoidEpoch;
+  }
+
+  private void updateVoidEpoch() {
+    boolean late =
+        !withdrawalTimes.isEmpty()
+            && (environment.findSendBlockReason() != null
+                || context.getAge(Collections.min(withdrawalTimes.values()))
+                    > WITHDRAWAL_TIMEOUT_MICROS);
+    long epoch = Math.max(getInheritedVoidEpoch(), late ? withdrawalTimes.lastKey() : 0);
+    if (epoch != voidEpoch) {
+      voidEpoch = epoch;
+      environment.storeLocalValue(VOID_EPOCH_KEY, Long.toString(epoch));
+    }
+    if (withdrawalTimes.isEmpty()) {
+      onWithdrawalsStored.run();
     }
   }
 

@@ -129,18 +129,15 @@ final class InboundFlow implements PublishSession.Listener {
   /** Copies a message into the open run. {@code packet} is null if it needs no acknowledgement. */
   void add(Publication message, @Nullable Packet packet) {
     boolean qos2 = packet != null && packet.qos() == 2;
-    boolean hasReceipt = qos2 || (packet != null && packet.retained() && recorder.isPersistent());
     long checksum = qos2 || (packet != null && packet.retained()) ? message.computeChecksum() : 0;
     Receipt previous =
-        packet != null && hasReceipt && (qos2 || packet.duplicate())
-            ? receipts.findRetransmitted(packet.packetId(), checksum)
-            : null;
+        packet != null && qos2 ? receipts.findRetransmitted(packet.packetId(), checksum) : null;
     if (packet != null && previous != null && !previous.restored) {
       acknowledgeAgain(new PendingAck(packet, previous));
       return;
     }
     addDependency(message.after());
-    Kind kind = previous != null ? Kind.RECORDED : selectKind(message, hasReceipt);
+    Kind kind = previous != null ? Kind.RECORDED : selectKind(message, qos2);
     MessageId id = previous != null ? previous.id : assignId(kind, message);
     Frontier firstToken =
         packet == null ? null : findFirstToken(packet, previous != null, checksum);
@@ -158,7 +155,7 @@ final class InboundFlow implements PublishSession.Listener {
       openRun.needsFirstToken |= packet.retained() && firstToken == null && recorder.isPersistent();
       Receipt receipt = new Receipt(id, checksum);
       openRun.acks.add(new PendingAck(packet, receipt));
-      if (qos2 || kind == Kind.RECORDED) {
+      if (qos2) {
         receipts.put(packet.packetId(), receipt);
       }
     }
@@ -172,7 +169,10 @@ final class InboundFlow implements PublishSession.Listener {
       waitingRuns.add(run);
       if (run.kind == Kind.RECORDED && !run.needsFirstToken) {
         blockUntilRecorded(run);
-      } else if (run.kind == Kind.UNNAMED && !run.acks.isEmpty() && recorder.isPersistent()) {
+      } else if (run.kind == Kind.UNNAMED
+          && !run.needsFirstToken
+          && !run.acks.isEmpty()
+          && recorder.isPersistent()) {
         // After a pause, the socket can hold a message that the client has resent elsewhere.
         run.blocked = true;
         recorder.runWhenConfirmed(Frontier.EMPTY, () -> unblock(run));
@@ -326,8 +326,7 @@ final class InboundFlow implements PublishSession.Listener {
 
   /**
    * The client's next message may go to another server, which must order it after these. So a
-   * witness delivers them first, and held ones, which it cannot, are named by a write. A write also
-   * drops the receipts of QoS 1 messages.
+   * witness delivers them first, and held ones, which it cannot, are named by a write.
    */
   private void acknowledgeWhenSafe(List<PendingAck> acks) {
     if (!recorder.isPersistent()) {
@@ -339,17 +338,10 @@ final class InboundFlow implements PublishSession.Listener {
                 acks.forEach(this::writeAck);
                 listener.onPublishProgress();
               });
-      List<PendingAck> recorded =
-          acks.stream().filter(ack -> ack.packet().qos() == 1 && ack.packet().retained()).toList();
-      Runnable write =
-          () -> {
-            recorded.forEach(ack -> receipts.release(ack.packet().packetId(), ack.receipt()));
-            recorder.runWhenStored(release);
-          };
       if (held) {
-        write.run();
+        recorder.runWhenStored(release);
       } else {
-        recorder.runWhenConfirmed(acknowledgedToken, recorded.isEmpty() ? release : write);
+        recorder.runWhenConfirmed(acknowledgedToken, release);
       }
     }
   }
@@ -411,14 +403,14 @@ final class InboundFlow implements PublishSession.Listener {
                 executor);
   }
 
-  private Kind selectKind(Publication message, boolean hasReceipt) {
+  private Kind selectKind(Publication message, boolean qos2) {
     if (message.producer() != null && !message.producerInferred()) {
       return Kind.NAMED;
     } else if (message.producer() != null
         && !unnumberedNames.contains(message.producer().bindToUser(login.getUser()))) {
       return Kind.INFERRED;
     }
-    return hasReceipt && recorder.isPersistent() ? Kind.RECORDED : Kind.UNNAMED;
+    return qos2 && recorder.isPersistent() ? Kind.RECORDED : Kind.UNNAMED;
   }
 
   private MessageId assignId(Kind kind, Publication message) {

@@ -13,8 +13,7 @@ import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 
 /**
- * The QoS 2 messages from a client whose PUBREL has not arrived, and the retained QoS 1 messages
- * that have no PUBACK, by packet identifier.
+ * The QoS 2 messages from a client whose PUBREL has not arrived, by packet identifier.
  *
  * <p>A persistent session stores each one's message id before the message. Any server then
  * publishes a retransmission under the same id, and delivery removes the duplicate. The ids have a
@@ -95,11 +94,6 @@ final class InboundReceipts {
   /** Handles PUBREL. Returns false if {@code packetId} is unknown. */
   boolean release(int packetId) {
     return unreleased.remove(packetId) != null;
-  }
-
-  /** Precedes a PUBACK, after which an equal packet may be a new message. */
-  void release(int packetId, Receipt receipt) {
-    unreleased.remove(packetId, receipt);
   }
 
   void removeIf(Predicate<Receipt> predicate) {

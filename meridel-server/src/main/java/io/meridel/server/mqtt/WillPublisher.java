@@ -85,8 +85,9 @@ final class WillPublisher {
         services
             .getLoop()
             .callAndAwait(
-                (_, listener) -> {
-                  onNoneDue = listener;
+                (node, listener) -> {
+                  onNoneDue =
+                      () -> node.getSessions().getWills().runWhenWithdrawalsStored(listener);
                   notifyIfNoneDue();
                 })
             .completeOnTimeout(false, SHUTDOWN_TIMEOUT_MILLIS, TimeUnit.MILLISECONDS)
@@ -127,14 +128,14 @@ final class WillPublisher {
       } else if (users.findUnavailableReason() != null) {
         will.schedule(RETRY_DELAY_MICROS, this::publish);
       } else {
-        will.remove();
+        will.complete();
       }
     }
 
     @Override
     public void onStored(Publisher.Stored stored) {
       Objects.requireNonNull(session).close();
-      will.remove();
+      will.complete();
     }
 
     @Override
@@ -142,7 +143,7 @@ final class WillPublisher {
       Objects.requireNonNull(session).close();
       if (FINAL_REFUSALS.contains(reason)) {
         log.logWarning("dropping a will: " + reason.getCode() + ": " + detail);
-        will.remove();
+        will.complete();
       } else {
         will.schedule(RETRY_DELAY_MICROS, this::publish);
       }

@@ -69,10 +69,11 @@ class RetainedResendTest {
   }
 
   @Test
-  void qos1ResendKeepsItsIdOnlyUntilThePuback() throws IOException {
+  void resendOfAnAcknowledgedValueIsFollowedByThatOfItsSuccessor() throws IOException {
     RawMqttClient first = connect(false);
+    publishRetained(first, 1, 1, false);
     server.changeNode(node -> node.setWritesPaused(true));
-    first.send(createRetained(1, 1, false));
+    first.send(createRetained(1, 2, false));
     server.waitUntil(
         "the run is accepted", () -> server.queryNode(FakeNode::countPausedWrites) == 1);
     RawMqttClient second = new RawMqttClient(server);
@@ -81,11 +82,13 @@ class RetainedResendTest {
     server.changeNode(node -> node.setWritesPaused(false));
     second.receive(MqttMessageType.CONNACK);
     publishRetained(second, 1, 1, true);
-    publishRetained(connect(false), 1, 1, true);
+    publishRetained(second, 1, 2, true);
 
+    // Delivery would remove a copy with an earlier id, and leave the older value last.
     List<ProducerRun> runs =
         server.queryNode(node -> node.runs.stream().map(FakeNode.StoredRun::run).toList());
-    assertThat(runs.get(1)).isEqualTo(runs.get(0)).isNotEqualTo(runs.get(2));
+    assertThat(runs).hasSize(4).doesNotHaveDuplicates();
+    assertThat(runs.get(3).producer()).isEqualTo(runs.get(2).producer());
   }
 
   @Test

@@ -56,6 +56,19 @@ final class FakeSessionEnvironment implements SessionEnvironment {
   }
 
   @Override
+  public boolean isViewWhole() {
+    return true;
+  }
+
+  @Override
+  public @Nullable String findLocalValue(String key) {
+    return null;
+  }
+
+  @Override
+  public void storeLocalValue(String key, String value) {}
+
+  @Override
   public boolean hasSpaceForRecords() {
     return true;
   }

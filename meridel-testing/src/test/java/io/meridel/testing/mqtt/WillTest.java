@@ -7,8 +7,10 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import com.hivemq.client.mqtt.mqtt5.Mqtt5BlockingClient;
 import io.meridel.devcluster.LocalCluster;
+import io.meridel.devcluster.proxy.NetworkFaults;
 import io.meridel.testing.process.ProcessCluster;
 import java.io.IOException;
+import java.time.Duration;
 import java.util.List;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.extension.RegisterExtension;
@@ -39,6 +41,46 @@ class WillTest {
       cluster.startServers("site1-1");
       waitUntil("the will is delivered after the crash", () -> wills.contains("crashed"));
       assertThat(wills).containsExactly("stopped", "delayed", "crashed");
+      moved.disconnect();
+    }
+  }
+
+  @Test
+  void willThatWasWithdrawnWithoutASecondServerStaysWithdrawn() throws IOException {
+    LocalCluster cluster = harness.start(1, 2);
+    try (StockClients clients = new StockClients(cluster)) {
+      Mqtt5BlockingClient withdrawn = connect(clients, "site1-1", "withdrawn", 0);
+      connect(clients, "site1-1", "lost", 1);
+      cluster.killServers("site1-2");
+      cluster.waitForView("site1-1", TIMEOUT);
+      withdrawn.disconnect();
+      ProcessCluster.terminateServer(cluster, "site1-1");
+      cluster.startServers("site1");
+
+      List<String> wills = harness.collectPayloads("site1-2", "will/#");
+      waitUntil("the other will is delivered", () -> wills.contains("lost"));
+      assertThat(wills).containsExactly("lost");
+    }
+  }
+
+  @Test
+  void restartedSitePublishesNoWillOfAClientThatIsAtAnUnreachableSite() throws IOException {
+    LocalCluster cluster = harness.start(2, 2);
+    try (StockClients clients = new StockClients(cluster)) {
+      connect(clients, "site1-1", "moved", 0);
+      connect(clients, "site1-1", "lost", 1);
+      cluster.killServers("site1");
+      cluster.changeNetwork(network -> network.cut("site1", "site2"));
+      cluster.waitForView("site2", TIMEOUT);
+      Mqtt5BlockingClient moved = connect(clients, "site2-1", "moved", 0);
+      cluster.startServers("site1");
+      cluster.waitForView("site1", TIMEOUT);
+      ProcessCluster.keepFaultFor(Duration.ofSeconds(2));
+      cluster.changeNetwork(NetworkFaults::healAll);
+
+      List<String> wills = harness.collectPayloads("site1-2", "will/#");
+      waitUntil("the other will is delivered", () -> wills.contains("lost"));
+      assertThat(wills).containsExactly("lost");
       moved.disconnect();
     }
   }

@@ -1,0 +1,13 @@
+# mqttfix-2: A withdrawn will was published after a restart
+
+**Found by** an independent tester of the MQTT fixes, a model.
+
+**How it showed.** Clients disconnected normally from a server with no second server. After its restart all 8 wills were published.
+
+**Cause.** The removal of a will is a session record, which needs a second server.
+
+**Fix.** While a removal is late, the server journals its epoch locally, and the next start drops all wills up to that epoch. A stop waits up to 2 s for removals.
+
+**Cost.** Older wills of other clients are lost in that case. A crash within about 0.1 s of a DISCONNECT can still leave its will.
+
+**Test.** `WillTest.willThatWasWithdrawnWithoutASecondServerStaysWithdrawn`.
