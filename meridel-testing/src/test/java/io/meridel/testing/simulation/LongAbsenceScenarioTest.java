@@ -5,6 +5,7 @@ import static io.meridel.testing.simulation.EventQueue.SECOND;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.meridel.command.Units;
+import io.meridel.testing.ExpectedFailure;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Collection;
@@ -14,6 +15,7 @@ import java.util.Map;
 import java.util.concurrent.TimeUnit;
 import java.util.function.ToLongFunction;
 import java.util.stream.IntStream;
+import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.condition.EnabledIfSystemProperty;
 
@@ -32,6 +34,17 @@ class LongAbsenceScenarioTest {
       long meanCycleMicros,
       long maxCycleMicros,
       long maxHeapBytes) {}
+
+  @Test
+  @Tag("long")
+  @ExpectedFailure(bug = "K28", message = "growth of the heap")
+  void heapStaysFlatThroughManyRestarts() {
+    List<Period> periods = runAbsence(8, 1);
+
+    assertThat(periods.getLast().maxHeapBytes)
+        .as("growth of the heap")
+        .isLessThan(11 * periods.get(3).maxHeapBytes / 10);
+  }
 
   @Test
   @EnabledIfSystemProperty(named = "meridel.scale", matches = "true")
