@@ -10,7 +10,10 @@ Protection ended for good after one half second with too little progress, even i
 
 ## Fix
 
-A subscription is protected at any lag while its decaying average rate is at least half of the documented one, or while it waits for the server's disk or pacing.
+A subscription is protected at any lag while its decaying average rate is at least half of the documented one.
+
+Protecting it for as long as it waits for the server's disk was tried and undone. One slow read then blocked the sends at that server, which
+`slowReadDoesNotBlockSendsAtItsServer` forbids. Such a wait now counts as a pause.
 
 **Open:** a slower reader is still trimmed. A finite log must either end it or make every subscriber of its server wait for it. The latter breaks the
 promise of 1 s, which `subscriberBelowMinimumRateIsTrimmedAndDelaysNoOther` checks, and gives that power to any user who may subscribe. The rate is relative to
@@ -22,5 +25,5 @@ A fast subscriber that stops can delay its server for some seconds in place of 0
 
 ## Tests
 
-`HistoryScenarioTest.overloadTrimsNoFastSubscriberThatPausesOrWaitsForTheDisk` and `replayThatIsMinutesBehindIsNotTrimmedWhileItReads`.
+`HistoryScenarioTest.overloadTrimsNoFastSubscriberThatPauses` and `replayThatIsMinutesBehindIsNotTrimmedWhileItReads`.
 `subscriberThatReadsVerySlowlyIsNotTrimmed` is expected to fail.

@@ -166,7 +166,7 @@ public final class HistoryLeases {
    * So subscribers never slow traffic much below that rate, whatever their number and their lag.
    *
    * <p>Its index shows the batches that it skips, but moves in steps of whole records. So it also
-   * suffices to average half of that rate, at any lag, or to wait for this server's disk.
+   * suffices to average half of that rate, at any lag.
    */
   void recordBlockedFloor() {
     long index = findProtectedIndex();

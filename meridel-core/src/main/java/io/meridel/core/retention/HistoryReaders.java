@@ -5,6 +5,6 @@ public interface HistoryReaders {
   /** Returns the lowest journal index from {@code minIndex} on that one needs, or the maximum. */
   long findLowestIndexFrom(long minIndex);
 
-  /** The same for those that read {@code minBytesPerSecond}, or that wait for this server. */
+  /** The same for those that read {@code minBytesPerSecond}. */
   long findLowestIndexFrom(long minIndex, long minBytesPerSecond);
 }

@@ -165,11 +165,6 @@ final class JournalSubscription implements Subscription {
         * StrictMath.exp(-(double) context.getAge(readAtMicros) / Context.SECOND);
   }
 
-  /** Returns whether the subscriber waits for this server's disk or pacing. */
-  boolean isDelayedByServer() {
-    return prefetching || !pendingReads.isEmpty() || replayPacer.isBlocked();
-  }
-
   ReplayPacer getReplayPacer() {
     return replayPacer;
   }

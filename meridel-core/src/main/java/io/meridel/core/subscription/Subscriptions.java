@@ -167,9 +167,7 @@ public final class Subscriptions implements HistoryReaders {
   @Override
   public long findLowestIndexFrom(long minIndex, long minBytesPerSecond) {
     return open.getActive().keySet().stream()
-        .filter(
-            subscription ->
-                subscription.isDelayedByServer() || subscription.getReadRate() >= minBytesPerSecond)
+        .filter(subscription -> subscription.getReadRate() >= minBytesPerSecond)
         .filter(subscription -> !subscription.isAwaitingRepair())
         .mapToLong(JournalSubscription::getNeededIndex)
         .filter(index -> index >= minIndex)

@@ -150,9 +150,8 @@ class HistoryScenarioTest {
     scenario.finish();
   }
 
-  @ParameterizedTest
-  @ValueSource(booleans = {false, true})
-  void overloadTrimsNoFastSubscriberThatPausesOrWaitsForTheDisk(boolean waitsForDisk) {
+  @Test
+  void overloadTrimsNoFastSubscriberThatPauses() {
     Scenario scenario = new Scenario(Settings.createUniform(1, 3).limitBudget(BUDGET_BYTES));
     SimulatedServer server = scenario.getServer("site1-1");
     SimulatedSubscriber subscriber = scenario.getSubscriber(server);
@@ -160,12 +159,8 @@ class HistoryScenarioTest {
     scenario.startTraffic(server, 400, 1, PAYLOAD_BYTES);
     scenario.runFor(4 * SECOND);
 
-    if (waitsForDisk) {
-      server.delayNextRead(4 * SECOND);
-    } else {
-      subscriber.setMessagesPerSecond(1);
-    }
-    scenario.runFor((waitsForDisk ? 5 : 2) * SECOND);
+    subscriber.setMessagesPerSecond(1);
+    scenario.runFor(2 * SECOND);
 
     subscriber.setMessagesPerSecond(100_000);
     scenario.finish();
