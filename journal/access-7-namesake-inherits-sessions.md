@@ -6,7 +6,7 @@
 
 **Cause.** Deletion tested whether the name was absent now, and the two changes cancelled out.
 
-**Fix.** An addition gives a new user a generation, which is part of the owner of sessions and durable copies. Owners of a lower generation are removed. Users of 0.2.0 and of the file have generation 0.
+**Fix.** An addition after a removal gives the user a new generation, which is part of the owner of sessions and durable copies. Owners of a lower generation are removed. Users of 0.2.0 and of the file have generation 0.
 
 **Cost.** None. A user who leaves and re-enters only the file while a server is down keeps its generation.
 

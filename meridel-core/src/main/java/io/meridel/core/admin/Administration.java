@@ -167,6 +167,7 @@ public final class Administration {
       case JournalRecord.DrainChanged changed -> drain.restore(changed.leavingServers());
       case JournalRecord.BudgetChanged changed -> budget.restore(changed);
       case JournalRecord.BudgetEntryHandled handled -> budget.restore(handled);
+      case JournalRecord.ConfigFetched fetched -> config.apply(fetched.entry());
       case JournalRecord.LocalSettingChanged changed -> localSettings.restore(changed);
       default -> durableSubscriptions.replay(event);
     }

@@ -1,8 +1,11 @@
 package io.meridel.core.admin;
 
+import io.meridel.core.journal.Journal;
+import io.meridel.core.journal.JournalRecord;
 import io.meridel.core.link.Links;
 import io.meridel.core.link.Peer;
 import io.meridel.core.runtime.Context;
+import io.meridel.wire.ControlRecord;
 import io.meridel.wire.peer.AdminFrame;
 import java.util.List;
 import java.util.Objects;
@@ -19,6 +22,7 @@ public final class ConfigFetcher {
 
   private final Context context;
   private final Links links;
+  private final Journal journal;
   private final ReplicatedConfig config;
   private final BooleanSupplier isBlocked;
   private long activeAtMicros;
@@ -33,9 +37,14 @@ public final class ConfigFetcher {
   private @Nullable Peer source;
 
   public ConfigFetcher(
-      Context context, Links links, ReplicatedConfig config, BooleanSupplier isBlocked) {
+      Context context,
+      Links links,
+      Journal journal,
+      ReplicatedConfig config,
+      BooleanSupplier isBlocked) {
     this.context = context;
     this.links = links;
+    this.journal = journal;
     this.config = config;
     this.isBlocked = isBlocked;
     activeAtMicros = context.getNow();
@@ -55,7 +64,12 @@ public final class ConfigFetcher {
   }
 
   void onPage(Peer sender, AdminFrame.ConfigPage page) {
-    page.entries().forEach(config::apply);
+    for (ControlRecord.ConfigEntry entry : page.entries()) {
+      if (config.isNewer(entry)) {
+        journal.append(new JournalRecord.ConfigFetched(entry));
+        config.apply(entry);
+      }
+    }
     if (!sender.equals(source)) {
       return;
     }

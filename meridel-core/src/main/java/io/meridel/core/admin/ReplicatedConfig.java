@@ -46,11 +46,16 @@ public final class ReplicatedConfig {
   void apply(ConfigEntry entry) {
     highestVersion = Math.max(highestVersion, entry.version());
     ConfigEntry previous = entriesByKey.get(entry.key());
-    if (previous == null || PRECEDENCE.compare(previous, entry) < 0) {
+    if (isNewer(entry)) {
       entriesByKey.put(entry.key(), entry);
       digest ^= hashEntry(entry) ^ (previous == null ? 0 : hashEntry(previous));
       listener.accept(entry);
     }
+  }
+
+  boolean isNewer(ConfigEntry entry) {
+    ConfigEntry previous = entriesByKey.get(entry.key());
+    return previous == null || PRECEDENCE.compare(previous, entry) < 0;
   }
 
   long getDigest() {

@@ -197,6 +197,10 @@ public record JournalRecord(JournalPosition before, Event event) {
   @Tag(90)
   public record BudgetEntryHandled(long version) implements Event {}
 
+  /** This server has {@code entry} from a neighbour, ahead of its delivery. */
+  @Tag(97)
+  public record ConfigFetched(ControlRecord.ConfigEntry entry) implements Event {}
+
   /** A value that only this server keeps. */
   @Tag(95)
   public record LocalSettingChanged(String key, String value) implements Event {}

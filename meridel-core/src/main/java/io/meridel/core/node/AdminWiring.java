@@ -83,6 +83,7 @@ record AdminWiring(Readiness readiness, Links links, CurrentView view, Publishin
         new ConfigFetcher(
             parts.context,
             parts.links,
+            parts.journal,
             config,
             () -> parts.admission.findSendBlockReason() != null),
         new LocalSettings(parts.journal),

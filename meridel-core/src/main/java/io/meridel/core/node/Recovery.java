@@ -159,6 +159,7 @@ public final class Recovery implements Log.Replay {
           JournalRecord.SpillUnread _,
           JournalRecord.DrainChanged _,
           JournalRecord.BudgetEntryHandled _,
+          JournalRecord.ConfigFetched _,
           JournalRecord.LocalSettingChanged _,
           JournalRecord.BudgetChanged _ ->
           parts.administration.replay(event);

@@ -54,7 +54,7 @@ public final class FileEdits {
   private final Storage storage;
   private final Map<String, Observation> observationsByKey = new HashMap<>();
 
-  /** The overrides that servers have announced, by key and server. */
+  /** The decisions that servers have announced, by key and server. */
   private final Map<String, Map<String, Observation>> announcedByKey = new HashMap<>();
 
   /** The keys that were changed since the file was last read, and so perhaps after an edit. */
@@ -109,6 +109,12 @@ public final class FileEdits {
     }
   }
 
+  /** Returns whether an edit has removed {@code key} from this server's file. */
+  boolean isRemovedByEdit(String key) {
+    Observation observation = observationsByKey.get(key);
+    return observation != null && observation.hash.equals(ABSENT) && observation.editedAtMillis > 0;
+  }
+
   boolean isOverridden(String key, long changeVersion) {
     Observation observation = observationsByKey.get(key);
     return observation != null
@@ -129,7 +135,10 @@ public final class FileEdits {
       boolean differs = !hash.equals(change.fileHash);
       boolean precedesEdit = differs && change.version < editedAtMillis;
       if (change.version > changeVersion) {
-        overridden = change.fileHash == null ? !change.appliesAtUpgrade : precedesEdit;
+        overridden =
+            change.fileHash == null
+                ? !change.appliesAtUpgrade && !isKeepingAnnounced(key, hash, change.version)
+                : precedesEdit;
       } else {
         overridden |= edited && (recentKeys.contains(key) ? precedesEdit : differs);
       }
@@ -141,6 +150,10 @@ public final class FileEdits {
       observationsByKey.put(key, next);
       storage.storeLocal(KEY_PREFIX + key, JsonFiles.formatLine(next));
       announceIfOverridden(key, next);
+    }
+    if (change != null && change.fileHash == null && !change.appliesAtUpgrade && !overridden) {
+      // The rule of 0.2.0 would now decide otherwise at a server with an empty disk.
+      announceObservation(key, next);
     }
     if (edited) {
       // Later changes get a higher version than this entry, even if this server's clock is ahead.
@@ -154,7 +167,8 @@ public final class FileEdits {
    */
   private boolean isOverrideAnnounced(String key, String hash, long changeVersion) {
     return announcedByKey.getOrDefault(key, Map.of()).entrySet().stream()
-        .filter(entry -> entry.getValue().changeVersion == changeVersion)
+        .filter(
+            entry -> entry.getValue().overridden && entry.getValue().changeVersion == changeVersion)
         .anyMatch(
             entry ->
                 entry.getKey().equals(serverName)
@@ -163,9 +177,22 @@ public final class FileEdits {
                             || (hash.equals(ABSENT) && entry.getValue().editedAtMillis > 0))));
   }
 
+  private boolean isKeepingAnnounced(String key, String hash, long changeVersion) {
+    return announcedByKey.getOrDefault(key, Map.of()).values().stream()
+        .anyMatch(
+            other ->
+                !other.overridden
+                    && other.changeVersion == changeVersion
+                    && other.hash.equals(hash));
+  }
+
   private void announceIfOverridden(String key, Observation observation) {
     if (observation.overridden) {
-      storage.announce(KEY_PREFIX + serverName + "/" + key, JsonFiles.formatLine(observation));
+      announceObservation(key, observation);
     }
+  }
+
+  private void announceObservation(String key, Observation observation) {
+    storage.announce(KEY_PREFIX + serverName + "/" + key, JsonFiles.formatLine(observation));
   }
 }

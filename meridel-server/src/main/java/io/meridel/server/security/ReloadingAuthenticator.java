@@ -161,7 +161,7 @@ public final class ReloadingAuthenticator implements Authenticator, AutoCloseabl
 
   /** Returns the replicated entries that add or replace {@code user}. */
   public synchronized SequencedMap<String, String> formatAddition(User user) {
-    return changes.formatAddition(user, System.currentTimeMillis());
+    return changes.formatAddition(user);
   }
 
   public synchronized SequencedMap<String, String> formatPermissions(User user) {

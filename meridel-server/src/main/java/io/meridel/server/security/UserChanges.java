@@ -49,10 +49,12 @@ final class UserChanges {
   }
 
   /** Returns the entries that add or replace {@code user}. */
-  SequencedMap<String, String> formatAddition(User user, long nowMillis) {
+  SequencedMap<String, String> formatAddition(User user) {
     long generation = getGeneration(user.name());
-    if (!mergeUsers().containsKey(user.name())) {
-      generation = Math.max(generation + 1, nowMillis);
+    // A user that is merely unknown here may exist elsewhere, and keeps its subscriptions.
+    if (!mergeUsers().containsKey(user.name())
+        && (isRemoved(user.name()) || edits.isRemovedByEdit(PASSWORD_PREFIX + user.name()))) {
+      generation++;
     }
     SequencedMap<String, String> entries = formatPermissions(user);
     entries.put(PASSWORD_PREFIX + user.name(), formatChange(user.name(), user, generation, false));

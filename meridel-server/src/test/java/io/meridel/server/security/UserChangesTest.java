@@ -72,7 +72,7 @@ class UserChangesTest {
     }
 
     void addUser(User user) {
-      appendToLog(changes.formatAddition(user, nowMillis));
+      appendToLog(changes.formatAddition(user));
       deliverLog();
     }
   }
@@ -168,6 +168,47 @@ class UserChangesTest {
     assertThat(new Server("b", IN_FILE).changes.getGeneration("crew"))
         .isEqualTo(generation)
         .isNotZero();
+  }
+
+  @Test
+  void passwordFromAServerThatLacksTheUserKeepsItsGeneration() {
+    new Server("a", IN_FILE);
+    Server lacking = new Server("b");
+    lacking.addUser(CHANGED);
+    assertThat(lacking.changes.getGeneration("crew")).isZero();
+
+    appendToLog(lacking.changes.formatRemoval("crew"));
+    Server left = new Server("left");
+    Server right = new Server("right");
+    left.addUser(CHANGED);
+    long generation = left.changes.getGeneration("crew");
+    right.addUser(EDITED);
+    assertThat(right.changes.getGeneration("crew"))
+        .as("added on both sides")
+        .isEqualTo(generation)
+        .isNotZero();
+  }
+
+  @Test
+  void additionAfterARemovalFromTheFileChangesTheGeneration() {
+    Server server = new Server("a", IN_FILE);
+    server.editFile();
+    server.addUser(CHANGED);
+    assertThat(server.changes.getGeneration("crew")).isNotZero();
+  }
+
+  @Test
+  void passwordOfTheEarlierFormatOutlastsAnEditOfPermissionsAndAWipe() {
+    String value =
+        "{\"fileEntryHash\":\"%s\",\"user\":%s}"
+            .formatted(
+                Sha256.computeHex(JsonFiles.formatLine(IN_FILE)), JsonFiles.formatLine(CHANGED));
+    appendToLog(Map.of("password/crew", value, "permissions/crew", value));
+    User edited = createUser("file", "depot/#");
+    Map<String, User> expected = Map.of("crew", createUser("log", "depot/#"));
+    assertThat(new Server("a", IN_FILE).editFile(edited)).isEqualTo(expected);
+    assertThat(new Server("a", edited).deliverLog()).as("wiped").isEqualTo(expected);
+    assertThat(new Server("new", edited).deliverLog()).as("new").isEqualTo(expected);
   }
 
   @Test

@@ -4,8 +4,10 @@ import static io.meridel.testing.simulation.EventQueue.SECOND;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.meridel.core.NodeConfig;
+import io.meridel.core.admin.Administration;
 import io.meridel.core.admin.BudgetSetting;
 import io.meridel.core.admin.ConfigChange;
+import io.meridel.wire.peer.ReplicationFrame;
 import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
@@ -110,6 +112,32 @@ class BudgetChangeScenarioTest {
     server.start();
     scenario.runFor(5 * SECOND);
     assertThat(server.getStatus().log().budgetBytes()).isEqualTo(expectedMebibytes * MIB);
+  }
+
+  /** The server refuses sends and gets no batch, as with a full log. */
+  @Test
+  void entryFromANeighbourOutlastsARestart() {
+    Scenario scenario = new Scenario(1, 4);
+    SimulatedServer blocked = scenario.getServer("site1-4");
+    SimulatedCommand.start(scenario.simulation, blocked, Administration::startDrain).await();
+    scenario.network.dropFrames(
+        (receiver, frame) ->
+            receiver.equals(blocked) && frame instanceof ReplicationFrame.Transfer);
+    blocked.kill();
+    var request =
+        new ConfigChange.Request(
+            new TreeMap<>(Map.of("removed/bob/0", "")), List.of(), "removed bob");
+    SimulatedCommand.start(
+            scenario.simulation,
+            scenario.getServer("site1-1"),
+            admin -> admin.startConfigChange(request))
+        .await();
+    blocked.start();
+    scenario.runFor(6 * SECOND);
+    assertThat(blocked.getNode().getAdministration().config.findEntry("removed/bob/0")).isNotNull();
+    blocked.losePower();
+    blocked.start();
+    assertThat(blocked.getNode().getAdministration().config.findEntry("removed/bob/0")).isNotNull();
   }
 
   private static void changeBudget(SimulatedServer server, long budgetBytes) {
