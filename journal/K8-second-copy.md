@@ -16,14 +16,19 @@ Only the servers at which it had been attached kept its messages.
 
 An incomplete copy does not fetch spill files, so after a wipe there is one complete copy until the app catches up.
 
+The second copy first broke `fullLogsSurviveSuccessiveWipesWhileOneServerIsAbsent`: a wiped server restored its pin, filled up and never caught up, so
+its custody stayed at one copy. Such a copy now keeps nothing until the server is ready, if another is complete. It uses the stored state of an
+exceeded limit for that, so after a restart in between it is listed as `limit_exceeded` until the next acknowledgement.
+
 **Open:** a persistent MQTT session pins nothing. A pin without a bound would let any MQTT user stop a site, and one of a quarter of the budget
 adds nothing, since half of the budget is always kept. No other attempt was made. The session ends with an error.
 
 ## Cost
 
-Twice the pinned bytes and scans. An abandoned subscription without a limit fills two servers, so a cluster of three then refuses all sends. A client must list the second server.
+Twice the pinned bytes and scans. An abandoned subscription without a limit fills two servers, so a cluster of three then refuses all sends. While the first server is absent and its app has not moved, the second fills too, which lowers the site's capacity for custody. A client must list the second server.
 
 ## Tests
 
-`DurableFailureScenarioTest.messagesOutliveTheFirstServerAndOtherServersNameTheirHolder`, `lastCompleteCopyIsNotRetired`, `holdersThatLeaveTogetherHandTheirCopiesOver`
+`DurableFailureScenarioTest.messagesOutliveTheFirstServerAndOtherServersNameTheirHolder`, `lastCompleteCopyIsNotRetired`, `holdersThatLeaveTogetherHandTheirCopiesOver`,
+`wipedServerCatchesUpAlthoughItsCopyWouldFillIt`
 and `NoSilentGapTest`. `AbsentSessionTest` is expected to fail.

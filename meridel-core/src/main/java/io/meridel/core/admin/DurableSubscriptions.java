@@ -38,6 +38,7 @@ import io.meridel.wire.Frontier;
 import io.meridel.wire.Ids;
 import io.meridel.wire.client.ClientProtocol;
 import io.meridel.wire.client.ErrorCode;
+import io.meridel.wire.peer.CatchUpState;
 import io.meridel.wire.peer.SubscriptionFrame;
 import java.util.ArrayList;
 import java.util.Collections;
@@ -188,6 +189,9 @@ public final class DurableSubscriptions {
 
   /** The copies without filters whose subscriptions may have got some. */
   private final Set<String> unfilteredNames = new LinkedHashSet<>();
+
+  /** The restored copies that keep nothing until this server has caught up. */
+  private final Set<String> suspendedNames = new LinkedHashSet<>();
 
   /** The copies of which a neighbour has said, since the start, that they are not deleted. */
   private final Set<String> confirmedNames = new HashSet<>();
@@ -596,6 +600,7 @@ public final class DurableSubscriptions {
   }
 
   void tick() {
+    suspendRestoredCopies();
     reviveCopies();
     adoptFilters();
     pins.tick(this::onLimitExceeded);
@@ -741,6 +746,28 @@ public final class DurableSubscriptions {
       }
     }
     unfilteredNames.clear();
+  }
+
+  /**
+   * A server whose disk was empty must catch up to restore its custody. A copy that fills its log
+   * meanwhile keeps nothing until then, if another server has the messages, and so becomes
+   * incomplete.
+   */
+  private void suspendRestoredCopies() {
+    if (peers.isReady()) {
+      revivedNames.addAll(suspendedNames);
+      suspendedNames.clear();
+    } else if (!space.hasFreeSpace()
+        && peers.links().getState(context.getSelfId()).catchUp() == CatchUpState.PENDING) {
+      for (String name : pins.listLimitingNames()) {
+        DurableCopy copy = Objects.requireNonNull(pins.findCopy(name));
+        if (!attachmentsByName.containsKey(name)
+            && !placement.listCompleteHolders(copy).isEmpty()) {
+          suspendedNames.add(name);
+          storeChange(copy.withLimit(copy.limitBytes(), true));
+        }
+      }
+    }
   }
 
   private void reviveCopies() {

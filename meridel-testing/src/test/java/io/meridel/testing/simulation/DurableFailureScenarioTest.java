@@ -279,6 +279,28 @@ class DurableFailureScenarioTest {
   }
 
   @Test
+  void wipedServerCatchesUpAlthoughItsCopyWouldFillIt() {
+    new DurableApp(simulation, first, NAME, "#");
+    scenario.runFor(2 * SECOND);
+    SimulatedServer second = findSecondHolder();
+    SimulatedServer other = listOtherServers().getFirst();
+    first.kill();
+    scenario.runFor(2 * SECOND);
+    second.kill();
+    second.wipeDisk();
+    publishBulk(other, 4);
+
+    second.start();
+
+    simulation.waitUntil(
+        "the wiped server is ready", 30 * SECOND, () -> second.getStatus().ready());
+    scenario.runFor(SECOND);
+    assertThat(getSubscriptions(second).listCopies())
+        .hasSize(2)
+        .noneMatch(listing -> listing.copy().limitExceeded());
+  }
+
+  @Test
   void acknowledgementsAtAnotherServerAddNothingToAFullLog() {
     new DurableApp(simulation, first, NAME, "#");
     DurableApp healthy = new DurableApp(simulation, first, "healthy", "none/#");
