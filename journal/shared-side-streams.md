@@ -120,4 +120,3 @@ the round after one that had opened its 64 streams, which `heldSideStreamsAreLim
 - A producer mark or an index block that is not cached is still read on the protocol thread.
 - A delivered stream stays in memory until it is stable; see [long absences](long-absence.md).
 - A producer that has lost its token, an MQTT client and a client of 0.1.0 still need a stream each after a failover across a split.
-- A producer's range cannot be declared lost while over 4,096 batches of streams with several producers are held.

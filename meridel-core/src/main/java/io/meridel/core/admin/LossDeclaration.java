@@ -73,6 +73,9 @@ public final class LossDeclaration extends Operation {
 
   private long queriedAt;
 
+  /** When the command began, or a server last reported that it is still searching. */
+  private long progressAt = startedAt;
+
   public LossDeclaration(
       Context context,
       Roster roster,
@@ -133,6 +136,10 @@ public final class LossDeclaration extends Operation {
   void onAnswer(long server, PeerFrame answer) {
     if (answer instanceof AdminFrame.LossAnswer lossAnswer
         && lossAnswer.queryId() == query.queryId()) {
+      if (lossAnswer.storedSequence() == AdminFrame.LossAnswer.SEARCHING) {
+        progressAt = context.getNow();
+        return;
+      }
       answersByServer.put(server, lossAnswer);
       lossAnswer.rosterChanges().forEach(mergedRoster::apply);
     }
@@ -140,7 +147,13 @@ public final class LossDeclaration extends Operation {
 
   @Override
   void advance() {
-    answersByServer.computeIfAbsent(context.getSelfId(), _ -> responder.answerQuery(query));
+    boolean queryDue = context.getAge(queriedAt) >= QUERY_INTERVAL;
+    if (queryDue) {
+      queriedAt = context.getNow();
+      if (!answersByServer.containsKey(context.getSelfId())) {
+        onAnswer(context.getSelfId(), responder.answerQuery(query));
+      }
+    }
     List<Long> holders =
         answersByServer.entrySet().stream()
             .filter(entry -> entry.getValue().storedSequence() == query.firstSequence())
@@ -159,10 +172,10 @@ public final class LossDeclaration extends Operation {
         Stream.concat(mergedRoster.getMembers().stream(), mergedRoster.listUndrained().stream())
             .filter(server -> !answersByServer.containsKey(server))
             .toList();
-    if (!silent.isEmpty() && context.getAge(startedAt) < Timing.REQUEST_TIMEOUT_MICROS) {
-      if (context.getAge(queriedAt) >= QUERY_INTERVAL) {
-        queriedAt = context.getNow();
+    if (!silent.isEmpty() && context.getAge(progressAt) < Timing.REQUEST_TIMEOUT_MICROS) {
+      if (queryDue) {
         silent.stream()
+            .filter(server -> server != context.getSelfId())
             .map(mergedRoster::find)
             .filter(Objects::nonNull)
             .forEach(server -> links.require(server).send(query));
@@ -237,7 +250,7 @@ public final class LossDeclaration extends Operation {
       return responder
                   .answerQuery(new AdminFrame.LossQuery(Ids.NONE, Ids.NONE, gap.producer(), next))
                   .storedSequence()
-              == next
+              <= next
           ? null
           : new Wait(gap.producer().toString(), header.timestampMillis(), false);
     }

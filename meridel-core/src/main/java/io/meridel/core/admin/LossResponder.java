@@ -15,13 +15,26 @@ import io.meridel.wire.BatchHeader;
 import io.meridel.wire.Frontier;
 import io.meridel.wire.Ids;
 import io.meridel.wire.peer.AdminFrame;
+import java.util.HashMap;
+import java.util.LinkedHashMap;
+import java.util.Map;
 import java.util.Objects;
+import java.util.SequencedMap;
 import java.util.function.Predicate;
 
 /** Answers the queries of a {@link LossDeclaration}. */
 public final class LossResponder {
   private static final int MAX_HEADER_READS = 4096;
 
+  private static final int MAX_SEARCHES = 16;
+
+  /** A search of the held batches, which takes a bounded step for each repetition of its query. */
+  private static final class Search {
+    final Map<Long, Long> nextByStream = new HashMap<>();
+    long lowestSequence = AdminFrame.LossAnswer.NOT_STORED;
+  }
+
+  private final SequencedMap<AdminFrame.LossQuery, Search> searchesByQuery = new LinkedHashMap<>();
   private final Context context;
   private final Roster roster;
   private final StreamTable streams;
@@ -101,31 +114,43 @@ public final class LossResponder {
    */
   private long findHeldSequence(AdminFrame.LossQuery query) {
     Log log = context.getLog();
-    long lowest = AdminFrame.LossAnswer.NOT_STORED;
+    Search search = Objects.requireNonNullElseGet(searchesByQuery.remove(query), Search::new);
     int readCount = 0;
     for (StreamState stream : streams.getUnstable()) {
-      for (long next = stream.getDeliveryAppended() + 1; next <= stream.getReceived(); ) {
+      long next =
+          Math.max(
+              stream.getDeliveryAppended() + 1,
+              search.nextByStream.getOrDefault(stream.getId(), 0L));
+      while (next <= stream.getReceived()) {
+        if (++readCount > MAX_HEADER_READS) {
+          searchesByQuery.put(query, search);
+          if (searchesByQuery.size() > MAX_SEARCHES) {
+            searchesByQuery.pollFirstEntry();
+          }
+          return AdminFrame.LossAnswer.SEARCHING;
+        }
         BatchLocation location = log.findBatch(stream.getId(), next);
         BatchHeader header = location == null ? null : log.readHeader(location);
-        if (header == null || ++readCount > MAX_HEADER_READS) {
+        if (header == null) {
           return query.firstSequence();
         }
-        lowest =
+        search.lowestSequence =
             header.runs().stream()
                 .filter(
                     run ->
                         run.producer().getNumberingKey().equals(query.producer())
                             && run.getLastSequence() >= query.firstSequence())
                 .mapToLong(run -> Math.max(run.firstSequence(), query.firstSequence()))
-                .reduce(lowest, Math::min);
+                .reduce(search.lowestSequence, Math::min);
         // The side stream of one producer has its numbers in ascending order.
         boolean decided =
             Stripes.hasSingleProducer(header)
                 && (!header.runs().getFirst().producer().getNumberingKey().equals(query.producer())
                     || header.runs().getLast().getLastSequence() >= query.firstSequence());
         next = decided ? Long.MAX_VALUE : header.computeLastSequence() + 1;
+        search.nextByStream.put(stream.getId(), next);
       }
     }
-    return lowest;
+    return search.lowestSequence;
   }
 }

@@ -13,6 +13,8 @@ import io.meridel.core.Subscription;
 import io.meridel.core.admin.LossDeclaration;
 import io.meridel.core.admin.Operation;
 import io.meridel.core.admin.RosterChange;
+import io.meridel.core.log.Log;
+import io.meridel.core.stream.Stripes;
 import io.meridel.testing.ExpectedFailure;
 import io.meridel.wire.Frontier;
 import io.meridel.wire.Ids;
@@ -424,6 +426,42 @@ class OperationsScenarioTest {
             scenario.getServer("site1-2").getNode().hasDelivered(server.getNode().getDelivered()))
         .isTrue();
     assertThat(server.getStatus().deliveredCount()).isEqualTo(1);
+  }
+
+  @Test
+  void producerGapIsDeclaredBesideThousandsOfHeldSharedBatches() {
+    Scenario scenario = createScenario(Settings.createUniform(1, 2));
+    Simulation simulation = scenario.simulation;
+    SimulatedServer server = scenario.getServer("site1-1");
+    SimulatedClient client = simulation.addClient(server);
+    client.includeToken(Frontier.of(1, 5));
+    SentMessage first = scenario.publishAndWait(client);
+    for (int count = 0; count < 4200; count++) {
+      scenario.publishAndWait(client);
+    }
+    Log log = Objects.requireNonNull(server.getProcess()).getLog();
+    assertThat(
+            Stripes.hasSingleProducer(
+                log.readHeader(log.findBatch(first.stream, first.streamSequence))))
+        .isFalse();
+    publishRaw(server, 5, new ArrayList<>());
+    scenario.runFor(3 * SECOND);
+    String waitingFor =
+        server.getStatus().held().stream()
+            .filter(held -> held.reason().equals("producer_gap"))
+            .findFirst()
+            .orElseThrow()
+            .waitingFor();
+    var request =
+        new LossDeclaration.Request(
+            waitingFor.substring(0, waitingFor.indexOf(':')),
+            simulation.getServers().stream().map(SimulatedServer::getInfo).toList(),
+            true);
+    assertThat(
+            SimulatedCommand.start(simulation, server, admin -> admin.startLossDeclaration(request))
+                .await()
+                .message())
+        .contains(":1..4 lost");
   }
 
   @Test

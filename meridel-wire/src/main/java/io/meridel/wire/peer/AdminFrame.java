@@ -57,6 +57,9 @@ public sealed interface AdminFrame extends PeerFrame {
       List<ControlRecord> rosterChanges)
       implements AdminFrame {
     public static final long NOT_STORED = Long.MAX_VALUE;
+
+    /** The sender is still searching, and continues when the query is repeated. */
+    public static final long SEARCHING = 0;
   }
 
   /**
