@@ -72,23 +72,19 @@ class RetainedResendTest {
   void resendOfAnAcknowledgedValueIsFollowedByThatOfItsSuccessor() throws IOException {
     RawMqttClient first = connect(false);
     publishRetained(first, 1, 1, false);
-    server.changeNode(node -> node.setWritesPaused(true));
+    server.changeNode(node -> node.refusal = RefusalReason.BUDGET_FULL);
     first.send(createRetained(1, 2, false));
-    server.waitUntil(
-        "the run is accepted", () -> server.queryNode(FakeNode::countPausedWrites) == 1);
-    RawMqttClient second = new RawMqttClient(server);
-    second.send(createConnect("a").build());
-    first.expectDisconnect(Disconnect.SESSION_TAKEN_OVER, "identifier");
-    server.changeNode(node -> node.setWritesPaused(false));
-    second.receive(MqttMessageType.CONNACK);
+    first.expectDisconnect(Disconnect.QUOTA_EXCEEDED, "budget_full");
+    server.changeNode(node -> node.refusal = null);
+    RawMqttClient second = connect(false);
     publishRetained(second, 1, 1, true);
     publishRetained(second, 1, 2, true);
 
-    // Delivery would remove a copy with an earlier id, and leave the older value last.
+    // Only the next number of the same producer replaces the new copy of the first value.
     List<ProducerRun> runs =
         server.queryNode(node -> node.runs.stream().map(FakeNode.StoredRun::run).toList());
-    assertThat(runs).hasSize(4).doesNotHaveDuplicates();
-    assertThat(runs.get(3).producer()).isEqualTo(runs.get(2).producer());
+    assertThat(runs.get(2))
+        .isEqualTo(new ProducerRun(runs.get(1).producer(), runs.get(1).firstSequence() + 1, 1));
   }
 
   @Test
