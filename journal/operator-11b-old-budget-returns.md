@@ -16,7 +16,7 @@ only if its file still has that budget. A new server goes by the statements of t
 
 ## Cost
 
-One record from each server for each change. A wiped server catches up within the budget of its file.
+One record from each server for each change. See also [rosterfix-1](rosterfix-1-raised-budget-in-catch-up.md).
 
 ## Tests
 

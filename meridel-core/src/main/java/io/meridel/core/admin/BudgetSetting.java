@@ -9,6 +9,7 @@ import io.meridel.wire.ControlRecord.ConfigEntry;
 import java.util.Comparator;
 import java.util.List;
 import java.util.Objects;
+import java.util.Optional;
 import java.util.function.BooleanSupplier;
 import java.util.function.Predicate;
 
@@ -109,16 +110,35 @@ public final class BudgetSetting {
   }
 
   void tick() {
+    Optional<ConfigEntry> latest =
+        keys.stream()
+            .map(config::findEntry)
+            .filter(Objects::nonNull)
+            .max(Comparator.comparingLong(ConfigEntry::version));
     if (isCatchUpPending.getAsBoolean()) {
       startedEmpty = true;
+      latest.ifPresent(this::raiseProvisionally);
       return;
     }
-    keys.stream()
-        .map(config::findEntry)
-        .filter(Objects::nonNull)
-        .max(Comparator.comparingLong(ConfigEntry::version))
-        .ifPresent(this::handleEntry);
+    if (startedEmpty) {
+      adjuster.setTargetBytes(getRecordedBytes());
+    }
+    latest.ifPresent(this::handleEntry);
     startedEmpty = false;
+  }
+
+  /** The catch-up may need a raised budget. A lower one waits, since it would trim history. */
+  private void raiseProvisionally(ConfigEntry entry) {
+    long budgetBytes = Long.parseLong(entry.value());
+    if (budgetBytes > adjuster.getTargetBytes()
+        && isInForce(entry)
+        && budgetBytes <= context.getConfig().host().fileSystemBytes().getAsLong()) {
+      adjuster.setTargetBytes(budgetBytes);
+    }
+  }
+
+  private long getRecordedBytes() {
+    return current.budgetBytes() == UNCONFIGURED ? startBytes : current.budgetBytes();
   }
 
   private void handleEntry(ConfigEntry entry) {

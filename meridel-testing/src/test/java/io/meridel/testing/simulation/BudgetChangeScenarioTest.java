@@ -114,6 +114,34 @@ class BudgetChangeScenarioTest {
     assertThat(server.getStatus().log().budgetBytes()).isEqualTo(expectedMebibytes * MIB);
   }
 
+  @Test
+  void wipedServerCatchesUpWithARaisedBudget() {
+    Scenario scenario = new Scenario(Settings.createUniform(1, 2).limitBudget(64 * MIB));
+    SimulatedServer server = scenario.getServer("site1-1");
+    var entries =
+        new TreeMap<>(
+            Map.of(BudgetSetting.formatKey(BudgetSetting.ALL_SERVERS), Long.toString(256 * MIB)));
+    SimulatedCommand.start(
+            scenario.simulation,
+            server,
+            admin ->
+                admin.startConfigChange(
+                    new ConfigChange.Request(entries, List.of(), "set the budget")))
+        .await();
+    scenario.runFor(2 * SECOND);
+    server.wipeDisk();
+    Runnable endLoss =
+        scenario.network.dropFrames((_, frame) -> frame instanceof ReplicationFrame.Transfer);
+    server.start();
+    scenario.runFor(5 * SECOND);
+    assertThat(server.getNode().isCatchUpPending()).isTrue();
+    assertThat(server.getStatus().log().budgetBytes()).isEqualTo(256 * MIB);
+    endLoss.run();
+    scenario.simulation.waitUntil(
+        server + " is ready", 20 * SECOND, () -> server.getStatus().ready());
+    assertThat(server.getStatus().log().budgetBytes()).isEqualTo(256 * MIB);
+  }
+
   /** The server refuses sends and gets no batch, as with a full log. */
   @Test
   void entryFromANeighbourOutlastsARestart() {
