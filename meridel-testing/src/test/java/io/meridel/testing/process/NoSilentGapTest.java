@@ -100,6 +100,8 @@ class NoSilentGapTest {
       assertThat(absent.awaitEvents(ROUND_COUNT)).isEqualTo(publicPayloads);
     }
 
+    // It starts at the history floor of site1-1, so a retirement may rightly wait for its app.
+    operator.run("site1-1", "subscriptions delete late");
     operator.run("site1-2", "roster retire site1-1");
     MeridelClient moved = connect("site1-2");
     assertThat(new RecordingSubscriber(moved, createDurable("quiet", "tracks/#")).awaitEvents(1))
