@@ -151,7 +151,11 @@ final class PublishSession implements Publisher.Listener {
     delayedRequests = requests;
     return () -> {
       delayedRequests = null;
-      requests.forEach(this::sendToServer);
+      // A close in the same cycle would discard the runs before they are submitted.
+      for (int index = 0; index < requests.size(); index++) {
+        Runnable request = requests.get(index);
+        environment.schedule(index * EventQueue.SECOND / 10, () -> sendToServer(request));
+      }
     };
   }
 
