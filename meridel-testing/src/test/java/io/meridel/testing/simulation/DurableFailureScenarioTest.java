@@ -280,21 +280,25 @@ class DurableFailureScenarioTest {
 
   @Test
   void wipedServerCatchesUpAlthoughItsCopyWouldFillIt() {
-    new DurableApp(simulation, first, NAME, "#");
-    scenario.runFor(2 * SECOND);
-    SimulatedServer second = findSecondHolder();
-    SimulatedServer other = listOtherServers().getFirst();
-    first.kill();
-    scenario.runFor(2 * SECOND);
+    Scenario large =
+        new Scenario(Settings.createUniform(1, 7).limitBudget(BUDGET_BYTES), _ -> false);
+    SimulatedServer absent = large.getServer("site1-1");
+    new DurableApp(large.simulation, absent, NAME, "#");
+    large.runFor(2 * SECOND);
+    SimulatedServer second =
+        large.getServer(getSubscriptions(absent).listCopies().getLast().server());
+    absent.kill();
     second.kill();
     second.wipeDisk();
-    publishBulk(other, 4);
+    large.runFor(2 * SECOND);
+    RetentionScenarioTest.publishBudgets(
+        large, large.simulation.getServersExcept(List.of(absent, second)), 1, 3 * SECOND);
 
     second.start();
 
-    simulation.waitUntil(
+    large.simulation.waitUntil(
         "the wiped server is ready", 30 * SECOND, () -> second.getStatus().ready());
-    scenario.runFor(SECOND);
+    large.runFor(SECOND);
     assertThat(getSubscriptions(second).listCopies())
         .hasSize(2)
         .noneMatch(listing -> listing.copy().limitExceeded());
