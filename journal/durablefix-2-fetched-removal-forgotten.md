@@ -15,7 +15,8 @@ Each one that is new is also written to the journal.
 
 ## Cost
 
-One new journal record for each such entry.
+One new journal record for each such entry. The first version wrote it regardless of space, and 80 KB of entries took a simulated log of 4 MiB over
+its budget. An entry that does not fit now stays in memory only, so a restart in a cut can still forget it.
 
 ## Tests
 

@@ -4,6 +4,7 @@ import io.meridel.core.journal.Journal;
 import io.meridel.core.journal.JournalRecord;
 import io.meridel.core.link.Links;
 import io.meridel.core.link.Peer;
+import io.meridel.core.log.Log;
 import io.meridel.core.runtime.Context;
 import io.meridel.wire.ControlRecord;
 import io.meridel.wire.peer.AdminFrame;
@@ -66,7 +67,9 @@ public final class ConfigFetcher {
   void onPage(Peer sender, AdminFrame.ConfigPage page) {
     for (ControlRecord.ConfigEntry entry : page.entries()) {
       if (config.isNewer(entry)) {
-        journal.append(new JournalRecord.ConfigFetched(entry));
+        if (hasSpaceFor(entry)) {
+          journal.append(new JournalRecord.ConfigFetched(entry));
+        }
         config.apply(entry);
       }
     }
@@ -81,5 +84,15 @@ public final class ConfigFetcher {
       copiedDigest = Objects.requireNonNullElse(copiedDigest, page.digest());
       sender.send(new AdminFrame.ConfigQuery(List.of(), page.entries().getLast().key()));
     }
+  }
+
+  /**
+   * A record is stored in its segment, in the index and in two checkpoints. An entry that would
+   * take a full log over its budget stays in memory until its delivery or a checkpoint.
+   */
+  private boolean hasSpaceFor(ControlRecord.ConfigEntry entry) {
+    Log log = context.getLog();
+    long storedBytes = 4L * (entry.key().length() + entry.value().length());
+    return storedBytes + log.getNominalSegmentBytes() / 2 < log.getBudgetedAppendableBytes();
   }
 }
