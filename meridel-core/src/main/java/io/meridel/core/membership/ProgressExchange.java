@@ -222,7 +222,8 @@ public final class ProgressExchange {
     }
     aggregator.updateAsFollower(
         new ProgressAggregator.Source(Ids.NONE, componentTable, view.getMembers().size() > 1),
-        election.findLeaderReport() != null);
+        election.findLeaderReport() != null,
+        links.getState(context.getSelfId()).ready());
   }
 
   /**

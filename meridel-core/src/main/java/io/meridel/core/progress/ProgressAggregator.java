@@ -55,6 +55,7 @@ public final class ProgressAggregator {
 
   private ProgressTable trackingTable = componentTable;
   private boolean wasJoining;
+  private boolean wasReady;
   private Frontier compactDelivered = Frontier.EMPTY;
   private Set<Long> leaderTrackedStreams = Set.of();
   private List<Source> members = List.of();
@@ -132,11 +133,13 @@ public final class ProgressAggregator {
   /**
    * Updates the own table. The grant is that of {@code leader} if it is granting, else the own. A
    * server that is {@code joining} the leader's view stays behind what that holds back, since the
-   * view would have to deliver its lead at once.
+   * view would have to deliver its lead at once. Until it is {@code ready}, its subscribers do not
+   * pace it.
    */
-  public void updateAsFollower(Source leader, boolean joining) {
-    if (joining != wasJoining) {
+  public void updateAsFollower(Source leader, boolean joining, boolean ready) {
+    if (joining != wasJoining || ready != wasReady) {
       wasJoining = joining;
+      wasReady = ready;
       markAll(ownTable);
     }
     if (trackingTable.equals(componentTable)) {
@@ -149,12 +152,20 @@ public final class ProgressAggregator {
       ProgressRow component = leader.table().get(stream);
       ProgressRow own = describeOwn(stream);
       putOwn(own, component.tracked());
+      ProgressRow local =
+          ready
+              ? own
+              : ProgressRow.of(
+                  stream, own.delivered(), own.getAvailable(), own.getAvailable(), false);
       boolean heldBack =
-          joining && component.getGranted() < Math.min(component.getAvailable(), own.getGranted());
+          joining
+              && component.getGranted() < Math.min(component.getAvailable(), local.getGranted());
       applyGrant(
           own,
           grantHold.limitGrant(
-              own, leader.granting() || heldBack ? component : own, component.getGranted()));
+              own,
+              (ready && leader.granting()) || heldBack ? component : local,
+              component.getGranted()));
     }
   }
 

@@ -154,4 +154,23 @@ class CatchUpScenarioTest {
     scenario.simulation.waitUntil("the replay reaches the head", 6 * SECOND, replay::isAtHead);
     scenario.finish();
   }
+
+  @Test
+  void slowSubscriberOfAStartingServerDelaysNoReadiness() {
+    Settings settings = Settings.createUniform(1, 3);
+    settings.cacheBytes = 64 << 20;
+    Scenario scenario = new Scenario(settings);
+    SimulatedServer restarted = scenario.getServer("site1-3");
+    scenario.getSubscriber(restarted).setMessagesPerSecond(200);
+    restarted.kill();
+    scenario.startTraffic(scenario.getServer("site1-1"), 100, 25, 2000);
+    scenario.runFor(4 * SECOND);
+    scenario.stopTraffic();
+    scenario.network.setCapacity(restarted, restarted, 10_000_000);
+
+    restarted.start();
+
+    scenario.simulation.waitUntil(
+        "the server is ready", 8 * SECOND, () -> restarted.getStatus().ready());
+  }
 }
