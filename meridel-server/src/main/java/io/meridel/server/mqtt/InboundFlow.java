@@ -1,5 +1,7 @@
 package io.meridel.server.mqtt;
 
+import static java.nio.charset.StandardCharsets.UTF_8;
+
 import io.meridel.core.Publisher;
 import io.meridel.server.mqtt.InboundReceipts.Receipt;
 import io.meridel.server.mqtt.InboundRun.Kind;
@@ -17,6 +19,7 @@ import io.meridel.wire.SendHistory;
 import io.meridel.wire.client.Token;
 import io.meridel.wire.message.MessageId;
 import io.meridel.wire.message.RetainedBlocks;
+import io.meridel.wire.message.RetainedMessage;
 import io.netty.channel.EventLoop;
 import io.netty.handler.codec.mqtt.MqttMessageType;
 import io.netty.handler.codec.mqtt.MqttProperties;
@@ -24,6 +27,7 @@ import io.netty.handler.codec.mqtt.MqttProperties.UserProperty;
 import io.netty.handler.codec.mqtt.MqttPubReplyMessageVariableHeader;
 import io.netty.handler.codec.mqtt.MqttReasonCodes.PubComp;
 import java.util.ArrayDeque;
+import java.util.Comparator;
 import java.util.HashSet;
 import java.util.LinkedHashSet;
 import java.util.List;
@@ -141,6 +145,9 @@ final class InboundFlow implements PublishSession.Listener {
     MessageId id = previous != null ? previous.id : assignId(kind, message);
     Frontier firstToken =
         packet == null ? null : findFirstToken(packet, previous != null, checksum);
+    if (firstToken != null && kind == Kind.UNNAMED && recorder.isPersistent()) {
+      firstToken = firstToken.join(computeOwnValuesToken(new String(message.subject(), UTF_8)));
+    }
     if (openRun == null && !waitingRuns.isEmpty() && waitingRuns.getLast().canGrow()) {
       openRun = waitingRuns.removeLast();
     }
@@ -384,6 +391,22 @@ final class InboundFlow implements PublishSession.Listener {
     return resent && packet.retained()
         ? retainedReceipts.findFirstToken(packet.packetId(), checksum)
         : null;
+  }
+
+  /**
+   * Returns a token that covers the session's own values of {@code subject}, which a QoS 1 resend
+   * replaces: the client also resends the QoS 1 values that follow it. A token covers its causal
+   * past, so it ends before the first value of another client, or of an unreleased QoS 2 message,
+   * whose resend is deduplicated.
+   */
+  private Frontier computeOwnValuesToken(String subject) {
+    return services.getLatestRetainedState().getMessages(subject).stream()
+        .sorted(Comparator.comparingLong(RetainedMessage::deliveryRank))
+        .takeWhile(
+            value ->
+                receipts.isOwnProducer(value.id().producer()) && !receipts.isUnreleased(value.id()))
+        .map(RetainedMessage::computeToken)
+        .reduce(Frontier.EMPTY, Frontier::join);
   }
 
   /** The session's earlier messages are all stored, so the token covers them. */

@@ -60,6 +60,11 @@ final class InboundReceipts {
     return producer.high() == nextId.producer().high();
   }
 
+  /** Returns whether {@code id} names a QoS 2 message whose PUBREL has not arrived. */
+  boolean isUnreleased(MessageId id) {
+    return unreleased.values().stream().anyMatch(receipt -> receipt.id.equals(id));
+  }
+
   /** Returns the first id of a new unnamed producer of the session. */
   MessageId generateFirstId() {
     return new MessageId(

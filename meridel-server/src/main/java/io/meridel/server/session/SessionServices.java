@@ -2,6 +2,7 @@ package io.meridel.server.session;
 
 import io.meridel.core.node.Node;
 import io.meridel.core.retained.RetainedSnapshot;
+import io.meridel.core.retained.RetainedState;
 import io.meridel.server.loop.NodeLoop;
 import io.meridel.server.security.Authenticator;
 import io.meridel.wire.Frontier;
@@ -110,6 +111,11 @@ public final class SessionServices implements AutoCloseable {
    */
   public CompletableFuture<RetainedSnapshot> readRetainedSnapshot() {
     return queries.readRetainedSnapshot();
+  }
+
+  /** Returns the retained state without waiting, so it can lack the latest deliveries. */
+  public RetainedState getLatestRetainedState() {
+    return loop.getNode().getRetained().getLatestState();
   }
 
   /**

@@ -88,6 +88,43 @@ class RetainedResendTest {
   }
 
   @Test
+  void resendReplacesTheCopyThatAnEarlierConnectionResent() throws IOException {
+    RawMqttClient first = connect(false);
+    publishRetained(first, 1, 1, false);
+    publishRetained(first, 1, 2, false);
+    publishRetained(connect(false), 1, 1, true);
+    server.changeNode(FakeNode::retainLastRun);
+    assertThat(publishRetained(connect(false), 1, 2, true)).isEqualTo(3);
+  }
+
+  @Test
+  void resendWithAReusedPacketIdReplacesTheSessionsOwnValue() throws IOException {
+    RawMqttClient first = connect(false);
+    for (int packetId = 1; packetId <= 20; packetId++) {
+      publishRetained(first, 1, packetId, false);
+    }
+    server.changeNode(FakeNode::retainLastRun);
+    assertThat(publishRetained(connect(false), 1, 2, true)).isEqualTo(20);
+  }
+
+  @Test
+  void resendKeepsTheValueOfAnotherClient() throws IOException {
+    publishRetained(connect(false), 1, 1, false);
+    server.deliver("track");
+    server.changeNode(FakeNode::retainLastRun);
+    assertThat(publishRetained(connect(false), 1, 1, true)).isZero();
+  }
+
+  @Test
+  void resendKeepsTheValueOfAnUnreleasedQos2Message() throws IOException {
+    RawMqttClient first = connect(false);
+    publishRetained(first, 1, 1, false);
+    publishRetained(first, 2, 2, false);
+    server.changeNode(FakeNode::retainLastRun);
+    assertThat(publishRetained(connect(false), 1, 1, true)).isZero();
+  }
+
+  @Test
   void quotaRefusesNoDeletionBecauseALaterValueSharesItsRun() throws IOException {
     // The fixture's quota takes 17 of these values.
     for (int index = 0; index < 17; index++) {
