@@ -12,4 +12,14 @@
 
 **Cost.** One more round trip for each write, and a resend across a split is held whenever the first side has delivered anything since the cut.
 
-**Test.** `ResendScenarioTest`, `PublishingTest`, `ProducerStateTest`. The simulator's `CopyOracle` checks every copy in every random run, and `DisabledRuleTest` shows that it fails without the rule.
+`meridel bench --size 2KiB` against 3 servers on tmpfs, one run each. Servers and load shared 4 cores of an overloaded virtual machine, and the servers differ by the other fixes of 0.3.0 too.
+
+| Servers, client | p50 / p99 at 1,000 msg/s, ms | At 20,000 msg/s | Sustained msg/s |
+|---|---|---|---|
+| 0.2.0, 0.2.0 | 10.5 / 41 | 28 / 126 | 102,000 |
+| 0.3.0, 0.2.0 | 10.0 / 36 | 25 / 88 | not run |
+| 0.3.0, 0.3.0 | 10.9 / 38 | 34 / 133 | 106,000 |
+
+That is within the noise: three other runs with the new client had a p50 of 26 to 47 ms at 20,000 msg/s, and sustained 136,000 to 159,000. A distant client was not measured.
+
+**Test.** `ResendScenarioTest`, `PublishingTest`, `ProducerStateTest`. The simulator's `CopyOracle` checks every copy in every random run, and `DisabledRuleTest` shows that it fails without the rule. Of 1,820 fresh seeds, 770 of them with `--retained`, it failed none. Seed 210048, in the mix of overload, missed the deadline of its recovery, which was not traced.

@@ -6,6 +6,6 @@
 
 **Cause.** The list of [retained-8](retained-8-release-misses-held-hold.md) had an entry for each message.
 
-**Fix.** It has one position for each subject and stream, and at most 65,536. Further values count as values of every subject. The reproduction on real processes now stores 3.5 million such messages with a heap of 96 MiB.
+**Fix.** It has one position for each subject and stream, and at most 65,536. Further subjects [share a filter](orderfix-4-held-subject-overflow.md). The reproduction on real processes now stores 3.5 million such messages with a heap of 96 MiB.
 
 **Test.** `ResendScenarioTest.heldValuesOfOneSubjectDoNotAccumulateInTheHeap`.

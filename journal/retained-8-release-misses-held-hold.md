@@ -10,8 +10,8 @@
 
 **The first version** had three bugs: [resendfix-1](resendfix-1-held-value-spreads.md), [resendfix-3](resendfix-3-restart-forgets-held-hold.md) and [resendfix-4](resendfix-4-held-values-exhaust-heap.md).
 
-**Still open.** A value does not replace another producer's held value, so both stay. A second, held copy of it could remove that one from the state, but subscribers would still get the old value last.
+**Still open.** A deletion passes a held value until the view shows the split; see [orderfix-3](orderfix-3-orphaned-held-value.md). A value does not replace another producer's held value, so both stay. A second, held copy of it could remove that one from the state, but subscribers would still get the old value last.
 
-**Cost.** A producer that deletes a held value is held until the heal. After a start, retained sends get `catching_up` until the site's held batches are read. Beyond 65,536 undelivered subjects, every deletion at that server waits for the rest.
+**Cost.** A producer that deletes a held value is held until the heal. After a start, retained sends get `catching_up` until the site's held batches are read.
 
 **Test.** `ResendScenarioTest`: `releaseRemovesAHeldHoldAndOtherSubjectsDoNotWait`, `valueDoesNotWaitForAHeldValueOfItsSubject`, `heldValuesOfOneSubjectDoNotAccumulateInTheHeap`.

@@ -21,6 +21,9 @@ import org.jspecify.annotations.Nullable;
  * outlasts a cut, so the proof needs answers that servers gave after the question.
  */
 final class HistoryChecks {
+  /** A stored message is on two disks, so one silent server cannot hide it. */
+  static final int MAX_SILENT_SERVERS = 1;
+
   private static final int UNKNOWN_COUNT = Integer.MAX_VALUE;
 
   /** The questions that share a query round. */
@@ -79,8 +82,7 @@ final class HistoryChecks {
    * more than {@code maxSilentCount} of them.
    */
   Check startCheck(int maxSilentCount, Runnable wake) {
-    if (view.getDigest() != roster.getDigest()
-        && countMembers(server -> !view.contains(server)) > maxSilentCount) {
+    if (countAbsent() > maxSilentCount) {
       Check failed = new Check();
       failed.done = true;
       return failed;
@@ -88,6 +90,13 @@ final class HistoryChecks {
     Check check = pending.computeIfAbsent(rounds.requestRound(_ -> true), _ -> new Check());
     check.wakeActions.add(wake);
     return check;
+  }
+
+  /** Counts the servers of the roster that the view lacks. */
+  int countAbsent() {
+    return view.getDigest() == roster.getDigest()
+        ? 0
+        : countMembers(server -> !view.contains(server));
   }
 
   void tick() {

@@ -36,6 +36,13 @@ public final class PredecessorAvailability {
         : Frontier.EMPTY;
   }
 
+  /** Returns whether {@code stream} waits for a gap, or for a message that is not arriving. */
+  boolean isBlockedByMissingMessage(long stream) {
+    DeliveryRule.BlockReason root = deliverer.findRootBlockReason(stream);
+    return root != null
+        && !(root instanceof DeliveryRule.MissingDependency missing && isArriving(missing));
+  }
+
   private long findAvailablePrefix(long id, long nextSequence) {
     StreamState stream = streams.find(id);
     if (stream == null

@@ -77,7 +77,13 @@ public final class Publishing {
     this.historyChecks = new HistoryChecks(context, links.getRoster(), view, streams, rounds);
     this.context = context;
     this.admission = admission;
-    this.undeliveredSubjects = new UndeliveredSubjects(context.getLog(), streams);
+    this.undeliveredSubjects =
+        new UndeliveredSubjects(
+            context.getLog(),
+            streams,
+            stream ->
+                historyChecks.countAbsent() <= HistoryChecks.MAX_SILENT_SERVERS
+                    && admission.getAvailability().isBlockedByMissingMessage(stream));
     this.heldSubjectScan = new HeldSubjectScan(context, streams, undeliveredSubjects);
     this.localControlWriter = new LocalControlWriter(context.getRandom(), admission, sequencer);
     this.probe = new PredecessorProbe(context, links, streams, admission.getAvailability());

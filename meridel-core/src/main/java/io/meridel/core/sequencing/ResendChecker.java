@@ -27,9 +27,6 @@ import org.jspecify.annotations.Nullable;
  * </ul>
  */
 final class ResendChecker implements Publisher {
-  /** A stored message is on two disks, so one silent server cannot hide it. */
-  private static final int MAX_SILENT_SERVERS = 1;
-
   /** {@code submission} returns false while the run must wait. */
   private record Run(SharedBuffer block, BooleanSupplier submission) {}
 
@@ -155,7 +152,7 @@ final class ResendChecker implements Publisher {
       Frontier dependencies =
           awaited.stream().map(admission.getHeldNames()::readToken).reduce(token, Frontier::join);
       SharedBuffer checked = block;
-      if (pastIfNew != null && copies.isEmpty() && hasPassed(MAX_SILENT_SERVERS)) {
+      if (pastIfNew != null && copies.isEmpty() && hasPassed(HistoryChecks.MAX_SILENT_SERVERS)) {
         dependencies = dependencies.join(pastIfNew);
         checked =
             RetainedBlocks.createEnvelope(block, RetainedBlocks.Context.createForResend(pastIfNew));
@@ -167,7 +164,9 @@ final class ResendChecker implements Publisher {
     }
 
     private HistoryChecks.Check startCheck() {
-      return publishing.getHistoryChecks().startCheck(MAX_SILENT_SERVERS, ResendChecker.this::wake);
+      return publishing
+          .getHistoryChecks()
+          .startCheck(HistoryChecks.MAX_SILENT_SERVERS, ResendChecker.this::wake);
     }
 
     private boolean hasPassed(int maxSilentCount) {

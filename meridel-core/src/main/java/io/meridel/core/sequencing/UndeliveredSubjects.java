@@ -6,10 +6,12 @@ import io.meridel.core.stream.StreamTable;
 import io.meridel.wire.BatchHeader;
 import io.meridel.wire.Frontier;
 import io.meridel.wire.message.RetainedBlocks;
+import java.util.BitSet;
 import java.util.Collection;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.function.LongPredicate;
 
 /**
  * The retained values that this server has acknowledged and not delivered, by subject.
@@ -19,10 +21,12 @@ import java.util.Map;
  * So a held value delays only the producers that delete it.
  */
 final class UndeliveredSubjects {
-  /** Bounds the heap to about 6 MiB. Further values count as values of every subject. */
+  /** Bounds the heap to about 6 MiB. Further held subjects share the bits of a filter. */
   private static final int MAX_ENTRIES = 1 << 16;
 
-  private static final class StreamValues {
+  private static final int FILTER_BITS = 1 << 24;
+
+  private final class StreamValues {
     final boolean sideStream;
 
     /** In ascending order of the sequence numbers. */
@@ -38,7 +42,9 @@ final class UndeliveredSubjects {
       return sideStream && !RetainedBlocks.isDeletion(subjectHash)
           ? 0
           : Math.max(
-              lastUnlistedSequence,
+              !sideStream || unlistedSubjects.get(computeFilterIndex(subjectHash))
+                  ? lastUnlistedSequence
+                  : 0,
               sequencesBySubject.getOrDefault(RetainedBlocks.toValueHash(subjectHash), 0L));
     }
   }
@@ -46,9 +52,13 @@ final class UndeliveredSubjects {
   private final Log log;
   private final StreamTable streams;
   private final Map<Long, StreamValues> valuesByStream = new LinkedHashMap<>();
+  private final LongPredicate isOrphaned;
+  private BitSet unlistedSubjects = new BitSet(0);
   private int entryCount;
 
-  UndeliveredSubjects(Log log, StreamTable streams) {
+  /** {@code isOrphaned} tests whether a stream waits for something that no heal will bring. */
+  UndeliveredSubjects(Log log, StreamTable streams, LongPredicate isOrphaned) {
+    this.isOrphaned = isOrphaned;
     this.log = log;
     this.streams = streams;
   }
@@ -67,6 +77,9 @@ final class UndeliveredSubjects {
         values.sequencesBySubject.putLast(hash, lastSequence);
         entryCount++;
       } else {
+        if (sideStream) {
+          unlistedSubjects.set(computeFilterIndex(hash));
+        }
         values.lastUnlistedSequence = Math.max(values.lastUnlistedSequence, lastSequence);
       }
     }
@@ -83,8 +96,8 @@ final class UndeliveredSubjects {
     for (Map.Entry<Long, StreamValues> entry : valuesByStream.entrySet()) {
       long sequence =
           subjectHashes.stream().mapToLong(entry.getValue()::findLastSequence).max().orElse(0);
-      if (sequence
-          > Math.max(known.get(entry.getKey()), streams.get(entry.getKey()).getDelivered())) {
+      if (sequence > Math.max(known.get(entry.getKey()), streams.get(entry.getKey()).getDelivered())
+          && !(entry.getValue().sideStream && isOrphaned.test(entry.getKey()))) {
         tokens = tokens.join(readToken(entry.getKey(), sequence));
       }
     }
@@ -93,6 +106,13 @@ final class UndeliveredSubjects {
 
   void removeDelivered() {
     valuesByStream.entrySet().removeIf(entry -> removeDelivered(entry.getKey(), entry.getValue()));
+    if (valuesByStream.isEmpty() && !unlistedSubjects.isEmpty()) {
+      unlistedSubjects = new BitSet(0);
+    }
+  }
+
+  private static int computeFilterIndex(long subjectHash) {
+    return (int) ((subjectHash >>> 1) % FILTER_BITS);
   }
 
   /** Returns whether nothing of {@code stream} remains. */

@@ -163,6 +163,19 @@ class NamedProducerScenarioTest {
   }
 
   @Test
+  @ExpectedFailure(bug = "orderfix-5", message = "the order during the split")
+  void tokenAfterAnOpenGapComparesDuringTheSplit() {
+    splitSites();
+    publishNew(north, 1, "hold");
+    Frontier release = publishNew(south, 2, "release").getToken();
+    Frontier local = publishUndigested(south, ProducerId.hashName("crew"), 1, Frontier.EMPTY);
+    scenario.runFor(10 * SECOND);
+    assertThat(south.getNode().compareTokens(release, local))
+        .as("the order during the split")
+        .isNotNull();
+  }
+
+  @Test
   void successorWithADigestIsDeliveredAfterAnUndigestedMessageAcrossASplit() {
     publishUndigested(north, NAME, 1, Frontier.EMPTY);
     assertDeliveredCount(1);

@@ -5,6 +5,7 @@ import static io.meridel.testing.simulation.EventQueue.SECOND;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.meridel.testing.ExpectedFailure;
+import io.meridel.wire.Frontier;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.List;
@@ -214,6 +215,48 @@ class ResendScenarioTest {
               .sum());
     }
     assertThat(heapBytes.getLast()).isPositive().isEqualTo(heapBytes.getFirst());
+  }
+
+  @Test
+  void deletionInAWholeViewDoesNotWaitForAValueWhoseCauseDoesNotExist() {
+    SimulatedClient orphan = addClient("site1-1");
+    orphan.includeToken(Frontier.of(77, 1));
+    assertThat(publishHold(orphan).isHeld()).isTrue();
+    scenario.waitForDelivery(publishRelease(addClient("site1-1")), north, SECOND);
+  }
+
+  @Test
+  @ExpectedFailure(bug = "orderfix-3", message = "the deletion is delivered after the heal")
+  void deletionInASplitOutlastsAValueWhoseCauseDoesNotExist() {
+    Runnable heal = splitSites();
+    SimulatedClient orphan = addClient("site1-1");
+    orphan.includeToken(Frontier.of(77, 1));
+    publishHold(orphan);
+    SentMessage release = publishRelease(addClient("site1-1"));
+    heal.run();
+    scenario.runFor(10 * SECOND);
+    assertThat(scenario.hasReceived(scenario.getSubscriber(north.getFirst()), release))
+        .as("the deletion is delivered after the heal")
+        .isTrue();
+  }
+
+  @Test
+  void deletionDoesNotWaitForManyHeldValuesOfOtherSubjects() {
+    splitSites();
+    SentMessage cause = scenario.publishAndWait(addClient("site1-1"));
+    SimulatedClient visitor = addClient("site2-1");
+    visitor.observe(cause, cause.getToken());
+    scenario.simulation.getSettings().messageDecorator =
+        message -> message.retainedSubject = "train/" + message.counter;
+    IntStream.range(0, 66).forEach(_ -> visitor.publish(1000, 0));
+    waitForOutcomes(visitor);
+    SimulatedClient local = addClient("site2-1");
+    publishHold(local);
+    assertThat(publishRelease(local).isHeld()).isFalse();
+    SimulatedClient releaser = addClient("site2-1");
+    SentMessage release = sendRetained(releaser, "train/66000", true);
+    waitForOutcomes(releaser);
+    assertThat(release.isHeld()).isTrue();
   }
 
   private SentMessage publishValueBesideHeldValue() {
