@@ -33,6 +33,12 @@ Medians in ms of one client on two sites of three, 30 ms apart. Each column is o
 | PUBLISH to PUBCOMP | 18.3 | 18.2 |
 | A delivery with Receive Maximum 1, at QoS 1 and QoS 2 | 0.6, 11.7 | 2.4, 13.9 |
 
+That was before a backlog shared one confirmation, and before [mqttfix-4](mqttfix-4-messages-before-reconnect.md) added a write to a resuming CONNECT.
+
+`bin/benchmark clients --system sessions --apps 200 --rate 2000 --warm-up 10s --duration 15s` on those cores, one run each, had a p50 and
+p99 of 19 and 102 ms in 0.2.0, and of 56 and 171 ms with all changes of this version. Server CPU time was 1,224 and 1,271 µs a message. While
+other tests saturated the cores, p99 was 0.8 and 4.4 s. The highest rate was not measured.
+
 - A server with no site peer waits for a wide-area round trip in each of these.
 - A takeover needs every witness, where it needed over half of the site. A dead server's witnesses no longer change, so its remaining
   sessions wait while any of them is down too.
@@ -44,4 +50,11 @@ Medians in ms of one client on two sites of three, 30 ms apart. Each column is o
 ## Tests
 
 `RandomSessionTest` moves sessions under the simulator's random faults, and requires that all confirmed writes form one history. It
-finds a fork when any second server may confirm.
+finds a fork when any second server may confirm, and in 5 of 30 seeds on 0.2.0. Seeds 1 to 300 passed before mqttfix-4, and 1 to 30 after it.
+
+On real processes, mqtt-6, mqtt-7, mqtt-11 and environment-2 each passed five times before mqttfix-4, and once after it. One more run of
+environment-2, on one overloaded core, failed since one round's read of the log returned nothing within its 1.5 s; we did not trace it.
+
+Ten sessions that move under random faults had no duplicate, misorder or lost session. At 15 messages a second each, every run left some
+session behind 60 s after the load: with a small Receive Maximum a session takes 50 to 120 messages a second. With one seed that was
+3 sessions, and all 10 in 0.2.0. At 4 a second, four of five seeds passed and one left 49 messages; repeated, it had all after 40 s.
