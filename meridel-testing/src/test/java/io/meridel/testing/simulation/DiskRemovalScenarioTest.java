@@ -12,6 +12,7 @@ import io.meridel.core.admin.RosterChange;
 import io.meridel.core.checkpoint.Baselines;
 import io.meridel.core.log.simulated.SimulatedDisk;
 import io.meridel.core.node.ProtocolNode;
+import io.meridel.testing.ExpectedFailure;
 import io.meridel.wire.Frontier;
 import io.meridel.wire.Ids;
 import io.meridel.wire.peer.RetainedFrame;
@@ -152,6 +153,31 @@ class DiskRemovalScenarioTest {
                 .await()
                 .state())
         .isEqualTo(restored ? Operation.State.REFUSED : Operation.State.DONE);
+  }
+
+  /** A directory that is moved back, or a snapshot, keeps its stamp. */
+  @Test
+  @ExpectedFailure(bug = "rosterfix-3", message = "retired site1-2 without a drain")
+  void lastHolderIsNotRetiredAfterItsPartnerReturnsWithAnOldDirectory() {
+    start(Settings.createUniform(1, 3));
+    SimulatedServer partner = scenario.getServer("site1-1");
+    SimulatedServer holder = scenario.getServer("site1-2");
+    SimulatedServer absent = scenario.getServer("site1-3");
+    scenario.runFor(SECOND);
+    Runnable restoreDirectory = partner.createBackup();
+    absent.kill();
+    scenario.runFor(2 * SECOND);
+    scenario.publishAndWait(simulation.addClient(partner));
+    holder.kill();
+    restoreDirectory.run();
+    partner.start();
+    absent.start();
+    scenario.runFor(5 * SECOND);
+    assertThat(
+            SimulatedCommand.retireServers(simulation, absent, List.of(holder), false)
+                .await()
+                .message())
+        .contains("--force");
   }
 
   @Test
