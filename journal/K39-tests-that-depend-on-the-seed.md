@@ -18,4 +18,7 @@ Two tests are close to their limits. At seeds 1 to 4, `AdmissionScenarioTest.exc
 merge with slow hosts 1.25 times the time of one without: 0.2.0 took 1.12 to 1.17 times, and that later code 1.10 to 1.28 times, because its
 merge on equal hosts was faster.
 
+`gatewayFetchesDroppedBatchesAgain` fails at 15 of 24 seeds with 0.2.0, and `sendsResumeDuringMergeAsSoonAsTheirSpaceIsFree` failed at 6 of 16
+during the work on 0.3.0. `bin/simulate --seed 210048 --overload` failed once with no recovery in 14 s (K29). None was traced.
+
 Nothing was done about K40, K41 and K42.

@@ -21,3 +21,5 @@ Two more fields in a load report. Two such sites at once still throttle everybod
 ## Tests
 
 `DelayBoundScenarioTest.narrowUplinkOfOneSiteThrottlesNoOtherSite`.
+
+The reproduction passed with a third of its cores idle. With none idle it refused nothing, and failed on a p99 of 1.6 s.

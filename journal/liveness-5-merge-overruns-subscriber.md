@@ -21,3 +21,5 @@ A client of 0.2.0 reports as before.
 ## Tests
 
 `LagEstimatorTest`.
+
+The reproduction passed with a quarter of its cores idle, where the site's messages were still up to 3.9 s late. With none idle it failed with 20 s.

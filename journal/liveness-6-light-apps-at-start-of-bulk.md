@@ -17,3 +17,5 @@ test, the longest wait fell from 1,223 ms to 4 ms.
 ## Tests
 
 `DelayBoundScenarioTest.startOfBulkPublisherDelaysNoLightApp`.
+
+The reproduction passed once. With no idle cores it failed in the first of its eight rounds.
