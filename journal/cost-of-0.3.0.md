@@ -1,0 +1,16 @@
+# What the fixes of 0.3.0 cost in throughput
+
+```
+taskset -c 0-7 bin/benchmark --size 2KiB --dir /dev/shm --log-budget 1GiB --initial-warmup 10s --warmup 2s \
+    --duration 10s --trials 4 --latency-rate 0
+```
+
+The two commits ran alternately on 8 cores of an idle AMD EPYC machine. Logs were on tmpfs, so the cost of additional syncs is not included.
+Nor is that of MQTT witnesses or of second copies of durable subscriptions, which the benchmark does not use.
+
+| Commit | Sustained msg/s | Server CPU, µs/msg |
+|---|---|---|
+| 0.2.0 (548de096) | 323,548; 314,781; 320,465 | 13.50; 14.84; 14.39 |
+| 0a3739a3 | 313,032; 322,075; 292,359 | 15.11; 14.75; 15.97 |
+
+The median rate is 2% lower and the CPU time 5% higher. The ranges overlap.
