@@ -25,3 +25,6 @@ A drain can take up to 3 s longer.
 
 `MaintenanceTest.verificationReadsTheRetainedAndSpillFilesAndRejectsANestedBackup` and
 `DiskRemovalScenarioTest.drainSaysWhetherItsDirectoryIsACompleteBackup`
+
+A drain just after an absence had ended gave up on the baseline at once, because the checkpoint that awaited stability was old. With all servers
+in the view it now waits for up to 3 s from its own start. `drainSaysWhetherItsDirectoryIsACompleteBackup` failed without that.

@@ -9,6 +9,7 @@ import io.meridel.core.retention.CustodyTransfer;
 import io.meridel.core.roster.Roster;
 import io.meridel.core.runtime.Context;
 import io.meridel.core.runtime.SyncQueue;
+import io.meridel.core.runtime.Timing;
 import io.meridel.core.sequencing.Admission;
 import io.meridel.core.sequencing.Publishing;
 import io.meridel.core.view.CurrentView;
@@ -113,7 +114,7 @@ public final class Drain {
         started = true;
         AdminFrame.DrainProgress progress =
             pollHandOver(new AdminFrame.DrainQuery(Ids.NONE, self, List.of(), true));
-        if (progress.done() && backup.requestBaseline()) {
+        if (progress.done() && (backup.requestBaseline() || isBaselineDue(startedAt))) {
           report("waiting for a baseline of the trimmed history");
         } else if (progress.done()) {
           finish(
@@ -130,6 +131,13 @@ public final class Drain {
         }
       }
     };
+  }
+
+  /** A checkpoint from an absence that has just ended is old, and is about to become stable. */
+  private boolean isBaselineDue(long drainStartedAt) {
+    return view.getDigest() == roster.getDigest()
+        && !backup.isComplete()
+        && context.getAge(drainStartedAt) < Timing.MAX_MEMBER_LAG_MICROS;
   }
 
   /** Answers a command that retires this server, whose disk is discarded afterwards. */
