@@ -10,13 +10,9 @@ An old directory looked like a restart.
 
 ## Fix
 
-The journal records the change time of the lock file, which no copy preserves. A directory with another time counts as replaced until it has been in a
-whole view. Treating every restart so was rejected: after a power loss that one server does not survive, its retirement would need `--force`.
-
-## Cost
-
-One journal record. The rollback of a file system snapshot is not noticed, and a change of the files' owner counts as a replacement.
+The first fix recorded the change time of the lock file, which no copy preserves. A rename and a snapshot do, so the rule of
+[rosterfix-3](rosterfix-3-directory-moved-back.md) replaced it.
 
 ## Tests
 
-`DiskRemovalScenarioTest.unreachableServerIsRetiredAfterARestartOfItsPartnerButNotAfterARestore`
+`DiskRemovalScenarioTest.lastHolderIsNotRetiredAfterItsPartnerReturnsWithAnOldDirectory`

@@ -31,14 +31,9 @@ public record NodeConfig(
    * @param defaultBudget whether the log's budget is computed, since the cluster file has none
    * @param fileSystemBytes gives the present size of the log's file system
    * @param outdatedFile whether an earlier disk knew servers that the cluster file lacks
-   * @param directoryStamp gives a value that changes when the data directory is copied
    */
-  public record Host(
-      boolean defaultBudget,
-      LongSupplier fileSystemBytes,
-      boolean outdatedFile,
-      LongSupplier directoryStamp) {
-    public static final Host DEFAULT = new Host(false, () -> Long.MAX_VALUE, false, () -> 0);
+  public record Host(boolean defaultBudget, LongSupplier fileSystemBytes, boolean outdatedFile) {
+    public static final Host DEFAULT = new Host(false, () -> Long.MAX_VALUE, false);
   }
 
   public NodeConfig(

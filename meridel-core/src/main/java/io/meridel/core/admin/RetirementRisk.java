@@ -90,6 +90,16 @@ public final class RetirementRisk {
     return holders;
   }
 
+  /** Returns the members outside {@code excluded} that may run on an old data directory. */
+  List<Long> listRestartedMembers(Collection<Long> excluded) {
+    return roster.getMembers().stream()
+        .filter(
+            server ->
+                !excluded.contains(server)
+                    && links.getState(server).catchUp() == CatchUpState.RESTARTED)
+        .toList();
+  }
+
   /** Names a durable subscription whose unacknowledged messages only {@code servers} have. */
   Optional<String> findStrandedSubscription(List<Long> servers) {
     return durableSubscriptions.findCopyOnlyAt(servers);
@@ -148,8 +158,6 @@ public final class RetirementRisk {
   private boolean isAvailable(long server) {
     Peer peer = links.require(server);
     ServerState state = links.getState(server);
-    return (peer == null || peer.isLive())
-        && state.ready()
-        && state.catchUp() == CatchUpState.COMPLETE;
+    return (peer == null || peer.isLive()) && state.ready() && state.catchUp().hasBeenComplete();
   }
 }

@@ -191,6 +191,7 @@ public final class RosterChange extends Operation {
 
   private void checkRisk(List<Long> silent, List<Long> others, Set<Long> unoffered) {
     Optional<String> subscription = risk.findStrandedSubscription(silent);
+    List<Long> restarted = risk.listRestartedMembers(silent);
     String reason;
     if (silent.size() + others.size() >= 2) {
       reason =
@@ -205,6 +206,13 @@ public final class RosterChange extends Operation {
       reason = context.getSelf().name() + " lacks the retained state";
     } else if (subscription.isPresent()) {
       reason = "No other server has the unacknowledged messages of " + subscription.get();
+    } else if (!restarted.isEmpty()) {
+      reason =
+          "All checks pass except one: "
+              + formatNames(restarted)
+              + " started after the last view of all servers. If that was on an older copy of a data directory, acknowledged messages may exist only on "
+              + formatNames(silent)
+              + "; otherwise --force loses nothing";
     } else {
       return;
     }
@@ -212,7 +220,7 @@ public final class RosterChange extends Operation {
         formatNames(silent)
             + " cannot be reached and drained. "
             + reason
-            + ". That data is lost if those disks never return. Reconnect the servers, run the command on their side of the split, or accept the loss with --force");
+            + ". Data that only unreachable disks have is lost if they never return. Reconnect the servers, run the command on their side of the split, or accept the loss with --force");
   }
 
   private void validate() {

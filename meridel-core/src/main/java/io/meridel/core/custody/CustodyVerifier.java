@@ -8,7 +8,6 @@ import io.meridel.core.runtime.Context;
 import io.meridel.core.stream.RangeSet;
 import io.meridel.core.stream.StreamRange;
 import io.meridel.wire.Ids;
-import io.meridel.wire.peer.CatchUpState;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
@@ -75,7 +74,7 @@ final class CustodyVerifier {
   private boolean recordEmptyStarts() {
     boolean found = false;
     for (Peer peer : links.getLivePeers()) {
-      if (peer.getState().catchUp() != CatchUpState.COMPLETE) {
+      if (!peer.getState().catchUp().hasBeenComplete()) {
         Long previous = emptyIncarnationsByServer.put(peer.getId(), peer.getIncarnation());
         found |= previous == null || previous != peer.getIncarnation();
       }

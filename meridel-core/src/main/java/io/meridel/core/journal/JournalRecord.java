@@ -62,10 +62,6 @@ public record JournalRecord(JournalPosition before, Event event) {
   @Tag(8)
   public record CatchUpIncomplete(boolean pending) implements Event {}
 
-  /** The data directory has {@code stamp}, which a copy of it does not have. */
-  @Tag(9)
-  public record DirectoryStamped(long stamp) implements Event {}
-
   /**
    * Subscriptions may not read the records before {@code index}, and their batches may be freed.
    */

@@ -14,7 +14,6 @@ import io.meridel.wire.Frontier;
 import io.meridel.wire.Ids;
 import io.meridel.wire.peer.CatchUpState;
 import io.meridel.wire.peer.RepairFrame;
-import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -41,11 +40,6 @@ public final class InitialCatchUp {
   private boolean foundHistory;
   private boolean warnedOfFile;
   private boolean newServer;
-  private boolean stampChecked;
-
-  /** The recorded stamp of the data directory, or 0. */
-  private long stamp;
-
   private long queryId;
   private long queriedAt;
 
@@ -81,24 +75,17 @@ public final class InitialCatchUp {
 
   /** Returns the events of a checkpoint. They follow its {@code established} flag. */
   public List<JournalRecord.Event> listLocalEvents() {
-    List<JournalRecord.Event> events =
-        new ArrayList<>(established ? List.of(createEvent()) : List.of());
-    if (stamp != 0) {
-      events.add(new JournalRecord.DirectoryStamped(stamp));
-    }
-    return events;
+    return established ? List.of(createEvent()) : List.of();
   }
 
   /** Applies an event of the journal or of a checkpoint. Other kinds have no effect. */
   public void replay(JournalRecord.Event event) {
     if (event instanceof JournalRecord.Established) {
       established = true;
-      state = CatchUpState.COMPLETE;
+      state = CatchUpState.RESTARTED;
     } else if (event instanceof JournalRecord.CatchUpIncomplete incomplete) {
       established = true;
       state = incomplete.pending() ? CatchUpState.PENDING : CatchUpState.PARTIAL;
-    } else if (event instanceof JournalRecord.DirectoryStamped stamped) {
-      stamp = stamped.stamp();
     }
   }
 
@@ -117,14 +104,16 @@ public final class InitialCatchUp {
 
   /** {@code discovered} is whether this server has had the time to find its peers. */
   void tick(boolean discovered) {
-    if (!stampChecked) {
-      checkStamp();
-    }
+
     if (state == CatchUpState.COMPLETE) {
       return;
     }
     boolean bootstrap = context.getConfig().bootstrap();
     boolean wholeView = view.getDigest() == links.getRoster().getDigest();
+    if (state == CatchUpState.RESTARTED) {
+      state = wholeView ? CatchUpState.COMPLETE : state;
+      return;
+    }
     boolean hasFoundedPeer =
         links.getLivePeers().stream().anyMatch(peer -> peer.getState().established());
     // Until the log has caught up, its roster is that of a cluster file, which may be out of date.
@@ -138,19 +127,6 @@ public final class InitialCatchUp {
     }
     if (!isListed()) {
       awaitListing();
-    }
-  }
-
-  /** A directory that was copied may be an old backup. */
-  private void checkStamp() {
-    stampChecked = true;
-    long current = context.getConfig().host().directoryStamp().getAsLong();
-    if (stamp != current) {
-      if (stamp != 0 && state == CatchUpState.COMPLETE) {
-        setState(CatchUpState.PARTIAL);
-      }
-      stamp = current;
-      journal.append(new JournalRecord.DirectoryStamped(stamp));
     }
   }
 
@@ -202,7 +178,7 @@ public final class InitialCatchUp {
   }
 
   private static boolean isListed(CatchUpState candidate) {
-    return candidate == CatchUpState.PARTIAL || candidate == CatchUpState.COMPLETE;
+    return candidate != CatchUpState.PENDING && candidate != CatchUpState.UNLISTED;
   }
 
   private void queryTargets(List<Peer> sources) {
@@ -238,7 +214,7 @@ public final class InitialCatchUp {
 
   /** A server that is not listed catches up again after a restart. */
   private JournalRecord.Event createEvent() {
-    return state == CatchUpState.COMPLETE
+    return state.hasBeenComplete()
         ? new JournalRecord.Established()
         : new JournalRecord.CatchUpIncomplete(!isListed());
   }

@@ -141,9 +141,7 @@ public final class Recovery implements Log.Replay {
       case JournalRecord.Installed install -> parts.view.set(install);
       case JournalRecord.CustodyAccepted custody -> parts.custody.restoreAccepted(custody.range());
       case JournalRecord.CustodyDeclined custody -> parts.custody.applyDeclined(custody.range());
-      case JournalRecord.Established _,
-          JournalRecord.CatchUpIncomplete _,
-          JournalRecord.DirectoryStamped _ ->
+      case JournalRecord.Established _, JournalRecord.CatchUpIncomplete _ ->
           parts.initialCatchUp.replay(event);
       case JournalRecord.HistoryTrimmed trimmed -> parts.journal.advanceStart(trimmed.index());
       case JournalRecord.BaselineAdvanced baseline ->

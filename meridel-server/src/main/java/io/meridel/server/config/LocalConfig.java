@@ -1,7 +1,6 @@
 package io.meridel.server.config;
 
 import io.meridel.core.NodeConfig;
-import io.meridel.server.disk.FileDisk;
 import io.meridel.wire.ServerInfo;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -70,7 +69,6 @@ public record LocalConfig(
         new NodeConfig.Host(
             !ClusterRules.merge(cluster.settings(), server.settings()).containsKey("logBudget"),
             () -> readDiskBytes(getDataDirectory()),
-            new AddedServersFile(this).isClusterFileOutdated(),
-            () -> FileDisk.readStamp(getDataDirectory())));
+            new AddedServersFile(this).isClusterFileOutdated()));
   }
 }

@@ -9,12 +9,10 @@ import java.nio.file.Files;
 import java.nio.file.NoSuchFileException;
 import java.nio.file.Path;
 import java.nio.file.StandardOpenOption;
-import java.nio.file.attribute.FileTime;
 import java.util.NavigableMap;
 import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.Executor;
-import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.Consumer;
 import java.util.function.Supplier;
@@ -190,16 +188,6 @@ public final class FileDisk implements Disk, AutoCloseable {
     }
     try (FileChannel channel = FileChannel.open(path, StandardOpenOption.READ)) {
       return channel.tryLock(0, Long.MAX_VALUE, true) == null;
-    }
-  }
-
-  /** Returns the change time of the lock file, which nothing writes and no copy can preserve. */
-  public static long readStamp(Path directory) {
-    Path path = directory.resolve(LOCK_FILE);
-    try {
-      return ((FileTime) Files.getAttribute(path, "unix:ctime")).to(TimeUnit.NANOSECONDS);
-    } catch (IOException e) {
-      throw FileOperation.describeFailure("read", path, e);
     }
   }
 

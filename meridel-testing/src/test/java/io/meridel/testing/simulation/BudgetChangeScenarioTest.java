@@ -75,7 +75,7 @@ class BudgetChangeScenarioTest {
   void operatorsBudgetOutlastsTheGrowthOfTheFileSystem() {
     long[] fileSystemBytes = {200 * MIB};
     Settings settings = Settings.createUniform(1, 2).limitBudget(150 * MIB);
-    settings.host = new NodeConfig.Host(true, () -> fileSystemBytes[0], false, () -> 0);
+    settings.host = new NodeConfig.Host(true, () -> fileSystemBytes[0], false);
     Scenario scenario = new Scenario(settings);
     SimulatedServer server = scenario.getServer("site1-1");
     fileSystemBytes[0] = 800 * MIB;

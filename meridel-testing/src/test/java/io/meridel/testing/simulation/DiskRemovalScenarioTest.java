@@ -3,7 +3,6 @@ package io.meridel.testing.simulation;
 import static io.meridel.testing.simulation.EventQueue.SECOND;
 import static org.assertj.core.api.Assertions.assertThat;
 
-import io.meridel.core.NodeConfig;
 import io.meridel.core.admin.Administration;
 import io.meridel.core.admin.LossDeclaration;
 import io.meridel.core.admin.Operation;
@@ -12,7 +11,6 @@ import io.meridel.core.admin.RosterChange;
 import io.meridel.core.checkpoint.Baselines;
 import io.meridel.core.log.simulated.SimulatedDisk;
 import io.meridel.core.node.ProtocolNode;
-import io.meridel.testing.ExpectedFailure;
 import io.meridel.wire.Frontier;
 import io.meridel.wire.Ids;
 import io.meridel.wire.peer.RetainedFrame;
@@ -135,29 +133,29 @@ class DiskRemovalScenarioTest {
 
   @ParameterizedTest
   @ValueSource(booleans = {false, true})
-  void unreachableServerIsRetiredAfterARestartOfItsPartnerButNotAfterARestore(boolean restored) {
-    long[] stamp = {1};
-    Settings settings = Settings.createUniform(1, 3);
-    settings.host = new NodeConfig.Host(false, () -> Long.MAX_VALUE, false, () -> stamp[0]);
-    start(settings);
+  void unreachableServerIsRetiredOnlyIfItsPartnerHasMetItSinceARestart(boolean met) {
+    start(Settings.createUniform(1, 3));
     SimulatedServer partner = scenario.getServer("site1-1");
+    SimulatedServer dead = scenario.getServer("site1-2");
     scenario.runFor(SECOND);
-    scenario.getServer("site1-2").kill();
     partner.kill();
-    stamp[0] += restored ? 1 : 0;
+    if (met) {
+      partner.start();
+      simulation.waitForOneView(simulation.getServers(), 20 * SECOND);
+      scenario.runFor(SECOND);
+    }
+    dead.kill();
     partner.start();
     scenario.runFor(3 * SECOND);
+
     assertThat(
-            SimulatedCommand.retireServers(
-                    simulation, partner, List.of(scenario.getServer("site1-2")), false)
+            SimulatedCommand.retireServers(simulation, partner, List.of(dead), false)
                 .await()
-                .state())
-        .isEqualTo(restored ? Operation.State.REFUSED : Operation.State.DONE);
+                .message())
+        .contains(met ? "retired site1-2" : "site1-1 started after the last view of all servers");
   }
 
-  /** A directory that is moved back, or a snapshot, keeps its stamp. */
   @Test
-  @ExpectedFailure(bug = "rosterfix-3", message = "retired site1-2 without a drain")
   void lastHolderIsNotRetiredAfterItsPartnerReturnsWithAnOldDirectory() {
     start(Settings.createUniform(1, 3));
     SimulatedServer partner = scenario.getServer("site1-1");

@@ -102,7 +102,7 @@ class EmptyDiskScenarioTest {
   @Test
   void serversWithAnOutdatedClusterFileFoundNoCluster() {
     Settings settings = Settings.createUniform(1, 2);
-    settings.host = new NodeConfig.Host(false, () -> Long.MAX_VALUE, true, () -> 0);
+    settings.host = new NodeConfig.Host(false, () -> Long.MAX_VALUE, true);
     Simulation simulation = new Simulation(1, settings);
     simulation.getServers().forEach(SimulatedServer::start);
     simulation.runFor(20 * SECOND);

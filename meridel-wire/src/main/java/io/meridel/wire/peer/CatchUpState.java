@@ -8,6 +8,18 @@ public enum CatchUpState {
   UNLISTED,
   /** It may lack what the server's previous log shared only with a server that is absent. */
   PARTIAL,
-  /** It has been in a view of the whole roster, or is the first log of an added server. */
-  COMPLETE
+  /**
+   * It was complete before its server started. It may be an old copy, which nothing in it shows,
+   * and then lack the same as a partial one.
+   */
+  RESTARTED,
+
+  /**
+   * Since its server started, it has been in a view of the whole roster, or that server was added.
+   */
+  COMPLETE;
+
+  public boolean hasBeenComplete() {
+    return this == RESTARTED || this == COMPLETE;
+  }
 }
