@@ -101,6 +101,8 @@ public record NodeStatus(
   /**
    * The use of the log budget.
    *
+   * @param pinnedBytesComplete false while {@code pinnedBytes} lacks segments that a restarted
+   *     server has yet to count
    * @param pinnedBy what prevents the oldest data from being freed
    * @param secondsUntilFull null if the pinned bytes are not growing
    * @param historyStartsAfter the frontier, by stream, after which subscriptions can read; empty if
@@ -114,6 +116,7 @@ public record NodeStatus(
       long usedBytes,
       long budgetBytes,
       long pinnedBytes,
+      boolean pinnedBytesComplete,
       List<String> pinnedBy,
       @Nullable Double secondsUntilFull,
       Map<String, Long> historyStartsAfter,

@@ -126,6 +126,7 @@ public interface Subscription {
    * @param viewId the view in which they are delivered. If the batch's view differs from both this
    *     and {@code nextViewId}, the messages are recovered.
    * @param nextViewId the view that the server was changing to, or {@code viewId}
+   * @param deliveredAtMillis a wall-clock time at which this server had delivered them
    */
   record Messages(
       long stream,
@@ -133,7 +134,8 @@ public interface Subscription {
       int count,
       Frontier cursorBefore,
       long viewId,
-      long nextViewId)
+      long nextViewId,
+      long deliveredAtMillis)
       implements Event {}
 
   /**

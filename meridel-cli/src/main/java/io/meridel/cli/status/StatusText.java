@@ -54,7 +54,8 @@ final class StatusText {
                     .formatted(
                         formatBytes(log, "usedBytes"),
                         formatBytes(log, "budgetBytes"),
-                        formatBytes(log, "pinnedBytes"),
+                        (log.path("pinnedBytesComplete").asBoolean() ? "" : "at least ")
+                            + formatBytes(log, "pinnedBytes"),
                         log.path("secondsUntilFull").isNumber()
                             ? "full in " + formatSeconds(log.path("secondsUntilFull"))
                             : "not filling")),

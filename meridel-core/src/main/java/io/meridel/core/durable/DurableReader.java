@@ -256,7 +256,14 @@ final class DurableReader implements Subscription {
     }
     advanceCursor(source.cursorBefore().advance(stream, sequence - 1));
     Messages event =
-        new Messages(stream, sequence, 1, cursor, source.viewId(), source.nextViewId());
+        new Messages(
+            stream,
+            sequence,
+            1,
+            cursor,
+            source.viewId(),
+            source.nextViewId(),
+            journal.findExposureMillis(store.getScanIndex() - 1));
     cursor = cursor.advance(stream, sequence);
     polledBatch = source.batch();
     polledMessages = event;

@@ -30,6 +30,7 @@ public final class Journal {
   private final StreamTable streams;
   private final @Nullable CachedRecord[] cache = new CachedRecord[CACHE_SIZE];
   private final NavigableMap<Long, JournalRecord.RolledBack> rollbacksByLastIndex = new TreeMap<>();
+  private final ExposureTimes exposureTimes = new ExposureTimes();
   private JournalPosition head = JournalPosition.INITIAL;
   private JournalPosition durableHead = JournalPosition.INITIAL;
   private long durableEnd;
@@ -54,6 +55,14 @@ public final class Journal {
   /** Returns the index after the last durable record. Subscriptions read no further. */
   public long getDurableEnd() {
     return durableEnd;
+  }
+
+  /**
+   * Returns the wall-clock time at which the record at {@code index} became durable. A recovered
+   * record has the time of the first new one.
+   */
+  public long findExposureMillis(long index) {
+    return exposureTimes.findMillis(index, context.getWallMillis());
   }
 
   /** Returns the first index that subscriptions may read. */
@@ -132,6 +141,7 @@ public final class Journal {
         () -> {
           durableHead = position;
           durableEnd = index + 1;
+          exposureTimes.addSample(index, context.getWallMillis());
           onDurable.run();
           context.getListener().onDelivered();
         };

@@ -268,6 +268,7 @@ public final class NodeAssembly implements ReplicatedState {
         new LogReporter(
             context.getLog(),
             budget,
+            ledger,
             retention.budgetAdjuster,
             new FillForecast(context, links, budget),
             retention.floor,

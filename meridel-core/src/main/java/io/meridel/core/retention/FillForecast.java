@@ -58,6 +58,10 @@ public final class FillForecast {
     if (budget.isFull() || (peerCount > 0 && peerFreePermille == 0)) {
       return 0.0;
     }
+    // Until its first acknowledgement, a healthy durable subscription looks like an abandoned one.
+    if (rosterInView && ownTrend.mayBeFirstPeriod(budget.getLimitBytes() / 16)) {
+      return null;
+    }
     double seconds =
         Math.min(
             ownTrend.predictSeconds(budget.getLimitBytes() - budget.getLastingPinnedBytes()),

@@ -62,6 +62,17 @@ final class FillTrend {
     return Math.max(0, distance) * seconds / (current.level() - first.level());
   }
 
+  /**
+   * Returns whether the rise may be the first period of a level that rises and falls: it is shorter
+   * than such a period, and below {@code maxGrowth}.
+   */
+  boolean mayBeFirstPeriod(long maxGrowth) {
+    Sample first = samples.peek();
+    return first != null
+        && current.timeMicros() - first.timeMicros() < PEAK_MEMORY_MICROS
+        && current.level() - first.level() < maxGrowth;
+  }
+
   /** Returns whether the last step is much older than any step took. */
   private boolean isIdle() {
     long maxStepMicros = 0;

@@ -123,7 +123,7 @@ public final class SpaceLedger implements SegmentObserver, RangeSet.Observer {
         && !streamChanges.hasChanges();
   }
 
-  boolean hasCountedAllSegments() {
+  public boolean hasCountedAllSegments() {
     return indexReadCount == 0;
   }
 

@@ -9,6 +9,7 @@ import io.meridel.core.retention.Budget;
 import io.meridel.core.retention.BudgetAdjuster;
 import io.meridel.core.retention.FillForecast;
 import io.meridel.core.retention.HistoryFloor;
+import io.meridel.core.retention.SpaceLedger;
 import io.meridel.wire.Ids;
 import java.util.ArrayList;
 import java.util.List;
@@ -20,6 +21,7 @@ public final class LogReporter {
 
   private final Log log;
   private final Budget budget;
+  private final SpaceLedger ledger;
   private final BudgetAdjuster budgetAdjuster;
   private final FillForecast forecast;
   private final HistoryFloor floor;
@@ -30,6 +32,7 @@ public final class LogReporter {
   public LogReporter(
       Log log,
       Budget budget,
+      SpaceLedger ledger,
       BudgetAdjuster budgetAdjuster,
       FillForecast forecast,
       HistoryFloor floor,
@@ -38,6 +41,7 @@ public final class LogReporter {
       CustodyAudit custodyAudit) {
     this.log = log;
     this.budget = budget;
+    this.ledger = ledger;
     this.budgetAdjuster = budgetAdjuster;
     this.forecast = forecast;
     this.floor = floor;
@@ -63,6 +67,7 @@ public final class LogReporter {
         log.getUsedBytes(),
         budgetAdjuster.getTargetBytes(),
         pinnedBytes,
+        ledger.hasCountedAllSegments(),
         pinnedBy,
         forecast.predictSeconds(),
         historyStart,

@@ -547,7 +547,8 @@ final class JournalSubscription implements Subscription {
               range.count(),
               range.cursorBefore(),
               shownViewId,
-              nextViewId));
+              nextViewId,
+              journal.findExposureMillis(Math.max(index, roundEnd - 1))));
     }
     if (batch.isLoss()
         && streams.implies(startCursor, Frontier.of(batch.stream(), batch.firstSequence()))

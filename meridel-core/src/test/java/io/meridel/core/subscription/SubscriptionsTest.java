@@ -77,7 +77,7 @@ final class SubscriptionsTest {
       appendRecord();
       subscription.poll();
       subscription.readBatch(
-          new Subscription.Messages(7, sequence, 1, Frontier.EMPTY, 1, 1), _ -> {});
+          new Subscription.Messages(7, sequence, 1, Frontier.EMPTY, 1, 1, 0), _ -> {});
     }
 
     readCallbacks.get(1).accept(null);
@@ -93,7 +93,7 @@ final class SubscriptionsTest {
   void onlySuccessfulReadCountsAsProgress(boolean successful) {
     Subscription subscription = subscriptions.open(new Subscription.Start.Latest(), false);
     subscription.poll();
-    subscription.readBatch(new Subscription.Messages(7, 1, 1, Frontier.EMPTY, 1, 1), _ -> {});
+    subscription.readBatch(new Subscription.Messages(7, 1, 1, Frontier.EMPTY, 1, 1, 0), _ -> {});
     appendRecord();
     measureLagAfter(0);
     measureLagAfter(2 * SECOND);

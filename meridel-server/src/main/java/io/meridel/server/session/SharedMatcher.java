@@ -297,7 +297,8 @@ final class SharedMatcher {
                       range.count(),
                       member.computeCursor(range.cursorBefore()),
                       range.viewId(),
-                      range.nextViewId());
+                      range.nextViewId(),
+                      range.deliveredAtMillis());
           sendDelivery(member, new Delivery.Selection(ownRange, batch.batch().header(), messages));
           markVisited(member, nowNanos);
         });

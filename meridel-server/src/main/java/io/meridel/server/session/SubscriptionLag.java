@@ -123,21 +123,18 @@ public final class SubscriptionLag {
         replaying && lagMillis > NodeStatus.LatencyStatus.LIMIT_MILLIS);
   }
 
-  /** The age of a message from another view says nothing about the subscriber. */
+  /** A held message, or one from another view, counts from its delivery at this server. */
   private static long getMessageTime(Delivery delivery, long nowMillis) {
     return switch (delivery) {
-      case Delivery.WholeBatch batch ->
-          getMessageTime(batch.range(), batch.batch().header(), nowMillis);
-      case Delivery.Selection selection ->
-          getMessageTime(selection.range(), selection.header(), nowMillis);
+      case Delivery.WholeBatch batch -> getMessageTime(batch.range(), batch.batch().header());
+      case Delivery.Selection selection -> getMessageTime(selection.range(), selection.header());
       default -> nowMillis;
     };
   }
 
-  private static long getMessageTime(
-      Subscription.Messages range, BatchHeader header, long nowMillis) {
+  private static long getMessageTime(Subscription.Messages range, BatchHeader header) {
     return header.viewId() == range.viewId() && !header.sideStream()
         ? header.timestampMillis()
-        : nowMillis;
+        : range.deliveredAtMillis();
   }
 }

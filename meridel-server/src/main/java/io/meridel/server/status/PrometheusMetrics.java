@@ -229,7 +229,9 @@ public final class PrometheusMetrics {
   private void addLog(NodeStatus.LogStatus log) {
     addGauge("meridel_log_used_bytes", "Size of the data directory", log.usedBytes());
     addGauge(
-        "meridel_log_pinned_bytes", "Bytes that cannot be released or trimmed", log.pinnedBytes());
+        "meridel_log_pinned_bytes",
+        "Bytes that cannot be released or trimmed",
+        log.pinnedBytesComplete() ? log.pinnedBytes() : null);
     addGauge(
         "meridel_log_under_replicated_bytes",
         "Bytes of which this server is the only known custodian",

@@ -12,7 +12,7 @@ import {createElement, createShape, createTable, fetchResource, updateContent} f
  *   replaying: boolean}} Subscription
  * @typedef {{site: string, sentBytes: number, receivedBytes: number}} Link
  * @typedef {{site: string, count: number, reason: string, waitingFor: string, holders: string[]}} Held
- * @typedef {{usedBytes: number, budgetBytes: number, pinnedBytes: number, pinnedBy: string[],
+ * @typedef {{usedBytes: number, budgetBytes: number, pinnedBytes: number, pinnedBytesComplete: boolean, pinnedBy: string[],
  *   secondsUntilFull: ?number, underReplicatedBytes: number, custodyAudited: boolean,
  *   damaged: string[]}} Log
  * @typedef {{p99Millis: ?number}} Latency
@@ -288,7 +288,7 @@ function renderLog({log, stabilityBlockers}) {
   /** @type {[string, Content][]} */
   const entries = [
     ['Used', `${formatBytes(log.usedBytes)} of ${formatBytes(log.budgetBytes)}`],
-    ['Pinned', formatBytes(log.pinnedBytes)],
+    ['Pinned', (log.pinnedBytesComplete ? '' : 'at least ') + formatBytes(log.pinnedBytes)],
     ['Full in', forecast],
     ['Under-replicated', formatBytes(log.underReplicatedBytes) + (log.custodyAudited ? '' : ' so far')],
     ['Damaged', createBadges(log.damaged, 'error')],

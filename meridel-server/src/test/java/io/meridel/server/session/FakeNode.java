@@ -310,7 +310,8 @@ public final class FakeNode {
             getCursor());
       }
       long last = batches.floorEntry(sequence + 1).getValue().header().computeLastSequence();
-      Event event = new Messages(STREAM, sequence + 1, (int) (last - sequence), getCursor(), 1, 1);
+      Event event =
+          new Messages(STREAM, sequence + 1, (int) (last - sequence), getCursor(), 1, 1, 0);
       sequence = last;
       return event;
     }

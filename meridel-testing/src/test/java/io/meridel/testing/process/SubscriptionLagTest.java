@@ -78,6 +78,48 @@ class SubscriptionLagTest {
     }
   }
 
+  @Test
+  void lagBehindMessagesOfAnotherViewCountsFromTheirDelivery() throws IOException {
+    cluster = harness.start(2, 2);
+    MeridelClient remote = harness.connectClient(harness.createClientOptions("site2-1"));
+    cluster.changeNetwork(network -> network.cut("site1", "site2"));
+    cluster.waitForView("site2", ProcessCluster.TIMEOUT);
+    for (int count = 0; count < 50; count++) {
+      remote.publish("timetable", new byte[512 << 10]).join();
+    }
+    ProcessCluster.keepFaultFor(Duration.ofSeconds(2));
+    long healMillis = System.currentTimeMillis();
+    cluster.changeNetwork(network -> network.heal("site1", "site2"));
+    waitUntil(
+        "the merge ends",
+        () -> cluster.fetchStatus("site1-1").path("deliveredCount").asInt() == 50);
+    ProcessCluster.keepFaultFor(Duration.ofSeconds(5));
+    long subscribedMillis = System.currentTimeMillis();
+    CompletableFuture<Boolean> received = new CompletableFuture<>();
+    CompletableFuture<Boolean> resumed = new CompletableFuture<>();
+    harness
+        .connectClient(harness.createClientOptions("site1-1"))
+        .subscribe(
+            new SubscriptionOptions().startAtEarliest(),
+            _ -> {
+              received.complete(true);
+              resumed.join();
+            });
+    try {
+      waitUntil("the subscriber is blocked", received::isDone);
+      ProcessCluster.keepFaultFor(Duration.ofSeconds(1));
+      long blockedMillis = System.currentTimeMillis() - subscribedMillis;
+      JsonNode subscription = fetchSubscription();
+
+      assertThat(subscription.path("lagMillis").asLong())
+          .isBetween(
+              blockedMillis + 2000, 2 * System.currentTimeMillis() - healMillis - subscribedMillis);
+      assertThat(subscription.path("replaying").asBoolean()).isTrue();
+    } finally {
+      resumed.complete(true);
+    }
+  }
+
   private MeridelClient startCluster() throws IOException {
     cluster = harness.start(1, 2);
     return harness.connectClient(harness.createClientOptions("site1-1"));

@@ -38,6 +38,21 @@ class FillForecastScenarioTest {
     }
   }
 
+  @Test
+  void startOfALoadPredictsNothingBeforeTheFirstAcknowledgement() {
+    Scenario large = new Scenario(Settings.createUniform(1, 3).limitBudget(32 * BUDGET_BYTES));
+    SimulatedServer first = large.getServer("site1-1");
+    SimulatedDurable durable = new SimulatedDurable(large.simulation, "billing");
+    durable.visit(first);
+    large.simulation.repeat(() -> 3 * SECOND, () -> durable.visit(first));
+    large.startTraffic(first, 100, 1, 4000);
+
+    for (int count = 0; count < 100; count++) {
+      large.runFor(100 * MILLISECOND);
+      assertThat(first.getStatus().log().secondsUntilFull()).isNull();
+    }
+  }
+
   @ParameterizedTest
   @EnumSource
   void forecastMatchesFirstRefusal(Cause cause) {

@@ -82,6 +82,7 @@ class ReadErrorScenarioTest {
             1,
             Frontier.EMPTY,
             0,
+            0,
             0);
     assertThat(subscription.isUnobtainable(damaged)).isTrue();
     ends.forEach(Runnable::run);

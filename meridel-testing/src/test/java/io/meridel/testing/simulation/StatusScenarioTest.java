@@ -116,6 +116,26 @@ class StatusScenarioTest {
     }
   }
 
+  @Test
+  void restartedServerSaysWhetherItHasCountedThePinnedBytes() {
+    Scenario scenario = new Scenario(Settings.createUniform(1, 3).limitBudget(2 << 20));
+    SimulatedServer server = scenario.getServer("site1-1");
+    scenario.getServer("site1-3").kill();
+    RetentionScenarioTest.publishUntilFull(scenario, server);
+    long pinnedBytes = server.getStatus().log().pinnedBytes();
+
+    server.kill();
+    server.start();
+    for (int count = 0; count < 1000; count++) {
+      NodeStatus.LogStatus log = server.getStatus().log();
+      assertThat(log.pinnedBytes())
+          .isGreaterThanOrEqualTo(log.pinnedBytesComplete() ? pinnedBytes * 9 / 10 : 0);
+      scenario.runFor(MILLISECOND);
+    }
+
+    assertThat(server.getStatus().log().pinnedBytesComplete()).isTrue();
+  }
+
   private static boolean isInSite1(SimulatedServer server) {
     return server.toString().startsWith("site1");
   }
