@@ -73,6 +73,16 @@ public final class LogCommand {
   }
 
   @Command(
+      name = "audit",
+      description =
+          "Wait until other servers have read and checked their copies of all that --server has.")
+  void auditDisk(@Mixin ConnectionOptions connection) {
+    try (AdminClient client = AdminClient.connectToOne(connection)) {
+      client.runOperation(spec.commandLine(), "audit-disk", Map.of());
+    }
+  }
+
+  @Command(
       name = "set-budget",
       description = "Change the log budget of the running server at --server, or of others.")
   void setBudget(

@@ -16,6 +16,7 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.function.Function;
+import java.util.function.Supplier;
 import java.util.stream.Stream;
 
 /** The operator's commands, and the state that they keep in the log. */
@@ -45,6 +46,7 @@ public final class Administration {
   private final Function<RosterChange.Request, Operation> rosterChangeFactory;
   private final Function<LossDeclaration.Request, Operation> lossDeclarationFactory;
   private final Function<ConfigChange.Request, Operation> configChangeFactory;
+  private final Supplier<Operation> diskAuditFactory;
   private final Context context;
   private final RetirementRisk risk;
   private final Map<Long, Lease> leasesById = new LinkedHashMap<>();
@@ -63,7 +65,9 @@ public final class Administration {
       LossResponder lossResponder,
       Function<RosterChange.Request, Operation> rosterChangeFactory,
       Function<LossDeclaration.Request, Operation> lossDeclarationFactory,
-      Function<ConfigChange.Request, Operation> configChangeFactory) {
+      Function<ConfigChange.Request, Operation> configChangeFactory,
+      Supplier<Operation> diskAuditFactory) {
+    this.diskAuditFactory = diskAuditFactory;
     this.context = context;
     this.config = config;
     this.announcer = announcer;
@@ -92,6 +96,10 @@ public final class Administration {
 
   public long startConfigChange(ConfigChange.Request request) {
     return start(configChangeFactory.apply(request));
+  }
+
+  public long startDiskAudit() {
+    return start(diskAuditFactory.get());
   }
 
   public long startDrain() {

@@ -3,59 +3,104 @@ package io.meridel.core.admin;
 import io.meridel.core.custody.CustodyAudit;
 import io.meridel.core.link.Links;
 import io.meridel.core.link.Peer;
-import io.meridel.wire.peer.CustodyFrame;
+import io.meridel.core.runtime.Context;
+import io.meridel.core.runtime.Timing;
+import io.meridel.wire.peer.CustodyFrame.AuditAnswer;
+import io.meridel.wire.peer.CustodyFrame.AuditQuery;
+import io.meridel.wire.peer.PeerFrame;
 import java.util.ArrayList;
 import java.util.Collection;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 
-/** Asks servers for their under-replicated bytes. */
+/** Asks the reachable members whether disks may be removed. */
 final class ReplicationSurvey {
-  private final Links links;
-  private final CustodyAudit audit;
-  private final CustodyFrame.CustodyQuery query;
-  private final Map<Long, CustodyFrame.CustodyAnswer> answersByServer = new HashMap<>();
+  /** What each member must report. */
+  enum Condition {
+    /** Its disk has the only copy of nothing. */
+    REPLICATED,
 
-  ReplicationSurvey(Links links, CustodyAudit audit, long queryId) {
-    this.links = links;
-    this.audit = audit;
-    this.query = new CustodyFrame.CustodyQuery(queryId, List.of());
+    /** If its disk remains, it has read its copies since the survey began, and they are intact. */
+    VERIFIED
   }
 
-  void onAnswer(long server, CustodyFrame.CustodyAnswer answer) {
-    if (answer.queryId() == query.queryId()) {
+  private final Context context;
+  private final Links links;
+  private final CustodyAudit audit;
+  private final Set<Condition> conditions;
+  private final AuditQuery query;
+  private final Map<Long, AuditAnswer> answersByServer = new HashMap<>();
+
+  /** When each server was last reachable, or first polled. */
+  private final Map<Long, Long> seenTimesByServer = new HashMap<>();
+
+  ReplicationSurvey(Context context, Links links, CustodyAudit audit, Condition... conditions) {
+    this.context = context;
+    this.links = links;
+    this.audit = audit;
+    this.conditions = Set.of(conditions);
+    this.query = new AuditQuery(context.generateId(), this.conditions.contains(Condition.VERIFIED));
+  }
+
+  void onAnswer(long server, PeerFrame frame) {
+    if (frame instanceof AuditAnswer answer && answer.queryId() == query.queryId()) {
       answersByServer.put(server, answer);
     }
   }
 
   /**
-   * Queries {@code servers} again, and describes those that have not reported zero. An unreachable
-   * one counts only while {@code connecting}.
+   * Queries the members again, and describes what the removal of the disks of {@code
+   * leavingServers} waits for. An unreachable member counts only while its link may still come up.
    */
-  List<String> pollServers(Collection<Long> servers, boolean connecting) {
+  List<String> pollMembers(Collection<Long> leavingServers) {
     List<String> descriptions = new ArrayList<>();
-    for (long server : servers) {
-      Peer peer = links.require(server);
-      if (peer == null) {
-        onAnswer(server, audit.answerQuery(query));
-      } else if (peer.isLive()) {
-        peer.send(query);
-      } else if (!connecting) {
-        answersByServer.remove(server);
-        continue;
-      }
-      String name = links.getName(server);
-      CustodyFrame.CustodyAnswer answer = answersByServer.get(server);
-      if (answer == null) {
-        descriptions.add(name + " has not answered");
-      } else if (answer.underReplicatedBytes() > 0) {
-        descriptions.add(
-            name + " has " + answer.underReplicatedBytes() + " under-replicated bytes");
-      } else if (!answer.audited()) {
-        descriptions.add(name + " has not confirmed that its data has a second copy");
+    for (long server : links.getRoster().getMembers()) {
+      boolean remains = !leavingServers.contains(server);
+      if ((remains || conditions.contains(Condition.REPLICATED)) && queryServer(server)) {
+        AuditAnswer answer = answersByServer.get(server);
+        String deficit = answer == null ? "has not answered" : findDeficit(answer, remains);
+        if (!deficit.isEmpty()) {
+          descriptions.add(links.getName(server) + " " + deficit);
+        }
       }
     }
     return descriptions;
+  }
+
+  /** Returns false if {@code server} is unreachable. */
+  private boolean queryServer(long server) {
+    Peer peer = links.require(server);
+    if (peer == null) {
+      onAnswer(server, audit.answerAudit(query));
+    } else if (peer.isLive()) {
+      seenTimesByServer.put(server, context.getNow());
+      peer.send(query);
+    } else {
+      answersByServer.remove(server);
+      return context.getAge(seenTimesByServer.computeIfAbsent(server, _ -> context.getNow()))
+          < Timing.REQUEST_TIMEOUT_MICROS;
+    }
+    return true;
+  }
+
+  private String findDeficit(AuditAnswer answer, boolean remains) {
+    if (query.verify() && !answer.verified()) {
+      return "is reading its copies";
+    }
+    if (query.verify() && remains && answer.repairing()) {
+      return "is repairing damaged messages";
+    }
+    if (query.verify() && remains && !answer.fileDamage().isEmpty()) {
+      return "needs a new disk first, since " + answer.fileDamage();
+    }
+    if (!conditions.contains(Condition.REPLICATED)) {
+      return "";
+    }
+    if (answer.underReplicatedBytes() > 0) {
+      return "has " + answer.underReplicatedBytes() + " under-replicated bytes";
+    }
+    return answer.audited() ? "" : "has not confirmed that its data has a second copy";
   }
 }

@@ -2,6 +2,7 @@ package io.meridel.core.admin;
 
 import static io.meridel.core.runtime.Context.MILLISECOND;
 
+import io.meridel.core.admin.ReplicationSurvey.Condition;
 import io.meridel.core.custody.CustodyAudit;
 import io.meridel.core.link.Links;
 import io.meridel.core.link.Peer;
@@ -15,7 +16,6 @@ import io.meridel.wire.Ids;
 import io.meridel.wire.ServerInfo;
 import io.meridel.wire.client.ErrorCode;
 import io.meridel.wire.peer.AdminFrame;
-import io.meridel.wire.peer.CustodyFrame;
 import io.meridel.wire.peer.PeerFrame;
 import java.util.ArrayList;
 import java.util.HashSet;
@@ -33,7 +33,8 @@ import org.jspecify.annotations.Nullable;
  * the rest of its disk. An unreachable one is retired only if no acknowledged message can have both
  * of its custodians out of reach. The replacement of a server that is reachable and not draining
  * first waits until no disk has the only copy of anything. A plain retirement does not, since it
- * may be the only way to free the space for the copies.
+ * may be the only way to free the space for the copies. Either ends with a read of the remaining
+ * copies.
  */
 public final class RosterChange extends Operation {
   private static final long QUERY_INTERVAL = 200 * MILLISECOND;
@@ -49,6 +50,7 @@ public final class RosterChange extends Operation {
   private final Drain drain;
   private final RetirementRisk risk;
   private final ReplicationSurvey survey;
+  private final ReplicationSurvey verification;
   private final long queryId;
   private final List<Long> retiring;
   private final Map<Long, Answer> answersByServer = new TreeMap<>();
@@ -72,7 +74,8 @@ public final class RosterChange extends Operation {
     this.drain = drain;
     this.risk = risk;
     this.queryId = context.generateId();
-    this.survey = new ReplicationSurvey(links, custodyAudit, queryId);
+    this.survey = new ReplicationSurvey(context, links, custodyAudit, Condition.REPLICATED);
+    this.verification = new ReplicationSurvey(context, links, custodyAudit, Condition.VERIFIED);
     this.retiring =
         request.retired().stream()
             .map(Ids::hashName)
@@ -86,8 +89,9 @@ public final class RosterChange extends Operation {
   void onAnswer(long server, PeerFrame answer) {
     if (answer instanceof AdminFrame.DrainProgress progress && progress.queryId() == queryId) {
       answersByServer.put(server, new Answer(progress, context.getNow()));
-    } else if (answer instanceof CustodyFrame.CustodyAnswer custody) {
-      survey.onAnswer(server, custody);
+    } else {
+      survey.onAnswer(server, answer);
+      verification.onAnswer(server, answer);
     }
   }
 
@@ -149,6 +153,13 @@ public final class RosterChange extends Operation {
       report(String.join("; ", unfinished));
       return;
     }
+    List<String> unverified =
+        request.force() || retiring.isEmpty() ? List.of() : verification.pollMembers(retiring);
+    if (!unverified.isEmpty()) {
+      report(
+          "checking the remaining copies, which --force skips: " + String.join("; ", unverified));
+      return;
+    }
     List<ControlRecord> records = new ArrayList<>();
     request.added().forEach(server -> records.add(new ControlRecord.AddServer(server)));
     for (long server : retiring) {
@@ -174,8 +185,7 @@ public final class RosterChange extends Operation {
         || request.added().isEmpty()) {
       return List.of();
     }
-    return survey.pollServers(
-        roster.getMembers(), context.getAge(startedAt) < Timing.REQUEST_TIMEOUT_MICROS);
+    return survey.pollMembers(retiring);
   }
 
   private void query(long server) {

@@ -146,7 +146,18 @@ public final class CustodyAudit {
         received.queryId(),
         inventory.getGeneration(),
         encodeRanges(kept.streamRanges()),
-        encodeRanges(kept.streamRanges().flatMap(range -> custody.listRecorded(range).stream())),
+        encodeRanges(kept.streamRanges().flatMap(range -> custody.listRecorded(range).stream())));
+  }
+
+  public CustodyFrame.AuditAnswer answerAudit(CustodyFrame.AuditQuery received) {
+    if (received.verify()) {
+      verifier.requestPass(received.queryId());
+    }
+    return new CustodyFrame.AuditAnswer(
+        received.queryId(),
+        verifier.isVerified(),
+        contents.hasUnstableDamage() || contents.hasPinnedDamage(),
+        verifier.getFileDamage(),
         countUnderReplicatedBytes(),
         isAudited());
   }

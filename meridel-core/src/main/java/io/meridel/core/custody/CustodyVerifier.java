@@ -5,6 +5,7 @@ import io.meridel.core.link.Peer;
 import io.meridel.core.log.BatchLocation;
 import io.meridel.core.log.Log;
 import io.meridel.core.runtime.Context;
+import io.meridel.core.runtime.Timing;
 import io.meridel.core.stream.RangeSet;
 import io.meridel.core.stream.StreamRange;
 import io.meridel.wire.Ids;
@@ -14,9 +15,10 @@ import java.util.List;
 import java.util.Map;
 
 /**
- * Reads the batches in this server's custody, since its confirmations come from the index. A pass
- * begins while the baseline stalls and the other servers release their copies, and whenever a
- * neighbour has lost its disk.
+ * Reads the copies on which other servers rely, since confirmations come from the index: the
+ * batches in custody, and the pinned deliveries. A pass begins while the baseline stalls and the
+ * other servers release their copies. One is <em>required</em>, and covers the other files too,
+ * when a neighbour has lost its disk or an operator is about to remove one.
  */
 final class CustodyVerifier {
   private static final long MAX_BYTES_PER_TICK = 1 << 20;
@@ -30,13 +32,17 @@ final class CustodyVerifier {
   private final CustodyInventory inventory;
   private final RangeSet unverified = new RangeSet();
   private final Map<Long, Long> emptyIncarnationsByServer = new HashMap<>();
+  private final Map<Long, Long> requestTimesByQuery = new HashMap<>();
+  private String fileDamage = "";
   private long baselineId;
 
   /** The log's appended position when the baseline last advanced or the last pass began. */
   private long startPosition;
 
   private boolean reading;
+  private boolean requested;
   private boolean required;
+  private boolean filesUnverified;
 
   CustodyVerifier(Context context, Links links, DiskContents contents, CustodyInventory inventory) {
     this.context = context;
@@ -46,9 +52,24 @@ final class CustodyVerifier {
     this.inventory = inventory;
   }
 
-  /** Returns false until all custody is read after the loss of a neighbour's disk. */
+  /** Returns false until each required pass has ended. */
   boolean isVerified() {
-    return !required;
+    return !requested && !required;
+  }
+
+  /** Describes a file that the last required pass could not read, or returns an empty string. */
+  String getFileDamage() {
+    return fileDamage;
+  }
+
+  /** Requires a new pass, unless this repeats the query {@code queryId}. */
+  void requestPass(long queryId) {
+    requestTimesByQuery
+        .values()
+        .removeIf(time -> context.getAge(time) > Timing.LEASE_DURATION_MICROS);
+    requested |= requestTimesByQuery.put(queryId, context.getNow()) == null;
+    // A read error can pass, and a damaged file can be replaced.
+    filesUnverified |= !fileDamage.isEmpty() && !reading && !required;
   }
 
   void tick() {
@@ -56,19 +77,61 @@ final class CustodyVerifier {
       baselineId = contents.getBaselineId();
       startPosition = log.getAppendedPosition();
     }
-    boolean diskLost = inventory.getGeneration() != Ids.NONE && recordEmptyStarts();
-    if (diskLost
-        || (unverified.isEmpty()
-            && log.getAppendedPosition() - startPosition
-                > log.getBudgetBytes() / PASSES_PER_BUDGET)) {
-      startPosition = log.getAppendedPosition();
-      inventory.listKept().forEach(unverified::add);
+    if (inventory.getGeneration() != Ids.NONE && (recordEmptyStarts() || requested)) {
+      requested = false;
+      required = true;
+      filesUnverified = true;
+      startPass();
+      queuePinnedDeliveries();
+    } else if (unverified.isEmpty()
+        && log.getAppendedPosition() - startPosition > log.getBudgetBytes() / PASSES_PER_BUDGET) {
+      startPass();
     }
-    required = (required || diskLost) && (reading || !unverified.isEmpty());
+    required &= reading || filesUnverified || !unverified.isEmpty();
     // A full log needs its disk for compactions.
-    if (!reading && (required || links.getState(context.getSelfId()).freePermille() > 0)) {
+    if (reading || (!required && links.getState(context.getSelfId()).freePermille() == 0)) {
+      return;
+    }
+    if (filesUnverified && unverified.isEmpty()) {
+      verifyFiles();
+    } else {
       verifyNextBatches();
     }
+  }
+
+  private void startPass() {
+    startPosition = log.getAppendedPosition();
+    inventory.listKept().forEach(unverified::add);
+  }
+
+  private void queuePinnedDeliveries() {
+    log.listSegments().stream()
+        .flatMap(segment -> segment.streams().stream())
+        .filter(range -> range.lastSequence() > contents.getUnpinnedSequence(range.stream()))
+        .forEach(unverified::add);
+  }
+
+  private void verifyFiles() {
+    filesUnverified = false;
+    reading = true;
+    log.verifyFiles(
+        damage -> {
+          fileDamage = damage;
+          reading = false;
+        });
+  }
+
+  /**
+   * Returns the first message of {@code range} that is in custody or pinned, or one past its end.
+   */
+  private long findFirstNeeded(StreamRange range) {
+    long unpinned =
+        Math.clamp(
+            contents.getUnpinnedSequence(range.stream()),
+            range.firstSequence() - 1,
+            range.lastSequence());
+    StreamRange kept = inventory.findFirstKept(range);
+    return kept == null ? unpinned + 1 : Math.min(unpinned + 1, kept.firstSequence());
   }
 
   private boolean recordEmptyStarts() {
@@ -89,13 +152,11 @@ final class CustodyVerifier {
         count < MAX_LOOKUPS_PER_TICK && byteCount < MAX_BYTES_PER_TICK && !unverified.isEmpty();
         count++) {
       StreamRange range = unverified.getFirst();
-      StreamRange kept = inventory.findFirstKept(range);
+      long sequence = findFirstNeeded(range);
       BatchLocation location =
-          kept == null ? null : log.findBatch(kept.stream(), kept.firstSequence());
+          sequence > range.lastSequence() ? null : log.findBatch(range.stream(), sequence);
       long lastSequence =
-          location != null
-              ? location.lastSequence()
-              : kept != null ? kept.firstSequence() : range.lastSequence();
+          location != null ? location.lastSequence() : Math.min(sequence, range.lastSequence());
       unverified.remove(new StreamRange(range.stream(), range.firstSequence(), lastSequence));
       if (location != null) {
         locations.add(location);

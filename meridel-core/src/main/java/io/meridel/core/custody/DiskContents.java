@@ -19,6 +19,12 @@ public interface DiskContents {
   /** Returns whether a batch that the baseline does not cover waits for its repair. */
   boolean hasUnstableDamage();
 
+  /** Returns whether a pinned delivery waits for a repair that can still succeed. */
+  boolean hasPinnedDamage();
+
+  /** Returns the prefix of {@code stream} that no durable subscription or retained change pins. */
+  long getUnpinnedSequence(long stream);
+
   /** Returns a value that changes whenever this server's own baseline advances. */
   long getBaselineId();
 

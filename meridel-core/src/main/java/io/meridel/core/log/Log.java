@@ -218,6 +218,12 @@ public interface Log extends StreamArchive {
    */
   void scrub(long maxBytes, Runnable callback);
 
+  /**
+   * Reads the files other than segments and indexes, and repairs those of checkpoints. {@code
+   * callback} gets the description of the first damage, or an empty string.
+   */
+  void verifyFiles(Consumer<String> callback);
+
   /** Like {@link #scrub}, for those synced of the batches at {@code locations}. */
   void verifyBatches(List<BatchLocation> locations, Runnable callback);
 

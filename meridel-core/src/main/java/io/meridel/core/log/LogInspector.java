@@ -83,13 +83,9 @@ public final class LogInspector {
     offsetsByName.forEach(
         (name, requiredOffset) ->
             reportFailure(
-                () -> {
-                  long offset = 0;
-                  while (offset <= requiredOffset || offset < files.getOrDefault(name, 0L)) {
-                    offset +=
-                        2L * Integer.BYTES + SpillFiles.requireBlock(blocks, name, offset).length;
-                  }
-                }));
+                () ->
+                    SpillFiles.verifyBlocks(
+                        blocks, name, Math.max(requiredOffset + 1, files.getOrDefault(name, 0L)))));
   }
 
   private void inspectCheckpoints() {
@@ -98,13 +94,7 @@ public final class LogInspector {
       reportFailure(() -> visitor.onCheckpoint(checkpoint.id(), checkpoint.readState(blocks)));
       runs.addAll(checkpoint.runs());
     }
-    for (Manifest.Run run : runs) {
-      switch (run.table()) {
-        case MARKS -> reportFailure(() -> MarkRun.load(blocks, run));
-        case STREAMS ->
-            reportFailure(() -> new StreamRun(blocks, run).verifyBlocks(Long.MAX_VALUE));
-      }
-    }
+    runs.forEach(run -> reportFailure(() -> FileVerifier.verifyRun(blocks, run)));
   }
 
   private void inspectSegments() {

@@ -499,6 +499,11 @@ public final class SegmentedLog implements Log {
   }
 
   @Override
+  public void verifyFiles(Consumer<String> callback) {
+    new FileVerifier(parts, List.of(spillFiles, baselineFiles, retainedFiles), callback).start();
+  }
+
+  @Override
   public void scrub(long maxBytes, Runnable callback) {
     scrubber.scrub(maxBytes, callback);
   }

@@ -2,6 +2,7 @@ package io.meridel.core.log;
 
 import io.meridel.wire.Ids;
 import java.nio.ByteBuffer;
+import java.util.ArrayList;
 import java.util.HexFormat;
 import java.util.List;
 import java.util.Map;
@@ -120,6 +121,25 @@ public final class SpillFiles {
                     .hasRemaining());
     // An empty block has no checksum, so it fails like any other damage.
     return blocks.requireBytes(name, offset + Integer.BYTES, valid ? length : 0);
+  }
+
+  /** Throws a {@link DiskException} unless the blocks before {@code endOffset} are intact. */
+  static void verifyBlocks(BlockFiles blocks, String name, long endOffset) {
+    long offset = 0;
+    while (offset < endOffset) {
+      offset += 2L * Integer.BYTES + requireBlock(blocks, name, offset).length;
+    }
+  }
+
+  List<FileVerifier.Check> listChecks() {
+    List<FileVerifier.Check> checks = new ArrayList<>();
+    sizesById.forEach(
+        (id, size) ->
+            checks.add(
+                new FileVerifier.Check(
+                    () -> verifyBlocks(blocks, formatName(id), size),
+                    () -> sizesById.containsKey(id))));
+    return checks;
   }
 
   /** Runs {@code task} on a disk thread, and then {@code callback} on the node's thread. */

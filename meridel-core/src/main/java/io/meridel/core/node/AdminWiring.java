@@ -5,6 +5,7 @@ import io.meridel.core.admin.BudgetSetting;
 import io.meridel.core.admin.ConfigAnnouncer;
 import io.meridel.core.admin.ConfigChange;
 import io.meridel.core.admin.ConfigFetcher;
+import io.meridel.core.admin.DiskAudit;
 import io.meridel.core.admin.Drain;
 import io.meridel.core.admin.DurableSubscriptions;
 import io.meridel.core.admin.LocalSettings;
@@ -137,7 +138,10 @@ record AdminWiring(Readiness readiness, Links links, CurrentView view, Publishin
                 parts.readiness,
                 parts.publishing,
                 config,
-                request));
+                request),
+        () ->
+            new DiskAudit(
+                parts.context, parts.links, parts.publishing, parts.retention.custodyAudit));
   }
 
   @Override

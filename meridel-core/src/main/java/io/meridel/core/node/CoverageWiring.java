@@ -33,6 +33,22 @@ record CoverageWiring(NodeAssembly parts) implements DiskContents {
   }
 
   @Override
+  public boolean hasPinnedDamage() {
+    return parts.retention.repair.listRanges().stream()
+        .anyMatch(
+            range ->
+                range.lastSequence() > getUnpinnedSequence(range.stream())
+                    && !parts.retention.repair.isUnobtainable(
+                        range.stream(), range.lastSequence()));
+  }
+
+  @Override
+  public long getUnpinnedSequence(long stream) {
+    return Math.max(
+        parts.keepRule.getUnpinnedSequence(stream), parts.retention.floor.getSequence(stream));
+  }
+
+  @Override
   public long getBaselineId() {
     return parts.retention.baselines.getId();
   }

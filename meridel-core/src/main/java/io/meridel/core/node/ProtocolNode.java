@@ -195,10 +195,10 @@ public final class ProtocolNode implements Node {
       case CustodyFrame.CustodyRequest request -> parts.sequencer.onCustodyRequest(peer, request);
       case CustodyFrame.CustodyQuery query ->
           peer.send(parts.retention.custodyAudit.answerQuery(query));
-      case CustodyFrame.CustodyAnswer answer -> {
-        parts.retention.custodyAudit.onAnswer(peer, answer);
-        parts.administration.onFrame(peer, answer);
-      }
+      case CustodyFrame.CustodyAnswer answer -> parts.retention.custodyAudit.onAnswer(peer, answer);
+      case CustodyFrame.AuditQuery query ->
+          peer.send(parts.retention.custodyAudit.answerAudit(query));
+      case CustodyFrame.AuditAnswer answer -> parts.administration.onFrame(peer, answer);
       case CustodyFrame.CoverageQuery query ->
           peer.send(parts.retention.coverage.answerQuery(peer, query));
       case CustodyFrame.CoverageAnswer answer -> parts.retention.coverage.onAnswer(peer, answer);

@@ -72,9 +72,13 @@ public final class KeepRule {
     };
   }
 
+  /** Returns the prefix of {@code stream} before the lowest pin. Without one it is unbounded. */
+  public long getUnpinnedSequence(long stream) {
+    return unpinned == null ? StreamPrefixes.NO_PIN : unpinned.get(stream);
+  }
+
   StreamPrefixes capturePrefixes(StreamState stream) {
-    return StreamPrefixes.capture(
-        stream, unpinned == null ? StreamPrefixes.NO_PIN : unpinned.get(stream.getId()));
+    return StreamPrefixes.capture(stream, getUnpinnedSequence(stream.getId()));
   }
 
   /** Returns the deliveries before the lowest pin, or null if there is no pin. */

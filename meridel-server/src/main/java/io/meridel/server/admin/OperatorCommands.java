@@ -60,6 +60,7 @@ public final class OperatorCommands {
   public void registerWith(AdminCommands commands) {
     commands.register("change-roster", this::changeRoster);
     commands.register("drain", _ -> start(Administration::startDrain));
+    commands.register("audit-disk", _ -> start(Administration::startDiskAudit));
     commands.register("cancel-drain", _ -> cancelDrain());
     commands.register("declare-lost", this::declareLost);
     commands.register("poll", this::poll);

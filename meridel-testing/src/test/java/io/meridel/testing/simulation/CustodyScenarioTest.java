@@ -4,13 +4,13 @@ import static io.meridel.testing.simulation.EventQueue.SECOND;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import io.meridel.core.admin.Administration;
 import io.meridel.core.admin.Operation;
 import io.meridel.core.admin.RosterChange;
 import io.meridel.core.log.BatchLocation;
 import io.meridel.core.log.Log;
 import io.meridel.core.node.ProtocolNode;
 import io.meridel.core.retention.KeepRule;
-import io.meridel.testing.ExpectedFailure;
 import io.meridel.wire.peer.CustodyFrame;
 import java.util.Comparator;
 import java.util.List;
@@ -110,7 +110,6 @@ class CustodyScenarioTest {
   }
 
   @Test
-  @ExpectedFailure(bug = "K1", message = "P7: no convergence")
   void bitThatFlipsJustBeforeAWipeLosesNothing() {
     List<SimulatedServer> custodians = storeWithSubstitute();
     SentMessage message = simulation.getClients().getFirst().getMessages().getLast();
@@ -119,6 +118,12 @@ class CustodyScenarioTest {
         .getFirst()
         .flipBatchBit(
             getLog(custodians.getFirst()).findBatch(message.stream, message.streamSequence));
+
+    assertThat(
+            SimulatedCommand.start(simulation, custodians.getLast(), Administration::startDiskAudit)
+                .await()
+                .state())
+        .isEqualTo(Operation.State.DONE);
     custodians.getLast().wipeDisk();
     simulation.getServers().forEach(SimulatedServer::start);
     scenario.finish();

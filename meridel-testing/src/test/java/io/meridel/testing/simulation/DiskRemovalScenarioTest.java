@@ -9,13 +9,16 @@ import io.meridel.core.admin.Operation;
 import io.meridel.core.admin.RemainderDeclaration;
 import io.meridel.core.admin.RosterChange;
 import io.meridel.core.checkpoint.Baselines;
+import io.meridel.core.log.Log;
 import io.meridel.core.log.simulated.SimulatedDisk;
 import io.meridel.core.node.ProtocolNode;
 import io.meridel.wire.Frontier;
 import io.meridel.wire.Ids;
 import io.meridel.wire.peer.RetainedFrame;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
@@ -176,6 +179,64 @@ class DiskRemovalScenarioTest {
                 .await()
                 .message())
         .contains("--force");
+  }
+
+  @Test
+  void diskIsNeededWhileAnotherServerCannotReadItsRetainedState() {
+    start(Settings.createUniform(1, 2));
+    SimulatedServer leaving = scenario.getServer("site1-1");
+    publishValues(leaving, 1, 0);
+    trimLogs();
+    waitUntilNextDiskMayGo(simulation.getServers());
+    Runnable endFault =
+        scenario
+            .getServer("site1-2")
+            .failReads(SimulatedDisk.ReadFault.createOutage(".*\\.retained", false));
+
+    SimulatedCommand audit =
+        SimulatedCommand.start(simulation, leaving, Administration::startDiskAudit);
+    scenario.runFor(5 * SECOND);
+
+    assertThat(audit.toString()).contains("RUNNING", "site1-2 needs a new disk first", ".retained");
+    endFault.run();
+    assertThat(audit.await().state()).isEqualTo(Operation.State.DONE);
+  }
+
+  /** The message is stable, so only the two copies of the subscription keep it. */
+  @Test
+  void retirementRepairsTheRemainingCopyOfAnUnacknowledgedMessage() {
+    start(Settings.createUniform(1, 3));
+    SimulatedServer leaving = scenario.getServer("site1-1");
+    List<SimulatedServer> remaining = simulation.getServersExcept(List.of(leaving));
+    assertThat(new DurableApp(simulation, leaving, "app").error).isNull();
+    scenario.runFor(3 * SECOND);
+    SentMessage message = scenario.publishAndWait(simulation.addClient(leaving));
+    scenario.startTraffic(leaving, 30, 1, 4000);
+    scenario.runFor(3 * SECOND);
+    scenario.stopTraffic();
+    scenario.runFor(3 * SECOND);
+    for (SimulatedServer server : remaining) {
+      assertThat(getBaselines(server).getSequence(message.stream))
+          .isGreaterThanOrEqualTo(message.streamSequence);
+      server.flipBatchBit(
+          server.getProcess().getLog().findBatch(message.stream, message.streamSequence));
+    }
+
+    SimulatedCommand.retireServers(simulation, leaving, List.of(leaving), false).await();
+    simulation.removeServer(leaving);
+    // The restart empties the caches.
+    remaining.forEach(SimulatedServer::kill);
+    remaining.forEach(SimulatedServer::start);
+    scenario.runFor(SECOND);
+
+    List<Boolean> readResults = new ArrayList<>();
+    for (SimulatedServer server : remaining) {
+      Log log = server.getProcess().getLog();
+      Optional.ofNullable(log.findBatch(message.stream, message.streamSequence))
+          .ifPresent(location -> log.readBatch(location, batch -> readResults.add(batch != null)));
+    }
+    scenario.runFor(SECOND);
+    assertThat(readResults).contains(true);
   }
 
   @Test

@@ -37,15 +37,34 @@ public sealed interface CustodyFrame extends PeerFrame {
    *     scanned its log
    * @param kept the parts that are in the sender's custody or under its baseline
    * @param recorded the parts for which the sender has a custody record
+   */
+  @Tag(101)
+  record CustodyAnswer(long queryId, long generation, List<Range> kept, List<Range> recorded)
+      implements CustodyFrame {}
+
+  /**
+   * Asks whether the receiver's state permits the removal of a disk.
+   *
+   * @param verify whether it must read its copies, starting at the first query with this id
+   */
+  @Tag(106)
+  record AuditQuery(long queryId, boolean verify) implements CustodyFrame {}
+
+  /**
+   * Answers an {@link AuditQuery}.
+   *
+   * @param verified whether the sender has finished reading its copies
+   * @param repairing whether a batch that it must keep is damaged
+   * @param fileDamage empty, or what is wrong with a file other than a segment
    * @param underReplicatedBytes the sender's custody that no other server has confirmed
    * @param audited whether the sender's disk has the only copy of nothing else
    */
-  @Tag(101)
-  record CustodyAnswer(
+  @Tag(107)
+  record AuditAnswer(
       long queryId,
-      long generation,
-      List<Range> kept,
-      List<Range> recorded,
+      boolean verified,
+      boolean repairing,
+      String fileDamage,
       long underReplicatedBytes,
       boolean audited)
       implements CustodyFrame {}

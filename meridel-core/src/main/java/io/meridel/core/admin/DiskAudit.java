@@ -1,0 +1,55 @@
+package io.meridel.core.admin;
+
+import io.meridel.core.custody.CustodyAudit;
+import io.meridel.core.link.Links;
+import io.meridel.core.link.Peer;
+import io.meridel.core.runtime.Context;
+import io.meridel.core.runtime.Timing;
+import io.meridel.core.sequencing.Publishing;
+import io.meridel.wire.peer.PeerFrame;
+import java.util.List;
+import java.util.stream.Stream;
+
+/** Waits until this server's disk may be replaced. It changes nothing. */
+public final class DiskAudit extends Operation {
+  private final ReplicationSurvey survey;
+  private long queriedAt;
+
+  public DiskAudit(Context context, Links links, Publishing publishing, CustodyAudit audit) {
+    super(context, links.getRoster(), links, publishing);
+    survey = new ReplicationSurvey(context, links, audit, ReplicationSurvey.Condition.values());
+  }
+
+  @Override
+  void onAnswer(long server, PeerFrame answer) {
+    survey.onAnswer(server, answer);
+  }
+
+  @Override
+  void advance() {
+    if (context.getAge(queriedAt) < Timing.RETRY_INTERVAL_MICROS) {
+      return;
+    }
+    queriedAt = context.getNow();
+    String name = context.getSelf().name();
+    if (!roster.contains(context.getSelfId())) {
+      throw AdminException.createConflict(name + " is retired, and only a member can be audited");
+    }
+    List<String> deficits = survey.pollMembers(List.of(context.getSelfId()));
+    List<Long> unready =
+        Stream.concat(
+                Stream.of(context.getSelfId()), links.getLivePeers().stream().map(Peer::getId))
+            .filter(server -> roster.contains(server) && !links.getState(server).ready())
+            .toList();
+    if (!unready.isEmpty()) {
+      report("waiting for " + formatNames(unready) + " to catch up");
+    } else if (!deficits.isEmpty()) {
+      report("the disk of " + name + " is still needed: " + String.join("; ", deficits));
+    } else {
+      finish(
+          "audited "
+              + name
+              + ": other servers have read their copies, and its disk may be replaced");
+    }
+  }
+}
