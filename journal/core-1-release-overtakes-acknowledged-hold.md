@@ -6,10 +6,13 @@
 
 **Cause.** The server forgets unreceived acknowledgements when its sequencer fails, so that they hold no other producer.
 
-**Fix.** A run completes when its accepting server has received the batch and its past. If the route fails earlier, it is sent again like any unacknowledged run.
+**Fix.** A run that is not held is reported as stored only when its accepting server has durably delivered it. Any earlier acknowledgement leaves a choice after a
+split or a power loss: to hold the server's other producers, or to let them overtake.
 
-**Still open.** Waiting without a limit was built first. It stopped the clients of a server that receives nothing, which `FailoverScenarioTest` and `HeldMessageScenarioTest` forbid. So a server that is 500 ms behind a responsive sequencer acknowledges anyway. If every copy then becomes unreachable, or if the server also crashes before its own sync, another app's message can overtake.
+**The first fix** waited for the batch's arrival, and for at most 500 ms, so that a lagging server did not stop its clients. That timer decided the order. An ejected server
+whose batches are late now resends the runs to its own stream instead.
 
-**Cost.** An acknowledgement waits for the relay inside the site, and for 500 ms at a lagging server.
+**Cost.** An acknowledgement waits for the relay inside the site and for the sync of the delivery record. A server with a stalled disk acknowledges nothing, and its clients fail over.
 
-**Test.** `UnreceivedAcknowledgementScenarioTest`, of which one case is an expected failure.
+**Test.** `UnreceivedAcknowledgementScenarioTest`. Three tests needed an acknowledgement from a server that lacked the batch or had a stalled disk. They have another set-up and the same assertions:
+`acknowledgedBatchBehindCutBlocksOnlyItsProducer`, `custodianRestoresAcknowledgedBatchThatLookedLikeTornTail` and `acknowledgedMessageDependsOnNoSingleCopy`.

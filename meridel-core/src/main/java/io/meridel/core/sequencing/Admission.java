@@ -17,7 +17,6 @@ import io.meridel.wire.Frontier;
 import io.meridel.wire.ProducerId;
 import io.meridel.wire.ProducerRun;
 import io.meridel.wire.RefusalReason;
-import java.util.Objects;
 import org.jspecify.annotations.Nullable;
 
 /** Decides whether this server takes a send, and whether the send may enter a shared stream. */
@@ -200,13 +199,8 @@ public final class Admission {
     return dependencies;
   }
 
-  /**
-   * Returns {@link #getDependencies()}, or only the deliveries while an acknowledged run has not
-   * arrived here. A split can make that run unreachable, and would hold all who depend on it.
-   */
-  Frontier getReceivedDependencies() {
-    Frontier all = getDependencies();
-    return hasReceivedAcknowledgements() ? all : Objects.requireNonNull(dependenciesBase);
+  boolean hasDelivered(long stream, long sequence) {
+    return streams.get(stream).getDelivered() >= sequence;
   }
 
   /** Returns whether delivered side streams enlarge this server's frontier. */
@@ -219,16 +213,15 @@ public final class Admission {
     dependenciesBase = null;
   }
 
-  /** Stops sharing the acknowledged tokens, unless this server has received all that they name. */
+  /**
+   * Stops sharing the acknowledged tokens if damage has removed a batch that they name. No client
+   * has an outcome for such a batch, since it is not delivered.
+   */
   void forgetUnreceivedAcknowledgements() {
-    if (!hasReceivedAcknowledgements()) {
+    if (!streams.covers(StreamState::getReceived, streams.expandUndelivered(acknowledged))) {
       acknowledged = Frontier.EMPTY;
       dependenciesBase = null;
     }
-  }
-
-  private boolean hasReceivedAcknowledgements() {
-    return streams.covers(StreamState::getReceived, streams.expandUndelivered(acknowledged));
   }
 
   private Frontier selectUndelivered(Frontier frontier) {

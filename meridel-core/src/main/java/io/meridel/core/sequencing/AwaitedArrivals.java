@@ -35,16 +35,7 @@ final class AwaitedArrivals {
         break;
       }
       receivedDependencies = receipt.dependencies();
-      completeOldest();
-    }
-    return runs.size() < countBefore;
-  }
-
-  /** Completes the runs that were stored before {@code micros}. Returns whether there were any. */
-  boolean completeStoredBefore(long micros) {
-    int countBefore = runs.size();
-    while (hasStoredBefore(micros)) {
-      completeOldest();
+      runs.remove().onStored().accept(receipt);
     }
     return runs.size() < countBefore;
   }
@@ -59,10 +50,5 @@ final class AwaitedArrivals {
 
   void clear() {
     runs.clear();
-  }
-
-  private void completeOldest() {
-    Run run = runs.remove();
-    run.onStored().accept(run.receipt());
   }
 }

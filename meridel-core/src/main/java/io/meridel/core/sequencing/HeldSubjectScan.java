@@ -104,7 +104,6 @@ final class HeldSubjectScan {
       BatchHeader header = batch.header();
       subjects.addRun(
           header.stream(),
-          true,
           header.computeLastSequence(),
           RetainedBlocks.hashRetainedSubjects(MessageBlock.parseBody(batch.getBody())));
     }

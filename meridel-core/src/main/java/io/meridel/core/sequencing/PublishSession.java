@@ -27,6 +27,9 @@ import org.jspecify.annotations.Nullable;
  * acknowledged one. So no stream holds a message without depending on a copy of its predecessor.
  * Held runs are submitted in groups, each after the acknowledgement of the one before, so each may
  * enter another side stream.
+ *
+ * <p>A run that is not held is reported as stored once this server has durably delivered it. Every
+ * later message here then follows it, also after a restart, and is not held for it in a split.
  */
 final class PublishSession implements Publisher {
   /** {@code run} has the id of its first message, and {@code runs} those of all. */
@@ -48,6 +51,7 @@ final class PublishSession implements Publisher {
   private final Listener listener;
   private final ArrayDeque<Entry> submitted = new ArrayDeque<>();
   private final ArrayDeque<Entry> queued = new ArrayDeque<>();
+  private final ArrayDeque<Stored> unreported = new ArrayDeque<>();
   private PredecessorProbe.@Nullable Wait predecessorWait;
   private HistoryChecks.@Nullable Check gapCheck;
   private @Nullable ProducerRun firstRun;
@@ -207,6 +211,7 @@ final class PublishSession implements Publisher {
   @Override
   public void close() {
     closed = true;
+    unreported.clear();
     restart();
     discardQueued();
   }
@@ -443,12 +448,11 @@ final class PublishSession implements Publisher {
     Entry entry = submitted.remove();
     admission.getBudget().addSubmittedBytes(-entry.block().size());
     lastStoredToken = receipt.computeToken(entry.run().count());
-    if (RetainedBlocks.isEnvelope(entry.block())) {
+    if (submittedAsHeld && RetainedBlocks.isEnvelope(entry.block())) {
       publishing
           .getUndeliveredSubjects()
           .addRun(
               receipt.stream(),
-              submittedAsHeld,
               lastStoredToken.get(receipt.stream()),
               RetainedBlocks.hashRetainedSubjects(entry.block()));
     }
@@ -461,7 +465,7 @@ final class PublishSession implements Publisher {
       submittedAsHeld = false;
       wake();
     }
-    listener.onStored(
+    unreported.add(
         new Stored(
             entry.runs(),
             receipt.stream(),
@@ -469,6 +473,23 @@ final class PublishSession implements Publisher {
             receipt.dependencies(),
             receipt.storedOn(),
             held));
+    if (!reportDelivered()) {
+      publishing.awaitDelivery(this);
+    }
+  }
+
+  /** Reports the stored runs that are delivered or held. Returns whether none remains. */
+  boolean reportDelivered() {
+    while (!unreported.isEmpty() && isReportable(unreported.element())) {
+      listener.onStored(unreported.remove());
+    }
+    return unreported.isEmpty();
+  }
+
+  private boolean isReportable(Stored stored) {
+    return stored.held()
+        || producer.isControl()
+        || admission.hasDelivered(stored.stream(), stored.streamSequence());
   }
 
   private void restart() {

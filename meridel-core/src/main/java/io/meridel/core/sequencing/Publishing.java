@@ -49,6 +49,7 @@ public final class Publishing {
   private final LocalControlWriter localControlWriter;
   private final Set<PublishSession> busySessions = new LinkedHashSet<>();
   private final LinkedHashSet<PublishSession> dueSessions = new LinkedHashSet<>();
+  private final Set<PublishSession> sessionsAwaitingDelivery = new LinkedHashSet<>();
   private final Set<ResendChecker> dueCheckers = new LinkedHashSet<>();
   private final ArrayDeque<Runnable> dueAnnouncements = new ArrayDeque<>();
   private final HistoryChecks historyChecks;
@@ -144,8 +145,8 @@ public final class Publishing {
     if (!context.isEnabled(Rule.FIX_PAST_BEFORE_FIRST_COPY)) {
       return Frontier.EMPTY;
     }
-    Frontier received = admission.getReceivedDependencies();
-    return received.join(undeliveredSubjects.findTokens(subjectHashes, received));
+    Frontier dependencies = admission.getDependencies();
+    return dependencies.join(undeliveredSubjects.findTokens(subjectHashes, dependencies));
   }
 
   public NodeStatus.AdmissionStatus createAdmissionStatus() {
@@ -220,6 +221,7 @@ public final class Publishing {
 
   public void runCycle() {
     routers.forEach(Router::completeReceived);
+    sessionsAwaitingDelivery.removeIf(PublishSession::reportDelivered);
     heldSubjectScan.runCycle();
     admissionControl.runCycle();
     if (!dueCheckers.isEmpty()) {
@@ -244,6 +246,7 @@ public final class Publishing {
   public void tick() {
     admissionControl.tick();
     busySessions.removeIf(session -> !session.isBusy());
+    selector.setArrivalsLate(routers.stream().anyMatch(Router::hasLateArrivals));
     long selected = selector.select();
     int stripeCount = selector.selectStripeCount();
     routers.forEach(router -> router.tick(selected, stripeCount));
@@ -267,6 +270,10 @@ public final class Publishing {
     busySessions.add(session);
     dueSessions.add(session);
     publishedBytes += byteCount;
+  }
+
+  void awaitDelivery(PublishSession session) {
+    sessionsAwaitingDelivery.add(session);
   }
 
   void schedule(ResendChecker checker) {

@@ -26,14 +26,11 @@ import org.jspecify.annotations.Nullable;
  * runs can follow it wherever a split falls. Until then a failure treats it as unacknowledged.
  */
 final class Router {
-  /**
-   * A server that is further behind a responsive sequencer completes its clients' runs anyway, and
-   * so does not slow them. Its control records keep waiting, since they can never be held.
-   */
-  private static final long MAX_ARRIVAL_WAIT_MICROS = 500 * Context.MILLISECOND;
+  /** A planned change of stream waits this long for arrivals, and then resends those runs. */
+  private static final long MAX_DRAIN_WAIT_MICROS = 500 * Context.MILLISECOND;
 
   private record Outstanding(
-      int byteCount, long submittedAt, boolean control, Consumer<Submission.Receipt> onStored) {}
+      int byteCount, long submittedAt, Consumer<Submission.Receipt> onStored) {}
 
   private final int routerIndex;
   private final Context context;
@@ -43,8 +40,7 @@ final class Router {
   private final SequencerSelector selector;
   private final Runnable onFailure;
   private final ArrayDeque<Outstanding> outstanding = new ArrayDeque<>();
-  private final AwaitedArrivals messageArrivals;
-  private final AwaitedArrivals controlArrivals;
+  private final AwaitedArrivals arrivals;
   private long outstandingBytes;
   private long target;
   private int targetStripeIndex;
@@ -72,8 +68,7 @@ final class Router {
     this.routerIndex = routerIndex;
     this.context = context;
     this.links = links;
-    this.messageArrivals = new AwaitedArrivals(streams);
-    this.controlArrivals = new AwaitedArrivals(streams);
+    this.arrivals = new AwaitedArrivals(streams);
     this.admission = admission;
     this.sequencer = sequencer;
     this.selector = selector;
@@ -91,6 +86,10 @@ final class Router {
     return outstanding.isEmpty() ? 0 : context.getAge(outstanding.element().submittedAt());
   }
 
+  boolean hasLateArrivals() {
+    return arrivals.hasStoredBefore(context.getNow() - MAX_DRAIN_WAIT_MICROS);
+  }
+
   long getOutstandingBytes() {
     return outstandingBytes;
   }
@@ -100,11 +99,7 @@ final class Router {
       progressAt = context.getNow();
     }
     outstanding.add(
-        new Outstanding(
-            submission.block().size(),
-            context.getNow(),
-            submission.isControl(),
-            submission.onStored()));
+        new Outstanding(submission.block().size(), context.getNow(), submission.onStored()));
     outstandingBytes += submission.block().size();
     if (remote != null) {
       Frontier changed = dependencies.equals(sentDependencies) ? Frontier.EMPTY : dependencies;
@@ -181,10 +176,7 @@ final class Router {
       fail(remote != null);
     } else if (moving && isIdle()) {
       connect(selected);
-    } else if (moving
-        && outstanding.isEmpty()
-        && messageArrivals.isEmpty()
-        && controlArrivals.hasStoredBefore(context.getNow() - MAX_ARRIVAL_WAIT_MICROS)) {
+    } else if (moving && outstanding.isEmpty() && hasLateArrivals()) {
       fail(false);
     } else {
       draining = moving;
@@ -193,18 +185,13 @@ final class Router {
 
   /** Completes the stored runs that have arrived here. */
   void completeReceived() {
-    boolean completed = controlArrivals.completeReceived();
-    completed |= messageArrivals.completeReceived();
-    if (remote == null || remote.isResponsive()) {
-      completed |= messageArrivals.completeStoredBefore(context.getNow() - MAX_ARRIVAL_WAIT_MICROS);
-    }
-    if (completed && draining && isIdle()) {
+    if (arrivals.completeReceived() && draining && isIdle()) {
       connect(selector.select());
     }
   }
 
   private boolean isIdle() {
-    return outstanding.isEmpty() && messageArrivals.isEmpty() && controlArrivals.isEmpty();
+    return outstanding.isEmpty() && arrivals.isEmpty();
   }
 
   private long computeTimeoutMicros(boolean moving) {
@@ -219,8 +206,7 @@ final class Router {
     connectionLost = false;
     Outstanding run = outstanding.remove();
     outstandingBytes -= run.byteCount();
-    (run.control() ? controlArrivals : messageArrivals)
-        .add(receipt, context.getNow(), run.onStored());
+    arrivals.add(receipt, context.getNow(), run.onStored());
   }
 
   private void fail(boolean stalled) {
@@ -233,8 +219,7 @@ final class Router {
     }
     boolean resubmit = !isIdle();
     outstanding.clear();
-    messageArrivals.clear();
-    controlArrivals.clear();
+    arrivals.clear();
     outstandingBytes = 0;
     if (local != null) {
       local.discardRoute(epoch);

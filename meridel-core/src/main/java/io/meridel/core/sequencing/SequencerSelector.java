@@ -6,7 +6,6 @@ import io.meridel.core.link.Links;
 import io.meridel.core.link.Peer;
 import io.meridel.core.roster.Roster;
 import io.meridel.core.runtime.Context;
-import io.meridel.wire.peer.ServerState;
 import java.util.Comparator;
 import java.util.HashMap;
 import java.util.List;
@@ -27,6 +26,10 @@ final class SequencerSelector {
   private final Map<Long, Long> suspectedAt = new HashMap<>();
   private final StreamScaler scaler = new StreamScaler();
   private long selected;
+  private boolean arrivalsLate;
+
+  /** Whether this server is ejected, and another sequencer's batches have reached it late. */
+  private boolean lagging;
 
   SequencerSelector(Context context, Links links) {
     this.context = context;
@@ -38,6 +41,11 @@ final class SequencerSelector {
     suspectedAt.put(server, context.getNow());
   }
 
+  /** Outcomes wait for arrivals, so an ejected server with late ones sequences for itself. */
+  void setArrivalsLate(boolean arrivalsLate) {
+    this.arrivalsLate = arrivalsLate;
+  }
+
   long select() {
     selected = computeSelection();
     return selected;
@@ -47,7 +55,9 @@ final class SequencerSelector {
     long self = context.getSelfId();
     List<Long> candidates = rankCandidates();
     boolean ownStream = scaler.updateOwnStream(links.getState(self).publishRate());
+    lagging = (lagging || arrivalsLate) && !candidates.contains(self) && canWriteStream();
     if (candidates.isEmpty()
+        || lagging
         || (ownStream && selected == self && canKeepOwnStream())
         || ((ownStream || context.getConfig().streamPerServer()) && candidates.contains(self))) {
       return self;
@@ -80,9 +90,11 @@ final class SequencerSelector {
    * than sequencing does, and would overload the next server too.
    */
   private boolean canKeepOwnStream() {
-    ServerState state = links.getState(context.getSelfId());
-    return state.freePermille() > 0
-        && !state.hasStalledDisk()
+    return canWriteStream() && !links.getState(context.getSelfId()).hasStalledDisk();
+  }
+
+  private boolean canWriteStream() {
+    return links.getState(context.getSelfId()).freePermille() > 0
         && !links.isLeaving(context.getSelfId());
   }
 

@@ -14,11 +14,11 @@ import java.util.Map;
 import java.util.function.LongPredicate;
 
 /**
- * The retained values that this server has acknowledged and not delivered, by subject.
+ * The retained values that this server has stored in side streams and not delivered, by subject.
  *
- * <p>A later message of the subject follows them. Only a deletion follows a held one: it would
- * leave no trace otherwise, while a value stays beside it like one from the other side of a split.
- * So a held value delays only the producers that delete it.
+ * <p>Only a deletion follows them: it would leave no trace otherwise, while a value stays beside
+ * them like one from the other side of a split. So a held value delays only the producers that
+ * delete it.
  */
 final class UndeliveredSubjects {
   /** Bounds the heap to about 6 MiB. Further held subjects share the bits of a filter. */
@@ -27,24 +27,16 @@ final class UndeliveredSubjects {
   private static final int FILTER_BITS = 1 << 24;
 
   private final class StreamValues {
-    final boolean sideStream;
-
     /** In ascending order of the sequence numbers. */
     final LinkedHashMap<Long, Long> sequencesBySubject = new LinkedHashMap<>();
 
     long lastUnlistedSequence;
 
-    StreamValues(boolean sideStream) {
-      this.sideStream = sideStream;
-    }
-
     long findLastSequence(long subjectHash) {
-      return sideStream && !RetainedBlocks.isDeletion(subjectHash)
+      return !RetainedBlocks.isDeletion(subjectHash)
           ? 0
           : Math.max(
-              !sideStream || unlistedSubjects.get(computeFilterIndex(subjectHash))
-                  ? lastUnlistedSequence
-                  : 0,
+              unlistedSubjects.get(computeFilterIndex(subjectHash)) ? lastUnlistedSequence : 0,
               sequencesBySubject.getOrDefault(RetainedBlocks.toValueHash(subjectHash), 0L));
     }
   }
@@ -64,8 +56,8 @@ final class UndeliveredSubjects {
   }
 
   /** Adds the retained messages of a run that ends at {@code lastSequence} of {@code stream}. */
-  void addRun(long stream, boolean sideStream, long lastSequence, List<Long> subjectHashes) {
-    StreamValues values = valuesByStream.computeIfAbsent(stream, _ -> new StreamValues(sideStream));
+  void addRun(long stream, long lastSequence, List<Long> subjectHashes) {
+    StreamValues values = valuesByStream.computeIfAbsent(stream, _ -> new StreamValues());
     for (long hash : subjectHashes) {
       if (RetainedBlocks.isDeletion(hash)) {
         continue;
@@ -77,9 +69,7 @@ final class UndeliveredSubjects {
         values.sequencesBySubject.putLast(hash, lastSequence);
         entryCount++;
       } else {
-        if (sideStream) {
-          unlistedSubjects.set(computeFilterIndex(hash));
-        }
+        unlistedSubjects.set(computeFilterIndex(hash));
         values.lastUnlistedSequence = Math.max(values.lastUnlistedSequence, lastSequence);
       }
     }
@@ -97,7 +87,7 @@ final class UndeliveredSubjects {
       long sequence =
           subjectHashes.stream().mapToLong(entry.getValue()::findLastSequence).max().orElse(0);
       if (sequence > Math.max(known.get(entry.getKey()), streams.get(entry.getKey()).getDelivered())
-          && !(entry.getValue().sideStream && isOrphaned.test(entry.getKey()))) {
+          && !isOrphaned.test(entry.getKey())) {
         tokens = tokens.join(readToken(entry.getKey(), sequence));
       }
     }

@@ -239,13 +239,20 @@ class BadDiskScenarioTest {
   /** A kill before the END record leaves no evidence that the batch was synced. */
   @Test
   void custodianRestoresAcknowledgedBatchThatLookedLikeTornTail() {
-    Scenario scenario = createScenario(3, 1);
-    SimulatedServer origin = scenario.getServer("site1-1");
-    SimulatedServer damaged = scenario.getServer("site2-1");
-    SimulatedServer absent = scenario.getServer("site3-1");
+    Scenario scenario = new Scenario(new Settings(List.of(2, 1)).limitBudget(BUDGET_BYTES));
+    SimulatedServer absent = scenario.getServer("site2-1");
     absent.kill();
     scenario.runFor(3 * SECOND);
-    SimulatedClient client = scenario.simulation.addClient(damaged);
+    SimulatedServer origin =
+        scenario.simulation.getSite(1).stream()
+            .filter(server -> server.getStatus().roles().contains("standby"))
+            .findFirst()
+            .orElseThrow();
+    SimulatedServer damaged =
+        scenario.simulation.getServersExcept(List.of(origin, absent)).getFirst();
+    // The sequencer's disk stalls before it hears of the second copy, so it logs no delivery.
+    scenario.simulation.schedule(SECOND / 50, origin.stallDisk());
+    SimulatedClient client = scenario.simulation.addClient(origin);
     client.setAcknowledgementFilter(
         _ -> {
           scenario.simulation.schedule(0, damaged::kill);

@@ -140,7 +140,8 @@ class DisabledRuleTest {
               (receiver, frame) -> receiver.equals(third) && isTransferFrom("site1", frame));
           scenario.simulation.addClient(List.of(origin, third)).publish();
           scenario.runFor(SECOND / 5);
-          scenario.publishAndWait(scenario.simulation.addClient(stalled));
+          scenario.simulation.addClient(stalled).publish();
+          scenario.runFor(SECOND);
           origin.destroy();
           stalled.losePower();
           resumeDisk.run();

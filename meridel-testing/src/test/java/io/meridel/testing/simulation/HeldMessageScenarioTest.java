@@ -63,9 +63,7 @@ class HeldMessageScenarioTest {
     scenario.finish();
   }
 
-  /**
-   * The accepting server has passed on an acknowledgement, and is cut off before it gets the batch.
-   */
+  /** A client's next server is cut off before it gets the client's acknowledged batch. */
   @Test
   void acknowledgedBatchBehindCutBlocksOnlyItsProducer() {
     Scenario scenario = new Scenario(1, 6);
@@ -82,8 +80,9 @@ class HeldMessageScenarioTest {
         scenario.network.dropFrames(
             (receiver, frame) ->
                 isolated.contains(receiver) && frame instanceof ReplicationFrame.Transfer);
-    SimulatedClient holder = simulation.addClient(isolated.getFirst());
+    SimulatedClient holder = simulation.addClient(simulation.getServersExcept(isolated).getFirst());
     scenario.publishAndWait(holder);
+    holder.moveTo(isolated.getFirst());
     Runnable heal = scenario.isolate(isolated);
     scenario.runFor(100 * MILLISECOND);
     stopDropping.run();

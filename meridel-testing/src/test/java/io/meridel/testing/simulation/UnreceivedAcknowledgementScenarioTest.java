@@ -4,7 +4,6 @@ import static io.meridel.testing.simulation.EventQueue.SECOND;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.meridel.core.roster.Roster;
-import io.meridel.testing.ExpectedFailure;
 import io.meridel.wire.peer.ReplicationFrame;
 import java.util.Comparator;
 import java.util.List;
@@ -28,9 +27,22 @@ class UnreceivedAcknowledgementScenarioTest {
   }
 
   @Test
-  @ExpectedFailure(bug = "core-1", message = "servers that have the release and lack the hold")
   void anotherAppAtALaggingServerFollowsTheAcknowledgedMessage() {
     checkReleaseFollowsHold(SECOND);
+  }
+
+  /** Only a durable delivery outlasts a power loss while the custodians are unreachable. */
+  @Test
+  void serverWithAStalledDiskAcknowledgesNothing() {
+    scenario.runFor(SECOND);
+    Runnable resumeDisk = pair.getFirst().stallDisk();
+    SentMessage hold = scenario.simulation.addClient(pair.getFirst()).publish();
+    scenario.waitForDelivery(hold, failing, 2 * SECOND);
+    scenario.runFor(SECOND);
+    assertThat(hold.isStored()).isFalse();
+    resumeDisk.run();
+    scenario.simulation.waitUntil("the hold is stored", SECOND, hold::isStored);
+    scenario.finish();
   }
 
   private void checkReleaseFollowsHold(long lagMicros) {
