@@ -8,8 +8,17 @@
 
 **Fix.** `captureToken` and `meridel token` give the past of a message, which the outbox passes with every transmission. Without one, a possible resend depends on the held copies of its numbers. It leaves out a copy behind a number that is not here, because that copy may be waiting for this very run.
 
-**Still open.** Across a cut, a resend without a token cannot be told from a message that the app wrote to its outbox and never transmitted. Holding both would stop every app that restarts in its own isolated site, and every named MQTT send. The reproduction on real processes went from 4 to 2 wrong orders of 8.
+**Second fix.** Servers record the site of each name's last message. A possible resend without a token follows that site, behind a
+[site barrier](ordering-8-failover-overtakes-cause.md) if it is unreachable. This covers MQTT and 0.2.0 too. A name without a message follows all sites if its app declares resends.
 
-**Cost.** An outbox needs one round trip before it writes. The first possible resend of a split reads the headers of the held batches.
+**No fix for an app that looks as if it stayed.** A name's message 1 is from site B, which is now isolated. A new process there resends 2 without a token. In one execution its
+predecessor crashed in B before it transmitted 2, so P10 demands delivery. In the other it moved to A, stored 2 after a hold, and crashed, so P3 forbids delivery. The outbox and
+all servers of B are the same in both. Only a token in the outbox separates them.
 
-**Test.** `ResendScenarioTest.outbox*`, of which one is an expected failure.
+The same pair exists for a name's first message. If the app declares it a possible resend, order was preferred, since it has never had a message in this site. Without a
+declaration it is delivered, or no named MQTT client could start in an isolated site.
+
+**Cost.** A named producer without tokens or declared numbers takes a query round for each connection. It is held if it has changed its site and the old one is unreachable. Each name has one more mark.
+An outbox needs one round trip before it writes. The first possible resend of a split reads the headers of the held batches.
+
+**Test.** `CrossSiteFailoverTest` and `ResendScenarioTest.outbox*`, of which one is an expected failure.

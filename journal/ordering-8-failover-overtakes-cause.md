@@ -8,9 +8,17 @@
 
 **Fix.** The client asks its server for a frontier after `publish` and before the first transmission, and every copy has that token. Queued runs share one query. A frontier in pongs would be too old.
 
-**Still open.** If the first server never answers the query, the client knows nothing of its deliveries, and the only copy is stored elsewhere. The same holds if it [refuses](resendfix-2-refusing-server.md). Only waiting for that server would order it, and a crashed server looks the same. The first reproduction on real processes dropped every reply, and so now shows this case. It passes when only the acknowledgement is lost. An MQTT client keeps its past across a split only by `after`, and a client of 0.2.0 by its own tokens.
+**Second fix.** If the first server never answers, the client names it to the next one. That asks the first server's site, and delivers what it answers. If the site is
+unreachable, the message depends on a site barrier, which only an answer from that site releases. The answer of a server that then [refuses](resendfix-2-refusing-server.md) is kept.
 
-**Cost.** One more round trip for each write, and a resend across a split is held whenever the first side has delivered anything since the cut.
+The answer is in no token. It follows all that the site did until the heal, so the message would compare as after concurrent holds, and would delete them.
+
+**No fix for a cut inside the site.** An app publishes at A, gets no answer, and continues at B of the same site. A and C are unreachable. In one execution both have crashed, so
+the app has stayed with its site, and P10 demands delivery. In the other they run behind a cut, and A has delivered a hold that only they have, so P3 forbids delivery.
+The client and B's component receive the same bytes in both. An unnamed MQTT client or one of 0.2.0 does not say where it was, so the same holds for it across sites.
+
+**Cost.** One more round trip for each write, and a resend across a split is held whenever the first side has delivered anything since the cut. An app that fails over to another site without an
+answer is held until its own is reachable or retired. Any such failover takes a query round.
 
 `meridel bench --size 2KiB` against 3 servers on tmpfs, one run each. Servers and load shared 4 cores of an overloaded virtual machine, and the servers differ by the other fixes of 0.3.0 too.
 
@@ -22,4 +30,4 @@
 
 That is within the noise: three other runs with the new client had a p50 of 26 to 47 ms at 20,000 msg/s, and sustained 136,000 to 159,000. A distant client was not measured.
 
-**Test.** `ResendScenarioTest`, `PublishingTest`, `ProducerStateTest`. The simulator's `CopyOracle` checks every copy in every random run, and `DisabledRuleTest` shows that it fails without the rule. Of 1,820 fresh seeds, 770 of them with `--retained`, it failed none. Seed 210048, in the mix of overload, missed the deadline of its recovery, which was not traced.
+**Test.** `CrossSiteFailoverTest` on real processes replaces the first reproduction, which needs a copy at a server whose replies are all dropped. Also `ResendScenarioTest`, with one expected failure, `PublishingTest`, `ProducerStateTest`. The simulator's `CopyOracle` checks every copy in every random run, and `DisabledRuleTest` shows that it fails without the rule. Of 1,820 fresh seeds, 770 of them with `--retained`, it failed none. Seed 210048, in the mix of overload, missed the deadline of its recovery, which was not traced.

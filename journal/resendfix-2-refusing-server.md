@@ -6,6 +6,7 @@
 
 **Cause.** The first fix of [ordering-8](ordering-8-failover-overtakes-cause.md) kept each server's frontier in a run's token, even if the run had no copy there.
 
-**Fix.** The next server's frontier replaces it.
+**The fix was undone.** The next server's frontier replaced the first one's, so a release overtook a hold that the refusing server had delivered. That is worse
+than holding an app that crosses a cut. The token has both frontiers.
 
-**Test.** `ProducerStateTest.aRunWithoutACopyFollowsOnlyTheNextServer`.
+**Test.** `ProducerStateTest.aRefusedRunFollowsBothServers`.

@@ -3,6 +3,7 @@ package io.meridel.client;
 import io.meridel.client.protocol.ProducerState;
 import io.meridel.wire.MalformedDataException;
 import io.meridel.wire.SharedBuffer;
+import io.meridel.wire.UnknownPast;
 import io.meridel.wire.WireWriter;
 import io.meridel.wire.client.ClientFrame;
 import io.meridel.wire.client.ClientProtocol;
@@ -230,6 +231,13 @@ final class Connection {
     ProducerState.Run<PendingRun> run = transmission.run();
     if (transmission.continuesProducer()) {
       buffers.add(encodeFrame(new ClientFrame.ContinueProducer(transmission.session()), 0));
+    }
+    if (!transmission.unknownPast().equals(UnknownPast.DEFAULT)) {
+      buffers.add(
+          encodeFrame(
+              new ClientFrame.DeclareUnknownPast(
+                  transmission.session(), transmission.unknownPast()),
+              0));
     }
     if (!run.messages().getRetainedSubjectHashes().isEmpty()) {
       buffers.add(

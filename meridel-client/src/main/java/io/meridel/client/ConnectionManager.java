@@ -290,7 +290,7 @@ final class ConnectionManager {
             () -> attempt.runWriter(pipeline, reply.publishWindowBytes(), options.compressRuns));
     writer.start();
     exchanges.onConnected(attempt);
-    pipeline.onConnected(attempt, reply.clusterId());
+    pipeline.onConnected(attempt, reply);
     firstWelcome.complete(reply);
     return writer;
   }

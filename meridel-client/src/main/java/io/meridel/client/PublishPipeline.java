@@ -233,11 +233,14 @@ final class PublishPipeline {
     return openRun != null || !waitingRuns.isEmpty() || !timedOutRuns.isEmpty();
   }
 
-  void onConnected(Connection newConnection, long newClusterId) {
+  void onConnected(Connection newConnection, ServerFrame.Welcome welcome) {
     runLocked(
         () -> {
           connection = newConnection;
-          clusterId = newClusterId;
+          clusterId = welcome.clusterId();
+          // The app published the open run at the previous server.
+          sealOpenRun();
+          state.setServer(welcome.server());
           if (!closed) {
             startSession();
           }

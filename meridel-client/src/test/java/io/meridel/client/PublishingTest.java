@@ -265,6 +265,8 @@ class PublishingTest {
           OutgoingMessage.createDeletion("hold")
               .withFirstToken(new Token(ScriptedServer.CLUSTER_ID, first)),
           outcome -> {});
+      assertThat(server.takeFrame(ClientFrame.DeclareUnknownPast.class).past().lastResendSequence())
+          .isZero();
       assertThat(server.takeFrame(ClientFrame.ResendRetained.class).firstToken()).isEqualTo(first);
       assertThat(server.takeFrame(ClientFrame.PublishNamed.class).token()).isEqualTo(first);
       client.close(Duration.ZERO);
@@ -292,6 +294,8 @@ class PublishingTest {
     try (MeridelClient client =
         MeridelClient.connect(new ClientOptions(server.getAddress()).setProducer("yard", 1, 2))) {
       CompletableFuture<PublishOutcome> resend = client.publish("resend", PAYLOAD);
+      assertThat(server.takeFrame(ClientFrame.DeclareUnknownPast.class).past().lastResendSequence())
+          .isPositive();
       ClientFrame.PublishNamed run = server.takeFrame(ClientFrame.PublishNamed.class);
       CompletableFuture<PublishOutcome> successor = client.publish("new", PAYLOAD);
       server.sendFrame(new ServerFrame.Refused(run.session(), 1, RefusalReason.SEQUENCE_EXPIRED));

@@ -6,6 +6,7 @@ import io.meridel.wire.ProducerRun;
 import io.meridel.wire.RefusalReason;
 import io.meridel.wire.SendHistory;
 import io.meridel.wire.SharedBuffer;
+import io.meridel.wire.UnknownPast;
 import java.util.List;
 
 /**
@@ -59,6 +60,10 @@ public interface Publisher {
      */
     default boolean isPredecessorInToken() {
       return false;
+    }
+
+    default UnknownPast getUnknownPast() {
+      return UnknownPast.DEFAULT;
     }
 
     /** Returns how long a run waits for admission before it is refused as overloaded. */

@@ -14,6 +14,8 @@ public enum Rule {
   DEPEND_ON_CLIENT_TOKEN,
   /** Every copy of a message depends on what its first server had delivered. */
   FIX_PAST_BEFORE_FIRST_COPY,
+  /** A message whose token may lack causes follows the site at which its app was before. */
+  FOLLOW_PREVIOUS_SITE,
   /**
    * Only causally closed frontiers omit implied entries; a frontier of received data is literal.
    */

@@ -54,6 +54,17 @@ public sealed interface ControlRecord {
   @Tag(41)
   record GapPredecessor(long stream, Frontier token) implements ControlRecord {}
 
+  /**
+   * The only message of a side stream. It is delivered after a {@link SiteBarrierAnswer} of each of
+   * {@code sites}, so its successors follow all that those had delivered when it was written.
+   */
+  @Tag(42)
+  record SiteBarrier(List<String> sites) implements ControlRecord {}
+
+  /** Follows what {@code site} had delivered when the barrier in {@code stream} reached it. */
+  @Tag(43)
+  record SiteBarrierAnswer(long stream, String site) implements ControlRecord {}
+
   /** A {@link DurableCopy} as release 0.1.0 stored it. */
   @Tag(8)
   record UnfilteredDurableCopy(

@@ -1,10 +1,12 @@
 package io.meridel.client.protocol;
 
 import io.meridel.wire.Frontier;
+import io.meridel.wire.Ids;
 import io.meridel.wire.MalformedDataException;
 import io.meridel.wire.NamedIds;
 import io.meridel.wire.RefusalReason;
 import io.meridel.wire.SendHistory;
+import io.meridel.wire.UnknownPast;
 import io.meridel.wire.client.ClientFrame;
 import io.meridel.wire.client.ClientProtocol;
 import io.meridel.wire.client.ServerFrame;
@@ -27,7 +29,8 @@ import org.jspecify.annotations.Nullable;
  *
  * <p>A run's causal past is fixed before its first copy exists: its token takes the frontier of the
  * server before the first transmission, and every copy has that token. So no copy precedes a cause,
- * and none replaces a successor in the retained state.
+ * and none replaces a successor in the retained state. If that server does not answer, each later
+ * session names it in its {@link UnknownPast}.
  *
  * <p>A run is refused only if no session can have appended it. Its sequence numbers are then free,
  * and are reused after {@link #resume}, so that the producer never skips a number.
@@ -81,6 +84,7 @@ public final class ProducerState<T> {
   /** The number that the app assumes for its next message while there is a refusal. */
   private long nextRefusedSequence;
 
+  private long serverId = Ids.NONE;
   private long session;
   private boolean sessionOpen;
   private boolean sessionAcknowledged;
@@ -121,10 +125,23 @@ public final class ProducerState<T> {
     }
     Frontier token =
         context.getFrontier().join(Objects.requireNonNullElse(firstToken, Frontier.EMPTY));
-    Run<T> run = new Run<>(nextSequence, count, blockBytes, token, token, firstToken, messages);
+    Run<T> run =
+        new Run<>(
+            nextSequence,
+            count,
+            blockBytes,
+            token,
+            firstToken,
+            firstToken == null ? serverId : Ids.NONE,
+            messages);
     nextSequence += count;
     unsent.addLast(run);
     return run;
+  }
+
+  /** Sets the server whose deliveries precede the runs that are enqueued from now on. */
+  public void setServer(String name) {
+    serverId = Ids.hashName(name);
   }
 
   /** Ends the current session, if any, and starts one that resends every run with no outcome. */
@@ -140,7 +157,7 @@ public final class ProducerState<T> {
           Math.max(possiblyAppendedSequence, inFlight.getLast().run().getLastSequence());
     }
     requeueFrom(0);
-    // A run without a copy follows the server that takes it, and none that has refused it.
+    // A run without a copy also follows the server that takes it.
     fixedSequence = possiblyAppendedSequence;
     queriedSequence = -1;
     session++;
@@ -176,7 +193,10 @@ public final class ProducerState<T> {
     }
     for (Run<T> run : listUnfixedRuns()) {
       if (run.firstSequence() <= queriedSequence && run.firstToken == null) {
-        run.token = run.context.join(answer.frontier());
+        run.token = run.token.join(answer.frontier());
+        if (run.unansweredServerId == serverId) {
+          run.unansweredServerId = Ids.NONE;
+        }
       }
     }
     fixedSequence = Math.max(fixedSequence, queriedSequence);
@@ -198,6 +218,8 @@ public final class ProducerState<T> {
         || !hasWindow(run.blockBytes(), windowBytes)) {
       return null;
     }
+    UnknownPast unknownPast =
+        sessionAcknowledged || !inFlight.isEmpty() ? UnknownPast.DEFAULT : createUnknownPast(run);
     Transmission<T> transmission =
         new Transmission<>(
             session,
@@ -207,7 +229,8 @@ public final class ProducerState<T> {
                 run.firstToken,
                 run.firstSequence() < firstNewSequence ? Frontier.EMPTY : run.token),
             getHistory(run),
-            !sessionAcknowledged && run.firstSequence() == lastAcknowledgedSequence + 1);
+            !sessionAcknowledged && run.firstSequence() == lastAcknowledgedSequence + 1,
+            unknownPast);
     inFlight.addLast(transmission);
     inFlightBytes += run.blockBytes();
     return transmission;
@@ -376,6 +399,22 @@ public final class ProducerState<T> {
     return head != null && getHistory(head) == SendHistory.NEVER_SENT ? head : null;
   }
 
+  private UnknownPast createUnknownPast(Run<T> firstRun) {
+    List<Long> servers =
+        unsent.stream()
+            .map(run -> run.unansweredServerId)
+            .filter(id -> id != Ids.NONE && id != serverId)
+            .distinct()
+            .toList();
+    if (!named || getHistory(firstRun) == SendHistory.NEVER_SENT) {
+      return new UnknownPast(servers, UnknownPast.UNDECLARED_SEQUENCE);
+    }
+    // The first outcome of this process follows the causes of all copies from earlier ones.
+    boolean hasPast = firstRun.firstToken != null || lastAcknowledgedSequence >= 0;
+    return new UnknownPast(
+        servers, hasPast ? 0 : Math.min(firstNewSequence - 1, UnknownPast.UNDECLARED_SEQUENCE));
+  }
+
   private Deque<Run<T>> listUnfixedRuns() {
     Deque<Run<T>> runs = new ArrayDeque<>();
     for (Iterator<Run<T>> iterator = unsent.descendingIterator(); iterator.hasNext(); ) {
@@ -419,9 +458,9 @@ public final class ProducerState<T> {
               run.firstSequence() + index,
               1,
               listener.getBlockBytes(parts.get(index)),
-              run.context,
               run.token,
               run.firstToken,
+              run.unansweredServerId,
               parts.get(index)));
     }
   }
@@ -442,24 +481,24 @@ public final class ProducerState<T> {
     private final @Nullable Frontier firstToken;
     private final T messages;
 
-    /** The client's context at the time of {@link #enqueue}. */
-    private final Frontier context;
-
-    /** {@link #context}, and the last frontier from before any copy. */
+    /** The client's context at the time of {@link #enqueue}, and the answers before any copy. */
     private Frontier token;
+
+    /** The server at the time of {@link #enqueue}, until {@link #token} has its frontier. */
+    private long unansweredServerId;
 
     private Run(
         long firstSequence,
         int count,
         int blockBytes,
-        Frontier context,
         Frontier token,
         @Nullable Frontier firstToken,
+        long unansweredServerId,
         T messages) {
       this.firstSequence = firstSequence;
       this.count = count;
       this.blockBytes = blockBytes;
-      this.context = context;
+      this.unansweredServerId = unansweredServerId;
       this.token = token;
       this.firstToken = firstToken;
       this.messages = messages;
@@ -493,6 +532,7 @@ public final class ProducerState<T> {
    *     process may have transmitted the run, and the app has not kept its token.
    * @param continuesProducer whether the run starts its session, and {@code token} covers the
    *     producer's previous message
+   * @param unknownPast differs from {@link UnknownPast#DEFAULT} only if the run starts its session
    */
   public record Transmission<T>(
       long session,
@@ -500,7 +540,8 @@ public final class ProducerState<T> {
       Frontier token,
       Frontier firstToken,
       SendHistory history,
-      boolean continuesProducer) {}
+      boolean continuesProducer,
+      UnknownPast unknownPast) {}
 
   /** A reason code such as {@code budget_full}, and a description. */
   public record Refusal(String reason, String detail) {

@@ -60,14 +60,15 @@ class ProducerStateTest {
   }
 
   @Test
-  void aRunWithoutACopyFollowsOnlyTheNextServer() {
+  void aRefusedRunFollowsBothServers() {
     ProducerState<String> state = createState(1, 2);
     state.enqueue(1, 100, "release");
     answerQuery(state, state.pollFrontierQuery(), Frontier.of(1, 5));
     state.onRefused(createRefused(state.pollTransmission(WINDOW_BYTES), RefusalReason.CATCHING_UP));
     state.startSession();
     answerQuery(state, state.pollFrontierQuery(), Frontier.of(2, 9));
-    assertThat(state.pollTransmission(WINDOW_BYTES).firstToken()).isEqualTo(Frontier.of(2, 9));
+    assertThat(state.pollTransmission(WINDOW_BYTES).firstToken())
+        .isEqualTo(Frontier.of(1, 5).advance(2, 9));
   }
 
   @Test

@@ -158,8 +158,8 @@ public final class Deliverer {
 
   /**
    * Follows the dependencies that block {@code stream} to a message that is not received, a
-   * producer gap or a cycle. Returns null if the stream's next batch needs nothing that this server
-   * lacks.
+   * producer gap, a barrier or a cycle. Returns null if the stream's next batch needs nothing that
+   * this server lacks.
    */
   public DeliveryRule.@Nullable BlockReason findRootBlockReason(long stream) {
     Set<Long> visited = new HashSet<>();
@@ -171,7 +171,10 @@ public final class Deliverer {
       }
       blockReason = findBlockReason(missing.stream());
     }
-    return blockReason instanceof DeliveryRule.ProducerGap ? blockReason : null;
+    return blockReason instanceof DeliveryRule.ProducerGap
+            || blockReason instanceof DeliveryRule.UnansweredBarrier
+        ? blockReason
+        : null;
   }
 
   /**

@@ -37,6 +37,9 @@ public final class DeliveryRule {
   /** The producer's previous message is not delivered, and no token names it. */
   public record ProducerGap(ProducerId producer, long sequence) implements BlockReason {}
 
+  /** The batch is a barrier that {@code site} has not answered. */
+  public record UnansweredBarrier(String site) implements BlockReason {}
+
   /** No other server is known to have synced the batch. */
   public record NoSecondCopy() implements BlockReason {}
 
@@ -57,6 +60,7 @@ public final class DeliveryRule {
   private final CurrentView view;
   private final Budget budget;
   private final DeclaredLosses losses;
+  private final SiteBarriers siteBarriers;
 
   private StartPhase startPhase = StartPhase.AWAITING_LEADER;
   private long grantDelay = Long.MAX_VALUE;
@@ -67,7 +71,9 @@ public final class DeliveryRule {
       Links links,
       CurrentView view,
       Budget budget,
-      DeclaredLosses losses) {
+      DeclaredLosses losses,
+      SiteBarriers siteBarriers) {
+    this.siteBarriers = siteBarriers;
     this.losses = losses;
     this.context = context;
     this.streams = streams;
@@ -102,6 +108,11 @@ public final class DeliveryRule {
     if (losses.hasProducerGap(header, context.getLog())) {
       ProducerRun firstRun = header.runs().getFirst();
       return new ProducerGap(firstRun.producer().getNumberingKey(), firstRun.firstSequence() - 1);
+    }
+    List<String> awaitedSites = siteBarriers.listAwaitedSites(header);
+    if (!awaitedSites.isEmpty()) {
+      siteBarriers.recordWait(header.stream(), awaitedSites);
+      return new UnansweredBarrier(awaitedSites.getFirst());
     }
     if (!hasSecondCopy(queue.getStream(), entry)) {
       return new NoSecondCopy();

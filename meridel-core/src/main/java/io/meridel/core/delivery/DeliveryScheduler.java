@@ -62,7 +62,8 @@ final class DeliveryScheduler {
       }
       case DeliveryRule.ProducerGap gap ->
           producerWaiters.register(queue, gap.producer(), gap.sequence());
-      case DeliveryRule.NoSecondCopy _, DeliveryRule.Paced _ -> retried.add(queue);
+      case DeliveryRule.NoSecondCopy _, DeliveryRule.Paced _, DeliveryRule.UnansweredBarrier _ ->
+          retried.add(queue);
     }
   }
 

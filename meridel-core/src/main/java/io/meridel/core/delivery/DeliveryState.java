@@ -66,7 +66,7 @@ public final class DeliveryState {
         }
         duplicateCounts.set(index, (int) Math.min(run.count(), mark - run.firstSequence() + 1));
       }
-      marks.raiseMark(run, mark);
+      marks.raiseMark(run, mark, header.site());
     }
     Frontier opening = header.firstSequence() == 1 ? header.dependencies() : Frontier.EMPTY;
     DeliveredBatch batch =
@@ -96,7 +96,7 @@ public final class DeliveryState {
   public void replay(DeliveredBatch batch, long journalIndex) {
     for (ProducerRun run : batch.runs()) {
       if (context.isEnabled(Rule.PERSIST_PRODUCER_MARKS)) {
-        marks.raiseMark(run, marks.getMark(run));
+        marks.raiseMark(run, marks.getMark(run), streams.get(batch.stream()).getSite());
       }
     }
     apply(batch, journalIndex);

@@ -32,7 +32,7 @@ final class ProducerMarks {
   }
 
   /** Records the delivery of {@code run}, for which {@link #getMark} returned {@code mark}. */
-  void raiseMark(ProducerRun run, long mark) {
+  void raiseMark(ProducerRun run, long mark, String site) {
     if (run.getLastSequence() <= mark) {
       return;
     }
@@ -48,6 +48,7 @@ final class ProducerMarks {
     if (run.getLastSequence() > highest) {
       counts.addGap(numberingKey, highest + 1, run.firstSequence() - 1);
       log.setProducerMark(numberingKey, run.getLastSequence());
+      ProducerSites.recordSite(log, run, site);
     } else {
       ProducerId conflictCountKey = NamedIds.getConflictCountKey(id);
       log.setProducerMark(conflictCountKey, log.getProducerMark(conflictCountKey) + 1);

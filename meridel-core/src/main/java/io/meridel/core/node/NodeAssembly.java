@@ -13,6 +13,8 @@ import io.meridel.core.delivery.DeliveryRule;
 import io.meridel.core.delivery.DeliveryState;
 import io.meridel.core.delivery.GapPredecessors;
 import io.meridel.core.delivery.GrantPolicy;
+import io.meridel.core.delivery.SiteBarrierResponder;
+import io.meridel.core.delivery.SiteBarriers;
 import io.meridel.core.group.Groups;
 import io.meridel.core.group.JoinQuota;
 import io.meridel.core.journal.JoinPosition;
@@ -115,6 +117,8 @@ public final class NodeAssembly implements ReplicatedState {
   public final RetentionAssembly retention;
   public final DeclaredLosses losses = new DeclaredLosses();
   public final GapPredecessors gaps;
+  public final SiteBarriers siteBarriers;
+  public final SiteBarrierResponder siteBarrierResponder;
   public final Administration administration;
 
   public NodeAssembly(Context context, Network network, BatchEncoder encoder) {
@@ -134,7 +138,9 @@ public final class NodeAssembly implements ReplicatedState {
         new DeliveryState(
             context, streams, counts, this::deliverControlRecord, retainedBatches::onDelivered);
     grantPolicy = new GrantPolicy(context, subscriptions, view);
-    DeliveryRule deliveryRule = new DeliveryRule(context, streams, links, view, budget, losses);
+    siteBarriers = new SiteBarriers(streams);
+    DeliveryRule deliveryRule =
+        new DeliveryRule(context, streams, links, view, budget, losses, siteBarriers);
 
     gaps = new GapPredecessors(context, streams, this::publishControl);
     deliverer =
@@ -146,7 +152,8 @@ public final class NodeAssembly implements ReplicatedState {
     leases = new HistoryLeases(context, journal, streams, links, budget, ledger, subscriptions);
     BacklogAdmission backlogAdmission =
         new BacklogAdmission(streams, budget, leases, deliverer::getHeldBytes, view::contains);
-    gate = new ReserveGate(context, streams, budget, custody, losses, backlogAdmission);
+    gate =
+        new ReserveGate(context, streams, budget, custody, losses, siteBarriers, backlogAdmission);
     replicator = new Replicator(context, streams, links, syncQueue, deliverer, gate, view);
     installer = new ViewInstaller(context, roster, streams, journal, view, replicator, deliverer);
     stable = new StableFrontier(streams, counts, context.getListener()::onStable);
@@ -201,6 +208,8 @@ public final class NodeAssembly implements ReplicatedState {
     publishing = new Publishing(context, links, streams, view, admission, sequencer, queryRounds);
     BarrierWiring component = new BarrierWiring(links, readiness, control.exchange);
     barrier = new ComponentBarrier(context, streams, deliverer, component, queryRounds);
+    siteBarrierResponder =
+        new SiteBarrierResponder(context, links, siteBarriers, barrier, this::publishControl);
     sessions =
         new ClientSessions(
             context,
@@ -284,6 +293,7 @@ public final class NodeAssembly implements ReplicatedState {
     controlRecords.addAll(sessions.listRecords());
     controlRecords.addAll(losses.listRecords());
     controlRecords.addAll(gaps.listRecords());
+    controlRecords.addAll(siteBarriers.listRecords());
     controlRecords.addAll(administration.listRecords());
     List<JournalRecord.Event> localEvents = new ArrayList<>(journal.listLocalEvents());
     localEvents.addAll(administration.listLocalEvents());
@@ -322,6 +332,7 @@ public final class NodeAssembly implements ReplicatedState {
     sessions.apply(record);
     losses.apply(record);
     gaps.apply(record);
+    siteBarriers.apply(record);
     administration.apply(record);
   }
 

@@ -125,6 +125,7 @@ public final class ProtocolNode implements Node {
     parts.groups.tick(parts.publishing);
     parts.queries.tick();
     parts.queryRounds.tick();
+    parts.siteBarrierResponder.tick();
     parts.barrier.tick();
     parts.sessions.tick();
     parts.retention.tick();

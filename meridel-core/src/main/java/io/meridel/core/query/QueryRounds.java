@@ -19,6 +19,7 @@ import java.util.TreeMap;
 import java.util.TreeSet;
 import java.util.function.LongSupplier;
 import java.util.function.Predicate;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Collects what the connected servers have acknowledged by now. A round asks the servers of this
@@ -60,6 +61,21 @@ public final class QueryRounds {
       return frontier;
     }
 
+    /**
+     * Joins the answers of {@code site}. Returns null while it has none, or lacks that of a member
+     * of the view that is not {@code optional}.
+     */
+    public @Nullable Frontier findSiteFrontier(String site, Predicate<Long> optional) {
+      List<FrontierAnswer> answers = answersBySite.getOrDefault(site, List.of());
+      return !answers.isEmpty() && listUnanswered(site).stream().allMatch(optional)
+          ? joinAnswers(answers)
+          : null;
+    }
+
+    private static Frontier joinAnswers(List<FrontierAnswer> answers) {
+      return answers.stream().map(FrontierAnswer::frontier).reduce(Frontier.EMPTY, Frontier::join);
+    }
+
     /** Returns the servers whose answers the round has. */
     public List<Long> listAnsweredServers() {
       return List.copyOf(answeredServers);
@@ -99,11 +115,7 @@ public final class QueryRounds {
         if (!completeSites.contains(site)
             && (!isConnected(site) || (!answers.isEmpty() && listUnanswered(site).isEmpty()))) {
           completeSites.add(site);
-          frontiersBySite.put(
-              site,
-              answers.stream()
-                  .map(FrontierAnswer::frontier)
-                  .reduce(Frontier.EMPTY, Frontier::join));
+          frontiersBySite.put(site, joinAnswers(answers));
         }
       }
     }

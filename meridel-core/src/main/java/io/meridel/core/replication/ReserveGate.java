@@ -2,6 +2,7 @@ package io.meridel.core.replication;
 
 import io.meridel.core.Rule;
 import io.meridel.core.delivery.DeclaredLosses;
+import io.meridel.core.delivery.SiteBarriers;
 import io.meridel.core.link.Peer;
 import io.meridel.core.retention.BacklogAdmission;
 import io.meridel.core.retention.Budget;
@@ -53,6 +54,7 @@ public final class ReserveGate {
 
   private final Context context;
   private final DeclaredLosses losses;
+  private final SiteBarriers siteBarriers;
   private final StreamTable streams;
   private final Budget budget;
   private final Custody custody;
@@ -72,9 +74,11 @@ public final class ReserveGate {
       Budget budget,
       Custody custody,
       DeclaredLosses losses,
+      SiteBarriers siteBarriers,
       BacklogAdmission backlogAdmission) {
     this.backlogAdmission = backlogAdmission;
     this.losses = losses;
+    this.siteBarriers = siteBarriers;
     this.custody = custody;
     this.context = context;
     this.streams = streams;
@@ -237,6 +241,7 @@ public final class ReserveGate {
   private boolean isDeliverable(StreamState stream, BatchHeader header) {
     return header.firstSequence() == getDeliverable(stream) + 1
         && streams.covers(this::getDeliverable, header.dependencies())
+        && siteBarriers.listAwaitedSites(header).isEmpty()
         && (getDeliverable(stream) > stream.getDeliveryAppended()
             || !losses.hasProducerGap(header, context.getLog()));
   }

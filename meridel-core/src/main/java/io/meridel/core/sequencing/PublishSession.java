@@ -181,7 +181,7 @@ final class PublishSession implements Publisher {
         : new ProducerRun(first.producer(), first.firstSequence(), runs.size());
   }
 
-  private void refuse(long firstSequence, RefusalReason reason) {
+  void refuse(long firstSequence, RefusalReason reason) {
     refusing = true;
     listener.onRefused(firstSequence, reason);
   }

@@ -19,6 +19,7 @@ import io.meridel.wire.ProducerId;
 import io.meridel.wire.ProducerRun;
 import io.meridel.wire.RefusalReason;
 import io.meridel.wire.SharedBuffer;
+import io.meridel.wire.UnknownPast;
 import io.meridel.wire.peer.SequencingFrame;
 import java.nio.ByteBuffer;
 import java.util.ArrayDeque;
@@ -53,6 +54,8 @@ public final class Publishing {
   private final Set<ResendChecker> dueCheckers = new LinkedHashSet<>();
   private final ArrayDeque<Runnable> dueAnnouncements = new ArrayDeque<>();
   private final HistoryChecks historyChecks;
+  private final SiteChecks siteChecks;
+  private final PreviousSites previousSites;
   private final NamedProducers namedProducers;
   private final UndeliveredSubjects undeliveredSubjects;
   private final HeldSubjectScan heldSubjectScan;
@@ -120,6 +123,8 @@ public final class Publishing {
             context.getLog(),
             admission::hasWholeHistory,
             record -> publishControl(record, _ -> {}));
+    this.siteChecks = new SiteChecks(context, links, streams, rounds, sequencer.getSideStreams());
+    this.previousSites = new PreviousSites(context, links.getRoster(), streams, namedProducers);
     this.controlProducer = ProducerId.generateControl(context.getRandom());
     this.controlSession =
         new PublishSession(
@@ -134,7 +139,10 @@ public final class Publishing {
 
   public Publisher open(ProducerId producer, Publisher.Listener listener) {
     return admissionControl.openPublisher(
-        listener, outcomes -> openSession(producer, listener.isPredecessorInToken(), outcomes));
+        listener,
+        outcomes ->
+            openSession(
+                producer, listener.isPredecessorInToken(), listener.getUnknownPast(), outcomes));
   }
 
   /**
@@ -154,7 +162,10 @@ public final class Publishing {
   }
 
   private Publisher openSession(
-      ProducerId producer, boolean predecessorInToken, Publisher.Listener listener) {
+      ProducerId producer,
+      boolean predecessorInToken,
+      UnknownPast unknownPast,
+      Publisher.Listener listener) {
     nextRouterIndex = (nextRouterIndex + 1) % routers.size();
     PublishSession session =
         new PublishSession(
@@ -165,7 +176,13 @@ public final class Publishing {
             producer,
             predecessorInToken,
             listener);
-    return new ResendChecker(this, admission, context.getLog(), producer, session);
+    return new ResendChecker(
+        this,
+        admission,
+        context.getLog(),
+        producer,
+        context.isEnabled(Rule.FOLLOW_PREVIOUS_SITE) ? unknownPast : new UnknownPast(List.of(), 0),
+        session);
   }
 
   /**
@@ -253,6 +270,7 @@ public final class Publishing {
     heldRouter.tick(selected);
     probe.tick();
     historyChecks.tick();
+    siteChecks.tick(!heldRouter.isAtLimit());
     undeliveredSubjects.removeDelivered();
     localControlWriter.resubmitIfClosed();
     if (selected == context.getSelfId()) {
@@ -286,6 +304,14 @@ public final class Publishing {
     dueAnnouncements.add(
         () -> publishControl(new ControlRecord.UndigestedPrefix(name, 0), _ -> onStored.run()));
     context.wakeAt(context.getNow());
+  }
+
+  SiteChecks getSiteChecks() {
+    return siteChecks;
+  }
+
+  PreviousSites getPreviousSites() {
+    return previousSites;
   }
 
   HistoryChecks getHistoryChecks() {

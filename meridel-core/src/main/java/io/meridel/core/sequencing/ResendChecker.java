@@ -8,18 +8,22 @@ import io.meridel.wire.ProducerRun;
 import io.meridel.wire.RefusalReason;
 import io.meridel.wire.SendHistory;
 import io.meridel.wire.SharedBuffer;
+import io.meridel.wire.UnknownPast;
 import io.meridel.wire.message.RetainedBlocks;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Set;
+import java.util.TreeSet;
 import java.util.function.BooleanSupplier;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Looks for earlier copies of a named producer's possible resends, and then passes its runs on in
- * order.
+ * Looks for the causes that a session's tokens lack, and for earlier copies of a named producer's
+ * possible resends. It then passes the runs on in order.
  *
  * <ul>
+ *   <li>The first run follows the sites of the session's {@link UnknownPast}.
  *   <li>A run depends on the copies that are held here, so it does not overtake their causes.
  *   <li>A retained run without a first token replaces other producers' values only if it proves to
  *       be new. Otherwise this server's frontier may cover successors of an earlier copy.
@@ -33,12 +37,22 @@ final class ResendChecker implements Publisher {
   private final Publishing publishing;
   private final Admission admission;
   private final ProducerId producer;
-  private final Publisher target;
+  private final UnknownPast unknownPast;
+  private final PublishSession target;
   private final UndigestedCopies undigestedCopies;
   private final ArrayDeque<Run> waiting = new ArrayDeque<>(1);
+  private boolean started;
+  private SiteChecks.@Nullable Check siteCheck;
+  private Frontier barrierToken = Frontier.EMPTY;
 
   ResendChecker(
-      Publishing publishing, Admission admission, Log log, ProducerId producer, Publisher target) {
+      Publishing publishing,
+      Admission admission,
+      Log log,
+      ProducerId producer,
+      UnknownPast unknownPast,
+      PublishSession target) {
+    this.unknownPast = unknownPast;
     this.publishing = publishing;
     this.admission = admission;
     this.producer = producer;
@@ -48,14 +62,19 @@ final class ResendChecker implements Publisher {
 
   @Override
   public void publish(long firstSequence, int count, Frontier token, SharedBuffer block) {
-    enqueue(block, () -> target.publish(firstSequence, count, token, block));
+    checkSitesOnce(firstSequence, false);
+    enqueue(block, () -> target.publish(firstSequence, count, joinBarrier(token), block));
   }
 
   @Override
   public void publishNamed(
       List<ProducerRun> messages, SendHistory history, Frontier token, SharedBuffer block) {
+    long firstSequence = messages.getFirst().firstSequence();
+    checkSitesOnce(
+        firstSequence,
+        history != SendHistory.NEVER_SENT && firstSequence <= unknownPast.lastResendSequence());
     if (history == SendHistory.NEVER_SENT) {
-      enqueue(block, () -> target.publishNamed(messages, history, token, block));
+      enqueue(block, () -> target.publishNamed(messages, history, joinBarrier(token), block));
     } else {
       enqueue(new Run(block, new PossibleResend(messages, history, token, block)::trySubmit));
     }
@@ -65,6 +84,7 @@ final class ResendChecker implements Publisher {
   public void close() {
     waiting.forEach(run -> run.block().release());
     waiting.clear();
+    cancelSiteCheck();
     undigestedCopies.close();
     target.close();
   }
@@ -74,6 +94,69 @@ final class ResendChecker implements Publisher {
     while (!waiting.isEmpty() && waiting.element().submission().getAsBoolean()) {
       waiting.remove().block().release();
     }
+  }
+
+  private void checkSitesOnce(long firstSequence, boolean lacksToken) {
+    if (!started && (lacksToken || !unknownPast.servers().isEmpty())) {
+      enqueue(new Run(Publishing.NO_BLOCK, () -> tryFinishSiteCheck(firstSequence, lacksToken)));
+    }
+    started = true;
+  }
+
+  private boolean tryFinishSiteCheck(long firstSequence, boolean lacksToken) {
+    RefusalReason refusal =
+        siteCheck != null && publishing.getHeldRouter().isAtLimit() && siteCheck.needsBarrier()
+            ? RefusalReason.TOO_MANY_SIDE_STREAMS
+            : admission.findRefusal();
+    if (refusal != null) {
+      cancelSiteCheck();
+      target.refuse(firstSequence, refusal);
+      return true;
+    }
+    if (siteCheck == null) {
+      Set<String> sites = findPreviousSites(lacksToken);
+      if (sites == null) {
+        wake();
+        return false;
+      }
+      if (sites.isEmpty()) {
+        return true;
+      }
+      siteCheck = publishing.getSiteChecks().startCheck(sites, unknownPast.servers(), this::wake);
+    }
+    Frontier token = siteCheck.findToken();
+    if (token != null) {
+      barrierToken = token;
+    }
+    return token != null;
+  }
+
+  /** Returns null while the held batches are being read. */
+  private @Nullable Set<String> findPreviousSites(boolean lacksToken) {
+    PreviousSites previousSites = publishing.getPreviousSites();
+    Set<String> sites = new TreeSet<>(previousSites.selectForServers(unknownPast.servers()));
+    if (lacksToken) {
+      List<HeldNames.Span> spans = admission.getHeldNames().findSpans(producer);
+      if (spans == null) {
+        return null;
+      }
+      sites.addAll(
+          previousSites.selectForResends(producer, unknownPast.lastResendSequence(), spans));
+    }
+    return sites;
+  }
+
+  private void cancelSiteCheck() {
+    if (siteCheck != null) {
+      siteCheck.cancel();
+    }
+  }
+
+  /** Only the first run gets the barrier, since the others follow that run. */
+  private Frontier joinBarrier(Frontier token) {
+    Frontier joined = token.join(barrierToken);
+    barrierToken = Frontier.EMPTY;
+    return joined;
   }
 
   private void enqueue(SharedBuffer block, Runnable submission) {
@@ -159,7 +242,10 @@ final class ResendChecker implements Publisher {
       }
       // Like a message that this process has sent, it is stored beside the conflicting one.
       target.publishNamed(
-          ids, conflicting && !hasPassed(0) ? SendHistory.SENT : history, dependencies, checked);
+          ids,
+          conflicting && !hasPassed(0) ? SendHistory.SENT : history,
+          joinBarrier(dependencies),
+          checked);
       return true;
     }
 

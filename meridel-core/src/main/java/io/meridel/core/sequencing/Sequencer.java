@@ -192,6 +192,10 @@ public final class Sequencer {
     return sideStreams.countHeld();
   }
 
+  SideStreams getSideStreams() {
+    return sideStreams;
+  }
+
   private void withTracker(long stream, Consumer<AcknowledgementTracker> action) {
     StreamWriter writer = findWriter(stream);
     if (writer != null) {

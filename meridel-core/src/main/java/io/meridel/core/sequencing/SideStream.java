@@ -6,7 +6,6 @@ import io.meridel.wire.Frontier;
 import io.meridel.wire.Ids;
 import io.meridel.wire.ProducerId;
 import java.util.ArrayDeque;
-import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
 import java.util.function.Consumer;
@@ -101,7 +100,8 @@ final class SideStream {
             submission.onStored().accept(receipt);
           };
       writer.append(
-          new Submission(submission.runs(), List.of(), submission.block(), callback),
+          new Submission(
+              submission.runs(), submission.controlRecords(), submission.block(), callback),
           dependencies,
           Ids.NONE);
     }

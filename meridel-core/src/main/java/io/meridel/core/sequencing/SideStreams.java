@@ -7,7 +7,11 @@ import io.meridel.core.stream.StreamChanges;
 import io.meridel.core.stream.StreamState;
 import io.meridel.core.stream.StreamTable;
 import io.meridel.core.stream.Stripes;
+import io.meridel.wire.ControlRecord;
 import io.meridel.wire.Frontier;
+import io.meridel.wire.Ids;
+import io.meridel.wire.ProducerId;
+import io.meridel.wire.ProducerRun;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Comparator;
@@ -17,6 +21,7 @@ import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import java.util.function.Consumer;
 import java.util.function.IntFunction;
 import org.jspecify.annotations.Nullable;
 
@@ -81,6 +86,27 @@ final class SideStreams {
   /** Takes over one reference to each block of {@code runs}. */
   void add(HeldRuns runs, InboundHeldRoute route) {
     newRequests.add(new Request(runs, route, context.getNow()));
+  }
+
+  /** Writes {@code barrier} into a stream of its own. {@code onStored} gets its token. */
+  void writeBarrier(
+      ControlRecord.SiteBarrier barrier, Consumer<Frontier> onStored, Runnable onRejected) {
+    ProducerId producer = ProducerId.generateControl(context.getRandom());
+    Submission submission =
+        new Submission(
+            List.of(new ProducerRun(producer, 1, 1)),
+            List.of(barrier),
+            Publishing.NO_BLOCK,
+            receipt -> onStored.accept(receipt.computeToken(1)));
+    SideStream stream =
+        new SideStream(writerFactory.apply(Stripes.MULTI_PRODUCER_INDEX), streams, producer);
+    ownStreams.put(stream.getId(), stream);
+    stream.append(
+        new HeldRuns(List.of(submission), Frontier.EMPTY, Frontier.EMPTY, false),
+        Frontier.EMPTY,
+        new InboundHeldRoute(Ids.NONE, null, _ -> onRejected.run()),
+        _ -> {});
+    busyStreams.add(stream);
   }
 
   void runCycle() {

@@ -230,6 +230,8 @@ public final class BacklogReporter {
       case DeliveryRule.ProducerGap gap ->
           createHeldStatus(
               stream, "producer_gap", gap.producer() + ":" + gap.sequence(), List.of());
+      case DeliveryRule.UnansweredBarrier barrier ->
+          createHeldStatus(stream, "previous_site", barrier.site(), List.of());
       case DeliveryRule.NoSecondCopy _ -> createHeldStatus(stream, "second_copy", next, List.of());
       case DeliveryRule.Paced _ -> createHeldStatus(stream, "pacing", next, List.of());
     };

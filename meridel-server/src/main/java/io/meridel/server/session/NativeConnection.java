@@ -9,6 +9,7 @@ import io.meridel.wire.Ids;
 import io.meridel.wire.MalformedDataException;
 import io.meridel.wire.ProducerId;
 import io.meridel.wire.RefusalReason;
+import io.meridel.wire.UnknownPast;
 import io.meridel.wire.client.ClientFrame;
 import io.meridel.wire.client.ClientProtocol;
 import io.meridel.wire.client.ErrorCode;
@@ -41,6 +42,7 @@ public final class NativeConnection extends SimpleChannelInboundHandler<ByteBuf>
   private @Nullable PublishSession publishSession;
   private long sessionNumber;
   private long continuingSessionNumber;
+  private ClientFrame.@Nullable DeclareUnknownPast pastDeclaration;
   private int frontierQueryCount;
 
   /** When the partly read frame began or was last reported to the client, or 0 without one. */
@@ -106,6 +108,8 @@ public final class NativeConnection extends SimpleChannelInboundHandler<ByteBuf>
       answerFrontierQuery(query);
     } else if (frame instanceof ClientFrame.ContinueProducer continuation) {
       continuingSessionNumber = continuation.session();
+    } else if (frame instanceof ClientFrame.DeclareUnknownPast declaration) {
+      pastDeclaration = declaration;
     } else if (frame instanceof ClientFrame.ResendRetained resend) {
       selectSession(session, resend.session()).markNextRunResent(resend.firstToken());
     } else if (frame instanceof ClientFrame.Ping) {
@@ -287,6 +291,13 @@ public final class NativeConnection extends SimpleChannelInboundHandler<ByteBuf>
     @Override
     public boolean isPredecessorInToken() {
       return sessionNumber == continuingSessionNumber;
+    }
+
+    @Override
+    public UnknownPast getUnknownPast() {
+      return pastDeclaration != null && pastDeclaration.session() == sessionNumber
+          ? pastDeclaration.past()
+          : UnknownPast.DEFAULT;
     }
 
     @Override

@@ -197,6 +197,7 @@ final class NativeRequests {
           ClientFrame.Ping _,
           ClientFrame.Publish _,
           ClientFrame.ContinueProducer _,
+          ClientFrame.DeclareUnknownPast _,
           ClientFrame.GetFrontier _,
           ClientFrame.ResendRetained _,
           ClientFrame.PublishNamed _ ->

@@ -9,6 +9,7 @@ import io.meridel.wire.ProducerRun;
 import io.meridel.wire.RefusalReason;
 import io.meridel.wire.SendHistory;
 import io.meridel.wire.SharedBuffer;
+import io.meridel.wire.UnknownPast;
 import io.meridel.wire.client.ErrorCode;
 import io.meridel.wire.message.InvalidMessageException;
 import io.meridel.wire.message.MessageBlock;
@@ -35,6 +36,7 @@ public final class PublishSession {
   private final SessionServices services;
   private final boolean pacedByClient;
   private final boolean predecessorInToken;
+  private final UnknownPast unknownPast;
   private final NodeLoop loop;
   private final Executor executor;
   private final ProducerId producer;
@@ -70,6 +72,10 @@ public final class PublishSession {
       return false;
     }
 
+    default UnknownPast getUnknownPast() {
+      return UnknownPast.DEFAULT;
+    }
+
     /** See {@link Publisher.Listener#onWaiting}. Called only if {@link #isPacedByClient}. */
     default void onWaiting(int windowBytes) {}
   }
@@ -86,6 +92,7 @@ public final class PublishSession {
     this.listener = listener;
     this.pacedByClient = listener.isPacedByClient();
     this.predecessorInToken = listener.isPredecessorInToken();
+    this.unknownPast = listener.getUnknownPast();
     loop.execute(() -> publisher = loop.getNode().openPublisher(producer, new OutcomeForwarder()));
   }
 
@@ -286,6 +293,11 @@ public final class PublishSession {
     @Override
     public boolean isPredecessorInToken() {
       return predecessorInToken;
+    }
+
+    @Override
+    public UnknownPast getUnknownPast() {
+      return unknownPast;
     }
 
     @Override

@@ -46,6 +46,7 @@ const HELD_REASONS = {
   pacing: 'Paced so that the view stays level',
   lost: 'No known server has a predecessor',
   second_copy: 'Not yet known to be durable on a second server',
+  previous_site: 'The site that an app has left is unreachable',
   producer_gap: 'An earlier message of the producer is missing',
   missing: 'No server sends the next batch',
 };

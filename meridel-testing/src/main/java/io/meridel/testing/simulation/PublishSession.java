@@ -6,6 +6,7 @@ import io.meridel.wire.Frontier;
 import io.meridel.wire.ProducerId;
 import io.meridel.wire.RefusalReason;
 import io.meridel.wire.SharedBuffer;
+import io.meridel.wire.UnknownPast;
 import io.meridel.wire.client.ClientFrame;
 import io.meridel.wire.client.ServerFrame;
 import io.meridel.wire.message.MessageBlockBuilder;
@@ -34,6 +35,7 @@ final class PublishSession implements Publisher.Listener {
   private @Nullable List<Runnable> delayedRequests;
   private long sessionId;
   private boolean predecessorInToken;
+  private UnknownPast unknownPast = UnknownPast.DEFAULT;
   private boolean closed;
 
   PublishSession(
@@ -63,6 +65,9 @@ final class PublishSession implements Publisher.Listener {
   }
 
   void transmit(ProducerState.Transmission<List<SentMessage>> transmission, boolean named) {
+    if (sessionId == 0) {
+      unknownPast = transmission.unknownPast();
+    }
     sessionId = transmission.session();
     predecessorInToken |= transmission.continuesProducer();
     ProducerState.Run<List<SentMessage>> run = transmission.run();
@@ -131,6 +136,11 @@ final class PublishSession implements Publisher.Listener {
   @Override
   public boolean isPredecessorInToken() {
     return predecessorInToken;
+  }
+
+  @Override
+  public UnknownPast getUnknownPast() {
+    return unknownPast;
   }
 
   @Override

@@ -303,6 +303,7 @@ public final class SimulatedClient {
   }
 
   private void enqueue(List<SentMessage> run, @Nullable Frontier firstToken) {
+    state.setServer(server.getName());
     state.enqueue(run.size(), sumPayloadBytes(run), firstToken, run);
   }
 
@@ -326,6 +327,7 @@ public final class SimulatedClient {
     if (current == null || !state.isSessionOpen() || !current.isProcessAlive()) {
       closeSession();
       trace(() -> "opens a session at " + server);
+      state.setServer(server.getName());
       state.startSession();
       progressMicros = environment.getNowMicros();
       current =

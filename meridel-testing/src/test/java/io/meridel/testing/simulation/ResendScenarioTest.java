@@ -5,7 +5,9 @@ import static io.meridel.testing.simulation.EventQueue.SECOND;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.meridel.testing.ExpectedFailure;
+import io.meridel.wire.CausalOrder;
 import io.meridel.wire.Frontier;
+import io.meridel.wire.peer.ReplicationFrame;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.List;
@@ -54,30 +56,142 @@ class ResendScenarioTest {
     assertThat(finish()).isEmpty();
   }
 
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void outboxWithoutTokensWaitsForTheCausesAcrossASplit(boolean hasHistory) {
+    SimulatedClient client = addNamedClient("site1-1");
+    if (hasHistory) {
+      scenario.waitForDelivery(scenario.publishAndWait(client), south, SECOND);
+    }
+    Runnable heal = splitSites();
+    publishHold(addClient("site1-1"));
+    SentMessage release = publishRelease(client);
+    restartServers(south);
+    client.moveTo(south.getFirst());
+    client.restartWithoutToken(1);
+
+    waitForOutcomes(client);
+    assertUndelivered(release, south);
+    heal.run();
+    assertThat(finish()).isEmpty();
+  }
+
+  @Test
+  void outboxWithoutTokensIsNotHeldInItsOwnIsolatedSite() {
+    SimulatedClient client = addNamedClient("site2-1");
+    scenario.publishAndWait(client);
+    splitSites();
+    restartServers(south);
+    SentMessage message = client.publish();
+    client.restartWithoutToken(0);
+
+    scenario.waitForDelivery(message, south, SECOND);
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void failoverAcrossASplitWaitsAlthoughTheFirstServerHasNotAnswered(boolean restarts) {
+    Runnable heal = splitSites();
+    SentMessage hold = publishHold(addClient("site1-1"));
+    SentMessage release = publishAcrossSites();
+    assertThat(release.isHeld()).isTrue();
+    if (restarts) {
+      restartServers(south);
+    }
+    assertUndelivered(release, south);
+    scenario.waitForDelivery(scenario.publishAndWait(addClient("site2-1")), south, SECOND);
+    north.getFirst().start();
+    SentMessage laterHold = publishHold(addClient("site1-1"));
+
+    heal.run();
+    assertThat(finish().get(TRACK)).containsExactly(laterHold);
+    assertDeliveryOrder(hold, release, south);
+    assertThat(south.getFirst().getNode().compareTokens(laterHold.getToken(), release.getToken()))
+        .isEqualTo(CausalOrder.CONCURRENT);
+  }
+
   @Test
   @ExpectedFailure(bug = "ordering-1", message = "the release before its hold")
-  void outboxWithoutTokensWaitsForTheCausesAcrossASplit() {
+  void outboxWithoutTokensWaitsAfterItsReturnFromTheOtherSide() {
+    SimulatedClient client = addNamedClient("site2-1");
+    scenario.waitForDelivery(scenario.publishAndWait(client), north, SECOND);
     splitSites();
     publishHold(addClient("site1-1"));
-    SimulatedClient client = addNamedClient("site1-1");
+    client.moveTo(north.getFirst());
     SentMessage release = publishRelease(client);
     client.moveTo(south.getFirst());
     client.restartWithoutToken(1);
+
     waitForOutcomes(client);
     assertUndelivered(release, south);
   }
 
   @Test
   @ExpectedFailure(bug = "ordering-8", message = "the release before its hold")
-  void failoverAcrossASplitWaitsAlthoughTheFirstServerHasNotAnswered() {
-    splitSites();
+  void failoverAcrossACutInsideASiteWaitsAlthoughTheFirstServerHasNotAnswered() {
+    List<SimulatedServer> side = List.of(north.getLast(), south.getLast());
+    scenario.isolate(side);
+    scenario.runFor(5 * SECOND);
     publishHold(addClient("site1-1"));
     SimulatedClient client = addClient("site1-1");
     north.getFirst().pause();
     SentMessage release = sendRetained(client, true);
+    client.moveTo(side.getFirst());
+
+    waitForOutcomes(client);
+    assertUndelivered(release, side);
+  }
+
+  @Test
+  void failoverToALaggingSiteWaitsAndIsNotHeld() {
+    Runnable forward =
+        scenario.network.dropFrames(
+            (receiver, frame) ->
+                south.contains(receiver) && frame instanceof ReplicationFrame.Transfer);
+    SentMessage hold = scenario.publishAndWait(addClient("site1-1"));
+    scenario.simulation.schedule(SECOND, forward);
+    SentMessage release = publishAcrossSites();
+
+    assertThat(release.isHeld()).isFalse();
+    assertDeliveryOrder(hold, release, south);
+  }
+
+  @Test
+  void siteAnswersABarrierWithoutTheFailedServer() {
+    Runnable heal = splitSites();
+    SentMessage hold = publishHold(addClient("site1-1"));
+    SentMessage release = publishAcrossSites();
+
+    heal.run();
+    assertDeliveryOrder(hold, release, south);
+  }
+
+  /**
+   * Publishes at a server of the first site that fails before it answers, and then at the second.
+   */
+  private SentMessage publishAcrossSites() {
+    SimulatedClient client = addClient("site1-1");
+    north.getFirst().kill();
+    SentMessage release = sendRetained(client, true);
     client.moveTo(south.getFirst());
     waitForOutcomes(client);
-    assertUndelivered(release, south);
+    return release;
+  }
+
+  private void assertDeliveryOrder(
+      SentMessage hold, SentMessage release, List<SimulatedServer> servers) {
+    scenario.waitForDelivery(release, servers, 5 * SECOND);
+    for (SimulatedSubscriber subscriber : scenario.getSubscribers(servers)) {
+      assertThat(subscriber.getDeliveries())
+          .map(SimulatedSubscriber.Delivery::message)
+          .containsSubsequence(hold, release);
+    }
+  }
+
+  private void restartServers(List<SimulatedServer> servers) {
+    servers.forEach(SimulatedServer::losePower);
+    servers.forEach(SimulatedServer::start);
+    scenario.runFor(5 * SECOND);
   }
 
   @Test

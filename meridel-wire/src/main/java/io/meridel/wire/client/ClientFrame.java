@@ -8,6 +8,7 @@ import io.meridel.wire.ProducerId;
 import io.meridel.wire.SendHistory;
 import io.meridel.wire.SharedBuffer;
 import io.meridel.wire.Tag;
+import io.meridel.wire.UnknownPast;
 import io.meridel.wire.message.RetainedBlocks;
 import java.util.List;
 
@@ -72,6 +73,10 @@ public sealed interface ClientFrame {
    */
   @Tag(45)
   record ContinueProducer(long session) implements ClientFrame {}
+
+  /** Precedes the first run of {@code session}, unless {@link UnknownPast#DEFAULT} applies. */
+  @Tag(46)
+  record DeclareUnknownPast(long session, UnknownPast past) implements ClientFrame {}
 
   /**
    * Asks for the {@link ServerFrame.SessionFrontier} that a client joins into the tokens of its

@@ -1,0 +1,66 @@
+package io.meridel.core.delivery;
+
+import io.meridel.core.stream.StreamTable;
+import io.meridel.wire.BatchHeader;
+import io.meridel.wire.ControlRecord;
+import io.meridel.wire.ControlRecord.SiteBarrierAnswer;
+import java.util.LinkedHashSet;
+import java.util.List;
+import java.util.Set;
+
+/**
+ * The answers to the undelivered {@link ControlRecord.SiteBarrier}s.
+ *
+ * <p>A barrier orders only deliveries. No token implies its answers, since those also follow
+ * messages that are concurrent with the barrier's successors.
+ */
+public final class SiteBarriers {
+  private final StreamTable streams;
+  private final Set<SiteBarrierAnswer> deliveredAnswers = new LinkedHashSet<>();
+  private final Set<SiteBarrierAnswer> awaitedAnswers = new LinkedHashSet<>();
+
+  public SiteBarriers(StreamTable streams) {
+    this.streams = streams;
+  }
+
+  /** Applies a delivered record. Records of other kinds have no effect. */
+  public void apply(ControlRecord record) {
+    if (record instanceof SiteBarrierAnswer answer) {
+      deliveredAnswers.add(answer);
+      deliveredAnswers.removeIf(this::isObsolete);
+      awaitedAnswers.remove(answer);
+    }
+  }
+
+  /** Returns records from which {@link #apply} restores this state. */
+  public List<ControlRecord> listRecords() {
+    deliveredAnswers.removeIf(this::isObsolete);
+    return List.copyOf(deliveredAnswers);
+  }
+
+  /** Returns the sites whose answers the batch of {@code header} waits for. */
+  public List<String> listAwaitedSites(BatchHeader header) {
+    return header.sideStream()
+            && !header.controlRecords().isEmpty()
+            && header.controlRecords().getFirst() instanceof ControlRecord.SiteBarrier barrier
+        ? barrier.sites().stream()
+            .filter(
+                site -> !deliveredAnswers.contains(new SiteBarrierAnswer(header.stream(), site)))
+            .toList()
+        : List.of();
+  }
+
+  void recordWait(long stream, List<String> sites) {
+    sites.forEach(site -> awaitedAnswers.add(new SiteBarrierAnswer(stream, site)));
+  }
+
+  Set<SiteBarrierAnswer> getAwaitedAnswers() {
+    // An adopted baseline can cover a barrier and its answers.
+    awaitedAnswers.removeIf(this::isObsolete);
+    return awaitedAnswers;
+  }
+
+  private boolean isObsolete(SiteBarrierAnswer answer) {
+    return streams.get(answer.stream()).getDeliveryAppended() > 0;
+  }
+}

@@ -1,0 +1,156 @@
+package io.meridel.core.sequencing;
+
+import io.meridel.core.link.Links;
+import io.meridel.core.link.Peer;
+import io.meridel.core.query.QueryRounds;
+import io.meridel.core.roster.Roster;
+import io.meridel.core.runtime.Context;
+import io.meridel.core.runtime.Timing;
+import io.meridel.core.stream.StreamState;
+import io.meridel.core.stream.StreamTable;
+import io.meridel.wire.ControlRecord;
+import io.meridel.wire.Frontier;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.LinkedHashMap;
+import java.util.LinkedHashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.TreeSet;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Orders a session's runs after all that some sites have delivered by now. This server asks those
+ * sites, and delivers what they answer. For the others it writes a {@link
+ * ControlRecord.SiteBarrier}, on which the runs depend. Time only decides which of the two applies.
+ */
+final class SiteChecks {
+  /** Each barrier blocks side streams, so the sessions of one interval share it. */
+  private static final long BARRIER_INTERVAL_MICROS = Context.SECOND;
+
+  /** The wait of one session. */
+  final class Check {
+    private final long startedAtMicros = context.getNow();
+    private final QueryRounds.Round round = rounds.requestViewRound();
+    private final Set<String> remainingSites;
+    private final List<Long> previousServers;
+    private final Runnable wake;
+    private final Map<String, Frontier> frontiersBySite = new HashMap<>();
+    private boolean writingBarrier;
+    private @Nullable Frontier token;
+
+    private Check(Set<String> sites, List<Long> previousServers, Runnable wake) {
+      this.remainingSites = new TreeSet<>(sites);
+      this.previousServers = previousServers;
+      this.wake = wake;
+    }
+
+    /** Returns what the runs must follow beyond this server's deliveries, or null until the end. */
+    @Nullable Frontier findToken() {
+      return token;
+    }
+
+    /** Returns whether the check can end only with a barrier that is not written yet. */
+    boolean needsBarrier() {
+      return !writingBarrier
+          && !remainingSites.isEmpty()
+          && (context.getAge(startedAtMicros) > Timing.MAX_MEMBER_LAG_MICROS
+              || (round.isComplete(remainingSites::contains)
+                  && remainingSites.stream().allMatch(site -> findFrontier(site) == null)));
+    }
+
+    void cancel() {
+      pendingChecks.remove(this);
+    }
+
+    private @Nullable Frontier findFrontier(String site) {
+      return frontiersBySite.computeIfAbsent(
+          site, _ -> round.findSiteFrontier(site, this::isFailedPreviousServer));
+    }
+
+    /** A second server has synced whatever that one has delivered, and answers in its place. */
+    private boolean isFailedPreviousServer(long server) {
+      Peer peer = links.find(server);
+      return peer != null && !peer.isResponsive() && previousServers.contains(server);
+    }
+
+    /** This covers a failed site of one server. */
+    private boolean hasDeliveredAllAnswers() {
+      Roster roster = links.getRoster();
+      return round.isComplete(_ -> true)
+          && round.listAnsweredServers().stream().filter(roster::contains).count()
+              >= roster.getMembers().size() - HistoryChecks.MAX_SILENT_SERVERS
+          && roster.getSites().stream()
+              .map(site -> round.findSiteFrontier(site, _ -> true))
+              .allMatch(
+                  frontier ->
+                      frontier == null || streams.covers(StreamState::getDelivered, frontier));
+    }
+
+    private boolean isDelivered(String site) {
+      Frontier frontier = findFrontier(site);
+      return frontier != null && streams.covers(StreamState::getDelivered, frontier);
+    }
+  }
+
+  private final Context context;
+  private final Links links;
+  private final StreamTable streams;
+  private final QueryRounds rounds;
+  private final SideStreams sideStreams;
+  private final Set<Check> pendingChecks = new LinkedHashSet<>();
+  private long barrierWrittenAtMicros;
+
+  SiteChecks(
+      Context context,
+      Links links,
+      StreamTable streams,
+      QueryRounds rounds,
+      SideStreams sideStreams) {
+    this.context = context;
+    this.links = links;
+    this.streams = streams;
+    this.rounds = rounds;
+    this.sideStreams = sideStreams;
+  }
+
+  /** Runs {@code wake} at each tick, up to the one at which the check has its token. */
+  Check startCheck(Set<String> sites, List<Long> previousServers, Runnable wake) {
+    Check check = new Check(sites, previousServers, wake);
+    pendingChecks.add(check);
+    return check;
+  }
+
+  /** Advances the checks, and writes their barriers if {@code canWrite}. */
+  void tick(boolean canWrite) {
+    if (pendingChecks.isEmpty()) {
+      return;
+    }
+    Map<List<String>, List<Check>> checksBySites = new LinkedHashMap<>();
+    for (Check check : pendingChecks) {
+      check.remainingSites.removeIf(check::isDelivered);
+      if (check.remainingSites.isEmpty() || check.hasDeliveredAllAnswers()) {
+        check.token = Frontier.EMPTY;
+      } else if (check.needsBarrier()) {
+        checksBySites
+            .computeIfAbsent(List.copyOf(check.remainingSites), _ -> new ArrayList<>())
+            .add(check);
+      }
+      check.wake.run();
+    }
+    pendingChecks.removeIf(check -> check.token != null);
+    if (canWrite && context.getAge(barrierWrittenAtMicros) >= BARRIER_INTERVAL_MICROS) {
+      checksBySites.forEach(this::writeBarrier);
+    }
+  }
+
+  private void writeBarrier(List<String> sites, List<Check> checks) {
+    barrierWrittenAtMicros = context.getNow();
+    checks.forEach(check -> check.writingBarrier = true);
+    sideStreams.writeBarrier(
+        new ControlRecord.SiteBarrier(sites),
+        token -> checks.forEach(check -> check.token = token),
+        () -> checks.forEach(check -> check.writingBarrier = false));
+  }
+}
