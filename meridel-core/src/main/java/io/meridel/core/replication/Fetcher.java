@@ -279,6 +279,7 @@ final class Fetcher implements InventorySender.Upstreams {
       if (allPresent && fetch.isIncomplete() && fetch.isUnclaimed()) {
         // Its unacknowledged batches vanished with a power loss or a disk.
         streams.resetKnown(fetch.getStream());
+        fetch.getRequest().getReorderBuffer().clear();
       }
       if (fetch.isFinished()) {
         fetch.close();

@@ -159,12 +159,16 @@ final class ParentSelector {
     }
   }
 
-  /** Moves to a probed server that has kept up and does not depend on this one. */
+  /**
+   * Moves to a probed server that has kept up and does not depend on this one, unless it would
+   * repeat the batches in flight on a full link.
+   */
   void onHolding(Peer holder, ReplicationFrame.Holding holding) {
     Source source = Source.createDirect(holder);
     if (!source.equals(findProbeTarget(findPreferred()))
         || holding.sequence() != probedSequence
-        || holding.route() != Route.TREE) {
+        || holding.route() != Route.TREE
+        || (source.isRemote() && request.isParentAhead() && isBehindFullLink(source))) {
       return;
     }
     boolean slow =

@@ -148,6 +148,9 @@ final class Connection {
 
   /** Drops all data in flight and tells both ends, as a middlebox does. */
   void reset() {
+    if (receiver == null) {
+      failHandshake();
+    }
     closeSender(true);
     closeReceiver(true);
   }
@@ -157,12 +160,12 @@ final class Connection {
       return;
     }
     if (!network.canReach(getSource(), target) || !network.canReach(target, getSource())) {
-      environment.schedule(CONNECT_TIMEOUT_MICROS, () -> closeSender(false));
+      environment.schedule(CONNECT_TIMEOUT_MICROS, this::failHandshake);
       return;
     }
     ServerProcess process = target.getProcess();
     if (process == null) {
-      closeSender(false);
+      failHandshake();
       return;
     }
     Transport acceptor = process.getTransport();
@@ -174,6 +177,11 @@ final class Connection {
     receiver.addConnection(getSource(), this);
     environment.counters().increment("connections");
     requestLink();
+  }
+
+  /** The real transport reports a failed attempt only if it discards frames of a data lane. */
+  private void failHandshake() {
+    closeSender(lane != Lane.CONTROL && !queuedFrames.isEmpty());
   }
 
   private void requestLink() {
@@ -245,7 +253,7 @@ final class Connection {
     if (!senderClosed) {
       senderClosed = true;
       queuedFrames.clear();
-      sender.removeConnection(target, this, report && receiver != null);
+      sender.removeConnection(target, this, report);
     }
   }
 

@@ -1,5 +1,6 @@
 package io.meridel.testing.simulation;
 
+import static io.meridel.testing.simulation.EventQueue.MILLISECOND;
 import static io.meridel.testing.simulation.EventQueue.SECOND;
 
 import io.meridel.core.NodeStatus;
@@ -28,6 +29,10 @@ final class RecoveryCheck {
       }
     }
     environment.counters().increment("recoveries under traffic");
+    environment
+        .counters()
+        .add("recovery ms", (simulation.getNowMicros() - startMicros) / MILLISECOND);
+    environment.counters().add("recovery timeout ms", timeoutMicros / MILLISECOND);
   }
 
   /** Returns the time in which a link carries, and a disk reads, all that has been sent. */

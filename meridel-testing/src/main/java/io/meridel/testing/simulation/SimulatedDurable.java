@@ -12,12 +12,14 @@ import io.meridel.core.node.Node;
 import io.meridel.wire.CausalOrder;
 import io.meridel.wire.DurableIdentity;
 import io.meridel.wire.Frontier;
+import io.meridel.wire.client.ErrorCode;
 import java.nio.charset.StandardCharsets;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.concurrent.atomic.AtomicReference;
 
 /**
@@ -60,10 +62,7 @@ final class SimulatedDurable {
             // A server that has not heard of the subscription creates it at its history floor.
             acknowledged = acknowledged.join(readFloor(node));
           }
-          // Unlike Earliest, a cursor waits for a ready server only to create the subscription.
-          if (server.getStatus().ready() || isListed(server)) {
-            attach(server, process, confirmed);
-          }
+          tryRequest(server, () -> attach(server, process, confirmed));
         });
   }
 
@@ -97,9 +96,19 @@ final class SimulatedDurable {
             .identity());
   }
 
-  private boolean isListed(SimulatedServer server) {
-    return getSubscriptions(server).listCopies().stream()
-        .anyMatch(listing -> listing.copy().name().equals(name) && !listing.deleting());
+  /** Returns false if {@code server} is unavailable, which needs a catch-up or lost data. */
+  private boolean tryRequest(SimulatedServer server, Runnable request) {
+    try {
+      request.run();
+      return true;
+    } catch (AdminException refusal) {
+      if (refusal.getCode() != ErrorCode.UNAVAILABLE
+          || (server.getStatus().ready() && !server.hasLostData())) {
+        throw refusal;
+      }
+      simulation.getCounters().increment("durable requests refused");
+      return false;
+    }
   }
 
   /** Deletes the subscription at one server, and checks that no copy is left anywhere. */
@@ -110,11 +119,16 @@ final class SimulatedDurable {
         30 * SECOND,
         () -> servers.stream().map(this::listHolders).distinct().count() == 1);
     SimulatedServer server = simulation.getEnvironment().drawElement(servers);
-    simulation.waitUntil(server + " is ready", 30 * SECOND, () -> server.getStatus().ready());
-    if (!listHolders(server).isEmpty()) {
-      Objects.requireNonNull(server.getProcess())
-          .execute(() -> getSubscriptions(server).delete(name, CALLER, () -> {}));
-    }
+    AtomicBoolean deleted = new AtomicBoolean(listHolders(server).isEmpty());
+    Runnable request = () -> getSubscriptions(server).delete(name, CALLER, () -> {});
+    simulation.waitUntil(
+        server + " deletes " + name,
+        30 * SECOND,
+        () -> {
+          Objects.requireNonNull(server.getProcess())
+              .execute(() -> deleted.set(deleted.get() || tryRequest(server, request)));
+          return deleted.get();
+        });
     simulation.waitUntil(
         "no server lists a copy of " + name,
         30 * SECOND,

@@ -1,0 +1,32 @@
+# K29: simulated seeds recover late from an overload, and one keeps a frame
+
+## Symptom
+
+Recorded by the developers: nine of 100,000 seeds failed with 0.2.0. Their numbers were not kept. With later code, seeds 4740, 8332 and 210048
+recovered late. All three have links of 500 kB/s, which carried 2.6 to 5.8 times the bytes of all batches.
+
+## Cause
+
+**Late recovery.** On a full link pings are late, so a gateway's preferred parent often seems unresponsive for a moment. The gateway then probed
+another server of that site and moved to it, and moved back 200 ms later. Each move requested the batches in flight again, which cannot be recalled,
+so the link stayed full. In seed 210048 one batch of 170 kB crossed it eight times. Moves to a standby already avoided a full link; moves after a
+probe did not.
+
+**The frame.** A batch that overtook its predecessor waits in a reorder buffer. If the predecessor vanished with its sequencer's disk, the server
+forgot the missing range after 5 s, but kept the batch until the idle fetch ended, after 10 to 11 s. The simulator allows 5 s after convergence. A
+scripted run shows this with a frame of 142 bytes; the seed had one of 152. That it was the same cause is an inference.
+
+**The simulator** did not report the batches that a failed connection attempt discards, as the real transport does. In seed 8288 that stalled a site for 4.5 s.
+
+## Fix
+
+A probe moves no stream to a remote server behind a full link while the parent has batches in flight. The reorder buffer is cleared with the missing range.
+The simulator reports a failed attempt.
+
+## Cost
+
+A stream stays on its detour while the preferred link is full and the detour has batches in flight.
+
+## Tests
+
+`UnusedTransferScenarioTest`. Without the fix, its link carries up to 4.1 MB for 1.4 MB of messages, and 8 of 12 seeds fail.
