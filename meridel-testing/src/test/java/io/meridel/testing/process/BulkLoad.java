@@ -68,6 +68,11 @@ final class BulkLoad {
     assertThat(client.awaitStable(client.getToken())).succeedsWithin(ProcessCluster.TIMEOUT);
   }
 
+  /** Returns a token that covers all that the publisher at {@code index} has stored. */
+  Token getToken(int index) {
+    return senders.get(index).publisher.getClient().getToken();
+  }
+
   long getStoredCount() {
     return storedCount.get();
   }

@@ -60,4 +60,20 @@ public final class Commands {
       throw new IllegalStateException("cannot run " + builder.command(), e);
     }
   }
+
+  /** Compiles {@code src/test/c/NAME.c} to {@code NAME.so} in {@code outputDirectory}. */
+  static void compilePreloadLibrary(Path outputDirectory, String name) throws IOException {
+    Path source = Path.of("src/test/c", name + ".c").toAbsolutePath();
+    runCommand(
+        outputDirectory,
+        "gcc",
+        "-Wall",
+        "-Wextra",
+        "-Werror",
+        "-shared",
+        "-fPIC",
+        "-o",
+        name + ".so",
+        source);
+  }
 }

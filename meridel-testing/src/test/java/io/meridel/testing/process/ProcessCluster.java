@@ -81,7 +81,8 @@ public final class ProcessCluster implements AfterEachCallback {
         TemporaryCluster.start(
             ServerClassArchive.applyTo(spec)
                 .addJvmOptions(compilerOptions)
-                .withEnvironment(slowDisk.getEnvironment()));
+                .withEnvironment(
+                    spec.environment().isEmpty() ? slowDisk.getEnvironment() : spec.environment()));
     cluster = temporaryCluster.getCluster();
     cluster.waitForView(getAllSites(), TIMEOUT);
     return cluster;

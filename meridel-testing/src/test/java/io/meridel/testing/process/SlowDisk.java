@@ -14,18 +14,7 @@ final class SlowDisk {
 
   SlowDisk() throws IOException {
     directory = Files.createTempDirectory(Path.of("target").toAbsolutePath(), "slow-disk-");
-    Path source = Path.of("src/test/c/slow_disk.c").toAbsolutePath();
-    Commands.runCommand(
-        directory,
-        "gcc",
-        "-Wall",
-        "-Wextra",
-        "-Werror",
-        "-shared",
-        "-fPIC",
-        "-o",
-        "slow_disk.so",
-        source);
+    Commands.compilePreloadLibrary(directory, "slow_disk");
   }
 
   Map<String, String> getEnvironment() {

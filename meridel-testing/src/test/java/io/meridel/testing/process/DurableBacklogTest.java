@@ -1,0 +1,213 @@
+package io.meridel.testing.process;
+
+import static io.meridel.testing.process.ProcessCluster.waitUntil;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.meridel.client.SubscriptionOptions;
+import io.meridel.core.log.BatchLocation;
+import io.meridel.core.log.LogInspector;
+import io.meridel.devcluster.LocalCluster;
+import io.meridel.server.disk.DirectoryReader;
+import io.meridel.wire.BatchHeader;
+import io.meridel.wire.client.ErrorCode;
+import io.meridel.wire.client.Token;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Tag;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.extension.RegisterExtension;
+import org.junit.jupiter.api.io.TempDir;
+
+/**
+ * The app of a durable subscription is offline for more than a log budget of messages. Two of four
+ * real servers keep its backlog, and the other two trim it.
+ */
+@Tag("long")
+class DurableBacklogTest {
+  /** The name that {@link BulkLoad} gives to its first reader. */
+  private static final String DURABLE_NAME = "bulk-0";
+
+  private static final String FIRST_HOLDER = "site1-3";
+  private static final long BACKLOG_BYTES = 88 << 20;
+  private static final int PAYLOAD_BYTES = 16 << 10;
+
+  /** The messages before the damaged one. The scrub needs minutes to pass their segments. */
+  private static final int INTACT_COUNT = 1500;
+
+  @RegisterExtension final ProcessCluster harness = new ProcessCluster();
+  @TempDir Path faultDirectory;
+  private LocalCluster cluster;
+  private Operator operator;
+  private BulkLoad load;
+  private String secondHolder;
+  private Token intactCursor;
+  private List<String> otherServers;
+
+  @BeforeEach
+  void createSubscription() throws IOException {
+    Commands.compilePreloadLibrary(faultDirectory, "failing_reads");
+    cluster =
+        harness.start(
+            RetentionTest.createSpec(1, 4)
+                .withEnvironment(
+                    Map.of(
+                        "LD_PRELOAD", faultDirectory.resolve("failing_reads.so").toString(),
+                        "FAILING_READS_DIRECTORY", faultDirectory.toString())));
+    operator = new Operator(cluster);
+    subscribe(new SubscriptionOptions().setDurableName(DURABLE_NAME)).close();
+    waitUntil("there are two copies", () -> listCopyFields("server").size() == 2);
+    List<String> holders = listCopyFields("server");
+    secondHolder = holders.get(1 - holders.indexOf(FIRST_HOLDER));
+    otherServers = new ArrayList<>(cluster.getTopology().getServers());
+    otherServers.removeAll(holders);
+    load = new BulkLoad(harness, otherServers.subList(0, 1), PAYLOAD_BYTES);
+  }
+
+  @Test
+  void fullServerThatRestartsServesTheWholeBacklog() {
+    fillHolders();
+    ProcessCluster.terminateServer(cluster, FIRST_HOLDER);
+    cluster.startServers(FIRST_HOLDER);
+
+    load.addReader(FIRST_HOLDER, true);
+
+    load.checkHistory();
+    RetentionTest.waitUntilStable(cluster, load.getStoredCount());
+  }
+
+  @Test
+  void limitEndsTheCopiesOnFullServers() {
+    fillHolders();
+
+    operator.run(FIRST_HOLDER, "subscriptions set-limit " + DURABLE_NAME + " 8MiB");
+
+    RetentionTest.waitUntilStable(cluster, load.getStoredCount());
+    assertThat(listCopyFields("limitExceeded")).contains("true");
+  }
+
+  @Test
+  void readErrorsDiscardNothingOfTheLastIntactCopy() throws IOException {
+    publishStableBacklog();
+    restartWithDamageAt(secondHolder);
+    Path faultFile =
+        Files.createFile(
+            faultDirectory.resolve(Long.toString(cluster.describeServer(FIRST_HOLDER).pid())));
+
+    RecordingSubscriber reader = subscribe(new SubscriptionOptions().startAfter(intactCursor));
+    waitUntil("the search for another copy ends", reader.error::isDone);
+    Files.delete(faultFile);
+    operator.waitForStatus(
+        FIRST_HOLDER, "no damage remains", status -> status.at("/log/damaged").isEmpty());
+
+    load.addReader(FIRST_HOLDER, true);
+
+    load.checkHistory();
+  }
+
+  @Test
+  void corruptBatchInTheBacklogEndsOtherReadersWithItsName() throws IOException {
+    publishStableBacklog();
+    restartWithDamageAt(FIRST_HOLDER, secondHolder);
+
+    RecordingSubscriber reader = subscribe(new SubscriptionOptions().startAtEarliest());
+
+    assertThat(reader.awaitError(ErrorCode.INTERNAL_ERROR)).hasMessageFindingMatch("[0-9a-f]{16}:");
+  }
+
+  @Test
+  void auditRepairsTheOtherCopyBeforeADiskIsReplaced() throws IOException {
+    publishStableBacklog();
+    restartWithDamageAt(secondHolder);
+
+    assertThat(operator.run(FIRST_HOLDER, "log audit")).contains("may be replaced");
+    cluster.killServers(FIRST_HOLDER);
+
+    load.addReader(secondHolder, true);
+    load.checkHistory();
+  }
+
+  private void fillHolders() {
+    load.publishBytes(BACKLOG_BYTES);
+    operator.waitForStatus(
+        FIRST_HOLDER + "," + secondHolder,
+        "the log is full and behind",
+        status ->
+            status.at("/log/pinnedBytes").asLong() > RetentionTest.BUDGET_BYTES * 3 / 4
+                && !status.path("acceptingSends").asBoolean());
+    cluster.waitForView(String.join(",", otherServers), ProcessCluster.TIMEOUT);
+  }
+
+  private void publishStableBacklog() {
+    List.of(FIRST_HOLDER, secondHolder)
+        .forEach(holder -> operator.run(holder, "log set-budget 256MiB"));
+    load.publishBytes((long) INTACT_COUNT * PAYLOAD_BYTES);
+    load.waitUntilStable(0);
+    intactCursor = load.getToken(0);
+
+    load.publishBytes(BACKLOG_BYTES);
+    load.waitUntilStable(0);
+  }
+
+  /** The restart empties the caches. No other server may still have the damaged batch. */
+  private void restartWithDamageAt(String... servers) throws IOException {
+    cluster.killServers("site1");
+    otherServers.forEach(server -> assertThat(findDamageOffsets(server)).isEmpty());
+    for (String server : servers) {
+      Map<Path, Integer> offsetsBySegment = findDamageOffsets(server);
+      assertThat(offsetsBySegment).isNotEmpty();
+      for (Map.Entry<Path, Integer> entry : offsetsBySegment.entrySet()) {
+        byte[] content = Files.readAllBytes(entry.getKey());
+        content[entry.getValue()] ^= 1;
+        Files.write(entry.getKey(), content);
+      }
+    }
+    cluster.startServers("site1");
+    cluster.waitForView("site1", ProcessCluster.TIMEOUT);
+  }
+
+  /** Returns an offset in each copy of the batch that follows the intact messages. */
+  private Map<Path, Integer> findDamageOffsets(String server) {
+    Path dataDirectory = Path.of(cluster.describeServer(server).dataDir());
+    Map<Path, Integer> offsetsBySegment = new HashMap<>();
+    LogInspector.inspect(
+        new DirectoryReader(dataDirectory),
+        new LogInspector.Visitor() {
+          private Path segment;
+
+          @Override
+          public void onSegment(String fileName, long sizeBytes) {
+            segment = dataDirectory.resolve(fileName);
+          }
+
+          @Override
+          public void onBatch(BatchLocation location, BatchHeader header) {
+            if (header.runs().stream().anyMatch(run -> run.firstSequence() == INTACT_COUNT + 1)) {
+              offsetsBySegment.put(segment, (int) location.offset() + location.length() - 1);
+            }
+          }
+
+          @Override
+          public void onDamage(String description) {
+            throw new AssertionError(description);
+          }
+        });
+    return offsetsBySegment;
+  }
+
+  private RecordingSubscriber subscribe(SubscriptionOptions options) {
+    return new RecordingSubscriber(
+        harness.connectClient(harness.createClientOptions(FIRST_HOLDER)), options);
+  }
+
+  private List<String> listCopyFields(String field) {
+    return Operator.parseLines(operator.run(FIRST_HOLDER, "subscriptions list --json"))
+        .getFirst()
+        .findValuesAsText(field);
+  }
+}
