@@ -23,7 +23,12 @@ What a server kept when it left is stored a third time until it is stable. A dis
 `CustodyScenarioTest.custodySharedWithAnAbsentServerIsCopiedBeforeTheOthersReleaseIt`. `RecoveryTest` and `SuccessiveWipes` have their first workloads
 again, and the latter no longer accepts a server with a gap.
 
-## Open
+## The remainder
 
-With a second copy of its durable subscription at a running server, `RecoveryTest` failed in 1 of 3 runs: 260 bytes stayed under-replicated while the other
-two logs were full. The cause was not traced. The test's set-up was then changed again, to keep that copy absent; see [K8](K8-second-copy.md).
+With a second copy of its durable subscription, `RecoveryTest` failed in 1 of 6 runs, and its set-up had been changed again. The 260 bytes were an address
+record whose header names the absent server. Its substitute was wiped, and filled up with the batches that name it. A full server gave its reserve only
+if all named custodians were reachable, so nobody was asked.
+
+It now also does while a server with a replaced disk has been in no whole view. Giving it for every absence was rejected, since sessions and group leaves
+need that reserve. `RecoveryTest` has its first workload again, and `CustodyScenarioTest.custodySharedWithAnAbsentServerIsRestoredIntoFullLogsAfterAWipe`
+fails without the fix.

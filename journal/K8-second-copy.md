@@ -20,8 +20,7 @@ The second copy first broke `fullLogsSurviveSuccessiveWipesWhileOneServerIsAbsen
 its custody stayed at one copy. Such a copy now keeps nothing until the server is ready, if another is complete. It uses the stored state of an
 exceeded limit for that, so after a restart in between it is listed as `limit_exceeded` until the next acknowledgement.
 
-That test then still failed in 1 of 3 runs. The second copy had left all custody to two servers, and with those full, 260 bytes stayed under-replicated at
-the third after the last wipe. The cause was not traced. The test now has five servers, with both copies absent and three present as before.
+That test then still failed in some runs, for the [remainder of K2](K2-absent-custodian.md#the-remainder).
 
 **Open:** a persistent MQTT session pins nothing. A pin without a bound would let any MQTT user stop a site, and one of a quarter of the budget
 adds nothing, since half of the budget is always kept. No other attempt was made. The session ends with an error.

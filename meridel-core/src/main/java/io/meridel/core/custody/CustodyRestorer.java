@@ -12,6 +12,7 @@ import io.meridel.core.stream.StreamRange;
 import io.meridel.core.stream.StreamTable;
 import io.meridel.wire.BatchHeader;
 import io.meridel.wire.Ids;
+import io.meridel.wire.peer.CatchUpState;
 import io.meridel.wire.peer.CustodyFrame;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
@@ -241,10 +242,11 @@ final class CustodyRestorer {
 
   /**
    * Tries the candidates in turn, those with space and the named ones first. Other full servers
-   * give their reserve only for a certain loss: one that no unreachable named server may cover.
+   * give their reserve only for a loss, and not for the mere absence of a named server. After the
+   * replacement of a disk any chunk may be one, since no header names a substitute.
    */
   private @Nullable Peer selectTarget(Chunk chunk) {
-    boolean certain = chunk.namedServers.stream().allMatch(this::isLive);
+    boolean lost = chunk.namedServers.stream().allMatch(this::isLive) || hasReplacedDisk();
     String site = streams.get(chunk.range.stream()).getSite();
     long chunkKey = Ids.mix(chunk.range.stream(), chunk.range.firstSequence());
     List<Peer> candidates =
@@ -252,7 +254,7 @@ final class CustodyRestorer {
             .filter(peer -> roster.contains(peer.getId()) && !links.isLeaving(peer.getId()))
             .filter(
                 peer ->
-                    certain
+                    lost
                         || peer.getState().freePermille() > 0
                         || chunk.namedServers.contains(peer.getId()))
             .sorted(
@@ -265,6 +267,13 @@ final class CustodyRestorer {
     return candidates.isEmpty()
         ? null
         : candidates.get((chunk.roundCount - 1) / ROUNDS_PER_TARGET % candidates.size());
+  }
+
+  /** Returns whether this server or a neighbour has had an empty disk since its last whole view. */
+  private boolean hasReplacedDisk() {
+    return Stream.concat(
+            Stream.of(context.getSelfId()), links.getLivePeers().stream().map(Peer::getId))
+        .anyMatch(server -> links.getState(server).catchUp() == CatchUpState.PARTIAL);
   }
 
   private boolean isLive(long server) {

@@ -4,7 +4,6 @@ import static io.meridel.testing.process.ProcessCluster.waitUntil;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.fasterxml.jackson.databind.JsonNode;
-import io.meridel.client.SubscriptionOptions;
 import io.meridel.core.log.LogInspector;
 import io.meridel.devcluster.LocalCluster;
 import io.meridel.server.disk.DirectoryReader;
@@ -14,8 +13,6 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
-import java.util.function.Supplier;
-import java.util.stream.Collectors;
 import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.extension.RegisterExtension;
@@ -52,19 +49,14 @@ class RecoveryTest {
 
   @Test
   void fullLogsSurviveSuccessiveWipesWhileOneServerIsAbsent() throws IOException {
-    LocalCluster cluster = harness.start(RetentionTest.createSpec(1, 5));
-    // The reader's second copy would fill a present server, so that server is absent too.
-    String absent = String.join(",", createDurableCopies(cluster, "site1-4", "bulk-0"));
-    String present =
-        cluster.getTopology().getServers().stream()
-            .filter(server -> !absent.contains(server))
-            .collect(Collectors.joining(","));
+    LocalCluster cluster = harness.start(RetentionTest.createSpec(1, 4));
+    String present = harness.getServersExcept("site1-4");
     List<String> presentServers = cluster.getTopology().resolveServers(present);
     BulkLoad load = new BulkLoad(harness, presentServers, 16 << 10);
     load.addReader("site1-4", true);
     load.publishBytes(1);
     load.checkHistory();
-    cluster.killServers(absent);
+    cluster.killServers("site1-4");
     cluster.waitForView(present, ProcessCluster.TIMEOUT);
     assertThat(load.publishUntilRefused(6 * RetentionTest.BUDGET_BYTES))
         .containsOnly("budget_full");
@@ -84,24 +76,9 @@ class RecoveryTest {
                       && status.at("/log/underReplicatedBytes").asLong(-1) == 0);
     }
 
-    cluster.startServers(absent);
+    cluster.startServers("site1-4");
     RetentionTest.waitUntilStable(cluster, load.getStoredCount());
     load.checkHistory();
-  }
-
-  /** Returns the two servers that keep the new subscription. */
-  private List<String> createDurableCopies(LocalCluster cluster, String server, String name) {
-    harness
-        .connectClient(harness.createClientOptions(server))
-        .subscribe(new SubscriptionOptions().setDurableName(name), _ -> {})
-        .close();
-    Supplier<List<String>> holders =
-        () ->
-            Operator.parseLines(new Operator(cluster).run(server, "subscriptions list --json"))
-                .getFirst()
-                .findValuesAsText("server");
-    ProcessCluster.waitUntil("there are two copies", () -> holders.get().size() == 2);
-    return holders.get();
   }
 
   private static void flipBitInRecentJournalRecord(Path dataDirectory) throws IOException {

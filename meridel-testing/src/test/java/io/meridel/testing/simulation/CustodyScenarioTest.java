@@ -88,6 +88,47 @@ class CustodyScenarioTest {
     scenario.finish();
   }
 
+  /** The wiped server fills up with the batches that name it before it is asked for this one. */
+  @Test
+  void custodySharedWithAnAbsentServerIsRestoredIntoFullLogsAfterAWipe() {
+    SentMessage message = scenario.publishAndWait(simulation.addClient(present.getFirst()));
+    SimulatedServer stopped = scenario.getServer(message.getStoredOn().getLast());
+    List<SimulatedServer> running = simulation.getServersExcept(List.of(stopped));
+    scenario.runFor(3 * SECOND);
+    stopped.kill();
+    scenario.runFor(2 * SECOND);
+    running.forEach(server -> scenario.startTraffic(server, 20, 1, PAYLOAD_BYTES));
+    scenario.runFor(10 * SECOND);
+    scenario.stopTraffic();
+    assertThat(SuccessiveWipes.waitForReplication(simulation, running)).isTrue();
+    SimulatedServer substitute =
+        running.stream()
+            .filter(
+                server ->
+                    !message.getStoredOn().contains(server.getName())
+                        && getLog(server).findBatch(message.stream, message.streamSequence) != null
+                        && findNeed(server, message) == KeepRule.Need.CUSTODY)
+            .findFirst()
+            .orElseThrow();
+    Runnable endLoss =
+        scenario.network.dropFrames(
+            (_, frame) ->
+                frame instanceof CustodyFrame.CustodyRequest request
+                    && request.stream() == message.stream
+                    && request.firstSequence() <= message.streamSequence);
+
+    substitute.wipeDisk();
+    substitute.start();
+    scenario.runFor(15 * SECOND);
+    endLoss.run();
+
+    assertThat(SuccessiveWipes.waitForReplication(simulation, running))
+        .as("custody is restored")
+        .isTrue();
+    stopped.start();
+    scenario.finish();
+  }
+
   /** The bit flips after the other servers have released their copies. */
   @ParameterizedTest
   @ValueSource(booleans = {false, true})
