@@ -166,7 +166,27 @@ public final class Election {
             .filter(peer -> peer.isPastHoldDown() && reports.isMutuallyInSync(peer))
             .toList();
     singleton = inSyncFollowers.isEmpty() && (singleton || context.getNow() > leadUntil);
-    successor = isUnfit(context.getSelfId()) ? successor : Ids.NONE;
+    successor = isUnfit(context.getSelfId()) ? successor : findSuccessorOfFullLeader();
+  }
+
+  /**
+   * Full servers can stop at one message and stay in sync, so that none is an outlier. Returns a
+   * follower that is ahead of this leader if those would form a view of at least its size, or none.
+   */
+  private long findSuccessorOfFullLeader() {
+    if (links.getState(context.getSelfId()).freePermille() > 0) {
+      return Ids.NONE;
+    }
+    List<Long> ahead =
+        followers.stream()
+            .filter(
+                peer ->
+                    peer.getState().freePermille() > 0
+                        && reports.getLagMicros(peer) > Timing.MAX_MEMBER_LAG_MICROS)
+            .map(Peer::getId)
+            .sorted(ranking)
+            .toList();
+    return ahead.size() > Math.max(1, inSyncFollowers.size()) ? ahead.getFirst() : Ids.NONE;
   }
 
   /**
@@ -178,7 +198,9 @@ public final class Election {
         listLeaders().stream()
             .filter(
                 peer ->
-                    peer.isPastHoldDown() && ranking.compare(peer.getId(), context.getSelfId()) < 0)
+                    peer.isPastHoldDown()
+                        && (peer.getId() == successor
+                            || ranking.compare(peer.getId(), context.getSelfId()) < 0))
             .toList();
     boolean dispensable = betterLeaders.size() > 1 || successor != Ids.NONE || isIsolatedByLag();
     for (Peer peer : betterLeaders) {

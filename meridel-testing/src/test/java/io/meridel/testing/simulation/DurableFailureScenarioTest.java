@@ -15,6 +15,8 @@ import io.meridel.wire.ControlRecord.DurableCopy;
 import io.meridel.wire.Frontier;
 import io.meridel.wire.Ids;
 import io.meridel.wire.client.ErrorCode;
+import io.meridel.wire.peer.MembershipFrame;
+import io.meridel.wire.peer.ReplicationFrame;
 import io.meridel.wire.peer.SubscriptionFrame;
 import java.util.ArrayList;
 import java.util.List;
@@ -276,6 +278,39 @@ class DurableFailureScenarioTest {
             simulation.getServers().stream()
                 .allMatch(server -> server.getStatus().acceptingSends()));
     assertThat(app.error.getCode()).isEqualTo(ErrorCode.LIMIT_EXCEEDED);
+  }
+
+  /** The full servers stop at the same message, and so stay in sync with each other. */
+  @Test
+  void serversWithSpaceFormAViewWhileTheirLeaderAndItsPartnerAreFull() {
+    SimulatedServer leader =
+        simulation.getServers().stream()
+            .filter(server -> server.getStatus().roles().contains("leader"))
+            .findFirst()
+            .orElseThrow();
+    new DurableApp(simulation, leader, NAME, "#");
+    scenario.runFor(2 * SECOND);
+    List<SimulatedServer> others = listOtherServers();
+    List<SimulatedServer> holders = simulation.getServersExcept(others);
+    scenario.startTraffic(others.getFirst(), 60, 1, 20_000);
+    simulation.waitUntil(
+        "both holders are full",
+        10 * SECOND,
+        () -> holders.stream().noneMatch(server -> server.getStatus().acceptingSends()));
+    scenario.stopTraffic();
+    scenario.runFor(SECOND);
+    // A site that is overloaded at this moment changes no leader for its delivery lag.
+    long overloadEndMicros = simulation.getNowMicros() + 7 * SECOND;
+    scenario.network.dropFrames(
+        (receiver, frame) ->
+            (holders.contains(receiver) && frame instanceof ReplicationFrame.Transfer)
+                || (frame instanceof MembershipFrame.SiteProgress report
+                    && report.successor()
+                    && simulation.getNowMicros() < overloadEndMicros));
+
+    publishBulk(others.getFirst(), 1);
+
+    simulation.waitForOneView(others, 20 * SECOND);
   }
 
   @Test
