@@ -11,7 +11,9 @@ No reachable server knows the added one, or the lost stream's opening frontier. 
 
 ## Fix
 
-A file that lacks a member of the roster is now refused, as it is certainly out of date. That is all the evidence there is. A second `--force` for a
+A file that lacks a member of the roster is now refused, as it is certainly out of date. Each answer also names the servers outside the roster that its sender has a link to, and those must
+answer too: a server that was connected again, but whose batches had not arrived, was not asked. That is all the evidence there is. With the added server
+unreachable, every reachable one is exactly as if the retired server had been destroyed with an unacknowledged batch. A second `--force` for a
 silent retired server was rejected: every declaration after a destruction would need it, and it adds no knowledge. [Lost ranges](lost-ranges.md) has
 the earlier attempts.
 
@@ -21,4 +23,5 @@ None.
 
 ## Tests
 
-`OperationsScenarioTest.declarationNeedsAnswerOfServerThatRetiredOneAdded`. `declarationWithAnOldClusterFileIsRefused` is expected to fail.
+`OperationsScenarioTest.declarationNeedsAnswerOfServerThatRetiredOneAdded` and `declarationAsksAConnectedServerThatTheClusterFileLacks`.
+`declarationWithAnOldClusterFileIsRefused` is expected to fail.

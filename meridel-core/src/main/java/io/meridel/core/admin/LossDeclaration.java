@@ -165,7 +165,7 @@ public final class LossDeclaration extends Operation {
               + ":"
               + query.firstSequence()
               + " is not lost: "
-              + formatNames(holders)
+              + String.join(", ", mergedRoster.getSortedNames(holders))
               + " can provide it");
     }
     List<Long> silent =

@@ -1,5 +1,6 @@
 package io.meridel.core.admin;
 
+import io.meridel.core.link.Links;
 import io.meridel.core.log.BatchLocation;
 import io.meridel.core.log.Log;
 import io.meridel.core.log.SegmentInfo;
@@ -12,15 +13,18 @@ import io.meridel.core.stream.StreamState;
 import io.meridel.core.stream.StreamTable;
 import io.meridel.core.stream.Stripes;
 import io.meridel.wire.BatchHeader;
+import io.meridel.wire.ControlRecord;
 import io.meridel.wire.Frontier;
 import io.meridel.wire.Ids;
 import io.meridel.wire.peer.AdminFrame;
 import java.util.HashMap;
 import java.util.LinkedHashMap;
+import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.SequencedMap;
 import java.util.function.Predicate;
+import java.util.stream.Stream;
 
 /** Answers the queries of a {@link LossDeclaration}. */
 public final class LossResponder {
@@ -36,7 +40,7 @@ public final class LossResponder {
 
   private final SequencedMap<AdminFrame.LossQuery, Search> searchesByQuery = new LinkedHashMap<>();
   private final Context context;
-  private final Roster roster;
+  private final Links links;
   private final StreamTable streams;
   private final Sequencer sequencer;
   private final BaselineCoverage baselines;
@@ -44,13 +48,13 @@ public final class LossResponder {
 
   public LossResponder(
       Context context,
-      Roster roster,
+      Links links,
       StreamTable streams,
       Sequencer sequencer,
       BaselineCoverage baselines,
       Predicate<StreamRange> mayBecomeReadable) {
     this.context = context;
-    this.roster = roster;
+    this.links = links;
     this.streams = streams;
     this.sequencer = sequencer;
     this.baselines = baselines;
@@ -69,7 +73,7 @@ public final class LossResponder {
           mark,
           false,
           Frontier.EMPTY,
-          roster.listChanges());
+          listRosterRecords());
     }
     StreamState stream = streams.get(query.stream());
     boolean inBaseline = baselines.getSequence(query.stream()) >= query.firstSequence();
@@ -79,7 +83,20 @@ public final class LossResponder {
         stream.getReceived(),
         sequencer.isWriting(query.stream()),
         Objects.requireNonNullElse(stream.getOpening(), Frontier.EMPTY),
-        roster.listChanges());
+        listRosterRecords());
+  }
+
+  /**
+   * A server that is linked may have messages, although its addition is behind the queried ones.
+   */
+  private List<ControlRecord> listRosterRecords() {
+    Roster roster = links.getRoster();
+    return Stream.concat(
+            roster.listChanges().stream(),
+            links.getLivePeers().stream()
+                .filter(peer -> roster.find(peer.getId()) == null)
+                .map(peer -> new ControlRecord.AddServer(peer.getInfo())))
+        .toList();
   }
 
   /** Returns the start of the stream's first batch in the queried range that is not corrupt. */

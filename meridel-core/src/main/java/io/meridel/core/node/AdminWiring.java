@@ -65,7 +65,7 @@ record AdminWiring(Readiness readiness, Links links, CurrentView view, Publishin
     LossResponder responder =
         new LossResponder(
             parts.context,
-            parts.roster,
+            parts.links,
             parts.streams,
             parts.sequencer,
             parts.retention.baselines,

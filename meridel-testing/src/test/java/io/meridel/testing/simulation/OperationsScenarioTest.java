@@ -243,6 +243,24 @@ class OperationsScenarioTest {
     scenario.finish();
   }
 
+  /** The added server is connected again, and its messages have not arrived yet. */
+  @Test
+  void declarationAsksAConnectedServerThatTheClusterFileLacks() {
+    Scenario scenario = createScenario(new Settings(List.of(2, 1)));
+    Simulation simulation = scenario.simulation;
+    List<SimulatedServer> oldFile = simulation.getServers();
+    SimulatedServer server = scenario.getServer("site1-1");
+    Runnable heal = scenario.isolate(simulation.getSite(2));
+    String waitingFor = storeAtAddedServerAndRetire(scenario);
+    scenario.getServer("site2-1").destroy();
+    scenario.network.dropFrames((_, frame) -> frame instanceof ReplicationFrame.Transfer);
+    heal.run();
+    scenario.runFor(5 * SECOND);
+
+    assertThat(declareWithFile(simulation, server, waitingFor, oldFile))
+        .contains("is not lost: " + simulation.getServers().getLast());
+  }
+
   /** No reachable server can know of the server that the retired one added. */
   @Test
   @ExpectedFailure(bug = "K4", message = "would declare")
@@ -251,21 +269,10 @@ class OperationsScenarioTest {
     Simulation simulation = scenario.simulation;
     List<SimulatedServer> oldFile = simulation.getServers();
     SimulatedServer server = scenario.getServer("site1-1");
-    SimulatedServer retired = scenario.getServer("site2-1");
     scenario.isolate(simulation.getSite(2));
-    SimulatedServer added = simulation.addServer(retired);
-    added.start();
-    scenario.runFor(2 * SECOND);
-    SimulatedCommand.addServer(simulation, retired, added).await();
-    SimulatedClient client = simulation.addClient(retired);
-    scenario.publishAndWait(client);
-    client.moveTo(server);
-    scenario.publishAndWait(client);
-    SimulatedCommand.retireServers(simulation, server, List.of(retired), true).await();
+    String waitingFor = storeAtAddedServerAndRetire(scenario);
 
-    assertThat(
-            declareWithFile(
-                simulation, server, server.getStatus().held().getFirst().waitingFor(), oldFile))
+    assertThat(declareWithFile(simulation, server, waitingFor, oldFile))
         .doesNotContain("would declare");
   }
 
@@ -558,6 +565,25 @@ class OperationsScenarioTest {
     return SimulatedCommand.start(simulation, server, admin -> admin.startLossDeclaration(request))
         .await()
         .message();
+  }
+
+  /**
+   * Returns what site1 waits for: a message of the isolated site2-1 and of a server that it added.
+   */
+  private static String storeAtAddedServerAndRetire(Scenario scenario) {
+    Simulation simulation = scenario.simulation;
+    SimulatedServer server = scenario.getServer("site1-1");
+    SimulatedServer retired = scenario.getServer("site2-1");
+    SimulatedServer added = simulation.addServer(retired);
+    added.start();
+    scenario.runFor(2 * SECOND);
+    SimulatedCommand.addServer(simulation, retired, added).await();
+    SimulatedClient client = simulation.addClient(retired);
+    scenario.publishAndWait(client);
+    client.moveTo(server);
+    scenario.publishAndWait(client);
+    SimulatedCommand.retireServers(simulation, server, List.of(retired), true).await();
+    return server.getStatus().held().getFirst().waitingFor();
   }
 
   private static Scenario createScenario(Settings settings) {
