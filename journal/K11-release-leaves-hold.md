@@ -8,8 +8,17 @@
 
 **Fix.** A resend replaces its fixed token. For a named producer without one, the server takes its frontier, asks all servers, and delivers what they answer. If at most one is silent and no copy has appeared, the message is new and replaces that frontier. Each run has its own check: one for a whole session would let a stalled server bring back K5.
 
-**Still open.** With two servers out of reach, a copy may be on both. The message then replaces only its own values, since an extra hold is safer than a missing one. A first token or a declared number avoids that.
+**Second fix.** With two servers out of reach, the message also replaces what was stable before the last query round that passed. Every server had those values before it
+stored any copy that this one lacks. Stability alone is not enough, since such a copy could still be in a backlog.
 
-**Cost.** Such a retained run waits for a query round, and up to 3 s while a server of the view does not answer.
+**No fix for later values.** Site B is isolated and delivers a hold. A new process there sends a deletion that may be a resend, without a token. In one execution it is new, and R1
+demands that the hold goes. In the other its first copy was stored at site A during the split, so the hold is concurrent and R2 demands that it stays. B's servers and the
+outbox are the same in both, and P10 forbids waiting. The hold stays, since an extra one is safer than a missing one. A message behind a
+[site barrier](ordering-8-failover-overtakes-cause.md) has the same pair, with a hold at its old site just before or just after the call of `publish`.
+
+The stable frontier is only in memory, so a server that restarts in the split replaces only the producer's own values again.
+
+**Cost.** Such a retained run waits for a query round, and up to 3 s while a server of the view does not answer. While there are retained values and traffic,
+each server starts a round every 0.25 s for each server of the roster.
 
 **Test.** `ResendScenarioTest.possibleResend*` and `releaseRemovesTheHoldAlthoughOnlyItsResendIsStored`. `RetainedStateTest` and `RetainedMessageTest` had asserted the bug, and `RetainedScenarioTest` needed a real first transmission.

@@ -8,7 +8,12 @@
 
 **Fix.** The server reads the name's held batches, and an equal resend takes the id of its copy. Going by the number alone would lose other content, since `getLastSequence` omits held messages.
 
-**Still open.** Nobody can tell which id an unreachable copy has. Comparing numbers at delivery drops different content, depending on the order, and a server may have released the body that a digest needs. In the reproduction on real processes the held messages now have no duplicate, and the 10 across the cut still have. The upgrade asks for a heal before the apps move.
+**No fix across a cut.** An upgraded app sends number 1, a possible resend, at isolated site B. Site A has no copy, an equal one from 0.1.0, an equal one with a digest, or other content
+from 0.1.0. B is the same in all four. The first case makes P10 demand delivery now, under some id. Only the id without a digest is right in the second. It gives a duplicate in the third, and
+loses an acknowledged message in the fourth. Comparing contents at the heal fails too: the sides have delivered different ids by then, and A's servers may have released the body.
+
+An app whose last message came from A could be made to wait for the heal. The same loss follows, because delivered messages of 0.1.0 are compared by number, and `getLastSequence` at B
+has told the app to use that number. A duplicate is the lesser harm. In the reproduction on real processes the held messages now have no duplicate, and the 10 across the cut still have. The upgrade asks for a heal before the apps move.
 
 **Cost.** Those batches are read once for each connection.
 

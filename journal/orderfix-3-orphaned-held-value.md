@@ -6,10 +6,13 @@
 
 **Cause.** The fix of [retained-8](retained-8-release-misses-held-hold.md) made a deletion wait for any held value of its subject.
 
-**Fix.** While the view lacks at most one server, a predecessor that is not arriving is on no two disks. A deletion then passes that value.
+**Fix.** If all servers but one answer a query round without the predecessor, it is on no two disks. A deletion then passes that value, also in a later split. The first fix
+went by the view, which outlasts a cut, so a deletion in the first second of a split left a real hold.
 
-**Cost.** A view outlasts a cut, so a deletion in the first second of a split can leave a held hold in the state, as in 0.2.0.
+**Cost.** A query round for each side stream with held values.
 
-**Still open.** In a split, a predecessor that never existed looks like one on the other side. A deletion there waits, until the runbook's resend or declared loss.
+**Still open.** A value is held in a split. In one execution its predecessor is on the other side, so a deletion must follow the value. In the other it does not exist. The
+isolated side is the same in both, so the deletion is stored with that dependency. Dropping it after the heal is not safe either: at any time a resend or a declared loss can
+still deliver the value, which would then follow its release at some servers. Those two remedies also end the wait.
 
-**Test.** `ResendScenarioTest.deletionInAWholeViewDoesNotWaitForAValueWhoseCauseDoesNotExist`, and the expected failure `deletionInASplit*`.
+**Test.** `ResendScenarioTest.deletionInAWholeViewDoesNotWaitForAValueWhoseCauseDoesNotExist`, `releaseFollowsAHeldHoldJustAfterACut`, and `deletionInASplit*`, of which one is an expected failure.

@@ -10,6 +10,10 @@
 
 **Still open.** There is no record for a gap of an earlier version, if all three servers delivered the predecessor before they had the stream, or if they crash just then. The copies of a resent message also have unrelated tokens. Both would need the position of every old message.
 
+**No complete fix for copies.** Site A stores M and then N of another producer. Across a split, B stores a resend of M and its successor S. In a second execution A stores N and then M.
+The token of A's second position is concurrent with S in the first, and before it in the second. Once the batches are trimmed, every server's state is the same in both.
+Tokens stay valid for ever, so telling them apart takes a permanent record for each duplicate, which no log budget bounds. Records for recent duplicates alone were not built: an answer would change when they expire.
+
 **Cost.** A new control record, which checkpoints keep. A comparison of otherwise concurrent tokens waits for the heal if one follows an open gap.
 
 **Test.** `NamedProducerScenarioTest.messagesOnBothSidesOfAGapCompareInCausalOrder`; `firstCopyPrecedesTheSuccessorOfItsResend` is an expected failure.

@@ -11,9 +11,7 @@ import io.meridel.wire.ControlRecord;
 import io.meridel.wire.Frontier;
 import io.meridel.wire.ProducerId;
 import io.meridel.wire.ProducerRun;
-import java.util.ArrayDeque;
 import java.util.HashMap;
-import java.util.Iterator;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
@@ -68,10 +66,10 @@ public final class GapPredecessors {
     if (order != CausalOrder.CONCURRENT) {
       return order;
     }
-    if (impliesAcrossGaps(second, first)) {
+    if (streams.implies(second, first, tokensByStream)) {
       return CausalOrder.BEFORE;
     }
-    if (impliesAcrossGaps(first, second)) {
+    if (streams.implies(first, second, tokensByStream)) {
       return CausalOrder.AFTER;
     }
     return followsOpenGap(first.join(second)) ? null : order;
@@ -129,45 +127,8 @@ public final class GapPredecessors {
         });
   }
 
-  private boolean impliesAcrossGaps(Frontier later, Frontier earlier) {
-    Map<Long, Frontier> gaps = selectGapsAfter(earlier.subtract(later));
-    Frontier extended = later;
-    for (int count = Integer.MAX_VALUE; gaps.size() < count; ) {
-      count = gaps.size();
-      for (Iterator<Map.Entry<Long, Frontier>> rest = gaps.entrySet().iterator();
-          rest.hasNext(); ) {
-        Map.Entry<Long, Frontier> gap = rest.next();
-        if (streams.implies(extended, Frontier.of(gap.getKey(), 1))) {
-          extended = extended.join(gap.getValue());
-          rest.remove();
-        }
-      }
-    }
-    return !extended.equals(later) && streams.implies(extended, earlier);
-  }
-
-  /**
-   * Returns the gaps that lead to an entry of {@code targets}, also through other gaps. Searching
-   * in this direction keeps old gaps from costing a walk through all later streams.
-   */
-  private Map<Long, Frontier> selectGapsAfter(Frontier targets) {
-    Map<Long, Frontier> gaps = new LinkedHashMap<>();
-    ArrayDeque<Frontier> unvisited = new ArrayDeque<>();
-    targets.forEach((stream, sequence) -> unvisited.add(Frontier.of(stream, sequence)));
-    while (!unvisited.isEmpty()) {
-      Frontier target = unvisited.remove();
-      tokensByStream.forEach(
-          (stream, token) -> {
-            if (!gaps.containsKey(stream) && streams.implies(token, target)) {
-              gaps.put(stream, token);
-              unvisited.add(Frontier.of(stream, 1));
-            }
-          });
-    }
-    return gaps;
-  }
-
   private boolean followsOpenGap(Frontier token) {
+    Frontier past = streams.expand(token);
     return Stream.concat(
             streams.getUndelivered().stream()
                 .filter(
@@ -180,10 +141,7 @@ public final class GapPredecessors {
                 .map(entry -> streams.get(entry.getKey()))
                 .filter(stream -> stream.getStable() == 0))
         .map(StreamState::getId)
-        .anyMatch(
-            stream ->
-                !tokensByStream.containsKey(stream)
-                    && streams.implies(token, Frontier.of(stream, 1)));
+        .anyMatch(stream -> !tokensByStream.containsKey(stream) && past.get(stream) > 0);
   }
 
   /** No record comes if its three publishers had the predecessor before the stream, or crashed. */

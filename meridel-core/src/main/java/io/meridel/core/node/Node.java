@@ -10,6 +10,7 @@ import io.meridel.core.session.SessionStore;
 import io.meridel.wire.CausalOrder;
 import io.meridel.wire.Frontier;
 import io.meridel.wire.ProducerId;
+import io.meridel.wire.ProducerRun;
 import io.meridel.wire.ServerInfo;
 import io.meridel.wire.peer.PeerFrame;
 import java.util.Collection;
@@ -58,6 +59,9 @@ public interface Node {
 
   /** Returns {@link #captureFrontier}, or null while this server is catching up. */
   @Nullable Frontier findCurrentFrontier(Collection<Long> subjectHashes);
+
+  /** Returns whether a copy of each message of {@code runs} is delivered here. */
+  boolean hasDeliveredRuns(List<ProducerRun> runs);
 
   /** Returns the highest delivered number of the producer {@code name}, or null while not ready. */
   @Nullable Long findLastSequence(ProducerId name);

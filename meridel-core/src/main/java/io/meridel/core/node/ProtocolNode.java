@@ -21,6 +21,7 @@ import io.meridel.core.stream.StreamState;
 import io.meridel.wire.CausalOrder;
 import io.meridel.wire.Frontier;
 import io.meridel.wire.ProducerId;
+import io.meridel.wire.ProducerRun;
 import io.meridel.wire.ServerInfo;
 import io.meridel.wire.peer.AdminFrame;
 import io.meridel.wire.peer.CustodyFrame;
@@ -120,7 +121,7 @@ public final class ProtocolNode implements Node {
         parts.syncQueue.getSyncDelay(), parts.counts.getDeliveredCount());
     parts.replicator.tick(parts.view.getDigest() == parts.roster.getDigest());
     parts.sequencer.tick();
-    parts.publishing.tick();
+    parts.publishing.tick(getRetained().getLatestState().getMessageCount() > 0);
     parts.deliveryState.getDigestExpiry().tick(parts.admission::hasWholeHistory);
     parts.groups.tick(parts.publishing);
     parts.queries.tick();
@@ -269,6 +270,11 @@ public final class ProtocolNode implements Node {
     return parts.readiness.isReady() && parts.publishing.hasRestoredSubjects()
         ? captureFrontier(subjectHashes)
         : null;
+  }
+
+  @Override
+  public boolean hasDeliveredRuns(List<ProducerRun> runs) {
+    return parts.publishing.hasDeliveredRuns(runs);
   }
 
   @Override

@@ -7,6 +7,7 @@ import io.meridel.core.stream.StreamState;
 import io.meridel.core.stream.StreamTable;
 import io.meridel.wire.Frontier;
 import java.util.function.Predicate;
+import org.jspecify.annotations.Nullable;
 
 /** Says which messages this server has delivered, or will deliver with no further heal. */
 public final class PredecessorAvailability {
@@ -36,11 +37,13 @@ public final class PredecessorAvailability {
         : Frontier.EMPTY;
   }
 
-  /** Returns whether {@code stream} waits for a gap, or for a message that is not arriving. */
-  boolean isBlockedByMissingMessage(long stream) {
+  /** Returns the gap that {@code stream} waits for, or a message that is not arriving, or null. */
+  DeliveryRule.@Nullable BlockReason findMissingMessage(long stream) {
     DeliveryRule.BlockReason root = deliverer.findRootBlockReason(stream);
-    return root != null
-        && !(root instanceof DeliveryRule.MissingDependency missing && isArriving(missing));
+    return root instanceof DeliveryRule.ProducerGap
+            || (root instanceof DeliveryRule.MissingDependency missing && !isArriving(missing))
+        ? root
+        : null;
   }
 
   private long findAvailablePrefix(long id, long nextSequence) {

@@ -54,6 +54,7 @@ public final class Publishing {
   private final Set<ResendChecker> dueCheckers = new LinkedHashSet<>();
   private final ArrayDeque<Runnable> dueAnnouncements = new ArrayDeque<>();
   private final HistoryChecks historyChecks;
+  private final CommonPast commonPast;
   private final SiteChecks siteChecks;
   private final PreviousSites previousSites;
   private final NamedProducers namedProducers;
@@ -83,11 +84,8 @@ public final class Publishing {
     this.admission = admission;
     this.undeliveredSubjects =
         new UndeliveredSubjects(
-            context.getLog(),
-            streams,
-            stream ->
-                historyChecks.countAbsent() <= HistoryChecks.MAX_SILENT_SERVERS
-                    && admission.getAvailability().isBlockedByMissingMessage(stream));
+            context.getLog(), streams, historyChecks, admission.getAvailability());
+    this.commonPast = new CommonPast(context, links.getRoster(), streams, admission, historyChecks);
     this.heldSubjectScan = new HeldSubjectScan(context, streams, undeliveredSubjects);
     this.localControlWriter = new LocalControlWriter(context.getRandom(), admission, sequencer);
     this.probe = new PredecessorProbe(context, links, streams, admission.getAvailability());
@@ -212,6 +210,11 @@ public final class Publishing {
     return namedProducers.getLastSequence(name);
   }
 
+  public boolean hasDeliveredRuns(List<ProducerRun> runs) {
+    return runs.stream()
+        .allMatch(run -> namedProducers.findLastDelivered(List.of(run)) >= run.getLastSequence());
+  }
+
   /** Returns the age of the oldest run that a shared stream has not acknowledged. */
   private long getSequencingDelayMicros() {
     return routers.stream().mapToLong(Router::getDelayMicros).max().orElse(0);
@@ -260,7 +263,7 @@ public final class Publishing {
     }
   }
 
-  public void tick() {
+  public void tick(boolean hasRetainedValues) {
     admissionControl.tick();
     busySessions.removeIf(session -> !session.isBusy());
     selector.setArrivalsLate(routers.stream().anyMatch(Router::hasLateArrivals));
@@ -271,7 +274,10 @@ public final class Publishing {
     probe.tick();
     historyChecks.tick();
     siteChecks.tick(!heldRouter.isAtLimit());
-    undeliveredSubjects.removeDelivered();
+    if (hasRetainedValues) {
+      commonPast.tick();
+    }
+    undeliveredSubjects.tick();
     localControlWriter.resubmitIfClosed();
     if (selected == context.getSelfId()) {
       requestRoll();
@@ -304,6 +310,10 @@ public final class Publishing {
     dueAnnouncements.add(
         () -> publishControl(new ControlRecord.UndigestedPrefix(name, 0), _ -> onStored.run()));
     context.wakeAt(context.getNow());
+  }
+
+  Frontier getCommonPast() {
+    return commonPast.getFrontier();
   }
 
   SiteChecks getSiteChecks() {

@@ -25,8 +25,8 @@ import org.jspecify.annotations.Nullable;
  * <ul>
  *   <li>The first run follows the sites of the session's {@link UnknownPast}.
  *   <li>A run depends on the copies that are held here, so it does not overtake their causes.
- *   <li>A retained run without a first token replaces other producers' values only if it proves to
- *       be new. Otherwise this server's frontier may cover successors of an earlier copy.
+ *   <li>A retained run without a first token replaces only the {@link CommonPast}, unless it proves
+ *       to be new. This server's frontier may cover successors of an earlier copy.
  *   <li>A run is refused for a reused number only if no server can have a copy of it.
  * </ul>
  */
@@ -190,6 +190,7 @@ final class ResendChecker implements Publisher {
     private final SendHistory history;
     private final Frontier token;
     private final SharedBuffer block;
+    private final Frontier commonPast = publishing.getCommonPast();
 
     /** What the run replaces if it is new. It is from before the check, so no copy precedes it. */
     private @Nullable Frontier pastIfNew;
@@ -235,10 +236,11 @@ final class ResendChecker implements Publisher {
       Frontier dependencies =
           awaited.stream().map(admission.getHeldNames()::readToken).reduce(token, Frontier::join);
       SharedBuffer checked = block;
-      if (pastIfNew != null && copies.isEmpty() && hasPassed(HistoryChecks.MAX_SILENT_SERVERS)) {
-        dependencies = dependencies.join(pastIfNew);
+      if (pastIfNew != null && copies.isEmpty()) {
+        Frontier replaced = hasPassed(HistoryChecks.MAX_SILENT_SERVERS) ? pastIfNew : commonPast;
+        dependencies = dependencies.join(replaced);
         checked =
-            RetainedBlocks.createEnvelope(block, RetainedBlocks.Context.createForResend(pastIfNew));
+            RetainedBlocks.createEnvelope(block, RetainedBlocks.Context.createForResend(replaced));
       }
       // Like a message that this process has sent, it is stored beside the conflicting one.
       target.publishNamed(

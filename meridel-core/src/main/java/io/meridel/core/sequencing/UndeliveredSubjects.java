@@ -1,5 +1,6 @@
 package io.meridel.core.sequencing;
 
+import io.meridel.core.delivery.DeliveryRule;
 import io.meridel.core.log.BatchLocation;
 import io.meridel.core.log.Log;
 import io.meridel.core.stream.StreamTable;
@@ -11,7 +12,8 @@ import java.util.Collection;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
-import java.util.function.LongPredicate;
+import java.util.Objects;
+import org.jspecify.annotations.Nullable;
 
 /**
  * The retained values that this server has stored in side streams and not delivered, by subject.
@@ -32,6 +34,11 @@ final class UndeliveredSubjects {
 
     long lastUnlistedSequence;
 
+    /** What the stream waited for at the start of {@link #orphanCheck}. */
+    DeliveryRule.@Nullable BlockReason missingMessage;
+
+    HistoryChecks.@Nullable Check orphanCheck;
+
     long findLastSequence(long subjectHash) {
       return !RetainedBlocks.isDeletion(subjectHash)
           ? 0
@@ -44,13 +51,18 @@ final class UndeliveredSubjects {
   private final Log log;
   private final StreamTable streams;
   private final Map<Long, StreamValues> valuesByStream = new LinkedHashMap<>();
-  private final LongPredicate isOrphaned;
+  private final HistoryChecks historyChecks;
+  private final PredecessorAvailability availability;
   private BitSet unlistedSubjects = new BitSet(0);
   private int entryCount;
 
-  /** {@code isOrphaned} tests whether a stream waits for something that no heal will bring. */
-  UndeliveredSubjects(Log log, StreamTable streams, LongPredicate isOrphaned) {
-    this.isOrphaned = isOrphaned;
+  UndeliveredSubjects(
+      Log log,
+      StreamTable streams,
+      HistoryChecks historyChecks,
+      PredecessorAvailability availability) {
+    this.historyChecks = historyChecks;
+    this.availability = availability;
     this.log = log;
     this.streams = streams;
   }
@@ -87,18 +99,43 @@ final class UndeliveredSubjects {
       long sequence =
           subjectHashes.stream().mapToLong(entry.getValue()::findLastSequence).max().orElse(0);
       if (sequence > Math.max(known.get(entry.getKey()), streams.get(entry.getKey()).getDelivered())
-          && !isOrphaned.test(entry.getKey())) {
+          && !isOrphaned(entry.getKey(), entry.getValue())) {
         tokens = tokens.join(readToken(entry.getKey(), sequence));
       }
     }
     return tokens;
   }
 
-  void removeDelivered() {
+  void tick() {
     valuesByStream.entrySet().removeIf(entry -> removeDelivered(entry.getKey(), entry.getValue()));
     if (valuesByStream.isEmpty() && !unlistedSubjects.isEmpty()) {
       unlistedSubjects = new BitSet(0);
     }
+    if (!valuesByStream.isEmpty()
+        && historyChecks.countAbsent() <= HistoryChecks.MAX_SILENT_SERVERS) {
+      valuesByStream.forEach(this::updateOrphanCheck);
+    }
+  }
+
+  /**
+   * Returns whether all servers have answered without the message that {@code stream} waits for.
+   */
+  private boolean isOrphaned(long stream, StreamValues values) {
+    return values.orphanCheck != null
+        && values.orphanCheck.hasPassed(HistoryChecks.MAX_SILENT_SERVERS)
+        && Objects.equals(values.missingMessage, availability.findMissingMessage(stream));
+  }
+
+  private void updateOrphanCheck(long stream, StreamValues values) {
+    if ((values.orphanCheck != null && !values.orphanCheck.isDone())
+        || isOrphaned(stream, values)) {
+      return;
+    }
+    values.missingMessage = availability.findMissingMessage(stream);
+    values.orphanCheck =
+        values.missingMessage == null
+            ? null
+            : historyChecks.startCheck(HistoryChecks.MAX_SILENT_SERVERS, () -> {});
   }
 
   private static int computeFilterIndex(long subjectHash) {

@@ -47,6 +47,10 @@ public final class PublishSession {
   private long blockBytes;
   private int windowBytes = SessionConfig.PUBLISH_WINDOW_BYTES;
   private boolean refused;
+
+  /** Only the node's thread uses this. */
+  private boolean refusedAtNode;
+
   private boolean closed;
 
   /** Confined to the node's thread, where the task that sets it runs first. */
@@ -81,7 +85,11 @@ public final class PublishSession {
   }
 
   private record Run(
-      long lastSequence, int blockBytes, int chargedBytes, @Nullable Runnable releaseQuota) {}
+      long lastSequence,
+      int blockBytes,
+      int chargedBytes,
+      @Nullable Runnable releaseQuota,
+      @Nullable InvalidMessageException quotaError) {}
 
   public PublishSession(
       SessionServices services, Executor executor, ProducerId producer, Listener listener) {
@@ -106,7 +114,10 @@ public final class PublishSession {
     SharedBuffer accepted =
         acceptRun(permissions, firstSequence, count, token, block, /* possibleResend= */ false);
     if (accepted != null) {
-      passToNode(accepted, target -> target.publish(firstSequence, count, token, accepted));
+      passToNode(
+          List.of(new ProducerRun(producer, firstSequence, count)),
+          accepted,
+          target -> target.publish(firstSequence, count, token, accepted));
     }
   }
 
@@ -123,7 +134,8 @@ public final class PublishSession {
             permissions, firstSequence, count, token, block, history != SendHistory.NEVER_SENT);
     if (accepted != null) {
       List<ProducerRun> messages = MessageDigests.computeRuns(producer, firstSequence, block);
-      passToNode(accepted, target -> target.publishNamed(messages, history, token, accepted));
+      passToNode(
+          messages, accepted, target -> target.publishNamed(messages, history, token, accepted));
     }
   }
 
@@ -132,11 +144,19 @@ public final class PublishSession {
     nextRetainedContext = RetainedBlocks.Context.createForResend(firstToken);
   }
 
-  private void passToNode(SharedBuffer block, Consumer<Publisher> action) {
+  /** A run that exceeds the quota passes if it is a duplicate, which only the node can tell. */
+  private void passToNode(List<ProducerRun> ids, SharedBuffer block, Consumer<Publisher> action) {
+    InvalidMessageException quotaError = runs.getLast().quotaError;
     block.retain();
     loop.execute(
         () -> {
-          action.accept(Objects.requireNonNull(publisher));
+          if (!refusedAtNode && quotaError != null && !loop.getNode().hasDeliveredRuns(ids)) {
+            refusedAtNode = true;
+            postRefusal(ids.getFirst().firstSequence(), quotaError);
+          }
+          if (!refusedAtNode) {
+            action.accept(Objects.requireNonNull(publisher));
+          }
           block.release();
         });
   }
@@ -169,18 +189,23 @@ public final class PublishSession {
     }
     boolean replacesOnlyOwnValues =
         (possibleResend || retainedContext.resent()) && retainedContext.predecessors().isEmpty();
-    Runnable releaseQuota;
+    boolean hasRetained;
     try {
-      releaseQuota =
-          validateRun(permissions, count, token, block)
-              ? services.retainedQuota.reserveGrowth(block, replacesOnlyOwnValues ? producer : null)
-              : null;
+      hasRetained = validateRun(permissions, count, token, block);
     } catch (InvalidMessageException e) {
       refused = true;
-      Tasks.post(
-          executor,
-          () -> handleRefusal(firstSequence, e.getReason(), String.valueOf(e.getMessage())));
+      postRefusal(firstSequence, e);
       return null;
+    }
+    Runnable releaseQuota = null;
+    InvalidMessageException quotaError = null;
+    if (hasRetained) {
+      try {
+        releaseQuota =
+            services.retainedQuota.reserveGrowth(block, replacesOnlyOwnValues ? producer : null);
+      } catch (InvalidMessageException e) {
+        quotaError = e;
+      }
     }
     nextSequence = firstSequence + count;
     Run run =
@@ -188,11 +213,18 @@ public final class PublishSession {
             nextSequence - 1,
             block.size(),
             block.size() + RUN_OVERHEAD_BYTES + token.size() * TOKEN_ENTRY_BYTES,
-            releaseQuota);
+            releaseQuota,
+            quotaError);
     runs.add(run);
     blockBytes += run.blockBytes;
     services.publishBytes.charge(run.chargedBytes);
-    return releaseQuota == null ? block : RetainedBlocks.createEnvelope(block, retainedContext);
+    return hasRetained ? RetainedBlocks.createEnvelope(block, retainedContext) : block;
+  }
+
+  private void postRefusal(long firstSequence, InvalidMessageException error) {
+    Tasks.post(
+        executor,
+        () -> handleRefusal(firstSequence, error.getReason(), String.valueOf(error.getMessage())));
   }
 
   /**

@@ -49,6 +49,7 @@ final class RetainedQuota {
     for (MessageReader reader = MessageBlock.parse(block).createReader(); reader.advance(); ) {
       if (reader.getPayloadLength() > 0 && reader.isRetained()) {
         String subject = reader.getSubject();
+        // The new value's token is not known yet, so neither size includes one.
         long growthBytes =
             RetainedMessage.computeBytes(
                     subject, reader.getHeadersLength(), reader.getPayloadLength())
@@ -56,7 +57,10 @@ final class RetainedQuota {
                     .filter(
                         value ->
                             replacedProducer == null || isFromProducer(value, replacedProducer))
-                    .mapToLong(RetainedMessage::computeBytes)
+                    .mapToLong(
+                        value ->
+                            RetainedMessage.computeBytes(
+                                subject, value.encodedHeaders().length, value.payload().length))
                     .sum();
         growthByKey.merge(new Key(subject, replacedProducer), growthBytes, Math::max);
       }

@@ -142,6 +142,7 @@ public final class FakeNode {
                     yield Long.MAX_VALUE;
                   }
                   case "captureFrontier", "getDelivered" -> Frontier.of(STREAM, lastSequence);
+                  case "hasDeliveredRuns" -> false;
                   case "findLastSequence" ->
                       runs.stream()
                           .map(StoredRun::run)

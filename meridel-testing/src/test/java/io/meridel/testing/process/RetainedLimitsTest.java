@@ -11,6 +11,7 @@ import io.meridel.wire.client.Token;
 import java.io.IOException;
 import java.time.Duration;
 import java.util.Collections;
+import java.util.List;
 import java.util.Map;
 import java.util.concurrent.Callable;
 import java.util.concurrent.ExecutorService;
@@ -39,6 +40,41 @@ class RetainedLimitsTest {
     assertThat(storedCount).as("values within a quota of 4 MiB").isBetween(38, 42);
     assertThat(cluster.fetchStatus("site1-1").at("/retained/quotaBytes").asLong())
         .isEqualTo(4 << 20);
+  }
+
+  @Test
+  void fullStateAcceptsAResendAndRefusesSmallGrowth() throws Exception {
+    harness.start(ClusterSpec.create(1, 2).withSettings(Map.of("logBudget", "64MiB")));
+    List<OutgoingMessage> outbox =
+        List.of(createValue("plan", 200_000), OutgoingMessage.createDeletion("plan"));
+    publishOutbox(outbox);
+    MeridelClient client = connectClient();
+    int subjectCount = 0;
+    for (int payloadBytes = 1 << 19; payloadBytes > 0; payloadBytes /= 2) {
+      while (tryPublish(client, createValue("big/" + subjectCount, payloadBytes))) {
+        subjectCount++;
+      }
+    }
+
+    int growthBytes = 0;
+    while (growthBytes < 1000
+        && tryPublish(client, createValue("big/0", (1 << 19) + growthBytes + 16))) {
+      growthBytes += 16;
+    }
+
+    assertThat(growthBytes).as("growth where no further value fits").isLessThan(300);
+    publishOutbox(outbox);
+  }
+
+  private void publishOutbox(List<OutgoingMessage> outbox) {
+    MeridelClient client =
+        harness.connectClient(harness.createClientOptions("site1-1").setProducer("desk", 1));
+    assertThat(outbox).allMatch(message -> tryPublish(client, message));
+  }
+
+  private static boolean tryPublish(MeridelClient client, OutgoingMessage message) {
+    client.resumePublishing();
+    return client.publish(message).join() instanceof PublishOutcome.Stored;
   }
 
   @Test

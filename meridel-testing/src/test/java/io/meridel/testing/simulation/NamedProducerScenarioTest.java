@@ -15,6 +15,7 @@ import io.meridel.wire.ProducerId;
 import io.meridel.wire.RefusalReason;
 import io.meridel.wire.SendHistory;
 import io.meridel.wire.SharedBuffer;
+import io.meridel.wire.WorkCounter;
 import io.meridel.wire.message.Header;
 import io.meridel.wire.message.MessageBlockBuilder;
 import io.meridel.wire.message.MessageDigests;
@@ -146,6 +147,28 @@ class NamedProducerScenarioTest {
       assertThat(server.getNode().compareTokens(unrelated, secondHold))
           .isEqualTo(CausalOrder.CONCURRENT);
     }
+  }
+
+  @Test
+  void comparisonReadsEachGapOnce() {
+    int gapCount = 200;
+    Runnable heal = splitSites();
+    Frontier hold = publishNew(north, 1, "hold").getToken();
+    Frontier concurrentHold =
+        publishUndigested(south, ProducerId.hashName("crew"), 1, Frontier.EMPTY);
+    for (int index = 0; index < gapCount; index++) {
+      ProducerId name = ProducerId.hashName("train" + index);
+      publishUndigested(index % 2 == 0 ? north : south, name, 1, Frontier.EMPTY);
+      publishUndigested(index % 2 == 0 ? south : north, name, 2, Frontier.EMPTY);
+    }
+    heal.run();
+    assertDeliveredCount(2 + 2 * gapCount);
+
+    WorkCounter.enable();
+    long visitCountBefore = WorkCounter.getVisitCount();
+    assertThat(north.getNode().compareTokens(hold, concurrentHold))
+        .isEqualTo(CausalOrder.CONCURRENT);
+    assertThat(WorkCounter.getVisitCount() - visitCountBefore).isLessThan(20L * gapCount);
   }
 
   @Test

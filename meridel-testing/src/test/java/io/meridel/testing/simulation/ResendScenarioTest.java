@@ -234,6 +234,66 @@ class ResendScenarioTest {
     assertThat(oracle.readState(north.getFirst())).as("the state after the release").isEmpty();
   }
 
+  @Test
+  void possibleResendInASplitRemovesAHoldFromBeforeTheSplit() {
+    publishHold(addClient("site1-1"));
+    scenario.runFor(3 * SECOND);
+    splitSites();
+    publishRelease(addUndeclaredClient("site1-1"));
+    scenario.runFor(SECOND);
+
+    assertThat(oracle.readState(north.getFirst())).isEmpty();
+  }
+
+  @Test
+  void releaseFollowsAHeldHoldJustAfterACut() {
+    Runnable heal = scenario.isolate(north);
+    SentMessage cause = scenario.publishAndWait(addClient("site1-1"));
+    SimulatedClient holder = addClient("site2-1");
+    holder.observe(cause, cause.getToken());
+    sendRetained(holder, false);
+    waitForOutcomes(holder);
+
+    assertThat(publishRelease(addClient("site2-1")).isHeld()).isTrue();
+    heal.run();
+    assertThat(finish()).isEmpty();
+  }
+
+  @Test
+  void deletionInASplitPassesAValueThatWasOrphanedBeforeIt() {
+    SimulatedClient orphan = addClient("site1-1");
+    orphan.includeToken(Frontier.of(77, 1));
+    publishHold(orphan);
+    splitSites();
+
+    scenario.waitForDelivery(publishRelease(addClient("site1-1")), north, SECOND);
+  }
+
+  /** After the heal, the holder's side stream is delivered later than its missing cause. */
+  @Test
+  void messageThatIsStoredAsNotHeldIsDeliveredAtItsServer() {
+    Runnable heal = splitSites();
+    SentMessage cause = scenario.publishAndWait(addClient("site1-1"));
+    SimulatedClient holder = addClient("site2-1");
+    holder.observe(cause, cause.getToken());
+    List<Boolean> deliveryFlags = new ArrayList<>();
+    holder.setAcknowledgementFilter(
+        stored ->
+            stored.held()
+                || deliveryFlags.add(
+                    south
+                        .getFirst()
+                        .getNode()
+                        .hasDelivered(Frontier.of(stored.stream(), stored.streamSequence()))));
+    Runnable stopTraffic = holder.startTraffic(2000, 1, 0);
+    scenario.runFor(SECOND);
+    heal.run();
+    scenario.runFor(2 * SECOND);
+    stopTraffic.run();
+
+    assertThat(deliveryFlags).containsOnly(true);
+  }
+
   /** The view is whole until the cut is noticed. */
   @Test
   void possibleResendKeepsALaterHoldJustAfterACut() {

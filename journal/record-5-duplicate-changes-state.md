@@ -1,0 +1,11 @@
+# record-5: A duplicate removed a retained value with no event
+
+**Found by** an independent tester of recorded histories, a model.
+
+**How it showed.** A named producer deleted a hold on one side of a split, and resent that without a token on the other, where the hold stayed. At the heal the first copy removed it there, and a subscriber's copy of the state kept it.
+
+**Cause.** The two copies replace different values, and no subscription shows a duplicate.
+
+**Fix.** The second fix of [K11](K11-release-leaves-hold.md) lets both copies remove a hold from before the split.
+
+**Still open.** Where K11 remains, the copies still differ. Servers agree only if they apply both. An event for that change was not built, and no test shows it.

@@ -1,0 +1,68 @@
+package io.meridel.core.sequencing;
+
+import io.meridel.core.roster.Roster;
+import io.meridel.core.runtime.Context;
+import io.meridel.core.stream.StreamState;
+import io.meridel.core.stream.StreamTable;
+import io.meridel.wire.Frontier;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * A frontier that every server had delivered before it stored any message that this one lacks. So a
+ * possible resend may replace its values, wherever an earlier copy is.
+ *
+ * <p>A sample of this server's deliveries qualifies once it is stable, and a history check that
+ * started after that has passed.
+ */
+final class CommonPast {
+  /** Each check reaches all servers, so this keeps the load of each server constant. */
+  private static final long INTERVAL_PER_SERVER_MICROS = 250 * Context.MILLISECOND;
+
+  private final Context context;
+  private final Roster roster;
+  private final StreamTable streams;
+  private final Admission admission;
+  private final HistoryChecks historyChecks;
+  private Frontier frontier = Frontier.EMPTY;
+  private Frontier sample = Frontier.EMPTY;
+  private HistoryChecks.@Nullable Check check;
+  private long checkedAtMicros;
+
+  CommonPast(
+      Context context,
+      Roster roster,
+      StreamTable streams,
+      Admission admission,
+      HistoryChecks historyChecks) {
+    this.context = context;
+    this.roster = roster;
+    this.streams = streams;
+    this.admission = admission;
+    this.historyChecks = historyChecks;
+  }
+
+  Frontier getFrontier() {
+    return frontier;
+  }
+
+  void tick() {
+    if (check != null) {
+      if (check.hasPassed(HistoryChecks.MAX_SILENT_SERVERS)) {
+        frontier = sample;
+      }
+      if (check.isDone()) {
+        check = null;
+      }
+      return;
+    }
+    if (context.getAge(checkedAtMicros) < INTERVAL_PER_SERVER_MICROS * roster.getMembers().size()) {
+      return;
+    }
+    if (sample.equals(frontier)) {
+      sample = admission.getDependencies();
+    } else if (streams.covers(StreamState::getStable, sample)) {
+      checkedAtMicros = context.getNow();
+      check = historyChecks.startCheck(HistoryChecks.MAX_SILENT_SERVERS, () -> {});
+    }
+  }
+}
