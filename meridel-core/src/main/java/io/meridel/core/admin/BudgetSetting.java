@@ -11,6 +11,7 @@ import java.util.List;
 import java.util.Objects;
 import java.util.Optional;
 import java.util.function.BooleanSupplier;
+import java.util.function.LongSupplier;
 import java.util.function.Predicate;
 
 /**
@@ -32,6 +33,7 @@ public final class BudgetSetting {
 
   private final Context context;
   private final ConfigAnnouncer announcer;
+  private final LongSupplier retainedBytes;
   private final BooleanSupplier isCatchUpPending;
   private final Journal journal;
   private final Budget budget;
@@ -55,7 +57,9 @@ public final class BudgetSetting {
       BudgetAdjuster adjuster,
       ReplicatedConfig config,
       ConfigAnnouncer announcer,
-      BooleanSupplier isCatchUpPending) {
+      BooleanSupplier isCatchUpPending,
+      LongSupplier retainedBytes) {
+    this.retainedBytes = retainedBytes;
     this.announcer = announcer;
     this.isCatchUpPending = isCatchUpPending;
     this.context = context;
@@ -90,11 +94,16 @@ public final class BudgetSetting {
               + diskBytes
               + " bytes");
     }
+    // Replaced values and a rewrite take the retained state's files to three times its size.
+    long rewriteBytes = 2 * retainedBytes.getAsLong();
     long pinnedBytes = budget.getPinnedBytes();
-    if (budgetBytes < context.getLog().getBudgetBytes() && pinnedBytes > budgetBytes / 4 * 3) {
+    if (budgetBytes < context.getLog().getBudgetBytes()
+        && pinnedBytes + rewriteBytes > budgetBytes / 4 * 3) {
       throw AdminException.createConflict(
           pinnedBytes
-              + " bytes cannot be freed, which is over 3/4 of a budget of "
+              + " bytes cannot be freed and "
+              + rewriteBytes
+              + " are needed to rewrite the retained state, which is over 3/4 of a budget of "
               + budgetBytes
               + " bytes; see log.pinnedBy in the status");
     }

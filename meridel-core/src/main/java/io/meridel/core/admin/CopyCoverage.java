@@ -15,7 +15,10 @@ import io.meridel.wire.Ids;
 import io.meridel.wire.peer.CatchUpState;
 import io.meridel.wire.peer.SubscriptionFrame;
 import java.util.ArrayDeque;
+import java.util.Collections;
+import java.util.LinkedHashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.Optional;
 import java.util.function.Consumer;
 import java.util.stream.Stream;
@@ -79,14 +82,41 @@ final class CopyCoverage {
         .reduce(Frontier.EMPTY, Frontier::join);
   }
 
-  Optional<String> describeSoleCopy() {
-    return streamSoleCopies()
+  Optional<String> describeSoleCopy(List<Long> leavingServers) {
+    return streamSoleCopies(leavingServers)
         .findFirst()
         .map(
             copy ->
                 "no other available server has the unacknowledged messages of "
                     + formatPinName(copy.name())
                     + "; let its app catch up, or delete it");
+  }
+
+  /**
+   * Returns servers that together have the unacknowledged messages that this one lacks, each with
+   * the first subscription for which it is needed.
+   */
+  Map<Long, String> selectBackupHolders() {
+    Map<Long, String> namesByHolder = new LinkedHashMap<>();
+    for (String name : shared.getNames()) {
+      DurableCopy local = pins.findCopy(name);
+      List<DurableCopy> copies = shared.listUndeleted(name);
+      if (copies.isEmpty()
+          || (local != null && pins.isComplete(local))
+          || copies.stream().anyMatch(this::isAfterFloor)) {
+        continue;
+      }
+      List<Long> holders = placement.listCompleteHolders(copies.getFirst());
+      if (!holders.isEmpty() && holders.stream().noneMatch(namesByHolder::containsKey)) {
+        namesByHolder.put(Collections.min(holders), name);
+      }
+    }
+    return namesByHolder;
+  }
+
+  /** Returns whether this server's history has all that {@code copy} needs. */
+  boolean isAfterFloor(DurableCopy copy) {
+    return streams.implies(copy.cursor().join(computeProgress(copy)), pins.getFloor());
   }
 
   /** A leaving server offers the copies that only it has to its neighbours in turn. */
@@ -103,7 +133,7 @@ final class CopyCoverage {
     // A site peer is asked first, and then every other time.
     List<Peer> asked = (local.isEmpty() || handOverCount % 2 == 1) ? candidates : local;
     for (DurableCopy copy :
-        asked.isEmpty() ? List.<DurableCopy>of() : streamSoleCopies().toList()) {
+        asked.isEmpty() ? List.<DurableCopy>of() : streamSoleCopies(List.of()).toList()) {
       asked
           .get(Math.floorMod(copy.id() + handOverCount / 2, asked.size()))
           .send(new SubscriptionFrame.CursorQuery(Ids.NONE, copy, true));
@@ -111,19 +141,25 @@ final class CopyCoverage {
     handOverCount++;
   }
 
-  private Stream<DurableCopy> streamSoleCopies() {
+  private Stream<DurableCopy> streamSoleCopies(List<Long> leavingServers) {
     return pins.listCopies().stream()
         .filter(
             copy ->
-                placement.listCompleteHolders(copy).stream().noneMatch(this::isAvailable)
+                placement.listCompleteHolders(copy).stream()
+                        .noneMatch(
+                            server -> !leavingServers.contains(server) && isAvailable(server))
                     && pins.isComplete(copy));
   }
 
-  /** A server whose disk was empty may not have published its gaps yet. */
+  /**
+   * A server whose disk was empty may not have published its gaps yet. Only a link shows whether a
+   * server is leaving, so one that is leaving itself opens it.
+   */
   private boolean isAvailable(long server) {
-    Peer peer = peers.links().find(server);
+    boolean leaving = peers.links().isLeaving(context.getSelfId());
+    Peer peer = leaving ? peers.links().require(server) : peers.links().find(server);
     if (peer == null || !peer.isLive()) {
-      return peers.isInView(server);
+      return !leaving && peers.isInView(server);
     }
     return !peers.links().isLeaving(server) && peer.getState().catchUp() != CatchUpState.PENDING;
   }

@@ -13,7 +13,8 @@ import java.util.stream.Stream;
 
 /**
  * Decides which servers keep a copy of a durable subscription. Each has two, in its site where
- * possible, since clients fail over there. Rendezvous hashing spreads them.
+ * possible, since clients fail over there. Rendezvous hashing spreads them. A server outside the
+ * roster has none, also if a restored log lacks its retirement.
  */
 record CopyPlacement(long selfId, Roster roster, SharedCopies shared) {
   private static final int MIN_COPY_COUNT = 2;
@@ -22,7 +23,7 @@ record CopyPlacement(long selfId, Roster roster, SharedCopies shared) {
   boolean needsCopy(String name) {
     List<DurableCopy> copies = shared.listUndeleted(name);
     List<DurableCopy> kept =
-        copies.stream().filter(copy -> !roster.isRetired(copy.server())).toList();
+        copies.stream().filter(copy -> roster.contains(copy.server())).toList();
     List<Long> holders = kept.stream().map(DurableCopy::server).distinct().toList();
     if (copies.isEmpty() || holders.contains(selfId)) {
       return !copies.isEmpty();
@@ -41,7 +42,7 @@ record CopyPlacement(long selfId, Roster roster, SharedCopies shared) {
     return shared.getCopies(name).values().stream()
         .anyMatch(
             copy ->
-                roster.isRetired(copy.server())
+                !roster.contains(copy.server())
                     ? isSuccessor(copy, List.of())
                     : copy.server() == selfId);
   }

@@ -31,6 +31,9 @@ public final class Drain {
 
     /** Asks for a baseline that it lacks. Returns true while one is expected. */
     boolean requestBaseline();
+
+    /** Names the servers that have unacknowledged messages which it lacks. */
+    List<String> describeOtherHolders();
   }
 
   private final Roster roster;
@@ -97,6 +100,12 @@ public final class Drain {
     syncQueue.runWhenDurable(onDurable);
   }
 
+  /** Returns the end of a command's result, which is empty if a backup needs no other server. */
+  public String describeOtherBackups() {
+    List<String> holders = backup.describeOtherHolders();
+    return holders.isEmpty() ? "" : "; a backup also needs " + String.join(", ", holders);
+  }
+
   /** Creates the operation that drains this server. */
   Operation createOperation() {
     List<Long> self = List.of(context.getSelfId());
@@ -125,7 +134,8 @@ public final class Drain {
                   + " bytes"
                   + (backup.isComplete()
                       ? ""
-                      : "; its data directory is no complete backup until all servers are in its view"));
+                      : "; its data directory is no complete backup until all servers are in its view")
+                  + describeOtherBackups());
         } else {
           report(describe(context.getSelf().name(), progress));
         }

@@ -313,6 +313,17 @@ public final class DurableSubscriptions {
     if (identity == null && tombstones.isNameReused(known.getFirst())) {
       throw createRecreatedError(name);
     }
+    // A cursor from before a restore names messages that never come, and no reader could start
+    // after it.
+    if (!streams.covers(StreamState::getKnown, compactCursor(cursor))) {
+      throw new AdminException(
+          ErrorCode.UNAVAILABLE,
+          "the acknowledged cursor of "
+              + formatPinName(name)
+              + " has messages that server "
+              + context.getSelf().name()
+              + " has not heard of");
+    }
     DurableCopy copy = requireLocalCopy(known);
     DurableCopy advanced =
         copy.withCursor(compactCursor(copy.cursor().join(cursor)), CursorOrigin.ACKNOWLEDGEMENT);
@@ -414,8 +425,16 @@ public final class DurableSubscriptions {
   }
 
   /** Says for which subscription this server's disk is still needed. */
-  public Optional<String> describeSoleCopy() {
-    return coverage.describeSoleCopy();
+  public Optional<String> describeSoleCopy(List<Long> leavingServers) {
+    return coverage.describeSoleCopy(leavingServers);
+  }
+
+  /** Names the other servers that a backup needs, each with one of its subscriptions. */
+  public List<String> describeBackupHolders() {
+    return coverage.selectBackupHolders().entrySet().stream()
+        .map(entry -> roster.getName(entry.getKey()) + " (" + formatPinName(entry.getValue()) + ")")
+        .sorted()
+        .toList();
   }
 
   /** See {@link CopyPlacement#findCopyOnlyAt}. */
@@ -723,7 +742,7 @@ public final class DurableSubscriptions {
     if (pins.findCopy(copy.name()) == null
         && peers.isReady()
         && pins.getCopyCount() < MAX_COPY_COUNT
-        && streams.implies(copy.cursor().join(coverage.computeProgress(copy)), pins.getFloor())) {
+        && coverage.isAfterFloor(copy)) {
       inheritCopy(List.of(copy));
     }
   }
@@ -804,7 +823,7 @@ public final class DurableSubscriptions {
     if (local != null && local.id() == copy.id()) {
       replicator.markAdvanced(copy.name());
     } else if (copy.server() == context.getSelfId()
-        || roster.isRetired(copy.server())
+        || !roster.contains(copy.server())
         || (local == null && placement.needsCopy(copy.name()))) {
       orphanedNames.add(copy.name());
     }

@@ -15,7 +15,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Optional;
-import java.util.function.Supplier;
+import java.util.function.Function;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
@@ -35,19 +35,22 @@ public final class CoverageAudit {
   private final Links links;
   private final Roster roster;
   private final DiskContents contents;
-  private final Supplier<Optional<String>> durableDeficit;
+  private final Function<List<Long>, Optional<String>> durableDeficit;
   private final Map<Long, Long> incarnationsByServer = new HashMap<>();
   private final Map<Long, Retirement> retirementsByCommand = new LinkedHashMap<>();
   private @Nullable CoverageSurvey survey;
   private long surveyedBaselineId;
   private long surveyedRosterDigest;
 
-  /** {@code durableDeficit} names a durable subscription that has no other complete copy. */
+  /**
+   * {@code durableDeficit} names a durable subscription that has no other complete copy outside the
+   * given servers.
+   */
   public CoverageAudit(
       Context context,
       Links links,
       DiskContents contents,
-      Supplier<Optional<String>> durableDeficit) {
+      Function<List<Long>, Optional<String>> durableDeficit) {
     this.durableDeficit = durableDeficit;
     this.context = context;
     this.links = links;
@@ -70,7 +73,8 @@ public final class CoverageAudit {
                 context, links, contents, 2, listCandidates(leavingServers, addedServers));
     retirementsByCommand.put(commandId, new Retirement(retirementSurvey, context.getNow()));
     retirementSurvey.tick();
-    return Stream.concat(retirementSurvey.listDeficits().stream(), durableDeficit.get().stream())
+    return Stream.concat(
+            retirementSurvey.listDeficits().stream(), durableDeficit.apply(leavingServers).stream())
         .toList();
   }
 
@@ -97,7 +101,7 @@ public final class CoverageAudit {
     return survey != null
         && contents.hasRetainedState()
         && survey.listDeficits().isEmpty()
-        && durableDeficit.get().isEmpty();
+        && durableDeficit.apply(List.of()).isEmpty();
   }
 
   /** {@code custodyConfirmed} is whether no batch in this server's custody may lack a partner. */

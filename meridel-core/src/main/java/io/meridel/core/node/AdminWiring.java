@@ -21,6 +21,7 @@ import io.meridel.core.sequencing.Publishing;
 import io.meridel.core.subscription.CursorLocator;
 import io.meridel.core.view.CurrentView;
 import io.meridel.wire.ControlRecord;
+import io.meridel.wire.RefusalReason;
 
 /** Constructs the operator's commands, and connects durable subscriptions to the other servers. */
 record AdminWiring(Readiness readiness, Links links, CurrentView view, Publishing publishing)
@@ -76,7 +77,10 @@ record AdminWiring(Readiness readiness, Links links, CurrentView view, Publishin
             parts.context,
             config,
             parts.publishing,
-            () -> parts.admission.findSendBlockReason() == null);
+            () ->
+                parts.admission.findSendBlockReason() == null
+                    || (parts.admission.findSendBlockReason() == RefusalReason.DRAINING
+                        && parts.readiness.isReady()));
     return new Administration(
         parts.context,
         config,
@@ -96,7 +100,8 @@ record AdminWiring(Readiness readiness, Links links, CurrentView view, Publishin
             parts.retention.budgetAdjuster,
             config,
             announcer,
-            parts.initialCatchUp::isPending),
+            parts.initialCatchUp::isPending,
+            () -> parts.retained.getLatestState().getByteCount()),
         durableSubscriptions,
         drain,
         risk,

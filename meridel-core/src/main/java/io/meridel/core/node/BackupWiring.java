@@ -3,6 +3,7 @@ package io.meridel.core.node;
 import io.meridel.core.admin.Drain;
 import io.meridel.core.checkpoint.Baselines;
 import io.meridel.wire.Frontier;
+import java.util.List;
 
 /** Tells a drain whether the data directory alone can restore a cluster. */
 record BackupWiring(NodeAssembly parts) implements Drain.Backup {
@@ -15,6 +16,11 @@ record BackupWiring(NodeAssembly parts) implements Drain.Backup {
   public boolean requestBaseline() {
     return !hasBaselineAtFloor()
         && parts.retention.baselines.requestBaseline(parts.retention.floor.getFrontier());
+  }
+
+  @Override
+  public List<String> describeOtherHolders() {
+    return parts.administration.durableSubscriptions.describeBackupHolders();
   }
 
   /** Between the baseline and the floor, a server keeps only its own custody. */

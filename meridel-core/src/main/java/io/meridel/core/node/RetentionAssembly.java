@@ -84,7 +84,7 @@ public final class RetentionAssembly {
             context,
             parts.links,
             contents,
-            () -> parts.administration.durableSubscriptions.describeSoleCopy());
+            leaving -> parts.administration.durableSubscriptions.describeSoleCopy(leaving));
     custodyAudit =
         new CustodyAudit(context, parts.links, parts.streams, parts.custody, contents, coverage);
     rangeFetcher =

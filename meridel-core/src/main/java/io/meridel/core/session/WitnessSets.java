@@ -73,7 +73,7 @@ final class WitnessSets {
         required.addAll(record.next());
       }
     }
-    required.removeIf(roster::isRetired);
+    required.removeIf(server -> !roster.contains(server));
     return new ArrayList<>(required);
   }
 
@@ -89,7 +89,7 @@ final class WitnessSets {
         && (usable.isEmpty() || usable.stream().anyMatch(isIncluded))) {
       return true;
     }
-    return (!usable.isEmpty() || roster.isRetired(quorum.owner()))
+    return (!usable.isEmpty() || !roster.contains(quorum.owner()))
         && listRequired(quorum).stream().allMatch(isIncluded);
   }
 

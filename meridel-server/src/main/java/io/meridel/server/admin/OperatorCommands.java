@@ -131,7 +131,8 @@ public final class OperatorCommands {
 
   private CompletableFuture<?> cancelDrain() {
     return loop.callAndAwait((node, onDurable) -> node.getAdministration().drain.cancel(onDurable))
-        .thenApply(_ -> Map.of("message", config.server().id() + " is not draining"));
+        .thenCompose(_ -> loop.call(node -> node.getAdministration().drain.describeOtherBackups()))
+        .thenApply(suffix -> Map.of("message", config.server().id() + " is not draining" + suffix));
   }
 
   private CompletableFuture<?> setBudget(JsonNode request) {

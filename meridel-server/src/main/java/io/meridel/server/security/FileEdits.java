@@ -38,9 +38,15 @@ public final class FileEdits {
    * @param hash of the file's value
    * @param editedAtMillis when the file got that value, or 0 if it always had it
    * @param changeVersion the version of the change to which {@code overridden} refers, or 0
+   * @param initialVersion the version of the change that preceded this disk's first read of the
+   *     file, or 0
    */
   public record Observation(
-      String hash, long editedAtMillis, long changeVersion, boolean overridden) {}
+      String hash,
+      long editedAtMillis,
+      long changeVersion,
+      boolean overridden,
+      long initialVersion) {}
 
   /**
    * A delivered change.
@@ -130,6 +136,10 @@ public final class FileEdits {
         edited ? modifiedAtMillis : previous == null ? 0 : previous.editedAtMillis;
     long changeVersion = previous == null ? 0 : previous.changeVersion;
     boolean overridden = previous != null && previous.overridden;
+    long initialVersion =
+        previous != null
+            ? previous.initialVersion
+            : initialized || change == null ? 0 : change.version;
     // After damage to the log, the latest change that was observed is delivered again later.
     if (change != null && change.version >= changeVersion) {
       boolean differs = !hash.equals(change.fileHash);
@@ -143,9 +153,10 @@ public final class FileEdits {
         overridden |= edited && (recentKeys.contains(key) ? precedesEdit : differs);
       }
       changeVersion = change.version;
-      overridden |= isOverrideAnnounced(key, hash, change.version);
+      overridden |= isOverrideAnnounced(key, hash, change.version, initialVersion);
     }
-    Observation next = new Observation(hash, editedAtMillis, changeVersion, overridden);
+    Observation next =
+        new Observation(hash, editedAtMillis, changeVersion, overridden, initialVersion);
     if (!next.equals(previous)) {
       observationsByKey.put(key, next);
       storage.storeLocal(KEY_PREFIX + key, JsonFiles.formatLine(next));
@@ -165,7 +176,8 @@ public final class FileEdits {
    * A server that is new or has lost its disk has seen no edit, so it follows the servers with the
    * same value. A server that was stopped can also have missed the entry that is now removed.
    */
-  private boolean isOverrideAnnounced(String key, String hash, long changeVersion) {
+  private boolean isOverrideAnnounced(
+      String key, String hash, long changeVersion, long initialVersion) {
     return announcedByKey.getOrDefault(key, Map.of()).entrySet().stream()
         .filter(
             entry -> entry.getValue().overridden && entry.getValue().changeVersion == changeVersion)
@@ -173,7 +185,7 @@ public final class FileEdits {
             entry ->
                 entry.getKey().equals(serverName)
                     || (entry.getValue().hash.equals(hash)
-                        && (!initialized
+                        && (changeVersion == initialVersion
                             || (hash.equals(ABSENT) && entry.getValue().editedAtMillis > 0))));
   }
 

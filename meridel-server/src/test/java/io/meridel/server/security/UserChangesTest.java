@@ -136,6 +136,19 @@ class UserChangesTest {
   }
 
   @Test
+  void emptyDiskFollowsAnOverrideThatIsAnnouncedAfterItsStart() {
+    Server restored = new Server("a", IN_FILE);
+    Server unedited = new Server("b", EDITED);
+    restored.addUser(CHANGED);
+    Server empty = new Server("c", EDITED);
+
+    restored.editFile(EDITED);
+
+    assertThat(empty.deliverLog().get("crew").passwordSha256()).isEqualTo(EDITED.passwordSha256());
+    assertThat(unedited.deliverLog()).containsEntry("crew", CHANGED);
+  }
+
+  @Test
   void changeOfTheEarlierFormatIsEvaluatedOnceByItsRule() {
     String value =
         "{\"fileEntryHash\":\"%s\",\"user\":%s}"

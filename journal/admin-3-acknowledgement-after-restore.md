@@ -1,0 +1,13 @@
+# admin-3: An acknowledgement from before a restore made a subscription unreadable
+
+**Found by** an independent tester of the operator's tools, a model.
+
+**How it showed.** The restarted app got only `MESSAGE_LOST`, and its copies filled every log.
+
+**Cause.** A copy took any cursor, also one with messages that no server has.
+
+**Fix.** A server answers `UNAVAILABLE` until it has heard of all messages of the cursor.
+
+**Cost.** An app that has moved across a cut cannot acknowledge there what it read on the other side.
+
+**Test.** `DurableRunbookScenarioTest.acknowledgementOfMessagesThatARestoreHasLostChangesNothing`.

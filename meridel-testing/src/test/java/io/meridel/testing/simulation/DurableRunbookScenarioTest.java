@@ -1,0 +1,136 @@
+package io.meridel.testing.simulation;
+
+import static io.meridel.testing.simulation.DurableApp.getSubscriptions;
+import static io.meridel.testing.simulation.EventQueue.MILLISECOND;
+import static io.meridel.testing.simulation.EventQueue.SECOND;
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import io.meridel.core.admin.DurableSubscriptions;
+import io.meridel.wire.ControlRecord.DurableCopy;
+import io.meridel.wire.Frontier;
+import io.meridel.wire.Ids;
+import java.util.List;
+import org.junit.jupiter.api.Test;
+
+/** Durable subscriptions through backups, restores and the retirement of several servers. */
+class DurableRunbookScenarioTest {
+  private static final String NAME = "board";
+
+  private final Scenario scenario =
+      new Scenario(Settings.createUniform(2, 3).limitBudget(4 << 20), _ -> false);
+  private final Simulation simulation = scenario.simulation;
+  private final SimulatedServer first = scenario.getServer("site1-1");
+  private final DurableApp app = new DurableApp(simulation, first, NAME, DurableApp.SUBJECT);
+
+  @Test
+  void holdersOfTwoSitesAreNotRetiredTogether() {
+    scenario.runFor(2 * SECOND);
+    List<String> neighbors =
+        first.getStatus().neighbors().stream().map(neighbor -> neighbor.id()).toList();
+    app.moveTo(
+            simulation.getSite(2).stream()
+                .filter(server -> !neighbors.contains(server.getName()))
+                .toList()
+                .getLast())
+        .attach();
+    trimUnacknowledgedMessage();
+
+    SimulatedCommand retirement =
+        SimulatedCommand.retireServers(simulation, findOtherServer(), listHolders(NAME), false);
+    scenario.runFor(20 * SECOND);
+
+    assertThat(retirement.isDone()).isFalse();
+    assertThat(retirement.toString())
+        .contains("unacknowledged messages of durable subscription board");
+  }
+
+  @Test
+  void drainNamesTheHolderOfMessagesThatItsBackupWouldLack() {
+    scenario.runFor(2 * SECOND);
+    assertThat(describeOtherBackups(findOtherServer())).isEmpty();
+    trimUnacknowledgedMessage();
+
+    assertThat(describeOtherBackups(first)).isEmpty();
+    assertThat(describeOtherBackups(findOtherServer()))
+        .contains(NAME)
+        .containsAnyOf(
+            listHolders(NAME).stream().map(SimulatedServer::getName).toArray(String[]::new));
+
+    app.readAndAcknowledge(Integer.MAX_VALUE);
+    simulation.waitUntil(
+        "one backup suffices",
+        30 * SECOND,
+        () -> describeOtherBackups(findOtherServer()).isEmpty());
+  }
+
+  @Test
+  void acknowledgementOfMessagesThatARestoreHasLostChangesNothing() {
+    Frontier cursor = app.attach();
+
+    assertThatThrownBy(
+            () ->
+                getSubscriptions(first)
+                    .acknowledge(
+                        NAME, SimulatedDurable.CALLER, null, Frontier.of(7, 100), () -> {}))
+        .hasMessageContaining("has not heard of");
+
+    assertThat(app.attach()).isEqualTo(cursor);
+  }
+
+  @Test
+  void copiesOfServersThatTheRosterLacksAreReplaced() {
+    DurableCopy template = getSubscriptions(first).listCopies().getFirst().copy();
+    for (int id = 1; id <= 2; id++) {
+      DurableCopy copy =
+          new DurableCopy(
+              id,
+              Ids.hashName("replaced" + id),
+              "restored",
+              template.owner(),
+              template.generation(),
+              template.filters(),
+              template.cursor(),
+              template.origin(),
+              0,
+              false);
+      simulation.getServers().forEach(server -> server.getNode().getAdministration().apply(copy));
+    }
+
+    scenario.runFor(5 * SECOND);
+
+    assertThat(listHolders("restored")).hasSize(2);
+  }
+
+  private void trimUnacknowledgedMessage() {
+    SimulatedClient client = simulation.addClient(first);
+    client.observe(scenario.publishAndWait(simulation.addClient(first)), Frontier.EMPTY);
+    scenario.publishAndWait(client);
+    scenario.runFor(2 * SECOND);
+    SimulatedClient bulk = simulation.addClient(findOtherServer());
+    for (int count = 0; count < 400; count++) {
+      bulk.publish(1, 20_000);
+      scenario.runFor(25 * MILLISECOND);
+    }
+    scenario.runFor(2 * SECOND);
+  }
+
+  private List<SimulatedServer> listHolders(String name) {
+    List<String> holders =
+        getSubscriptions(first).listCopies().stream()
+            .filter(listing -> listing.copy().name().equals(name))
+            .map(DurableSubscriptions.Listing::server)
+            .toList();
+    return simulation.getServers().stream()
+        .filter(server -> holders.contains(server.getName()))
+        .toList();
+  }
+
+  private SimulatedServer findOtherServer() {
+    return simulation.getServersExcept(listHolders(NAME)).getFirst();
+  }
+
+  private static String describeOtherBackups(SimulatedServer server) {
+    return server.getNode().getAdministration().drain.describeOtherBackups();
+  }
+}
