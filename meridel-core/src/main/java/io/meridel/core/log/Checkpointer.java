@@ -21,6 +21,8 @@ final class Checkpointer {
   private final SegmentAllocator allocator;
   private final Deque<Request> requests = new ArrayDeque<>();
   private boolean writing;
+  private boolean postponed;
+  private boolean mayPostpone;
   private SegmentObserver observer = SegmentObserver.NONE;
 
   private record Request(
@@ -29,7 +31,11 @@ final class Checkpointer {
       Tail.Capture capture,
       List<RunTable<?, ?>.Capture> tableChanges,
       ByteBuffer state,
-      LongConsumer callback) {}
+      LongConsumer callback) {
+    long sumBytes() {
+      return capture.indexBytes() + state.limit();
+    }
+  }
 
   /** {@code rebuilt} is the earlier content of the first segment, if it had to be loaded. */
   private record Result(
@@ -55,6 +61,29 @@ final class Checkpointer {
 
   boolean isIdle() {
     return requests.isEmpty();
+  }
+
+  /** Returns by how much the states that wait exceed the newest one, whose size is reserved. */
+  long computeGrowthBytes() {
+    List<Manifest.Checkpoint> checkpoints = parts.manifests().get().checkpoints();
+    return requests.isEmpty() || checkpoints.isEmpty()
+        ? 0
+        : Math.max(0, requests.getLast().state().limit() - checkpoints.getLast().fileBytes());
+  }
+
+  /** Returns whether the oldest request waits for cleaning. */
+  boolean isPostponed() {
+    return postponed;
+  }
+
+  /** See {@link Log#setSpaceExpected}. */
+  void setSpaceExpected(boolean spaceExpected) {
+    mayPostpone = spaceExpected;
+    if (postponed) {
+      startNext();
+    }
+    // Cleaning has not yet seen the size of a later request.
+    mayPostpone = true;
   }
 
   void request(byte[] state, LongConsumer callback) {
@@ -90,7 +119,11 @@ final class Checkpointer {
         || request == null
         || request.position() > committer.getDurablePosition()
         || request.activeSegment().output == null
-        || allocator.awaitSpace(request.capture().indexBytes() + request.state().limit())) {
+        || allocator.awaitSpace(request.sumBytes())) {
+      return;
+    }
+    postponed = mayPostpone && !allocator.fitsBudget(request.sumBytes());
+    if (postponed) {
       return;
     }
     writing = true;

@@ -136,6 +136,12 @@ public interface Log extends StreamArchive {
   /** Returns whether a checkpoint, merge or deletion that can free space is due or in progress. */
   boolean isFreeingSpace();
 
+  /**
+   * Notes, in each cycle, whether cleaning is freeing space. A checkpoint that does not fit waits
+   * for that. Otherwise it exceeds the budget, since only a checkpoint releases custody.
+   */
+  void setSpaceExpected(boolean spaceExpected);
+
   /** Returns the usual size of a segment under the current budget. */
   long getNominalSegmentBytes();
 

@@ -166,9 +166,18 @@ final class SegmentAllocator {
    * which the ready listener runs.
    */
   boolean awaitSpace(long byteCount) {
-    long missingBytes = disk.getUsedBytes() + byteCount + segmentBytes - budgetBytes;
+    long missingBytes = computeMissingBytes(byteCount);
     deleteIdleFreeFiles(missingBytes);
     return missingBytes > 0 && deletions.getPendingBytes() > 0;
+  }
+
+  /** Returns whether further files of {@code byteCount} leave the segment for a copy free. */
+  boolean fitsBudget(long byteCount) {
+    return computeMissingBytes(byteCount) <= 0;
+  }
+
+  private long computeMissingBytes(long byteCount) {
+    return disk.getUsedBytes() + byteCount + segmentBytes - budgetBytes;
   }
 
   /** Their space is reserved, and a new file for one could precede the deletion of a free file. */

@@ -337,11 +337,16 @@ public final class SegmentedLog implements Log {
 
   @Override
   public boolean isFreeingSpace() {
-    return !checkpointer.isIdle()
+    return (!checkpointer.isIdle() && !checkpointer.isPostponed())
         || isCheckpointDue()
         || marks.isMerging()
         || archivedStreams.isMerging()
         || allocator.getDeletingBytes() > 0;
+  }
+
+  @Override
+  public void setSpaceExpected(boolean spaceExpected) {
+    checkpointer.setSpaceExpected(spaceExpected);
   }
 
   @Override
@@ -558,6 +563,7 @@ public final class SegmentedLog implements Log {
         - mergeSpace.getReservedBytes()
         - tail.computeReservedBytes()
         - computeUnwrittenMarkBytes()
+        - checkpointer.computeGrowthBytes()
         - allocator.sumSpareBytes(false)
         - allocator.getDeletingBytes()
         - allocator.getSegmentBytes();

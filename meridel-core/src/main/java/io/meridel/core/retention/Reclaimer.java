@@ -90,6 +90,7 @@ public final class Reclaimer {
     startCleaning(limitIndex, stagingIndex);
     budget.setExhausted(
         isStalled() && !trimmer.trimBelowMinimum(Math.min(limitIndex.getAsLong(), stagingIndex)));
+    log.setSpaceExpected(compactionCount > 0 || trimmer.isTrimming() || !ledger.isCurrent());
   }
 
   /** Returns whether a batch may have to wait, and no work in progress will change that. */

@@ -1,0 +1,82 @@
+package io.meridel.testing.simulation;
+
+import static io.meridel.testing.simulation.EventQueue.SECOND;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.meridel.core.Subscription;
+import io.meridel.core.admin.AdminException;
+import io.meridel.core.admin.DurableSubscriptions;
+import io.meridel.testing.ExpectedFailure;
+import io.meridel.wire.Frontier;
+import java.util.ArrayList;
+import java.util.List;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+
+/** The state of a server grows suddenly. {@link RetentionOracle} checks the budget throughout. */
+class CheckpointGrowthScenarioTest {
+  private final Scenario scenario = new Scenario(Settings.createUniform(1, 3).limitBudget(2 << 20));
+  private final SimulatedServer server = scenario.getServer("site1-1");
+  private final List<String> attachedNames = new ArrayList<>();
+
+  @ParameterizedTest
+  @CsvSource({"65, 40", "72, 30"})
+  void burstOfSubscriptionsStaysWithinBudget(int pinnedPercent, int subscriptionCount) {
+    runBurst(pinnedPercent, subscriptionCount);
+  }
+
+  @Test
+  @ExpectedFailure(bug = "K19", message = "more than its budget")
+  void stateThatExceedsTheUnpinnedSpaceStaysWithinBudget() {
+    runBurst(65, 400);
+  }
+
+  private void runBurst(int pinnedPercent, int subscriptionCount) {
+    Simulation simulation = scenario.simulation;
+    SimulatedServer absent = scenario.getServer("site1-3");
+    scenario.startTraffic(server, 100, 1, 8000);
+    scenario.runFor(4 * SECOND);
+    absent.kill();
+    simulation.waitUntil(
+        pinnedPercent + "% of the log are pinned",
+        10 * SECOND,
+        () ->
+            100 * server.getStatus().log().pinnedBytes()
+                >= pinnedPercent * server.getStatus().log().budgetBytes());
+    scenario.stopTraffic();
+
+    for (int index = 0; index < subscriptionCount; index++) {
+      createSubscription("app" + index);
+    }
+    scenario.runFor(3 * SECOND);
+    absent.start();
+    scenario.finish();
+
+    assertThat(attachedNames).hasSize(subscriptionCount);
+  }
+
+  private void createSubscription(String name) {
+    DurableSubscriptions.Attachment attachment =
+        new DurableSubscriptions.Attachment() {
+          @Override
+          public void onAttached(Frontier cursor, boolean afterGap) {
+            attachedNames.add(name);
+          }
+
+          @Override
+          public void onEnded(AdminException cause) {
+            throw cause;
+          }
+        };
+    DurableSubscriptions.Request request =
+        new DurableSubscriptions.Request(
+            new Subscription.Start.Latest(), List.of(name + "/" + "x".repeat(1000)), true);
+    server
+        .getProcess()
+        .execute(
+            () ->
+                DurableApp.getSubscriptions(server)
+                    .attach(name, SimulatedDurable.CALLER, request, attachment));
+  }
+}
