@@ -101,7 +101,11 @@ class NoSilentGapTest {
     }
 
     // It starts at the history floor of site1-1, so a retirement may rightly wait for its app.
-    operator.run("site1-1", "subscriptions delete late");
+    SubscriptionOptions lateOptions = createDurable("late", "public/#").startAtEarliest();
+    try (RecordingSubscriber late = new RecordingSubscriber(client, lateOptions)) {
+      waitUntil("late has caught up", () -> late.awaitEvents(1).contains(publicPayloads.getLast()));
+      late.acknowledgeLastMessage();
+    }
     operator.run("site1-2", "roster retire site1-1");
     MeridelClient moved = connect("site1-2");
     assertThat(new RecordingSubscriber(moved, createDurable("quiet", "tracks/#")).awaitEvents(1))
@@ -112,6 +116,9 @@ class NoSilentGapTest {
                     roaming, createDurable("stranded", "public/#").startAtEarliest())
                 .awaitEvents(ROUND_COUNT))
         .isEqualTo(publicPayloads);
+    publish(moved, "public/1", "after the retirement");
+    assertThat(new RecordingSubscriber(roaming, lateOptions).awaitEvents(1))
+        .containsExactly("after the retirement");
   }
 
   @Test

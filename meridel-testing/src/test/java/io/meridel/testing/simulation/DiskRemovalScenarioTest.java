@@ -14,6 +14,7 @@ import io.meridel.core.log.simulated.SimulatedDisk;
 import io.meridel.core.node.ProtocolNode;
 import io.meridel.wire.Frontier;
 import io.meridel.wire.Ids;
+import io.meridel.wire.peer.RepairFrame;
 import io.meridel.wire.peer.RetainedFrame;
 import java.util.ArrayList;
 import java.util.List;
@@ -23,6 +24,7 @@ import java.util.concurrent.atomic.AtomicInteger;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
 /** No command or status lets a disk go while it has the last copy of anything. */
@@ -56,17 +58,22 @@ class DiskRemovalScenarioTest {
   }
 
   @ParameterizedTest
-  @ValueSource(ints = {2, 3})
-  void everyServerIsReplacedInTurnAndEachDiskIsDiscardedAtOnce(int serverCount) {
+  @CsvSource({"2, false", "3, false", "2, true", "3, true"})
+  void everyServerIsReplacedInTurnAndEachDiskIsDiscardedAtOnce(
+      int serverCount, boolean delaysBaseline) {
     start(Settings.createUniform(1, serverCount));
     List<SentMessage> values = publishValues(simulation.getServers().getFirst(), 20, 1000);
     trimLogs();
     simulation.schedule(
-        30 * SECOND,
+        delaysBaseline ? 0 : 30 * SECOND,
         scenario.network.dropFrames((_, frame) -> frame instanceof RetainedFrame.StatePage));
     for (SimulatedServer old : simulation.getServers()) {
       SimulatedServer added = simulation.addServer(old);
-
+      simulation.schedule(
+          delaysBaseline ? 8 * SECOND : 0,
+          scenario.network.dropFrames(
+              (receiver, frame) ->
+                  receiver.equals(added) && frame instanceof RepairFrame.BaselinePage));
       added.start();
       scenario.runFor(SECOND);
       var request =

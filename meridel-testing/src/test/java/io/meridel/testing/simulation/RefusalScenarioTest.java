@@ -64,7 +64,14 @@ class RefusalScenarioTest {
     named.useDigests();
     Runnable stopTraffic = named.startTraffic(50, 50, 0);
     // With the marks of further producers, the table grows by 24 bytes for each message.
-    Runnable stopProducers = scenario.simulation.repeat(() -> SECOND / 50, () -> addMarks(log, 40));
+    Runnable stopProducers =
+        scenario.simulation.repeat(
+            () -> SECOND / 50,
+            () ->
+                scenario
+                    .simulation
+                    .getServers()
+                    .forEach(each -> addMarks(each.getProcess().getLog(), 40)));
     scenario.simulation.waitUntil(
         "the marks take a 16th of the budget",
         30 * SECOND,

@@ -19,6 +19,7 @@ import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.condition.EnabledIfSystemProperty;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
 /** Fourteen sites at an 80 ms round trip, with the changing cuts of {@link FlappingSchedule}. */
@@ -216,8 +217,8 @@ class ReroutingScenarioTest {
 
   /** The link stays up, so only later batches show the gap. There is no third site to ask. */
   @ParameterizedTest
-  @ValueSource(ints = {1, 5})
-  void gatewayFetchesDroppedBatchesAgain(int droppedCount) {
+  @CsvSource({"1, false", "5, false", "5, true"})
+  void gatewayFetchesDroppedBatchesAgain(int droppedCount, boolean dropsRelayed) {
     Scenario scenario = createScenario(2, 16 << 20);
     Simulation simulation = scenario.simulation;
     List<SimulatedClient> clients = scenario.startTraffic(simulation.getSite(1), 25);
@@ -226,7 +227,7 @@ class ReroutingScenarioTest {
     List<PeerFrame> droppedFrames = new ArrayList<>();
     scenario.network.dropFrames(
         (server, frame) ->
-            server.getSiteIndex() == 1
+            (dropsRelayed ? server.getSiteIndex() == 1 : gateways.contains(server))
                 && frame instanceof ReplicationFrame.Transfer
                 && droppedFrames.size() < droppedCount
                 && droppedFrames.add(frame));
@@ -236,6 +237,12 @@ class ReroutingScenarioTest {
     assertThat(droppedFrames).hasSize(droppedCount);
     List<SimulatedSubscriber> receivers = scenario.getSubscribers(simulation.getSite(2));
     assertThat(scenario.computeLatencyMillis(clients, receivers, interval, 1)).isLessThan(700);
+    if (dropsRelayed) {
+      // A child rightly leaves a parent whose batch is lost, and returns after the hold-down of 5
+      // s.
+      scenario.startTraffic(simulation.getSite(1), 25);
+      scenario.runFor(4 * SECOND);
+    }
     assertThat(findGateways(simulation.getSite(2))).isEqualTo(gateways).isNotEmpty();
   }
 

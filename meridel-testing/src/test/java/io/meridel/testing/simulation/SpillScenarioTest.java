@@ -118,10 +118,11 @@ class SpillScenarioTest {
     server = simulation.getServer("site1-2");
     for (DurableApp app : idleApps) {
       simulation.runFor(50 * MILLISECOND);
-      // A server that lacked messages would send the client back.
-      app.moveTo(server).attach();
+      // The cursor is below the history floor, so only the copy's progress makes it readable.
+      Frontier cursor = app.moveTo(server).attach();
+      app.read(cursor, Integer.MAX_VALUE);
       assertThat(app.error).as(app.name).isNull();
-
+      assertThat(app.trimmed).as(app.name).isFalse();
       getSubscriptions().delete(app.name, SimulatedDurable.CALLER, () -> {});
     }
   }
