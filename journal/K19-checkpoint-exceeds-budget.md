@@ -1,10 +1,27 @@
-# K19: a checkpoint that grows fast takes the log past its budget (open)
+# K19: a checkpoint that grows fast takes the log past its budget (partly fixed)
 
 ## Symptom
 
-Recorded by the developers; see [the accounting](exact-accounting.md#a-checkpoint-that-outgrows-the-free-space).
+Recorded by the developers in random seeds; see [the accounting](exact-accounting.md#a-checkpoint-that-outgrows-the-free-space). A scripted run shows it
+too: 40 durable subscriptions with filters of 1 KB, created at once while 65% of a log of 2 MiB are pinned, exceeded the budget by up to 72 KB.
 
-## State
+## Cause
 
-No further fix has been tried. Encoding a checkpoint first, and holding appends until its size is free, should remove it. `bin/simulate
---disk-faults --retained --seeds 1..300` passes, but each change moves the schedules, so that proves nothing. No test shows it.
+The log reserved the size of the previous checkpoint for the next. A larger one waited only for deletions that were already queued.
+
+## Fix
+
+The growth of an encoded checkpoint counts as used, which holds appends and starts cleaning. The checkpoint waits while it does not fit and cleaning
+is in progress. A first attempt decided that before cleaning had seen the new size, and still failed.
+
+**Open:** if cleaning can free nothing more, the checkpoint is written anyway. Only a checkpoint releases custody, so waiting would stop the log for good.
+A complete fix must admit state by its size in all retained checkpoints of every server, also across a split. 60 KB of filters became 740 to 870 KB of metadata.
+
+## Cost
+
+Appends wait for that cleaning.
+
+## Tests
+
+`CheckpointGrowthScenarioTest.burstOfSubscriptionsStaysWithinBudget`. At seeds 1 to 8, its two cases failed 13 of 16 runs before, and none after.
+`stateThatExceedsTheUnpinnedSpaceStaysWithinBudget` is expected to fail.

@@ -64,3 +64,8 @@ With the tests of reclaiming and repair, it took 13 min 55 s, beside a full run 
 
 On 2 cores of a busy machine, the suite took 20.8 minutes, and 17.0 after more tests joined the `long` group. A second such move has not been timed.
 Two cases of `MergeScenarioTest` carry the tag twice and still ran; that is unexplained.
+
+## No test is left out
+
+The `long` group had come to include safety tests, so a small machine could pass without them (K42). The limit is now 90 minutes, and `bin/test` runs
+every test on any machine.
