@@ -182,6 +182,7 @@ public final class MeridelServer implements AutoCloseable {
     resourceClosers.push(log::close);
     loop.setAppendedBytesCounter(log::getAppendedPosition);
     loop.setCommitTimer(disk::measureCommitMicros);
+    loop.executeControl(() -> MqttServer.initializeNode(loop.getNode()));
     loop.start(
         (listener, nowMicros) -> {
           Node node =

@@ -54,6 +54,7 @@ public final class DurablePins implements HistoryPins {
   private final Supplier<Frontier> floor;
   private final Map<String, JournalRecord.DurableStored> storedByName = new LinkedHashMap<>();
   private final Set<String> limitedNames = new LinkedHashSet<>();
+  private final Set<String> sessionPinNames = new LinkedHashSet<>();
   private final CursorQueue unfilteredCursors;
   private final FilteredCopies filteredCopies;
   private final SpillStore store;
@@ -114,10 +115,14 @@ public final class DurablePins implements HistoryPins {
           : List.of();
     }
     Member blocking = scanner.getBlockingMember();
-    if (blocking != null) {
+    if (blocking != null && !blocking.isSessionPin()) {
       return List.of(blocking.getCopy().name());
     }
-    return store.getScanIndex() < dueIndex ? filteredCopies.cursors.listLowest() : List.of();
+    return store.getScanIndex() < dueIndex
+        ? filteredCopies.cursors.listLowest().stream()
+            .filter(name -> !SessionPins.isPinName(name))
+            .toList()
+        : List.of();
   }
 
   /** Returns whether {@link #getLimitIndex} will rise without any acknowledgement. */
@@ -140,16 +145,36 @@ public final class DurablePins implements HistoryPins {
   }
 
   public @Nullable DurableCopy findCopy(String name) {
+    return SessionPins.isPinName(name) ? null : findCopyOrPin(name);
+  }
+
+  @Nullable DurableCopy findCopyOrPin(String name) {
     JournalRecord.DurableStored stored = storedByName.get(name);
     return stored == null ? null : stored.copy();
   }
 
   public int getCopyCount() {
-    return storedByName.size();
+    return storedByName.size() - sessionPinNames.size();
   }
 
   public List<DurableCopy> listCopies() {
-    return storedByName.values().stream().map(JournalRecord.DurableStored::copy).toList();
+    return storedByName.values().stream()
+        .map(JournalRecord.DurableStored::copy)
+        .filter(copy -> !SessionPins.isPinName(copy.name()))
+        .toList();
+  }
+
+  List<DurableCopy> listSessionPins() {
+    return sessionPinNames.stream()
+        .map(name -> Objects.requireNonNull(findCopyOrPin(name)))
+        .toList();
+  }
+
+  /** Returns the session pins to end next, if they keep more than {@code quotaBytes} in all. */
+  List<DurableCopy> listSessionPinsOverQuota(long quotaBytes) {
+    return filteredCopies.hasSessionPins()
+        ? store.listSessionPinsOverQuota(quotaBytes).stream().map(Member::getCopy).toList()
+        : List.of();
   }
 
   /**
@@ -183,11 +208,14 @@ public final class DurablePins implements HistoryPins {
 
   public void replayCopy(JournalRecord.DurableStored stored) {
     DurableCopy copy = stored.copy();
-    DurableCopy previous = findCopy(copy.name());
+    DurableCopy previous = findCopyOrPin(copy.name());
     if (previous != null && !isSamePin(previous, copy)) {
       removeCopy(copy.name());
     }
     storedByName.put(copy.name(), stored);
+    if (SessionPins.isPinName(copy.name())) {
+      sessionPinNames.add(copy.name());
+    }
     limitedNames.remove(copy.name());
     if (copy.limitExceeded()) {
       return;
@@ -196,7 +224,7 @@ public final class DurablePins implements HistoryPins {
       limitedNames.add(copy.name());
       limitChanged |= previous == null || previous.limitBytes() != copy.limitBytes();
     }
-    if (copy.matchesEverything()) {
+    if (pinsWholeLog(copy)) {
       unfilteredCursors.putCursor(copy.name(), copy.cursor(), stored.minIndex());
       return;
     }
@@ -247,6 +275,7 @@ public final class DurablePins implements HistoryPins {
 
   public void removeCopy(String name) {
     storedByName.remove(name);
+    sessionPinNames.remove(name);
     limitedNames.remove(name);
     unfilteredCursors.removeCursor(name);
     Member member = filteredCopies.findMember(name);
@@ -329,7 +358,9 @@ public final class DurablePins implements HistoryPins {
       checkLimits(limitListener);
     }
     countSpilledBytes(limitListener);
-    scanner.startJob(dueIndex);
+    // A pinned session is far behind, so its scan does not wait for acknowledgements.
+    scanner.startJob(
+        filteredCopies.hasOnlySessionPins() ? samples.getLast().journalIndex() : dueIndex);
   }
 
   /** Returns a filtered copy, after bringing the store's invariant up to date. */
@@ -442,14 +473,18 @@ public final class DurablePins implements HistoryPins {
 
   private JournalRecord.DurableStored createUpdate(
       JournalRecord.DurableStored previous, DurableCopy copy) {
-    CursorQueue cursors = copy.matchesEverything() ? unfilteredCursors : filteredCopies.cursors;
+    CursorQueue cursors = pinsWholeLog(copy) ? unfilteredCursors : filteredCopies.cursors;
     return new JournalRecord.DurableStored(
         copy, cursors.getLowerBound(copy.name()), previous.firstChunkId(), previous.gap());
   }
 
+  private static boolean pinsWholeLog(DurableCopy copy) {
+    return copy.matchesEverything() && !SessionPins.isPinName(copy.name());
+  }
+
   private static boolean isSamePin(DurableCopy first, DurableCopy second) {
     return first.id() == second.id()
-        && first.filters().equals(second.filters())
+        && (first.filters().equals(second.filters()) || SessionPins.isPinName(first.name()))
         && first.limitExceeded() == second.limitExceeded();
   }
 }

@@ -42,6 +42,10 @@ final class FilteredCopies {
       return stored.copy();
     }
 
+    boolean isSessionPin() {
+      return SessionPins.isPinName(getCopy().name());
+    }
+
     boolean mayExceedLimit(long upperBoundBytes) {
       long excessBytes =
           lastCount.cursor().equals(getCopy().cursor()) ? lastCount.excessBytes() : 0;
@@ -59,22 +63,28 @@ final class FilteredCopies {
   private final Map<String, Member> membersByName = new LinkedHashMap<>();
   private final Map<String, Set<Member>> membersByFilter = new LinkedHashMap<>();
   private long filterVersion;
+  private int sessionPinCount;
 
   FilteredCopies(CursorLocator locator) {
     this.streams = locator.streams();
     this.cursors = new CursorQueue(locator, false);
   }
 
-  /** Adds a copy, or replaces one that has the same filters. */
+  /** Adds a copy, or replaces one whose filters it includes. */
   Member putCopy(JournalRecord.DurableStored stored) {
     Member member = membersByName.computeIfAbsent(stored.copy().name(), _ -> addMember(stored));
+    boolean addsFilters = member.getCopy().filters().size() < stored.copy().filters().size();
     member.stored = stored;
+    if (addsFilters) {
+      registerFilters(member);
+    }
     cursors.putCursor(stored.copy().name(), stored.copy().cursor(), stored.minIndex());
     return member;
   }
 
   void removeMember(Member member) {
     membersByName.remove(member.getCopy().name());
+    sessionPinCount -= member.isSessionPin() ? 1 : 0;
     cursors.removeCursor(member.getCopy().name());
     for (String filter : member.listFilters()) {
       getMembers(filter).remove(member);
@@ -95,6 +105,14 @@ final class FilteredCopies {
     return membersByFilter.getOrDefault(filter, Set.of());
   }
 
+  boolean hasSessionPins() {
+    return sessionPinCount > 0;
+  }
+
+  boolean hasOnlySessionPins() {
+    return sessionPinCount == membersByName.size();
+  }
+
   List<String> listFilters() {
     return List.copyOf(membersByFilter.keySet());
   }
@@ -110,12 +128,17 @@ final class FilteredCopies {
 
   private Member addMember(JournalRecord.DurableStored stored) {
     Member member = new Member(stored);
+    sessionPinCount += member.isSessionPin() ? 1 : 0;
+    registerFilters(member);
+    return member;
+  }
+
+  private void registerFilters(Member member) {
     member
         .listFilters()
         .forEach(
             filter ->
                 membersByFilter.computeIfAbsent(filter, _ -> new LinkedHashSet<>()).add(member));
     filterVersion++;
-    return member;
   }
 }

@@ -128,6 +128,7 @@ final class SpillScanner {
    */
   private boolean canSpill(Member member) {
     return (member.getCopy().limitBytes() > 0
+            || member.isSessionPin()
             || space.getPinnedBytes() > context.getLog().getBudgetBytes() / 4
             || !space.hasFreeSpace())
         && hasSpace();

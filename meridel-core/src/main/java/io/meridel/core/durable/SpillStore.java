@@ -41,6 +41,9 @@ final class SpillStore {
 
   private static final int MAX_RELEASES_PER_TICK = 256;
 
+  /** An estimate of the batch header and the cursor of an excerpt. */
+  private static final int EXCERPT_OVERHEAD_BYTES = 256;
+
   private final Context context;
   private final Journal journal;
   private final StreamTable streams;
@@ -64,6 +67,7 @@ final class SpillStore {
   private long firstSharedChunkId;
 
   private long indexEntryCount;
+  private boolean indexChanged;
 
   /** {@code gapListener} gets a frontier up to which the present copies may lack messages. */
   SpillStore(
@@ -201,6 +205,47 @@ final class SpillStore {
         .sum();
   }
 
+  /**
+   * Returns the session pins that need the oldest match of the largest filter, if the filters that
+   * sessions keep exceed {@code quotaBytes} or half of the index.
+   */
+  List<Member> listSessionPinsOverQuota(long quotaBytes) {
+    boolean indexOverQuota = indexEntryCount > MAX_INDEX_ENTRIES / 2;
+    if (!indexChanged || (files.getTotalBytes() <= quotaBytes && !indexOverQuota)) {
+      return List.of();
+    }
+    indexChanged = false;
+    List<Member> largest = List.of();
+    long largestBytes = -1;
+    long totalBytes = 0;
+    long entryCount = 0;
+    for (String filter : copies.listFilters()) {
+      Map.Entry<Long, SpillChunk> oldest = getChunks(filter).firstEntry();
+      List<Member> members =
+          oldest == null ? List.of() : streamNeedingMembers(oldest.getValue(), filter).toList();
+      if (members.isEmpty() || !members.stream().allMatch(Member::isSessionPin)) {
+        continue;
+      }
+      long byteCount = 0;
+      for (SpillChunk chunk : getChunks(filter).values()) {
+        byteCount +=
+            chunk.getMatches(filter).messageBytes()
+                + (long) EXCERPT_OVERHEAD_BYTES * chunk.getMatches(filter).offsets().size();
+        entryCount += chunk.getMatches(filter).offsets().size();
+      }
+      totalBytes += byteCount;
+      if (byteCount > largestBytes) {
+        largestBytes = byteCount;
+        largest = members;
+      }
+    }
+    return totalBytes > quotaBytes
+            || entryCount > MAX_INDEX_ENTRIES / 2
+            || (isIndexFull() && copies.hasOnlySessionPins())
+        ? largest
+        : List.of();
+  }
+
   void forEachDuplicate(Consumer<ChunkIndex.Duplicate> consumer) {
     chunksById.values().forEach(chunk -> chunk.duplicates.forEach(consumer));
   }
@@ -327,9 +372,13 @@ final class SpillStore {
   }
 
   private boolean isNeeded(SpillChunk chunk, String filter) {
+    return streamNeedingMembers(chunk, filter).findAny().isPresent();
+  }
+
+  private Stream<Member> streamNeedingMembers(SpillChunk chunk, String filter) {
     Frontier messages = chunk.getMatches(filter).lastSequences();
     return copies.getMembers(filter).stream()
-        .anyMatch(
+        .filter(
             member ->
                 chunk.id >= member.stored.firstChunkId()
                     && !copies.hasAcknowledged(member, messages));
@@ -337,6 +386,7 @@ final class SpillStore {
 
   private void registerChunk(SpillChunk chunk) {
     chunksById.put(chunk.id, chunk);
+    indexChanged = true;
     nextChunkId = Math.max(nextChunkId, chunk.id + 1);
     indexEntryCount += chunk.duplicates.size();
     for (String filter : chunk.getFilters()) {
@@ -354,6 +404,7 @@ final class SpillStore {
   private void unregisterFilter(SpillChunk chunk, String filter) {
     indexEntryCount -= chunk.getMatches(filter).offsets().size();
     chunk.removeFilter(filter);
+    indexChanged = true;
     getChunks(filter).remove(chunk.id);
     chunksByFilter.remove(filter, Map.of());
   }

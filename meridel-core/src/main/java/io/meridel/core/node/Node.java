@@ -124,6 +124,19 @@ public interface Node {
   /** Returns the client sessions that all servers share. */
   SessionStore getSessions();
 
+  /**
+   * Opens a subscription that also reads the spill files of the copy or session pin {@code name}.
+   */
+  default Subscription openPinnedSubscription(
+      Subscription.Start.After start, boolean withViews, String name) {
+    return getAdministration()
+        .durableSubscriptions
+        .openReader(
+            name,
+            start.cursor(),
+            cursor -> openSubscription(new Subscription.Start.After(cursor), withViews));
+  }
+
   NodeStatus getStatus();
 
   /** Returns the operator's commands and the durable subscriptions. */

@@ -11,6 +11,7 @@ import io.meridel.core.custody.CustodyAudit;
 import io.meridel.core.custody.DiskContents;
 import io.meridel.core.durable.DurablePins;
 import io.meridel.core.durable.LogSpace;
+import io.meridel.core.durable.SessionPins;
 import io.meridel.core.repair.DamageRepair;
 import io.meridel.core.repair.RangeFetcher;
 import io.meridel.core.repair.RangeServer;
@@ -45,6 +46,7 @@ public final class RetentionAssembly {
   public final BaselineAdoption adoption;
   public final BaselineDownload download;
   private final NodeAssembly parts;
+  private final SessionPins sessionPins;
   private long archivedAt;
 
   RetentionAssembly(NodeAssembly parts) {
@@ -131,6 +133,9 @@ public final class RetentionAssembly {
             floor::getFrontier,
             repair::readBatch,
             space);
+    sessionPins =
+        new SessionPins(
+            context, new CursorLocator(parts.journal, parts.streams), pins, parts.sessions);
     baselineServer = new BaselineServer(context.getLog(), parts.links, baselines);
     adoption =
         new BaselineAdoption(
@@ -164,6 +169,7 @@ public final class RetentionAssembly {
   }
 
   public void tick() {
+    sessionPins.tick(parts.budget.isFull());
     parts.budget.setPeers(parts.links.getLivePeers());
     long retainedIndex = parts.retained.isStalled() ? parts.retained.getPinIndex() : Long.MAX_VALUE;
     long pinIndex =
@@ -191,7 +197,11 @@ public final class RetentionAssembly {
   public void runCycle() {
     parts.ledger.runCycle();
     reclaimer.runCycle(
-        () -> Math.min(pins.getLimitIndex(), parts.retained.getPinIndex()), getStagingIndex());
+        () ->
+            Math.min(
+                Math.min(pins.getLimitIndex(), sessionPins.getLimitIndex()),
+                parts.retained.getPinIndex()),
+        getStagingIndex());
     parts.deliverer.setWaitingForSpace(reclaimer.mustDeliveryWait());
     parts.budget.update(parts.view.getDigest() == parts.roster.getDigest());
     if (reclaimer.getMissingBytes() > 0

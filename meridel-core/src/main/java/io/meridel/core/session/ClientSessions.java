@@ -42,6 +42,8 @@ public final class ClientSessions implements SessionStore {
   private final Set<SessionKey> orphanCandidates = new LinkedHashSet<>();
 
   private Predicate<String> isUserRemoved = _ -> false;
+  private final Set<SessionKey> changedKeys = new LinkedHashSet<>();
+  private ReadPosition.@Nullable Decoder positionDecoder;
   private long highestEpoch;
   private long rosterDigest;
   private byte @Nullable [] unwrittenReport;
@@ -88,6 +90,41 @@ public final class ClientSessions implements SessionStore {
   @Override
   public Wills getWills() {
     return wills;
+  }
+
+  @Override
+  public void setPositionDecoder(ReadPosition.Decoder decoder) {
+    positionDecoder = decoder;
+  }
+
+  /** Returns whether {@link #findReadPosition} may have a result for any key. */
+  public boolean hasReadPositions() {
+    return positionDecoder != null && !table.getKeys().isEmpty();
+  }
+
+  public Set<SessionKey> getKeys() {
+    return table.getKeys();
+  }
+
+  /** Returns the keys whose filters or owners may have changed since the previous call. */
+  public List<SessionKey> pollChangedKeys() {
+    List<SessionKey> keys = List.copyOf(changedKeys);
+    changedKeys.clear();
+    return keys;
+  }
+
+  public boolean isOwnedHere(SessionKey key) {
+    State state = table.find(key);
+    return state != null && state.owner() == context.getSelfId();
+  }
+
+  /** Returns where the session would resume if its owner failed now. */
+  public @Nullable ReadPosition findReadPosition(SessionKey key) {
+    State state = table.find(key);
+    if (positionDecoder == null || state == null || state.status() == SessionStatus.ENDED) {
+      return null;
+    }
+    return positionDecoder.decodePosition(table.createRestored(state));
   }
 
   @Override
@@ -204,6 +241,7 @@ public final class ClientSessions implements SessionStore {
   private void applyState(State state) {
     observeEpoch(state.key(), state.epoch());
     table.apply(state);
+    changedKeys.add(state.key());
     if ((isAttachedHere(state) || mustEndHere(state)) && !leases.isWriting(state.key())) {
       orphanCandidates.add(state.key());
     }

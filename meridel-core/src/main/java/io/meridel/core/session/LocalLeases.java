@@ -540,12 +540,8 @@ final class LocalLeases {
         return false;
       }
       if (resumable != null && !table.isExpired(key)) {
-        State state =
-            resumable.status() == SessionStatus.ATTACHED ? table.interrupt(resumable) : resumable;
-        restored =
-            new Restored(
-                state.content(), state.status() == SessionStatus.INTERRUPTED, state.acknowledged());
-        LinkedHashSet<Quorum> union = new LinkedHashSet<>(state.quorums());
+        restored = table.createRestored(resumable);
+        LinkedHashSet<Quorum> union = new LinkedHashSet<>(resumable.quorums());
         quorums.forEach(union::addLast);
         quorums = List.copyOf(union);
       }

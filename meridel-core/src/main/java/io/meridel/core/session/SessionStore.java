@@ -9,6 +9,9 @@ public interface SessionStore {
 
   Wills getWills();
 
+  /** Lets the node keep the messages that stored sessions have not acknowledged. */
+  void setPositionDecoder(ReadPosition.Decoder decoder);
+
   /** Stores a {@link CursorReport}. A newer one replaces it while the previous is in flight. */
   void reportCursors(byte[] report);
 

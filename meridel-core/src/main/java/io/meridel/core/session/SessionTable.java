@@ -12,6 +12,7 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.Set;
 import java.util.TreeMap;
 import java.util.TreeSet;
 import java.util.function.LongSupplier;
@@ -113,6 +114,10 @@ final class SessionTable {
     return entry == null ? null : entry.getState();
   }
 
+  Set<SessionKey> getKeys() {
+    return entries.keySet();
+  }
+
   void apply(State state) {
     State previous = find(state.key());
     if (previous != null && State.PRECEDENCE.compare(previous, state) >= 0) {
@@ -176,6 +181,13 @@ final class SessionTable {
             : decodedReports
                 .computeIfAbsent(state.owner(), _ -> CursorReport.decode(cursors.report()))
                 .getOrDefault(state.version(), Frontier.EMPTY));
+  }
+
+  /** Returns what the next connection of {@code stored} continues from. */
+  SessionLease.Restored createRestored(State stored) {
+    State state = stored.status() == SessionStatus.ATTACHED ? interrupt(stored) : stored;
+    return new SessionLease.Restored(
+        state.content(), state.status() == SessionStatus.INTERRUPTED, state.acknowledged());
   }
 
   /** Lists the states that {@code filter} accepts, in time linear in the size of the table. */

@@ -1,5 +1,6 @@
 package io.meridel.server.mqtt;
 
+import io.meridel.core.node.Node;
 import io.meridel.server.net.ThrottledLog;
 import io.meridel.server.session.Quota;
 import io.meridel.server.session.SessionConfig;
@@ -32,6 +33,11 @@ public final class MqttServer {
     MessageLimits limits = config.messageLimits();
     maxPacketBytes =
         limits.maxPayloadBytes() + limits.maxSubjectBytes() + MessageLimits.MAX_HEADERS_BYTES;
+  }
+
+  /** Must precede the first tick of {@code node}, which would drop the pins of its sessions. */
+  public static void initializeNode(Node node) {
+    node.getSessions().setPositionDecoder(StoredSession::decodePosition);
   }
 
   /** Adds the protocol's handlers to an accepted channel, after its TLS handler if it has one. */

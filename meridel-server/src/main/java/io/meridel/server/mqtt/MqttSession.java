@@ -222,10 +222,8 @@ final class MqttSession
     }
     phase = Phase.ATTACHING;
     if (session != null) {
-      StoredSession stored = StoredSession.decode(session.content().exchanges());
-      reader.restore(
-          session.acknowledged().isEmpty() ? stored : stored.advanceTo(session.acknowledged()),
-          TopicSubscriptions.decode(session.content().subscriptions()));
+      StoredSession stored = StoredSession.restore(session);
+      reader.restore(stored, TopicSubscriptions.decode(session.content().subscriptions()));
       receipts.restore(stored.receipts());
       retainedReceipts.restore(stored.retained());
       inbound.restoreNames(stored.names());
@@ -258,7 +256,8 @@ final class MqttSession
                 receipts.capture(),
                 inbound.captureDependencies(phase == Phase.FINISHING),
                 retainedReceipts.capture(),
-                inbound.captureNames())
+                inbound.captureNames(),
+                reader.getPositionGeneration())
             .encode());
   }
 

@@ -31,7 +31,23 @@ final class OutboundFlow {
   /** Mosquitto's default {@code max_inflight_messages}. It drops a QoS 2 message beyond that. */
   private static final int BRIDGE_MAX_QOS_2_COUNT = 20;
 
-  private record Staged(MqttPublishMessage packet, OutboundMessage message) {}
+  private static final int MAX_BLOCKED_COUNT = 16;
+  private static final int MAX_BLOCKED_BYTES = 64 << 10;
+
+  private static final class Staged {
+    final MqttPublishMessage packet;
+    final OutboundMessage message;
+    final @Nullable Exchange exchange;
+
+    /** Whether its write or confirmation is complete. */
+    boolean ready;
+
+    Staged(MqttPublishMessage packet, OutboundMessage message, @Nullable Exchange exchange) {
+      this.packet = packet;
+      this.message = message;
+      this.exchange = exchange;
+    }
+  }
 
   private final PacketWriter writer;
   private final SessionRecorder recorder;
@@ -41,10 +57,9 @@ final class OutboundFlow {
   private final int receiveMaximum;
   private final int maxQos2Count;
   private final Runnable onUnblocked;
-  private final QosBoundaryMeter boundaryMeter = new QosBoundaryMeter();
+
   private final ArrayDeque<OutboundMessage> unsent = new ArrayDeque<>(1);
   private final ArrayDeque<Staged> staged = new ArrayDeque<>(1);
-  private final OrderedActions stagedSends = new OrderedActions();
 
   /** The exchanges of earlier connections, which precede all of {@code unsent}. */
   private final ArrayDeque<Exchange> interrupted = new ArrayDeque<>(1);
@@ -142,7 +157,9 @@ final class OutboundFlow {
 
   /** Returns whether it holds memory that only the end of the connection frees. */
   boolean holdsMemory() {
-    return !writer.isWritable() || !reread.isEmpty();
+    return !writer.isWritable()
+        || !reread.isEmpty()
+        || (!staged.isEmpty() && staged.getFirst().ready);
   }
 
   /** Returns whether the connection waits for the next message from the log. */
@@ -167,6 +184,7 @@ final class OutboundFlow {
 
   /** Sends until the socket, the client's Receive Maximum or an unreleased message stops it. */
   void sendMessages() {
+    sendStaged();
     boolean sent = true;
     while (sent && canWrite()) {
       sent = interrupted.isEmpty() ? !unsent.isEmpty() && trySend() : tryResend();
@@ -177,7 +195,9 @@ final class OutboundFlow {
   void handleReply(MqttMessageType type, int packetId, boolean success) {
     Exchange exchange = window.find(packetId);
     boolean received = type == MqttMessageType.PUBREC && success;
-    if (exchange == null || exchange.stage == Stage.NOTHING) {
+    if (exchange == null
+        || exchange.stage == Stage.NOTHING
+        || !(exchange.active || exchange.restored)) {
       if (received) {
         writer.writeReply(
             MqttMessageType.PUBREL,
@@ -233,54 +253,84 @@ final class OutboundFlow {
       // The next connection would resend this message, and only then the state that precedes it.
       return false;
     }
-    if (message.getQos() == 1
-        && message.getGrantedQos() == 2
-        && unreleasedCount > 0
-        && boundaryMeter.shouldRaise(System.nanoTime())) {
-      message.raiseQos();
-    }
     int qos = message.getQos();
-    // Many clients give a QoS 2 message to the app only at PUBREL, so a lower QoS would overtake
-    // it.
-    if ((qos < 2 && unreleasedCount > 0)
-        || stagedBytes >= MAX_STAGED_BYTES
-        || (qos > 0 && (!canActivate(qos) || !window.canBegin()))) {
+    boolean sendable = staged.isEmpty() && canSend(qos);
+    if (!(sendable || canStage(message)) || (qos > 0 && !window.canBegin())) {
       return false;
     }
-    boundaryMeter.recordSend(System.nanoTime());
     message.setLosses(losses.list());
     MqttProperties properties = writer.createProperties(message);
     losses.markSent(qos);
     unsent.removeFirst();
-    unreleasedCount += qos == 2 ? 1 : 0;
-    int packetId = qos == 0 ? 0 : activate(window.begin(message));
-    MqttPublishMessage packet = PacketWriter.createPublish(message, packetId, false, properties);
-    if (recorder.isPersistent()
-        && (qos == 2
-            || !staged.isEmpty()
-            || !recorder.isConfirmed(message.getStream(), message.getStreamSequence()))) {
-      message.retain(memory);
-      staged.add(new Staged(packet, message));
-      stagedBytes += message.getContent().computeBytes();
-      Runnable release = stagedSends.add(this::sendStaged);
-      if (qos == 2) {
-        recorder.runWhenStored(release);
-      } else {
-        recorder.runWhenConfirmed(Frontier.EMPTY, release);
-      }
-    } else {
-      writer.writePublish(packet, message);
+    Exchange exchange = qos == 0 ? null : window.begin(message);
+    Staged next =
+        new Staged(
+            PacketWriter.createPublish(
+                message, exchange == null ? 0 : exchange.packetId, false, properties),
+            message,
+            exchange);
+    next.ready =
+        !recorder.isPersistent()
+            || (qos < 2 && recorder.isConfirmed(message.getStream(), message.getStreamSequence()));
+    if (sendable && next.ready) {
+      writePublish(next);
+      return true;
+    }
+    message.retain(memory);
+    staged.add(next);
+    stagedBytes += message.getContent().computeBytes();
+    Runnable markReady =
+        () -> {
+          next.ready = true;
+          onUnblocked.run();
+        };
+    if (qos == 2) {
+      recorder.runWhenStored(markReady);
+    } else if (!next.ready) {
+      recorder.runWhenConfirmed(Frontier.EMPTY, markReady);
     }
     return true;
   }
 
-  private void sendStaged() {
-    Staged next = staged.poll();
-    if (next != null) {
-      stagedBytes -= next.message.getContent().computeBytes();
-      writer.writePublish(next.packet, next.message);
-      notifyIfDeferred();
+  /**
+   * Many clients give a QoS 2 message to the app only at PUBREL, so a lower QoS would overtake it.
+   */
+  private boolean canSend(int qos) {
+    return (qos == 2 || unreleasedCount == 0) && (qos == 0 || canActivate(qos));
+  }
+
+  /**
+   * A few messages are staged while the client blocks them, so that the write of its PUBREC also
+   * stores their identifiers.
+   */
+  private boolean canStage(OutboundMessage message) {
+    if (!recorder.isPersistent() || stagedBytes >= MAX_STAGED_BYTES) {
+      return false;
     }
+    OutboundMessage first = staged.isEmpty() ? message : staged.getFirst().message;
+    return (canSend(first.getQos())
+            && (message.getQos() == 0 || activeCount + staged.size() < receiveMaximum))
+        || (staged.size() < MAX_BLOCKED_COUNT
+            && stagedBytes + message.getContent().computeBytes() <= MAX_BLOCKED_BYTES
+            && !memory.quota.isHalfUsed());
+  }
+
+  private void sendStaged() {
+    while (!staged.isEmpty()
+        && staged.getFirst().ready
+        && canSend(staged.getFirst().message.getQos())) {
+      Staged next = staged.remove();
+      stagedBytes -= next.message.getContent().computeBytes();
+      writePublish(next);
+    }
+  }
+
+  private void writePublish(Staged next) {
+    if (next.exchange != null) {
+      activate(next.exchange);
+      unreleasedCount += next.exchange.qos == 2 ? 1 : 0;
+    }
+    writer.writePublish(next.packet, next.message);
   }
 
   /** The client may answer an interrupted exchange before its retransmission. */
@@ -290,8 +340,10 @@ final class OutboundFlow {
     if (!answered && (!canActivate(exchange.qos) || unread.containsKey(exchange.id))) {
       return false;
     }
-    if (!answered && exchange.stage == Stage.RELEASE && window.hasUnreleasedBefore(exchange)) {
-      // A value of the state is stored in this stage from the start, and must not overtake.
+    if (!answered
+        && (exchange.qos < 2 || exchange.stage == Stage.RELEASE)
+        && window.hasUnreleasedBefore(exchange)) {
+      // Either would overtake: a value of the state is stored in stage RELEASE from the start.
       return false;
     }
     OutboundMessage message = reread.get(exchange.id);

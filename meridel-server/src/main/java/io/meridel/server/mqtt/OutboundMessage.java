@@ -32,8 +32,7 @@ final class OutboundMessage {
   private final @Nullable Runnable onDropped;
 
   private final boolean retainFlag;
-  private final int grantedQos;
-  private int qos;
+  private final int qos;
   private final List<Integer> subscriptionIds;
   private List<String> losses = List.of();
   private @Nullable Frontier cursorOverride;
@@ -56,7 +55,6 @@ final class OutboundMessage {
     this.content = content;
     List<Header> headers = decodeHeaders();
     this.retainFlag = match.retainAsPublished() && headers.contains(RetainedBlocks.MARKER);
-    this.grantedQos = match.qos();
     this.qos = Math.min(match.qos(), HeaderMapping.getQos(headers));
     this.subscriptionIds = match.identifiers();
   }
@@ -79,7 +77,6 @@ final class OutboundMessage {
         new Delivery.Message(
             streamSequence, value.id(), value.subject(), value.encodedHeaders(), value.payload());
     this.retainFlag = true;
-    this.grantedQos = match.qos();
     this.qos = Math.min(match.qos(), HeaderMapping.getQos(decodeHeaders()));
     this.subscriptionIds = match.identifiers();
     // No cursor lies inside a state, and the empty one skips nothing.
@@ -125,15 +122,6 @@ final class OutboundMessage {
 
   int getQos() {
     return qos;
-  }
-
-  int getGrantedQos() {
-    return grantedQos;
-  }
-
-  /** Sends the message at the granted QoS, whatever it was published with. */
-  void raiseQos() {
-    qos = grantedQos;
   }
 
   List<String> getLosses() {

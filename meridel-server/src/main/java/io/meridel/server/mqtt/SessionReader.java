@@ -2,6 +2,7 @@ package io.meridel.server.mqtt;
 
 import io.meridel.core.Subscription;
 import io.meridel.core.Subscription.Start;
+import io.meridel.core.durable.SessionPins;
 import io.meridel.server.mqtt.ExchangeWindow.Exchange;
 import io.meridel.server.mqtt.StoredSession.Origin;
 import io.meridel.server.session.ClientChannel;
@@ -21,6 +22,7 @@ import io.netty.handler.codec.mqtt.MqttPubReplyMessageVariableHeader;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Objects;
+import java.util.concurrent.ThreadLocalRandom;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -76,6 +78,9 @@ final class SessionReader implements Subscriber.Sink {
   /** Whether rereading has passed a message that the client may lack, which fixes that cursor. */
   private boolean resendOrderDiffers;
 
+  /** See {@link io.meridel.core.session.ReadPosition#generation}. */
+  private long positionGeneration = ThreadLocalRandom.current().nextInt(Integer.MAX_VALUE);
+
   private boolean closed;
   private int awaitedPositionCount;
   private int pendingResolutionCount;
@@ -107,11 +112,13 @@ final class SessionReader implements Subscriber.Sink {
             server.retainedReferences,
             value -> listener.isOwnMessage(value.origin().stream(), value.id()));
     this.window = new ExchangeWindow(server.exchangeBytes, recorder.isPersistent());
-    this.flow = new OutboundFlow(writer, recorder, memory, window, losses, request, this::resume);
+    this.flow =
+        new OutboundFlow(writer, recorder, memory, window, losses, request, this::resumeIfOpen);
   }
 
   void restore(StoredSession stored, TopicSubscriptions storedSubscriptions) {
     subscriptions = storedSubscriptions;
+    positionGeneration = stored.positionGeneration();
     start =
         switch (stored.position().origin()) {
           case LATEST -> new Start.Latest();
@@ -162,6 +169,10 @@ final class SessionReader implements Subscriber.Sink {
       case Start.After after ->
           new StoredSession.Position(Origin.CURSOR, after.cursor(), losses.list());
     };
+  }
+
+  long getPositionGeneration() {
+    return positionGeneration;
   }
 
   StoredSession.Window captureWindow() {
@@ -215,6 +226,7 @@ final class SessionReader implements Subscriber.Sink {
   /** Moves the position. {@link #open} or {@link #setSubscriptions} must follow. */
   void seek(Start position) {
     positionRequested = true;
+    positionGeneration++;
     moveTo(position);
   }
 
@@ -372,9 +384,7 @@ final class SessionReader implements Subscriber.Sink {
               match != null && match.retainAsPublished(),
               match == null ? List.of() : match.identifiers());
       OutboundMessage resent = new OutboundMessage(clusterId, selection, message, original);
-      if (exchange.qos == 2) {
-        resent.raiseQos();
-      }
+
       resendOrderDiffers |= !flow.isFirstUnread(exchange);
       resendCursor = resendOrderDiffers ? resendCursor : resent.computeCursorAfter();
       resent.setCursor(resendCursor);
@@ -533,7 +543,12 @@ final class SessionReader implements Subscriber.Sink {
   }
 
   private void openSubscriber(Start position, List<SubjectFilter> filters) {
-    subscriber = new Subscriber(services, executor, position, filters, false, this);
+    // The pin of an earlier position may lack matches of the present filters.
+    String pinName =
+        recorder.isPersistent() && !positionRequested
+            ? SessionPins.formatName(recorder.getKey())
+            : "";
+    subscriber = Subscriber.openPinned(services, executor, pinName, position, filters, this);
     suspended = false;
   }
 

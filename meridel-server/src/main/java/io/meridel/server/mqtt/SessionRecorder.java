@@ -1,6 +1,7 @@
 package io.meridel.server.mqtt;
 
 import io.meridel.core.session.SessionContent;
+import io.meridel.core.session.SessionKey;
 import io.meridel.core.session.SessionLease;
 import io.meridel.core.session.SessionStatus;
 import io.meridel.core.session.Wills;
@@ -75,6 +76,10 @@ final class SessionRecorder {
             lease.setWill(willContent);
           }
         });
+  }
+
+  SessionKey getKey() {
+    return request.key();
   }
 
   boolean isPersistent() {

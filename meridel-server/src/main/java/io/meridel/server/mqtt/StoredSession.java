@@ -1,5 +1,7 @@
 package io.meridel.server.mqtt;
 
+import io.meridel.core.session.ReadPosition;
+import io.meridel.core.session.SessionLease;
 import io.meridel.wire.Codec;
 import io.meridel.wire.Frontier;
 import io.meridel.wire.ProducerId;
@@ -8,6 +10,7 @@ import io.meridel.wire.WireReader;
 import io.meridel.wire.message.MessageId;
 import java.nio.ByteBuffer;
 import java.util.List;
+import org.jspecify.annotations.Nullable;
 
 /**
  * What the log holds of a persistent session beside its filters. It names messages and has no
@@ -19,7 +22,8 @@ record StoredSession(
     Receipts receipts,
     Frontier dependencies,
     Retained retained,
-    Names names) {
+    Names names,
+    long positionGeneration) {
   private static final Codec<StoredSession> CODEC = Codec.derive(StoredSession.class);
   private static final Codec<Prefix> PREFIX_CODEC = Codec.derive(Prefix.class);
 
@@ -37,7 +41,29 @@ record StoredSession(
             prefix.receipts,
             prefix.dependencies,
             new Retained(true, PacketIdRange.EMPTY, List.of(), List.of(), Frontier.EMPTY),
-            new Names(List.of(), List.of()));
+            new Names(List.of(), List.of()),
+            0);
+  }
+
+  static StoredSession restore(SessionLease.Restored session) {
+    StoredSession stored = decode(session.content().exchanges());
+    return session.acknowledged().isEmpty() ? stored : stored.advanceTo(session.acknowledged());
+  }
+
+  /** See {@link ReadPosition.Decoder}. */
+  static @Nullable ReadPosition decodePosition(SessionLease.Restored session) {
+    StoredSession stored = restore(session);
+    boolean resends =
+        stored.window.exchanges.stream().anyMatch(next -> next.stage == Stage.PUBLISH);
+    List<String> filters = TopicSubscriptions.decodeFilters(session.content().subscriptions());
+    if (!resends && (filters.isEmpty() || stored.position.origin != Origin.CURSOR)) {
+      return null;
+    }
+    return new ReadPosition(
+        stored.positionGeneration,
+        filters,
+        resends ? stored.window.resendCursor : stored.position.cursor,
+        resends && stored.window.subscriptionChanged);
   }
 
   byte[] encode() {
@@ -155,6 +181,7 @@ record StoredSession(
         receipts,
         dependencies,
         retained,
-        names);
+        names,
+        positionGeneration);
   }
 }

@@ -141,6 +141,10 @@ final class TopicSubscriptions {
             List.copyOf(awaitingRetained)));
   }
 
+  static List<String> decodeFilters(byte[] bytes) {
+    return CODEC.decode(bytes).entries.stream().map(StoredEntry::filter).toList();
+  }
+
   static TopicSubscriptions decode(byte[] bytes) {
     TopicSubscriptions decoded = new TopicSubscriptions();
     Stored stored = CODEC.decode(bytes);

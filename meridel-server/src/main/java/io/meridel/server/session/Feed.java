@@ -14,7 +14,9 @@ import java.util.concurrent.atomic.AtomicInteger;
 final class Feed {
   final DeliveryQueue queue;
 
-  /** Empty, or the durable subscription whose matches may be below the history floor. */
+  /**
+   * Empty, or the durable subscription or session pin whose matches may be below the history floor.
+   */
   final String durableName;
 
   final boolean withViews;
@@ -47,11 +49,6 @@ final class Feed {
     if (durableName.isEmpty() || !(start instanceof Subscription.Start.After after)) {
       return node.openSubscription(start, withViews);
     }
-    return node.getAdministration()
-        .durableSubscriptions
-        .openReader(
-            durableName,
-            after.cursor(),
-            cursor -> node.openSubscription(new Subscription.Start.After(cursor), withViews));
+    return node.openPinnedSubscription(after, withViews, durableName);
   }
 }

@@ -1,6 +1,7 @@
 package io.meridel.server.session;
 
 import io.meridel.core.Subscription;
+import io.meridel.core.durable.SessionPins;
 import io.meridel.server.security.Permissions;
 import io.meridel.wire.Frontier;
 import io.meridel.wire.MalformedDataException;
@@ -97,7 +98,11 @@ public final class Subscriber {
     this.durableName = durableName;
     this.withViews = withViews;
     this.filters = List.of();
-    this.lag = new SubscriptionLag(sink::describeClient, sink::getSilenceMillis, durableName);
+    this.lag =
+        new SubscriptionLag(
+            sink::describeClient,
+            sink::getSilenceMillis,
+            SessionPins.isPinName(durableName) ? "" : durableName);
     services.subscriptions.acquire(1);
     try {
       setFilters(filters);
@@ -105,6 +110,22 @@ public final class Subscriber {
       services.subscriptions.release(1);
       throw e;
     }
+  }
+
+  /**
+   * Opens a subscription without views that also reads the spill files of {@code pinName}, unless
+   * that is empty.
+   */
+  public static Subscriber openPinned(
+      SessionServices services,
+      EventExecutor executor,
+      String pinName,
+      Subscription.Start start,
+      List<SubjectFilter> filters,
+      Sink sink) {
+    Subscriber subscriber = new Subscriber(services, executor, pinName, filters, false, sink);
+    subscriber.open(start);
+    return subscriber;
   }
 
   void open(Subscription.Start start) {

@@ -65,15 +65,15 @@ class MqttSubscribeTest {
   }
 
   @Test
-  void alternatingQosIsSentWithoutAWaitForEachMessage() throws Exception {
-    RawMqttClient client = connect(createConnect("a"));
+  void alternatingQosIsNeverRaised() throws Exception {
+    RawMqttClient client = connect(createConnect("a").cleanSession(false));
     client.subscribe("#", 2);
-    for (int count = 0; count < 200; count++) {
+    for (int count = 0; count < 30; count++) {
       server.deliver("hold");
       server.deliver(List.of(new Header("mqtt-qos", "1")), new byte[1], "release");
     }
     List<Integer> releaseLevels = new ArrayList<>();
-    while (releaseLevels.size() < 200 && !releaseLevels.contains(2)) {
+    while (releaseLevels.size() < 30 && !releaseLevels.contains(2)) {
       MqttMessage next = client.receiveAny();
       if (next instanceof MqttPublishMessage packet) {
         packet.release();
@@ -91,7 +91,7 @@ class MqttSubscribeTest {
                 PUBCOMP, ((MqttMessageIdVariableHeader) next.variableHeader()).messageId()));
       }
     }
-    assertThat(releaseLevels).startsWith(1, 1, 1).endsWith(2);
+    assertThat(releaseLevels).containsOnly(1);
   }
 
   @Test

@@ -7,13 +7,13 @@ import static org.assertj.core.api.Assertions.assertThat;
 import io.meridel.client.MeridelClient;
 import io.meridel.devcluster.ClusterSpec;
 import io.meridel.devcluster.LocalCluster;
-import io.meridel.testing.ExpectedFailure;
 import io.meridel.testing.mqtt.StockClients.Program;
 import io.meridel.testing.process.ProcessCluster;
 import java.io.IOException;
 import java.util.Map;
 import java.util.Random;
 import java.util.stream.Stream;
+import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.extension.RegisterExtension;
 
@@ -21,33 +21,58 @@ import org.junit.jupiter.api.extension.RegisterExtension;
 class AbsentSessionTest {
   @RegisterExtension final ProcessCluster harness = new ProcessCluster();
 
+  private LocalCluster cluster;
+  private MeridelClient publisher;
+
+  @BeforeEach
+  void startCluster() throws IOException {
+    cluster = harness.start(ClusterSpec.create(1, 3).withSettings(Map.of("logBudget", "64MiB")));
+    publisher = harness.connectClient(harness.createClientOptions("site1-3"));
+  }
+
   @Test
-  @ExpectedFailure(bug = "K8", message = "(?s).*messages of the returned client.*")
-  void keepsItsMessages() throws IOException {
-    LocalCluster cluster =
-        harness.start(ClusterSpec.create(1, 2).withSettings(Map.of("logBudget", "64MiB")));
-    MeridelClient publisher = harness.connectClient(harness.createClientOptions("site1"));
+  void keepsItsMessagesAtEveryServerBesideAnAbandonedSession() throws IOException {
     try (StockClients clients = new StockClients(cluster)) {
-      startSubscriber(clients, "-E").waitForSuccess();
-      assertThat(publisher.publish("track/7", "hold".getBytes(UTF_8))).succeedsWithin(TIMEOUT);
-      Random random = new Random(1);
-      byte[] payload = new byte[256 << 10];
-      for (int count = 0; count < 384; count++) {
-        random.nextBytes(payload);
-        assertThat(publisher.publish("bulk", payload)).succeedsWithin(TIMEOUT);
-      }
+      startSubscriber(clients, "site1-1", "board", "track/#", "-E").waitForSuccess();
+      startSubscriber(clients, "site1-1", "moved", "track/#", "-E").waitForSuccess();
+      startSubscriber(clients, "site1-1", "abandoned", "#", "-E").waitForSuccess();
+      publishAndTurnLogOver("hold");
+      cluster.killServers("site1-2");
+      cluster.startServers("site1-2");
+      cluster.waitForView("site1", TIMEOUT);
+      publishAndTurnLogOver("release");
 
-      Program returned = startSubscriber(clients, "-C", 1, "-W", 5);
+      Program returned = startSubscriber(clients, "site1-1", "board", "added/#", "-C", 2, "-W", 30);
+      Program moved = startSubscriber(clients, "site1-2", "moved", "track/#", "-C", 2, "-W", 30);
+      Program abandoned =
+          startSubscriber(clients, "site1-1", "abandoned", "#", "-C", 1, "-W", 30, "-d");
       returned.waitForExit();
+      moved.waitForExit();
+      abandoned.waitForExit();
 
-      assertThat(returned.lines()).as("messages of the returned client").contains("hold");
+      assertThat(returned.lines()).containsExactly("hold", "release");
+      assertThat(moved.lines()).containsExactly("hold", "release");
+      assertThat(abandoned.lines())
+          .anyMatch(line -> line.contains("DISCONNECT (131)"))
+          .noneMatch(line -> line.contains("received PUBLISH"));
     }
   }
 
-  private static Program startSubscriber(StockClients clients, Object... options)
+  private void publishAndTurnLogOver(String text) {
+    assertThat(publisher.publish("track/7", text.getBytes(UTF_8))).succeedsWithin(TIMEOUT);
+    Random random = new Random(1);
+    byte[] payload = new byte[256 << 10];
+    for (int count = 0; count < 384; count++) {
+      random.nextBytes(payload);
+      assertThat(publisher.publish("bulk", payload)).succeedsWithin(TIMEOUT);
+    }
+  }
+
+  private static Program startSubscriber(
+      StockClients clients, String server, String clientId, String filter, Object... options)
       throws IOException {
     Object[] arguments =
-        Stream.concat(Stream.of("-c", "-i", "board"), Stream.of(options)).toArray();
-    return clients.startMosquitto("mosquitto_sub", "site1-1", "mqttv5", 1, "track/#", arguments);
+        Stream.concat(Stream.of("-c", "-i", clientId), Stream.of(options)).toArray();
+    return clients.startMosquitto("mosquitto_sub", server, "mqttv5", 1, filter, arguments);
   }
 }
