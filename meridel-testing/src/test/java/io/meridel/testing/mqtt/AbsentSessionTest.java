@@ -7,9 +7,14 @@ import static org.assertj.core.api.Assertions.assertThat;
 import io.meridel.client.MeridelClient;
 import io.meridel.devcluster.ClusterSpec;
 import io.meridel.devcluster.LocalCluster;
+import io.meridel.testing.ExpectedFailure;
 import io.meridel.testing.mqtt.StockClients.Program;
 import io.meridel.testing.process.ProcessCluster;
 import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.List;
 import java.util.Map;
 import java.util.Random;
 import java.util.stream.Stream;
@@ -55,6 +60,29 @@ class AbsentSessionTest {
       assertThat(abandoned.lines())
           .anyMatch(line -> line.contains("DISCONNECT (131)"))
           .noneMatch(line -> line.contains("received PUBLISH"));
+    }
+  }
+
+  @Test
+  @ExpectedFailure(bug = "K8", message = "(?s).*messages at the wiped server.*")
+  void keepsItsMessagesIfItFirstReturnsToAWipedServer() throws IOException {
+    try (StockClients clients = new StockClients(cluster)) {
+      startSubscriber(clients, "site1-1", "board", "track/#", "-E").waitForSuccess();
+      publishAndTurnLogOver("hold");
+      cluster.killServers("site1-2");
+      Path directory = Path.of(cluster.describeServer("site1-2").dataDir());
+      Files.move(directory, directory.resolveSibling("wiped"));
+      cluster.startServers("site1-2");
+      cluster.waitForView("site1", TIMEOUT);
+
+      List<String> lines = new ArrayList<>();
+      for (String server : List.of("site1-2", "site1-1")) {
+        Program returned = startSubscriber(clients, server, "board", "track/#", "-C", 1, "-W", 5);
+        returned.waitForExit();
+        lines.addAll(returned.lines());
+      }
+
+      assertThat(lines).as("messages at the wiped server and the next").contains("hold");
     }
   }
 

@@ -13,6 +13,23 @@ import org.junit.jupiter.params.provider.ValueSource;
 class ReclaimScenarioTest {
   private static final long BUDGET_BYTES = 2 << 20;
 
+  /** The log turns over in 0.5 s, and the read takes longer than a subscriber may pause. */
+  @Test
+  void slowReadDoesNotTrimSubscriber() {
+    Scenario scenario = createUncachedScenario(1, 3);
+    SimulatedServer server = scenario.getServer("site1-3");
+    scenario.simulation.schedule(100 * MILLISECOND, () -> server.delayNextRead(2 * SECOND));
+
+    RetentionScenarioTest.publishBudgets(
+        scenario, List.of(scenario.getServer("site1-1")), 6, 3 * SECOND);
+    scenario.finish();
+
+    assertThat(server.getStatus().log().historyStartsAfter()).isNotEmpty();
+    assertThat(scenario.getSubscriber(server).getTrimCount())
+        .as("trims of the subscriber")
+        .isZero();
+  }
+
   /** The read takes longer than a subscriber may pause, and than the merge would without it. */
   @Test
   void slowReadDoesNotTrimSubscriberOfFullLog() {
