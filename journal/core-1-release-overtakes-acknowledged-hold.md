@@ -14,5 +14,13 @@ whose batches are late now resends the runs to its own stream instead.
 
 **Cost.** An acknowledgement waits for the relay inside the site and for the sync of the delivery record. A server with a stalled disk acknowledges nothing, and its clients fail over.
 
+`meridel bench --size 2KiB --duration 6s` against 3 servers on tmpfs, which shared 3 cores with the load on a busy machine. The versions also differ by the other fixes of that day.
+The times are those of delivery. The time of an acknowledgement, and real disks, were not measured.
+
+| | p50 / p99 at 1,000 msg/s, ms (2 runs) | At 20,000 msg/s | Sustained msg/s (1 run) |
+|---|---|---|---|
+| Before | 11 / 39, 10 / 34 | 47 / 473, 48 / 199 | 96,000 |
+| After | 14 / 67, 12 / 38 | 41 / 397, 28 / 260 | 91,000 |
+
 **Test.** `UnreceivedAcknowledgementScenarioTest`. Three tests needed an acknowledgement from a server that lacked the batch or had a stalled disk. They have another set-up and the same assertions:
 `acknowledgedBatchBehindCutBlocksOnlyItsProducer`, `custodianRestoresAcknowledgedBatchThatLookedLikeTornTail` and `acknowledgedMessageDependsOnNoSingleCopy`.

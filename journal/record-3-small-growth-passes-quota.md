@@ -8,4 +8,4 @@
 
 **Fix.** Neither does.
 
-**Test.** `RetainedLimitsTest.fullStateAcceptsAResendAndRefusesSmallGrowth`.
+**Test.** `RetainedQuotaTest.tokenOfTheReplacedValueIsNoCreditForGrowth`.

@@ -8,4 +8,4 @@
 
 **Fix.** A run that exceeds the quota passes if the server has delivered each of its messages, by id. This covers unnamed producers too.
 
-**Test.** `RetainedLimitsTest.fullStateAcceptsAResendAndRefusesSmallGrowth`.
+**Test.** `RetainedLimitsTest.fullStateAcceptsAResend`.

@@ -150,9 +150,10 @@ public record NodeStatus(
    * The received, undelivered messages of one stream.
    *
    * @param reason {@code partition}, {@code backlog}, {@code pacing}, {@code lost}, {@code
-   *     second_copy} , {@code producer_gap}, or {@code missing} with a count of 0
+   *     second_copy}, {@code producer_gap}, {@code previous_site}, or {@code missing} with a count
+   *     of 0
    * @param waitingFor the missing predecessor, as {@code stream:sequence} or {@code
-   *     producer:sequence}
+   *     producer:sequence}, or the site for {@code previous_site}
    * @param holders servers or sites that are known to have the predecessor
    */
   public record HeldStatus(

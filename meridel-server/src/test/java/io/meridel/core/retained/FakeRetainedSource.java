@@ -34,6 +34,10 @@ public final class FakeRetainedSource implements RetainedSource {
             header.firstSequence(),
             Header.encodeAll(reader.getHeaders()),
             reader.copyPayload());
+    retainValue(value);
+  }
+
+  public void retainValue(RetainedMessage value) {
     state = state.withMessages(Map.of(value.subject(), List.of(value)));
   }
 

@@ -43,7 +43,7 @@ class RetainedLimitsTest {
   }
 
   @Test
-  void fullStateAcceptsAResendAndRefusesSmallGrowth() throws Exception {
+  void fullStateAcceptsAResend() throws Exception {
     harness.start(ClusterSpec.create(1, 2).withSettings(Map.of("logBudget", "64MiB")));
     List<OutgoingMessage> outbox =
         List.of(createValue("plan", 200_000), OutgoingMessage.createDeletion("plan"));
@@ -56,13 +56,6 @@ class RetainedLimitsTest {
       }
     }
 
-    int growthBytes = 0;
-    while (growthBytes < 1000
-        && tryPublish(client, createValue("big/0", (1 << 19) + growthBytes + 16))) {
-      growthBytes += 16;
-    }
-
-    assertThat(growthBytes).as("growth where no further value fits").isLessThan(300);
     publishOutbox(outbox);
   }
 

@@ -157,6 +157,18 @@ class ResendScenarioTest {
   }
 
   @Test
+  void retiredSiteReleasesItsBarrier() {
+    splitSites();
+    SentMessage release = publishAcrossSites();
+    assertUndelivered(release, south);
+    north.forEach(SimulatedServer::destroy);
+
+    SimulatedCommand.retireServers(scenario.simulation, south.getFirst(), north, true).await();
+
+    scenario.waitForDelivery(release, south, 5 * SECOND);
+  }
+
+  @Test
   void siteAnswersABarrierWithoutTheFailedServer() {
     Runnable heal = splitSites();
     SentMessage hold = publishHold(addClient("site1-1"));
