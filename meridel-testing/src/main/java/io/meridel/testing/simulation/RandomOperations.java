@@ -163,7 +163,12 @@ final class RandomOperations {
 
   private void declareAwaited(SimulatedServer server, Predicate<NodeStatus.HeldStatus> filter) {
     if (server.isRunning()) {
-      List<NodeStatus.HeldStatus> held = server.getStatus().held().stream().filter(filter).toList();
+      // With the reason previous_site, waitingFor is a site and no range.
+      List<NodeStatus.HeldStatus> held =
+          server.getStatus().held().stream()
+              .filter(status -> !status.reason().equals("previous_site"))
+              .filter(filter)
+              .toList();
       if (!held.isEmpty()) {
         commands.add(
             SimulatedCommand.declareLost(
