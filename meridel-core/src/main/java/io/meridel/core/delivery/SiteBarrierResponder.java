@@ -42,11 +42,12 @@ public final class SiteBarrierResponder {
       // The messages of a retired site can be at any other.
       boolean retired = links.getRoster().getSiteMembers(answer.site()).isEmpty();
       if ((retired || answer.site().equals(context.getSelf().site()))
+          && canAnswer(answer)
           && startedAnswers.add(answer)) {
         componentBarrier.add(
             site -> retired || site.equals(answer.site()),
             passed -> {
-              if (passed) {
+              if (passed && canAnswer(answer)) {
                 controlPublisher.accept(answer);
               } else {
                 startedAnswers.remove(answer);
@@ -54,5 +55,16 @@ public final class SiteBarrierResponder {
             });
       }
     }
+  }
+
+  /**
+   * Two absent servers can be the only holders of a message. An app that has stayed in this site
+   * does not wait for them.
+   */
+  private boolean canAnswer(SiteBarrierAnswer answer) {
+    Set<Long> absentServers = new HashSet<>(links.getRoster().getSiteMembers(answer.site()));
+    absentServers.remove(context.getSelfId());
+    links.getLiveSitePeers().forEach(peer -> absentServers.remove(peer.getId()));
+    return absentServers.size() < 2 || answer.site().equals(siteBarriers.getWriterSite(answer));
   }
 }

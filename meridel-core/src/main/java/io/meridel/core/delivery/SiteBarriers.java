@@ -60,6 +60,10 @@ public final class SiteBarriers {
     return awaitedAnswers;
   }
 
+  String getWriterSite(SiteBarrierAnswer answer) {
+    return streams.get(answer.stream()).getSite();
+  }
+
   private boolean isObsolete(SiteBarrierAnswer answer) {
     return streams.get(answer.stream()).getDeliveryAppended() > 0;
   }

@@ -31,8 +31,9 @@ import java.util.function.Consumer;
  * them once they are delivered. The others wait here, in memory, so that streams that depend on
  * each other still pass at the speed of the link.
  *
- * <p>A side stream's custodian takes its held batches as long as it can pin them. Backlog also
- * obeys the {@link BacklogAdmission}.
+ * <p>A side stream's custodian takes its held batches as long as it can pin them. Every server
+ * takes a site barrier, which is answered only once it is in the log. Backlog also obeys the {@link
+ * BacklogAdmission}.
  */
 public final class ReserveGate {
   private static final long MAX_WAITING_BYTES = 64 << 20;
@@ -121,6 +122,7 @@ public final class ReserveGate {
             || !context.isEnabled(Rule.RESERVE_ADMITS_ONLY_DELIVERABLE)
             || (isHeldCustody(header)
                 && (budget.hasFreeSpace() || header.firstSequence() > stream.getCommitted()))
+            || !siteBarriers.listAwaitedSites(header).isEmpty()
             || isDeliverable(stream, header))
         && (budget.canPin(length, header.controlRecords())
             || !context.isEnabled(Rule.RESERVE_TAKES_NO_CUSTODY)

@@ -122,7 +122,10 @@ final class ResendChecker implements Publisher {
       if (sites.isEmpty()) {
         return true;
       }
-      siteCheck = publishing.getSiteChecks().startCheck(sites, unknownPast.servers(), this::wake);
+      siteCheck =
+          publishing
+              .getSiteChecks()
+              .startCheck(sites, lacksToken ? List.of() : unknownPast.servers(), this::wake);
     }
     Frontier token = siteCheck.findToken();
     if (token != null) {

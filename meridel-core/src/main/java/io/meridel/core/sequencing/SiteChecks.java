@@ -11,7 +11,9 @@ import io.meridel.core.stream.StreamTable;
 import io.meridel.wire.ControlRecord;
 import io.meridel.wire.Frontier;
 import java.util.ArrayList;
+import java.util.Collections;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.LinkedHashMap;
 import java.util.LinkedHashSet;
 import java.util.List;
@@ -66,7 +68,24 @@ final class SiteChecks {
 
     private @Nullable Frontier findFrontier(String site) {
       return frontiersBySite.computeIfAbsent(
-          site, _ -> round.findSiteFrontier(site, this::isFailedPreviousServer));
+          site,
+          _ ->
+              hasEnoughAnswers(site)
+                  ? round.findSiteFrontier(site, this::isFailedPreviousServer)
+                  : null);
+    }
+
+    /** An app that stays in this site does not wait for its absent servers. */
+    private boolean hasEnoughAnswers(String site) {
+      if (site.equals(context.getSelf().site())) {
+        return true;
+      }
+      List<Long> members = links.getRoster().getSiteMembers(site);
+      Set<Long> silentServers = new HashSet<>(members);
+      round.listAnsweredServers().forEach(silentServers::remove);
+      return silentServers.size() <= HistoryChecks.MAX_SILENT_SERVERS
+          || (!Collections.disjoint(members, previousServers)
+              && Collections.disjoint(silentServers, previousServers));
     }
 
     /** A second server has synced whatever that one has delivered, and answers in its place. */

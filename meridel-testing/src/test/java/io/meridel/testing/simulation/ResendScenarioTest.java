@@ -144,16 +144,81 @@ class ResendScenarioTest {
 
   @Test
   void failoverToALaggingSiteWaitsAndIsNotHeld() {
+    checkFailoverToLaggingSite();
+  }
+
+  @Test
+  @ExpectedFailure(bug = "barrierfix-2", message = "the state after the release")
+  void failoverToALaggingSiteRemovesTheHold() {
+    checkFailoverToLaggingSite();
+
+    assertThat(oracle.readState(south.getFirst())).as("the state after the release").isEmpty();
+  }
+
+  private void checkFailoverToLaggingSite() {
     Runnable forward =
         scenario.network.dropFrames(
             (receiver, frame) ->
                 south.contains(receiver) && frame instanceof ReplicationFrame.Transfer);
-    SentMessage hold = scenario.publishAndWait(addClient("site1-1"));
+    SentMessage hold = publishHold(addClient("site1-1"));
     scenario.simulation.schedule(SECOND, forward);
     SentMessage release = publishAcrossSites();
 
     assertThat(release.isHeld()).isFalse();
     assertDeliveryOrder(hold, release, south);
+  }
+
+  @Test
+  void fullSitesAnswerEachOthersBarriers() {
+    Scenario sites = new Scenario(Settings.createUniform(2, 2).limitBudget(4 << 20));
+    Runnable heal = sites.isolate(sites.simulation.getSite(1));
+    sites.runFor(2 * SECOND);
+    for (int site = 1; site <= 2; site++) {
+      SimulatedClient client =
+          sites.startTraffic(sites.simulation.getSite(site).getFirst(), 100, 1, 20_000);
+      client.publish();
+      client.moveTo(sites.simulation.getSite(3 - site).getFirst());
+    }
+    sites.runFor(5 * SECOND);
+    sites.stopTraffic();
+    assertThat(sites.simulation.getCounters().get("refusals budget_full")).isPositive();
+
+    heal.run();
+    sites.finish();
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void serverThatLacksTheHoldDoesNotAnswerForItsSite(boolean returnsBeforeFailover) {
+    Scenario sites = new Scenario(2, 3);
+    List<SimulatedServer> holders = sites.simulation.getSite(1).subList(0, 2);
+    SimulatedServer stale = sites.getServer("site1-3");
+    stale.kill();
+    Runnable heal = sites.isolate(sites.simulation.getSite(1));
+    sites.runFor(2 * SECOND);
+    sites.publishAndWait(sites.simulation.addClient(holders.getFirst()));
+    SimulatedClient client = sites.simulation.addClient(holders.getFirst());
+    holders.forEach(SimulatedServer::kill);
+    Runnable restart =
+        () -> {
+          heal.run();
+          stale.start();
+          sites.runFor(8 * SECOND);
+        };
+    if (returnsBeforeFailover) {
+      restart.run();
+    }
+    SentMessage release = client.publish();
+    client.moveTo(sites.getServer("site2-1"));
+    sites.runFor(3 * SECOND);
+    if (!returnsBeforeFailover) {
+      restart.run();
+    }
+
+    assertThat(release.isHeld()).isTrue();
+    assertThat(sites.hasReceived(sites.getSubscriber(client.getServer()), release)).isFalse();
+    holders.getLast().start();
+    sites.waitForDelivery(release, sites.simulation.getSite(2), 10 * SECOND);
   }
 
   @Test
