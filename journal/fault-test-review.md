@@ -432,3 +432,42 @@ This review read each change since commit 380006a that removes or alters a line 
 | The MQTT tests | Retained messages are valid now, so oversized ones replace them. Nothing may be stored behind a rejected message. |
 | `SpaceOracle` subtracts reserved space from the pinned bytes | A refusal needs more pinned data. |
 | `ProducerChurnRun` fills the smallest caches first, and allows 12 MiB of growth | The earlier limit was about 40 MiB. Larger caches are no longer covered. |
+
+## Changes since 0.2.0, and the remaining weakened tests (K40)
+
+A model that had written none of these changes read their complete diffs against commit 548de096.
+
+### Less strict, and restored
+
+| Change | Verdict | State |
+|---|---|---|
+| `SpillScenarioTest` only attached an idle copy after a move | An attachment does not show that the cursor can be read. The old comparison with the history floor fails, and rightly: a copy now keeps its progress apart from the app's cursor. | Each app reads from its cursor to the head, with no trim or redirection. |
+| `NoSilentGapTest` deleted `late` before a retirement | It avoided the one subscription that had a single complete copy. | Its app catches up, and continues at another server with no gap or repeat. |
+| `DiskRemovalScenarioTest` delayed the retained state in place of the baseline | It lost the delayed baseline. | Both run. |
+| `RefusalScenarioTest` injected marks at one server | Digests of 5 bytes can no longer fill a 16th of the budget before custody does, so injection is right. But every server used to have the large table. | All servers get the marks. |
+| `SimulatedDurable` attached at a server that is not ready only if it listed the subscription, and deleted only at a ready one | It avoided the refusals, and so did not test them. | It asks any server. Only `UNAVAILABLE` is accepted, from a server that is not ready or has lost data. |
+| `slowReadDoesNotTrimSubscriber` was deleted | Nothing else tested a slow read in a log that turns over. | Restored unchanged. It passed at seeds 1 to 6. |
+| `bin/test` left out the `long` group on small machines (K42) | That group has safety tests. | It runs all tests. |
+
+### As strict, or stricter
+
+| Change | Reason |
+|---|---|
+| `RetentionOracle` exempts an added server | Only from messages that all earlier servers had synced when it appeared, which may have been stable. At 0.2.0 no random run had both roster changes and this oracle. |
+| `PublishSession` spaces delayed requests by 100 ms (b94aa297) | Stricter: the late run now reaches its stream. Only scripted tests delay requests. |
+| `PublishSession` and `SimulatedClient` query the frontier and keep first tokens | They follow the client library. Half of the named producers still restart without a token, and `CopyOracle` is new. |
+| `RetainedModel` replaces `sideStream` by `afterGap` | The state is still compared exactly, and fewer values may be replaced. It takes the flag from the batch, so it cannot find a flag that is set wrongly. |
+| `ObservedDisk` reads a file's content directly | The observer must not meet injected read errors. |
+| `RetentionScenarioTest` takes a copy's id from the list | The assertions are unchanged. |
+| `NoSilentGapTest` expects `stranded` to get all messages, and two copies | Stricter than the earlier `CURSOR_TRIMMED`. |
+| `SpillScenarioTest` deletes the spill files of both copies | It still ends in a trim, and now also requires the redirection. |
+| Acknowledgements are not lost during the check of recovery (18458f64) | That loss is a fault, and the check begins when all faults end. |
+
+### Less strict, and not restored
+
+| Change | Reason |
+|---|---|
+| Overload seeds with disks of 20 ms get a cache of 1 MiB (37cfb376, 82d20983); a subscriber makes 200 moves after the workload (77037d93) | With both undone, 32 of 33 such seeds passed. Seed 1068 missed the time for recovery, with a cache of 8 KiB; it was not traced. A server has at least 32 MiB. |
+| `SoakRun` allows two streams for each restart | That is K28, which has an expected failure. |
+| `ProducerChurnRun` uses the smallest caches | Its earlier limit measured how caches fill. It was not run in this review. |
+| `fullFileSystemStillDeliversAcceptedSends` expects over 31 deliveries in place of 64 | P9 permits the refusal of later sends. Every accepted one must still be delivered. |
