@@ -10,7 +10,7 @@ Nothing becomes stable, so no stream leaves memory. [The options](long-absence.m
 
 ## State
 
-No further fix has been tried.
+No further fix has been tried. Only paging all five holders of a stream's state makes the heap flat, and that needs a new index on disk.
 
 ## Tests
 

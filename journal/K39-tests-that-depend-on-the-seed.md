@@ -8,17 +8,25 @@ the tests tagged `long` (K42).
 
 ## Done
 
+K40 and K42 are in [the review](fault-test-review.md#changes-since-020-and-the-remaining-weakened-tests-k40).
+
+| Test | Cause | State |
+|---|---|---|
+| `gatewayFetchesDroppedBatchesAgain`, 8 of 10 seeds | The test was wrong. It also dropped the batches that the gateway relayed, and the child then rightly fetched for itself for 5 s. | Two cases drop only the gateway's batches, with the same assertions. A third drops any, with the same latency, and checks the gateways after those 5 s. Both with 5 batches pass 24 of 24 seeds. |
+
 `FailoverScenarioTest.degradedServerLosesItsRolesAndSlowsNobody` needed five samples with a link, and got them by chance. It now samples
 until it has them, with the same assertions.
 
-## State
+## Open
 
-Two tests are close to their limits. At seeds 1 to 4, `AdmissionScenarioTest.excessLoadIsLimitedToWhatMostSubscribersTake` failed once with
-0.2.0 and once during the work on 0.3.0, each time with 11 late messages of 1,080 where 10 are allowed. `SlowHostScenarioTest` allows a
-merge with slow hosts 1.25 times the time of one without: 0.2.0 took 1.12 to 1.17 times, and that later code 1.10 to 1.28 times, because its
-merge on equal hosts was faster.
+These pass at their own seed. None of their failures lost or misordered a message.
 
-`gatewayFetchesDroppedBatchesAgain` fails at 15 of 24 seeds with 0.2.0, and `sendsResumeDuringMergeAsSoonAsTheirSpaceIsFree` failed at 6 of 16
-during the work on 0.3.0. `bin/simulate --seed 210048 --overload` failed once with no recovery in 14 s (K29). None was traced.
+| Test | Failed seeds | Cause |
+|---|---|---|
+| `sendsResumeDuringMergeAsSoonAsTheirSpaceIsFree` | 5 of 10 | Sends resume 4 segments below the limit, which is the space for held backlog. Backlog that is already held counts as pinned too, so a server often waits for one more baseline. |
+| `excessLoadIsLimitedToWhatMostSubscribersTake` | 1 of 6, with 35 of 1,080 messages late | The limit oscillates around the subscribers' rate. At its peaks they are 0.5 s behind their servers, which leaves too little of the second. |
+| `slowHostsDelayNeitherTheMergeNorTheLiveTrafficOfTheOthers` | 1 of 3, with a ratio of 1.28 | The slow hosts are ejected within 1 s. The other four of a site then relay for five, and their processors limit the merge, so the ratio is probably near the test's limit of 5/4 by construction. |
+| `degradedServerLosesItsRolesAndSlowsNobody`, with jitter | 1 of 8 | The degraded server was a gateway in 6 samples with a link, where 3 are allowed. They came from three short contacts with its site. It keeps a remote parent for at least 1 s, and such a contact is shorter. Only its own copy is affected. |
+| `absentServerCatchesUpInsideItsOwnSite` | 1 of 8 | Hashing [11 chunks to four servers](exact-accounting.md#third-copies-in-a-site-with-an-absent-server) can exceed a quota. Third copies are best effort. |
 
-Nothing was done about K40, K41 and K42.
+Nothing was done about K41.
