@@ -136,7 +136,9 @@ final class InboundFlow implements PublishSession.Listener {
     long checksum = qos2 || (packet != null && packet.retained()) ? message.computeChecksum() : 0;
     Receipt previous =
         packet != null && qos2 ? receipts.findRetransmitted(packet.packetId(), checksum) : null;
-    if (packet != null && previous != null && !previous.restored) {
+    if (packet != null
+        && previous != null
+        && !(previous.restored && receipts.isOwnProducer(previous.id.producer()))) {
       acknowledgeAgain(new PendingAck(packet, previous));
       return;
     }
@@ -161,6 +163,7 @@ final class InboundFlow implements PublishSession.Listener {
     if (packet != null) {
       openRun.needsFirstToken |= packet.retained() && firstToken == null && recorder.isPersistent();
       Receipt receipt = new Receipt(id, checksum);
+      receipt.inferred = kind == Kind.INFERRED;
       openRun.acks.add(new PendingAck(packet, receipt));
       if (qos2) {
         receipts.put(packet.packetId(), receipt);
@@ -593,8 +596,8 @@ final class InboundFlow implements PublishSession.Listener {
 
   private void writeAck(PendingAck ack) {
     MqttProperties properties = MqttProperties.NO_PROPERTIES;
-    if (ack.packet().tokenRequested()) {
-      Publisher.Stored stored = Objects.requireNonNull(ack.receipt().stored);
+    Publisher.Stored stored = ack.receipt().stored;
+    if (ack.packet().tokenRequested() && stored != null) {
       MessageId id =
           new MessageId(stored.runs().getFirst().producer(), ack.receipt().id.sequence());
       long streamSequence = stored.streamSequence() + id.sequence() - stored.firstSequence();

@@ -32,6 +32,9 @@ final class InboundReceipts {
     /** Whether an earlier connection received the message, and this one has not published it. */
     boolean restored;
 
+    /** Whether the id is from properties that may prove to be the app's own. */
+    boolean inferred;
+
     Publisher.@Nullable Stored stored;
 
     Receipt(MessageId id, long checksum) {
@@ -63,6 +66,10 @@ final class InboundReceipts {
   /** Returns whether {@code id} names a QoS 2 message whose PUBREL has not arrived. */
   boolean isUnreleased(MessageId id) {
     return unreleased.values().stream().anyMatch(receipt -> receipt.id.equals(id));
+  }
+
+  boolean hasReceipt(int packetId) {
+    return unreleased.containsKey(packetId);
   }
 
   /** Returns the first id of a new unnamed producer of the session. */
@@ -105,12 +112,17 @@ final class InboundReceipts {
     unreleased.values().removeIf(predicate);
   }
 
-  /** A named producer's message has the same id at every server, so it needs no stored receipt. */
+  /**
+   * A named producer's message has the same id at every server, so it needs no stored receipt. An
+   * inferred name can stop counting, so its message has one once it is stored.
+   */
   StoredSession.Receipts capture() {
     List<StoredSession.ReceiptRun> runs = new ArrayList<>();
     unreleased.forEach(
         (packetId, receipt) -> {
-          if (!isOwnProducer(receipt.id.producer())) {
+          if (!(isOwnProducer(receipt.id.producer())
+              || receipt.restored
+              || (receipt.inferred && receipt.stored != null))) {
             return;
           }
           StoredSession.ReceiptRun last = runs.isEmpty() ? null : runs.getLast();

@@ -56,7 +56,7 @@ final class MqttSession
   private final Runnable onAccepted;
   private final SessionRecorder recorder;
   private final InboundReceipts receipts;
-  private final RetainedReceipts retainedReceipts = new RetainedReceipts();
+  private final RetainedReceipts retainedReceipts;
   private final InboundFlow inbound;
   private final SessionReader reader;
   private final PublishRequests publishRequests;
@@ -86,6 +86,7 @@ final class MqttSession
             request.clientIdAssigned(),
             !request.permissions().publish().isEmpty());
     receipts = new InboundReceipts(claim.key());
+    retainedReceipts = new RetainedReceipts(receipts::hasReceipt);
     recorder = new SessionRecorder(server.services.getLoop(), executor, claim, this);
     inbound =
         new InboundFlow(

@@ -6,6 +6,7 @@ import io.meridel.wire.Frontier;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.function.IntPredicate;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -24,6 +25,12 @@ final class RetainedReceipts {
 
   private final LinkedHashMap<Integer, Long> storedChecksums = new LinkedHashMap<>();
   private final Map<Integer, Long> pendingChecksums = new LinkedHashMap<>();
+
+  /**
+   * Accepts the identifier of a QoS 2 packet until its PUBREL. Such a receipt is never summarized.
+   */
+  private final IntPredicate isUnreleased;
+
   private Frontier pendingToken = Frontier.EMPTY;
   private PacketIdRange olderIds = PacketIdRange.EMPTY;
 
@@ -32,6 +39,10 @@ final class RetainedReceipts {
 
   /** Whether the client resends messages that precede the receipts. */
   private boolean incomplete;
+
+  RetainedReceipts(IntPredicate isUnreleased) {
+    this.isUnreleased = isUnreleased;
+  }
 
   /** Returns what the retransmission of a packet replaces, or null if it has no earlier copy. */
   @Nullable Frontier findFirstToken(int packetId, long checksum) {
@@ -42,7 +53,9 @@ final class RetainedReceipts {
     }
     Long stored = storedChecksums.get(packetId);
     boolean resent =
-        stored != null ? stored == checksum : incomplete || olderIds.contains(packetId);
+        stored != null
+            ? stored == checksum
+            : incomplete || (olderIds.contains(packetId) && !isUnreleased.test(packetId));
     return resent ? Frontier.EMPTY : null;
   }
 
@@ -70,8 +83,11 @@ final class RetainedReceipts {
     storedChecksums.putAll(pendingChecksums);
     pendingChecksums.clear();
     pendingToken = Frontier.EMPTY;
-    while (storedChecksums.size() > MAX_STORED_COUNT) {
-      olderIds = olderIds.extendTo(storedChecksums.pollFirstEntry().getKey());
+    List<Integer> qos1Ids =
+        storedChecksums.keySet().stream().filter(id -> !isUnreleased.test(id)).toList();
+    for (int packetId : qos1Ids.subList(0, Math.max(0, qos1Ids.size() - MAX_STORED_COUNT))) {
+      storedChecksums.remove(packetId);
+      olderIds = olderIds.extendTo(packetId);
     }
   }
 

@@ -11,11 +11,14 @@ import static org.assertj.core.api.Assertions.assertThat;
 import io.meridel.server.session.FakeNode;
 import io.meridel.server.session.SessionFixture;
 import io.meridel.wire.client.Token;
+import io.meridel.wire.message.Header;
 import io.netty.handler.codec.mqtt.MqttMessageBuilders;
+import io.netty.handler.codec.mqtt.MqttMessageType;
 import io.netty.handler.codec.mqtt.MqttProperties;
 import io.netty.handler.codec.mqtt.MqttProperties.IntegerProperty;
 import io.netty.handler.codec.mqtt.MqttVersion;
 import java.io.IOException;
+import java.util.ArrayList;
 import java.util.List;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.extension.RegisterExtension;
@@ -82,6 +85,39 @@ class MqttResumptionTest {
     RawMqttClient resumed = connect(createConnect("a", "after", ""));
     resumed.send(createPublish("hold", 2, 1, false));
     assertThat(resumed.receiveReply(PUBREC, 1)).containsEntry("id", id);
+  }
+
+  @Test
+  void qos2ResendIsStoredOnceAfterTheAppsOwnNumberingHasBroken() throws IOException {
+    List<Integer> runCounts = new ArrayList<>();
+    for (boolean duplicate : List.of(false, true)) {
+      RawMqttClient client = connect(createConnect("a"));
+      client.send(createPublish("hold", 2, 1, duplicate, "producer", "desk", "sequence", "1"));
+      client.receiveReply(PUBREC, 1);
+      client.send(createPublish("release", 2, 2, duplicate, "producer", "desk", "sequence", "3"));
+      client.receiveReply(PUBREC, 2);
+      runCounts.add(server.queryNode(node -> node.runs.size()));
+    }
+    assertThat(runCounts).containsExactly(2, 2);
+  }
+
+  @Test
+  void stagedQos1MessageWaitsForTheReleaseOfItsPredecessorAfterAReconnect() throws IOException {
+    RawMqttClient first = connect(createConnect("a"));
+    first.subscribe("#", 2);
+    server.deliver("hold");
+    server.deliver(List.of(new Header("mqtt-qos", "1")), new byte[1], "release");
+    first.receivePublish("hold");
+    first.expectNoPacket();
+
+    RawMqttClient resumed = connect(createConnect("a"));
+    int packetId = resumed.receivePublish("hold").variableHeader().packetId();
+    resumed.expectNoPacket();
+    resumed.send(RawMqttClient.createReply(PUBREC, packetId));
+    resumed.receiveReply(MqttMessageType.PUBREL, packetId);
+
+    // DUP shows that the first connection had stored the identifier ahead.
+    assertThat(resumed.receivePublish("release").fixedHeader().isDup()).isTrue();
   }
 
   @Test

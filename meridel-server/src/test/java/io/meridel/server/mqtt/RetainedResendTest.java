@@ -108,6 +108,21 @@ class RetainedResendTest {
   }
 
   @Test
+  void qos2ResendWithNoCopyIsNewUnderAReusedPacketId() throws IOException {
+    RawMqttClient first = connect(false);
+    for (int packetId = 1; packetId <= 20; packetId++) {
+      publishRetained(first, 1, packetId, false);
+    }
+    server.changeNode(node -> node.refusal = RefusalReason.BUDGET_FULL);
+    // The second packet has a stored receipt, and never gets its first token.
+    first.send(createPublish("other", 1, 1, false), createRetained(2, 2, false));
+    first.expectDisconnect(Disconnect.QUOTA_EXCEEDED, "budget_full");
+    server.changeNode(node -> node.refusal = null);
+
+    assertThat(publishRetained(connect(false), 2, 2, true)).isEqualTo(20);
+  }
+
+  @Test
   void resendKeepsTheValueOfAnotherClient() throws IOException {
     publishRetained(connect(false), 1, 1, false);
     server.deliver("track");
@@ -153,7 +168,7 @@ class RetainedResendTest {
         StoredSession.decode(Codec.derive(StoredSession.Prefix.class).encode(prefix));
     assertThat(migrated.position()).isEqualTo(prefix.position());
     assertThat(StoredSession.decode(migrated.encode())).isEqualTo(migrated);
-    RetainedReceipts receipts = new RetainedReceipts();
+    RetainedReceipts receipts = new RetainedReceipts(_ -> false);
     receipts.restore(migrated.retained());
     assertThat(receipts.findFirstToken(9, 9)).isEqualTo(Frontier.EMPTY);
   }
