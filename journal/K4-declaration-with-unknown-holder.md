@@ -17,6 +17,11 @@ unreachable, every reachable one is exactly as if the retired server had been de
 silent retired server was rejected: every declaration after a destruction would need it, and it adds no knowledge. [Lost ranges](lost-ranges.md) has
 the earlier attempts.
 
+The order after a return cannot be repaired either. A returning message waits for too little only if the lost opening frontier names a predecessor that
+was not delivered at the declaration. That one also precedes the successors that the declaration has released. So it is either delivered after them or
+never, and the latter loses acknowledged messages that exist: usually all that the site sent in the split. Fetching the opening frontier from the returning
+server was designed and not built, since each history that it would improve still has that violation.
+
 ## Cost
 
 None.

@@ -28,6 +28,14 @@ A digest takes 5 bytes in the files of marks. The sign bit of an entry's value m
 they are rewritten after the upgrade. While a name cannot expire, its sends are refused once such digests take a 12th of the budget. That
 leaves the log to unnamed sends and to the other side's digests.
 
+## The argument, checked again
+
+A pair that is cut off from all custodians can meet a late copy of any number, with other producers' messages behind it in its stream. To deliver each
+content exactly once, it needs that number's digest, or must stop the stream. So a server keeps something for each message, or P10 and P11 are given up.
+
+A single absent server looks easier, since it can acknowledge nothing alone. But it can add a server, or return with a sealed batch that is then
+acknowledged. Others that had expired that number would drop the message as a duplicate. Neither variant was built.
+
 ## Still open
 
 The digests still grow on every server with the named traffic of an absence, at up to 20 bytes a message. A server whose budget is far below

@@ -1,0 +1,107 @@
+package io.meridel.testing.simulation;
+
+import static io.meridel.testing.simulation.EventQueue.SECOND;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.meridel.core.log.BatchLocation;
+import io.meridel.core.log.Log;
+import io.meridel.wire.Frontier;
+import java.util.List;
+import java.util.concurrent.atomic.AtomicInteger;
+import org.junit.jupiter.api.Test;
+
+/** Compares each term of the sizing formula in docs/retention.md with the pinned bytes of a run. */
+class SizingScenarioTest {
+  private static final long BUDGET_BYTES = 16 << 20;
+  private static final int PAYLOAD_BYTES = 4000;
+  private static final int MESSAGE_COUNT = 200;
+  private static final long SENT_BYTES = (long) MESSAGE_COUNT * PAYLOAD_BYTES;
+
+  private final Scenario scenario =
+      new Scenario(Settings.createUniform(1, 5).limitBudget(BUDGET_BYTES), _ -> false);
+  private final Simulation simulation = scenario.simulation;
+  private final SimulatedServer sender = scenario.getServer("site1-1");
+  private final SimulatedClient client = simulation.addClient(sender);
+
+  @Test
+  void namedMessagesOfAnAbsencePinCustodyAndDigests() {
+    SimulatedServer absent = scenario.getServer("site1-5");
+    List<SimulatedServer> running = simulation.getServersExcept(List.of(absent));
+    absent.kill();
+    client.useDigests();
+    int messageCount = 30_000;
+
+    publishRuns(messageCount / 100, 100, 32);
+
+    checkPinnedBytes(running, 2 * countStoredBytes() / running.size() + 20L * messageCount);
+  }
+
+  @Test
+  void heldMessagesPinEveryServer() {
+    client.includeToken(Frontier.of(12_345, 1));
+
+    publishRuns(MESSAGE_COUNT, 1, PAYLOAD_BYTES);
+
+    checkPinnedBytes(simulation.getServers(), countStoredBytes());
+  }
+
+  @Test
+  void durableSubscriptionPinsItsBacklogAtTwoServers() {
+    new DurableApp(simulation, sender, "board", "#");
+
+    publishRuns(MESSAGE_COUNT, 4, PAYLOAD_BYTES);
+
+    List<SimulatedServer> holders =
+        DurableApp.getSubscriptions(sender).listCopies().stream()
+            .map(listing -> scenario.getServer(listing.server()))
+            .toList();
+    assertThat(holders).hasSize(2);
+    checkPinnedBytes(holders, countStoredBytes());
+    checkPinnedBytes(simulation.getServersExcept(holders), 0);
+  }
+
+  @Test
+  void retainedStatePinsUpToThreeTimesItsSize() {
+    AtomicInteger index = new AtomicInteger();
+    simulation.getSettings().messageDecorator =
+        message -> {
+          message.retainedSubject = "track/" + index.getAndIncrement() % MESSAGE_COUNT;
+          // The state's files are compressed.
+          byte[] padding = new byte[PAYLOAD_BYTES * 9 / 10];
+          simulation.getEnvironment().random().nextBytes(padding);
+          System.arraycopy(
+              padding, 0, message.payload, PAYLOAD_BYTES - padding.length, padding.length);
+        };
+
+    for (int round = 0; round < 4; round++) {
+      publishRuns(MESSAGE_COUNT, 1, PAYLOAD_BYTES);
+      checkPinnedBytes(simulation.getServers(), 3 * SENT_BYTES);
+    }
+  }
+
+  private void publishRuns(int runCount, int messagesPerRun, int payloadBytes) {
+    for (int run = 0; run < runCount; run++) {
+      SentMessage last = client.publish(messagesPerRun, payloadBytes).getLast();
+      simulation.waitUntil(last + " is stored", 5 * SECOND, last::isStored);
+    }
+    scenario.runFor(5 * SECOND);
+  }
+
+  private long countStoredBytes() {
+    Log log = sender.getProcess().getLog();
+    return log.listSegments().stream()
+        .flatMap(segment -> log.listBatches(segment.id()).stream())
+        .mapToLong(BatchLocation::getRecordBytes)
+        .sum();
+  }
+
+  /** A term is an upper bound. The reserve covers the open segment and the checkpoints. */
+  private static void checkPinnedBytes(List<SimulatedServer> servers, long formulaBytes) {
+    double meanBytes =
+        servers.stream()
+            .mapToLong(server -> server.getStatus().log().pinnedBytes())
+            .average()
+            .orElseThrow();
+    assertThat(meanBytes).isBetween(formulaBytes / 4.0, formulaBytes + BUDGET_BYTES / 128.0);
+  }
+}
