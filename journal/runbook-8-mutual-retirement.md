@@ -1,4 +1,4 @@
-# runbook-8: two sides that retire each other leave no roster (open)
+# runbook-8: two sides that retire each other left no roster
 
 ## Symptom
 
@@ -7,16 +7,22 @@ refused sends with `retired`.
 
 ## Cause
 
-Each side checks only its own roster, and retirements are permanent.
+Each side checked only its own roster, and retirements were permanent.
 
 ## Fix
 
-None for the outage. A side cannot tell a split from a destruction, so it cannot refuse. Voiding both retirements at the heal was designed and not
-built: drains, durable subscriptions and stability all rely on a retirement being final, and each side has trimmed what the other lacks.
+A side cannot tell a split from a destruction, so it cannot refuse. The retirement of unreachable servers now names the side that made it. Of two records
+that each retire a server of the other's side, only that of the larger side counts. So the remaining side never applies its own retirement.
+Voiding both was rejected: then the servers that go on would have to undo one, on which drains, durable subscriptions and stability rely.
 
-The manual now has a repair. Two new servers in the cluster file fetch the history from the retired ones and form the roster. On real processes they
-had all 1,000 messages of both sides, and accepted sends.
+The other side has replaced the remaining one's copies of durable subscriptions. Its removals would have deleted those copies, so a server that a void
+record names keeps them and lists them again.
+
+## Cost
+
+One control record is new. Retirements of 0.2.0 stay unconditional, and so do those of three sides that each retire only the next. The manual keeps the
+repair with two new servers for those.
 
 ## Tests
 
-`OperationsScenarioTest.sidesThatRetireEachOtherKeepARoster` is expected to fail.
+`OperationsScenarioTest.sidesThatRetireEachOtherKeepARoster` fails without either part.

@@ -12,6 +12,13 @@ public sealed interface ControlRecord {
   @Tag(2)
   record RetireServer(String name) implements ControlRecord {}
 
+  /**
+   * Removes servers that {@code side}, the remaining members of one view, could not reach. It is
+   * void if they have retired one of that side meanwhile, by a record that has precedence.
+   */
+  @Tag(11)
+  record RetireUnreachable(List<String> names, List<Long> side) implements ControlRecord {}
+
   /** An app at {@code server} joined {@code group} under {@code name}. */
   @Tag(3)
   record JoinGroup(long membershipId, long server, String group, String name)

@@ -460,9 +460,11 @@ public final class DurableSubscriptions {
       case ControlRecord.DurableProgress progress -> shared.applyProgress(progress);
       case ControlRecord.DurableCopyRemoved(String name, long id) -> {
         // A successor removes a retired server's copy from the list, while a client may still use
-        // it.
-        if (!roster.isRetired(context.getSelfId())) {
+        // it. If the retirement is void, the copy is listed again.
+        if (!roster.wasRetired(context.getSelfId())) {
           findLocalCopy(name, List.of(id)).ifPresent(_ -> removeLocalCopy(name));
+        } else {
+          replicator.markChanged(name);
         }
         shared.removeCopy(name, id);
         releaseFilters(name);
@@ -495,7 +497,9 @@ public final class DurableSubscriptions {
                               local.getIdentity(),
                               limitBytes,
                               limits.findLimit(local).map(DurableLimit::version).orElse(0L) + 1)));
-      case ControlRecord.AddServer _, ControlRecord.RetireServer _ -> {
+      case ControlRecord.AddServer _,
+          ControlRecord.RetireServer _,
+          ControlRecord.RetireUnreachable _ -> {
         shared
             .streamCopies()
             .filter(copy -> shared.isLegacy(copy) && roster.isRetired(copy.server()))

@@ -100,6 +100,12 @@ public final class RetirementRisk {
         .toList();
   }
 
+  List<Long> listViewMembersExcept(Collection<Long> excluded) {
+    return view.getMembers().stream()
+        .filter(server -> roster.contains(server) && !excluded.contains(server))
+        .toList();
+  }
+
   /** Names a durable subscription whose unacknowledged messages only {@code servers} have. */
   Optional<String> findStrandedSubscription(List<Long> servers) {
     return durableSubscriptions.findCopyOnlyAt(servers);

@@ -162,13 +162,15 @@ public final class RosterChange extends Operation {
     }
     List<ControlRecord> records = new ArrayList<>();
     request.added().forEach(server -> records.add(new ControlRecord.AddServer(server)));
-    for (long server : retiring) {
-      String name = roster.getName(server);
+    for (long server : answersByServer.keySet()) {
       // In this order, so that an interruption cannot leave a member marked as drained.
-      records.add(new ControlRecord.RetireServer(name));
-      if (!silent.contains(server)) {
-        records.add(new ControlRecord.CustodyReplaced(name));
-      }
+      records.add(new ControlRecord.RetireServer(roster.getName(server)));
+      records.add(new ControlRecord.CustodyReplaced(roster.getName(server)));
+    }
+    if (!silent.isEmpty()) {
+      records.add(
+          new ControlRecord.RetireUnreachable(
+              roster.getSortedNames(silent), risk.listViewMembersExcept(retiring)));
     }
     if (records.isEmpty()) {
       finish("the roster is as requested already");

@@ -340,6 +340,7 @@ public final class Budget {
     return record instanceof ControlRecord.AddServer
         || record instanceof ControlRecord.ConfigEntry
         || record instanceof ControlRecord.RetireServer
+        || record instanceof ControlRecord.RetireUnreachable
         || record instanceof ControlRecord.CustodyReplaced
         || record instanceof ControlRecord.LostStreamRange
         || record instanceof ControlRecord.LostProducerRange;

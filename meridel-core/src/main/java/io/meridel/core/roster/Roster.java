@@ -20,17 +20,19 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * The servers of the cluster: those of the cluster file and of delivered additions, less delivered
- * retirements. A retirement is permanent, so concurrent changes converge in any delivery order.
+ * retirements. It depends only on the set of those records, so concurrent changes converge in any
+ * delivery order.
  */
 public final class Roster {
   private final Map<Long, ServerInfo> known = new TreeMap<>();
   private final Set<ControlRecord> changes = new LinkedHashSet<>();
   private final Set<Long> configuredIds;
-  private final Set<Long> retired = new TreeSet<>();
+
   private final Set<Long> drained = new HashSet<>();
   private final Set<Long> members = new TreeSet<>();
   private final Map<String, List<Long>> membersBySite = new TreeMap<>();
   private final Set<Long> lossKeys = new HashSet<>();
+  private Retirements retirements = Retirements.evaluate(List.of());
   private long digest;
   private long siteDigest;
 
@@ -62,7 +64,7 @@ public final class Roster {
       case ControlRecord.AddServer add ->
           known.merge(add.server().computeId(), add.server(), this::selectEntry);
       case ControlRecord.CustodyReplaced replaced -> drained.add(Ids.hashName(replaced.name()));
-      case ControlRecord.RetireServer retire -> retired.add(Ids.hashName(retire.name()));
+      case ControlRecord.RetireServer _, ControlRecord.RetireUnreachable _ -> {}
       case ControlRecord.LostStreamRange loss -> {
         if (lossKeys.add(Ids.mix(loss.stream(), loss.firstSequence()))) {
           rebuildMembers();
@@ -74,6 +76,7 @@ public final class Roster {
       }
     }
     changes.add(record);
+    retirements = Retirements.evaluate(changes);
     rebuildMembers();
   }
 
@@ -87,12 +90,27 @@ public final class Roster {
   }
 
   public boolean isRetired(long server) {
-    return retired.contains(server);
+    return retirements.retired().contains(server);
+  }
+
+  /**
+   * Returns whether other servers may have acted on a retirement of {@code server}, even a void
+   * one.
+   */
+  public boolean wasRetired(long server) {
+    return isRetired(server) || retirements.reinstated().contains(server);
   }
 
   /** Returns the retired servers that may hold messages with only one other copy, or none. */
   public List<Long> listUndrained() {
-    return retired.stream().filter(server -> !drained.contains(server)).toList();
+    // The custody of a reinstated server was replaced only on the side whose record is void.
+    return retirements.retired().stream()
+        .filter(
+            server ->
+                !drained.contains(server)
+                    || (retirements.reinstated().contains(server)
+                        && !changes.contains(new ControlRecord.RetireServer(getName(server)))))
+        .toList();
   }
 
   /** Returns a current or retired server, or null. */
@@ -171,7 +189,7 @@ public final class Roster {
     siteDigest = computeDigest(lossKeys);
     known.forEach(
         (id, server) -> {
-          if (!retired.contains(id)) {
+          if (!isRetired(id)) {
             members.add(id);
             siteDigest += Ids.mix(id, Ids.hashName(server.site()));
             membersBySite.computeIfAbsent(server.site(), site -> new ArrayList<>()).add(id);

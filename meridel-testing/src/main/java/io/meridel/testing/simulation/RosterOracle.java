@@ -115,6 +115,8 @@ final class RosterOracle {
             addition.server().name(), Map.copyOf(history.delivered));
       } else if (record instanceof ControlRecord.RetireServer retirement) {
         retired.add(retirement.name());
+      } else if (record instanceof ControlRecord.RetireUnreachable retirement) {
+        retired.addAll(retirement.names());
       }
     }
   }

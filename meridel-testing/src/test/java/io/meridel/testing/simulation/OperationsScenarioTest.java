@@ -30,6 +30,8 @@ import java.util.List;
 import java.util.Objects;
 import java.util.Set;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** Roster changes, lost ranges and durable subscriptions under scripted faults. */
 class OperationsScenarioTest {
@@ -306,22 +308,45 @@ class OperationsScenarioTest {
         .isEqualTo(messages);
   }
 
-  @Test
-  @ExpectedFailure(bug = "runbook-8", message = "servers that accept sends")
-  void sidesThatRetireEachOtherKeepARoster() {
-    Scenario scenario = createScenario(Settings.createUniform(2, 2));
+  /** Each side has an offline subscriber, whose copies the other side replaces. */
+  @ParameterizedTest
+  @ValueSource(ints = {2, 3})
+  void sidesThatRetireEachOtherKeepARoster(int secondSideSize) {
+    Scenario scenario = createScenario(new Settings(List.of(2, secondSideSize)));
     Simulation simulation = scenario.simulation;
-    Runnable heal = scenario.isolate(simulation.getSite(1));
-    for (int site = 1; site <= 2; site++) {
-      SimulatedCommand.retireServers(
-              simulation, simulation.getSite(site).getFirst(), simulation.getSite(3 - site), true)
-          .await();
-    }
+    List<SimulatedServer> senders =
+        List.of(scenario.getServer("site1-1"), scenario.getServer("site2-1"));
+    List<DurableApp> apps =
+        senders.stream()
+            .map(server -> new DurableApp(simulation, server, "app-" + server, "#"))
+            .toList();
+    scenario.runFor(2 * SECOND);
+    List<Long> copyIds =
+        DurableApp.getSubscriptions(senders.getFirst()).listCopies().stream()
+            .map(listing -> listing.copy().id())
+            .toList();
+    Runnable heal = retireEachOther(scenario);
+    senders.forEach(server -> scenario.publishAndWait(simulation.addClient(server)));
+    scenario.runFor(5 * SECOND);
+
     heal.run();
     scenario.runFor(20 * SECOND);
-    assertThat(simulation.getServers())
-        .as("servers that accept sends")
-        .anyMatch(server -> server.getStatus().acceptingSends());
+
+    List<SimulatedServer> accepting = listAcceptingServers(simulation);
+    assertThat(accepting).as("servers that accept sends").hasSize(secondSideSize);
+    simulation.waitForOneView(accepting, 10 * SECOND);
+    assertThat(accepting).allMatch(server -> server.getStatus().stableCount() == senders.size());
+    SimulatedServer survivor = accepting.getFirst();
+    DurableApp app = apps.get(senders.indexOf(survivor));
+    assertThat(DurableApp.getSubscriptions(survivor).listCopies())
+        .filteredOn(
+            listing ->
+                listing.copy().name().equals(app.name)
+                    && listing.server().equals(survivor.getName()))
+        .extracting(listing -> listing.copy().id())
+        .hasSize(1)
+        .isSubsetOf(copyIds);
+    assertThat(app.attach()).as("%s", app.error).isNotNull();
   }
 
   @Test
@@ -584,6 +609,24 @@ class OperationsScenarioTest {
     scenario.publishAndWait(client);
     SimulatedCommand.retireServers(simulation, server, List.of(retired), true).await();
     return server.getStatus().held().getFirst().waitingFor();
+  }
+
+  /** Returns the action that heals the split between the two sites. */
+  private static Runnable retireEachOther(Scenario scenario) {
+    Simulation simulation = scenario.simulation;
+    Runnable heal = scenario.isolate(simulation.getSite(1));
+    for (int site = 1; site <= 2; site++) {
+      SimulatedCommand.retireServers(
+              simulation, simulation.getSite(site).getFirst(), simulation.getSite(3 - site), true)
+          .await();
+    }
+    return heal;
+  }
+
+  private static List<SimulatedServer> listAcceptingServers(Simulation simulation) {
+    return simulation.getServers().stream()
+        .filter(server -> server.getStatus().acceptingSends())
+        .toList();
   }
 
   private static Scenario createScenario(Settings settings) {
