@@ -70,7 +70,7 @@ public final class SimulatedCommand {
       Simulation simulation, SimulatedServer at, String waitingFor) {
     LossDeclaration.Request request =
         new LossDeclaration.Request(
-            waitingFor.substring(0, waitingFor.indexOf(':')),
+            waitingFor.replaceFirst(":[0-9]+$", ""),
             simulation.getServers().stream().map(SimulatedServer::getInfo).toList(),
             false);
     return start(simulation, at, administration -> administration.startLossDeclaration(request));
