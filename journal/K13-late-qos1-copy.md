@@ -13,3 +13,7 @@ Open: a run that was already submitted, and any message of a clean session. Clos
 **Cost.** A round trip to a witness before each QoS 1 run of a persistent session. One publisher with a window of 20 ran at 129 to 363 msg/s against 527 to 799 before, with the other changes to sessions, in one run on an overloaded machine.
 
 **Test.** `QosOrderTest.persistentSessionStoresNoHoldAfterItsRelease`. `QosOrderTest.cleanSessionStoresNoHoldAfterItsRelease` is expected to fail.
+
+**Why the remainder has no fix.** An isolated pair that has stored the hold must deliver it, and the other side must deliver the resend and the release. Only a
+common id could make the first copy a duplicate at the heal. At QoS 1 the resend has the same bytes as that of an equal new message under the reused identifier,
+which a common id would lose.

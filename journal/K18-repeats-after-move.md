@@ -24,3 +24,8 @@ A round trip and a second sync for each group of acknowledgements, and a round t
 
 `DurableFailureScenarioTest.movedAppRepeatsNothingThatItHasAcknowledged` and `acknowledgementOutlivesTheDiskThatTookIt`.
 `appThatCrossesACutRepeatsNothingThatItHasAcknowledged` is expected to fail.
+
+## Why the remainder has no fix
+
+A server across the cut receives the same bytes whether or not the app acknowledged on the other side. It must send the messages in the second case, so it sends
+them in the first. Only a refusal until the heal avoids that, and an isolated site must keep working.

@@ -27,3 +27,8 @@ A fast subscriber that stops can delay its server for some seconds in place of 0
 
 `HistoryScenarioTest.overloadTrimsNoFastSubscriberThatPauses` and `replayThatIsMinutesBehindIsNotTrimmedWhileItReads`.
 `subscriberThatReadsVerySlowlyIsNotTrimmed` is expected to fail.
+
+## Why no rule keeps every promise
+
+A reader that is slower than the sends falls behind without bound, and the log is finite. So the server must end it, or slow all deliveries to its rate, which
+lets one slow listener delay every other. A persistent MQTT session now also has [spill files](K8-second-copy.md), up to their quota.

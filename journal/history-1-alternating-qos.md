@@ -6,8 +6,17 @@
 
 **Cause.** Some clients give a QoS 2 message to the app at PUBLISH, and others at PUBREL. So for one order a lower QoS must follow the PUBREL, and the next QoS 2 message must follow that. Each change then costs a round trip and the write of the PUBREC. Storing packet identifiers ahead would remove only one of two writes.
 
-**Fix.** `QosBoundaryMeter` notices 16 waits that exceed the time between them by 250 ms. QoS 1 messages that would wait are then sent at the granted QoS 2, until none has had to for a second. The reproduction on real processes had a p99 of 255 ms at 300 msg/s. Raising QoS 0 too was tried and undone: a subscriber that tells its traffic apart by QoS failed on it.
+**Fix.** Partial. Up to 16 blocked messages get their identifiers ahead, so a change of QoS or a full Receive Maximum waits for one write. The reproduction then
+ran at 183 of 300 msg/s on three busy cores, and still fails. So does the load of ten moving sessions at 15 messages a second each: in one run, one session
+lacked 1,158 of 13,578 messages 60 s after the load. It had no duplicate or wrong order.
 
-**Cost.** This departs from MQTT's rule of the lower QoS, and the manual lists it. Alternation with QoS 0, or with a filter that is granted a lower QoS, is still limited.
+Sending QoS 1 messages at QoS 2 during such waits passed the reproduction, and was undone because MQTT forbids it.
 
-**Test.** `MqttSubscribeTest.alternatingQosIsSentWithoutAWaitForEachMessage` and `QosBoundaryMeterTest`. `QosOrderTest.alternationWithQos0NeedsNoRoundTripForEachMessage` is expected to fail.
+**Why a wait remains.** A client that hands over at PUBREL reorders a lower QoS that precedes the PUBREL, and one that hands over at PUBLISH reorders a later
+QoS 2 message that precedes the lower one. So each pair takes a round trip. After PUBREL the client forgets the identifier, so a server that resumes without the
+stored PUBREC would deliver twice. So each pair also takes a write, as does each QoS 2 message at a Receive Maximum of 1.
+
+**Cost.** After a reconnect, a message can have DUP at its first transmission, and up to 16 more QoS 0 messages can be lost.
+
+**Test.** `MqttSubscribeTest.alternatingQosIsNeverRaised` and `MqttResumptionTest.stagedQos1MessageWaitsForTheReleaseOfItsPredecessorAfterAReconnect`.
+`QosOrderTest.alternationWithQos0NeedsNoRoundTripForEachMessage` is expected to fail.

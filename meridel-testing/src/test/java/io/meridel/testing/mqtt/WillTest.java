@@ -4,10 +4,13 @@ import static io.meridel.testing.process.ProcessCluster.TIMEOUT;
 import static io.meridel.testing.process.ProcessCluster.waitUntil;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import com.hivemq.client.mqtt.mqtt5.Mqtt5BlockingClient;
+import com.hivemq.client.mqtt.mqtt5.exceptions.Mqtt5ConnAckException;
 import io.meridel.devcluster.LocalCluster;
 import io.meridel.devcluster.proxy.NetworkFaults;
+import io.meridel.testing.ExpectedFailure;
 import io.meridel.testing.process.ProcessCluster;
 import java.io.IOException;
 import java.time.Duration;
@@ -82,6 +85,31 @@ class WillTest {
       waitUntil("the other will is delivered", () -> wills.contains("lost"));
       assertThat(wills).containsExactly("lost");
       moved.disconnect();
+    }
+  }
+
+  @Test
+  @ExpectedFailure(bug = "app-1", message = "(?s).*wills after the refused CONNECT.*")
+  void refusedConnectDropsNoWill() throws IOException {
+    LocalCluster cluster = harness.start(2, 2);
+    try (StockClients clients = new StockClients(cluster)) {
+      connect(clients, "site1-1", "refused", 1);
+      connect(clients, "site1-1", "lost", 3);
+      connect(clients, "site2-1", "barrier", 0).disconnect();
+      cluster.killServers("site1");
+      cluster.waitForView("site2", TIMEOUT);
+      Mqtt5BlockingClient moved =
+          clients
+              .createHiveMqBuilder("site2-1")
+              .identifier("refused")
+              .useMqttVersion5()
+              .buildBlocking();
+      assertThatThrownBy(() -> moved.connectWith().cleanStart(false).send())
+          .isInstanceOf(Mqtt5ConnAckException.class);
+      cluster.startServers("site1");
+      List<String> wills = harness.collectPayloads("site2-2", "will/#");
+      waitUntil("the other will is delivered", () -> wills.contains("lost"));
+      assertThat(wills).as("wills after the refused CONNECT").contains("refused");
     }
   }
 
