@@ -26,7 +26,7 @@ The simulator reports a failed attempt.
 **Open:** after the fix, `--seed 306120 --overload` and `--seed 307921 --retained` missed their 12 s. In both, a site had received everything and
 held it for its grant. Both have a cache of 8 KiB, so their subscribers read from disks of 5 and 20 ms. That is the documented pacing, which the check's limit
 does not allow for. In the second, the sites stayed 0.5 to 1 s apart for the last 4 s, too far to share a view. Granting the last second of a backlog at once
-should end that, but would give each subscriber a burst; it was not tried. Later changes move these seeds.
+should end that, but would give each subscriber a burst; it was not tried. `--seed 309756 --retained`, with no cache, was paced too. Later changes move these seeds.
 
 ## Cost
 

@@ -12,6 +12,7 @@ K40 and K42 are in [the review](fault-test-review.md#changes-since-020-and-the-r
 
 | Test | Cause | State |
 |---|---|---|
+| `sendsResumeDuringMergeAsSoonAsTheirSpaceIsFree`, 5 of 10 seeds | Sends resume 4 segments below the limit, which is the space for held backlog. Backlog that was already held counted as pinned too, so a server often waited for one more baseline. | Held backlog counts once. The unchanged test passes 12 of 12 seeds. |
 | `gatewayFetchesDroppedBatchesAgain`, 8 of 10 seeds | The test was wrong. It also dropped the batches that the gateway relayed, and the child then rightly fetched for itself for 5 s. | Two cases drop only the gateway's batches, with the same assertions. A third drops any, with the same latency, and checks the gateways after those 5 s. Both with 5 batches pass 24 of 24 seeds. |
 
 `FailoverScenarioTest.degradedServerLosesItsRolesAndSlowsNobody` needed five samples with a link, and got them by chance. It now samples
@@ -23,7 +24,6 @@ These pass at their own seed. None of their failures lost or misordered a messag
 
 | Test | Failed seeds | Cause |
 |---|---|---|
-| `sendsResumeDuringMergeAsSoonAsTheirSpaceIsFree` | 5 of 10 | Sends resume 4 segments below the limit, which is the space for held backlog. Backlog that is already held counts as pinned too, so a server often waits for one more baseline. |
 | `excessLoadIsLimitedToWhatMostSubscribersTake` | 1 of 6, with 35 of 1,080 messages late | The limit oscillates around the subscribers' rate. At its peaks they are 0.5 s behind their servers, which leaves too little of the second. |
 | `slowHostsDelayNeitherTheMergeNorTheLiveTrafficOfTheOthers` | 1 of 3, with a ratio of 1.28 | The slow hosts are ejected within 1 s. The other four of a site then relay for five, and their processors limit the merge, so the ratio is probably near the test's limit of 5/4 by construction. |
 | `degradedServerLosesItsRolesAndSlowsNobody`, with jitter | 1 of 8 | The degraded server was a gateway in 6 samples with a link, where 3 are allowed. They came from three short contacts with its site. It keeps a remote parent for at least 1 s, and such a contact is shorter. Only its own copy is affected. |

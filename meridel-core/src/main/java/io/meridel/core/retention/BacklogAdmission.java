@@ -100,6 +100,8 @@ public final class BacklogAdmission {
           awaitedSequences.computeIfPresent(
               stream, (_, sequence) -> sequence > stream.getReceived() ? sequence : null);
         });
+    budget.setHeldBacklogBytes(
+        budget.isFull() ? sharingStreams.stream().mapToLong(heldBytes).sum() : 0);
   }
 
   private long computeShareBytes() {

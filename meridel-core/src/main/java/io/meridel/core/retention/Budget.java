@@ -48,6 +48,7 @@ public final class Budget {
   private long submittedBytes;
   private long copiedBytes;
   private long encodingBytes;
+  private long heldBacklogBytes;
   private long peerOfferedBytes = Long.MAX_VALUE;
   private boolean rosterInView;
   private boolean pinAdvancing;
@@ -284,6 +285,11 @@ public final class Budget {
     this.exhausted = exhausted;
   }
 
+  /** Notes the held backlog, which the pinned bytes include. */
+  void setHeldBacklogBytes(long heldBacklogBytes) {
+    this.heldBacklogBytes = heldBacklogBytes;
+  }
+
   boolean isEncoding() {
     return encodingBytes > 0;
   }
@@ -314,7 +320,7 @@ public final class Budget {
    */
   private boolean isAtLimit() {
     return full
-        ? getPinnableBytes() <= MIN_BACKLOG_UNITS * getUnitBytes()
+        ? getPinnableBytes() <= Math.max(0, MIN_BACKLOG_UNITS * getUnitBytes() - heldBacklogBytes)
         : getLastingPinnedBytes() >= getLimitBytes();
   }
 
