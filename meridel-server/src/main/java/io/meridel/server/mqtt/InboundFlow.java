@@ -16,6 +16,7 @@ import io.meridel.wire.Frontier;
 import io.meridel.wire.ProducerId;
 import io.meridel.wire.RefusalReason;
 import io.meridel.wire.SendHistory;
+import io.meridel.wire.UnknownPast;
 import io.meridel.wire.client.Token;
 import io.meridel.wire.message.MessageId;
 import io.meridel.wire.message.RetainedBlocks;
@@ -45,6 +46,7 @@ import org.jspecify.annotations.Nullable;
  */
 final class InboundFlow implements PublishSession.Listener {
   private static final int MAX_UNNUMBERED_NAMES = 256;
+  private static final int MAX_STORED_NAMES = 1024;
   private static final int MAX_WAITING_RUNS = 16;
   private static final int MAX_UNACKNOWLEDGED_RUNS = 64;
   private static final int MAX_WAITING_BYTES = 16 << 10;
@@ -96,6 +98,9 @@ final class InboundFlow implements PublishSession.Listener {
 
   /** The inferred names that have broken the numbering, which shows them to be the app's own. */
   private final LinkedHashSet<ProducerId> unnumberedNames = new LinkedHashSet<>();
+
+  /** The names whose earlier copies' causes precede {@link #acknowledgedToken}, oldest first. */
+  private final LinkedHashSet<ProducerId> storedNames = new LinkedHashSet<>();
 
   InboundFlow(
       SessionServices services,
@@ -271,8 +276,22 @@ final class InboundFlow implements PublishSession.Listener {
   }
 
   @Override
+  public UnknownPast getUnknownPast() {
+    InboundRun run = waitingRuns.peekFirst();
+    return run != null && storedNames.contains(run.first.producer())
+        ? new UnknownPast(List.of(), 0)
+        : UnknownPast.DEFAULT;
+  }
+
+  @Override
   public void onStored(Publisher.Stored stored) {
     InboundRun run = publishedRuns.remove();
+    if (run.isNamed()) {
+      storedNames.addLast(run.first.producer());
+      if (storedNames.size() > MAX_STORED_NAMES) {
+        storedNames.removeFirst();
+      }
+    }
     acknowledgedToken =
         stored.dependencies().advance(stored.stream(), stored.streamSequence() + run.count - 1);
     if (run.after.equals(after)) {

@@ -16,6 +16,7 @@ import io.meridel.wire.Frontier;
 import io.meridel.wire.Ids;
 import io.meridel.wire.ProducerId;
 import io.meridel.wire.RefusalReason;
+import io.meridel.wire.UnknownPast;
 import io.meridel.wire.client.Token;
 import io.netty.buffer.Unpooled;
 import io.netty.handler.codec.mqtt.MqttConnectReturnCode;
@@ -226,6 +227,22 @@ class MqttPublishTest {
         .startsWith(Ids.format(unbound.bindToUser(SessionFixture.RESTRICTED_USER).high()))
         .doesNotStartWith(Ids.format(unbound.high()))
         .endsWith(":1");
+  }
+
+  @Test
+  void onlyTheFirstSessionOfANameHasAnUnknownPast() throws IOException {
+    RawMqttClient client = connect("a");
+    client.send(
+        createPublish("a", 1, 1, false, "producer", "desk", "sequence", "1"),
+        createPublish("a", 1, 2, false, "producer", "yard", "sequence", "1"),
+        createPublish("a", 1, 3, false, "producer", "desk", "sequence", "2"));
+    for (int packetId = 1; packetId <= 3; packetId++) {
+      client.receiveReply(PUBACK, packetId);
+    }
+
+    List<UnknownPast> pasts = server.queryNode(node -> List.copyOf(node.unknownPasts));
+    assertThat(pasts)
+        .containsExactly(UnknownPast.DEFAULT, UnknownPast.DEFAULT, new UnknownPast(List.of(), 0));
   }
 
   @Test

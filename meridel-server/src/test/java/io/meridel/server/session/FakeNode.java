@@ -18,6 +18,7 @@ import io.meridel.wire.ProducerRun;
 import io.meridel.wire.RefusalReason;
 import io.meridel.wire.SendHistory;
 import io.meridel.wire.SharedBuffer;
+import io.meridel.wire.UnknownPast;
 import io.meridel.wire.client.ErrorCode;
 import io.meridel.wire.client.LostRange;
 import io.meridel.wire.message.BatchAssembler;
@@ -54,6 +55,9 @@ public final class FakeNode {
 
   /** Whether runs are acknowledged as held. */
   public boolean held;
+
+  /** What each publisher has stated when it was opened. */
+  public final List<UnknownPast> unknownPasts = new ArrayList<>();
 
   long trimmedSequence;
   long stableSequence;
@@ -232,6 +236,7 @@ public final class FakeNode {
     FakePublisher(ProducerId producer, Listener outcomes) {
       this.producer = producer;
       this.outcomes = outcomes;
+      unknownPasts.add(outcomes.getUnknownPast());
     }
 
     @Override
