@@ -122,6 +122,10 @@ public final class RosterChange extends Operation {
       }
       if (!request.force()) {
         checkRisk(silent, others, unoffered);
+        if (!verifyCopies()) {
+          return;
+        }
+        checkRestarts(silent);
       }
     }
     requireTwoCustodians(retiring);
@@ -153,11 +157,7 @@ public final class RosterChange extends Operation {
       report(String.join("; ", unfinished));
       return;
     }
-    List<String> unverified =
-        request.force() || retiring.isEmpty() ? List.of() : verification.pollMembers(retiring);
-    if (!unverified.isEmpty()) {
-      report(
-          "checking the remaining copies, which --force skips: " + String.join("; ", unverified));
+    if (!verifyCopies()) {
       return;
     }
     List<ControlRecord> records = new ArrayList<>();
@@ -203,7 +203,7 @@ public final class RosterChange extends Operation {
 
   private void checkRisk(List<Long> silent, List<Long> others, Set<Long> unoffered) {
     Optional<String> subscription = risk.findStrandedSubscription(silent);
-    List<Long> restarted = risk.listRestartedMembers(silent);
+
     String reason;
     if (silent.size() + others.size() >= 2) {
       reason =
@@ -218,17 +218,39 @@ public final class RosterChange extends Operation {
       reason = context.getSelf().name() + " lacks the retained state";
     } else if (subscription.isPresent()) {
       reason = "No other server has the unacknowledged messages of " + subscription.get();
-    } else if (!restarted.isEmpty()) {
-      reason =
+    } else {
+      return;
+    }
+    throw createRefusal(silent, reason);
+  }
+
+  /** This comes last, since its refusal says that all other checks have passed. */
+  private void checkRestarts(List<Long> silent) {
+    List<Long> restarted = risk.listRestartedMembers(silent);
+    if (!restarted.isEmpty()) {
+      throw createRefusal(
+          silent,
           "All checks pass except one: "
               + formatNames(restarted)
               + " started after the last view of all servers. If that was on an older copy of a data directory, acknowledged messages may exist only on "
               + formatNames(silent)
-              + "; otherwise --force loses nothing";
-    } else {
-      return;
+              + "; otherwise --force loses nothing");
     }
-    throw AdminException.createConflict(
+  }
+
+  /** Returns false while a remaining server has not read and repaired its copies. */
+  private boolean verifyCopies() {
+    List<String> unverified =
+        request.force() || retiring.isEmpty() ? List.of() : verification.pollMembers(retiring);
+    if (!unverified.isEmpty()) {
+      report(
+          "checking the remaining copies, which --force skips: " + String.join("; ", unverified));
+    }
+    return unverified.isEmpty();
+  }
+
+  private AdminException createRefusal(List<Long> silent, String reason) {
+    return AdminException.createConflict(
         formatNames(silent)
             + " cannot be reached and drained. "
             + reason

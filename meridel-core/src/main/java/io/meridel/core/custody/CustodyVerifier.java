@@ -4,6 +4,7 @@ import io.meridel.core.link.Links;
 import io.meridel.core.link.Peer;
 import io.meridel.core.log.BatchLocation;
 import io.meridel.core.log.Log;
+import io.meridel.core.log.SpillFiles;
 import io.meridel.core.runtime.Context;
 import io.meridel.core.runtime.Timing;
 import io.meridel.core.stream.RangeSet;
@@ -116,6 +117,9 @@ final class CustodyVerifier {
     reading = true;
     log.verifyFiles(
         damage -> {
+          if (required && damage.contains(SpillFiles.RETAINED_SUFFIX)) {
+            contents.rewriteRetainedState();
+          }
           fileDamage = damage;
           reading = false;
         });

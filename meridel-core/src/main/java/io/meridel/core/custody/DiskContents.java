@@ -22,8 +22,14 @@ public interface DiskContents {
   /** Returns whether a pinned delivery waits for a repair that can still succeed. */
   boolean hasPinnedDamage();
 
-  /** Returns the prefix of {@code stream} that no durable subscription or retained change pins. */
+  /**
+   * Returns the prefix of {@code stream} that no durable subscription or retained change pins. With
+   * only one other server, the whole history counts as pinned.
+   */
   long getUnpinnedSequence(long stream);
+
+  /** Replaces the files of the retained state from memory. */
+  void rewriteRetainedState();
 
   /** Returns a value that changes whenever this server's own baseline advances. */
   long getBaselineId();

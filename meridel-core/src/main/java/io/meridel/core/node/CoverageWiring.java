@@ -44,8 +44,17 @@ record CoverageWiring(NodeAssembly parts) implements DiskContents {
 
   @Override
   public long getUnpinnedSequence(long stream) {
-    return Math.max(
-        parts.keepRule.getUnpinnedSequence(stream), parts.retention.floor.getSequence(stream));
+    long trimmed = parts.retention.floor.getSequence(stream);
+    long peerCount =
+        parts.links.getLivePeers().stream()
+            .filter(peer -> parts.roster.contains(peer.getId()))
+            .count();
+    return peerCount < 2 ? trimmed : Math.max(parts.keepRule.getUnpinnedSequence(stream), trimmed);
+  }
+
+  @Override
+  public void rewriteRetainedState() {
+    parts.retained.rewriteFiles();
   }
 
   @Override

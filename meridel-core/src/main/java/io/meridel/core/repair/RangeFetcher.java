@@ -128,7 +128,7 @@ public final class RangeFetcher implements Custody.Collector {
     boolean fits =
         custody.isAwaited(header.stream(), header.firstSequence())
             ? budget.canPin(length, List.of())
-            : budget.hasFreeSpace();
+            : budget.hasFreeSpace() || (isInCustody(header) && budget.canPin(0, List.of()));
     if (!budget.hasReserve(length) || (!fits && floor.covers(header.stream(), lastSequence))) {
       return;
     }
@@ -167,6 +167,14 @@ public final class RangeFetcher implements Custody.Collector {
             search(key, job);
           }
         });
+  }
+
+  private boolean isInCustody(BatchHeader header) {
+    StreamRange range =
+        new StreamRange(header.stream(), header.firstSequence(), header.computeLastSequence());
+    return range.lastSequence() > baselines.getSequence(header.stream())
+        && (header.custodians().contains(context.getSelfId())
+            || !custody.listRecorded(range).isEmpty());
   }
 
   private void lease(Key key, long firstMissing) {

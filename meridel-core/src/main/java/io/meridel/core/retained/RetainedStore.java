@@ -142,6 +142,11 @@ public final class RetainedStore implements RetainedSource {
     return download == null ? null : download.findRemainders(since);
   }
 
+  /** Makes the next save replace all files, and requests it. */
+  public void rewriteFiles() {
+    baseSaved = false;
+  }
+
   /** Makes the incomplete state in memory the base. Only an operator may decide this. */
   public void acceptRemainder() {
     context.logWarning("an operator declares the rest of the retained state lost");

@@ -9,6 +9,7 @@ import io.meridel.core.admin.Operation;
 import io.meridel.core.admin.RemainderDeclaration;
 import io.meridel.core.admin.RosterChange;
 import io.meridel.core.checkpoint.Baselines;
+import io.meridel.core.log.BatchLocation;
 import io.meridel.core.log.Log;
 import io.meridel.core.log.simulated.SimulatedDisk;
 import io.meridel.core.node.ProtocolNode;
@@ -17,6 +18,7 @@ import io.meridel.wire.Ids;
 import io.meridel.wire.peer.RepairFrame;
 import io.meridel.wire.peer.RetainedFrame;
 import java.util.ArrayList;
+import java.util.Comparator;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
@@ -244,6 +246,103 @@ class DiskRemovalScenarioTest {
     }
     scenario.runFor(SECOND);
     assertThat(readResults).contains(true);
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void copiesAreReadBeforeADryRunEndsOrForceIsAdvised(boolean dryRun) {
+    start(Settings.createUniform(1, 3));
+    SimulatedServer holder = scenario.getServer("site1-1");
+    publishValues(holder, 1, 0);
+    trimLogs();
+    scenario.getServer("site1-2").kill();
+    scenario.getServer("site1-3").kill();
+    scenario.getServer("site1-3").start();
+    Runnable endFault =
+        holder.failReads(SimulatedDisk.ReadFault.createOutage(".*\\.retained", false));
+    scenario.runFor(3 * SECOND);
+    var request = new RosterChange.Request(List.of(), List.of("site1-2"), false, dryRun);
+
+    SimulatedCommand command =
+        SimulatedCommand.start(simulation, holder, admin -> admin.startRosterChange(request));
+    scenario.runFor(8 * SECOND);
+
+    assertThat(command.toString()).contains("RUNNING", "site1-1 needs a new disk first");
+    endFault.run();
+    assertThat(command.await().message()).contains("--force loses nothing");
+  }
+
+  @Test
+  void auditInAPairRepairsTheHistory() {
+    start(Settings.createUniform(1, 2));
+    SimulatedServer leaving = scenario.getServer("site1-1");
+    SimulatedServer remaining = scenario.getServer("site1-2");
+    SentMessage message = scenario.publishAndWait(simulation.addClient(leaving));
+    scenario.startTraffic(leaving, 30, 1, 4000);
+    scenario.runFor(3 * SECOND);
+    scenario.stopTraffic();
+    scenario.runFor(4 * SECOND);
+    Log log = remaining.getProcess().getLog();
+    BatchLocation damaged = log.findBatch(message.stream, message.streamSequence);
+    remaining.flipBatchBit(damaged);
+
+    SimulatedCommand.start(simulation, leaving, Administration::startDiskAudit).await();
+
+    assertThat(log.findBatch(message.stream, message.streamSequence))
+        .isNotNull()
+        .isNotEqualTo(damaged);
+  }
+
+  @Test
+  void auditRewritesAnUnreadableFileOfTheRetainedState() {
+    start(Settings.createUniform(1, 2));
+    SimulatedServer leaving = scenario.getServer("site1-1");
+    SimulatedServer remaining = scenario.getServer("site1-2");
+    SentMessage value = publishValues(leaving, 1, 0).getFirst();
+    trimLogs();
+    String file =
+        remaining.getObservedDisk().listFiles().keySet().stream()
+            .filter(name -> name.endsWith(".retained"))
+            .findFirst()
+            .orElseThrow();
+    remaining.failReads(SimulatedDisk.ReadFault.createOutage(file, false));
+
+    SimulatedCommand.start(simulation, leaving, Administration::startDiskAudit).await();
+
+    remaining.kill();
+    replaceDisk(leaving);
+    remaining.start();
+    assertThat(finish()).isEqualTo(Map.of("track/0", List.of(value)));
+  }
+
+  @Test
+  void fullLogRepairsItsCustodyBeforeTheAbsentServerIsRetired() {
+    start(Settings.createUniform(1, 6));
+    SimulatedServer absent = scenario.getServer("site1-6");
+    List<SimulatedServer> present = simulation.getServersExcept(List.of(absent));
+    absent.kill();
+    scenario.runFor(2 * SECOND);
+    present.forEach(server -> scenario.startTraffic(server, 160, 1, 8000));
+    scenario.runFor(5 * SECOND);
+    scenario.stopTraffic();
+    scenario.runFor(3 * SECOND);
+    SimulatedServer fullest =
+        present.stream()
+            .max(Comparator.comparingLong(server -> server.getStatus().log().pinnedBytes()))
+            .orElseThrow();
+    SentMessage message =
+        simulation.getClients().getFirst().getMessages().stream()
+            .filter(sent -> sent.isStored() && sent.getStoredOn().contains(fullest.getName()))
+            .findFirst()
+            .orElseThrow();
+    fullest.flipBatchBit(
+        fullest.getProcess().getLog().findBatch(message.stream, message.streamSequence));
+
+    assertThat(
+            SimulatedCommand.retireServers(simulation, fullest, List.of(absent), false)
+                .await()
+                .state())
+        .isEqualTo(Operation.State.DONE);
   }
 
   @Test
