@@ -6,8 +6,8 @@
 
 **Cause.** A copy took any cursor, also one with messages that no server has.
 
-**Fix.** A server answers `UNAVAILABLE` until it has heard of all messages of the cursor.
+**Fix.** An acknowledgement waits until its server has heard of all messages of the cursor. The first version answered `UNAVAILABLE`, on which a client would have changed servers twice a second until the heal.
 
 **Cost.** An app that has moved across a cut cannot acknowledge there what it read on the other side.
 
-**Test.** `DurableRunbookScenarioTest.acknowledgementOfMessagesThatARestoreHasLostChangesNothing`.
+**Test.** `DurableRunbookScenarioTest.acknowledgementOfMessagesThatARestoreHasLostChangesNothing` and `DurableAttachmentTest.acknowledgementOfUnknownMessagesWaitsWithoutEndingTheConnection`.

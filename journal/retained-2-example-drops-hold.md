@@ -16,7 +16,7 @@ Comparing tokens was rejected: two messages that are accepted within millisecond
 
 ## Cost
 
-A read of the state for each live message that meets a value, unless the last state covers it. A conflict with a hold that has since been released can go unreported.
+A read of the state for each live message that meets a value, unless the last state covers it. See also [app-4](app-4-restarted-example-misses-conflict.md).
 
 ## Tests
 

@@ -64,6 +64,10 @@ final class ConnectionManager {
   private @Nullable Connection connection;
   private boolean established;
   private long connectedNanos;
+
+  /** The successive connections that ended because their server declined an exchange. */
+  private long declinedCount;
+
   private volatile boolean atFirstServer;
   private volatile boolean returning;
 
@@ -124,6 +128,9 @@ final class ConnectionManager {
         connection.close(unavailableReason);
         return;
       }
+      if (established && System.nanoTime() - connectedNanos >= STABLE_CONNECTION_NANOS) {
+        declinedCount = 0;
+      }
       if (established && atFirstServer) {
         failbackTimer.advanceAtFirstServer(elapsedMillis);
       } else if (established && failbackTimer.advanceAtOtherServer(elapsedMillis)) {
@@ -173,6 +180,11 @@ final class ConnectionManager {
         current.close("the client returns to its first server");
       }
     }
+  }
+
+  /** Returns whether a server remains that has not declined an exchange, and counts this one. */
+  private synchronized boolean tryNextServer() {
+    return ++declinedCount < addresses.size();
   }
 
   private void runConnections() {
@@ -321,6 +333,11 @@ final class ConnectionManager {
         pipeline.onRefused(refused);
       } else if (frame instanceof ServerFrame.Reply reply) {
         exchanges.onReply(reply, buffer);
+        String reason =
+            reply instanceof ServerFrame.Failure ? exchanges.getUnavailableReason() : null;
+        if (reason != null && exchanges.isRepeatable() && tryNextServer()) {
+          throw new IOException(reason);
+        }
       } else if (frame instanceof ServerFrame.StripeOffer offer) {
         Stripe stripe = source.createStripe(offer.index());
         Runnable reader =

@@ -6,6 +6,7 @@ import io.meridel.wire.client.ClientProtocol;
 import io.meridel.wire.client.ErrorCode;
 import io.meridel.wire.client.ServerFrame;
 import java.nio.ByteBuffer;
+import java.util.HashMap;
 import java.util.Iterator;
 import java.util.LinkedHashMap;
 import java.util.List;
@@ -21,6 +22,18 @@ final class ExchangeTable {
   private @Nullable String unavailableReason;
   private long lastId;
   private boolean closed;
+
+  /**
+   * How often a subscription was trimmed, if it has had no event since a new connection. A server
+   * with a new disk has less history than the others, so each gets a turn.
+   */
+  private final Map<Long, Integer> trimCountsByResumedId = new HashMap<>();
+
+  private final int serverCount;
+
+  ExchangeTable(int serverCount) {
+    this.serverCount = serverCount;
+  }
 
   /** Opens an exchange and returns its id. */
   synchronized long open(Exchange exchange) {
@@ -79,6 +92,8 @@ final class ExchangeTable {
 
   synchronized void onConnected(Connection newConnection) {
     connection = newConnection;
+    exchanges.keySet().forEach(id -> trimCountsByResumedId.putIfAbsent(id, 0));
+    trimCountsByResumedId.keySet().retainAll(exchanges.keySet());
     exchanges.forEach((id, exchange) -> newConnection.send(exchange.createOpeningFrame(id)));
   }
 
@@ -107,8 +122,14 @@ final class ExchangeTable {
     if (exchange == null) {
       return;
     }
+    if (reply instanceof ServerFrame.SubscriptionEvent) {
+      trimCountsByResumedId.remove(reply.id());
+    }
     if (reply instanceof ServerFrame.Failure failure) {
-      if (failure.code() == ErrorCode.UNAVAILABLE && exchange.isRepeatable()) {
+      if ((failure.code() == ErrorCode.UNAVAILABLE && exchange.isRepeatable())
+          || (failure.code() == ErrorCode.CURSOR_TRIMMED
+              && trimCountsByResumedId.containsKey(reply.id())
+              && trimCountsByResumedId.merge(reply.id(), 1, Integer::sum) < serverCount)) {
         unavailableReason = failure.message();
         exchange.onUnavailable(failure.message());
         return;

@@ -41,7 +41,7 @@ public final class MeridelClient implements AutoCloseable {
   private final ClientOptions options;
   private final ProducerId producer;
   private final CausalContext context = new CausalContext();
-  private final ExchangeTable exchanges = new ExchangeTable();
+  private final ExchangeTable exchanges;
   private final Executor threads;
   private final PublishPipeline pipeline;
   private final ConnectionManager connections;
@@ -53,6 +53,7 @@ public final class MeridelClient implements AutoCloseable {
 
   private MeridelClient(ClientOptions options) {
     this.options = options;
+    exchanges = new ExchangeTable(options.servers.size());
     checkIntervalMillis =
         Math.min(MAX_CHECK_INTERVAL_MILLIS, options.failoverTimeout.toMillis() / 16);
     ProducerId unboundProducer =

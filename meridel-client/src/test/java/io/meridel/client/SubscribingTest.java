@@ -158,6 +158,43 @@ class SubscribingTest {
   }
 
   @Test
+  void aResumptionIsTrimmedOnlyAfterEveryServerHasSaidSo() throws Exception {
+    try (ScriptedServer first = new ScriptedServer();
+        ScriptedServer second = new ScriptedServer();
+        MeridelClient moving =
+            MeridelClient.connect(first.getAddress() + "," + second.getAddress())) {
+      CompletableFuture<MeridelException> failure = new CompletableFuture<>();
+      SubscriptionListener listener =
+          new SubscriptionListener() {
+            @Override
+            public void onMessage(Message message) {
+              messages.add(message);
+            }
+
+            @Override
+            public void onError(MeridelException error) {
+              failure.complete(error);
+            }
+          };
+      CompletableFuture<ClientSubscription> opened =
+          CompletableFuture.supplyAsync(
+              () -> moving.subscribe(new SubscriptionOptions(), listener));
+      long id = first.takeFrame(ClientFrame.Subscribe.class).id();
+      first.sendFrame(new ServerFrame.Subscribed(id, START));
+      opened.get();
+      first.closeConnection();
+
+      for (ScriptedServer next : List.of(second, first)) {
+        assertThat(next.takeFrame(ClientFrame.Subscribe.class).cursor()).isEqualTo(START);
+        assertThat(failure).isNotDone();
+        next.sendFrame(new ServerFrame.Failure(id, ErrorCode.CURSOR_TRIMMED, "trimmed"));
+      }
+
+      assertThat(failure.get().getCode()).isEqualTo(ErrorCode.CURSOR_TRIMMED);
+    }
+  }
+
+  @Test
   void aCheckedExceptionOfTheListenerIsReported() throws Exception {
     CompletableFuture<MeridelException> failure = new CompletableFuture<>();
     SubscriptionListener listener =

@@ -10,6 +10,8 @@ import java.nio.file.Files;
 import java.nio.file.NoSuchFileException;
 import java.nio.file.Path;
 import java.nio.file.StandardCopyOption;
+import java.util.ArrayList;
+import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.Properties;
@@ -74,15 +76,20 @@ public final class AuthorityState {
     entries.setProperty(formatHoldKey(track, train) + id, token.toString());
   }
 
-  /** Removes the train's holds on {@code track}, except those with {@code keptIds}. */
-  void removeHolds(String track, String train, Set<String> keptIds) {
+  /**
+   * Removes the train's holds on {@code track}, except those with {@code keptIds}, and returns
+   * their tokens.
+   */
+  List<Token> removeHolds(String track, String train, Set<String> keptIds) {
     String prefix = formatHoldKey(track, train);
-    entries
-        .keySet()
-        .removeIf(
-            key ->
-                (key + "/").startsWith(prefix)
-                    && !keptIds.contains(key.toString().replace(prefix, "")));
+    List<Token> removed = new ArrayList<>();
+    for (String key : entries.stringPropertyNames()) {
+      if ((key + "/").startsWith(prefix) && !keptIds.contains(key.replace(prefix, ""))) {
+        removed.add(Token.parse(entries.getProperty(key)));
+        entries.remove(key);
+      }
+    }
+    return removed;
   }
 
   void clearHolds() {

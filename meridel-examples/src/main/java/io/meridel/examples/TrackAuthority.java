@@ -14,6 +14,8 @@ import io.meridel.wire.client.Token;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
@@ -42,6 +44,14 @@ public final class TrackAuthority implements SubscriptionListener {
   private Set<String> retainedIds = Set.of();
 
   private Optional<Token> retainedCursor = Optional.empty();
+
+  /**
+   * Holds that this state lacks, although no message so far follows them. They last until one does,
+   * or until the subscription has reached the state.
+   */
+  private final List<Hold> sparedHolds = new ArrayList<>();
+
+  private record Hold(String track, String train, Token token) {}
 
   private TrackAuthority(MeridelClient client, AuthorityState state) {
     this.client = client;
@@ -88,10 +98,13 @@ public final class TrackAuthority implements SubscriptionListener {
 
   @Override
   public void onMessage(Message message) {
+    if (!sparedHolds.isEmpty() && !covers(retainedCursor.orElseThrow(), message.getCursor())) {
+      sparedHolds.clear();
+    }
     applyMessage(message);
     state.countAppliedMessage();
     state.advanceCursor(message.getCursor());
-    if (++uncommittedCount == MAX_UNCOMMITTED_MESSAGES) {
+    if (++uncommittedCount >= MAX_UNCOMMITTED_MESSAGES) {
       commitState();
     }
   }
@@ -139,8 +152,15 @@ public final class TrackAuthority implements SubscriptionListener {
       return;
     }
     if (state.getHolds(track).containsKey(train)) {
-      state.removeHolds(track, train, readRetainedIds(message));
+      state
+          .removeHolds(track, train, readRetainedIds(message))
+          .forEach(token -> sparedHolds.add(new Hold(track, train, token)));
     }
+    sparedHolds.removeIf(
+        hold ->
+            hold.track().equals(track)
+                && hold.train().equals(train)
+                && covers(message.getToken(), hold.token()));
     if (message.getPayload().length > 0) {
       reportConflicts(track, train, message.getToken());
       state.addHold(track, train, message.getId(), message.getToken());
@@ -179,7 +199,13 @@ public final class TrackAuthority implements SubscriptionListener {
     return order == CausalOrder.BEFORE || order == CausalOrder.EQUAL;
   }
 
+  /** Spared holds are only in memory, so a restart must read their messages again. */
   private void commitState() {
+    if (!sparedHolds.isEmpty()
+        && !covers(state.getCursor().orElseThrow(), retainedCursor.orElseThrow())) {
+      return;
+    }
+    sparedHolds.clear();
     state.commit();
     uncommittedCount = 0;
   }
@@ -187,6 +213,9 @@ public final class TrackAuthority implements SubscriptionListener {
   /** The report precedes the commit, so a crash can repeat it but never lose it. */
   private void reportConflicts(String track, String train, Token token) {
     Map<String, Token> otherHolds = state.getHolds(track);
+    sparedHolds.stream()
+        .filter(hold -> hold.track().equals(track))
+        .forEach(hold -> otherHolds.putIfAbsent(hold.train(), hold.token()));
     otherHolds.remove(train);
     otherHolds.forEach(
         (otherTrain, otherToken) -> {

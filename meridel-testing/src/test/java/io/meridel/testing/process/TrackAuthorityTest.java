@@ -111,6 +111,7 @@ class TrackAuthorityTest {
     publishEvent(south, "T7", "hold", "coal-12");
     waitUntil("the hold is committed", () -> readState().getAppliedCount() == 1);
 
+    byte[] stateBeforeSplit = Files.readAllBytes(directory.resolve("state"));
     cluster.changeNetwork(network -> network.cut("site1", "site2"));
     publishEvent(north, "T7", "hold", "coal-12");
     publishEvent(south, "T7", "release", "coal-12");
@@ -119,6 +120,16 @@ class TrackAuthorityTest {
     waitUntil("all messages are committed", () -> readState().getAppliedCount() == 4);
 
     assertThat(readState().getHolds("T7")).containsOnlyKeys("coal-12", "grain-40");
+    assertThat(Files.readString(directory.resolve("output"))).contains("CONFLICT on track T7");
+
+    // An instance that reads the same messages after the renewal's release reports the same.
+    killAuthority();
+    publishEvent(north, "T7", "release", "coal-12");
+    Files.write(directory.resolve("state"), stateBeforeSplit);
+    Files.delete(directory.resolve("output"));
+    startAuthority(cluster.describeServer("site1-1").client());
+    waitUntil("all messages are committed", () -> readState().getAppliedCount() == 5);
+    assertThat(readState().getHolds("T7")).containsOnlyKeys("grain-40");
     assertThat(Files.readString(directory.resolve("output"))).contains("CONFLICT on track T7");
   }
 
