@@ -6,8 +6,8 @@
 
 **Cause.** As for [admin-2](admin-2-sessions-wait-for-unknown-servers.md): only the copy of a retired server was replaced.
 
-**Fix.** The copy of any server outside the roster is replaced. Group memberships had the same mistake.
+**Fix.** The copy of any server outside the roster is replaced. The first version also removed that copy from the list. The simulator (`--operations`) showed that a new server's record can precede its addition, so that deleted a live copy. Only a retirement removes one.
 
-**Cost.** None.
+**Cost.** The copies of such servers stay in the list.
 
 **Test.** `DurableRunbookScenarioTest.copiesOfServersThatTheRosterLacksAreReplaced`.

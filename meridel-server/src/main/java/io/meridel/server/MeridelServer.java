@@ -241,7 +241,7 @@ public final class MeridelServer implements AutoCloseable {
       @Nullable SecurityCommands security) {
     administration.config.setListener(
         entry -> {
-          addresses.applyEntry(entry.key(), entry.value());
+          addresses.applyEntry(entry.key(), entry.value(), administration.roster);
           if (security != null) {
             security.applyEntry(entry);
           }

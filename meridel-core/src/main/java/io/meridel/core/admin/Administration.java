@@ -3,6 +3,7 @@ package io.meridel.core.admin;
 import io.meridel.core.journal.JournalRecord;
 import io.meridel.core.link.Peer;
 import io.meridel.core.membership.Readiness;
+import io.meridel.core.roster.Roster;
 import io.meridel.core.runtime.Context;
 import io.meridel.core.runtime.Timing;
 import io.meridel.wire.ControlRecord;
@@ -35,6 +36,7 @@ public final class Administration {
   private record Lease(Operation operation, long polledAt) {}
 
   public final DurableSubscriptions durableSubscriptions;
+  public final Roster roster;
   public final Drain drain;
   public final ReplicatedConfig config;
   public final ConfigAnnouncer announcer;
@@ -53,6 +55,7 @@ public final class Administration {
 
   public Administration(
       Context context,
+      Roster roster,
       ReplicatedConfig config,
       ConfigAnnouncer announcer,
       ConfigFetcher fetcher,
@@ -69,6 +72,7 @@ public final class Administration {
       Supplier<Operation> diskAuditFactory) {
     this.diskAuditFactory = diskAuditFactory;
     this.context = context;
+    this.roster = roster;
     this.config = config;
     this.announcer = announcer;
     this.fetcher = fetcher;

@@ -42,7 +42,7 @@ record CopyPlacement(long selfId, Roster roster, SharedCopies shared) {
     return shared.getCopies(name).values().stream()
         .anyMatch(
             copy ->
-                !roster.contains(copy.server())
+                roster.isRetired(copy.server())
                     ? isSuccessor(copy, List.of())
                     : copy.server() == selfId);
   }

@@ -91,7 +91,7 @@ public final class DurableSubscriptions {
    */
   public record Resumption(DurableIdentity identity, long attachmentNumber) {}
 
-  private record Attached(Attachment attachment, long number) {}
+  private record Attached(Attachment attachment, long number, Subscription.Start start) {}
 
   /**
    * What a client attaches with.
@@ -243,6 +243,7 @@ public final class DurableSubscriptions {
         "characters in the filters of a durable subscription",
         request.filters().stream().mapToInt(String::length).sum(),
         MAX_FILTER_CHARACTERS);
+    checkHistory(matching, request.readCursor());
     DurableCopy copy =
         known.isEmpty() ? createCopy(name, caller, request) : requireLocalCopy(matching);
     if (request.mayResume()
@@ -270,7 +271,7 @@ public final class DurableSubscriptions {
       throw conflict;
     }
     endAttachment(name, conflict);
-    attachmentsByName.put(name, new Attached(attachment, number));
+    attachmentsByName.put(name, new Attached(attachment, number, request.start()));
     Runnable confirm =
         () -> syncQueue.runWhenDurable(() -> confirmAttachment(name, request, attachment));
     if (hasCursor) {
@@ -313,9 +314,7 @@ public final class DurableSubscriptions {
     if (identity == null && tombstones.isNameReused(known.getFirst())) {
       throw createRecreatedError(name);
     }
-    // A cursor from before a restore names messages that never come, and no reader could start
-    // after it.
-    if (!streams.covers(StreamState::getKnown, compactCursor(cursor))) {
+    if (!canAcknowledge(cursor)) {
       throw new AdminException(
           ErrorCode.UNAVAILABLE,
           "the acknowledged cursor of "
@@ -332,6 +331,14 @@ public final class DurableSubscriptions {
       replicator.markAdvanced(name);
     }
     exchange.storeCursor(name, () -> syncQueue.runWhenDurable(onDurable));
+  }
+
+  /**
+   * Returns whether this server has heard of all messages of {@code cursor}. One from before a
+   * restore has messages that never come, and no reader could start after it.
+   */
+  public boolean canAcknowledge(Frontier cursor) {
+    return streams.covers(StreamState::getKnown, cursor);
   }
 
   /** Returns the identity that a deletion names. */
@@ -657,6 +664,23 @@ public final class DurableSubscriptions {
         || !streams.covers(StreamState::getDelivered, cursor)
         || !redirectClient(name, cursor)) {
       attachment.onAttached(copy.cursor(), copy.origin() == CursorOrigin.GAP);
+    }
+  }
+
+  /** A server that could only redirect the client creates no copy, which would pin its log. */
+  private void checkHistory(List<DurableCopy> known, Frontier readCursor) {
+    if (known.isEmpty()
+        || pins.findCopy(known.getFirst().name()) != null
+        || known.stream().anyMatch(coverage::isAfterFloor)
+        || !streams.covers(StreamState::getDelivered, readCursor)
+        || streams.implies(readCursor, pins.getFloor())) {
+      return;
+    }
+    List<Long> holders = placement.listCompleteHolders(known.getFirst());
+    if (!holders.isEmpty()
+        && (readCursor.isEmpty()
+            || known.stream().anyMatch(copy -> streams.implies(readCursor, copy.cursor())))) {
+      throw createRedirection(known.getFirst().name(), holders);
     }
   }
 
@@ -1064,10 +1088,18 @@ public final class DurableSubscriptions {
 
   /**
    * The cursor of a copy without a client may be out of date, so its server asks the others first.
+   * A client that has moved here names its own.
    */
   private void onLimitExceeded(DurableCopy copy) {
-    if (attachmentsByName.containsKey(copy.name())) {
-      endAtLimit(copy);
+    Attached attached = attachmentsByName.get(copy.name());
+    if (attached != null) {
+      if (attached.start() instanceof Subscription.Start.After(Frontier cursor)
+          && canAcknowledge(cursor)
+          && !streams.implies(copy.cursor(), cursor)) {
+        followCursor(copy, cursor);
+      } else {
+        endAtLimit(copy);
+      }
       return;
     }
     exchange.fetchCursors(

@@ -149,7 +149,7 @@ public final class CopyReplicator {
     for (DurableCopy copy : shared.getCopies(name).values()) {
       boolean deleted = shared.isDeleted(copy.id());
       boolean replaced = local != null && local.id() != copy.id() && local.isSameSubscription(copy);
-      boolean removable = copy.server() == context.getSelfId() || !roster.contains(copy.server());
+      boolean removable = copy.server() == context.getSelfId() || roster.isRetired(copy.server());
       if (removable && (deleted || replaced)) {
         published &=
             publishRecord(copy.id(), new ControlRecord.DurableCopyRemoved(name, copy.id()));

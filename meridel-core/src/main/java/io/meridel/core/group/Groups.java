@@ -149,7 +149,7 @@ public final class Groups {
   /** Returns the records from which {@link #apply} restores the delivered memberships. */
   public List<ControlRecord> listMemberships() {
     return delivered.values().stream()
-        .filter(join -> roster.contains(join.server()))
+        .filter(join -> !roster.isRetired(join.server()))
         .map(ControlRecord.class::cast)
         .toList();
   }

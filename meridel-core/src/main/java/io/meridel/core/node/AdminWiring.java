@@ -83,6 +83,7 @@ record AdminWiring(Readiness readiness, Links links, CurrentView view, Publishin
                         && parts.readiness.isReady()));
     return new Administration(
         parts.context,
+        parts.roster,
         config,
         announcer,
         new ConfigFetcher(

@@ -9,10 +9,12 @@ import java.util.BitSet;
 import java.util.Collection;
 import java.util.Collections;
 import java.util.Comparator;
+import java.util.HashMap;
 import java.util.HashSet;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.Set;
 import java.util.TreeMap;
 import java.util.TreeSet;
@@ -25,6 +27,7 @@ import org.jspecify.annotations.Nullable;
  */
 public final class Roster {
   private final Map<Long, ServerInfo> known = new TreeMap<>();
+  private final Map<Long, String> announcedAddresses = new HashMap<>();
   private final Set<ControlRecord> changes = new LinkedHashSet<>();
   private final Set<Long> configuredIds;
 
@@ -116,6 +119,18 @@ public final class Roster {
   /** Returns a current or retired server, or null. */
   public @Nullable ServerInfo find(long server) {
     return known.get(server);
+  }
+
+  /** Notes the peer address that {@code server} has published for itself. */
+  public void setAnnouncedAddress(ServerInfo server) {
+    announcedAddresses.put(server.computeId(), server.address());
+  }
+
+  /** Returns a member with the address that it last published, if any. */
+  public ServerInfo describeMember(long server) {
+    ServerInfo info = Objects.requireNonNull(known.get(server));
+    return new ServerInfo(
+        info.name(), info.site(), announcedAddresses.getOrDefault(server, info.address()));
   }
 
   /** Returns a server's name, or its id in hexadecimal if no delivered record names it. */

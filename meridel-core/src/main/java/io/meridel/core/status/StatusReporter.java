@@ -18,7 +18,6 @@ import io.meridel.wire.peer.StatusReport;
 import java.util.Comparator;
 import java.util.List;
 import java.util.Map;
-import java.util.Objects;
 import java.util.function.BooleanSupplier;
 
 /** Describes a node's state. */
@@ -98,7 +97,7 @@ public final class StatusReporter {
         backlog.listHeld(),
         blockers,
         roster.getMembers().stream()
-            .map(server -> Objects.requireNonNull(roster.find(server)))
+            .map(roster::describeMember)
             .sorted(Comparator.comparing(ServerInfo::name))
             .toList());
   }

@@ -1,6 +1,7 @@
 package io.meridel.server.admin;
 
 import io.meridel.core.admin.Administration;
+import io.meridel.core.roster.Roster;
 import io.meridel.server.config.AddedServersFile;
 import io.meridel.server.config.JsonFiles;
 import io.meridel.server.config.LocalConfig;
@@ -45,10 +46,11 @@ public final class ServerAddresses {
   }
 
   /** Applies an entry of the replicated configuration, if it has another server's addresses. */
-  public void applyEntry(String key, String value) {
+  public void applyEntry(String key, String value, Roster roster) {
     if (key.startsWith(KEY_PREFIX) && !key.equals(KEY_PREFIX + own.server().name())) {
       Announcement announcement = JsonFiles.parse(value, Announcement.class);
       clientAddresses.put(announcement.server().name(), announcement.clientAddress());
+      roster.setAnnouncedAddress(announcement.server());
       peerListener.accept(announcement.server());
       addedServers.recordServer(announcement.server().name());
     }

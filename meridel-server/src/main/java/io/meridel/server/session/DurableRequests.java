@@ -11,6 +11,7 @@ import java.util.HashMap;
 import java.util.Map;
 import java.util.Objects;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.atomic.AtomicReference;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
@@ -89,19 +90,34 @@ final class DurableRequests {
             });
   }
 
+  /** Waits until the server has heard of the cursor's messages. Cancelling the result ends that. */
   CompletableFuture<Boolean> acknowledge(
-      String name, @Nullable DurableIdentity identity, Frontier cursor) {
-    return loop.callAndAwait(
-        (_, onDurable) -> {
-          Attached attached = identity == null ? attachedByName.get(name) : null;
-          getSubscriptions()
-              .acknowledge(
-                  name,
-                  caller,
-                  attached == null ? identity : attached.resumption().identity(),
-                  cursor,
-                  onDurable);
-        });
+      PendingQueries queries, String name, @Nullable DurableIdentity identity, Frontier cursor) {
+    CompletableFuture<Boolean> result = new CompletableFuture<>();
+    AtomicReference<@Nullable DurableIdentity> resolved = new AtomicReference<>(identity);
+    if (identity == null) {
+      loop.execute(
+          () -> {
+            Attached attached = attachedByName.get(name);
+            resolved.set(attached == null ? null : attached.resumption().identity());
+          });
+    }
+    CompletableFuture<Boolean> attempts =
+        queries.retryUntilDone(
+            () -> {
+              if (!getSubscriptions().canAcknowledge(cursor)) {
+                return false;
+              }
+              try {
+                getSubscriptions()
+                    .acknowledge(name, caller, resolved.get(), cursor, () -> result.complete(true));
+              } catch (AdminException refusal) {
+                result.completeExceptionally(refusal);
+              }
+              return true;
+            });
+    var _ = result.whenComplete((_, _) -> attempts.cancel(false));
+    return result;
   }
 
   CompletableFuture<DurableIdentity> findIdentity(String name) {

@@ -172,7 +172,7 @@ final class NativeRequests {
       case ClientFrame.Acknowledge(long id, String name, Frontier cursor) ->
           runQuery(
               id,
-              () -> durables.acknowledge(name, null, checkToken(cursor)),
+              () -> durables.acknowledge(services.queries, name, null, checkToken(cursor)),
               _ -> new ServerFrame.Done(id));
       case ClientFrame.AcknowledgeDurable(
               long id,
@@ -181,7 +181,7 @@ final class NativeRequests {
               Frontier cursor) ->
           runQuery(
               id,
-              () -> durables.acknowledge(name, identity, checkToken(cursor)),
+              () -> durables.acknowledge(services.queries, name, identity, checkToken(cursor)),
               _ -> new ServerFrame.Done(id));
       case ClientFrame.FindDurable(long id, String name) ->
           runQuery(

@@ -96,6 +96,11 @@ final class PendingQueries implements NodeListener {
     return submit(comparisons, node -> node.hasDelivered(cursor) ? cursor : null);
   }
 
+  /** Repeats {@code attempt} on the node's thread until it returns true. */
+  CompletableFuture<Boolean> retryUntilDone(BooleanSupplier attempt) {
+    return submit(comparisons, _ -> attempt.getAsBoolean() ? true : null);
+  }
+
   CompletableFuture<RetainedSnapshot> readRetainedSnapshot() {
     CompletableFuture<RetainedSnapshot> result = new CompletableFuture<>();
     loop.execute(

@@ -85,6 +85,27 @@ class DurableAttachmentTest {
     assertThat(new RecordingSubscriber(client, options).awaitEvents(1)).containsExactly("hold");
   }
 
+  @Test
+  void acknowledgementOfUnknownMessagesWaitsWithoutEndingTheConnection() throws IOException {
+    new RecordingSubscriber(client, new SubscriptionOptions().setDurableName("board")).close();
+    Token cursor = Operator.publishStored(client, "hold");
+    URI address = URI.create("tcp://" + cluster.describeServer(SERVER).client());
+    try (Socket socket = new Socket(address.getHost(), address.getPort())) {
+      socket.setSoTimeout((int) ProcessCluster.TIMEOUT.toMillis());
+      sendFrames(
+          socket,
+          new ClientFrame.Hello(ClientProtocol.VERSION, Ids.NONE, new ProducerId(2, 2), "", ""));
+      receiveFrame(socket, ServerFrame.Welcome.class);
+
+      sendFrames(
+          socket,
+          new ClientFrame.Acknowledge(1, "board", Frontier.of(7, 100)),
+          new ClientFrame.Acknowledge(2, "board", cursor.frontier()));
+
+      assertThat(receiveFrame(socket, ServerFrame.Reply.class)).isEqualTo(new ServerFrame.Done(2));
+    }
+  }
+
   private static void sendFrames(Socket socket, ClientFrame... frames) throws IOException {
     DataOutputStream output =
         new DataOutputStream(new BufferedOutputStream(socket.getOutputStream()));

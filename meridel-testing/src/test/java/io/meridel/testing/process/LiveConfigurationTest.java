@@ -100,6 +100,14 @@ class LiveConfigurationTest {
       List<String> payloads = harness.collectPayloads("site1-3", "#");
       Operator.publishStored(harness.connectClient(harness.createClientOptions(server)), server);
       waitUntil("the moved server delivers", () -> payloads.contains(server));
+      waitUntil(
+          "the roster has the new address",
+          () ->
+              !cluster
+                  .fetchStatus(server)
+                  .path("roster")
+                  .findValuesAsText("address")
+                  .contains(oldAddress));
     }
 
     operator.run("site1-1", "roster add " + operator.startNewServer("site1"));

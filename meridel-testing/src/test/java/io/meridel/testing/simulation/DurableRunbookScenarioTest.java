@@ -102,6 +102,34 @@ class DurableRunbookScenarioTest {
     assertThat(listHolders("restored")).hasSize(2);
   }
 
+  @Test
+  void serverThatRedirectsKeepsNoCopy() {
+    trimUnacknowledgedMessage();
+
+    assertThat(app.moveTo(findOtherServer()).attach()).isNull();
+    scenario.runFor(3 * SECOND);
+
+    assertThat(app.error).hasMessageContaining("subscribe at one of");
+    assertThat(listHolders(NAME)).hasSize(2);
+  }
+
+  @Test
+  void limitCountsFromTheCursorWithWhichAClientResumes() {
+    DurableApp limited = new DurableApp(simulation, first, "limited", "#");
+    getSubscriptions(first).setLimit(limited.name, 1 << 20, () -> {});
+    SimulatedClient bulk = simulation.addClient(first);
+
+    for (int count = 0; count < 100; count++) {
+      bulk.publish(1, 20_000);
+      scenario.runFor(50 * MILLISECOND);
+      if (count % 10 == 0) {
+        limited.resume(first.getNode().getDelivered());
+      }
+    }
+
+    assertThat(limited.error).isNull();
+  }
+
   private void trimUnacknowledgedMessage() {
     SimulatedClient client = simulation.addClient(first);
     client.observe(scenario.publishAndWait(simulation.addClient(first)), Frontier.EMPTY);
