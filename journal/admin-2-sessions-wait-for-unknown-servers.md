@@ -6,8 +6,8 @@
 
 **Cause.** The restored log lacks their retirement, and a quorum exempted only retired servers.
 
-**Fix.** A quorum needs no server outside the roster.
+**Fix.** All members answer in place of a server that is neither a member nor retired. The first version simply left it out, but a new server's record can precede its addition.
 
-**Cost.** None.
+**Cost.** Such a session moves only while all servers are reachable.
 
 **Test.** `WitnessSetsTest`.

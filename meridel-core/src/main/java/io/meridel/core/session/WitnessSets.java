@@ -73,6 +73,12 @@ final class WitnessSets {
         required.addAll(record.next());
       }
     }
+    // An unknown server has left after a backup, or its addition is on the way. Only the answers of
+    // all members tell which.
+    if (isUnknown(quorum.owner()) || required.stream().anyMatch(this::isUnknown)) {
+      required.addAll(roster.getMembers());
+      required.remove(quorum.owner());
+    }
     required.removeIf(server -> !roster.contains(server));
     return new ArrayList<>(required);
   }
@@ -123,6 +129,10 @@ final class WitnessSets {
       }
     }
     return List.copyOf(selected);
+  }
+
+  private boolean isUnknown(long server) {
+    return !roster.contains(server) && !roster.isRetired(server);
   }
 
   private List<Witnesses> getRecords(long owner) {

@@ -26,4 +26,17 @@ class WitnessSetsTest {
       assertThat(sets.containsQuorum(quorum, _ -> false)).isFalse();
     }
   }
+
+  @Test
+  void sessionOfANewSiteIsNotTakenOverWithoutEveryMember() {
+    ServerInfo first = new ServerInfo("first", "site", "host:1");
+    WitnessSets sets =
+        new WitnessSets(new Roster(List.of(first, new ServerInfo("second", "site", "host:2"))));
+    List<Long> witnesses = List.of(Ids.hashName("new-2"));
+    Quorum quorum = new Quorum(Ids.hashName("new-1"), true);
+    sets.apply(new SessionUpdate.Witnesses(quorum.owner(), 1, witnesses, witnesses));
+
+    assertThat(sets.containsQuorum(quorum, server -> server == first.computeId())).isFalse();
+    assertThat(sets.containsQuorum(quorum, _ -> true)).isTrue();
+  }
 }
