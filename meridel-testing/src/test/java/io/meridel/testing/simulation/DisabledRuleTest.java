@@ -47,6 +47,7 @@ class DisabledRuleTest {
         "BACKLOG_AVOIDS_NARROW_LINK",
         "STRAGGLER_LEAVES_VIEW",
         "SESSION_QUORUMS_INTERSECT",
+        "FOLLOW_PREVIOUS_SITE",
         "DAMAGED_BATCH_IS_NO_COPY"
       })
   @Tag("long")
