@@ -6,6 +6,7 @@ import io.meridel.core.Rule;
 import io.meridel.core.link.Links;
 import io.meridel.core.link.Peer;
 import io.meridel.core.runtime.Context;
+import io.meridel.core.runtime.Timing;
 import io.meridel.core.stream.StreamState;
 import io.meridel.wire.Batch;
 import io.meridel.wire.Ids;
@@ -45,6 +46,7 @@ final class FetchRequest {
   private long windowClosedUntil;
   private long windowClosedAt;
   private long staleTransferAt;
+  private long cancelRepeatedAt;
   private long resentAt;
   private int resendCount;
   private long appendedAt;
@@ -201,6 +203,17 @@ final class FetchRequest {
     return requestId != cancelledRequestId
         || context.getAge(cancelledAt)
             > sender.getRoundTrip() + ParentSelector.LIVE_LEAD_MICROS + computeLocalDelay();
+  }
+
+  /**
+   * Ends a request whose {@code Cancel} was lost, or that an earlier process sent. Each of its
+   * batches postpones {@link #retryIfStalled}.
+   */
+  void repeatCancel(Peer sender, long requestId) {
+    if (context.getAge(cancelRepeatedAt) >= Timing.RETRY_INTERVAL_MICROS) {
+      cancelRepeatedAt = context.getNow();
+      sender.send(new ReplicationFrame.Cancel(stream.getId(), requestId));
+    }
   }
 
   void onTransfer(Peer sender, ReplicationFrame.Transfer transfer) {

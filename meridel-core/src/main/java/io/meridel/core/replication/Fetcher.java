@@ -148,6 +148,7 @@ final class Fetcher implements InventorySender.Upstreams {
     FetchRequest request = fetch.getRequest();
     if (request.isOverdueAfterCancel(sender, transfer.requestId())) {
       siteQueues.recordOverdueBatch(sender);
+      request.repeatCancel(sender, transfer.requestId());
     }
     request.onTransfer(sender, transfer);
     ReserveGate.Arrival arrival =
