@@ -38,8 +38,8 @@ public final class FileEdits {
    * @param hash of the file's value
    * @param editedAtMillis when the file got that value, or 0 if it always had it
    * @param changeVersion the version of the change to which {@code overridden} refers, or 0
-   * @param initialVersion the version of the change that preceded this disk's first read of the
-   *     file, or 0
+   * @param initialVersion the highest version of a change that can have preceded the file that this
+   *     disk read first, or 0
    */
   public record Observation(
       String hash,
@@ -139,7 +139,7 @@ public final class FileEdits {
     long initialVersion =
         previous != null
             ? previous.initialVersion
-            : initialized || change == null ? 0 : change.version;
+            : initialized ? 0 : Math.max(modifiedAtMillis, change == null ? 0 : change.version);
     // After damage to the log, the latest change that was observed is delivered again later.
     if (change != null && change.version >= changeVersion) {
       boolean differs = !hash.equals(change.fileHash);
@@ -185,7 +185,7 @@ public final class FileEdits {
             entry ->
                 entry.getKey().equals(serverName)
                     || (entry.getValue().hash.equals(hash)
-                        && (changeVersion == initialVersion
+                        && (changeVersion <= initialVersion
                             || (hash.equals(ABSENT) && entry.getValue().editedAtMillis > 0))));
   }
 

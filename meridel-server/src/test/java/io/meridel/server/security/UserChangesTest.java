@@ -149,6 +149,21 @@ class UserChangesTest {
   }
 
   @Test
+  void emptyDiskFollowsAnOverrideOfAChangeThatArrivesAfterItsStart() {
+    Server edited = new Server("a", IN_FILE);
+    edited.addUser(CHANGED);
+    edited.editFile(EDITED);
+    List<ConfigEntry> otherSide = List.copyOf(log);
+    log.clear();
+    Server wiped = new Server("b", EDITED);
+
+    log.addAll(otherSide);
+
+    assertThat(wiped.deliverLog()).containsEntry("crew", EDITED);
+    assertThat(new Server("b", wiped.storage, EDITED).deliverLog()).containsEntry("crew", EDITED);
+  }
+
+  @Test
   void changeOfTheEarlierFormatIsEvaluatedOnceByItsRule() {
     String value =
         "{\"fileEntryHash\":\"%s\",\"user\":%s}"
