@@ -9,6 +9,7 @@ import io.meridel.wire.Frontier;
 import java.util.ArrayDeque;
 import java.util.HashMap;
 import java.util.Map;
+import java.util.Objects;
 import java.util.function.Consumer;
 import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
@@ -31,6 +32,9 @@ public final class ComponentBarrier {
 
     /** Returns what reachable servers now report having. */
     Frontier getAvailable();
+
+    /** Returns what reachable servers now report having delivered. */
+    Frontier getDelivered();
   }
 
   private static final class Waiter {
@@ -59,6 +63,12 @@ public final class ComponentBarrier {
 
   /** The block reasons by stream, computed at most once a tick. */
   private @Nullable Map<Long, DeliveryRule.BlockReason> blockReasons;
+
+  /**
+   * What failed barriers of the view waited for. The next ones wait for it too, since a server that
+   * is behind leaves its view, and clients repeat their requests.
+   */
+  private Frontier failedViewTarget = Frontier.EMPTY;
 
   public ComponentBarrier(
       Context context,
@@ -101,21 +111,33 @@ public final class ComponentBarrier {
       if (waiter.target == null && round != null && round.isComplete(waiter.sites)) {
         Frontier answered = round.getFrontier(waiter.sites);
         waiter.target =
-            waiter.viewOnly ? answered : answered.join(selectReported(available, waiter.sites));
+            answered.join(
+                waiter.viewOnly ? failedViewTarget : selectReported(available, waiter.sites));
       }
       Frontier target = waiter.target;
       if (target != null && streams.covers(StreamState::getDelivered, target)) {
-        waiter.action.accept(true);
+        finishWaiter(waiter, true);
       } else if (context.getAge(waiter.startedAtMicros) <= Timing.MAX_MEMBER_LAG_MICROS) {
         waiters.add(waiter);
       } else if (target == null || round == null) {
         waiter.action.accept(false);
       } else {
-        Frontier obtainable = available.join(round.getFrontier(waiter.sites));
-        waiter.action.accept(
-            target.allMatch((id, sequence) -> isSettled(id, sequence, obtainable)));
+        Frontier obtainable =
+            available.join(round.getFrontier(waiter.sites)).join(collectImpliedDependencies());
+        finishWaiter(
+            waiter, target.allMatch((id, sequence) -> isSettled(id, sequence, obtainable)));
       }
     }
+  }
+
+  private void finishWaiter(Waiter waiter, boolean passed) {
+    Frontier target = Objects.requireNonNull(waiter.target);
+    if (waiter.viewOnly && !passed) {
+      failedViewTarget = failedViewTarget.join(target);
+    } else if (waiter.viewOnly && target.covers(failedViewTarget)) {
+      failedViewTarget = Frontier.EMPTY;
+    }
+    waiter.action.accept(passed);
   }
 
   /** A round skips the servers that seem unreachable, so it counts only while links are current. */
@@ -166,6 +188,22 @@ public final class ComponentBarrier {
       }
     }
     return false;
+  }
+
+  /** Returns the missing dependencies of batches that others have delivered. Reports omit them. */
+  private Frontier collectImpliedDependencies() {
+    Map<Long, Long> sequencesByStream = new HashMap<>();
+    component
+        .getDelivered()
+        .forEach(
+            (id, sequence) -> {
+              if (sequence > streams.get(id).getDeliveryAppended()
+                  && deliverer.findRootBlockReason(id)
+                      instanceof DeliveryRule.MissingDependency missing) {
+                sequencesByStream.merge(missing.stream(), missing.sequence(), Math::max);
+              }
+            });
+    return Frontier.copyOf(sequencesByStream);
   }
 
   private Map<Long, DeliveryRule.BlockReason> getBlockReasons() {

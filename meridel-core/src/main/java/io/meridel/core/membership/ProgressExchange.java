@@ -102,6 +102,13 @@ public final class ProgressExchange {
     return componentTable.collect(ProgressRow::getAvailable);
   }
 
+  /** Returns the compact frontier that this server's neighbours report as delivered. */
+  public Frontier getDelivered() {
+    return reports.listReplicas().stream()
+        .map(replica -> replica.getTable().collect(ProgressRow::delivered))
+        .reduce(Frontier.EMPTY, Frontier::join);
+  }
+
   /** Returns what this leader and its present followers have delivered. */
   public List<ProgressAggregator.Minimum> computeMinimums() {
     updateTables();

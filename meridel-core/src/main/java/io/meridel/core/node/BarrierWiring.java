@@ -28,4 +28,9 @@ record BarrierWiring(Links links, Readiness readiness, ProgressExchange exchange
   public Frontier getAvailable() {
     return exchange.getAvailable();
   }
+
+  @Override
+  public Frontier getDelivered() {
+    return exchange.getDelivered();
+  }
 }

@@ -11,6 +11,7 @@ import io.meridel.wire.peer.QueryMessage.FrontierAnswer;
 import io.meridel.wire.peer.RoutedFrame.Endpoint;
 import java.util.ArrayList;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
@@ -35,6 +36,11 @@ public final class QueryRounds {
     private final Map<String, List<FrontierAnswer>> answersBySite = new HashMap<>();
     private final Set<String> completeSites = new TreeSet<>();
     private final Map<String, Frontier> frontiersBySite = new HashMap<>();
+
+    /** The members of the view at the requests. They count for as long as they are reachable. */
+    private final Set<Long> requestedMembers = new HashSet<>();
+
+    private long viewId;
     private long startedAtMicros;
     private long sentAtMicros;
 
@@ -82,7 +88,11 @@ public final class QueryRounds {
     }
 
     private boolean isConnected(String site) {
-      return isInView(site) || isOwnSite(site) || (!viewOnly && isReachable.test(site));
+      return isInView(site) || isOwnSite(site) || isReachable.test(site);
+    }
+
+    private boolean isAsked(long server) {
+      return !viewOnly || view.contains(server) || requestedMembers.contains(server);
     }
 
     private void sendQueries() {
@@ -103,7 +113,7 @@ public final class QueryRounds {
     private void add(String site, FrontierAnswer answer) {
       List<FrontierAnswer> answers = answersBySite.computeIfAbsent(site, _ -> new ArrayList<>());
       // The answer of a part of the site that is still merging would name its backlog.
-      if (!viewOnly || answer.servers().stream().allMatch(view::contains)) {
+      if (answer.servers().stream().allMatch(this::isAsked)) {
         answeredServers.addAll(answer.servers());
         answers.add(answer);
       }
@@ -125,9 +135,10 @@ public final class QueryRounds {
       links.getRoster().getSiteMembers(site).stream().filter(view::contains).forEach(servers::add);
       if (site.equals(context.getSelf().site())) {
         servers.add(context.getSelfId());
-        if (!viewOnly) {
-          links.getLiveSitePeers().stream().map(Peer::getId).forEach(servers::add);
-        }
+        links.getLiveSitePeers().stream()
+            .map(Peer::getId)
+            .filter(this::isAsked)
+            .forEach(servers::add);
       }
       servers.removeAll(answeredServers);
       return servers;
@@ -181,6 +192,10 @@ public final class QueryRounds {
   private Round requestRound(Predicate<String> selected, boolean viewOnly) {
     Round round = nextRoundsByViewOnly.computeIfAbsent(viewOnly, Round::new);
     links.getRoster().getSites().stream().filter(selected).forEach(round.sites::add);
+    if (viewOnly && round.viewId != view.getId()) {
+      round.viewId = view.getId();
+      round.requestedMembers.addAll(view.getMembers());
+    }
     return round;
   }
 

@@ -76,4 +76,56 @@ class ComponentBarrierScenarioTest {
 
     assertThat(results).hasSameSizeAs(others).containsOnly(true);
   }
+
+  /** The reader stays connected, and leaves the view because it gets no batches. */
+  @ParameterizedTest
+  @CsvSource({"site1-2, false", "site1-2, true", "site2-1, false", "site2-1, true"})
+  void repeatedBarrierCoversTheViewOfTheFirstRequest(String writerName, boolean queriesLost) {
+    Scenario scenario = new Scenario(2, 3);
+    SimulatedServer reader = scenario.getServer("site2-2");
+    SimulatedServer writer = scenario.getServer(writerName);
+    Runnable restore =
+        scenario.network.dropFrames(
+            (receiver, frame) ->
+                receiver == reader
+                    && (frame instanceof ReplicationFrame.Transfer
+                        || (queriesLost
+                            && frame instanceof RoutedFrame
+                            && isInView(reader, writer))));
+    SentMessage hold = scenario.publishAndWait(scenario.simulation.addClient(writer));
+    scenario.waitForDelivery(hold, List.of(writer), SECOND);
+    Frontier token = writer.getNode().getDelivered();
+    scenario.startTraffic(List.of(writer), 50);
+    scenario.runFor(queriesLost ? 2 * SECOND : 0);
+    assertThat(isInView(reader, writer)).isTrue();
+    List<Boolean> results = new ArrayList<>();
+    repeatBarrier(reader, () -> results.add(reader.getNode().hasDelivered(token)));
+    scenario.runFor(8 * SECOND);
+    assertThat(isInView(reader, writer)).isFalse();
+    restore.run();
+    scenario.simulation.waitUntil("the barrier passes", 20 * SECOND, () -> !results.isEmpty());
+
+    assertThat(results).containsExactly(true);
+  }
+
+  private static boolean isInView(SimulatedServer reader, SimulatedServer member) {
+    return reader.getStatus().view().members().contains(member.getName());
+  }
+
+  /** Repeats a failed request, as the client does. */
+  private static void repeatBarrier(SimulatedServer reader, Runnable onPassed) {
+    Objects.requireNonNull(reader.getProcess())
+        .execute(
+            () ->
+                reader
+                    .getNode()
+                    .awaitViewSites(
+                        passed -> {
+                          if (passed) {
+                            onPassed.run();
+                          } else {
+                            repeatBarrier(reader, onPassed);
+                          }
+                        }));
+  }
 }
