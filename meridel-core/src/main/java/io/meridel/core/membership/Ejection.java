@@ -120,7 +120,7 @@ public final class Ejection {
           createSample(
               follower.getId(),
               reports.getTable(follower),
-              summary.load().lagMillis() * MILLISECOND,
+              summary.load().computeMaxLagMillis() * MILLISECOND,
               summary.meanWaitMillis(),
               reports.isMutuallyInSync(follower)
                   ? OutlierDetector.Priority.IN_SYNC

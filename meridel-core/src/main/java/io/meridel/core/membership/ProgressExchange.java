@@ -23,7 +23,9 @@ import io.meridel.wire.peer.LoadReport;
 import io.meridel.wire.peer.MembershipFrame;
 import io.meridel.wire.peer.ProgressDelta;
 import io.meridel.wire.peer.ProgressRow;
+import java.util.ArrayList;
 import java.util.List;
+import java.util.Map;
 import java.util.stream.Stream;
 
 /**
@@ -31,6 +33,9 @@ import java.util.stream.Stream;
  * announce their group's aggregate to each other, and each leader reports the result to its site.
  */
 public final class ProgressExchange {
+  /** Sources with less lag are below every target of admission, and share one entry of a report. */
+  private static final long SLOW_SOURCE_LAG_MICROS = 150 * MILLISECOND;
+
   private final Context context;
   private final Links links;
   private final StreamTable streams;
@@ -154,7 +159,7 @@ public final class ProgressExchange {
     }
     if (context.getAge(reportedAt) >= reports.getIntervalMicros()) {
       reportedAt = context.getNow();
-      sendReports(createLoadReport(lagMicros));
+      sendReports(lagMicros);
     }
     if (context.getAge(refreshedAt) >= Timing.REFRESH_INTERVAL_MICROS) {
       refreshedAt = context.getNow();
@@ -179,30 +184,47 @@ public final class ProgressExchange {
   }
 
   private LoadReport createLoadReport(long lagMicros) {
+    List<LoadReport.SlowSource> slowSources = new ArrayList<>();
+    long otherLagMicros = lagMicros;
+    if (!isLagBehindLeader()) {
+      otherLagMicros = 0;
+      for (Map.Entry<String, Long> source : lagMeter.getLagMicrosBySite().entrySet()) {
+        if (source.getValue() > SLOW_SOURCE_LAG_MICROS) {
+          slowSources.add(
+              new LoadReport.SlowSource(
+                  Ids.hashName(source.getKey()), computeLags(source.getValue())));
+        } else {
+          otherLagMicros = Math.max(otherLagMicros, source.getValue());
+        }
+      }
+    }
+    return new LoadReport(
+        computeLags(otherLagMicros),
+        slowSources,
+        toCoarseMillis(context.getLoad().getSubscriberLagMicros()),
+        context.getLoad().getOwnProducerRate());
+  }
+
+  private LoadReport.Lags computeLags(long lagMicros) {
     LoadSignals load = context.getLoad();
     boolean ejected = links.getState(context.getSelfId()).ejected();
     long queueLagMicros = ejected ? 0 : load.computeOwnQueueLagMicros(lagMicros);
-    int otherLagMillis = toCoarseMillis(lagMeter.getOtherLagMicros());
-    boolean hasSlowSource = !isLagBehindLeader() && otherLagMillis < toCoarseMillis(lagMicros);
-    return new LoadReport(
+    return new LoadReport.Lags(
         toCoarseMillis(lagMicros),
-        hasSlowSource ? Ids.hashName(lagMeter.getSlowestSite()) : 0,
-        hasSlowSource ? otherLagMillis : toCoarseMillis(lagMicros),
         toCoarseMillis(ejected ? 0 : Math.max(queueLagMicros, load.getSequencingLagMicros())),
         0,
-        toCoarseMillis(queueLagMicros),
-        toCoarseMillis(load.getSubscriberLagMicros()),
-        load.getOwnProducerRate());
+        toCoarseMillis(queueLagMicros));
   }
 
-  private void sendReports(LoadReport load) {
+  private void sendReports(long lagMicros) {
+    LoadReport load = createLoadReport(lagMicros);
     updateTables();
     if (election.isLeader()) {
       recordViewLoad(leaderReporter.sendProgress(load));
       reachability = leaderReporter.sendReachability();
       election.setReachableGroups(reachability.groups());
     }
-    boolean leaderReportDue = isReportToLeaderDue(load);
+    boolean leaderReportDue = isReportToLeaderDue(lagMicros);
     for (Peer peer : links.getLivePeers()) {
       boolean due =
           !peer.getState().ready()
@@ -237,10 +259,10 @@ public final class ProgressExchange {
    * In a large cluster a member reports in each interval only while deliveries wait or its view
    * changes, and otherwise as often as stability needs it.
    */
-  private boolean isReportToLeaderDue(LoadReport load) {
+  private boolean isReportToLeaderDue(long lagMicros) {
     if (!streams.covers(StreamState::getDelivered, sampledPending)
         || sampledViewId != view.getId()
-        || load.lagMillis() * MILLISECOND > reports.getIntervalMicros()) {
+        || toCoarseMillis(lagMicros) * MILLISECOND > reports.getIntervalMicros()) {
       unsettledAt = context.getNow();
     }
     sampledPending = aggregator.takeRecentlyPending();

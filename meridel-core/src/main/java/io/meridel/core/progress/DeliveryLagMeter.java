@@ -6,6 +6,7 @@ import io.meridel.core.stream.StreamChanges;
 import io.meridel.core.stream.StreamState;
 import io.meridel.core.stream.StreamTable;
 import java.util.ArrayDeque;
+import java.util.Collections;
 import java.util.Map;
 import java.util.TreeMap;
 import java.util.function.Predicate;
@@ -22,8 +23,7 @@ public final class DeliveryLagMeter {
   private final StreamChanges changes;
   private final Predicate<StreamState> liveFilter;
   private final Map<String, ArrayDeque<Sample>> samplesBySite = new TreeMap<>();
-  private String slowestSite = "";
-  private long otherLagMicros;
+  private final Map<String, Long> lagMicrosBySite = new TreeMap<>();
 
   /** {@code liveFilter} selects the streams that count. */
   public DeliveryLagMeter(StreamTable streams, Predicate<StreamState> liveFilter) {
@@ -45,26 +45,17 @@ public final class DeliveryLagMeter {
           }
         });
     long maxLagMicros = 0;
-    otherLagMicros = 0;
     for (Map.Entry<String, ArrayDeque<Sample>> source : samplesBySite.entrySet()) {
       long lagMicros = measureSourceLag(source.getValue(), reachable, propagationMicros, now);
-      otherLagMicros = Math.max(otherLagMicros, Math.min(lagMicros, maxLagMicros));
-      if (lagMicros > maxLagMicros) {
-        maxLagMicros = lagMicros;
-        slowestSite = source.getKey();
-      }
+      lagMicrosBySite.put(source.getKey(), lagMicros);
+      maxLagMicros = Math.max(maxLagMicros, lagMicros);
     }
     return maxLagMicros;
   }
 
-  /** Returns the site whose messages had the last measured lag. */
-  public String getSlowestSite() {
-    return slowestSite;
-  }
-
-  /** Returns the last measured lag of the messages of all other sites. */
-  public long getOtherLagMicros() {
-    return otherLagMicros;
+  /** Returns the last measured lag of each site's messages. */
+  public Map<String, Long> getLagMicrosBySite() {
+    return Collections.unmodifiableMap(lagMicrosBySite);
   }
 
   private long measureSourceLag(

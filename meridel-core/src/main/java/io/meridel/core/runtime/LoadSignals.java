@@ -105,7 +105,7 @@ public final class LoadSignals {
    * messages.
    */
   public long getMedianLagMicros() {
-    return viewLoad.lagMillis() * Context.MILLISECOND;
+    return viewLoad.lags().lagMillis() * Context.MILLISECOND;
   }
 
   /** Sets the lag that corresponds to the queueing at this server's sequencer. */
@@ -127,12 +127,12 @@ public final class LoadSignals {
    * unevenly, so these saturate long before the median one.
    */
   public long getBusyLagMicros() {
-    return viewLoad.busyLagMillis() * Context.MILLISECOND;
+    return viewLoad.lags().busyLagMillis() * Context.MILLISECOND;
   }
 
   /** Returns the delivery lag of the minority of sites that busy CPUs delay most. */
   public long getSiteLagMicros() {
-    return viewLoad.queueLagMillis() * Context.MILLISECOND;
+    return viewLoad.lags().queueLagMillis() * Context.MILLISECOND;
   }
 
   /** Returns the lag of live subscribers that half of the servers of half of the sites reach. */
