@@ -148,6 +148,7 @@ public final class ClientSubscription implements AutoCloseable {
 
   private void dispatchEvent(
       ServerFrame.SubscriptionEvent event, ByteBuffer frameBuffer, long receivedNanos) {
+    long startedNanos = System.nanoTime();
     queuedEventCount.decrementAndGet();
     try {
       if (closed) {
@@ -168,7 +169,7 @@ public final class ClientSubscription implements AutoCloseable {
       }
       if (!closed) {
         processedCursor = event.computeCursorAfter();
-        receiver.returnCredit(event, receivedNanos);
+        receiver.returnCredit(event, receivedNanos, startedNanos);
         if (queuedEventCount.get() == 0) {
           listener.onDrained();
         }
@@ -364,12 +365,13 @@ public final class ClientSubscription implements AutoCloseable {
       }
     }
 
-    void returnCredit(ServerFrame.SubscriptionEvent event, long receivedNanos) {
+    void returnCredit(ServerFrame.SubscriptionEvent event, long receivedNanos, long startedNanos) {
       long nowNanos = System.nanoTime();
       int bytes = event.computeCostBytes();
       synchronized (table) {
         reportLag(
-            lag.recordProcessed(bytes, LagEstimator.countMessages(event), receivedNanos, nowNanos));
+            lag.recordProcessed(
+                bytes, LagEstimator.countMessages(event), receivedNanos, startedNanos, nowNanos));
         unreturnedBytes += bytes;
         if (unreturnedBytes >= windowBytes / 8) {
           table.send(new ClientFrame.Credit(id, unreturnedBytes));

@@ -25,13 +25,12 @@ final class LagEstimator {
   private long queuedMessageCount;
   private double recentNanos;
   private double recentMessageCount;
-  private long processedNanos;
   private long lastWaitNanos;
   private long reportedNanos;
+  private long reportedLagNanos;
   private boolean predicted;
 
   LagEstimator(long nowNanos) {
-    processedNanos = nowNanos;
     reportedNanos = nowNanos - REPORT_INTERVAL_NANOS;
   }
 
@@ -59,13 +58,14 @@ final class LagEstimator {
     return pollReport(nowNanos);
   }
 
-  /** Like {@link #recordReceived}, when the listener has returned from that event. */
-  int recordProcessed(int byteCount, int messageCount, long receivedNanos, long nowNanos) {
-    recentNanos =
-        DECAY * recentNanos
-            + (double) Math.min(nowNanos - receivedNanos, nowNanos - processedNanos);
+  /**
+   * Like {@link #recordReceived}, when the listener has returned from that event. The time before
+   * {@code startedNanos} is no cost of its messages.
+   */
+  int recordProcessed(
+      int byteCount, int messageCount, long receivedNanos, long startedNanos, long nowNanos) {
+    recentNanos = DECAY * recentNanos + (double) (nowNanos - startedNanos);
     recentMessageCount = DECAY * recentMessageCount + messageCount;
-    processedNanos = nowNanos;
     lastWaitNanos = nowNanos - receivedNanos;
     queuedMessageCount -= messageCount;
     int lagMillis = pollReport(nowNanos);
@@ -76,12 +76,17 @@ final class LagEstimator {
   private int pollReport(long nowNanos) {
     double predictedNanos = queuedMessageCount * recentNanos / Math.max(1, recentMessageCount);
     long lagNanos = Math.max(lastWaitNanos, (long) Math.min(predictedNanos, MAX_PREDICTED_NANOS));
-    if (queuedBytes < MIN_REPORTED_QUEUE_BYTES
-        || lagNanos < MIN_REPORTED_LAG_NANOS
-        || nowNanos - reportedNanos < REPORT_INTERVAL_NANOS) {
+    boolean due =
+        queuedBytes >= MIN_REPORTED_QUEUE_BYTES
+            && lagNanos >= MIN_REPORTED_LAG_NANOS
+            && nowNanos - reportedNanos >= REPORT_INTERVAL_NANOS;
+    // The server keeps a report for as long as its lag, so a wrong prediction must be replaced.
+    boolean refuted = predicted && queuedMessageCount == 0 && lagNanos < reportedLagNanos;
+    if (!due && !refuted) {
       return NO_REPORT;
     }
     reportedNanos = nowNanos;
+    reportedLagNanos = lagNanos;
     predicted = lagNanos > lastWaitNanos;
     return (int) Math.min(lagNanos / 1_000_000, Integer.MAX_VALUE);
   }

@@ -31,15 +31,40 @@ class LagEstimatorTest {
   void waitThatHasPassedIsReportedInFull() {
     estimator.recordReceived(100 * MESSAGE_BYTES, 100, 0);
 
-    assertThat(estimator.recordProcessed(100 * MESSAGE_BYTES, 100, 0, 3000 * MILLISECOND))
+    assertThat(estimator.recordProcessed(100 * MESSAGE_BYTES, 100, 0, 0, 3000 * MILLISECOND))
         .isEqualTo(3000);
     assertThat(estimator.isPredicted()).isFalse();
+  }
+
+  @Test
+  void wakeUpOfTheListenerThreadIsNoCostOfEachMessage() {
+    for (int count = 0; count < 20; count++, nowNanos += 50 * MILLISECOND) {
+      long startedNanos = nowNanos + 2 * MILLISECOND;
+      estimator.recordReceived(MESSAGE_BYTES, 1, nowNanos);
+      estimator.recordProcessed(MESSAGE_BYTES, 1, nowNanos, startedNanos, startedNanos + 1000);
+    }
+
+    assertThat(estimator.recordReceived(500 * MESSAGE_BYTES, 500, nowNanos))
+        .isEqualTo(LagEstimator.NO_REPORT);
+  }
+
+  @Test
+  void wrongPredictionIsReplacedWhenTheQueueIsEmpty() {
+    processLiveMessages(5 * MILLISECOND);
+    assertThat(estimator.recordReceived(500 * MESSAGE_BYTES, 500, nowNanos)).isEqualTo(900);
+
+    assertThat(
+            estimator.recordProcessed(
+                500 * MESSAGE_BYTES, 500, nowNanos, nowNanos, nowNanos + 3 * MILLISECOND))
+        .isEqualTo(3);
   }
 
   private void processLiveMessages(long listenerNanos) {
     for (int count = 0; count < 20; count++, nowNanos += 50 * MILLISECOND) {
       estimator.recordReceived(MESSAGE_BYTES, 1, nowNanos);
-      assertThat(estimator.recordProcessed(MESSAGE_BYTES, 1, nowNanos, nowNanos + listenerNanos))
+      assertThat(
+              estimator.recordProcessed(
+                  MESSAGE_BYTES, 1, nowNanos, nowNanos, nowNanos + listenerNanos))
           .isEqualTo(LagEstimator.NO_REPORT);
     }
   }
