@@ -120,6 +120,13 @@ public final class Deliverer {
     frontier.forEach(this::markUrgent);
   }
 
+  /** Returns for how long the next batch of {@code stream} has been held, or 0 if it is not. */
+  public long getHeldMicros(StreamState stream) {
+    HeldQueue queue = queues.get(stream.getId());
+    HeldQueue.Entry entry = queue == null || queue.getBlockReason() == null ? null : queue.peek();
+    return entry == null ? 0 : context.getAge(entry.receivedAt());
+  }
+
   /** Returns about how many bytes of {@code stream} are received and not delivered. */
   public long getHeldBytes(StreamState stream) {
     HeldQueue queue = queues.get(stream.getId());

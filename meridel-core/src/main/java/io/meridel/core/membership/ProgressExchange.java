@@ -192,23 +192,23 @@ public final class ProgressExchange {
         if (source.getValue() > SLOW_SOURCE_LAG_MICROS) {
           slowSources.add(
               new LoadReport.SlowSource(
-                  Ids.hashName(source.getKey()), computeLags(source.getValue())));
+                  Ids.hashName(source.getKey()), computeLags(source.getValue(), lagMicros)));
         } else {
           otherLagMicros = Math.max(otherLagMicros, source.getValue());
         }
       }
     }
     return new LoadReport(
-        computeLags(otherLagMicros),
+        computeLags(otherLagMicros, lagMicros),
         slowSources,
         toCoarseMillis(context.getLoad().getSubscriberLagMicros()),
         context.getLoad().getOwnProducerRate());
   }
 
-  private LoadReport.Lags computeLags(long lagMicros) {
+  private LoadReport.Lags computeLags(long lagMicros, long maxLagMicros) {
     LoadSignals load = context.getLoad();
     boolean ejected = links.getState(context.getSelfId()).ejected();
-    long queueLagMicros = ejected ? 0 : load.computeOwnQueueLagMicros(lagMicros);
+    long queueLagMicros = ejected ? 0 : load.computeOwnQueueLagMicros(lagMicros, maxLagMicros);
     return new LoadReport.Lags(
         toCoarseMillis(lagMicros),
         toCoarseMillis(ejected ? 0 : Math.max(queueLagMicros, load.getSequencingLagMicros())),

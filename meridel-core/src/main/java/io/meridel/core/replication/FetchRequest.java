@@ -309,6 +309,11 @@ final class FetchRequest {
                 source.upstream()));
   }
 
+  /** Gives the new parent credit at once, although it repeats the backlog that is in flight. */
+  void reopenWindow() {
+    windowClosedUntil = 0;
+  }
+
   /** Repeats a request whose batches the parent has lost with a connection. */
   void restartAfterLoss() {
     lostSessionCount++;

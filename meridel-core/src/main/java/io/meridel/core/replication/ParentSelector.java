@@ -53,6 +53,9 @@ final class ParentSelector {
    */
   private boolean parentSilent;
 
+  /** The last parent that {@link #moveToDependentSite} chose. */
+  private @Nullable Peer dependentParent;
+
   private long nextProbeAt;
   private long probedSequence;
   private long previousProbedSequence;
@@ -183,6 +186,33 @@ final class ParentSelector {
             && context.getAge(request.getStartedAt()) < HOLD_DOWN_MICROS;
     if (!slow && (secondGateway || holding.received() + 1 >= previousProbedSequence)) {
       moveTo(source);
+    }
+  }
+
+  /**
+   * Fetches from {@code site}, whose live batch has waited here for this stream for {@code
+   * heldMicros}. That site is ahead, and its messages are as late as this server is behind it, so
+   * this move has no backoff. Only the moves away from that parent do, which bounds both.
+   */
+  void moveToDependentSite(String site, long heldMicros) {
+    Source current = request.getSource();
+    Peer link = links.findSiteLink(site);
+    if (current == null
+        || link == null
+        || !(current.isRemote() || isGateway())
+        || request.hasParent(dependentParent)
+        || current.peer().getInfo().site().equals(site)) {
+      return;
+    }
+    Source source = Source.createDirect(link);
+    if (link.isResponsive()
+        && !siteQueues.isFull(source)
+        && Math.min(heldMicros, context.getAge(request.getStartedAt()))
+            > LIVE_LEAD_MICROS + link.getRoundTrip() + request.computeLocalDelay()) {
+      moveTo(source);
+      request.reopenWindow();
+      dependentParent = link;
+      nextProbeAt = context.getNow() + HOLD_DOWN_MICROS;
     }
   }
 

@@ -4,6 +4,7 @@ import static io.meridel.core.runtime.Context.SECOND;
 
 import io.meridel.core.Rule;
 import io.meridel.core.delivery.Deliverer;
+import io.meridel.core.delivery.DeliveryRule;
 import io.meridel.core.link.Links;
 import io.meridel.core.link.Peer;
 import io.meridel.core.runtime.Context;
@@ -185,6 +186,7 @@ public final class Replicator {
           }
         });
     fetcher.tick(allPresent);
+    fetcher.getLiveFetches().forEach(this::rerouteBlocker);
     replicationSender.tick();
     forwarder.tick();
     custodyPusher.tick();
@@ -367,6 +369,20 @@ public final class Replicator {
     StreamState stream = streams.get(id);
     stream.advanceCommitted(sequence);
     fetcher.requestQuietly(stream, sequence);
+  }
+
+  /** The site of a live batch has all that the batch waits for here. */
+  private void rerouteBlocker(StreamFetch liveFetch) {
+    StreamState blocked = liveFetch.getStream();
+    long heldMicros = deliverer.getHeldMicros(blocked);
+    if (heldMicros > ParentSelector.LIVE_LEAD_MICROS
+        && !blocked.isSideStream()
+        && !liveFetch.getRequest().isBacklog()
+        && deliverer.findRootBlockReason(blocked.getId())
+            instanceof DeliveryRule.MissingDependency missing) {
+      fetcher.applyEvent(
+          missing.stream(), fetch -> fetch.onDependentHeld(blocked.getSite(), heldMicros));
+    }
   }
 
   private void recordCopy(Peer peer, long stream, long durable, long custodySequence) {

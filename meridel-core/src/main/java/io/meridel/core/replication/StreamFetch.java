@@ -141,6 +141,13 @@ final class StreamFetch {
     requiredAt = context.getNow();
   }
 
+  /** Notes that a live batch of {@code site} has waited for this stream for {@code heldMicros}. */
+  void onDependentHeld(String site, long heldMicros) {
+    if (!isReleased()) {
+      selector.moveToDependentSite(site, heldMicros);
+    }
+  }
+
   void recordAppend(Batch batch, boolean backlog) {
     // A side stream is live only if it is delivered as it arrives.
     if (!backlog && (!stream.isSideStream() || stream.getDeliveryAppended() > 0)) {

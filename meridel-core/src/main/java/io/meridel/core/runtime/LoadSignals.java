@@ -100,9 +100,9 @@ public final class LoadSignals {
   }
 
   /**
-   * Returns the lower median, over the view's sites, of each site's median delivery lag. That lag
-   * covers the shared streams of the view's own sequencers, so it excludes backlog and held
-   * messages.
+   * Returns the lower median, over the view's sites, of each site's median delivery lag for this
+   * site's messages. That lag covers the shared streams of the view's own sequencers, so it
+   * excludes backlog and held messages.
    */
   public long getMedianLagMicros() {
     return viewLoad.lags().lagMillis() * Context.MILLISECOND;
@@ -117,9 +117,15 @@ public final class LoadSignals {
     return sequencingLagMicros;
   }
 
-  /** Returns the part of {@code lagMicros} that the queue delay explains. */
-  public long computeOwnQueueLagMicros(long lagMicros) {
-    return Math.min(lagMicros, CYCLES_PER_DELIVERY * getRecentQueueDelayMicros());
+  /**
+   * Returns the lag that the queue delay explains, for a site whose messages have {@code
+   * lagMicros}. The slowest site's {@code maxLagMicros} may come from its uplink, so it counts only
+   * while the queue exists.
+   */
+  public long computeOwnQueueLagMicros(long lagMicros, long maxLagMicros) {
+    return Math.max(
+        Math.min(lagMicros, CYCLES_PER_DELIVERY * getRecentQueueDelayMicros()),
+        Math.min(maxLagMicros, CYCLES_PER_DELIVERY * queueDelayMicros));
   }
 
   /**

@@ -80,6 +80,27 @@ class DelayBoundScenarioTest {
   }
 
   @Test
+  void narrowUplinksOfTwoSitesThrottleNoOtherSite() {
+    Scenario scenario = new Scenario(4, 2);
+    startTrafficOverNarrowUplink(scenario, "site3-1", MEGABIT);
+    startTrafficOverNarrowUplink(scenario, "site4-1", MEGABIT);
+    SimulatedClient client =
+        scenario.startTraffic(scenario.getServer("site1-1"), 100, 1, PAYLOAD_BYTES);
+
+    checkLatency(scenario, client, "site2-1", 10 * SECOND);
+  }
+
+  @Test
+  void unequalLinksOfOneSiteDelayNothingBetweenTheOthers() {
+    Scenario scenario = new Scenario(3, 2);
+    SimulatedClient client =
+        scenario.startTraffic(scenario.getServer("site1-1"), 100, 1, PAYLOAD_BYTES);
+    startTrafficOverNarrowUplink(scenario, "site3-1", MEGABIT * 8 / 10);
+
+    checkLatency(scenario, client, "site2-1", 30 * SECOND);
+  }
+
+  @Test
   void restartDuringMergeDelaysNothingBetweenConnectedSites() {
     Scenario scenario = new Scenario(3, 3);
     SimulatedClient client = startMergeOverNarrowLinks(scenario);
@@ -122,6 +143,19 @@ class DelayBoundScenarioTest {
 
       scenario.checkLatency(apps, List.of(scenario.getSubscriber(server)), interval, 1000);
     }
+  }
+
+  /** Offers 1.6 Mbit/s, with 1 Mbit/s to site 1 and {@code bytesPerSecond} to the other sites. */
+  private static void startTrafficOverNarrowUplink(
+      Scenario scenario, String serverName, long bytesPerSecond) {
+    SimulatedServer narrow = scenario.getServer(serverName);
+    for (SimulatedServer other : scenario.simulation.getServers()) {
+      if (other.getSiteIndex() != narrow.getSiteIndex()) {
+        scenario.network.setCapacity(
+            narrow, other, other.getSiteIndex() == 0 ? MEGABIT : bytesPerSecond);
+      }
+    }
+    scenario.startTraffic(narrow, 100, 1, PAYLOAD_BYTES).setOverloadTimeout(2 * SECOND);
   }
 
   /** Sites 1 and 2 merge 40 MB of site 3, which site 2 gets at 10 Mbit/s. */

@@ -64,7 +64,9 @@ public record LoadReport(
 
   /** Returns the delivery lag of the slowest source. */
   public int computeMaxLagMillis() {
-    return slowSources.stream().mapToInt(slow -> slow.lags.lagMillis).reduce(lags.lagMillis, Math::max);
+    return slowSources.stream()
+        .mapToInt(slow -> slow.lags.lagMillis)
+        .reduce(lags.lagMillis, Math::max);
   }
 
   private Lags getLags(long source) {
@@ -102,8 +104,7 @@ public record LoadReport(
   }
 
   /** Returns the value at {@code rank}, where 1 is the highest, or 0 if there are fewer. */
-  private static <T> int selectHighest(
-      List<T> reports, ToIntFunction<T> value, int rank) {
+  private static <T> int selectHighest(List<T> reports, ToIntFunction<T> value, int rank) {
     return rank > reports.size()
         ? 0
         : reports.stream().mapToInt(value).sorted().toArray()[reports.size() - rank];
