@@ -23,7 +23,7 @@ public final class ClientOptions {
   Duration connectTimeout = Duration.ofSeconds(10);
   Duration publishTimeout = Duration.ofSeconds(30);
   Duration failoverTimeout = Duration.ofMillis(400);
-  Duration overloadTimeout = Duration.ofSeconds(2);
+  @Nullable Duration overloadTimeout;
   long maxBufferedBytes = 64 << 20;
   boolean compressRuns;
   boolean orderedFailover;
@@ -137,7 +137,7 @@ public final class ClientOptions {
   /**
    * Sets how far an app that keeps publishing may fall behind an overloaded cluster. Its queued
    * messages are then refused as {@code overloaded}. An app that has stopped publishing, or that
-   * {@code publish} blocks, waits for the publish timeout instead. Default 2 s.
+   * {@code publish} blocks, waits for the publish timeout instead. By default every app does.
    */
   public ClientOptions setOverloadTimeout(Duration timeout) {
     overloadTimeout = requirePositive("overloadTimeout", timeout);

@@ -398,7 +398,9 @@ final class PublishPipeline {
     try {
       Run<PendingRun> head = state.findRefusableHead();
       // An app that has blocked behind a message follows backpressure, however long that waits.
-      if (head != null && blockedAtNanos - head.messages().getStartNanos() <= 0) {
+      if (options.overloadTimeout != null
+          && head != null
+          && blockedAtNanos - head.messages().getStartNanos() <= 0) {
         refuseIfThrottled(System.nanoTime() - options.overloadTimeout.toNanos());
       }
       Refusal refusal =

@@ -106,6 +106,25 @@ class PublishingTest {
   }
 
   @Test
+  void appThatKeepsPublishingWaitsForAdmissionByDefault() throws Exception {
+    try (MeridelClient client = MeridelClient.connect(server.getAddress())) {
+      client.publish(OutgoingMessage.of("sent", PAYLOAD), outcome -> {});
+      ClientFrame.Publish run = server.takeFrame(ClientFrame.Publish.class);
+      server.sendFrame(new ServerFrame.PublishWaiting(1));
+      server.sendFrame(new ServerFrame.Refused(run.session(), 1, RefusalReason.OVERLOADED));
+      server.takeFrame(ClientFrame.Publish.class);
+
+      for (int count = 0; count < 25; count++) {
+        assertThat(client.publish("queued", PAYLOAD)).isNotDone();
+        server.sendFrame(new ServerFrame.PublishWaiting(1));
+        Thread.sleep(100);
+      }
+
+      client.close(Duration.ZERO);
+    }
+  }
+
+  @Test
   void refusesNoMessageBehindWhichTheAppHasBlocked() throws Exception {
     Duration overloadTimeout = Duration.ofSeconds(1);
     try (MeridelClient client =

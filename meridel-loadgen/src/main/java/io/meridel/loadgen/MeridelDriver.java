@@ -101,6 +101,8 @@ public final class MeridelDriver implements Driver, AutoCloseable {
             .toList();
     // The run's own drain timeout ends the wait for buffer space and outcomes.
     ClientOptions options = optionsFactory.apply(addresses).setPublishTimeout(Duration.ofDays(7));
+    // An open-loop load drops its excess, which would otherwise outlast the overload.
+    options.setOverloadTimeout(Duration.ofSeconds(2));
     if (mode == Mode.MANY_CONNECTIONS) {
       // At the default failover timeout, the pings of 10,000 idle clients take several cores.
       options

@@ -131,7 +131,8 @@ final class Cluster {
   private ClientOptions createOptions(List<Server> targets) {
     ClientOptions options =
         new ClientOptions(targets.stream().map(Server::client).toList())
-            .setConnectTimeout(Duration.ofSeconds(TIMEOUT_SECONDS));
+            .setConnectTimeout(Duration.ofSeconds(TIMEOUT_SECONDS))
+            .setOverloadTimeout(Duration.ofSeconds(2));
     return credentials == null
         ? options
         : options
