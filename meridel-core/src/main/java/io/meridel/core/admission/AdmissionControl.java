@@ -271,7 +271,8 @@ public final class AdmissionControl {
     LoadSignals load = context.getLoad();
     long subscriberLagMicros =
         controller.getLimit() > computeInitialRate() ? load.getCommonSubscriberLagMicros() : 0;
-    return (long) (EXCESS_LAG_WEIGHT * Math.max(load.getSiteLagMicros(), subscriberLagMicros));
+    // A message passes both queues in turn.
+    return (long) (EXCESS_LAG_WEIGHT * (load.getSiteLagMicros() + subscriberLagMicros));
   }
 
   private int computeInitialRate() {
