@@ -24,7 +24,6 @@ These pass at their own seed. None of their failures lost or misordered a messag
 
 | Test | Failed seeds | Cause |
 |---|---|---|
-| `excessLoadIsLimitedToWhatMostSubscribersTake` | 1 of 6, with 35 of 1,080 messages late | The limit oscillates around the subscribers' rate. At its peaks they are 0.5 s behind their servers, which leaves too little of the second. |
 | `slowHostsDelayNeitherTheMergeNorTheLiveTrafficOfTheOthers` | 1 of 3, with a ratio of 1.28 | The slow hosts are ejected within 1 s. The other four of a site then relay for five, and their processors limit the merge, so the ratio is probably near the test's limit of 5/4 by construction. |
 | `degradedServerLosesItsRolesAndSlowsNobody`, with jitter | 1 of 8 | The degraded server was a gateway in 6 samples with a link, where 3 are allowed. They came from three short contacts with its site. It keeps a remote parent for at least 1 s, and such a contact is shorter. Only its own copy is affected. |
 | `absentServerCatchesUpInsideItsOwnSite` | 1 of 8 | Hashing [11 chunks to four servers](exact-accounting.md#third-copies-in-a-site-with-an-absent-server) can exceed a quota. Third copies are best effort. |
