@@ -18,7 +18,7 @@ The overload timeout has no default. Messages wait in the client until the publi
 ## Cost
 
 In a lasting overload, messages are up to 30 s late before they are refused, unless the app sets the timeout. The load generator and the
-audit set 2 s, so their loads and limits are unchanged.
+audit use the default. Only their deliberate overloads (rate steps, floods and `fault-runs overload`) set 2 s, so those loads and limits are unchanged.
 
 ## Test
 

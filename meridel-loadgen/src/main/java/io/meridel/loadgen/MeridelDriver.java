@@ -32,6 +32,9 @@ import org.jspecify.annotations.Nullable;
 
 /** Drives a Meridel cluster through the Java client. */
 public final class MeridelDriver implements Driver, AutoCloseable {
+  /** The overload timeout for a plan with rate steps, whose excess must not outlast its step. */
+  public static final Duration RATE_STEP_OVERLOAD_TIMEOUT = Duration.ofSeconds(2);
+
   private static final ObjectMapper JSON = new ObjectMapper();
   private static final Duration STATUS_TIMEOUT = Duration.ofSeconds(2);
 
@@ -101,8 +104,6 @@ public final class MeridelDriver implements Driver, AutoCloseable {
             .toList();
     // The run's own drain timeout ends the wait for buffer space and outcomes.
     ClientOptions options = optionsFactory.apply(addresses).setPublishTimeout(Duration.ofDays(7));
-    // An open-loop load drops its excess, which would otherwise outlast the overload.
-    options.setOverloadTimeout(Duration.ofSeconds(2));
     if (mode == Mode.MANY_CONNECTIONS) {
       // At the default failover timeout, the pings of 10,000 idle clients take several cores.
       options

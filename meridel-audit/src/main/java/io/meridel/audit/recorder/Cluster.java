@@ -131,8 +131,7 @@ final class Cluster {
   private ClientOptions createOptions(List<Server> targets) {
     ClientOptions options =
         new ClientOptions(targets.stream().map(Server::client).toList())
-            .setConnectTimeout(Duration.ofSeconds(TIMEOUT_SECONDS))
-            .setOverloadTimeout(Duration.ofSeconds(2));
+            .setConnectTimeout(Duration.ofSeconds(TIMEOUT_SECONDS));
     return credentials == null
         ? options
         : options

@@ -15,6 +15,9 @@ import org.jspecify.annotations.Nullable;
 final class FloodPublisher extends Publisher {
   private static final int OVERLOAD_MILLIS = 15_000;
 
+  /** Discards the excess, which would otherwise outlast {@link #OVERLOAD_MILLIS}. */
+  private static final Duration OVERLOAD_TIMEOUT = Duration.ofSeconds(2);
+
   /** A full buffer blocks the app, which then gets no {@code overloaded} refusal. */
   private static final long BUFFER_BYTES = 256 << 20;
 
@@ -41,7 +44,8 @@ final class FloodPublisher extends Publisher {
                 recording
                     .cluster
                     .createPinnedOptions(recording.server)
-                    .setMaxBufferedBytes(BUFFER_BYTES));
+                    .setMaxBufferedBytes(BUFFER_BYTES)
+                    .setOverloadTimeout(OVERLOAD_TIMEOUT));
       } catch (MeridelException error) {
         recording.delayRetry(kind + " publisher", error);
       }

@@ -149,14 +149,21 @@ final class RecordCommand implements Callable<Integer> {
     try (MeridelDriver driver =
         new MeridelDriver(
             plan.servers(),
-            addresses ->
-                credentials.applyTo(new ClientOptions(addresses).setConnectTimeout(connectTimeout)),
+            this::createClientOptions,
             MeridelDriver.Mode.FAULT_TOLERANT,
             this::createSubscriptionOptions)) {
       HostRecorder.recordRun(
           new HostRecord(plan, startEpochSecond, false, 0, agents), driver, file);
     }
     return 0;
+  }
+
+  private ClientOptions createClientOptions(List<String> addresses) {
+    ClientOptions options = new ClientOptions(addresses).setConnectTimeout(connectTimeout);
+    if (!rateSteps.isEmpty()) {
+      options.setOverloadTimeout(MeridelDriver.RATE_STEP_OVERLOAD_TIMEOUT);
+    }
+    return credentials.applyTo(options);
   }
 
   /**

@@ -74,7 +74,12 @@ class OverloadRun {
     CoreAssignment.separateServers(cluster, SERVER_CORE_COUNT);
     servers = MeridelDriver.describeServers(cluster);
     try (MeridelDriver driver =
-        new MeridelDriver(servers, ClientOptions::new, MeridelDriver.Mode.MANY_FAULT_TOLERANT)) {
+        new MeridelDriver(
+            servers,
+            addresses ->
+                new ClientOptions(addresses)
+                    .setOverloadTimeout(MeridelDriver.RATE_STEP_OVERLOAD_TIMEOUT),
+            MeridelDriver.Mode.MANY_FAULT_TOLERANT)) {
       // Lets the JIT compile the data path, without which the search would end too low.
       runPlan(
           driver,
