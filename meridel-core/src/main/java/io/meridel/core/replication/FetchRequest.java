@@ -207,10 +207,12 @@ final class FetchRequest {
 
   /**
    * Ends a request whose {@code Cancel} was lost, or that an earlier process sent. Each of its
-   * batches postpones {@link #retryIfStalled}.
+   * batches postpones {@link #retryIfStalled}. While the stream advances, such batches are usually
+   * just queued on a full link.
    */
   void repeatCancel(Peer sender, long requestId) {
-    if (context.getAge(cancelRepeatedAt) >= Timing.RETRY_INTERVAL_MICROS) {
+    if (getIdleDuration() > RETRY_TIMEOUT_MICROS
+        && context.getAge(cancelRepeatedAt) >= Timing.RETRY_INTERVAL_MICROS) {
       cancelRepeatedAt = context.getNow();
       sender.send(new ReplicationFrame.Cancel(stream.getId(), requestId));
     }
