@@ -145,10 +145,16 @@ public final class ClientSessions implements SessionStore {
     }
     for (byte[] update : updates) {
       switch (SessionUpdate.CODEC.decode(update)) {
-        case SessionUpdate.Revocation revocation -> {
-          highestEpoch = Math.max(highestEpoch, revocation.epoch());
-          leases.revokeBelow(revocation.key(), revocation.epoch());
+        case SessionUpdate.Attempt attempt -> {
+          highestEpoch = Math.max(highestEpoch, attempt.epoch());
+          wills.apply(attempt);
         }
+        case SessionUpdate.Outcome outcome -> {
+          highestEpoch = Math.max(highestEpoch, outcome.epoch());
+          leases.apply(outcome);
+        }
+        case SessionUpdate.Revocation revocation ->
+            leases.revokeBelow(revocation.key(), revocation.epoch());
         case Claim claim -> observeEpoch(claim.key(), claim.epoch());
         case SessionUpdate.HandoverClaim claim -> observeEpoch(claim.key(), claim.epoch());
         case State state -> applyState(state);

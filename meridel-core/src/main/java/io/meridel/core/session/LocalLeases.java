@@ -36,7 +36,7 @@ final class LocalLeases {
   private final Wills wills;
   private final Consumer<SessionKey> onWritingEnded;
   private final Map<SessionKey, List<Lease>> leasesByKey = new HashMap<>();
-  private final ArrayDeque<Lease> unclaimed = new ArrayDeque<>();
+  private final ArrayDeque<Lease> unannounced = new ArrayDeque<>();
   private final Set<Lease> undecided = new LinkedHashSet<>();
   private final Set<Lease> unwitnessed = new LinkedHashSet<>();
 
@@ -90,8 +90,14 @@ final class LocalLeases {
     return writerCounts.containsKey(key);
   }
 
+  void apply(SessionUpdate.Outcome outcome) {
+    wills.apply(outcome);
+    if (outcome.accepted()) {
+      revokeBelow(outcome.key(), outcome.epoch());
+    }
+  }
+
   void revokeBelow(SessionKey key, long epoch) {
-    wills.revokeBelow(key, epoch);
     leasesByKey.getOrDefault(key, List.of()).forEach(lease -> lease.revokeIfBelow(epoch));
   }
 
@@ -114,8 +120,8 @@ final class LocalLeases {
       changeWriterCount(undeliveredWrites.remove().key, -1);
     }
     // A connection that was abandoned during a pause closes before it can revoke a later one.
-    while (!unclaimed.isEmpty() && !environment.hasRecentPause()) {
-      unclaimed.remove().publishRevocation();
+    while (!unannounced.isEmpty() && !environment.hasRecentPause()) {
+      unannounced.remove().announce();
     }
     undecided.removeIf(Lease::tryDecide);
     RefusalReason blockReason = environment.findSendBlockReason();
@@ -145,12 +151,20 @@ final class LocalLeases {
     private final long epoch;
     private final Listener listener;
     private final long startedAtMicros = context.getNow();
-    private final Set<Quorum> askedQuorums = new HashSet<>();
-    private final Set<Quorum> confirmedQuorums = new HashSet<>();
 
-    /** Whether the revocation is stored, or need not be. */
-    private boolean claimed;
+    /** Shows that a claim can succeed, before any record ends the session's connection. */
+    private final QuorumCheck probe = new QuorumCheck();
 
+    private final QuorumCheck claimCheck = new QuorumCheck();
+
+    /** Whether the attempt is stored, or need not be. */
+    private boolean announced;
+
+    /** Whether a record of this lease makes its outcome matter to the log. */
+    private boolean outcomeRequired;
+
+    private boolean outcomeReported;
+    private boolean revocationPublished;
     private boolean claimPublished;
     private @Nullable Frontier claimToken;
     private SessionContent content = SessionContent.createEmpty(0);
@@ -202,21 +216,24 @@ final class LocalLeases {
         listener.onRefused(blockReason, "a persistent session cannot be stored");
       } else {
         leasesByKey.computeIfAbsent(key, _ -> new ArrayList<>(1)).add(this);
-        unclaimed.add(this);
+        unannounced.add(this);
         undecided.add(this);
         mergeCheck = mergeBarrier.startCheck(request);
       }
     }
 
-    void publishRevocation() {
+    /** A due will sees this record, or else the barrier of the claim sees the will. */
+    void announce() {
       if (ended) {
         return;
       }
-      revokeBelow(key, epoch);
-      claimed = request.keyGenerated() || (findRecordBlockReason() != null && !needsRecords());
-      if (!claimed) {
-        claimed = environment.findSendBlockReason() != null && !needsRecords();
-        writer.add(account, new SessionUpdate.Revocation(key, epoch), _ -> claimed = true);
+      SessionUpdate.Attempt attempt = new SessionUpdate.Attempt(key, epoch);
+      wills.apply(attempt);
+      announced = request.keyGenerated() || (findRecordBlockReason() != null && !needsRecords());
+      if (!announced) {
+        announced = environment.findSendBlockReason() != null && !needsRecords();
+        outcomeRequired = true;
+        writer.add(account, attempt, _ -> announced = true);
       }
     }
 
@@ -233,19 +250,20 @@ final class LocalLeases {
 
     /** Returns true once the listener has the outcome of the claim. */
     boolean tryDecide() {
+      if (ended) {
+        return true;
+      }
       State state = findResumable();
       MergeBarrier.Check check = Objects.requireNonNull(mergeCheck);
-      if (!present) {
-        // Both make progress only when they are called.
-        boolean hasQuorum = !request.persistent() || trySelectQuorum();
-        boolean passed = check.tryPass(state);
-        if (claimed
-            && passed
-            && !isWriting(key)
-            && (state == null || tryInherit(state))
-            && hasQuorum
-            && !tryGrant(state)) {
+      if (!present && tryPassChecks(check, state)) {
+        if (request.persistent() && !isStored() && !table.hasSpace(key.user(), true)) {
+          ended = true;
+          listener.onQuotaExceeded();
           return true;
+        }
+        revokeBelow(key, epoch);
+        if (!isWriting(key) && (state == null || tryInherit(state))) {
+          grant(state);
         }
       }
       if (present
@@ -260,6 +278,16 @@ final class LocalLeases {
       }
       refuse(state);
       return true;
+    }
+
+    /** Until this returns true, the lease has no effect on a session or its connection. */
+    private boolean tryPassChecks(MergeBarrier.Check check, @Nullable State state) {
+      // Each makes progress only when it is called.
+      boolean hasQuorum = !request.persistent() || trySelectQuorum();
+      boolean passed = check.tryPass(state);
+      boolean reachable =
+          state == null || claimPublished || probe.tryConfirm(state, Frontier.EMPTY);
+      return announced && hasQuorum && passed && reachable;
     }
 
     void failIfStalled(RefusalReason reason) {
@@ -280,7 +308,6 @@ final class LocalLeases {
     void revokeIfBelow(long laterEpoch) {
       if (epoch < laterEpoch && !ended) {
         ended = true;
-        undecided.remove(this);
         listener.onRevoked();
       }
     }
@@ -353,6 +380,23 @@ final class LocalLeases {
     }
 
     @Override
+    public void accept() {
+      reportOutcome(true);
+    }
+
+    private void reportOutcome(boolean accepted) {
+      if (outcomeReported) {
+        return;
+      }
+      outcomeReported = true;
+      SessionUpdate.Outcome outcome = new SessionUpdate.Outcome(key, epoch, accepted);
+      if (outcomeRequired) {
+        writer.add(account, outcome, _ -> {});
+      }
+      apply(outcome);
+    }
+
+    @Override
     public void release() {
       unwitnessed.remove(this);
       if (writing) {
@@ -381,6 +425,7 @@ final class LocalLeases {
       release();
       ended = true;
       fenced = true;
+      reportOutcome(false);
       undecided.remove(this);
       if (mergeCheck != null) {
         mergeCheck.close();
@@ -492,33 +537,23 @@ final class LocalLeases {
       if (state.status() == SessionStatus.ATTACHED
           && state.owner() != context.getSelfId()
           && environment.isInView(state.owner())) {
+        if (!revocationPublished) {
+          revocationPublished = true;
+          writer.add(account, new SessionUpdate.Revocation(key, epoch), _ -> {});
+        }
         return false;
       }
       if (!claimPublished) {
         claimPublished = true;
         writer.add(account, new SessionUpdate.Claim(key, epoch), stored -> claimToken = stored);
       }
-      Frontier token = claimToken;
-      for (Quorum quorum : state.quorums()) {
-        if (token != null && askedQuorums.add(quorum)) {
-          rounds.confirm(
-              List.of(quorum),
-              token,
-              () -> ended || present,
-              confirmed -> {
-                if (confirmed) {
-                  confirmedQuorums.add(quorum);
-                }
-              });
-        }
-      }
-      return confirmedQuorums.containsAll(state.quorums());
+      return claimToken != null && claimCheck.tryConfirm(state, claimToken);
     }
 
     private void refuse(@Nullable State state) {
       ended = true;
       for (Quorum quorum : state == null || present ? List.<Quorum>of() : state.quorums()) {
-        if (!confirmedQuorums.contains(quorum)
+        if (!claimCheck.confirmed.contains(quorum)
             && quorum.owner() != context.getSelfId()
             && !environment.isInView(quorum.owner())) {
           listener.onOwnerUnreachable(roster.getName(quorum.owner()));
@@ -530,15 +565,14 @@ final class LocalLeases {
           "this server has not yet delivered what the client may have done at another");
     }
 
-    /** Returns false if the session is refused. {@code resumable} is null for a new session. */
-    private boolean tryGrant(@Nullable State resumable) {
+    private boolean isStored() {
       State stored = table.find(key);
-      boolean exists = stored != null && stored.status() != SessionStatus.ENDED;
-      if (!exists && request.persistent() && !table.hasSpace(key.user(), true)) {
-        ended = true;
-        listener.onQuotaExceeded();
-        return false;
-      }
+      return stored != null && stored.status() != SessionStatus.ENDED;
+    }
+
+    /** {@code resumable} is null for a new session. */
+    private void grant(@Nullable State resumable) {
+      State stored = table.find(key);
       if (resumable != null && !table.isExpired(key)) {
         restored = table.createRestored(resumable);
         LinkedHashSet<Quorum> union = new LinkedHashSet<>(resumable.quorums());
@@ -549,15 +583,39 @@ final class LocalLeases {
       present = true;
       presence.addConnection(request, () -> presenceRecorded = true);
       if (unstoredWill != null) {
+        outcomeRequired |= !request.keyGenerated() && writer.canWrite(account);
         will = wills.add(key, epoch, unstoredWill, () -> unstoredWill = null);
       }
       writing = true;
       changeWriterCount(key, 1);
       content = stored == null ? content : stored.content();
-      if (exists && !request.persistent()) {
+      if (isStored() && !request.persistent()) {
         write(SessionStatus.ENDED, content, _ -> {});
       }
-      return true;
+    }
+
+    /** One question to each quorum that the session names. */
+    private final class QuorumCheck {
+      private final Set<Quorum> asked = new HashSet<>();
+      private final Set<Quorum> confirmed = new HashSet<>();
+
+      /** Returns whether all quorums of {@code state} have confirmed {@code token}. */
+      boolean tryConfirm(State state, Frontier token) {
+        for (Quorum quorum : state.quorums()) {
+          if (asked.add(quorum)) {
+            rounds.confirm(
+                List.of(quorum),
+                token,
+                () -> ended || present,
+                result -> {
+                  if (result) {
+                    confirmed.add(quorum);
+                  }
+                });
+          }
+        }
+        return confirmed.containsAll(state.quorums());
+      }
     }
   }
 }

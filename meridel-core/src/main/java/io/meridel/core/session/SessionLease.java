@@ -24,6 +24,9 @@ public interface SessionLease {
    */
   void confirmOwnership(Frontier token, Runnable action);
 
+  /** Reports that the client has been told of the grant, which ends its earlier connections. */
+  void accept();
+
   /** Lets the next connection have the session. The listener still hears of a revocation. */
   void release();
 

@@ -11,7 +11,15 @@ import java.util.List;
 sealed interface SessionUpdate {
   Codec<SessionUpdate> CODEC = Codec.derive(SessionUpdate.class);
 
-  /** A client has connected. Each lease of {@code key} with a lower epoch must finish. */
+  /** A client is connecting. The wills of its earlier connections wait for the {@link Outcome}. */
+  @Tag(21)
+  record Attempt(SessionKey key, long epoch) implements SessionUpdate {}
+
+  /** Ends an {@link Attempt}. An accepted one ends the leases and wills that have a lower epoch. */
+  @Tag(22)
+  record Outcome(SessionKey key, long epoch, boolean accepted) implements SessionUpdate {}
+
+  /** A session is about to move. Each lease of {@code key} with a lower epoch must finish. */
   @Tag(11)
   record Revocation(SessionKey key, long epoch) implements SessionUpdate {}
 

@@ -1,7 +1,9 @@
 package io.meridel.core.session;
 
 import io.meridel.core.runtime.Context;
+import io.meridel.core.runtime.Timing;
 import io.meridel.wire.Ids;
+import java.util.ArrayList;
 import java.util.Collections;
 import java.util.Comparator;
 import java.util.LinkedHashMap;
@@ -10,11 +12,14 @@ import java.util.Map;
 import java.util.TreeMap;
 import java.util.TreeSet;
 import java.util.function.Consumer;
+import java.util.function.LongPredicate;
+import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 
 /**
  * The wills of this server's connections. A will is in the log, and this server's checkpoints keep
- * it, so it outlasts the process. It ends when its client connects again, at any server.
+ * it, so it outlasts the process. It ends when a later connection of its client is accepted, at any
+ * server.
  */
 public final class Wills {
   /** Every checkpoint holds the stored wills, so they take this fraction of the log budget. */
@@ -35,7 +40,11 @@ public final class Wills {
   private final SessionEnvironment environment;
   private final SessionWriter writer;
   private final UserQuota quota;
-  private final Map<SessionKey, Will> willsByKey = new LinkedHashMap<>();
+  private final ConnectAttempts attempts;
+
+  /** A client has a second will until its later connection is accepted. */
+  private final Map<SessionKey, List<Will>> willsByKey = new LinkedHashMap<>();
+
   private final TreeSet<Will> scheduled =
       new TreeSet<>(
           Comparator.comparingLong((Will will) -> will.dueAtMicros)
@@ -62,6 +71,10 @@ public final class Wills {
     private Runnable onDue = () -> {};
     private Runnable onEnded = () -> {};
     private long dueAtMicros;
+
+    /** Later attempts do not delay the will, so a client that keeps failing cannot suppress it. */
+    private long maxAttemptStartMicros = Long.MAX_VALUE;
+
     private boolean ended;
 
     private Will(SessionUpdate.Will record, boolean stored) {
@@ -117,10 +130,25 @@ public final class Wills {
     private void end() {
       if (!ended) {
         ended = true;
-        willsByKey.remove(record.key());
+        willsByKey.computeIfPresent(
+            record.key(), (_, wills) -> wills.remove(this) && wills.isEmpty() ? null : wills);
         scheduled.remove(this);
         quota.charge(record.key().user(), -computeStoredBytes());
         onEnded.run();
+      }
+    }
+
+    private boolean hasPendingAttempt() {
+      return attempts.hasAttemptAbove(record.key(), record.epoch(), maxAttemptStartMicros);
+    }
+
+    private void runUnlessClientIsConnecting() {
+      if (hasPendingAttempt()) {
+        maxAttemptStartMicros =
+            Math.min(maxAttemptStartMicros, context.getNow() + ConnectAttempts.TIMEOUT_MICROS);
+        schedule(Timing.RETRY_INTERVAL_MICROS, onDue);
+      } else if (!ended) {
+        onDue.run();
       }
     }
 
@@ -139,13 +167,14 @@ public final class Wills {
     this.context = context;
     this.environment = environment;
     this.writer = writer;
+    attempts = new ConnectAttempts(context);
     quota = new UserQuota(() -> Math.min(MAX_BYTES, environment.getBudgetBytes() / BUDGET_DIVISOR));
   }
 
   /** Passes each will that an earlier start of this server has left, now and at its delivery. */
   public void setOrphanListener(Consumer<Will> listener) {
     orphanListener = listener;
-    willsByKey.values().stream().filter(Will::isOrphan).toList().forEach(listener);
+    listWills(Will::isOrphan).forEach(listener);
   }
 
   /** Runs {@code action} once the log has the removal of each withdrawn will. */
@@ -159,7 +188,6 @@ public final class Wills {
     if (startId == Ids.NONE) {
       startId = context.generateId();
     }
-    revokeBelow(key, Long.MAX_VALUE);
     SessionUpdate.Will record =
         new SessionUpdate.Will(key, epoch, context.getSelfId(), startId, content);
     Will will = put(record, writer.canWrite(key.user()) && quota.hasFreeBytes(key.user(), 1));
@@ -175,44 +203,44 @@ public final class Wills {
     if (record.owner() != context.getSelfId()) {
       return;
     }
-    Will present = willsByKey.get(record.key());
+    List<Will> present = listWills(record.key(), epoch -> epoch == record.epoch());
     if (record.content().length == 0) {
-      if (present != null && present.record.epoch() == record.epoch()) {
-        present.end();
-      }
-    } else if (record.startId() != startId
-        && (present == null || (present.isOrphan() && present.record.epoch() < record.epoch()))) {
-      revokeBelow(record.key(), record.epoch());
+      present.forEach(Will::end);
+    } else if (record.startId() != startId && present.isEmpty()) {
       orphanListener.accept(put(record, true));
     }
   }
 
-  void revokeBelow(SessionKey key, long epoch) {
-    Will will = willsByKey.get(key);
-    if (will == null || will.record.epoch() >= epoch) {
+  void apply(SessionUpdate.Attempt attempt) {
+    attempts.add(attempt);
+  }
+
+  void apply(SessionUpdate.Outcome outcome) {
+    attempts.remove(outcome.key(), outcome.epoch());
+    if (!outcome.accepted()) {
       return;
     }
-    // A replay of the log has the claim that ends an orphan, but may have a will after its claim.
-    if (will.isOrphan()) {
-      will.end();
-    } else {
-      will.remove();
+    for (Will will : listWills(outcome.key(), epoch -> epoch < outcome.epoch())) {
+      // A replay of the log has the outcome that ends an orphan, but may have a will after it.
+      if (will.isOrphan()) {
+        will.end();
+      } else {
+        will.remove();
+      }
     }
   }
 
   /** A baseline skips the claims that it covers, so the clients may have connected again. */
   void dropOrphans() {
-    willsByKey.values().stream().filter(Will::isOrphan).toList().forEach(Will::end);
+    listWills(Will::isOrphan).forEach(Will::end);
   }
 
   List<SessionUpdate.Will> listRecords() {
-    return willsByKey.values().stream()
-        .filter(will -> will.stored)
-        .map(will -> will.record)
-        .toList();
+    return listWills(will -> will.stored).stream().map(will -> will.record).toList();
   }
 
   void tick() {
+    attempts.removeExpired();
     updateVoidEpoch();
     while (!scheduled.isEmpty()
         && scheduled.first().dueAtMicros <= context.getNow()
@@ -229,13 +257,23 @@ public final class Wills {
       environment.awaitSites(
           _ -> true,
           passed -> {
-            if (!passed) {
+            if (passed) {
+              will.runUnlessClientIsConnecting();
+            } else {
               will.schedule(Context.SECOND, will.onDue);
-            } else if (!will.ended) {
-              will.onDue.run();
             }
           });
     }
+  }
+
+  private List<Will> listWills(Predicate<Will> filter) {
+    return willsByKey.values().stream().flatMap(List::stream).filter(filter).toList();
+  }
+
+  private List<Will> listWills(SessionKey key, LongPredicate epochFilter) {
+    return willsByKey.getOrDefault(key, List.of()).stream()
+        .filter(will -> epochFilter.test(will.record.epoch()))
+        .toList();
   }
 
   private long getInheritedVoidEpoch() {
@@ -265,7 +303,7 @@ public final class Wills {
 
   private Will put(SessionUpdate.Will record, boolean stored) {
     Will will = new Will(record, stored);
-    willsByKey.put(record.key(), will);
+    willsByKey.computeIfAbsent(record.key(), _ -> new ArrayList<>(1)).add(will);
     quota.charge(record.key().user(), will.computeStoredBytes());
     return will;
   }

@@ -310,6 +310,7 @@ final class MqttSession
     }
     phase = Phase.CONNECTED;
     writer.writeConnectAck(sessionPresent, request.createAckProperties(server.maxPacketBytes));
+    recorder.accept();
     try {
       addDependencies(request.after(), request.from());
       if (request.producer() != null) {

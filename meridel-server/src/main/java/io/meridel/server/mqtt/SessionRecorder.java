@@ -54,7 +54,6 @@ final class SessionRecorder {
 
   private boolean quotaExceeded;
   private boolean lastWriteStarted;
-  private volatile boolean revoked;
 
   /** Confined to the node's thread, where the task that sets it runs first. */
   private @Nullable SessionLease lease;
@@ -78,17 +77,17 @@ final class SessionRecorder {
         });
   }
 
+  /** Must follow a successful CONNACK. */
+  void accept() {
+    callLease(SessionLease::accept);
+  }
+
   SessionKey getKey() {
     return request.key();
   }
 
   boolean isPersistent() {
     return request.persistent();
-  }
-
-  /** Returns whether the client has connected again, at any server. */
-  boolean isRevoked() {
-    return revoked;
   }
 
   boolean isWriteRefused() {
@@ -293,13 +292,11 @@ final class SessionRecorder {
 
     @Override
     public void onRevoked() {
-      revoked = true;
       forwardLoss(createTakeoverError());
     }
 
     @Override
     public void onSuperseded() {
-      revoked = true;
       Tasks.post(executor, () -> handleRefusedWrite(createTakeoverError()));
     }
 

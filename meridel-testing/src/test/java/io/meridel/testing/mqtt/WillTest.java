@@ -10,7 +10,6 @@ import com.hivemq.client.mqtt.mqtt5.Mqtt5BlockingClient;
 import com.hivemq.client.mqtt.mqtt5.exceptions.Mqtt5ConnAckException;
 import io.meridel.devcluster.LocalCluster;
 import io.meridel.devcluster.proxy.NetworkFaults;
-import io.meridel.testing.ExpectedFailure;
 import io.meridel.testing.process.ProcessCluster;
 import java.io.IOException;
 import java.time.Duration;
@@ -89,7 +88,6 @@ class WillTest {
   }
 
   @Test
-  @ExpectedFailure(bug = "app-1", message = "(?s).*wills after the refused CONNECT.*")
   void refusedConnectDropsNoWill() throws IOException {
     LocalCluster cluster = harness.start(2, 2);
     try (StockClients clients = new StockClients(cluster)) {

@@ -70,6 +70,7 @@ class ClientSessionScenarioTest {
     public void onGranted(SessionLease.@Nullable Restored session) {
       outcome = session == null ? "new" : new String(session.content().exchanges(), UTF_8);
       acknowledged = session == null ? Frontier.EMPTY : session.acknowledged();
+      execute(() -> getLease().accept());
     }
 
     @Override
@@ -477,6 +478,44 @@ class ClientSessionScenarioTest {
         });
     resume.run();
     scenario.runFor(5 * SECOND);
+
+    assertThat(live.revoked).isFalse();
+    assertThat(live.write("next")).isPositive();
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"site1-1", "site1-2"})
+  void claimThatIsWithdrawnDuringItsBarrierRevokesNothing(String serverName) {
+    Scenario scenario = new Scenario(2, 3);
+    Connection live = new Connection(scenario, "site1-1", KEY);
+    live.write("first");
+    SimulatedServer server = scenario.getServer(serverName);
+    ServerProcess process = Objects.requireNonNull(server.getProcess());
+    List<Runnable> resumeActions =
+        scenario.simulation.getSite(2).stream().map(SimulatedServer::pause).toList();
+    process.execute(
+        () -> {
+          SessionLease abandoned = server.getNode().getSessions().claim(live.request, live);
+          scenario.simulation.schedule(SECOND / 5, () -> process.execute(abandoned::close));
+        });
+    scenario.runFor(SECOND / 4);
+    resumeActions.forEach(Runnable::run);
+    scenario.runFor(2 * SECOND);
+
+    assertThat(live.revoked).isFalse();
+    assertThat(live.write("next")).isPositive();
+  }
+
+  @Test
+  void claimThatIsRefusedInASplitRevokesNothingAtTheHeal() {
+    Scenario scenario = new Scenario(2, 3);
+    Connection live = new Connection(scenario, "site1-1", KEY);
+    live.write("first");
+    Runnable heal = scenario.isolate(scenario.simulation.getSite(2));
+    assertThat(new Connection(scenario, "site2-1", KEY).outcome).isEqualTo("unreachable site1-1");
+    heal.run();
+    scenario.simulation.waitForOneView(scenario.simulation.getServers(), 20 * SECOND);
+    scenario.runFor(SECOND);
 
     assertThat(live.revoked).isFalse();
     assertThat(live.write("next")).isPositive();

@@ -10,7 +10,6 @@ import io.meridel.core.session.SessionContent;
 import io.meridel.core.session.SessionKey;
 import io.meridel.core.session.SessionLease;
 import io.meridel.core.session.SessionStatus;
-import io.meridel.testing.ExpectedFailure;
 import io.meridel.wire.RefusalReason;
 import java.util.ArrayList;
 import java.util.List;
@@ -31,23 +30,15 @@ import org.junit.jupiter.params.provider.MethodSource;
  */
 class RandomSessionTest {
   private static final int SESSION_COUNT = 6;
-  private static final long STALLING_SEED = 24;
 
   static LongStream listSeeds() {
-    return LongStream.rangeClosed(1, Long.getLong("meridel.sessionSeeds", 30))
-        .filter(seed -> seed != STALLING_SEED);
+    return LongStream.rangeClosed(1, Long.getLong("meridel.sessionSeeds", 30));
   }
 
   @ParameterizedTest
   @MethodSource("listSeeds")
   void confirmedWritesFormOneHistory(long seed) {
     assertThat(listViolations(seed, Set.of())).isEmpty();
-  }
-
-  @Test
-  @ExpectedFailure(bug = "simulation-1", message = "last connection has a confirmed write")
-  void sessionsResumeAfterTheFaults() {
-    assertThat(listViolations(STALLING_SEED, Set.of())).isEmpty();
   }
 
   @Test
