@@ -6,8 +6,8 @@
 
 **Cause.** A client trusts any certificate of the cluster's CA, and revocations exist only in the log. Netty's BoringSSL engine offers no key update.
 
-**Fix.** Open, and not attempted. Whoever has the key would not report its revocation, so clients need a list of their own, which is a new feature. Stock MQTT clients could not use it.
+**Fix.** `Route` replaces a connection after 256 GiB, below the 390 GB of RFC 8446. The revocation is open, and was not attempted. Whoever has the key would not report its revocation, so clients need a list of their own, which is a new feature. Stock MQTT clients could not use it.
 
-**Cost.** None.
+**Cost.** The frames in flight on a replaced connection are fetched again, as after any reset.
 
-**Test.** `TlsKeyTest.clientRefusesAServerWithARevokedKey` is expected to fail. Nothing tests the key update, which is due after 390 GB.
+**Test.** `TlsKeyTest.clientRefusesAServerWithARevokedKey` is expected to fail. `PeerTransportTest.replacesAConnectionBeforeItsKeysAreExhausted` fails without the replacement.

@@ -66,6 +66,9 @@ final class PeerConnection extends ChannelInboundHandlerAdapter {
   private @Nullable WideAreaSocket wideAreaSocket;
   private TrafficCounters.@Nullable Counters counters;
 
+  // Used on the node's thread only.
+  private long writtenBytes;
+
   // Used on the I/O thread only.
   private List<Received> received = new ArrayList<>();
   private long receivedBytes;
@@ -113,6 +116,10 @@ final class PeerConnection extends ChannelInboundHandlerAdapter {
     return Objects.requireNonNull(remoteHello);
   }
 
+  long getWrittenBytes() {
+    return writtenBytes;
+  }
+
   long getUnwrittenBytes() {
     return unwrittenBytes.get();
   }
@@ -123,7 +130,7 @@ final class PeerConnection extends ChannelInboundHandlerAdapter {
 
   /** Writes and flushes {@code frames} on the I/O thread. */
   void write(OutboundFrames frames) {
-
+    writtenBytes += frames.getByteCount();
     if (counters != null) {
       counters.sentBytes().add(frames.getByteCount());
       counters.sentFrames().add(frames.getFrameCount());

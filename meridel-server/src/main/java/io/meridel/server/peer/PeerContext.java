@@ -14,6 +14,7 @@ import java.util.Set;
  *
  * @param nodeThreadLanes the lanes whose sockets the node's thread serves after their handshake
  * @param encoder for the node's thread only
+ * @param maxConnectionBytes the written bytes after which a connection is replaced
  */
 record PeerContext(
     ServerInfo self,
@@ -23,7 +24,8 @@ record PeerContext(
     FrameEncoder encoder,
     TrafficCounters traffic,
     ThrottledLog warnings,
-    RevokedKeys revokedKeys) {
+    RevokedKeys revokedKeys,
+    long maxConnectionBytes) {
   /** Encodes this server's hello, on the node's thread. */
   OutboundFrames encodeHello(String destination, long epoch, Route.Key key) {
     OutboundFrames frames = new OutboundFrames();

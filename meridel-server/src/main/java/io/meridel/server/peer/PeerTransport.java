@@ -25,6 +25,12 @@ import org.jspecify.annotations.Nullable;
  * directions, and are flushed once in each cycle of the node's loop.
  */
 public final class PeerTransport implements Network {
+  /**
+   * Below the 2^24.5 full records of RFC 8446, section 5.5. Netty's BoringSSL engine offers no key
+   * update, so only a new connection has new keys.
+   */
+  static final long MAX_BYTES_PER_KEY = 256L << 30;
+
   private static final int MAX_PEER_COUNT = 10_000;
   private static final int SHARED_FRAME_BUFFER_BYTES = 256;
 
@@ -35,6 +41,11 @@ public final class PeerTransport implements Network {
   private final Set<Route> unflushed = new LinkedHashSet<>();
 
   public PeerTransport(LocalConfig config, NodeLoop loop, IoThreads io, @Nullable Tls tls) {
+    this(config, loop, io, tls, MAX_BYTES_PER_KEY);
+  }
+
+  PeerTransport(
+      LocalConfig config, NodeLoop loop, IoThreads io, @Nullable Tls tls, long maxBytesPerKey) {
     context =
         new PeerContext(
             config.getServerInfo(),
@@ -45,7 +56,8 @@ public final class PeerTransport implements Network {
             new FrameEncoder(io.getAllocator(), SHARED_FRAME_BUFFER_BYTES),
             new TrafficCounters(),
             new ThrottledLog("peer"),
-            tls == null ? new RevokedKeys() : tls.getRevokedKeys());
+            tls == null ? new RevokedKeys() : tls.getRevokedKeys(),
+            tls == null ? Long.MAX_VALUE : maxBytesPerKey);
     connector = new PeerConnector(context, io, tls, config.site().peerProxies());
     // Several connections spread the frames over I/O threads.
     dataConnectionCount = config.settings().cores() == 1 ? 1 : MAX_CONNECTIONS_PER_LANE;

@@ -79,11 +79,11 @@ final class Route implements PeerConnection.Listener {
                   + key.lane());
       discardQueued();
       if (connection != null) {
-        // Closing tells both nodes of the loss, so that no connection has a silent gap.
-        connection.abandon();
-        established.remove(connection);
-        context.loop().execute(() -> reportLoss(connection));
+        closeConnection(connection);
       }
+    } else if (connection != null && connection.getWrittenBytes() >= context.maxConnectionBytes()) {
+      closeConnection(connection);
+      flush();
     } else if (connection != null) {
       connection.write(queued);
       queued = new OutboundFrames();
@@ -191,6 +191,13 @@ final class Route implements PeerConnection.Listener {
       open();
       reportLoss(connection);
     }
+  }
+
+  /** Tells both nodes of the loss, so that no connection has a silent gap. */
+  private void closeConnection(PeerConnection connection) {
+    connection.abandon();
+    established.remove(connection);
+    context.loop().execute(() -> reportLoss(connection));
   }
 
   private void reportLoss(PeerConnection connection) {

@@ -74,6 +74,27 @@ class PeerTransportTest {
     }
   }
 
+  @Test
+  void replacesAConnectionBeforeItsKeysAreExhausted() throws Exception {
+    try (var receiver = new TransportFixture("rail", "b", createTls("rail", "b"), Map.of());
+        var proxy = new RecordingProxy(receiver.info);
+        var sender =
+            new TransportFixture(
+                "rail", "a", createTls("rail", "a"), proxy.getProxies(), 250_000)) {
+      for (int index = 0; index < 7; index++) {
+        sender.send(receiver.info, Lane.CONTROL, index, TransportFixture.createBatch(1, 100_000));
+        String event = receiver.takeEvent();
+        while (event.equals("lost a")) {
+          event = receiver.takeEvent();
+        }
+        assertThat(event).isEqualTo("a:" + index);
+      }
+
+      assertThat(proxy.events).filteredOn("a b"::equals).hasSize(3);
+      assertThat(List.of(sender.takeEvent(), sender.takeEvent())).containsOnly("lost b");
+    }
+  }
+
   /** One connection's window limits its rate over a long round trip. */
   @ParameterizedTest
   @ValueSource(booleans = {false, true})

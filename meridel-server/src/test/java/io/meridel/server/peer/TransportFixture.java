@@ -50,6 +50,16 @@ final class TransportFixture implements AutoCloseable {
 
   TransportFixture(String clusterId, String name, @Nullable Tls tls, Map<String, Address> proxies)
       throws IOException {
+    this(clusterId, name, tls, proxies, PeerTransport.MAX_BYTES_PER_KEY);
+  }
+
+  TransportFixture(
+      String clusterId,
+      String name,
+      @Nullable Tls tls,
+      Map<String, Address> proxies,
+      long maxBytesPerKey)
+      throws IOException {
     io = new IoThreads(8);
     CompletableFuture<PeerTransport> created = new CompletableFuture<>();
     Channel listener =
@@ -70,7 +80,7 @@ final class TransportFixture implements AutoCloseable {
                 List.of(new SiteConfig("site", proxies, servers)))
             .select(name, Path.of(""));
     info = config.getServerInfo();
-    transport = new PeerTransport(config, loop, io, tls);
+    transport = new PeerTransport(config, loop, io, tls, maxBytesPerKey);
     loop.start((_, _) -> createNode());
     created.complete(transport);
   }
