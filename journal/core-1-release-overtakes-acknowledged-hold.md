@@ -24,3 +24,4 @@ The times are those of delivery. The time of an acknowledgement, and real disks,
 
 **Test.** `UnreceivedAcknowledgementScenarioTest`. Three tests needed an acknowledgement from a server that lacked the batch or had a stalled disk. They have another set-up and the same assertions:
 `acknowledgedBatchBehindCutBlocksOnlyItsProducer`, `custodianRestoresAcknowledgedBatchThatLookedLikeTornTail` and `acknowledgedMessageDependsOnNoSingleCopy`.
+The last of them no longer has its acknowledgement before the fault, so `messageAcknowledgedBeforeTheLossDependsOnNoSingleCopy` checks that.

@@ -30,4 +30,4 @@ answer is held until its own is reachable or retired. Any such failover takes a 
 
 That is within the noise: three other runs with the new client had a p50 of 26 to 47 ms at 20,000 msg/s, and sustained 136,000 to 159,000. A distant client was not measured.
 
-**Test.** `CrossSiteFailoverTest` on real processes replaces the first reproduction, which needs a copy at a server whose replies are all dropped. Also `ResendScenarioTest`, with one expected failure, `PublishingTest`, `ProducerStateTest`. The simulator's `CopyOracle` checks every copy in every random run, and `DisabledRuleTest` shows that it fails without the rule. Of 1,820 fresh seeds, 770 of them with `--retained`, it failed none. Seed 210048, in the mix of overload, missed the deadline of its recovery, which was not traced.
+**Test.** `CrossSiteFailoverTest` on real processes replaces the first reproduction, which needs a copy at a server whose replies are all dropped. It drops either all replies, or those from the acknowledgement on. Also `ResendScenarioTest`, with one expected failure, `PublishingTest`, `ProducerStateTest`. The simulator's `CopyOracle` checks every copy in every random run, also after a first server that never answered, unless the app continues in that server's site. `DisabledRuleTest` shows that it fails without either rule. Of 1,820 fresh seeds, 770 of them with `--retained`, it failed none. Seed 210048, in the mix of overload, missed the deadline of its recovery, which was not traced.

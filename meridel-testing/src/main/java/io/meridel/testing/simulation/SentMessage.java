@@ -36,6 +36,12 @@ public final class SentMessage {
   /** {@link #deliveredAtSend} if that server got the first transmission. */
   Frontier requiredPast = Frontier.EMPTY;
 
+  /** The index of the site of {@link #sendProcess}. */
+  int sendSiteIndex;
+
+  /** {@link #deliveredAtSend} while only servers of other sites have got a transmission. */
+  Frontier previousSitePast = Frontier.EMPTY;
+
   int checkedCopyCount;
 
   /** The token that an outbox keeps. Null until the message is transmitted. */

@@ -172,6 +172,10 @@ public final class SimulatedClient {
   private void restart(int repeatedCount, Frontier token) {
     closeSession();
     answeredSequence = Math.max(0, answeredSequence - repeatedCount);
+    // No outbox records the server that did not answer.
+    outbox
+        .subList((int) answeredSequence, outbox.size())
+        .forEach(message -> message.previousSitePast = Frontier.EMPTY);
     trace(() -> "restarts from sequence " + (answeredSequence + 1));
     context = new CausalContext();
     context.include(token);
@@ -291,6 +295,8 @@ public final class SimulatedClient {
     if (server.isRunning()) {
       message.sendProcess = server.getProcess();
       message.deliveredAtSend = server.getNode().getDelivered();
+      message.sendSiteIndex = server.getSiteIndex();
+      message.previousSitePast = message.deliveredAtSend;
     }
     simulation.getSettings().messageDecorator.accept(message);
     newCauseTokens.clear();
@@ -353,6 +359,9 @@ public final class SimulatedClient {
         message.firstToken = transmission.firstToken();
         message.requiredPast =
             process.equals(message.sendProcess) ? message.deliveredAtSend : Frontier.EMPTY;
+      }
+      if (process.getServer().getSiteIndex() == message.sendSiteIndex) {
+        message.previousSitePast = Frontier.EMPTY;
       }
       // The message must not keep a killed process in memory.
       message.sendProcess = null;

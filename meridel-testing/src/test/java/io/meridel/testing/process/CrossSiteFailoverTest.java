@@ -4,14 +4,19 @@ import static io.meridel.testing.process.ProcessCluster.waitUntil;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.meridel.client.ClientOptions;
 import io.meridel.client.MeridelClient;
 import io.meridel.client.PublishOutcome;
 import io.meridel.devcluster.LocalCluster;
+import io.meridel.wire.client.ServerFrame;
 import java.io.IOException;
+import java.time.Duration;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.extension.RegisterExtension;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** A release that has no token of its hold is stored on the other side of a split. */
 class CrossSiteFailoverTest {
@@ -19,7 +24,7 @@ class CrossSiteFailoverTest {
 
   @Test
   void releaseFollowsTheDeliveriesOfAServerThatNeverAnswered() throws IOException {
-    LocalCluster cluster = splitAndPublishHold();
+    LocalCluster cluster = startSplitCluster();
     MeridelClient client =
         harness.connectClient(
             harness
@@ -27,6 +32,7 @@ class CrossSiteFailoverTest {
                 .setFailoverTimeout(ProcessCluster.TIMEOUT));
     assertThat(client.getServerName()).isEqualTo("site1-1");
 
+    publishHold();
     cluster.pauseServers("site1-1");
     CompletableFuture<PublishOutcome> release = publishToTrack(client, "release");
     cluster.killServers("site1-1");
@@ -36,9 +42,40 @@ class CrossSiteFailoverTest {
     healAndAssertOrder(cluster);
   }
 
+  /** The first server stays up. If it has given its frontier, it delivers a copy of the release. */
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void releaseFollowsTheDeliveriesOfAServerWhoseRepliesAreLost(boolean losesOnlyAcknowledgement)
+      throws IOException {
+    LocalCluster cluster = startSplitCluster();
+    try (ReplyDroppingProxy proxy =
+        new ReplyDroppingProxy(cluster.describeServer("site1-1").client())) {
+      MeridelClient client =
+          harness.connectClient(
+              new ClientOptions(
+                      List.of(proxy.getAddress(), cluster.describeServer("site2-1").client()))
+                  .setFailoverTimeout(Duration.ofSeconds(3))
+                  .setPublishTimeout(ProcessCluster.TIMEOUT));
+      List<String> firstServerPayloads = harness.collectPayloads("site1-1", "track/17");
+      publishHold();
+      assertThat(client.getServerName()).isEqualTo("site1-1");
+      proxy.dropRepliesFrom(
+          frame -> !losesOnlyAcknowledgement || frame instanceof ServerFrame.Stored);
+
+      assertStored(publishToTrack(client, "release"));
+
+      assertThat(client.getServerName()).isEqualTo("site2-1");
+      if (losesOnlyAcknowledgement) {
+        waitUntil("site1-1 has delivered the first copy", () -> firstServerPayloads.size() == 2);
+      }
+      healAndAssertOrder(cluster);
+    }
+  }
+
   @Test
   void resendWithoutATokenFollowsTheCausesOfItsFirstCopy() throws IOException {
-    LocalCluster cluster = splitAndPublishHold();
+    LocalCluster cluster = startSplitCluster();
+    publishHold();
 
     assertStored(publishToTrack(connectProducer("site1-1", 1), "release"));
     assertStored(publishToTrack(connectProducer("site2-1", 2), "release"));
@@ -46,12 +83,15 @@ class CrossSiteFailoverTest {
     healAndAssertOrder(cluster);
   }
 
-  private LocalCluster splitAndPublishHold() throws IOException {
+  private LocalCluster startSplitCluster() throws IOException {
     LocalCluster cluster = harness.start(2, 2);
     cluster.changeNetwork(network -> network.cut("site1", "site2"));
+    return cluster;
+  }
+
+  private void publishHold() {
     assertStored(
         publishToTrack(harness.connectClient(harness.createClientOptions("site1-1")), "hold"));
-    return cluster;
   }
 
   private MeridelClient connectProducer(String server, long firstNewSequence) {

@@ -47,7 +47,6 @@ class DisabledRuleTest {
         "BACKLOG_AVOIDS_NARROW_LINK",
         "STRAGGLER_LEAVES_VIEW",
         "SESSION_QUORUMS_INTERSECT",
-        "FOLLOW_PREVIOUS_SITE",
         "DAMAGED_BATCH_IS_NO_COPY"
       })
   @Tag("long")
@@ -148,6 +147,39 @@ class DisabledRuleTest {
           resumeDisk.run();
           stalled.start();
           scenario.network.dropFrames((_, _) -> false);
+          scenario.finish();
+        });
+  }
+
+  /**
+   * The stalled server gives its frontier to a client, whose message is acknowledged on the other
+   * side of a cut. No resend can replace that copy after the loss of the origin.
+   */
+  @Test
+  void messageAcknowledgedBeforeTheLossDependsOnNoSingleCopy() {
+    assertNeeded(
+        Rule.DEPEND_ONLY_ON_TWO_COPIES,
+        Promise.P7,
+        new Settings(List.of(1, 1, 2)),
+        scenario -> {
+          SimulatedServer origin = scenario.getServer("site1-1");
+          SimulatedServer stalled = scenario.getServer("site2-1");
+          SimulatedServer third = scenario.getServer("site3-1");
+          Runnable heal = scenario.isolate(List.of(origin, stalled));
+          scenario.runFor(2 * SECOND);
+          Runnable resumeDisk = stalled.stallDisk();
+          scenario.simulation.addClient(List.of(origin, third)).publish();
+          scenario.runFor(SECOND / 5);
+          SimulatedClient client = scenario.simulation.addClient(stalled);
+          SentMessage message = client.publish();
+          scenario.runFor(SECOND / 100);
+          client.moveTo(third);
+          scenario.simulation.waitUntil(message + " is stored", 5 * SECOND, message::isStored);
+          origin.destroy();
+          stalled.losePower();
+          resumeDisk.run();
+          stalled.start();
+          heal.run();
           scenario.finish();
         });
   }
