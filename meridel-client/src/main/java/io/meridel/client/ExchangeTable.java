@@ -24,10 +24,10 @@ final class ExchangeTable {
   private boolean closed;
 
   /**
-   * How often a subscription was trimmed, if it has had no event since a new connection. A server
-   * with a new disk has less history than the others, so each gets a turn.
+   * How often a subscription was trimmed, if it has had no event since its start or a new
+   * connection. A server with a new disk has less history than the others, so each gets a turn.
    */
-  private final Map<Long, Integer> trimCountsByResumedId = new HashMap<>();
+  private final Map<Long, Integer> trimCountsById = new HashMap<>();
 
   private final int serverCount;
 
@@ -54,6 +54,7 @@ final class ExchangeTable {
               "the request exceeds " + ClientProtocol.MAX_FIELDS_BYTES / 2 + " bytes"));
     } else {
       exchanges.put(id, exchange);
+      trimCountsById.put(id, 0);
       if (connection != null) {
         connection.send(exchange.createOpeningFrame(id));
       }
@@ -62,7 +63,7 @@ final class ExchangeTable {
   }
 
   synchronized void cancel(long id) {
-    if (exchanges.remove(id) != null) {
+    if (removeExchange(id)) {
       send(new ClientFrame.Cancel(id));
     }
   }
@@ -92,8 +93,8 @@ final class ExchangeTable {
 
   synchronized void onConnected(Connection newConnection) {
     connection = newConnection;
-    exchanges.keySet().forEach(id -> trimCountsByResumedId.putIfAbsent(id, 0));
-    trimCountsByResumedId.keySet().retainAll(exchanges.keySet());
+    exchanges.keySet().forEach(id -> trimCountsById.putIfAbsent(id, 0));
+    trimCountsById.keySet().retainAll(exchanges.keySet());
     exchanges.forEach((id, exchange) -> newConnection.send(exchange.createOpeningFrame(id)));
   }
 
@@ -123,22 +124,27 @@ final class ExchangeTable {
       return;
     }
     if (reply instanceof ServerFrame.SubscriptionEvent) {
-      trimCountsByResumedId.remove(reply.id());
+      trimCountsById.remove(reply.id());
     }
     if (reply instanceof ServerFrame.Failure failure) {
       if ((failure.code() == ErrorCode.UNAVAILABLE && exchange.isRepeatable())
           || (failure.code() == ErrorCode.CURSOR_TRIMMED
-              && trimCountsByResumedId.containsKey(reply.id())
-              && trimCountsByResumedId.merge(reply.id(), 1, Integer::sum) < serverCount)) {
+              && trimCountsById.containsKey(reply.id())
+              && trimCountsById.merge(reply.id(), 1, Integer::sum) < serverCount)) {
         unavailableReason = failure.message();
         exchange.onUnavailable(failure.message());
         return;
       }
-      exchanges.remove(reply.id());
+      removeExchange(reply.id());
       exchange.onFailure(new MeridelException(failure.code(), failure.message()));
     } else if (exchange.onReply(reply, frameBuffer)) {
-      exchanges.remove(reply.id());
+      removeExchange(reply.id());
     }
+  }
+
+  private boolean removeExchange(long id) {
+    trimCountsById.remove(id);
+    return exchanges.remove(id) != null;
   }
 
   synchronized void close() {

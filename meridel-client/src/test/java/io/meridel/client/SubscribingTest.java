@@ -195,6 +195,25 @@ class SubscribingTest {
   }
 
   @Test
+  void aNewSubscriptionContinuesAtAServerThatHasItsMessages() throws Exception {
+    try (ScriptedServer first = new ScriptedServer();
+        ScriptedServer second = new ScriptedServer();
+        MeridelClient moving =
+            MeridelClient.connect(first.getAddress() + "," + second.getAddress())) {
+      CompletableFuture<ClientSubscription> opened =
+          CompletableFuture.supplyAsync(
+              () -> moving.subscribe(new SubscriptionOptions(), messages::add));
+      long id = first.takeFrame(ClientFrame.Subscribe.class).id();
+
+      first.sendFrame(new ServerFrame.Failure(id, ErrorCode.CURSOR_TRIMMED, "trimmed"));
+
+      assertThat(second.takeFrame(ClientFrame.Subscribe.class).id()).isEqualTo(id);
+      second.sendFrame(new ServerFrame.Subscribed(id, START));
+      assertThat(opened.get()).isNotNull();
+    }
+  }
+
+  @Test
   void aCheckedExceptionOfTheListenerIsReported() throws Exception {
     CompletableFuture<MeridelException> failure = new CompletableFuture<>();
     SubscriptionListener listener =

@@ -35,6 +35,22 @@ record CopyPlacement(long selfId, Roster roster, SharedCopies shared) {
             && isSuccessor(kept.getFirst(), holders);
   }
 
+  /** Returns whether all copies of {@code name} lack messages, and none has exceeded its limit. */
+  boolean lacksCompleteCopy(String name) {
+    List<DurableCopy> copies = shared.listUndeleted(name);
+    return !copies.isEmpty()
+        && copies.stream().noneMatch(copy -> copy.limitExceeded() || isComplete(copy));
+  }
+
+  /** Returns how many servers precede this one for {@code name}. Those of its site are first. */
+  long computeRank(String name) {
+    List<Long> site = listSiteMembers(shared.listUndeleted(name).getFirst());
+    Comparator<Long> order =
+        Comparator.<Long, Boolean>comparing(server -> !site.contains(server))
+            .thenComparing(createHashOrder(name));
+    return roster.getMembers().stream().filter(server -> order.compare(server, selfId) < 0).count();
+  }
+
   /**
    * Returns whether this server removes a copy of {@code name} from the list once it is deleted.
    */
@@ -79,17 +95,22 @@ record CopyPlacement(long selfId, Roster roster, SharedCopies shared) {
   }
 
   private boolean isSuccessor(DurableCopy copy, List<Long> holders) {
-    ServerInfo server = roster.find(copy.server());
-    return selectServer(
-            copy.name(), server == null ? List.of() : roster.getSiteMembers(server.site()), holders)
+    return selectServer(copy.name(), listSiteMembers(copy), holders)
         .or(() -> selectServer(copy.name(), roster.getMembers(), holders))
         .equals(Optional.of(selfId));
   }
 
   private static Optional<Long> selectServer(
       String name, Collection<Long> servers, List<Long> holders) {
-    return servers.stream()
-        .filter(server -> !holders.contains(server))
-        .min(Comparator.comparingLong(server -> Ids.mix(name.hashCode(), server)));
+    return servers.stream().filter(server -> !holders.contains(server)).min(createHashOrder(name));
+  }
+
+  private List<Long> listSiteMembers(DurableCopy copy) {
+    ServerInfo server = roster.find(copy.server());
+    return server == null ? List.of() : roster.getSiteMembers(server.site());
+  }
+
+  private static Comparator<Long> createHashOrder(String name) {
+    return Comparator.comparingLong(server -> Ids.mix(name.hashCode(), server));
   }
 }

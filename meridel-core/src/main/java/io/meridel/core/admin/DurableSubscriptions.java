@@ -171,6 +171,7 @@ public final class DurableSubscriptions {
   private final CopyPlacement placement;
   private final CursorExchange exchange;
   private final CopyCoverage coverage;
+  private final CopyRescues rescues;
   private final Map<String, Attached> attachmentsByName = new HashMap<>();
 
   /**
@@ -217,6 +218,7 @@ public final class DurableSubscriptions {
     this.peers = peers;
     this.replicator = new CopyReplicator(context, roster, pins, shared, peers);
     this.placement = new CopyPlacement(context.getSelfId(), roster, shared);
+    this.rescues = new CopyRescues(context, placement);
     this.exchange = new CursorExchange(context, peers.links(), peers::isInView, pins, shared);
     this.coverage = new CopyCoverage(context, streams, pins, shared, placement, peers);
   }
@@ -646,6 +648,9 @@ public final class DurableSubscriptions {
     for (int count = Math.min(orphanedNames.size(), MAX_TAKEOVERS_PER_TICK); count > 0; count--) {
       takeOverCopies(orphanedNames.removeFirst());
     }
+    if (peers.isReady()) {
+      rescues.runDueTurns(MAX_TAKEOVERS_PER_TICK, this::rescueCopy);
+    }
     if (space.canWriteState() && peers.isReady()) {
       replicator.publishChanges();
     }
@@ -852,7 +857,8 @@ public final class DurableSubscriptions {
       replicator.markAdvanced(copy.name());
     } else if (copy.server() == context.getSelfId()
         || !roster.contains(copy.server())
-        || (local == null && placement.needsCopy(copy.name()))) {
+        || (local == null
+            && (placement.needsCopy(copy.name()) || placement.lacksCompleteCopy(copy.name())))) {
       orphanedNames.add(copy.name());
     }
   }
@@ -868,12 +874,24 @@ public final class DurableSubscriptions {
     if (pins.findCopy(name) != null || placement.isResponsibleFor(name)) {
       replicator.markChanged(name);
     }
-    if (pins.findCopy(name) == null
-        && placement.needsCopy(name)
-        && pins.getCopyCount() < MAX_COPY_COUNT
-        && !isOwnerRemoved.test(copies.getFirst().owner())) {
+    if (placement.needsCopy(name) && canInherit(copies)) {
+      inheritCopy(copies);
+    } else {
+      rescues.scheduleIfNeeded(name);
+    }
+  }
+
+  private void rescueCopy(String name) {
+    List<DurableCopy> copies = shared.listUndeleted(name);
+    if (canInherit(copies) && copies.stream().anyMatch(coverage::isAfterFloor)) {
       inheritCopy(copies);
     }
+  }
+
+  private boolean canInherit(List<DurableCopy> copies) {
+    return pins.findCopy(copies.getFirst().name()) == null
+        && pins.getCopyCount() < MAX_COPY_COUNT
+        && !isOwnerRemoved.test(copies.getFirst().owner());
   }
 
   /** The record that advances or deletes a copy can follow more backlog than the copy lets in. */

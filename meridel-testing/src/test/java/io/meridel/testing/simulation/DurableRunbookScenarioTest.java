@@ -65,6 +65,27 @@ class DurableRunbookScenarioTest {
   }
 
   @Test
+  void restoredHistoryServesASubscriptionWhoseHoldersAreEmpty() {
+    turnOverLogs();
+    app.readAndAcknowledge(Integer.MAX_VALUE);
+    app.received.clear();
+    SimulatedClient client = simulation.addClient(first);
+    client.observe(scenario.publishAndWait(simulation.addClient(first)), Frontier.EMPTY);
+    SentMessage release = scenario.publishAndWait(client);
+    publishBulk(50);
+    SimulatedServer restored = findOtherServer();
+    assertThat(describeOtherBackups(restored)).isEmpty();
+
+    simulation.getServersExcept(List.of(restored)).forEach(SimulatedServer::wipeDisk);
+    simulation.getServersExcept(List.of(restored)).forEach(SimulatedServer::start);
+    scenario.runFor(10 * SECOND);
+    turnOverLogs();
+    app.moveTo(restored).readAndAcknowledge(Integer.MAX_VALUE);
+
+    assertThat(app.received).containsAll(DurableApp.listIds(List.of(release)));
+  }
+
+  @Test
   void acknowledgementOfMessagesThatARestoreHasLostChangesNothing() {
     Frontier cursor = app.attach();
 
@@ -135,8 +156,16 @@ class DurableRunbookScenarioTest {
     client.observe(scenario.publishAndWait(simulation.addClient(first)), Frontier.EMPTY);
     scenario.publishAndWait(client);
     scenario.runFor(2 * SECOND);
+    turnOverLogs();
+  }
+
+  private void turnOverLogs() {
+    publishBulk(400);
+  }
+
+  private void publishBulk(int messageCount) {
     SimulatedClient bulk = simulation.addClient(findOtherServer());
-    for (int count = 0; count < 400; count++) {
+    for (int count = 0; count < messageCount; count++) {
       bulk.publish(1, 20_000);
       scenario.runFor(25 * MILLISECOND);
     }
