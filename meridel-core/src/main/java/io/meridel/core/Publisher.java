@@ -66,6 +66,11 @@ public interface Publisher {
       return UnknownPast.DEFAULT;
     }
 
+    /** Returns whether a drain lets the runs pass, since no other server could take them. */
+    default boolean isExemptFromDrain() {
+      return false;
+    }
+
     /** Returns how long a run waits for admission before it is refused as overloaded. */
     default long getAdmissionTimeoutMicros() {
       return 2_000_000;

@@ -12,6 +12,7 @@ import io.meridel.core.runtime.SyncQueue;
 import io.meridel.core.runtime.Timing;
 import io.meridel.core.sequencing.Admission;
 import io.meridel.core.sequencing.Publishing;
+import io.meridel.core.session.ClientSessions;
 import io.meridel.core.view.CurrentView;
 import io.meridel.wire.Ids;
 import io.meridel.wire.peer.AdminFrame;
@@ -47,6 +48,7 @@ public final class Drain {
   private final CustodyTransfer custodyTransfer;
   private final CoverageAudit coverage;
   private final Backup backup;
+  private final ClientSessions sessions;
   private final Context context;
 
   /** The servers whose copies do not count, with this one, or none without a drain. */
@@ -69,7 +71,8 @@ public final class Drain {
       ViewInstaller installer,
       CustodyTransfer custodyTransfer,
       CoverageAudit coverage,
-      Backup backup) {
+      Backup backup,
+      ClientSessions sessions) {
     this.context = context;
     this.roster = roster;
     this.links = links;
@@ -82,6 +85,7 @@ public final class Drain {
     this.custodyTransfer = custodyTransfer;
     this.coverage = coverage;
     this.backup = backup;
+    this.sessions = sessions;
   }
 
   /** Returns whether this server is draining or retired. */
@@ -153,6 +157,9 @@ public final class Drain {
   /** Answers a command that retires this server, whose disk is discarded afterwards. */
   AdminFrame.DrainProgress answer(AdminFrame.DrainQuery query) {
     AdminFrame.DrainProgress progress = pollHandOver(query);
+    if (query.start()) {
+      sessions.evictClients();
+    }
     return progress.done()
         ? new AdminFrame.DrainProgress(
             query.queryId(),
@@ -160,7 +167,12 @@ public final class Drain {
             progress.transferredBytes(),
             0,
             "",
-            coverage.pollRetirement(query.queryId(), leavingServers, query.addedServers()))
+            Stream.concat(
+                    coverage
+                        .pollRetirement(query.queryId(), leavingServers, query.addedServers())
+                        .stream(),
+                    sessions.listRetirementDeficits().stream())
+                .toList())
         : progress;
   }
 

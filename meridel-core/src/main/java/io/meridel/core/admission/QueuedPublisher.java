@@ -102,6 +102,11 @@ final class QueuedPublisher implements Publisher, Publisher.Listener, FairQueue.
   }
 
   @Override
+  public boolean isExemptFromDrain() {
+    return listener.isExemptFromDrain();
+  }
+
+  @Override
   public int peekCostBytes() {
     return queued.isEmpty() ? 0 : queued.element().costBytes();
   }

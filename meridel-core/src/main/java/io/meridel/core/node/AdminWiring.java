@@ -49,7 +49,8 @@ record AdminWiring(Readiness readiness, Links links, CurrentView view, Publishin
             parts.installer,
             parts.retention.custodyTransfer,
             parts.retention.coverage,
-            new BackupWiring(parts));
+            new BackupWiring(parts),
+            parts.sessions);
     RetirementRisk risk =
         new RetirementRisk(
             parts.context,

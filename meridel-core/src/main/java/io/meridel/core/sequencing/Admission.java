@@ -69,10 +69,14 @@ public final class Admission {
 
   /** Returns why a send is refused now, or null. */
   public @Nullable RefusalReason findRefusal() {
+    return findRefusal(false);
+  }
+
+  @Nullable RefusalReason findRefusal(boolean exemptFromDrain) {
     if (roster.isRetired(context.getSelfId())) {
       return RefusalReason.RETIRED;
     }
-    if (draining) {
+    if (draining && !exemptFromDrain) {
       return RefusalReason.DRAINING;
     }
     if (!readiness.isReady()) {

@@ -147,7 +147,7 @@ final class PublishSession implements Publisher {
     RefusalReason refusal =
         (nextSequence != 0 && run.firstSequence() != nextSequence) || admission.isDeclaredLost(run)
             ? RefusalReason.SEQUENCE_GAP
-            : admission.findRefusal();
+            : admission.findRefusal(listener.isExemptFromDrain());
     if (refusal == null && RetainedBlocks.isEnvelope(block) && !publishing.hasRestoredSubjects()) {
       refusal = RefusalReason.CATCHING_UP;
     }
@@ -243,7 +243,7 @@ final class PublishSession implements Publisher {
     while (!queued.isEmpty()) {
       Entry entry = queued.element();
       if (mustWaitForSpace(entry)) {
-        RefusalReason refusal = admission.findRefusal();
+        RefusalReason refusal = admission.findRefusal(listener.isExemptFromDrain());
         if (refusal != null) {
           refuseQueued(refusal);
         }

@@ -138,6 +138,18 @@ public final class ClientSessions implements SessionStore {
     table.listStates(this::mustEndHere).forEach(state -> orphanCandidates.add(state.key()));
   }
 
+  /** Ends all connections, so that their sessions are stored and their wills become due. */
+  public void evictClients() {
+    leases.evictAll();
+  }
+
+  /** Lists what a retirement of this server must wait for. */
+  public List<String> listRetirementDeficits() {
+    return leases.countClients() > 0
+        ? List.of("connected MQTT clients: " + leases.countClients())
+        : wills.describeUnpublished().stream().toList();
+  }
+
   /** Applies a delivered record. Records of other kinds have no effect. */
   public void apply(ControlRecord record) {
     if (!(record instanceof ControlRecord.SessionUpdates(List<byte[]> updates))) {

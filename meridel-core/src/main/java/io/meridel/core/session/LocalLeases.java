@@ -106,6 +106,15 @@ final class LocalLeases {
     leasesByKey.getOrDefault(key, List.of()).forEach(lease -> lease.fenceIfBelow(epoch));
   }
 
+  /** Ends all connections of a draining server. */
+  void evictAll() {
+    leasesByKey.values().forEach(leases -> leases.forEach(Lease::evict));
+  }
+
+  int countClients() {
+    return leasesByKey.size();
+  }
+
   /** A baseline skips the claims that it covers, so any up to {@code epoch} may have been made. */
   void fencePersistentBelow(long epoch) {
     leasesByKey.values().stream()
@@ -309,6 +318,13 @@ final class LocalLeases {
       if (epoch < laterEpoch && !ended) {
         ended = true;
         listener.onRevoked();
+      }
+    }
+
+    void evict() {
+      if (!ended) {
+        ended = true;
+        listener.onRefused(RefusalReason.DRAINING, "this server is being retired");
       }
     }
 

@@ -71,6 +71,7 @@ public interface SessionLease {
     /** {@code session} is null if the session is new. */
     void onGranted(@Nullable Restored session);
 
+    /** Also ends a granted lease, if its server is being retired. A last write is allowed. */
     void onRefused(RefusalReason reason, String detail);
 
     /** The session may be in use at {@code owner}, on another side of a split. */

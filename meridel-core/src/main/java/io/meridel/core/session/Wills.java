@@ -3,12 +3,14 @@ package io.meridel.core.session;
 import io.meridel.core.runtime.Context;
 import io.meridel.core.runtime.Timing;
 import io.meridel.wire.Ids;
+import io.meridel.wire.RefusalReason;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.Comparator;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.TreeMap;
 import java.util.TreeSet;
 import java.util.function.Consumer;
@@ -95,8 +97,8 @@ public final class Wills {
     }
 
     /**
-     * Runs {@code action} after {@code delayMicros}, once this server accepts sends and has caught
-     * up with its component, unless the will has ended by then.
+     * Runs {@code action} after {@code delayMicros}, once this server can publish and has caught up
+     * with its component, unless the will has ended by then.
      */
     public void schedule(long delayMicros, Runnable action) {
       if (!ended) {
@@ -112,7 +114,7 @@ public final class Wills {
         long epoch = record.epoch();
         withdrawalTimes.put(epoch, context.getNow());
         writer.add(record.key().user(), record.createRemoval(), _ -> withdrawalTimes.remove(epoch));
-        if (environment.findSendBlockReason() != null) {
+        if (!canPublish()) {
           updateVoidEpoch();
         }
       }
@@ -244,7 +246,7 @@ public final class Wills {
     updateVoidEpoch();
     while (!scheduled.isEmpty()
         && scheduled.first().dueAtMicros <= context.getNow()
-        && environment.findSendBlockReason() == null) {
+        && canPublish()) {
       Will will = scheduled.removeFirst();
       if (will.isOrphan() && will.record.epoch() <= getInheritedVoidEpoch()) {
         will.complete();
@@ -264,6 +266,27 @@ public final class Wills {
             }
           });
     }
+  }
+
+  /** Returns which wills a retirement of this server would lose, or nothing. */
+  Optional<String> describeUnpublished() {
+    List<Will> wills = listWills(_ -> true);
+    long remainingMicros =
+        scheduled.isEmpty() ? 0 : Math.max(0, scheduled.last().dueAtMicros - context.getNow());
+    return wills.isEmpty()
+        ? Optional.empty()
+        : Optional.of(
+            "unpublished MQTT wills: "
+                + wills.size()
+                + (wills.stream().anyMatch(Will::isOrphan) && !environment.isViewWhole()
+                    ? ", which wait for a view of all servers"
+                    : ", the last due in " + Math.ceilDiv(remainingMicros, Context.SECOND) + " s"));
+  }
+
+  /** A drain stops no will, since only this server has it. */
+  private boolean canPublish() {
+    RefusalReason reason = environment.findSendBlockReason();
+    return reason == null || reason == RefusalReason.DRAINING;
   }
 
   private List<Will> listWills(Predicate<Will> filter) {
@@ -288,7 +311,7 @@ public final class Wills {
   private void updateVoidEpoch() {
     boolean late =
         !withdrawalTimes.isEmpty()
-            && (environment.findSendBlockReason() != null
+            && (!canPublish()
                 || context.getAge(Collections.min(withdrawalTimes.values()))
                     > WITHDRAWAL_TIMEOUT_MICROS);
     long epoch = Math.max(getInheritedVoidEpoch(), late ? withdrawalTimes.lastKey() : 0);

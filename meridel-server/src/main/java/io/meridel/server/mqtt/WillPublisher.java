@@ -133,6 +133,11 @@ final class WillPublisher {
     }
 
     @Override
+    public boolean isExemptFromDrain() {
+      return true;
+    }
+
+    @Override
     public void onStored(Publisher.Stored stored) {
       Objects.requireNonNull(session).close();
       will.complete();

@@ -36,6 +36,7 @@ public final class PublishSession {
   private final SessionServices services;
   private final boolean pacedByClient;
   private final boolean predecessorInToken;
+  private final boolean exemptFromDrain;
   private final UnknownPast unknownPast;
   private final NodeLoop loop;
   private final Executor executor;
@@ -80,6 +81,11 @@ public final class PublishSession {
       return UnknownPast.DEFAULT;
     }
 
+    /** See {@link Publisher.Listener#isExemptFromDrain}. */
+    default boolean isExemptFromDrain() {
+      return false;
+    }
+
     /** See {@link Publisher.Listener#onWaiting}. Called only if {@link #isPacedByClient}. */
     default void onWaiting(int windowBytes) {}
   }
@@ -100,6 +106,7 @@ public final class PublishSession {
     this.listener = listener;
     this.pacedByClient = listener.isPacedByClient();
     this.predecessorInToken = listener.isPredecessorInToken();
+    this.exemptFromDrain = listener.isExemptFromDrain();
     this.unknownPast = listener.getUnknownPast();
     loop.execute(() -> publisher = loop.getNode().openPublisher(producer, new OutcomeForwarder()));
   }
@@ -330,6 +337,11 @@ public final class PublishSession {
     @Override
     public UnknownPast getUnknownPast() {
       return unknownPast;
+    }
+
+    @Override
+    public boolean isExemptFromDrain() {
+      return exemptFromDrain;
     }
 
     @Override

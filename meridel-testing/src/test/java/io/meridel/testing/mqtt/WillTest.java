@@ -8,6 +8,8 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import com.hivemq.client.mqtt.mqtt5.Mqtt5BlockingClient;
 import com.hivemq.client.mqtt.mqtt5.exceptions.Mqtt5ConnAckException;
+import com.hivemq.client.mqtt.mqtt5.message.disconnect.Mqtt5DisconnectReasonCode;
+import io.meridel.cli.Main;
 import io.meridel.devcluster.LocalCluster;
 import io.meridel.devcluster.proxy.NetworkFaults;
 import io.meridel.testing.process.ProcessCluster;
@@ -108,6 +110,31 @@ class WillTest {
       List<String> wills = harness.collectPayloads("site2-2", "will/#");
       waitUntil("the other will is delivered", () -> wills.contains("lost"));
       assertThat(wills).as("wills after the refused CONNECT").contains("refused");
+    }
+  }
+
+  @Test
+  void retirementWaitsForTheWillsOfItsServer() throws IOException {
+    LocalCluster cluster = harness.start(1, 3);
+    List<String> wills = harness.collectPayloads("site1-2", "will/#");
+    String address = cluster.describeServer("site1-1").client();
+    try (StockClients clients = new StockClients(cluster)) {
+      Mqtt5BlockingClient draining = connect(clients, "site1-1", "draining", 0);
+      connect(clients, "site1-1", "connected", 0);
+      connect(clients, "site1-1", "delayed", 3);
+      assertThat(Main.createCommandLine().execute("drain", "--server", address)).isZero();
+      draining
+          .disconnectWith()
+          .reasonCode(Mqtt5DisconnectReasonCode.DISCONNECT_WITH_WILL_MESSAGE)
+          .send();
+      waitUntil("the will is delivered during the drain", () -> wills.contains("draining"));
+
+      String other = cluster.describeServer("site1-2").client();
+      assertThat(Main.createCommandLine().execute("roster", "retire", "--server", other, "site1-1"))
+          .isZero();
+      cluster.killServers("site1-1");
+      waitUntil("the delayed will is delivered", () -> wills.contains("delayed"));
+      assertThat(wills).containsExactly("draining", "connected", "delayed");
     }
   }
 
