@@ -31,6 +31,7 @@ public final class ClientSessions implements SessionStore {
   private final WitnessSets witnessSets;
   private final QuorumRounds rounds;
   private final WitnessSelector witnessSelector;
+  private final QuorumSuccession succession;
   private final AbsentSites absentSites;
   private final ClientPresence presence;
   private final MergeBarrier mergeBarrier;
@@ -58,6 +59,9 @@ public final class ClientSessions implements SessionStore {
     witnessSets = new WitnessSets(roster);
     rounds = new QuorumRounds(context, environment, witnessSets);
     witnessSelector = new WitnessSelector(context, environment, witnessSets, rounds, writer);
+    succession =
+        new QuorumSuccession(
+            context, roster, environment, table, witnessSets, witnessSelector, rounds, writer);
     absentSites = new AbsentSites(roster);
     presence = new ClientPresence(context, absentSites, writer);
     mergeBarrier = new MergeBarrier(context, roster, environment, absentSites, presence, table);
@@ -173,6 +177,7 @@ public final class ClientSessions implements SessionStore {
         case SessionUpdate.WallClockState state -> applyState(state.toState());
         case SessionUpdate.Quorums quorums -> table.apply(quorums);
         case SessionUpdate.Witnesses witnesses -> witnessSets.apply(witnesses);
+        case SessionUpdate.Successor successor -> witnessSets.apply(successor);
         case SessionUpdate.Checkpoint checkpoint -> {
           highestEpoch = Math.max(highestEpoch, checkpoint.highestEpoch());
           leases.fencePersistentBelow(checkpoint.highestEpoch());
@@ -234,6 +239,7 @@ public final class ClientSessions implements SessionStore {
       return;
     }
     witnessSelector.tick();
+    succession.tick();
     expiry.tick();
     wills.tick();
     // An orphan's cursor is in the previous report, so it is written before the next one.

@@ -569,10 +569,9 @@ final class LocalLeases {
     private void refuse(@Nullable State state) {
       ended = true;
       for (Quorum quorum : state == null || present ? List.<Quorum>of() : state.quorums()) {
-        if (!claimCheck.confirmed.contains(quorum)
-            && quorum.owner() != context.getSelfId()
-            && !environment.isInView(quorum.owner())) {
-          listener.onOwnerUnreachable(roster.getName(quorum.owner()));
+        Long absent = rounds.findAbsentServer(quorum);
+        if (absent != null && !claimCheck.confirmed.contains(quorum)) {
+          listener.onOwnerUnreachable(roster.getName(absent));
           return;
         }
       }

@@ -119,6 +119,12 @@ final class QuorumRounds {
     return sets.containsQuorum(quorum, environment::isConnected);
   }
 
+  /** Returns a server outside the view for which {@code quorum} may be waiting, or null. */
+  @Nullable Long findAbsentServer(Quorum quorum) {
+    return sets.findAbsentServer(
+        quorum, server -> server == context.getSelfId() || environment.isInView(server));
+  }
+
   void runCycle() {
     forEachBusyPipeline(
         (quorum, pipeline) -> {
@@ -201,8 +207,12 @@ final class QuorumRounds {
     return true;
   }
 
-  /** One witness is enough while the owner answers, and those of its site are the nearest. */
   private void sendQueries(Quorum quorum, Pipeline pipeline, Round round) {
+    sets.resolveSuccessors(quorum).forEach(resolved -> queryServers(resolved, pipeline, round));
+  }
+
+  /** One witness is enough while the owner answers, and those of its site are the nearest. */
+  private void queryServers(Quorum quorum, Pipeline pipeline, Round round) {
     List<Long> witnesses = sets.listRequired(quorum);
     witnesses.removeIf(witness -> !environment.isConnected(witness));
     witnesses.sort(

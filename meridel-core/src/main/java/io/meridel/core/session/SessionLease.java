@@ -74,7 +74,10 @@ public interface SessionLease {
     /** Also ends a granted lease, if its server is being retired. A last write is allowed. */
     void onRefused(RefusalReason reason, String detail);
 
-    /** The session may be in use at {@code owner}, on another side of a split. */
+    /**
+     * The session may be in use at {@code owner}, on another side of a split. In place of a retired
+     * owner, this is one of its witnesses.
+     */
     void onOwnerUnreachable(String owner);
 
     /** The user's sessions are at their quota. */

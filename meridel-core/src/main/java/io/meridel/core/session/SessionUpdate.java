@@ -95,6 +95,13 @@ sealed interface SessionUpdate {
       implements SessionUpdate {}
 
   /**
+   * The quorum of {@code successor} joins that of the retired {@code owner}, and replaces it once
+   * {@code complete}.
+   */
+  @Tag(23)
+  record Successor(long owner, long successor, boolean complete) implements SessionUpdate {}
+
+  /**
    * Ends the updates of a checkpoint, with what its states do not show.
    *
    * @param highestEpoch is at least that of each claim so far

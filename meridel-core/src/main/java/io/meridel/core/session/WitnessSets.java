@@ -1,6 +1,7 @@
 package io.meridel.core.session;
 
 import io.meridel.core.roster.Roster;
+import io.meridel.core.session.SessionUpdate.Successor;
 import io.meridel.core.session.SessionUpdate.Witnesses;
 import io.meridel.wire.ServerInfo;
 import java.util.ArrayList;
@@ -10,6 +11,7 @@ import java.util.Map;
 import java.util.Set;
 import java.util.TreeMap;
 import java.util.function.Predicate;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -25,6 +27,8 @@ final class WitnessSets {
   /** A restart can leave an owner's highest version with several records, in delivery order. */
   private final Map<Long, List<Witnesses>> recordsByOwner = new TreeMap<>();
 
+  private final Map<Long, Set<Successor>> successorsByOwner = new TreeMap<>();
+
   WitnessSets(Roster roster) {
     this.roster = roster;
   }
@@ -39,8 +43,50 @@ final class WitnessSets {
     }
   }
 
-  List<Witnesses> listRecords() {
-    return recordsByOwner.values().stream().flatMap(List::stream).toList();
+  void apply(Successor record) {
+    successorsByOwner.computeIfAbsent(record.owner(), _ -> new LinkedHashSet<>()).add(record);
+  }
+
+  List<SessionUpdate> listRecords() {
+    List<SessionUpdate> records = new ArrayList<>();
+    recordsByOwner.values().forEach(records::addAll);
+    successorsByOwner.values().forEach(records::addAll);
+    return records;
+  }
+
+  /** Returns all that must confirm in place of {@code quorum}; see {@link QuorumSuccession}. */
+  List<Quorum> resolveSuccessors(Quorum quorum) {
+    List<Quorum> reached = new ArrayList<>(List.of(quorum));
+    List<Quorum> resolved = new ArrayList<>();
+    for (int index = 0; index < reached.size(); index++) {
+      long owner = reached.get(index).owner();
+      // The heal of a mutual retirement makes an owner a member again.
+      Set<Successor> successors =
+          roster.isRetired(owner) ? successorsByOwner.getOrDefault(owner, Set.of()) : Set.of();
+      if (successors.stream().noneMatch(Successor::complete)) {
+        resolved.add(reached.get(index));
+      }
+      for (Successor record : successors) {
+        Quorum next = new Quorum(record.successor(), true);
+        if (!reached.contains(next)) {
+          reached.add(next);
+        }
+      }
+    }
+    return resolved.isEmpty() ? reached : resolved;
+  }
+
+  /** Returns a server for which {@code quorum} may be waiting: an owner, unless that is retired. */
+  @Nullable Long findAbsentServer(Quorum quorum, Predicate<Long> isPresent) {
+    return resolveSuccessors(quorum).stream()
+        .flatMap(
+            next ->
+                roster.isRetired(next.owner())
+                    ? listRequired(next).stream()
+                    : Stream.of(next.owner()))
+        .filter(isPresent.negate())
+        .findFirst()
+        .orElse(null);
   }
 
   @Nullable Witnesses findRecord(long owner) {
@@ -90,6 +136,11 @@ final class WitnessSets {
 
   /** Returns whether the servers that {@code isIncluded} accepts contain {@code quorum}. */
   boolean containsQuorum(Quorum quorum, Predicate<Long> isIncluded) {
+    return resolveSuccessors(quorum).stream()
+        .allMatch(resolved -> containsResolvedQuorum(resolved, isIncluded));
+  }
+
+  private boolean containsResolvedQuorum(Quorum quorum, Predicate<Long> isIncluded) {
     List<Long> usable = listUsable(quorum);
     if (isIncluded.test(quorum.owner())
         && (usable.isEmpty() || usable.stream().anyMatch(isIncluded))) {

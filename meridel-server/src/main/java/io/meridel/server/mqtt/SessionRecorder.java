@@ -280,7 +280,7 @@ final class SessionRecorder {
       forwardLoss(
           new MqttException(
               MqttConnectReturnCode.CONNECTION_REFUSED_SERVER_UNAVAILABLE_5,
-              "session_unreachable: the session was last at "
+              "session_unreachable: the session's last state may be at "
                   + owner
                   + ", which is cut off from this server; retry, or discard it with Clean Start"));
     }

@@ -239,6 +239,55 @@ class SessionQuorumScenarioTest {
     assertThat(connect(scenario, "site1-2").outcome).isEqualTo("second");
   }
 
+  @ParameterizedTest
+  @ValueSource(strings = {"site1-2", "site1-3", "site1-4"})
+  void sessionOfARetiredServerToleratesAFailure(String failed) {
+    Scenario scenario = createSiteWithSession(4);
+    retire(scenario, "site1-1", "site1-2", false);
+    scenario.getServer(failed).kill();
+
+    assertThat(connect(scenario, failed.equals("site1-2") ? "site1-3" : "site1-2").outcome)
+        .isEqualTo("first");
+  }
+
+  @Test
+  void sessionOutlastsTheRetirementOfItsSuccessorsAndARestart() {
+    Scenario scenario = createSiteWithSession(6);
+    for (String server : List.of("site1-1", "site1-2", "site1-3")) {
+      retire(scenario, server, "site1-6", false);
+    }
+    List<SimulatedServer> remaining = listServers(scenario, "site1-4", "site1-5", "site1-6");
+    remaining.forEach(SimulatedServer::kill);
+    remaining.forEach(SimulatedServer::start);
+    scenario.simulation.waitForOneView(remaining, 20 * SECOND);
+    scenario.runFor(2 * SECOND);
+    remaining.getFirst().kill();
+
+    assertThat(connect(scenario, "site1-5").outcome).isEqualTo("first");
+  }
+
+  @Test
+  void sessionOfARetiredServerContinuesOnOneSideOfASplit() {
+    Scenario scenario = createSiteWithSession(5);
+    retire(scenario, "site1-1", "site1-2", false);
+    scenario.isolate(listServers(scenario, "site1-2", "site1-3"));
+    scenario.runFor(3 * SECOND);
+
+    assertThat(List.of(connect(scenario, "site1-2").outcome, connect(scenario, "site1-4").outcome))
+        .containsOnlyOnce("first");
+  }
+
+  @Test
+  void refusalNamesTheWitnessThatFailedWithTheRetiredServer() {
+    Scenario scenario = createSiteWithSession(4);
+    listServers(scenario, "site1-1", "site1-2").forEach(SimulatedServer::kill);
+    retire(scenario, "site1-1", "site1-3", true);
+    assertThat(connect(scenario, "site1-3").outcome).isEqualTo("unreachable site1-2");
+
+    retire(scenario, "site1-2", "site1-3", true);
+    assertThat(connect(scenario, "site1-3").outcome).isEqualTo("first");
+  }
+
   @Test
   @ExpectedFailure(bug = "K26", message = "unreachable site1-1")
   void sessionOfTwoServersThatFailTogetherIsTakenOver() {
@@ -261,6 +310,27 @@ class SessionQuorumScenarioTest {
 
     scenario.simulation.waitUntil(
         "the send has an outcome", 10 * SECOND, () -> message.isStored() || message.isRefused());
+  }
+
+  /** Returns one site, in which a session without a connection was last at site1-1. */
+  private static Scenario createSiteWithSession(int serverCount) {
+    Settings settings = Settings.createUniform(1, serverCount);
+    settings.changesRoster = true;
+    Scenario scenario = new Scenario(settings);
+    Connection connection = connect(scenario, "site1-1");
+    connection.write("first");
+    connection.execute(() -> Objects.requireNonNull(connection.lease).close());
+    scenario.runFor(SECOND);
+    return scenario;
+  }
+
+  private static void retire(Scenario scenario, String name, String commandServer, boolean force) {
+    List<SimulatedServer> retired = listServers(scenario, name);
+    SimulatedCommand.retireServers(
+            scenario.simulation, scenario.getServer(commandServer), retired, force)
+        .await();
+    retired.getFirst().kill();
+    scenario.runFor(4 * SECOND);
   }
 
   private static Connection connect(Scenario scenario, String serverName) {
