@@ -25,11 +25,11 @@ That test then still failed in some runs, for the [remainder of K2](K2-absent-cu
 ### MQTT sessions
 
 A session pinned nothing. `SessionPins` now derives an unpublished filtered copy from each stored session whose cursor is in the older half of the history.
-Every server does so, because a stock client cannot be sent to a holder. Only the owner adds a filter to an existing pin: another server may have scanned
-matches that follow the SUBACK before it delivers the session's record. It starts a new pin, so it reports `cursor_trimmed` and skips nothing.
+Every server does so, because a stock client may know only one. [sessionfix-2](sessionfix-2-unsubscribe-pins-everything.md) and
+[sessionfix-3](sessionfix-3-added-filter-and-move.md) have the changes of filters, and [admin-9](admin-9-disk-replacement-ends-session.md) a server without the history.
 
 **Open:** a finite disk must give up an abandoned session or refuse sends, and any MQTT user can abandon one, so pins have a quota. A new or wiped server
-fetches no spill files, and ends a session that other servers could continue. Pins cost each server a scan of the subjects, and up to an eighth of its budget.
+fetches no spill files. Pins cost each server a scan of the subjects, and up to an eighth of its budget.
 
 ## Cost
 
@@ -39,4 +39,4 @@ Twice the pinned bytes and scans. An abandoned subscription without a limit fill
 
 `DurableFailureScenarioTest.messagesOutliveTheFirstServerAndOtherServersNameTheirHolder`, `lastCompleteCopyIsNotRetired`, `holdersThatLeaveTogetherHandTheirCopiesOver`,
 `wipedServerCatchesUpAlthoughItsCopyWouldFillIt`
-and `NoSilentGapTest`. `AbsentSessionTest` has the sessions, and its case of a wiped server is expected to fail.
+and `NoSilentGapTest`. `AbsentSessionTest` has the sessions, and its case past the quota is expected to fail.

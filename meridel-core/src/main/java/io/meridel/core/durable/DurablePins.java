@@ -69,6 +69,13 @@ public final class DurablePins implements HistoryPins {
   private boolean limitChanged;
   private long limitsCheckedAtMicros;
   private long dueIndex;
+
+  /** The journal index of the sample before the last. */
+  private long previousSampleIndex;
+
+  /** No scan has passed this journal index. */
+  private long scanLimitIndex;
+
   private long floorIndex = -1;
   private Frontier floorFrontier = Frontier.EMPTY;
 
@@ -228,9 +235,13 @@ public final class DurablePins implements HistoryPins {
       unfilteredCursors.putCursor(copy.name(), copy.cursor(), stored.minIndex());
       return;
     }
-    if (filteredCopies.findMember(copy.name()) == null) {
+    Member existing = filteredCopies.findMember(copy.name());
+    if (existing == null) {
       scanner.invalidateFrom(filteredCopies.getMembers().isEmpty() ? 0 : stored.minIndex());
       store.prepareForCopy(stored);
+    } else if (existing.isSessionPin()) {
+      // Releases the matches of any filter that the update lacks.
+      markChanged(existing);
     }
     markChanged(filteredCopies.putCopy(stored));
   }
@@ -295,6 +306,7 @@ public final class DurablePins implements HistoryPins {
 
   public void completeRecovery() {
     dueIndex = journal.getDurableEnd();
+    scanLimitIndex = dueIndex;
     store.completeRecovery();
   }
 
@@ -358,9 +370,20 @@ public final class DurablePins implements HistoryPins {
       checkLimits(limitListener);
     }
     countSpilledBytes(limitListener);
-    // A pinned session is far behind, so its scan does not wait for acknowledgements.
-    scanner.startJob(
-        filteredCopies.hasOnlySessionPins() ? samples.getLast().journalIndex() : dueIndex);
+    // A pinned session is far behind, so its scan does not wait for acknowledgements. It trails by
+    // one sample, in which the record of an added filter arrives.
+    long endIndex =
+        filteredCopies.hasOnlySessionPins() ? Math.max(dueIndex, previousSampleIndex) : dueIndex;
+    scanLimitIndex = Math.max(scanLimitIndex, endIndex);
+    scanner.startJob(endIndex);
+  }
+
+  /** Returns a frontier that covers all that the scan has passed, or is about to. */
+  Frontier findScanLimit() {
+    long index = Math.max(scanLimitIndex, store.getScanIndex());
+    JournalPosition position =
+        journal.readPosition(Math.clamp(index, journal.getFirstIndex(), journal.getDurableEnd()));
+    return Objects.requireNonNullElse(position, journal.getDurableHead()).delivered();
   }
 
   /** Returns a filtered copy, after bringing the store's invariant up to date. */
@@ -397,6 +420,7 @@ public final class DurablePins implements HistoryPins {
         && position - samples.getLast().logPosition() < distanceBytes / SAMPLES_PER_SCAN_DISTANCE) {
       return false;
     }
+    previousSampleIndex = samples.isEmpty() ? 0 : samples.getLast().journalIndex();
     samples.add(new Sample(position, journal.getDurableEnd()));
     while (position - samples.getFirst().logPosition() > distanceBytes) {
       dueIndex = samples.removeFirst().journalIndex();

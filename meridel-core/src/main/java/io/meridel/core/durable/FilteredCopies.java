@@ -7,6 +7,7 @@ import io.meridel.core.subscription.CursorQueue;
 import io.meridel.wire.ControlRecord;
 import io.meridel.wire.Frontier;
 import java.util.Collection;
+import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.LinkedHashSet;
 import java.util.List;
@@ -22,6 +23,12 @@ final class FilteredCopies {
    */
   record Count(Frontier cursor, long excessBytes) {}
 
+  /**
+   * Marks a filter of a session pin whose matches are needed only up to {@link
+   * Member#removedFiltersEnd}. No filter contains it.
+   */
+  static final String REMOVED_PREFIX = "\0";
+
   /** One copy. */
   static final class Member {
     JournalRecord.DurableStored stored;
@@ -31,6 +38,12 @@ final class FilteredCopies {
 
     /** The chunk that the copy's reader last failed to read, until a read succeeds. */
     @Nullable SpillChunk unreadableChunk;
+
+    /** Empty while it is unknown, as after a restart. */
+    Frontier removedFiltersEnd = Frontier.EMPTY;
+
+    /** The filters that a session pin keeps until the session's record has them, and since when. */
+    final Map<String, Long> pendingMicrosByFilter = new HashMap<>(0);
 
     Count lastCount = new Count(Frontier.EMPTY, 0);
 
@@ -53,7 +66,9 @@ final class FilteredCopies {
     }
 
     List<String> listFilters() {
-      return Stream.concat(Stream.of(SpillEntry.LOSS_FILTER), getCopy().filters().stream())
+      return Stream.concat(
+              Stream.of(SpillEntry.LOSS_FILTER),
+              getCopy().filters().stream().map(FilteredCopies::stripPrefix))
           .toList();
     }
   }
@@ -70,12 +85,19 @@ final class FilteredCopies {
     this.cursors = new CursorQueue(locator, false);
   }
 
-  /** Adds a copy, or replaces one whose filters it includes. */
+  static String stripPrefix(String filter) {
+    return filter.startsWith(REMOVED_PREFIX) ? filter.substring(REMOVED_PREFIX.length()) : filter;
+  }
+
+  /** Adds a copy, or replaces the one with its name. */
   Member putCopy(JournalRecord.DurableStored stored) {
     Member member = membersByName.computeIfAbsent(stored.copy().name(), _ -> addMember(stored));
-    boolean addsFilters = member.getCopy().filters().size() < stored.copy().filters().size();
+    boolean changesFilters = !member.getCopy().filters().equals(stored.copy().filters());
+    if (changesFilters) {
+      unregisterFilters(member);
+    }
     member.stored = stored;
-    if (addsFilters) {
+    if (changesFilters) {
       registerFilters(member);
     }
     cursors.putCursor(stored.copy().name(), stored.copy().cursor(), stored.minIndex());
@@ -86,11 +108,7 @@ final class FilteredCopies {
     membersByName.remove(member.getCopy().name());
     sessionPinCount -= member.isSessionPin() ? 1 : 0;
     cursors.removeCursor(member.getCopy().name());
-    for (String filter : member.listFilters()) {
-      getMembers(filter).remove(member);
-      membersByFilter.remove(filter, Set.of());
-    }
-    filterVersion++;
+    unregisterFilters(member);
   }
 
   @Nullable Member findMember(String name) {
@@ -124,6 +142,23 @@ final class FilteredCopies {
 
   boolean hasAcknowledged(Member member, Frontier messages) {
     return streams.implies(member.getCopy().cursor(), messages);
+  }
+
+  /**
+   * Returns whether {@code member} needs the matches of its {@code filter} after {@code cursor}.
+   */
+  boolean needsMatchesAfter(Member member, String filter, Frontier cursor) {
+    return member.removedFiltersEnd.isEmpty()
+        || !member.getCopy().filters().contains(REMOVED_PREFIX + filter)
+        || !streams.implies(cursor, member.removedFiltersEnd);
+  }
+
+  private void unregisterFilters(Member member) {
+    for (String filter : member.listFilters()) {
+      getMembers(filter).remove(member);
+      membersByFilter.remove(filter, Set.of());
+    }
+    filterVersion++;
   }
 
   private Member addMember(JournalRecord.DurableStored stored) {

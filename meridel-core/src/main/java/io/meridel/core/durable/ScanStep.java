@@ -60,6 +60,10 @@ final class ScanStep {
     return items.getFirst().journalIndex();
   }
 
+  Frontier getCursorBefore() {
+    return items.getFirst().cursorBefore();
+  }
+
   long getLastIndex() {
     return items.getLast().journalIndex();
   }

@@ -7,6 +7,7 @@ import io.meridel.core.runtime.Context;
 import io.meridel.core.runtime.Timing;
 import io.meridel.core.session.ClientSessions;
 import io.meridel.core.session.ReadPosition;
+import io.meridel.core.session.SessionHistory;
 import io.meridel.core.session.SessionKey;
 import io.meridel.core.stream.StreamTable;
 import io.meridel.core.subscription.CursorLocator;
@@ -14,9 +15,11 @@ import io.meridel.core.subscription.FilterTrie;
 import io.meridel.wire.ControlRecord.CursorOrigin;
 import io.meridel.wire.ControlRecord.DurableCopy;
 import io.meridel.wire.Frontier;
+import io.meridel.wire.peer.SessionFrame.HistoryStatus;
 import java.util.ArrayDeque;
 import java.util.Collection;
 import java.util.List;
+import java.util.Map;
 import java.util.Set;
 import java.util.TreeSet;
 
@@ -27,7 +30,7 @@ import java.util.TreeSet;
  * <p>A <em>sweep</em> pins each session whose cursor is in the older half of the history, so one
  * that keeps up costs nothing. The floor passes only what a sweep has examined.
  */
-public final class SessionPins {
+public final class SessionPins implements SessionHistory {
   /** No durable name contains it. */
   private static final String SEPARATOR = "\0";
 
@@ -87,11 +90,7 @@ public final class SessionPins {
             || (sweepIndex <= journal.getFirstIndex() && isTrimmingNear()))) {
       startSweep();
     }
-    for (SessionKey key : sessions.pollChangedKeys()) {
-      if (pins.findCopyOrPin(formatName(key)) != null) {
-        updatePin(key);
-      }
-    }
+    applyFilterChanges();
     for (int count = Math.min(unsweptKeys.size(), MAX_SESSIONS_PER_TICK); count > 0; count--) {
       updatePin(unsweptKeys.remove());
     }
@@ -99,6 +98,53 @@ public final class SessionPins {
       sweptIndex = sweepIndex;
     }
     enforceQuota(logFull);
+  }
+
+  @Override
+  public HistoryStatus getStatus(SessionKey key, long generation, Frontier cursor) {
+    applyFilterChanges();
+    DurableCopy pin = pins.findCopyOrPin(formatName(key));
+    if (streams.implies(cursor, pins.getFloor())) {
+      return HistoryStatus.KEPT;
+    } else if (pin == null || pin.generation() != generation) {
+      return HistoryStatus.MISSING;
+    } else if (pin.limitExceeded()) {
+      return HistoryStatus.OVER_QUOTA;
+    }
+    return pins.hasMatchesAfter(pin.name(), cursor) ? HistoryStatus.KEPT : HistoryStatus.MISSING;
+  }
+
+  /** The spill files lack earlier matches, so the filters of a pinned session start at the head. */
+  @Override
+  public Frontier addFilters(SessionKey key, List<String> filters) {
+    applyFilterChanges();
+    FilteredCopies.Member member = pins.findFilteredCopy(formatName(key));
+    if (member == null) {
+      return Frontier.EMPTY;
+    }
+    Frontier cursor = member.getCopy().cursor();
+    Set<String> union = new TreeSet<>(member.getCopy().filters());
+    for (String filter : filters) {
+      union.remove(FilteredCopies.REMOVED_PREFIX + filter);
+      union.add(filter);
+      member.pendingMicrosByFilter.put(filter, context.getNow());
+    }
+    if (!trySetFilters(member.getCopy(), List.copyOf(union))) {
+      removePin(formatName(key));
+    }
+    return streams
+        .expand(
+            journal.getDurableHead().delivered(),
+            stream -> streams.implies(cursor, Frontier.of(stream.getId(), 1)))
+        .subtract(cursor);
+  }
+
+  private void applyFilterChanges() {
+    for (SessionKey key : sessions.pollChangedKeys()) {
+      if (pins.findCopyOrPin(formatName(key)) != null) {
+        updatePin(key);
+      }
+    }
   }
 
   private boolean isTrimmingNear() {
@@ -123,50 +169,94 @@ public final class SessionPins {
   private void updatePin(SessionKey key) {
     String name = formatName(key);
     DurableCopy pin = pins.findCopyOrPin(name);
+    if (sessions.isEndingHere(key)) {
+      return;
+    }
     ReadPosition position = sessions.findReadPosition(key);
     if (position != null && streams.implies(position.cursor(), sweepFrontier)) {
       position = null;
     }
-    if (pin != null) {
-      if (position != null && tryAdvance(pin, position, sessions.isOwnedHere(key))) {
-        return;
+    if (pin == null || position == null || !tryAdvance(pin, position)) {
+      if (pin != null) {
+        removePin(name);
       }
-      pins.removeCopy(name);
-      journal.append(new JournalRecord.DurableDeleted(name, List.of()));
+      if (position != null && streams.implies(position.cursor(), pins.getFloor())) {
+        createPin(key, position);
+      }
     }
-    if (position != null && streams.implies(position.cursor(), pins.getFloor())) {
-      createPin(key, position);
+    FilteredCopies.Member member = position == null ? null : pins.findFilteredCopy(name);
+    if (position != null && member != null) {
+      member.removedFiltersEnd = position.removed().end();
     }
   }
 
-  /**
-   * A new filter has no matches in the existing spill files. Only at the owner do all of those
-   * precede its acknowledgement: another server may have delivered later ones before the record.
-   */
-  private boolean tryAdvance(DurableCopy pin, ReadPosition position, boolean ownedHere) {
-    if (pin.generation() != position.generation()) {
+  /** Returns false if {@code pin} cannot serve {@code position}, and a new pin may. */
+  private boolean tryAdvance(DurableCopy pin, ReadPosition position) {
+    if (pin.generation() != position.generation()
+        || (!streams.implies(position.cursor(), pin.cursor())
+            && streams.implies(position.cursor(), pins.getFloor()))) {
       return false;
     }
-    Set<String> filters = new TreeSet<>(pin.filters());
-    if (filters.addAll(position.filters())) {
-      if (!ownedHere
-          || !tryReserveHeap(estimateHeapBytes(filters) - estimateHeapBytes(pin.filters()))) {
-        return false;
+    DurableCopy advanced =
+        pin.withCursor(streams.compact(pin.cursor().join(position.cursor())), pin.origin());
+    FilteredCopies.Member member = pins.findFilteredCopy(pin.name());
+    if (member != null) {
+      Map<String, Long> pending = member.pendingMicrosByFilter;
+      position.filters().forEach(pending::remove);
+      pending.values().removeIf(micros -> context.getAge(micros) > Timing.LEASE_DURATION_MICROS);
+      List<String> filters = listPinFilters(position, pending.keySet());
+      if (!filters.equals(pin.filters())) {
+        return hasEarlierMatches(pin, filters, position) && trySetFilters(advanced, filters);
       }
-      journal.append(pins.putCopy(pin.withFilters(List.copyOf(filters))));
-    } else if (!streams.implies(pin.cursor(), position.cursor())) {
+    }
+    if (!streams.implies(pin.cursor(), position.cursor())) {
       // The journal already has the session's record with this cursor.
-      pins.putCopy(
-          pin.withCursor(streams.compact(pin.cursor().join(position.cursor())), pin.origin()));
+      pins.putCopy(advanced);
     }
     return true;
   }
 
-  private void createPin(SessionKey key, ReadPosition position) {
-    Set<String> filters = new TreeSet<>(position.filters());
-    if (position.needsUnmatched()) {
-      filters.add("#");
+  /**
+   * Returns whether each of {@code filters} is in {@code pin}, or starts after all that the scan
+   * has passed. This server may have delivered later messages before the session's record.
+   */
+  private boolean hasEarlierMatches(DurableCopy pin, List<String> filters, ReadPosition position) {
+    Set<String> previous = Set.copyOf(pin.filters());
+    return filters.stream()
+        .filter(filter -> !previous.contains(filter))
+        .filter(filter -> !previous.contains(FilteredCopies.stripPrefix(filter)))
+        .map(filter -> position.startsByFilter().getOrDefault(filter, Frontier.EMPTY))
+        .distinct()
+        .allMatch(start -> streams.implies(position.cursor().join(start), pins.findScanLimit()));
+  }
+
+  private boolean trySetFilters(DurableCopy pin, List<String> filters) {
+    boolean reserved =
+        tryReserveHeap(estimateHeapBytes(filters) - estimateHeapBytes(pin.filters()));
+    if (reserved) {
+      journal.append(pins.putCopy(pin.withFilters(filters)));
     }
+    return reserved;
+  }
+
+  private static List<String> listPinFilters(ReadPosition position, Set<String> pendingFilters) {
+    Set<String> filters = new TreeSet<>(position.filters());
+    filters.addAll(pendingFilters);
+    for (String filter : position.removed().filters()) {
+      if (!filters.contains(filter)) {
+        filters.add(FilteredCopies.REMOVED_PREFIX + filter);
+      }
+    }
+    return List.copyOf(filters);
+  }
+
+  private void removePin(String name) {
+    pins.removeCopy(name);
+    journal.append(new JournalRecord.DurableDeleted(name, List.of()));
+  }
+
+  private void createPin(SessionKey key, ReadPosition position) {
+    List<String> filters = listPinFilters(position, Set.of());
     if (tryReserveHeap(estimateHeapBytes(filters))) {
       journal.append(
           pins.putCopy(
@@ -176,7 +266,7 @@ public final class SessionPins {
                   formatName(key),
                   key.user(),
                   position.generation(),
-                  List.copyOf(filters),
+                  filters,
                   position.cursor(),
                   CursorOrigin.ACKNOWLEDGEMENT,
                   0,

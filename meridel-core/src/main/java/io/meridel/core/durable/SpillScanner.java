@@ -299,7 +299,9 @@ final class SpillScanner {
                     .filter(
                         candidate ->
                             step.getLastIndex() >= candidate.spilledIndex
-                                && !copies.hasAcknowledged(candidate, entry.getValue()))
+                                && !copies.hasAcknowledged(candidate, entry.getValue())
+                                && copies.needsMatchesAfter(
+                                    candidate, filter, step.getCursorBefore()))
                     .findFirst();
         if (member.isPresent() && neededFilters.isEmpty() && !canSpill(member.get())) {
           blockingMember = isValid() ? member.get() : null;

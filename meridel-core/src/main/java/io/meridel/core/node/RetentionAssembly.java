@@ -136,6 +136,7 @@ public final class RetentionAssembly {
     sessionPins =
         new SessionPins(
             context, new CursorLocator(parts.journal, parts.streams), pins, parts.sessions);
+    parts.sessions.setHistory(sessionPins);
     baselineServer = new BaselineServer(context.getLog(), parts.links, baselines);
     adoption =
         new BaselineAdoption(

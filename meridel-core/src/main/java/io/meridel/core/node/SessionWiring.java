@@ -144,6 +144,11 @@ record SessionWiring(
   }
 
   @Override
+  public void sendToServer(long server, SessionFrame frame) {
+    router.sendToServer(server, frame);
+  }
+
+  @Override
   public void sendToSite(String site, SessionFrame frame) {
     router.sendToSite(site, frame);
   }

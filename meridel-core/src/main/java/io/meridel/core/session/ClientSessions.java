@@ -36,6 +36,7 @@ public final class ClientSessions implements SessionStore {
   private final ClientPresence presence;
   private final MergeBarrier mergeBarrier;
   private final Wills wills;
+  private final HolderQueries holderQueries;
   private final LocalLeases leases;
   private final SessionExpiry expiry;
 
@@ -45,6 +46,7 @@ public final class ClientSessions implements SessionStore {
   private Predicate<String> isUserRemoved = _ -> false;
   private final Set<SessionKey> changedKeys = new LinkedHashSet<>();
   private ReadPosition.@Nullable Decoder positionDecoder;
+  private SessionHistory history = new SessionHistory() {};
   private long highestEpoch;
   private long rosterDigest;
   private byte @Nullable [] unwrittenReport;
@@ -66,6 +68,7 @@ public final class ClientSessions implements SessionStore {
     presence = new ClientPresence(context, absentSites, writer);
     mergeBarrier = new MergeBarrier(context, roster, environment, absentSites, presence, table);
     wills = new Wills(context, environment, writer);
+    holderQueries = new HolderQueries(context, roster, environment, this::getHistory);
     leases =
         new LocalLeases(
             context,
@@ -78,6 +81,8 @@ public final class ClientSessions implements SessionStore {
             mergeBarrier,
             presence,
             wills,
+            holderQueries,
+            this::findReadPosition,
             orphanCandidates::add);
     expiry = new SessionExpiry(table, rounds, leases, writer);
   }
@@ -97,6 +102,20 @@ public final class ClientSessions implements SessionStore {
   }
 
   @Override
+  public SessionHistory getHistory() {
+    return history;
+  }
+
+  public void setHistory(SessionHistory history) {
+    this.history = history;
+  }
+
+  @Override
+  public HolderQueries getHolderQueries() {
+    return holderQueries;
+  }
+
+  @Override
   public void setPositionDecoder(ReadPosition.Decoder decoder) {
     positionDecoder = decoder;
   }
@@ -110,16 +129,17 @@ public final class ClientSessions implements SessionStore {
     return table.getKeys();
   }
 
-  /** Returns the keys whose filters or owners may have changed since the previous call. */
+  /** Returns the keys whose filters may have changed since the previous call. */
   public List<SessionKey> pollChangedKeys() {
     List<SessionKey> keys = List.copyOf(changedKeys);
     changedKeys.clear();
     return keys;
   }
 
-  public boolean isOwnedHere(SessionKey key) {
+  /** Returns whether a connection here may have resumed the session only to end with it. */
+  public boolean isEndingHere(SessionKey key) {
     State state = table.find(key);
-    return state != null && state.owner() == context.getSelfId();
+    return state != null && state.status() == SessionStatus.ENDED && leases.isWriting(key);
   }
 
   /** Returns where the session would resume if its owner failed now. */
@@ -215,7 +235,12 @@ public final class ClientSessions implements SessionStore {
   }
 
   public void onFrame(String senderSite, SessionFrame frame, Consumer<SessionFrame> reply) {
-    mergeBarrier.onFrame(senderSite, frame, reply);
+    switch (frame) {
+      case SessionFrame.PresenceQuery query -> mergeBarrier.onQuery(senderSite, query, reply);
+      case SessionFrame.PresenceAnswer answer -> mergeBarrier.onAnswer(senderSite, answer);
+      case SessionFrame.HistoryQuery query -> reply.accept(holderQueries.createAnswer(query));
+      case SessionFrame.HistoryAnswer answer -> holderQueries.onAnswer(answer);
+    }
   }
 
   public void tick() {
@@ -234,6 +259,7 @@ public final class ClientSessions implements SessionStore {
           .forEach(state -> table.apply(table.interrupt(state)));
     }
     rounds.tick();
+    holderQueries.tick();
     leases.tick();
     if (environment.findSendBlockReason() == RefusalReason.CATCHING_UP) {
       return;

@@ -16,6 +16,7 @@ import java.util.Map;
 import java.util.Objects;
 import java.util.Set;
 import java.util.function.Consumer;
+import java.util.function.Function;
 import java.util.function.LongConsumer;
 import org.jspecify.annotations.Nullable;
 
@@ -34,6 +35,8 @@ final class LocalLeases {
   private final MergeBarrier mergeBarrier;
   private final ClientPresence presence;
   private final Wills wills;
+  private final HolderQueries holderQueries;
+  private final Function<SessionKey, @Nullable ReadPosition> positions;
   private final Consumer<SessionKey> onWritingEnded;
   private final Map<SessionKey, List<Lease>> leasesByKey = new HashMap<>();
   private final ArrayDeque<Lease> unannounced = new ArrayDeque<>();
@@ -62,6 +65,8 @@ final class LocalLeases {
       MergeBarrier mergeBarrier,
       ClientPresence presence,
       Wills wills,
+      HolderQueries holderQueries,
+      Function<SessionKey, @Nullable ReadPosition> positions,
       Consumer<SessionKey> onWritingEnded) {
     this.context = context;
     this.roster = roster;
@@ -73,6 +78,8 @@ final class LocalLeases {
     this.mergeBarrier = mergeBarrier;
     this.presence = presence;
     this.wills = wills;
+    this.holderQueries = holderQueries;
+    this.positions = positions;
     this.onWritingEnded = onWritingEnded;
   }
 
@@ -172,6 +179,8 @@ final class LocalLeases {
     /** Whether a record of this lease makes its outcome matter to the log. */
     private boolean outcomeRequired;
 
+    private boolean historyChecked;
+    private boolean searchingHolders;
     private boolean outcomeReported;
     private boolean revocationPublished;
     private boolean claimPublished;
@@ -296,7 +305,29 @@ final class LocalLeases {
       boolean passed = check.tryPass(state);
       boolean reachable =
           state == null || claimPublished || probe.tryConfirm(state, Frontier.EMPTY);
-      return announced && hasQuorum && passed && reachable;
+      return announced && hasQuorum && passed && reachable && (state == null || tryCheckHistory());
+    }
+
+    /** A session whose messages no server has is granted, so that its reader reports the loss. */
+    private boolean tryCheckHistory() {
+      if (!historyChecked) {
+        historyChecked = true;
+        ReadPosition position =
+            request.seeks() || table.isExpired(key) ? null : positions.apply(key);
+        if (position != null && !holderQueries.isHolder(key, position)) {
+          searchingHolders = true;
+          holderQueries.findHolders(key, position.generation(), position.cursor(), this::endSearch);
+        }
+      }
+      return !searchingHolders;
+    }
+
+    private void endSearch(HolderQueries.Result others) {
+      searchingHolders = false;
+      if (!ended && !others.isEmpty()) {
+        ended = true;
+        listener.onHistoryMissing(others);
+      }
     }
 
     void failIfStalled(RefusalReason reason) {

@@ -157,22 +157,20 @@ final class MergeBarrier {
     return new Check(request);
   }
 
-  void onFrame(String senderSite, SessionFrame frame, Consumer<SessionFrame> reply) {
-    switch (frame) {
-      case PresenceQuery query ->
-          environment.awaitSites(
-              context.getSelf().site()::equals,
-              passed -> {
-                if (passed) {
-                  reply.accept(createAnswer(senderSite, query));
-                }
-              });
-      case PresenceAnswer answer -> {
-        Exemption exemption = exemptionsById.get(answer.queryId());
-        if (exemption != null) {
-          exemption.answersBySite.put(senderSite, answer);
-        }
-      }
+  void onQuery(String senderSite, PresenceQuery query, Consumer<SessionFrame> reply) {
+    environment.awaitSites(
+        context.getSelf().site()::equals,
+        passed -> {
+          if (passed) {
+            reply.accept(createAnswer(senderSite, query));
+          }
+        });
+  }
+
+  void onAnswer(String senderSite, PresenceAnswer answer) {
+    Exemption exemption = exemptionsById.get(answer.queryId());
+    if (exemption != null) {
+      exemption.answersBySite.put(senderSite, answer);
     }
   }
 

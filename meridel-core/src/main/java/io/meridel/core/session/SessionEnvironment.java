@@ -57,6 +57,9 @@ public interface SessionEnvironment {
   /** Asks {@code server} what it has durably delivered, once that covers {@code token}. */
   void queryDelivered(long server, Frontier token, Consumer<Frontier> onAnswer);
 
+  /** Sends {@code frame} to {@code server}, if there is a path. */
+  void sendToServer(long server, SessionFrame frame);
+
   /** Sends {@code frame} to one server of {@code site}, if there is a path. */
   void sendToSite(String site, SessionFrame frame);
 

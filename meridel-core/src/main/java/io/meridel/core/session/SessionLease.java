@@ -46,15 +46,17 @@ public interface SessionLease {
    * What a connection asks for.
    *
    * @param mayPublish whether the user may publish, which exempts its records from their quota
+   * @param seeks whether the client replaces the session's cursor
    */
   record Request(
       SessionKey key,
       boolean resume,
       boolean persistent,
       boolean keyGenerated,
-      boolean mayPublish) {
+      boolean mayPublish,
+      boolean seeks) {
     public Request(SessionKey key, boolean resume, boolean persistent, boolean keyGenerated) {
-      this(key, resume, persistent, keyGenerated, false);
+      this(key, resume, persistent, keyGenerated, false, false);
     }
   }
 
@@ -79,6 +81,11 @@ public interface SessionLease {
      * owner, this is one of its witnesses.
      */
     void onOwnerUnreachable(String owner);
+
+    /** This server lacks messages that the session needs, and another may have them. */
+    default void onHistoryMissing(HolderQueries.Result others) {
+      onRefused(RefusalReason.CATCHING_UP, others.describeRemedy());
+    }
 
     /** The user's sessions are at their quota. */
     void onQuotaExceeded();

@@ -9,6 +9,10 @@ public interface SessionStore {
 
   Wills getWills();
 
+  SessionHistory getHistory();
+
+  HolderQueries getHolderQueries();
+
   /** Lets the node keep the messages that stored sessions have not acknowledged. */
   void setPositionDecoder(ReadPosition.Decoder decoder);
 

@@ -1,12 +1,18 @@
 package io.meridel.server.mqtt;
 
+import io.meridel.core.session.ReadPosition.RemovedFilters;
 import io.meridel.server.mqtt.StoredSession.Stage;
 import io.meridel.server.session.Quota;
+import io.meridel.server.session.SessionConfig;
 import io.meridel.wire.Frontier;
 import io.meridel.wire.message.MessageId;
 import java.util.Collection;
 import java.util.LinkedHashMap;
+import java.util.LinkedHashSet;
 import java.util.List;
+import java.util.Set;
+import java.util.function.Supplier;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -90,6 +96,9 @@ final class ExchangeWindow {
   private int lastPacketId;
   private int unacknowledgedStateCount;
 
+  /** The filters with which the exchanges began, valid while they span a subscription change. */
+  private RemovedFilters sentFilters = RemovedFilters.NONE;
+
   ExchangeWindow(Quota totalBytes, boolean persistent) {
     this.totalBytes = totalBytes;
     this.persistent = persistent;
@@ -150,8 +159,14 @@ final class ExchangeWindow {
     }
   }
 
-  /** Notes that the position has moved or a filter is gone. */
-  void markSubscriptionChanged() {
+  /**
+   * Notes that the position moves or a filter goes. The arguments are the session's filters and
+   * cursor before that.
+   */
+  void markSubscriptionChanged(List<String> filters, Frontier sentCursor) {
+    if (!spansSubscriptionChange()) {
+      sentFilters = new RemovedFilters(filters, sentCursor);
+    }
     exchanges.values().forEach(exchange -> exchange.subscriptionChanged = true);
   }
 
@@ -215,7 +230,26 @@ final class ExchangeWindow {
             .toList());
   }
 
-  void restore(StoredSession.Window stored) {
+  /** Returns the filters that the exchanges need beside the session's {@code filters}. */
+  RemovedFilters captureRemovedFilters(Supplier<List<String>> filters) {
+    if (!spansSubscriptionChange()) {
+      return RemovedFilters.NONE;
+    }
+    Set<String> removed = new LinkedHashSet<>(sentFilters.filters());
+    filters.get().forEach(removed::remove);
+    // Each connection can add the filters of the previous one.
+    return new RemovedFilters(
+        removed.size() > SessionConfig.MAX_FILTERS_PER_SUBSCRIPTION
+            ? RemovedFilters.UNKNOWN.filters()
+            : List.copyOf(removed),
+        sentFilters.end());
+  }
+
+  /** {@code filters} are the session's, any of which may have matched a message of the window. */
+  void restore(StoredSession.Window stored, RemovedFilters removed, List<String> filters) {
+    sentFilters =
+        new RemovedFilters(
+            Stream.concat(removed.filters().stream(), filters.stream()).toList(), removed.end());
     lastPacketId = stored.lastPacketId();
     for (StoredSession.Exchange next : stored.exchanges()) {
       Exchange exchange =

@@ -84,7 +84,8 @@ final class MqttSession
             !request.cleanStart(),
             expirySeconds > 0,
             request.clientIdAssigned(),
-            !request.permissions().publish().isEmpty());
+            !request.permissions().publish().isEmpty(),
+            request.from() != null);
     receipts = new InboundReceipts(claim.key());
     retainedReceipts = new RetainedReceipts(receipts::hasReceipt);
     recorder = new SessionRecorder(server.services.getLoop(), executor, claim, this);
@@ -258,7 +259,8 @@ final class MqttSession
                 inbound.captureDependencies(phase == Phase.FINISHING),
                 retainedReceipts.capture(),
                 inbound.captureNames(),
-                reader.getPositionGeneration())
+                reader.getPositionGeneration(),
+                reader.captureRemovedFilters())
             .encode());
   }
 
@@ -267,7 +269,10 @@ final class MqttSession
     return inbound.isOwnMessage(stream, id);
   }
 
-  /** A session that cannot continue from its cursor ends, so that CONNACK next reports its loss. */
+  /**
+   * A session that no server can continue from its cursor ends, so that CONNACK next reports its
+   * loss.
+   */
   @Override
   public void onReadFailure(RuntimeException cause) {
     if (cause instanceof SessionException error

@@ -10,6 +10,7 @@ import io.meridel.wire.message.RetainedMessage;
 import java.nio.ByteBuffer;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
+import java.util.Comparator;
 import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
@@ -23,8 +24,8 @@ import org.jspecify.annotations.Nullable;
  * The retained messages that one connection's SUBSCRIBE packets still have to send.
  *
  * <p>The state is ahead of the session's position in the log. So a value that the position covers
- * is sent before the log is read on, and any other when the reader reaches it. The connection then
- * keeps one causal order, and a topic never goes back to an older value.
+ * is sent before the log is read on, and any other when the reader reaches or passes it. The
+ * connection then keeps one causal order, and a topic never goes back to an older value.
  */
 final class RetainedReplays {
   private static final int MAX_REPLACED_TOPICS = 1024;
@@ -37,6 +38,10 @@ final class RetainedReplays {
 
     final ArrayDeque<RetainedMessage> early;
     final Map<String, RetainedMessage> lateByTopic = new HashMap<>();
+
+    /** The late values by the streams of their first copies, in ascending order. */
+    final Map<Long, ArrayDeque<RetainedMessage>> lateByStream = new HashMap<>();
+
     final int referenceCount;
 
     Replay(TopicSubscriptions filters, TopicSubscriptions previous, RetainedValues values) {
@@ -44,7 +49,25 @@ final class RetainedReplays {
       this.previous = previous;
       this.early = new ArrayDeque<>(values.early());
       this.referenceCount = values.size();
-      values.late().forEach(value -> lateByTopic.put(value.subject(), value));
+      for (RetainedMessage value : values.late()) {
+        lateByTopic.put(value.subject(), value);
+        lateByStream.computeIfAbsent(value.origin().stream(), _ -> new ArrayDeque<>(1)).add(value);
+      }
+    }
+
+    void releaseLate(Predicate<RetainedMessage> predicate) {
+      List<RetainedMessage> released = new ArrayList<>();
+      for (ArrayDeque<RetainedMessage> queue : lateByStream.values()) {
+        while (!queue.isEmpty() && predicate.test(queue.element())) {
+          RetainedMessage value = queue.remove();
+          if (lateByTopic.remove(value.subject(), value)) {
+            released.add(value);
+          }
+        }
+      }
+      lateByStream.values().removeIf(ArrayDeque::isEmpty);
+      released.sort(Comparator.comparingLong(RetainedMessage::deliveryRank));
+      early.addAll(released);
     }
   }
 
@@ -76,9 +99,13 @@ final class RetainedReplays {
     return !replays.isEmpty() && replays.stream().anyMatch(replay -> !replay.early.isEmpty());
   }
 
+  boolean hasLate() {
+    return !replays.isEmpty() && replays.stream().anyMatch(replay -> !replay.lateByTopic.isEmpty());
+  }
+
   /** Returns whether no value is left, apart from those that were passed on. */
   boolean isExhausted() {
-    return !hasEarly() && replays.stream().allMatch(replay -> replay.lateByTopic.isEmpty());
+    return !hasEarly() && !hasLate();
   }
 
   /** Returns the next value that the session's {@code position} covers, or null. */
@@ -125,12 +152,12 @@ final class RetainedReplays {
     return sendsMessage;
   }
 
-  /** Stops waiting for the log, which may lack the values. */
-  void releaseLate() {
-    for (Replay replay : replays) {
-      replay.early.addAll(replay.lateByTopic.values());
-      replay.lateByTopic.clear();
-    }
+  /**
+   * Stops waiting for the values that {@code predicate} accepts, which the reader may never get. It
+   * must accept a prefix of each stream.
+   */
+  void releaseLate(Predicate<RetainedMessage> predicate) {
+    replays.forEach(replay -> replay.releaseLate(predicate));
   }
 
   void removeTopics(Predicate<String> predicate) {

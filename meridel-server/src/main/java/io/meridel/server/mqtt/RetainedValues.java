@@ -18,7 +18,7 @@ import org.jspecify.annotations.Nullable;
  * last in {@link RetainedMessage#ACCEPTANCE_ORDER}, on which all servers agree.
  *
  * @param early those that {@code position} covers
- * @param late those that a reader of the log from {@code position} on reaches
+ * @param late those that a reader of the log from {@code position} on reaches, by stream sequence
  */
 record RetainedValues(Frontier position, List<RetainedMessage> early, List<RetainedMessage> late) {
   /** The server must have delivered {@code position}. Null stands for the state's own cursor. */
@@ -54,6 +54,7 @@ record RetainedValues(Frontier position, List<RetainedMessage> early, List<Retai
       }
     }
     values.early.sort(Comparator.comparingLong(RetainedMessage::deliveryRank));
+    values.late.sort(Comparator.comparingLong(RetainedMessage::streamSequence));
     return values;
   }
 }

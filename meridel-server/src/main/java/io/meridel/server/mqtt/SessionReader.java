@@ -3,6 +3,9 @@ package io.meridel.server.mqtt;
 import io.meridel.core.Subscription;
 import io.meridel.core.Subscription.Start;
 import io.meridel.core.durable.SessionPins;
+import io.meridel.core.session.HolderQueries;
+import io.meridel.core.session.ReadPosition.RemovedFilters;
+import io.meridel.server.loop.NodeLoop;
 import io.meridel.server.mqtt.ExchangeWindow.Exchange;
 import io.meridel.server.mqtt.StoredSession.Origin;
 import io.meridel.server.session.ClientChannel;
@@ -23,6 +26,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Objects;
 import java.util.concurrent.ThreadLocalRandom;
+import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -58,6 +62,7 @@ final class SessionReader implements Subscriber.Sink {
   private final List<Runnable> positionWaiters = new ArrayList<>();
   private final RetainedLoader loader;
   private final RetainedReplays replays;
+  private final LateValueGate lateValues;
   private final LossReports losses = new LossReports();
 
   private TopicSubscriptions subscriptions = new TopicSubscriptions();
@@ -81,9 +86,14 @@ final class SessionReader implements Subscriber.Sink {
   /** See {@link io.meridel.core.session.ReadPosition#generation}. */
   private long positionGeneration = ThreadLocalRandom.current().nextInt(Integer.MAX_VALUE);
 
+  /** Whether the session is or was stored. */
+  private boolean mayHavePin;
+
+  private boolean failed;
   private boolean closed;
   private int awaitedPositionCount;
   private int pendingResolutionCount;
+  private int pendingStartCount;
 
   /** Whether the client has chosen its position, and so reads history in place of the state. */
   private boolean positionRequested;
@@ -103,6 +113,7 @@ final class SessionReader implements Subscriber.Sink {
     this.memory = server.unsentMemory;
     this.executor = writer.getClient().getChannel().eventLoop();
     this.recorder = recorder;
+    this.mayHavePin = recorder.isPersistent();
     this.listener = listener;
     this.loader =
         new RetainedLoader(services, task -> Tasks.post(executor, task), listener::onReadFailure);
@@ -111,12 +122,14 @@ final class SessionReader implements Subscriber.Sink {
             services.getConfig().clusterId(),
             server.retainedReferences,
             value -> listener.isOwnMessage(value.origin().stream(), value.id()));
+    this.lateValues = new LateValueGate(services.getLoop(), executor, replays, this::resumeIfOpen);
     this.window = new ExchangeWindow(server.exchangeBytes, recorder.isPersistent());
     this.flow =
         new OutboundFlow(writer, recorder, memory, window, losses, request, this::resumeIfOpen);
   }
 
   void restore(StoredSession stored, TopicSubscriptions storedSubscriptions) {
+    mayHavePin = true;
     subscriptions = storedSubscriptions;
     positionGeneration = stored.positionGeneration();
     start =
@@ -127,7 +140,7 @@ final class SessionReader implements Subscriber.Sink {
         };
     stored.position().losses().forEach(losses::add);
     losses.setAcknowledgementRequired(subscriptions.hasQosAboveZero());
-    window.restore(stored.window());
+    window.restore(stored.window(), stored.removedFilters(), subscriptions.listFilterTexts());
     flow.queueInterrupted();
   }
 
@@ -179,6 +192,10 @@ final class SessionReader implements Subscriber.Sink {
     return window.capture();
   }
 
+  RemovedFilters captureRemovedFilters() {
+    return window.captureRemovedFilters(subscriptions::listFilterTexts);
+  }
+
   /** Returns a cursor that alone describes the session's progress, or null if none does. */
   @Nullable Frontier findAcknowledgedCursor() {
     return findPosition() instanceof Start.After after
@@ -208,7 +225,12 @@ final class SessionReader implements Subscriber.Sink {
     }
     boolean removesFilter = !changed.hasAllFilters(subscriptions);
     if (removesFilter) {
-      window.markSubscriptionChanged();
+      markSubscriptionChanged();
+    }
+    if (positionRequested) {
+      changed.clearStarts();
+    } else if (mayHavePin && findReadCursor() != null) {
+      resolveStart(changed.markUnstarted(subscriptions));
     }
     subscriptions = changed;
     resolveLatest();
@@ -227,6 +249,8 @@ final class SessionReader implements Subscriber.Sink {
   void seek(Start position) {
     positionRequested = true;
     positionGeneration++;
+    subscriptions = subscriptions.copy();
+    subscriptions.clearStarts();
     moveTo(position);
   }
 
@@ -336,7 +360,12 @@ final class SessionReader implements Subscriber.Sink {
 
   @Override
   public boolean isReady() {
-    return flow.isReady() && (rereading || !(loader.isLoading() || replays.hasEarly()));
+    return !failed && flow.isReady() && (rereading || !(loader.isLoading() || replays.hasEarly()));
+  }
+
+  @Override
+  public boolean isReadyFor(Delivery next) {
+    return isReady() && (rereading || lateValues.tryPass(next));
   }
 
   @Override
@@ -362,13 +391,12 @@ final class SessionReader implements Subscriber.Sink {
                 "an unfinished exchange may be in the lost " + loss.range()));
       } else {
         addLoss(loss.range().toString());
-        replays.releaseLate();
         resume();
       }
     } else if (delivery instanceof Delivery.Progress progress) {
       sendProgress(progress.cursor());
     } else if (delivery instanceof Delivery.Failure(SessionException cause)) {
-      listener.onReadFailure(cause);
+      reportFailure(cause);
     }
   }
 
@@ -408,6 +436,7 @@ final class SessionReader implements Subscriber.Sink {
     if (values.size() > 0) {
       try {
         replays.add(filters, previous, values);
+        lateValues.reset();
       } catch (SessionException e) {
         listener.onReadFailure(e);
         return;
@@ -468,10 +497,83 @@ final class SessionReader implements Subscriber.Sink {
 
   private void moveTo(Start position) {
     suspend();
+    markSubscriptionChanged();
     start = position;
-    window.markSubscriptionChanged();
     replays.clear();
     loader.cancel();
+  }
+
+  /** Returns the cursor after which the session needs messages, or null if it has none. */
+  private @Nullable Frontier findReadCursor() {
+    Exchange first = window.findUnacknowledged();
+    if (first != null) {
+      return first.cursor;
+    }
+    return !subscriptions.isEmpty() && findPosition() instanceof Start.After after
+        ? after.cursor()
+        : null;
+  }
+
+  /** A session outlasts the history of one server, so its failure waits for the others' answers. */
+  private void reportFailure(SessionException cause) {
+    failed = true;
+    suspend();
+    closeSubscriber();
+    Frontier cursor = findReadCursor();
+    if (cause.getCode() != ErrorCode.CURSOR_TRIMMED || !recorder.isPersistent() || cursor == null) {
+      listener.onReadFailure(cause);
+      return;
+    }
+    long generation = positionGeneration;
+    Consumer<HolderQueries.Result> callback =
+        others -> Tasks.post(executor, () -> listener.onReadFailure(selectError(cause, others)));
+    NodeLoop loop = services.getLoop();
+    loop.execute(
+        () ->
+            loop.getNode()
+                .getSessions()
+                .getHolderQueries()
+                .findHolders(recorder.getKey(), generation, cursor, callback));
+  }
+
+  /**
+   * An {@link MqttException} ends only the connection. A client that has given its own cursor gets
+   * the usual code, and waits for no absent server.
+   */
+  private RuntimeException selectError(SessionException trimmed, HolderQueries.Result others) {
+    if (positionRequested ? others.holders().isEmpty() : others.isEmpty()) {
+      return trimmed;
+    }
+    ErrorCode code = positionRequested ? ErrorCode.CURSOR_TRIMMED : ErrorCode.UNAVAILABLE;
+    return MqttException.fromFailure(new SessionException(code, others.describeRemedy()));
+  }
+
+  private void markSubscriptionChanged() {
+    window.markSubscriptionChanged(
+        subscriptions.listFilterTexts(),
+        findPosition() instanceof Start.After after ? after.cursor() : Frontier.EMPTY);
+  }
+
+  /**
+   * Has the node choose where added {@code filters} start. No server may send their matches from
+   * before that, since the session's next server could lack the successors of those.
+   */
+  private void resolveStart(List<String> filters) {
+    if (filters.isEmpty()) {
+      return;
+    }
+    pendingStartCount++;
+    var _ =
+        services
+            .getLoop()
+            .call(node -> node.getSessions().getHistory().addFilters(recorder.getKey(), filters))
+            .thenAcceptAsync(
+                filterStart -> {
+                  pendingStartCount--;
+                  subscriptions = subscriptions.copyWithStart(filters, filterStart);
+                  notifyPositionWaiters();
+                },
+                executor);
   }
 
   /**
@@ -520,7 +622,11 @@ final class SessionReader implements Subscriber.Sink {
   }
 
   private TopicSubscriptions.@Nullable Match match(long stream, Delivery.Message message) {
-    return subscriptions.match(message.subject(), listener.isOwnMessage(stream, message.id()));
+    return subscriptions.match(
+        message.subject(),
+        listener.isOwnMessage(stream, message.id()),
+        stream,
+        message.streamSequence());
   }
 
   /** Returns the start of the messages that have no exchange. */
@@ -545,9 +651,7 @@ final class SessionReader implements Subscriber.Sink {
   private void openSubscriber(Start position, List<SubjectFilter> filters) {
     // The pin of an earlier position may lack matches of the present filters.
     String pinName =
-        recorder.isPersistent() && !positionRequested
-            ? SessionPins.formatName(recorder.getKey())
-            : "";
+        mayHavePin && !positionRequested ? SessionPins.formatName(recorder.getKey()) : "";
     subscriber = Subscriber.openPinned(services, executor, pinName, position, filters, this);
     suspended = false;
   }
@@ -562,7 +666,7 @@ final class SessionReader implements Subscriber.Sink {
   }
 
   private void notifyPositionWaiters() {
-    while (!positionWaiters.isEmpty() && isPositioned()) {
+    while (!positionWaiters.isEmpty() && pendingStartCount == 0 && isPositioned()) {
       positionWaiters.removeFirst().run();
     }
   }

@@ -1,14 +1,17 @@
 package io.meridel.server.mqtt;
 
+import io.meridel.core.session.HolderQueries;
 import io.meridel.core.session.SessionContent;
 import io.meridel.core.session.SessionKey;
 import io.meridel.core.session.SessionLease;
 import io.meridel.core.session.SessionStatus;
 import io.meridel.core.session.Wills;
 import io.meridel.server.loop.NodeLoop;
+import io.meridel.server.session.SessionException;
 import io.meridel.server.session.Tasks;
 import io.meridel.wire.Frontier;
 import io.meridel.wire.RefusalReason;
+import io.meridel.wire.client.ErrorCode;
 import io.netty.handler.codec.mqtt.MqttConnectReturnCode;
 import io.netty.handler.codec.mqtt.MqttReasonCodes.Disconnect;
 import java.util.ArrayList;
@@ -283,6 +286,13 @@ final class SessionRecorder {
               "session_unreachable: the session's last state may be at "
                   + owner
                   + ", which is cut off from this server; retry, or discard it with Clean Start"));
+    }
+
+    @Override
+    public void onHistoryMissing(HolderQueries.Result others) {
+      forwardLoss(
+          MqttException.fromFailure(
+              new SessionException(ErrorCode.UNAVAILABLE, others.describeRemedy())));
     }
 
     @Override

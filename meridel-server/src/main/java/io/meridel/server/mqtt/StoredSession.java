@@ -1,6 +1,7 @@
 package io.meridel.server.mqtt;
 
 import io.meridel.core.session.ReadPosition;
+import io.meridel.core.session.ReadPosition.RemovedFilters;
 import io.meridel.core.session.SessionLease;
 import io.meridel.wire.Codec;
 import io.meridel.wire.Frontier;
@@ -23,7 +24,8 @@ record StoredSession(
     Frontier dependencies,
     Retained retained,
     Names names,
-    long positionGeneration) {
+    long positionGeneration,
+    RemovedFilters removedFilters) {
   private static final Codec<StoredSession> CODEC = Codec.derive(StoredSession.class);
   private static final Codec<Prefix> PREFIX_CODEC = Codec.derive(Prefix.class);
 
@@ -42,7 +44,8 @@ record StoredSession(
             prefix.dependencies,
             new Retained(true, PacketIdRange.EMPTY, List.of(), List.of(), Frontier.EMPTY),
             new Names(List.of(), List.of()),
-            0);
+            0,
+            prefix.window.subscriptionChanged ? RemovedFilters.UNKNOWN : RemovedFilters.NONE);
   }
 
   static StoredSession restore(SessionLease.Restored session) {
@@ -55,15 +58,17 @@ record StoredSession(
     StoredSession stored = restore(session);
     boolean resends =
         stored.window.exchanges.stream().anyMatch(next -> next.stage == Stage.PUBLISH);
-    List<String> filters = TopicSubscriptions.decodeFilters(session.content().subscriptions());
+    TopicSubscriptions subscriptions = TopicSubscriptions.decode(session.content().subscriptions());
+    List<String> filters = subscriptions.listFilterTexts();
     if (!resends && (filters.isEmpty() || stored.position.origin != Origin.CURSOR)) {
       return null;
     }
     return new ReadPosition(
         stored.positionGeneration,
         filters,
+        subscriptions.getStartsByFilter(),
         resends ? stored.window.resendCursor : stored.position.cursor,
-        resends && stored.window.subscriptionChanged);
+        resends ? stored.removedFilters : RemovedFilters.NONE);
   }
 
   byte[] encode() {
@@ -182,6 +187,7 @@ record StoredSession(
         dependencies,
         retained,
         names,
-        positionGeneration);
+        positionGeneration,
+        RemovedFilters.NONE);
   }
 }

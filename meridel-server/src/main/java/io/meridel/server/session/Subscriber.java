@@ -52,6 +52,11 @@ public final class Subscriber {
     /** Returns whether it takes more. When that becomes true, it calls {@link #resume}. */
     boolean isReady();
 
+    /** Returns whether it takes {@code next} now. Otherwise it calls {@link #resume} later. */
+    default boolean isReadyFor(Delivery next) {
+      return isReady();
+    }
+
     /**
      * Borrows a delivery. {@code Opened}, {@code Waiting} and {@code Failure} do not wait for
      * {@link #isReady}.
@@ -264,7 +269,7 @@ public final class Subscriber {
       if (!(next instanceof Delivery.Opened
           || next instanceof Delivery.Waiting
           || next instanceof Delivery.Failure
-          || sink.isReady())) {
+          || sink.isReadyFor(next))) {
         lag.recordBlocked(next, System.currentTimeMillis());
         scheduleStallCheck();
         return;

@@ -134,6 +134,11 @@ final class FakeSessionEnvironment implements SessionEnvironment {
   }
 
   @Override
+  public void sendToServer(long server, SessionFrame frame) {
+    throw new AssertionError("the roster has no other server " + server);
+  }
+
+  @Override
   public void sendToSite(String site, SessionFrame frame) {
     throw new AssertionError("the roster has no site " + site);
   }

@@ -5,16 +5,16 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.meridel.client.MeridelClient;
+import io.meridel.client.OutgoingMessage;
 import io.meridel.devcluster.ClusterSpec;
 import io.meridel.devcluster.LocalCluster;
 import io.meridel.testing.ExpectedFailure;
 import io.meridel.testing.mqtt.StockClients.Program;
 import io.meridel.testing.process.ProcessCluster;
+import io.netty.handler.codec.mqtt.MqttConnectReturnCode;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
-import java.util.ArrayList;
-import java.util.List;
 import java.util.Map;
 import java.util.Random;
 import java.util.stream.Stream;
@@ -64,35 +64,147 @@ class AbsentSessionTest {
   }
 
   @Test
-  @ExpectedFailure(bug = "K8", message = "(?s).*messages at the wiped server.*")
-  void keepsItsMessagesIfItFirstReturnsToAWipedServer() throws IOException {
-    try (StockClients clients = new StockClients(cluster)) {
-      startSubscriber(clients, "site1-1", "board", "track/#", "-E").waitForSuccess();
-      publishAndTurnLogOver("hold");
-      cluster.killServers("site1-2");
-      Path directory = Path.of(cluster.describeServer("site1-2").dataDir());
-      Files.move(directory, directory.resolveSibling("wiped"));
-      cluster.startServers("site1-2");
-      cluster.waitForView("site1", TIMEOUT);
+  void removedFilterKeepsOnlyItsUnacknowledgedMessages() throws IOException {
+    try (SessionClient one = connect("site1-1", "one", "bulk", "track/#");
+        SessionClient all = connect("site1-1", "all", "bulk", "track/#")) {
+      publish(createMessage("bulk", "first"));
+      one.receivePayloads("first");
+      all.receivePayloads("first");
+      one.unsubscribe("bulk");
+      all.unsubscribe("bulk", "track/#");
+    }
+    publishAndTurnLogOver("hold");
 
-      List<String> lines = new ArrayList<>();
-      for (String server : List.of("site1-2", "site1-1")) {
-        Program returned = startSubscriber(clients, server, "board", "track/#", "-C", 1, "-W", 5);
-        returned.waitForExit();
-        lines.addAll(returned.lines());
-      }
-
-      assertThat(lines).as("messages at the wiped server and the next").contains("hold");
+    try (SessionClient one = connect("site1-2", "one");
+        SessionClient all = connect("site1-2", "all")) {
+      one.enableAcknowledgements();
+      assertThat(one.receivePayloads("hold")).containsExactly("first", "hold");
+      assertThat(all.receivePayloads("first")).containsExactly("first");
     }
   }
 
+  @Test
+  void addedFilterGetsItsRetainedValuesInCausalOrder() throws IOException {
+    connect("site1-1", "board", "track/#").close();
+    publish(createMessage("track/7", "first"));
+    publish(createMessage("yard/1", "value 1").withRetain());
+    publish(createMessage("track/7", "second"));
+    publish(createMessage("yard/2", "value 2").withRetain());
+    // The later cursors only imply the stream of these messages.
+    cluster.killServers("site1");
+    cluster.startServers("site1");
+    cluster.waitForView("site1", TIMEOUT);
+    publisher = harness.connectClient(harness.createClientOptions("site1-3"));
+    publish(createMessage("track/7", "third"));
+    publish(createMessage("yard/3", "value 3").withRetain());
+    turnLogOver();
+
+    try (SessionClient board = connect("site1-1", "board", "yard/#")) {
+      board.enableAcknowledgements();
+      assertThat(board.receivePayloads("value 3"))
+          .containsExactly("first", "value 1", "second", "value 2", "third", "value 3");
+    }
+  }
+
+  /** The other session has the earlier match in the spill files, which a server need not have. */
+  @Test
+  void addedFilterStartsAtItsSubscribeAndKeepsTheBacklogAtEveryServer() throws IOException {
+    connect("site1-1", "board", "track/#").close();
+    connect("site1-1", "other", "crew/#").close();
+    publish(createMessage("track/7", "first"));
+    publish(createMessage("crew/1", "earlier"));
+    publishAndTurnLogOver("hold");
+
+    try (SessionClient board = connect("site1-1", "board", "crew/#")) {
+      assertThat(board.receivePayloads("hold")).containsExactly("first", "hold");
+    }
+    publish(createMessage("crew/1", "later"));
+    turnLogOver();
+
+    try (SessionClient board = connect("site1-2", "board")) {
+      assertThat(board.receivePayloads("later")).containsExactly("first", "hold", "later");
+    }
+  }
+
+  @Test
+  void wipedServerSendsTheClientToAHolder() throws IOException {
+    connect("site1-1", "board", "track/#").close();
+    publishAndTurnLogOver("hold");
+    cluster.killServers("site1-2");
+    Path directory = Path.of(cluster.describeServer("site1-2").dataDir());
+    Files.move(directory, directory.resolveSibling("wiped"));
+    cluster.startServers("site1-2");
+    cluster.waitForView("site1", TIMEOUT);
+
+    try (SessionClient refused = connect("site1-2", "board", 0)) {
+      assertThat(refused.connectAck.connectReturnCode())
+          .isEqualTo(MqttConnectReturnCode.CONNECTION_REFUSED_USE_ANOTHER_SERVER);
+      assertThat(refused.getReasonString()).containsPattern("connect to one of site1-[13]");
+    }
+    // An expiry interval of 0 ends the session only with this connection.
+    try (SessionClient board = connect("site1-1", "board", 0)) {
+      assertThat(board.receivePayloads("hold")).containsExactly("hold");
+    }
+  }
+
+  @Test
+  @ExpectedFailure(bug = "K8", message = "(?s).*messageType=DISCONNECT.*")
+  void keepsMoreMessagesThanTheQuota() throws IOException {
+    connect("site1-1", "board", "track/#").close();
+    publish(createMessage("track/7", "hold"));
+    publishRandomBytes("track/8", 12);
+    turnLogOver();
+
+    try (SessionClient board = connect("site1-1", "board")) {
+      assertThat(board.receivePayloads("hold")).containsExactly("hold");
+    }
+  }
+
+  private SessionClient connect(String server, String clientId, String... filters)
+      throws IOException {
+    return connect(server, clientId, 3600, filters);
+  }
+
+  /** Repeats a CONNECT that a server refuses while it starts. */
+  private SessionClient connect(
+      String server, String clientId, int expirySeconds, String... filters) throws IOException {
+    long deadlineNanos = System.nanoTime() + TIMEOUT.toNanos();
+    while (true) {
+      SessionClient client =
+          new SessionClient(
+              cluster.describeServer(server).mqtt(), clientId, expirySeconds, filters);
+      if (client.connectAck.connectReturnCode()
+              != MqttConnectReturnCode.CONNECTION_REFUSED_SERVER_BUSY
+          || System.nanoTime() > deadlineNanos) {
+        return client;
+      }
+      client.close();
+    }
+  }
+
+  private static OutgoingMessage createMessage(String subject, String text) {
+    return OutgoingMessage.of(subject, text.getBytes(UTF_8));
+  }
+
+  private void publish(OutgoingMessage message) {
+    assertThat(publisher.publish(message)).succeedsWithin(TIMEOUT);
+  }
+
   private void publishAndTurnLogOver(String text) {
-    assertThat(publisher.publish("track/7", text.getBytes(UTF_8))).succeedsWithin(TIMEOUT);
+    publish(createMessage("track/7", text));
+    turnLogOver();
+  }
+
+  private void turnLogOver() {
+    publishRandomBytes("bulk", 96);
+  }
+
+  private void publishRandomBytes(String subject, int mebibyteCount) {
     Random random = new Random(1);
     byte[] payload = new byte[256 << 10];
-    for (int count = 0; count < 384; count++) {
+    for (int count = 0; count < 4 * mebibyteCount; count++) {
       random.nextBytes(payload);
-      assertThat(publisher.publish("bulk", payload)).succeedsWithin(TIMEOUT);
+      assertThat(publisher.publish(subject, payload)).succeedsWithin(TIMEOUT);
     }
   }
 

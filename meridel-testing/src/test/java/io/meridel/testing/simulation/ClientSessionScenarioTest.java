@@ -453,7 +453,8 @@ class ClientSessionScenarioTest {
     scenario.getServer("site1-3").kill();
     scenario.runFor(2 * SECOND);
     Connection publisher =
-        new Connection(scenario, "site1-1", new SessionLease.Request(KEY, true, true, false, true));
+        new Connection(
+            scenario, "site1-1", new SessionLease.Request(KEY, true, true, false, true, false));
     int storedCount = 0;
     for (int count = 0; count < 400 && publisher.outcome.equals("new"); count++) {
       storedCount += publisher.write("x".repeat(16_000)) == 0 ? 0 : 1;

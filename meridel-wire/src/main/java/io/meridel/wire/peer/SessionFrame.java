@@ -4,7 +4,7 @@ import io.meridel.wire.Frontier;
 import io.meridel.wire.Tag;
 import java.util.List;
 
-/** A message by which a server admits a client during a merge. */
+/** A query or an answer by which a server decides whether it admits a client. */
 public sealed interface SessionFrame extends RoutedMessage {
   /**
    * Asks whether a client has been at the receiver's site since the two sites shared a view.
@@ -28,4 +28,21 @@ public sealed interface SessionFrame extends RoutedMessage {
   @Tag(161)
   record PresenceAnswer(long queryId, boolean present, Frontier unchecked, long sessionEpoch)
       implements SessionFrame {}
+
+  /** Asks whether the receiver has all that a session matches after {@code cursor}. */
+  @Tag(175)
+  record HistoryQuery(long queryId, String user, String clientId, long generation, Frontier cursor)
+      implements SessionFrame {}
+
+  /** Answers a {@link HistoryQuery} for {@code server}. */
+  @Tag(176)
+  record HistoryAnswer(long queryId, long server, HistoryStatus status) implements SessionFrame {}
+
+  /** Whether a server has the unacknowledged messages of a session. */
+  enum HistoryStatus {
+    KEPT,
+    MISSING,
+    /** The server has deleted them, since they exceeded the quota that all servers apply. */
+    OVER_QUOTA
+  }
 }

@@ -1,0 +1,22 @@
+package io.meridel.core.session;
+
+import io.meridel.wire.Frontier;
+import io.meridel.wire.peer.SessionFrame.HistoryStatus;
+import java.util.List;
+
+/** The messages that this server keeps for stored sessions. By default none is ever trimmed. */
+public interface SessionHistory {
+  /** {@code generation} and {@code cursor} are those of a {@link ReadPosition}. */
+  default HistoryStatus getStatus(SessionKey key, long generation, Frontier cursor) {
+    return HistoryStatus.KEPT;
+  }
+
+  /**
+   * Keeps the matches of {@code filters}, which the session is about to store. Returns the frontier
+   * after which they start, with an entry for each stream of which it covers unacknowledged
+   * messages. That is empty if they can start at the session's cursor.
+   */
+  default Frontier addFilters(SessionKey key, List<String> filters) {
+    return Frontier.EMPTY;
+  }
+}

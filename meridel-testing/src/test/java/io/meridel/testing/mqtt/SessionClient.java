@@ -1,0 +1,135 @@
+package io.meridel.testing.mqtt;
+
+import static io.meridel.testing.process.ProcessCluster.TIMEOUT;
+import static java.nio.charset.StandardCharsets.UTF_8;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.meridel.server.config.Address;
+import io.netty.buffer.ByteBuf;
+import io.netty.buffer.ByteBufUtil;
+import io.netty.buffer.Unpooled;
+import io.netty.channel.embedded.EmbeddedChannel;
+import io.netty.handler.codec.mqtt.MqttConnAckVariableHeader;
+import io.netty.handler.codec.mqtt.MqttConnectReturnCode;
+import io.netty.handler.codec.mqtt.MqttDecoder;
+import io.netty.handler.codec.mqtt.MqttEncoder;
+import io.netty.handler.codec.mqtt.MqttMessage;
+import io.netty.handler.codec.mqtt.MqttMessageBuilders;
+import io.netty.handler.codec.mqtt.MqttMessageType;
+import io.netty.handler.codec.mqtt.MqttProperties;
+import io.netty.handler.codec.mqtt.MqttProperties.IntegerProperty;
+import io.netty.handler.codec.mqtt.MqttPublishMessage;
+import io.netty.handler.codec.mqtt.MqttQoS;
+import io.netty.handler.codec.mqtt.MqttVersion;
+import java.io.ByteArrayOutputStream;
+import java.io.IOException;
+import java.net.Socket;
+import java.util.ArrayList;
+import java.util.List;
+
+/** One MQTT 5 connection of a persistent session at QoS 1. It acknowledges only on request. */
+final class SessionClient implements AutoCloseable {
+  final MqttConnAckVariableHeader connectAck;
+  private final List<String> payloads = new ArrayList<>();
+  private final Socket socket;
+  private final EmbeddedChannel codec =
+      new EmbeddedChannel(new MqttDecoder(1 << 20), MqttEncoder.INSTANCE);
+  private boolean acknowledging;
+
+  /** Sends a SUBSCRIBE for any {@code filters} together with the CONNECT. */
+  SessionClient(String address, String clientId, int expirySeconds, String... filters)
+      throws IOException {
+    Address parsed = Address.parse(address);
+    socket = new Socket(parsed.host(), parsed.port());
+    socket.setSoTimeout((int) TIMEOUT.toMillis());
+    MqttProperties properties = new MqttProperties();
+    properties.add(new IntegerProperty(MqttProperties.SESSION_EXPIRY_INTERVAL, expirySeconds));
+    MqttMessage connect =
+        MqttMessageBuilders.connect()
+            .protocolVersion(MqttVersion.MQTT_5)
+            .clientId(clientId)
+            .properties(properties)
+            .build();
+    sendPackets(
+        filters.length == 0 ? List.of(connect) : List.of(connect, createSubscribe(filters)));
+    connectAck = (MqttConnAckVariableHeader) receiveUntil(MqttMessageType.CONNACK).variableHeader();
+    if (filters.length > 0
+        && connectAck.connectReturnCode() == MqttConnectReturnCode.CONNECTION_ACCEPTED) {
+      receiveUntil(MqttMessageType.SUBACK);
+    }
+  }
+
+  String getReasonString() {
+    return (String) connectAck.properties().getProperty(MqttProperties.REASON_STRING).value();
+  }
+
+  void enableAcknowledgements() {
+    acknowledging = true;
+  }
+
+  void unsubscribe(String... filters) throws IOException {
+    MqttMessageBuilders.UnsubscribeBuilder builder = MqttMessageBuilders.unsubscribe().messageId(1);
+    List.of(filters).forEach(builder::addTopicFilter);
+    sendPackets(List.of(builder.build()));
+    receiveUntil(MqttMessageType.UNSUBACK);
+  }
+
+  /** Returns all payloads of this connection up to {@code last}. */
+  List<String> receivePayloads(String last) throws IOException {
+    while (!payloads.contains(last)) {
+      receiveUntil(MqttMessageType.PUBLISH);
+    }
+    return payloads;
+  }
+
+  @Override
+  public void close() throws IOException {
+    socket.close();
+  }
+
+  private MqttMessage receiveUntil(MqttMessageType type) throws IOException {
+    while (true) {
+      MqttMessage packet = receivePacket();
+      if (packet instanceof MqttPublishMessage publish) {
+        payloads.add(publish.payload().toString(UTF_8));
+        publish.release();
+        if (acknowledging) {
+          int packetId = publish.variableHeader().packetId();
+          sendPackets(List.of(MqttMessageBuilders.pubAck().packetId(packetId).build()));
+        }
+      } else {
+        assertThat(packet.fixedHeader().messageType()).as("%s", packet).isEqualTo(type);
+      }
+      if (packet.fixedHeader().messageType() == type) {
+        return packet;
+      }
+    }
+  }
+
+  private MqttMessage receivePacket() throws IOException {
+    byte[] bytes = new byte[4096];
+    while (codec.inboundMessages().isEmpty()) {
+      int length = socket.getInputStream().read(bytes);
+      assertThat(length).as("end of stream after %s", payloads).isPositive();
+      codec.writeInbound(Unpooled.copiedBuffer(bytes, 0, length));
+    }
+    return codec.readInbound();
+  }
+
+  private void sendPackets(List<MqttMessage> packets) throws IOException {
+    ByteArrayOutputStream bytes = new ByteArrayOutputStream();
+    for (MqttMessage packet : packets) {
+      codec.writeOutbound(packet);
+      ByteBuf buffer = codec.readOutbound();
+      bytes.writeBytes(ByteBufUtil.getBytes(buffer));
+      buffer.release();
+    }
+    bytes.writeTo(socket.getOutputStream());
+  }
+
+  private static MqttMessage createSubscribe(String... filters) {
+    MqttMessageBuilders.SubscribeBuilder builder = MqttMessageBuilders.subscribe().messageId(1);
+    List.of(filters).forEach(filter -> builder.addSubscription(MqttQoS.AT_LEAST_ONCE, filter));
+    return builder.build();
+  }
+}
