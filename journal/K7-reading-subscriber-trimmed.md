@@ -2,33 +2,32 @@
 
 ## Symptom
 
-Found by the project's own records. They ended with `cursor_trimmed` in overload and after a slow disk read.
+Found by the project's own records. They ended with `cursor_trimmed` in overload, when they were very slow, and after a slow disk read.
 
 ## Cause
 
-Protection ended for good after one half second with too little progress, even if the server was the cause, and at a lag of 30 s.
+Protection needed a minimum rate, and a wait for the server's disk counted against it. It also rested on the position of the subscriber's reader. That
+reader runs megabytes ahead, and is closed and reopened at the subscriber's cursor when a queue is full.
 
 ## Fix
 
-A subscription is protected at any lag while its decaying average rate is at least half of the documented one.
+The floor passes no subscriber that has made progress in the last 30 s or waits for a read. The minimum rate is gone.
 
-Protecting it for as long as it waits for the server's disk was tried and undone. One slow read then blocked the sends at that server, which
-`slowReadDoesNotBlockSendsAtItsServer` forbids. Such a wait now counts as a pause.
-
-**Open:** a slower reader is still trimmed. A finite log must either end it or make every subscriber of its server wait for it. The latter breaks the
-promise of 1 s, which `subscriberBelowMinimumRateIsTrimmedAndDelaysNoOther` checks, and gives that power to any user who may subscribe. The rate is relative to
-the budget, so a very large log protects only by its size. A durable subscription makes the other choice, and needs a permission.
+- A subscriber that is behind holds a lease on its cursor (`CursorLease`, `CursorLeases`). Live subscribers hold none.
+- The Java client reports progress each second while its window is over half full, since one frame can take a slow listener minutes.
+- `ReaderPin` counts the unread history as pinned. A first attempt only stopped the floor. The log then ran out of free space without reaching its limit, and
+  sends that were already in a stream got no outcome.
+- A filtered durable subscription takes no part, since its spill files keep less.
 
 ## Cost
 
-A fast subscriber that stops can delay its server for some seconds in place of 0.5 s, if the log turns over in that time.
+A finite log must end a reader that is slower than the sends, or slow them, and the brief asks for the second. So a slow subscriber now fills its server's log, as a durable
+subscription does, and any user who may subscribe can do that. That server's other subscribers are then late, and in a cluster of three all sends slow down. An app that
+stops has this effect for at most 30 s, in place of 0.5 to 4 s, and only if the log turns over in that time.
 
 ## Tests
 
-`HistoryScenarioTest.overloadTrimsNoFastSubscriberThatPauses` and `replayThatIsMinutesBehindIsNotTrimmedWhileItReads`.
-`subscriberThatReadsVerySlowlyIsNotTrimmed` is expected to fail.
-
-## Why no rule keeps every promise
-
-A reader that is slower than the sends falls behind without bound, and the log is finite. So the server must end it, or slow all deliveries to its rate, which
-lets one slow listener delay every other. A persistent MQTT session now also has [spill files](K8-second-copy.md), up to their quota.
+`SlowReaderTest` has native and MQTT subscribers on real processes. `HistoryScenarioTest.subscriberThatReadsVerySlowlyIsNotTrimmed`,
+`slowSubscriberMakesItsServerRefuseAndDelaysNoOtherServer` and `pauseIsSafeUntilStallTimeoutEvenIfLiveTrafficTurnsLogOver`, and
+`ReclaimScenarioTest.slowReadDuringSeveralTurnoversTrimsNoSubscriber`. The last three replace tests that demanded the trim. The subscriber of
+`RetentionScenarioTest.stalledSubscriberIsCutOffAndBlocksNoSend` read a message a second, and now reads none.

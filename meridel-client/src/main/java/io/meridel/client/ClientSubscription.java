@@ -24,6 +24,8 @@ import org.jspecify.annotations.Nullable;
  * it received; frames that are still queued for the listener stay queued.
  */
 public final class ClientSubscription implements AutoCloseable {
+  private static final long PROGRESS_INTERVAL_NANOS = 1_000_000_000;
+
   private final ExchangeTable table;
   private final Executor threads;
   private final SerialExecutor executor;
@@ -210,6 +212,7 @@ public final class ClientSubscription implements AutoCloseable {
     } finally {
       message.detach();
     }
+    receiver.reportProgress();
     return !closed;
   }
 
@@ -239,6 +242,9 @@ public final class ClientSubscription implements AutoCloseable {
     private Frontier receivedCursor;
     private @Nullable Runnable stateCallback;
     private int unreturnedBytes;
+
+    /** Only the listener's executor uses it. */
+    private long progressReportedNanos = System.nanoTime();
 
     /** A server that must wait says so before it accepts the subscription. */
     private boolean waitAnnounced;
@@ -362,6 +368,23 @@ public final class ClientSubscription implements AutoCloseable {
             lag.isPredicted()
                 ? new ClientFrame.PredictedLag(id, lagMillis)
                 : new ClientFrame.Lag(id, lagMillis));
+      }
+    }
+
+    /**
+     * Tells the server that a slow listener still reads, so that its history is kept. One frame can
+     * take it longer than the server's stall timeout.
+     */
+    void reportProgress() {
+      long nowNanos = System.nanoTime();
+      if (nowNanos - progressReportedNanos < PROGRESS_INTERVAL_NANOS) {
+        return;
+      }
+      progressReportedNanos = nowNanos;
+      synchronized (table) {
+        if (lag.getQueuedBytes() > windowBytes / 2) {
+          table.send(new ClientFrame.Credit(id, 0));
+        }
       }
     }
 

@@ -61,6 +61,9 @@ public interface Subscription {
   /** Notes that the subscriber's events wait {@code lagMicros} in queues after they are polled. */
   void reportLag(long lagMicros);
 
+  /** Lets the history floor pass this subscription although it reads, as spill files back it. */
+  default void allowTrimming() {}
+
   void close();
 
   /**

@@ -81,7 +81,7 @@ final class DurableReader implements Subscription {
     this.name = name;
     this.journalOpener = journalOpener;
     this.cursor = cursor;
-    this.journalReader = journalOpener.apply(cursor);
+    this.journalReader = openJournalReader();
   }
 
   @Override
@@ -182,9 +182,17 @@ final class DurableReader implements Subscription {
     JournalPosition scanned = journal.readPosition(store.getScanIndex());
     if (scanned != null) {
       advanceCursor(scanned.delivered());
-      journalReader = journalOpener.apply(cursor);
+      journalReader = openJournalReader();
     }
     return scanned != null;
+  }
+
+  private Subscription openJournalReader() {
+    Subscription reader = journalOpener.apply(cursor);
+    if (pins.findFilteredCopy(name) != null) {
+      reader.allowTrimming();
+    }
+    return reader;
   }
 
   private void loadChunk(Member member, SpillChunk chunk) {

@@ -137,6 +137,11 @@ public interface Node {
             cursor -> openSubscription(new Subscription.Start.After(cursor), withViews));
   }
 
+  /** See {@link io.meridel.core.subscription.CursorLeases#renewLease}. */
+  void renewCursorLease(String key, String clientName, Frontier cursor);
+
+  void releaseCursorLease(String key);
+
   NodeStatus getStatus();
 
   /** Returns the operator's commands and the durable subscriptions. */

@@ -282,6 +282,7 @@ public final class NodeAssembly implements ReplicatedState {
             new FillForecast(context, links, budget),
             retention.floor,
             retention.pins,
+            subscriptions.getCursorLeases(),
             retention.repair,
             retention.custodyAudit));
   }

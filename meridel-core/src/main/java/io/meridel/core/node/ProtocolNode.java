@@ -288,6 +288,16 @@ public final class ProtocolNode implements Node {
   }
 
   @Override
+  public void renewCursorLease(String key, String clientName, Frontier cursor) {
+    parts.subscriptions.getCursorLeases().renewLease(key, clientName, cursor);
+  }
+
+  @Override
+  public void releaseCursorLease(String key) {
+    parts.subscriptions.getCursorLeases().releaseLease(key);
+  }
+
+  @Override
   public boolean isCatchUpPending() {
     return parts.initialCatchUp.isPending();
   }

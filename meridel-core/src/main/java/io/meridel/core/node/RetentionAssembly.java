@@ -20,6 +20,7 @@ import io.meridel.core.retention.CustodyConfirmation;
 import io.meridel.core.retention.CustodyTransfer;
 import io.meridel.core.retention.HistoryFloor;
 import io.meridel.core.retention.HistoryTrimmer;
+import io.meridel.core.retention.ReaderPin;
 import io.meridel.core.retention.Reclaimer;
 import io.meridel.core.runtime.Context;
 import io.meridel.core.subscription.CursorLocator;
@@ -34,6 +35,7 @@ public final class RetentionAssembly {
   public final HistoryFloor floor;
 
   public final Reclaimer reclaimer;
+  private final ReaderPin readerPin;
   public final BudgetAdjuster budgetAdjuster;
   public final CustodyTransfer custodyTransfer;
   public final CustodyConfirmation custodyConfirmation;
@@ -133,6 +135,7 @@ public final class RetentionAssembly {
             floor::getFrontier,
             repair::readBatch,
             space);
+    readerPin = new ReaderPin(context, parts.journal, parts.segments, parts.budget, parts.leases);
     sessionPins =
         new SessionPins(
             context, new CursorLocator(parts.journal, parts.streams), pins, parts.sessions);
@@ -173,11 +176,16 @@ public final class RetentionAssembly {
     sessionPins.tick(parts.budget.isFull());
     parts.budget.setPeers(parts.links.getLivePeers());
     long retainedIndex = parts.retained.isStalled() ? parts.retained.getPinIndex() : Long.MAX_VALUE;
-    long pinIndex =
-        Math.max(Math.min(pins.getLimitIndex(), retainedIndex), parts.journal.getFirstIndex());
-    reclaimer.setPinIndex(pinIndex < parts.journal.getDurableEnd() ? pinIndex : Long.MAX_VALUE);
-    parts.budget.setPinAdvancing(pins.isAdvancing() && retainedIndex == Long.MAX_VALUE);
     parts.leases.tick();
+    readerPin.tick(reclaimer.getMissingBytes());
+    long pinIndex =
+        Math.max(
+            Math.min(Math.min(pins.getLimitIndex(), retainedIndex), readerPin.getIndex()),
+            parts.journal.getFirstIndex());
+    reclaimer.setPinIndex(pinIndex < parts.journal.getDurableEnd() ? pinIndex : Long.MAX_VALUE);
+    boolean advancing =
+        readerPin.getIndex() < pins.getLimitIndex() ? readerPin.isAdvancing() : pins.isAdvancing();
+    parts.budget.setPinAdvancing(advancing && retainedIndex == Long.MAX_VALUE);
     budgetAdjuster.tick();
     download.tick();
     adoption.tick();

@@ -3,7 +3,6 @@ package io.meridel.core.retention;
 import io.meridel.wire.Frontier;
 import java.util.Map;
 import java.util.NavigableMap;
-import java.util.Objects;
 import java.util.TreeMap;
 import org.jspecify.annotations.Nullable;
 
@@ -45,33 +44,10 @@ final class DeliveryTimeline {
     }
   }
 
-  /** Returns the last sample before {@code timeMicros}, or else the first one. */
-  Sample findByTime(long timeMicros) {
-    for (Sample sample : samplesByIndex.descendingMap().values()) {
-      if (sample.sampledAtMicros() < timeMicros) {
-        return sample;
-      }
-    }
-    return getFirst();
-  }
-
   /** Returns the last sample at or before {@code index}. */
   @Nullable Sample findByIndex(long index) {
     Map.Entry<Long, Sample> entry = samplesByIndex.floorEntry(index);
     return entry == null ? null : entry.getValue();
-  }
-
-  /**
-   * Returns the first sampled index about {@code byteCount} after {@code index}, or the maximum.
-   */
-  long findIndexAfter(long index, long byteCount) {
-    long startBytes = Objects.requireNonNullElse(findByIndex(index), getFirst()).deliveredBytes();
-    for (Sample sample : samplesByIndex.tailMap(index, false).values()) {
-      if (sample.deliveredBytes() - startBytes >= byteCount) {
-        return sample.index();
-      }
-    }
-    return Long.MAX_VALUE;
   }
 
   /** Returns the last sample before which {@code expandedCursor} covers every delivery. */

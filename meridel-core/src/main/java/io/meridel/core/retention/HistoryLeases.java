@@ -32,9 +32,6 @@ public final class HistoryLeases {
   /** The time that a subscriber has to fail over, or to catch up. */
   private static final long LEASE_MICROS = 30 * SECOND;
 
-  /** Half of the time in which live traffic must be delivered. */
-  private static final long GRACE_MICROS = SECOND / 2;
-
   /** Bounds the leases that a server sends in each renewal interval, on average. */
   private static final int MAX_RENEWALS_PER_INTERVAL = 10;
 
@@ -76,14 +73,6 @@ public final class HistoryLeases {
 
   /** The result of {@link #findProtectedIndex} in this tick, or -1. */
   private long protectedIndex = -1;
-
-  /** The index that a subscriber at the floor must reach, and the time at which it was set. */
-  private long requiredIndex;
-
-  private long requiredAtMicros;
-
-  /** The last {@link #requiredIndex} that was not reached within {@link #GRACE_MICROS}. */
-  private long minProtectedIndex;
 
   public HistoryLeases(
       Context context,
@@ -150,36 +139,9 @@ public final class HistoryLeases {
   /** Returns the first unread record that even live traffic must not trim, or the maximum. */
   long findProtectedIndex() {
     if (protectedIndex < 0) {
-      long index = timeline.findByTime(context.getNow() - LEASE_MICROS).index();
-      protectedIndex =
-          Math.min(
-              readers.findLowestIndexFrom(
-                  Math.max(Math.max(index, minProtectedIndex), journal.getFirstIndex())),
-              readers.findLowestIndexFrom(journal.getFirstIndex(), computeStepBytes()));
+      protectedIndex = readers.findProtectedIndex();
     }
     return protectedIndex;
-  }
-
-  /**
-   * Notes that the floor has stopped at {@link #findProtectedIndex}. A subscriber stays protected
-   * while it reads, in each {@link #GRACE_MICROS}, at a rate of the unpinned budget for each lease.
-   * So subscribers never slow traffic much below that rate, whatever their number and their lag.
-   *
-   * <p>Its index shows the batches that it skips, but moves in steps of whole records. So it also
-   * suffices to average half of that rate, at any lag.
-   */
-  void recordBlockedFloor() {
-    long index = findProtectedIndex();
-    long stepBytes = computeStepBytes();
-    if (index >= requiredIndex) {
-      requiredIndex = Math.min(timeline.findIndexAfter(index, stepBytes), journal.getDurableEnd());
-      requiredAtMicros = context.getNow();
-
-    } else if (context.getAge(requiredAtMicros) >= GRACE_MICROS) {
-      minProtectedIndex = Math.min(requiredIndex, readers.findLowestIndexFrom(index, stepBytes));
-      requiredIndex = minProtectedIndex;
-      protectedIndex = -1;
-    }
   }
 
   public void onFrame(Peer sender, RetentionFrame frame) {
@@ -232,10 +194,6 @@ public final class HistoryLeases {
     }
   }
 
-  private long computeStepBytes() {
-    return budget.getUnpinnedBytes() / (LEASE_MICROS / GRACE_MICROS);
-  }
-
   private boolean isEvaluated() {
     return context.getAge(evaluatedAt) < Timing.REFRESH_INTERVAL_MICROS;
   }
@@ -276,7 +234,12 @@ public final class HistoryLeases {
     long lagBytes = reader == null ? 0 : computeReaderLagBytes(reader);
     long maxLagBytes = Math.max(budget.getUnitBytes(), budget.getUnpinnedBytes() / 4);
     if (lagBytes <= maxLagBytes / 2) {
-      lease.laggingSince = 0;
+      // The end of a ReaderPin frees space, which must not restart the lease of a stalled reader.
+      boolean atFloor =
+          reader != null
+              && reader.index() <= journal.getFirstIndex()
+              && reader.index() < journal.getDurableEnd();
+      lease.laggingSince = atFloor ? lease.laggingSince : 0;
     } else if (lease.laggingSince == 0) {
       lease.laggingSince = context.getNow();
     }
@@ -321,7 +284,7 @@ public final class HistoryLeases {
   private long computeReaderLagBytes(Sample reader) {
     return reader.index() <= journal.getFirstIndex()
             && reader.index() < journal.getDurableEnd()
-            && !watermarks.hasBacklogSpace(budget.getMaxBatchBytes())
+            && !(budget.hasFreeSpace() && watermarks.hasBacklogSpace(budget.getMaxBatchBytes()))
         ? Long.MAX_VALUE
         : computeLagBytes(reader);
   }

@@ -1,10 +1,15 @@
 package io.meridel.core.retention;
 
+import io.meridel.core.runtime.Context;
+
 /** The subscriptions of this server, as far as the history floor depends on them. */
 public interface HistoryReaders {
+  /** A subscriber that has made no progress for this long no longer stops the history floor. */
+  long STALL_TIMEOUT_MICROS = 30 * Context.SECOND;
+
   /** Returns the lowest journal index from {@code minIndex} on that one needs, or the maximum. */
   long findLowestIndexFrom(long minIndex);
 
-  /** The same for those that read {@code minBytesPerSecond}. */
-  long findLowestIndexFrom(long minIndex, long minBytesPerSecond);
+  /** Returns the lowest journal index that one needs that has not stalled, or the maximum. */
+  long findProtectedIndex();
 }

@@ -8,7 +8,8 @@ import org.jspecify.annotations.Nullable;
  *
  * <p>Invariant: the floor passes a delivery record only if the history from that record on exceeds
  * {@link Watermarks#getMinHistoryBytes}, or if the log would otherwise stop for good. While backlog
- * arrives, it passes a subscriber of this site only if live traffic needs the space.
+ * arrives, it passes a subscriber of this site only if live traffic needs the space. It never
+ * passes a subscriber of this server that keeps reading.
  */
 public final class HistoryTrimmer {
   private final Journal journal;
@@ -44,8 +45,7 @@ public final class HistoryTrimmer {
     if (trimming || !ledger.isCurrent()) {
       return true;
     }
-    long protectedIndex = leases.findProtectedIndex();
-    long limitIndex = Math.min(pinIndex, protectedIndex);
+    long limitIndex = Math.min(pinIndex, leases.findProtectedIndex());
     HistoryFloor.Point point =
         findStep(
             requestedBytes,
@@ -55,9 +55,6 @@ public final class HistoryTrimmer {
     if (point == null && expectedFreeBytes < watermarks.getLiveMarginBytes() / 2) {
       point =
           findStep(requestedBytes, budget.getUnpinnedBytes() / 2, limitIndex, expectedFreeBytes);
-    }
-    if ((point == null ? journal.getFirstIndex() : point.index()) >= protectedIndex) {
-      leases.recordBlockedFloor();
     }
     if (point == null) {
       return false;
@@ -116,7 +113,7 @@ public final class HistoryTrimmer {
   private HistoryFloor.@Nullable Point findPoint(long maxBytes, long limitIndex) {
     long floorIndex = floor.getIndex();
     long low = floorIndex;
-    long high = Math.min(limitIndex, findSegmentBoundary(floorIndex, maxBytes));
+    long high = Math.min(limitIndex, segments.findBoundary(floorIndex, maxBytes));
     HistoryFloor.Point best = null;
     for (long probe = high; low < high; probe = (low + high + 1) >>> 1) {
       HistoryFloor.Point point = floor.readPoint(probe);
@@ -136,18 +133,6 @@ public final class HistoryTrimmer {
       best = floor.readPoint(index);
     }
     return best;
-  }
-
-  /** Returns the journal index after the first segments that together exceed {@code byteCount}. */
-  private long findSegmentBoundary(long floorIndex, long byteCount) {
-    long sizeBytes = 0;
-    for (SegmentUsage segment : segments.listSegmentsAfter(floorIndex)) {
-      if (sizeBytes > byteCount) {
-        return segment.journalEnd;
-      }
-      sizeBytes += segment.sizeBytes;
-    }
-    return Long.MAX_VALUE;
   }
 
   private long sumPassedBytes(HistoryFloor.Point point, long maxBytes) {

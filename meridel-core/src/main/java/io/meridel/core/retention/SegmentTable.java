@@ -224,4 +224,19 @@ public final class SegmentTable {
                     (double) segment.batches.getRequiredBytes() / segment.sizeBytes)
             .thenComparingLong(segment -> segment.id));
   }
+
+  /**
+   * Returns the journal end of the segment that follows the first ones after {@code index} that
+   * together exceed {@code byteCount}, or the maximum.
+   */
+  long findBoundary(long index, long byteCount) {
+    long sizeBytes = 0;
+    for (SegmentUsage segment : listSegmentsAfter(index)) {
+      if (sizeBytes > byteCount) {
+        return segment.journalEnd;
+      }
+      sizeBytes += segment.sizeBytes;
+    }
+    return Long.MAX_VALUE;
+  }
 }

@@ -10,6 +10,7 @@ import io.meridel.core.retention.BudgetAdjuster;
 import io.meridel.core.retention.FillForecast;
 import io.meridel.core.retention.HistoryFloor;
 import io.meridel.core.retention.SpaceLedger;
+import io.meridel.core.subscription.CursorLeases;
 import io.meridel.wire.Ids;
 import java.util.ArrayList;
 import java.util.List;
@@ -26,6 +27,7 @@ public final class LogReporter {
   private final FillForecast forecast;
   private final HistoryFloor floor;
   private final DurablePins pins;
+  private final CursorLeases cursorLeases;
   private final DamageRepair repair;
   private final CustodyAudit custodyAudit;
 
@@ -37,6 +39,7 @@ public final class LogReporter {
       FillForecast forecast,
       HistoryFloor floor,
       DurablePins pins,
+      CursorLeases cursorLeases,
       DamageRepair repair,
       CustodyAudit custodyAudit) {
     this.log = log;
@@ -46,6 +49,7 @@ public final class LogReporter {
     this.forecast = forecast;
     this.floor = floor;
     this.pins = pins;
+    this.cursorLeases = cursorLeases;
     this.repair = repair;
     this.custodyAudit = custodyAudit;
   }
@@ -58,6 +62,9 @@ public final class LogReporter {
     long pinnedBytes = budget.getPinnedBytes();
 
     List<String> pinnedBy = new ArrayList<>(pins.listLimiting());
+    if (budget.isFull()) {
+      cursorLeases.listLimitingClients().forEach(name -> pinnedBy.add("subscriber " + name));
+    }
     blockers.forEach(name -> pinnedBy.add("server " + name));
     Map<String, Long> historyStart = new TreeMap<>();
     floor

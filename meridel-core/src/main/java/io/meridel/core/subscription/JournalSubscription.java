@@ -9,6 +9,7 @@ import io.meridel.core.journal.JournalRecord;
 import io.meridel.core.log.BatchLocation;
 import io.meridel.core.log.Log;
 import io.meridel.core.query.QueryRounds;
+import io.meridel.core.retention.HistoryReaders;
 import io.meridel.core.roster.Roster;
 import io.meridel.core.runtime.Context;
 import io.meridel.core.stream.StreamTable;
@@ -76,14 +77,14 @@ final class JournalSubscription implements Subscription {
   private long scanIndex;
   private long viewId;
   private long progressAt;
-  private double recentReadBytes;
-  private long readAtMicros;
+  private long scannedAtMicros;
   private long reportedLag;
   private long lagReportedAt;
   private long prefetchedIndex = -1;
   private int searchCount;
   private boolean prefetching;
   private boolean ended;
+  private boolean protectsHistory = true;
 
   JournalSubscription(
       Context context,
@@ -157,12 +158,20 @@ final class JournalSubscription implements Subscription {
   }
 
   /**
-   * Returns the bytes that it reads in a second. The average decays exponentially, so a fast reader
-   * can pause for longer than a slow one before it counts as stalled.
+   * Returns whether the history floor must not pass {@link #getNeededIndex}. A wait for this
+   * server's disk is no stall of the subscriber.
    */
-  double getReadRate() {
-    return recentReadBytes
-        * StrictMath.exp(-(double) context.getAge(readAtMicros) / Context.SECOND);
+  boolean protectsHistory() {
+    return protectsHistory
+        && (prefetching
+            || !pendingReads.isEmpty()
+            || context.getAge(Math.max(progressAt, scannedAtMicros))
+                < HistoryReaders.STALL_TIMEOUT_MICROS);
+  }
+
+  @Override
+  public void allowTrimming() {
+    protectsHistory = false;
   }
 
   ReplayPacer getReplayPacer() {
@@ -208,6 +217,7 @@ final class JournalSubscription implements Subscription {
       resumeIfDelivered();
     }
     usageListener.accept(this);
+    scannedAtMicros = context.getNow();
     for (int count = 0; events.isEmpty() && !ended && shown != null && readRecord(shown); count++) {
       if (count == MAX_RECORDS_PER_POLL && events.isEmpty()) {
         context.getListener().onDelivered();
@@ -242,8 +252,6 @@ final class JournalSubscription implements Subscription {
                 read.sequence(),
                 batch -> {
                   pendingReads.remove(read);
-                  recentReadBytes = getReadRate() + (batch == null ? 0 : batch.bytes().size());
-                  readAtMicros = context.getNow();
                   progressAt = batch == null ? progressAt : context.getNow();
                   callback.accept(batch);
                 });

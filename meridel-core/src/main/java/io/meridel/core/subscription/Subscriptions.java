@@ -16,6 +16,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
+import java.util.function.Predicate;
 import java.util.function.Supplier;
 
 /** Opens subscriptions, and measures how far the live ones lag behind delivery. */
@@ -48,6 +49,7 @@ public final class Subscriptions implements HistoryReaders {
   private final TreeMap<Long, Long> timesByEnd = new TreeMap<>();
 
   private final EventCache eventCache = new EventCache();
+  private final CursorLeases cursorLeases;
   private long measuredAt;
   private long sampledDeliveredCount;
 
@@ -66,6 +68,11 @@ public final class Subscriptions implements HistoryReaders {
     this.roster = roster;
     this.view = view;
     this.batchSource = batchSource;
+    this.cursorLeases = new CursorLeases(context, new CursorLocator(journal, streams));
+  }
+
+  public CursorLeases getCursorLeases() {
+    return cursorLeases;
   }
 
   public Subscription open(Subscription.Start start, boolean withViews) {
@@ -111,7 +118,8 @@ public final class Subscriptions implements HistoryReaders {
         maxLag = Math.max(maxLag, lag);
       }
       if (context.getAge(subscription.getProgressAt()) >= MAX_ACTIVE_LAG
-          && (subscription.isAtHead() || context.getAge(liveAt) >= MAX_ACTIVE_LAG)
+          && (subscription.isAtHead()
+              || (context.getAge(liveAt) >= MAX_ACTIVE_LAG && !subscription.protectsHistory()))
           && subscription.isQuiescent()) {
         unused.add(subscription);
       }
@@ -160,14 +168,21 @@ public final class Subscriptions implements HistoryReaders {
     Long dormantIndex =
         open.getDormantCountsByIndex().ceilingKey(Math.max(minIndex, journal.getFirstIndex()));
     return Math.min(
-        dormantIndex == null ? Long.MAX_VALUE : dormantIndex, findLowestIndexFrom(minIndex, 0));
+        dormantIndex == null ? Long.MAX_VALUE : dormantIndex,
+        findLowestActiveIndex(minIndex, _ -> true));
+  }
+
+  @Override
+  public long findProtectedIndex() {
+    return Math.min(
+        cursorLeases.findLowestIndex(),
+        findLowestActiveIndex(journal.getFirstIndex(), JournalSubscription::protectsHistory));
   }
 
   /** A damaged batch is given up only after a catch-up, which its readers must not block. */
-  @Override
-  public long findLowestIndexFrom(long minIndex, long minBytesPerSecond) {
+  private long findLowestActiveIndex(long minIndex, Predicate<JournalSubscription> isIncluded) {
     return open.getActive().keySet().stream()
-        .filter(subscription -> subscription.getReadRate() >= minBytesPerSecond)
+        .filter(isIncluded)
         .filter(subscription -> !subscription.isAwaitingRepair())
         .mapToLong(JournalSubscription::getNeededIndex)
         .filter(index -> index >= minIndex)

@@ -9,6 +9,7 @@ import io.meridel.server.loop.NodeLoop;
 import io.meridel.server.mqtt.ExchangeWindow.Exchange;
 import io.meridel.server.mqtt.StoredSession.Origin;
 import io.meridel.server.session.ClientChannel;
+import io.meridel.server.session.CursorLease;
 import io.meridel.server.session.Delivery;
 import io.meridel.server.session.SessionException;
 import io.meridel.server.session.SessionServices;
@@ -60,6 +61,10 @@ final class SessionReader implements Subscriber.Sink {
   private final OutboundFlow flow;
   private final Listener listener;
   private final List<Runnable> positionWaiters = new ArrayList<>();
+
+  /** Covers the unsent messages, which precede the subscriber's cursor and may be read again. */
+  private final CursorLease lease;
+
   private final RetainedLoader loader;
   private final RetainedReplays replays;
   private final LateValueGate lateValues;
@@ -115,6 +120,7 @@ final class SessionReader implements Subscriber.Sink {
     this.recorder = recorder;
     this.mayHavePin = recorder.isPersistent();
     this.listener = listener;
+    this.lease = new CursorLease(services, executor, this::describeClient, this::findLaggingCursor);
     this.loader =
         new RetainedLoader(services, task -> Tasks.post(executor, task), listener::onReadFailure);
     this.replays =
@@ -168,6 +174,7 @@ final class SessionReader implements Subscriber.Sink {
     closed = true;
     suspend();
     closeSubscriber();
+    lease.releaseLease();
     flow.close();
     loader.cancel();
     replays.clear();
@@ -318,7 +325,14 @@ final class SessionReader implements Subscriber.Sink {
         // MQTT 3.1.1 has no property for a loss, so Session Present 0 reports it.
         throw new SessionException(ErrorCode.MESSAGE_LOST, "declared lost: " + losses.list());
       }
+      OutboundMessage firstUnsent = flow.peekUnsent();
       flow.sendMessages();
+      if (!Objects.equals(firstUnsent, flow.peekUnsent()) || (suspended && isReady())) {
+        recordProgress();
+      }
+      if (flow.peekUnsent() != null) {
+        lease.recordBlocked();
+      }
       if (rereading && !flow.hasUnread()) {
         closeSubscriber();
       }
@@ -342,6 +356,7 @@ final class SessionReader implements Subscriber.Sink {
   void handleReply(MqttMessageType type, MqttPubReplyMessageVariableHeader reply) {
     // Reason codes from 0x80, which are negative as bytes, report a failure.
     flow.handleReply(type, reply.messageId(), reply.reasonCode() >= 0);
+    recordProgress();
     resume();
   }
 
@@ -370,6 +385,7 @@ final class SessionReader implements Subscriber.Sink {
 
   @Override
   public void accept(Delivery delivery) {
+    lease.recordProgress();
     if (delivery instanceof Delivery.Opened opened) {
       if (!rereading && start.isGap(opened.cursor())) {
         addLoss(TRIMMED_HISTORY);
@@ -498,6 +514,7 @@ final class SessionReader implements Subscriber.Sink {
   private void moveTo(Start position) {
     suspend();
     markSubscriptionChanged();
+    lease.releaseLease();
     start = position;
     replays.clear();
     loader.cancel();
@@ -640,9 +657,29 @@ final class SessionReader implements Subscriber.Sink {
         : new Start.After(Objects.requireNonNull(subscriber.getCursor()));
   }
 
+  private @Nullable Frontier findLaggingCursor() {
+    return !closed
+            && !subscriptions.isEmpty()
+            && (suspended || flow.peekUnsent() != null)
+            && findPosition() instanceof Start.After after
+        ? after.cursor()
+        : null;
+  }
+
+  private void recordProgress() {
+    lease.recordProgress();
+    if (subscriber != null) {
+      subscriber.recordProgress();
+    }
+  }
+
   private void suspend() {
     if (!rereading) {
       start = findPosition();
+      if (subscriber != null) {
+        suspended = true;
+        lease.renewLease();
+      }
       flow.removeUnsent(_ -> true);
       closeSubscriber();
     }

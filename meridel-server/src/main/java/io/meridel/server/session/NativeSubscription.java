@@ -98,6 +98,7 @@ final class NativeSubscription implements Subscriber.Sink {
 
   void addCredit(int bytes) {
     creditBytes = Math.min(creditBytes + bytes, MAX_CREDIT_BYTES);
+    subscriber.recordProgress();
     resume();
   }
 

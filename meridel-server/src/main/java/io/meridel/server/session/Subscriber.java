@@ -1,5 +1,6 @@
 package io.meridel.server.session;
 
+import io.meridel.core.NodeStatus;
 import io.meridel.core.Subscription;
 import io.meridel.core.durable.SessionPins;
 import io.meridel.server.security.Permissions;
@@ -32,6 +33,10 @@ public final class Subscriber {
   private final String durableName;
   private final boolean withViews;
   private final SubscriptionLag lag;
+
+  /** Null for a durable subscription, whose copy keeps its messages. */
+  private final @Nullable CursorLease lease;
+
   private long cursorBytes;
   private long chargedBytes;
   private List<SubjectFilter> filters;
@@ -108,6 +113,10 @@ public final class Subscriber {
             sink::describeClient,
             sink::getSilenceMillis,
             SessionPins.isPinName(durableName) ? "" : durableName);
+    this.lease =
+        durableName.isEmpty() || SessionPins.isPinName(durableName)
+            ? new CursorLease(services, executor, sink::describeClient, this::findLaggingCursor)
+            : null;
     services.subscriptions.acquire(1);
     try {
       setFilters(filters);
@@ -217,6 +226,13 @@ public final class Subscriber {
     }
   }
 
+  /** Notes that the client has processed something, although the sink may not be ready yet. */
+  public void recordProgress() {
+    if (lease != null) {
+      lease.recordProgress();
+    }
+  }
+
   /** Notes that a delivery waited {@code millis} after the sink took it. */
   void reportLag(int millis) {
     lag.recordClientLag(millis, System.currentTimeMillis());
@@ -225,6 +241,7 @@ public final class Subscriber {
 
   /** Paces merges by a lag that the status does not show. */
   void reportPredictedLag(int millis) {
+    recordProgress();
     if (feed != null) {
       services.hub.reportLag(feed, millis);
     }
@@ -234,6 +251,9 @@ public final class Subscriber {
     if (!closed) {
       closed = true;
       detach();
+      if (lease != null) {
+        lease.releaseLease();
+      }
       services.subscriptionLags.remove(lag);
       services.filters.release(filters.size());
       services.requestBytes.release(chargedBytes);
@@ -249,7 +269,24 @@ public final class Subscriber {
             durableName,
             filters,
             withViews);
-    services.hub.openFeed(feed, start);
+    // The history floor may be just behind the start.
+    services.hub.openFeed(
+        feed,
+        start,
+        startCursor -> {
+          if (lease != null && !(start instanceof Subscription.Start.Latest)) {
+            lease.renewAtNode(services.getLoop().getNode(), startCursor);
+          }
+        });
+  }
+
+  private @Nullable Frontier findLaggingCursor() {
+    boolean lagging =
+        feed == null
+            || (hasQueuedDeliveries() && !sink.isReady())
+            || lag.computeLagMillis(System.currentTimeMillis())
+                > NodeStatus.LatencyStatus.LIMIT_MILLIS;
+    return lagging && !closed ? cursor : null;
   }
 
   private void detach() {
@@ -272,6 +309,9 @@ public final class Subscriber {
           || sink.isReadyFor(next))) {
         lag.recordBlocked(next, System.currentTimeMillis());
         scheduleStallCheck();
+        if (lease != null) {
+          lease.recordBlocked();
+        }
         return;
       }
       if (drainedBytes >= MAX_BYTES_PER_DRAIN) {
@@ -328,6 +368,7 @@ public final class Subscriber {
       emit(new Delivery.Progress(cursorAfter), cursorAfter);
     } else {
       cursor = cursorAfter;
+      recordProgress();
       scheduleProgress();
     }
   }
@@ -358,6 +399,7 @@ public final class Subscriber {
     cursor = cursorAfter;
     progressPending = false;
     lastOutputNanos = System.nanoTime();
+    recordProgress();
     sink.accept(delivery);
   }
 

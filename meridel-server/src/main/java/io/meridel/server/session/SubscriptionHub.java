@@ -60,12 +60,13 @@ final class SubscriptionHub implements NodeListener {
 
   /**
    * Thread-safe. The feed's first delivery, after any {@link Delivery.Waiting}, is {@link
-   * Delivery.Opened}.
+   * Delivery.Opened}. {@code onOpened} gets its cursor on the node's thread.
    */
-  void openFeed(Feed feed, Subscription.Start start) {
+  void openFeed(Feed feed, Subscription.Start start, Consumer<Frontier> onOpened) {
     Consumer<EventReader> confirm =
         reader -> {
           reader.reportWait();
+          onOpened.accept(reader.getCursor());
           feed.reportedCursor = reader.getCursor();
           feed.queue.add(new Delivery.Opened(reader.getCursor()));
           activateFeed(feed);

@@ -163,6 +163,7 @@ public final class FakeNode {
                       new FakeSubscription((Subscription.Start) arguments[0]);
 
                   case "isStable" -> ((Frontier) arguments[0]).get(STREAM) <= stableSequence;
+                  case "renewCursorLease", "releaseCursorLease" -> null;
                   case "coversLostMessage" -> false;
                   case "compareTokens" ->
                       arguments[0].equals(arguments[1]) ? CausalOrder.EQUAL : null;

@@ -10,7 +10,6 @@ import io.meridel.core.NodeStatus;
 import io.meridel.core.Subscription;
 import io.meridel.core.node.NodeAssembly;
 import io.meridel.core.node.ProtocolNode;
-import io.meridel.testing.ExpectedFailure;
 import io.meridel.wire.Frontier;
 import java.util.ArrayList;
 import java.util.HashMap;
@@ -115,7 +114,7 @@ class HistoryScenarioTest {
   }
 
   @Test
-  void shortPauseIsSafeEvenIfLiveTrafficTurnsLogOver() {
+  void pauseIsSafeUntilStallTimeoutEvenIfLiveTrafficTurnsLogOver() {
     Scenario scenario = new Scenario(Settings.createUniform(1, 3).limitBudget(BUDGET_BYTES));
     SimulatedServer server = scenario.getServer("site1-1");
     NodeAssembly parts = ((ProtocolNode) server.getNode()).getParts();
@@ -125,14 +124,15 @@ class HistoryScenarioTest {
     scenario.runFor(450 * MILLISECOND);
     assertThat(parts.segments.getHistoryBytes()).isGreaterThan(BUDGET_BYTES * 7 / 10);
     assertThat(server.getStatus().log().historyStartsAfter()).isEmpty();
-    scenario.runFor(200 * MILLISECOND);
-    assertThat(server.getStatus().log().historyStartsAfter()).isNotEmpty();
-
+    scenario.runFor(29 * SECOND);
+    assertThat(paused.getJournalIndex()).isGreaterThanOrEqualTo(parts.journal.getFirstIndex());
+    scenario.runFor(2 * SECOND);
+    assertThat(paused.poll()).isInstanceOf(Subscription.Trimmed.class);
     paused.close();
     scenario.finish();
   }
 
-  /** The log holds about 400 messages, and the documented minimum rate is 16 a second. */
+  /** The log holds about 400 messages. */
   @ParameterizedTest
   @ValueSource(ints = {17, 50, 200})
   void overloadSlowsSendsAndTrimsNoReadingSubscriber(int readMessagesPerSecond) {
@@ -186,7 +186,6 @@ class HistoryScenarioTest {
   }
 
   @Test
-  @ExpectedFailure(bug = "K7", message = "(?s).*trims of the slow subscriber.*")
   void subscriberThatReadsVerySlowlyIsNotTrimmed() {
     Scenario scenario = new Scenario(Settings.createUniform(1, 3).limitBudget(BUDGET_BYTES));
     SimulatedServer server = scenario.getServer("site1-1");
@@ -231,19 +230,25 @@ class HistoryScenarioTest {
   }
 
   @Test
-  void subscriberBelowMinimumRateIsTrimmedAndDelaysNoOther() {
-    Scenario scenario = new Scenario(Settings.createUniform(1, 3).limitBudget(BUDGET_BYTES));
+  void slowSubscriberMakesItsServerRefuseAndDelaysNoOtherServer() {
+    Scenario scenario = new Scenario(Settings.createUniform(1, 5).limitBudget(BUDGET_BYTES));
     SimulatedServer server = scenario.getServer("site1-1");
     SimulatedSubscriber slow = scenario.simulation.addSubscriber(server, false);
-    slow.setMessagesPerSecond(5);
-    SimulatedClient client = scenario.startTraffic(server, 200, 1, PAYLOAD_BYTES);
+    slow.setMessagesPerSecond(1);
+    SimulatedClient client =
+        scenario.startTraffic(scenario.getServer("site1-2"), 100, 1, PAYLOAD_BYTES);
+    Scenario.Interval interval = scenario.runFor(8 * SECOND);
 
-    Scenario.Interval interval = scenario.runFor(6 * SECOND);
+    assertThat(server.getStatus().refusalReason()).isEqualTo("budget_full");
     slow.setMessagesPerSecond(100_000);
     scenario.finish();
 
-    assertThat(slow.getTrimCount()).isPositive();
-    scenario.checkLatency(List.of(client), List.of(scenario.getSubscriber(server)), interval, 1000);
+    assertThat(slow.getTrimCount()).isZero();
+    scenario.checkLatency(
+        List.of(client),
+        scenario.getSubscribers(scenario.simulation.getServersExcept(List.of(server))),
+        interval,
+        1000);
   }
 
   @Test

@@ -56,23 +56,18 @@ class ReclaimScenarioTest {
   }
 
   @Test
-  void slowReadDoesNotBlockSendsAtItsServer() {
+  void slowReadDuringSeveralTurnoversTrimsNoSubscriber() {
     Scenario scenario = createUncachedScenario(1, 3);
     SimulatedServer server = scenario.getServer("site1-3");
     scenario.simulation.schedule(100 * MILLISECOND, () -> server.delayNextRead(5 * SECOND));
     scenario.startTraffic(scenario.getServer("site1-1"), 400, 1, 4000);
     scenario.runFor(SECOND / 5);
-    List<SimulatedClient> clients = scenario.startTraffic(List.of(server), 50);
+    scenario.startTraffic(List.of(server), 50);
 
-    Scenario.Interval interval = scenario.runFor(4 * SECOND);
+    scenario.runFor(4 * SECOND);
     scenario.finish();
 
-    scenario.checkLatency(
-        clients,
-        scenario.getSubscribers(scenario.simulation.getServersExcept(List.of(server))),
-        interval,
-        1000);
-    assertThat(scenario.getSubscriber(server).getTrimCount()).isPositive();
+    assertThat(scenario.getSubscriber(server).getTrimCount()).isZero();
   }
 
   @Test

@@ -7,6 +7,7 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.meridel.core.Rule;
 import io.meridel.core.Subscription;
+import io.meridel.core.retention.HistoryReaders;
 import io.meridel.wire.Frontier;
 import io.meridel.wire.peer.ReplicationFrame;
 import io.meridel.wire.peer.SubscriptionFrame;
@@ -71,13 +72,14 @@ class RetentionScenarioTest {
   @Test
   void stalledSubscriberIsCutOffAndBlocksNoSend() {
     Scenario scenario = createScenario(1, 3);
-    SimulatedSubscriber slow =
-        scenario.simulation.addSubscriber(scenario.getServer("site1-1"), false);
-    slow.setMessagesPerSecond(1);
+    SimulatedServer server = scenario.getServer("site1-1");
+    Subscription stalled =
+        server.getNode().openSubscription(new Subscription.Start.Latest(), false);
+    scenario.publishAndWait(scenario.simulation.addClient(server));
+    scenario.runFor(HistoryReaders.STALL_TIMEOUT_MICROS);
     publishBudgets(scenario, scenario.simulation.getServers(), 3, 6 * SECOND);
-    slow.setMessagesPerSecond(1_000_000);
     scenario.finish();
-    assertThat(slow.getTrimCount()).isPositive();
+    assertThat(stalled.poll()).isInstanceOf(Subscription.Trimmed.class);
   }
 
   @Test

@@ -1,0 +1,65 @@
+package io.meridel.core.retention;
+
+import io.meridel.core.journal.Journal;
+import io.meridel.core.runtime.Context;
+import io.meridel.core.runtime.Timing;
+
+/**
+ * Counts the history of a reading subscriber as pinned, from when it stops the history floor until
+ * it is back within the history that is always kept. So sends wait or are refused while the reserve
+ * is still free for those in flight.
+ */
+public final class ReaderPin {
+  private final Context context;
+  private final Journal journal;
+  private final SegmentTable segments;
+  private final Budget budget;
+  private final HistoryLeases leases;
+  private long index = Long.MAX_VALUE;
+
+  /** The index one segment ahead of the subscriber, and the time at which it was set. */
+  private long targetIndex;
+
+  private long targetSetAtMicros;
+
+  public ReaderPin(
+      Context context,
+      Journal journal,
+      SegmentTable segments,
+      Budget budget,
+      HistoryLeases leases) {
+    this.context = context;
+    this.journal = journal;
+    this.segments = segments;
+    this.budget = budget;
+    this.leases = leases;
+  }
+
+  /** Returns the first pinned journal index, or the maximum. */
+  public long getIndex() {
+    return index;
+  }
+
+  /** Returns whether the subscriber reads a segment a second, so that sends wait for it. */
+  public boolean isAdvancing() {
+    return context.getAge(targetSetAtMicros) < Timing.REFRESH_INTERVAL_MICROS;
+  }
+
+  /** {@code missingBytes} is the free space that cleaning lacks. */
+  public void tick(long missingBytes) {
+    boolean pinned = index != Long.MAX_VALUE;
+    if (!pinned && missingBytes <= 0) {
+      return;
+    }
+    long readerIndex = leases.findProtectedIndex();
+    long minHistoryBytes = new Watermarks(budget).getMinHistoryBytes();
+    boolean needed =
+        (pinned || readerIndex <= segments.findBoundary(journal.getFirstIndex(), 0))
+            && segments.findBoundary(readerIndex, minHistoryBytes) != Long.MAX_VALUE;
+    index = needed ? readerIndex : Long.MAX_VALUE;
+    if (needed && (!pinned || index >= targetIndex)) {
+      targetIndex = segments.findBoundary(index, -1);
+      targetSetAtMicros = context.getNow();
+    }
+  }
+}

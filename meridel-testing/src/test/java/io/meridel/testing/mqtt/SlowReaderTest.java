@@ -1,0 +1,145 @@
+package io.meridel.testing.mqtt;
+
+import static io.meridel.testing.process.ProcessCluster.TIMEOUT;
+import static io.meridel.testing.process.ProcessCluster.waitUntil;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.meridel.client.MeridelClient;
+import io.meridel.client.MeridelException;
+import io.meridel.client.Message;
+import io.meridel.client.PublishOutcome;
+import io.meridel.client.SubscriptionListener;
+import io.meridel.client.SubscriptionOptions;
+import io.meridel.devcluster.ClusterSpec;
+import io.meridel.devcluster.LocalCluster;
+import io.meridel.testing.process.ProcessCluster;
+import java.nio.ByteBuffer;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+import java.util.Random;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.atomic.AtomicInteger;
+import java.util.concurrent.locks.LockSupport;
+import org.eclipse.paho.client.mqttv3.MqttAsyncClient;
+import org.eclipse.paho.client.mqttv3.MqttConnectOptions;
+import org.eclipse.paho.client.mqttv3.persist.MemoryPersistence;
+import org.junit.jupiter.api.Tag;
+import org.junit.jupiter.api.extension.RegisterExtension;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+
+/** A connected subscriber that keeps reading gets every message, although sends outrun it. */
+@Tag("long")
+class SlowReaderTest {
+  private static final int PAYLOAD_BYTES = 4096;
+
+  /** Twice the budget. */
+  private static final int MESSAGE_COUNT = 32_768;
+
+  /** Longer than the servers' stall timeout. */
+  private static final Duration SLOW_DURATION = Duration.ofSeconds(36);
+
+  @RegisterExtension final ProcessCluster harness = new ProcessCluster();
+  private final AtomicInteger receivedCount = new AtomicInteger();
+  private volatile String failure = "";
+  private volatile long delayNanos;
+
+  @ParameterizedTest
+  @CsvSource({"native, #, 0, 1000", "native, bulk/#, 0, 1000", "mqtt, #, 0, 50", "mqtt, #, 1, 200"})
+  void slowReaderMakesItsServerRefuseAndMissesNothing(
+      String protocol, String filter, int qos, long delayMillis) throws Exception {
+    LocalCluster cluster =
+        harness.start(ClusterSpec.create(1, 3).withSettings(Map.of("logBudget", "64MiB")));
+    delayNanos = Duration.ofMillis(delayMillis).toNanos();
+    MeridelClient publisher = harness.connectClient(harness.createClientOptions("site1-1"));
+    try (AutoCloseable _ =
+        protocol.equals("mqtt") ? subscribeMqtt(cluster, filter, qos) : subscribeNative(filter)) {
+      int storedCount = publishUntilRefused(publisher, 0);
+      Thread.sleep(SLOW_DURATION);
+      storedCount = publishUntilRefused(publisher, storedCount);
+
+      assertThat(storedCount).as("messages before the first refusal").isLessThan(MESSAGE_COUNT);
+      assertThat(cluster.fetchStatus("site1-1").at("/log/pinnedBy").toString())
+          .contains("subscriber ");
+      delayNanos = 0;
+      AtomicInteger totalCount = new AtomicInteger(storedCount);
+      waitUntil(
+          "all messages are stored",
+          () ->
+              totalCount.updateAndGet(count -> publishUntilRefused(publisher, count))
+                  == MESSAGE_COUNT);
+      waitUntil(
+          "the subscriber has all messages",
+          () -> !failure.isEmpty() || receivedCount.get() == MESSAGE_COUNT);
+      assertThat(failure).isEmpty();
+    }
+  }
+
+  /** Returns the number of messages that are stored afterwards. */
+  private static int publishUntilRefused(MeridelClient publisher, int firstIndex) {
+    publisher.resumePublishing();
+    Random random = new Random(firstIndex);
+    int storedCount = firstIndex;
+    while (storedCount < MESSAGE_COUNT) {
+      List<CompletableFuture<PublishOutcome>> outcomes = new ArrayList<>();
+      for (int index = storedCount; index < Math.min(storedCount + 256, MESSAGE_COUNT); index++) {
+        byte[] payload = new byte[PAYLOAD_BYTES];
+        random.nextBytes(payload);
+        outcomes.add(publisher.publish("bulk/1", ByteBuffer.wrap(payload).putInt(index).array()));
+      }
+      assertThat(outcomes.getLast()).succeedsWithin(TIMEOUT);
+      for (CompletableFuture<PublishOutcome> outcome : outcomes) {
+        if (outcome.join() instanceof PublishOutcome.Refused) {
+          return storedCount;
+        }
+        assertThat(outcome.join()).isInstanceOf(PublishOutcome.Stored.class);
+        storedCount++;
+      }
+    }
+    return storedCount;
+  }
+
+  private AutoCloseable subscribeNative(String filter) {
+    return harness
+        .connectClient(harness.createClientOptions("site1-1"))
+        .subscribe(
+            new SubscriptionOptions().addFilter(filter),
+            new SubscriptionListener() {
+              @Override
+              public void onMessage(Message message) {
+                processPayload(message.getPayload());
+              }
+
+              @Override
+              public void onError(MeridelException error) {
+                failure = error.toString();
+              }
+            });
+  }
+
+  private AutoCloseable subscribeMqtt(LocalCluster cluster, String filter, int qos)
+      throws Exception {
+    String uri = "tcp://" + cluster.describeServer("site1-1").mqtt();
+    MqttAsyncClient client = new MqttAsyncClient(uri, "slow", new MemoryPersistence());
+    MqttConnectOptions options = new MqttConnectOptions();
+    options.setKeepAliveInterval(0);
+    client.connect(options).waitForCompletion();
+    client
+        .subscribe(filter, qos, (_, message) -> processPayload(message.getPayload()))
+        .waitForCompletion();
+    return () -> {
+      client.disconnectForcibly(1, 1);
+      client.close();
+    };
+  }
+
+  private void processPayload(byte[] payload) {
+    int index = ByteBuffer.wrap(payload).getInt();
+    if (index != receivedCount.getAndIncrement()) {
+      failure = "message " + index + " is out of sequence";
+    }
+    LockSupport.parkNanos(delayNanos);
+  }
+}
