@@ -6,6 +6,11 @@
 
 **Cause.** What a message replaces is fixed by the next server's frontier, before that server asks the previous site.
 
-**Still open.** Across a split there is [no fix](K11-release-leaves-hold.md). For a reachable site, the server could ask before it gives its frontier. That was not tried.
+**Fix.** The frontier query names the previous server, and is answered after the check. No copy exists yet, so the answer covers no successor. Extending the context at the
+server instead would let a delayed copy remove a later hold, as in [K5](K5-late-first-transmission.md).
 
-**Test.** `ResendScenarioTest.failoverToALaggingSiteRemovesTheHold`, an expected failure.
+**Still open.** Behind a site barrier the answer cannot name the hold; see [K11](K11-release-leaves-hold.md).
+
+**Cost.** None: the same query round comes before the transmission instead of after it.
+
+**Test.** `ResendScenarioTest.failoverToALaggingSiteRemovesTheHold`.

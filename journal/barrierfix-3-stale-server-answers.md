@@ -6,8 +6,6 @@
 
 **Cause.** Any reachable part of a site counted as the site.
 
-**Fix.** For an app that has left it, a site counts only while at most one of its servers is absent, or if the app's previous server answers the query round.
-
-**Cost.** Such an app is held while two servers of its old site are down, until one returns or is retired.
+**Fix.** For an app that has left it, a site counted only while at most one of its servers was absent. [causal-2](causal-2-peer-answers-for-failed-server.md) has the stricter rule that replaced this, and its cost.
 
 **Test.** `ResendScenarioTest.serverThatLacksTheHoldDoesNotAnswerForItsSite`.

@@ -4,6 +4,10 @@
 
 **How it shows.** An app's server is killed, and it continues at another site. In 12 kills its longest delivery took 0.8 to 1.6 s, against at most 0.3 s before. Twice its messages were reported as held.
 
-**Suspected cause.** The query round of [ordering-8](ordering-8-failover-overtakes-cause.md) waits at the other site until the crashed server has left the view.
+**Cause.** The query of [ordering-8](ordering-8-failover-overtakes-cause.md) went to one server of the other site, which answered only after the crashed one had left the view. Queries also went through the crashed server, if it was the link to its site.
 
-**Still open.** No fix was tried, and no test shows it. The round stays, since a release before its hold is worse than this delay.
+**Fix.** The check asks each server of that site by itself, and a query avoids a site link that is not responsive.
+
+**Result.** In the tester's script, six kills gave 1,103, 504, 481, 367, 712 and 366 ms, and no message was held. The script's limit is 1 s, so its first kill still fails it. All servers and the client shared 3 cores.
+
+**Test.** `ResendScenarioTest.failoverToAnotherSiteDoesNotWaitForAViewChange`.

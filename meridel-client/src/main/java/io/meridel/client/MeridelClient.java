@@ -4,6 +4,7 @@ import io.meridel.client.protocol.CausalContext;
 import io.meridel.wire.CausalOrder;
 import io.meridel.wire.DurableIdentity;
 import io.meridel.wire.Frontier;
+import io.meridel.wire.Ids;
 import io.meridel.wire.ProducerId;
 import io.meridel.wire.client.ClientFrame;
 import io.meridel.wire.client.GroupMember;
@@ -214,10 +215,11 @@ public final class MeridelClient implements AutoCloseable {
                         message.subject(), !message.payload().hasRemaining()))
             .toList();
     Frontier known = context.getFrontier();
+    long firstServer = Ids.hashName(getServerName());
     return Request.send(
             exchanges,
             threads,
-            id -> new ClientFrame.GetCurrentFrontier(id, hashes),
+            id -> new ClientFrame.GetCurrentFrontier(id, hashes, firstServer),
             ServerFrame.CurrentFrontier.class,
             answer -> new Token(getClusterId(), known.join(answer.frontier())))
         .orTimeout(options.publishTimeout.toMillis(), TimeUnit.MILLISECONDS);

@@ -100,7 +100,8 @@ public final class ClientBenchmark {
               new ServerFrame.Welcome(
                   ClientProtocol.VERSION, 1, "sink", "site", MessageLimits.DEFAULT, 16 << 20));
         } else if (frame instanceof ClientFrame.GetFrontier query) {
-          writeFrame(channel, new ServerFrame.SessionFrontier(query.session(), Frontier.EMPTY));
+          writeFrame(
+              channel, new ServerFrame.SessionFrontier(query.session(), Frontier.EMPTY, false));
         } else if (frame instanceof ClientFrame.Publish run) {
           writeFrame(
               channel,

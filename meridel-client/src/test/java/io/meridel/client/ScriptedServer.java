@@ -135,7 +135,7 @@ final class ScriptedServer implements AutoCloseable {
   private void handleFrame(ClientFrame frame) throws IOException {
     if (frame instanceof ClientFrame.GetFrontier query) {
       if (!silent) {
-        sendFrame(new ServerFrame.SessionFrontier(query.session(), frontier));
+        sendFrame(new ServerFrame.SessionFrontier(query.session(), frontier, false));
       }
     } else if (!(frame instanceof ClientFrame.Hello || frame instanceof ClientFrame.Ping)) {
       frames.add(frame);

@@ -64,9 +64,17 @@ public sealed interface ControlRecord {
   /**
    * The only message of a side stream. It is delivered after a {@link SiteBarrierAnswer} of each of
    * {@code sites}, so its successors follow all that those had delivered when it was written.
+   *
+   * @param servers the only servers of their sites whose deliveries count
    */
   @Tag(42)
-  record SiteBarrier(List<String> sites) implements ControlRecord {}
+  record SiteBarrier(List<String> sites, List<Long> servers) implements ControlRecord {
+    /** Returns those of {@code siteMembers} whose deliveries the successors must follow. */
+    public List<Long> selectServers(List<Long> siteMembers) {
+      List<Long> listed = siteMembers.stream().filter(servers::contains).toList();
+      return listed.isEmpty() ? siteMembers : listed;
+    }
+  }
 
   /** Follows what {@code site} had delivered when the barrier in {@code stream} reached it. */
   @Tag(43)

@@ -20,6 +20,10 @@ public record UnknownPast(List<Long> servers, long lastResendSequence) {
   public static final UnknownPast DEFAULT = new UnknownPast(List.of(), UNDECLARED_SEQUENCE);
 
   public UnknownPast {
+    checkServerCount(servers);
+  }
+
+  public static void checkServerCount(List<Long> servers) {
     if (servers.size() > MAX_SERVER_COUNT) {
       throw new IllegalArgumentException(
           servers.size() + " previous servers exceed the limit of " + MAX_SERVER_COUNT);

@@ -18,6 +18,7 @@ import java.util.Iterator;
 import java.util.List;
 import java.util.Objects;
 import java.util.Set;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -29,8 +30,8 @@ import org.jspecify.annotations.Nullable;
  *
  * <p>A run's causal past is fixed before its first copy exists: its token takes the frontier of the
  * server before the first transmission, and every copy has that token. So no copy precedes a cause,
- * and none replaces a successor in the retained state. If that server does not answer, each later
- * session names it in its {@link UnknownPast}.
+ * and none replaces a successor in the retained state. If that server does not answer, the query to
+ * the next one names it. Until an answer follows it, so does each session's {@link UnknownPast}.
  *
  * <p>A run is refused only if no session can have appended it. Its sequence numbers are then free,
  * and are reused after {@link #resume}, so that the producer never skips a number.
@@ -183,7 +184,13 @@ public final class ProducerState<T> {
         fixedSequence = run.getLastSequence();
       }
     }
-    return isQueryPending() ? new ClientFrame.GetFrontier(session, subjectHashes) : null;
+    return isQueryPending()
+        ? new ClientFrame.GetFrontier(
+            session,
+            subjectHashes,
+            listPreviousServers(
+                listUnfixedRuns().stream().filter(run -> run.firstSequence() <= queriedSequence)))
+        : null;
   }
 
   /** Joins the answer into the tokens of the runs that were enqueued before its query. */
@@ -194,7 +201,7 @@ public final class ProducerState<T> {
     for (Run<T> run : listUnfixedRuns()) {
       if (run.firstSequence() <= queriedSequence && run.firstToken == null) {
         run.token = run.token.join(answer.frontier());
-        if (run.unansweredServerId == serverId) {
+        if (run.unansweredServerId == serverId || answer.followsPreviousServers()) {
           run.unansweredServerId = Ids.NONE;
         }
       }
@@ -399,13 +406,15 @@ public final class ProducerState<T> {
     return head != null && getHistory(head) == SendHistory.NEVER_SENT ? head : null;
   }
 
+  private List<Long> listPreviousServers(Stream<Run<T>> runs) {
+    return runs.map(run -> run.unansweredServerId)
+        .filter(id -> id != Ids.NONE && id != serverId)
+        .distinct()
+        .toList();
+  }
+
   private UnknownPast createUnknownPast(Run<T> firstRun) {
-    List<Long> servers =
-        unsent.stream()
-            .map(run -> run.unansweredServerId)
-            .filter(id -> id != Ids.NONE && id != serverId)
-            .distinct()
-            .toList();
+    List<Long> servers = listPreviousServers(unsent.stream());
     if (!named || getHistory(firstRun) == SendHistory.NEVER_SENT) {
       return new UnknownPast(servers, UnknownPast.UNDECLARED_SEQUENCE);
     }

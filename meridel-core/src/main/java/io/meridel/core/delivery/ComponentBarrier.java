@@ -93,6 +93,10 @@ public final class ComponentBarrier {
     addWaiter(new Waiter(context.getNow(), _ -> true, true, action));
   }
 
+  int countAbsentServers() {
+    return rounds.countAbsentServers();
+  }
+
   private void addWaiter(Waiter waiter) {
     updateRound(waiter);
     waiters.add(waiter);

@@ -111,7 +111,7 @@ public final class DeliveryRule {
     }
     List<String> awaitedSites = siteBarriers.listAwaitedSites(header);
     if (!awaitedSites.isEmpty()) {
-      siteBarriers.recordWait(header.stream(), awaitedSites);
+      siteBarriers.recordWait(header, awaitedSites);
       return new UnansweredBarrier(awaitedSites.getFirst());
     }
     if (!hasSecondCopy(queue.getStream(), entry)) {

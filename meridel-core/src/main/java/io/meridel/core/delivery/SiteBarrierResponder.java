@@ -3,11 +3,15 @@ package io.meridel.core.delivery;
 import io.meridel.core.link.Links;
 import io.meridel.core.runtime.Context;
 import io.meridel.wire.ControlRecord;
+import io.meridel.wire.ControlRecord.SiteBarrier;
 import io.meridel.wire.ControlRecord.SiteBarrierAnswer;
 import io.meridel.wire.peer.ServerState;
 import java.util.HashSet;
+import java.util.Map;
 import java.util.Set;
+import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
+import java.util.function.Predicate;
 
 /** At a site's leader, answers the barriers that wait for that site or for a retired one. */
 public final class SiteBarrierResponder {
@@ -32,39 +36,58 @@ public final class SiteBarrierResponder {
   }
 
   public void tick() {
-    Set<SiteBarrierAnswer> awaitedAnswers = siteBarriers.getAwaitedAnswers();
-    startedAnswers.retainAll(awaitedAnswers);
+    Map<SiteBarrierAnswer, SiteBarrier> awaitedAnswers = siteBarriers.getAwaitedAnswers();
+    startedAnswers.retainAll(awaitedAnswers.keySet());
     ServerState state = links.getState(context.getSelfId());
-    if (!state.ready() || state.leader() != context.getSelfId()) {
+    if (state.ready() && state.leader() == context.getSelfId()) {
+      awaitedAnswers.forEach(this::startAnswer);
+    }
+  }
+
+  private void startAnswer(SiteBarrierAnswer answer, SiteBarrier barrier) {
+    boolean retired = links.getRoster().getSiteMembers(answer.site()).isEmpty();
+    if (startedAnswers.contains(answer)
+        || !(retired || answer.site().equals(context.getSelf().site()))) {
       return;
     }
-    for (SiteBarrierAnswer answer : awaitedAnswers) {
+    if (retired) {
       // The messages of a retired site can be at any other.
-      boolean retired = links.getRoster().getSiteMembers(answer.site()).isEmpty();
-      if ((retired || answer.site().equals(context.getSelf().site()))
-          && canAnswer(answer)
-          && startedAnswers.add(answer)) {
-        componentBarrier.add(
-            site -> retired || site.equals(answer.site()),
-            passed -> {
-              if (passed && canAnswer(answer)) {
-                controlPublisher.accept(answer);
-              } else {
-                startedAnswers.remove(answer);
-              }
-            });
-      }
+      answerAfter(answer, _ -> true, () -> true);
+    } else if (canAnswerFromSite(answer, barrier)) {
+      answerAfter(answer, answer.site()::equals, () -> canAnswerFromSite(answer, barrier));
+    } else if (canAnswerFromCluster()) {
+      answerAfter(answer, _ -> true, this::canAnswerFromCluster);
     }
   }
 
   /**
-   * Two absent servers can be the only holders of a message. An app that has stayed in this site
-   * does not wait for them.
+   * Publishes {@code answer} after what {@code sites} have, if {@code precondition} still holds.
    */
-  private boolean canAnswer(SiteBarrierAnswer answer) {
-    Set<Long> absentServers = new HashSet<>(links.getRoster().getSiteMembers(answer.site()));
+  private void answerAfter(
+      SiteBarrierAnswer answer, Predicate<String> sites, BooleanSupplier precondition) {
+    startedAnswers.add(answer);
+    componentBarrier.add(
+        sites,
+        passed -> {
+          if (passed && precondition.getAsBoolean()) {
+            controlPublisher.accept(answer);
+          } else {
+            startedAnswers.remove(answer);
+          }
+        });
+  }
+
+  /** An app that has stayed in this site does not wait for its absent servers. */
+  private boolean canAnswerFromSite(SiteBarrierAnswer answer, SiteBarrier barrier) {
+    Set<Long> absentServers =
+        new HashSet<>(barrier.selectServers(links.getRoster().getSiteMembers(answer.site())));
     absentServers.remove(context.getSelfId());
     links.getLiveSitePeers().forEach(peer -> absentServers.remove(peer.getId()));
-    return absentServers.size() < 2 || answer.site().equals(siteBarriers.getWriterSite(answer));
+    return absentServers.isEmpty() || answer.site().equals(siteBarriers.getWriterSite(answer));
+  }
+
+  /** A second server has what an absent one has delivered, and that server can be in any site. */
+  private boolean canAnswerFromCluster() {
+    return componentBarrier.countAbsentServers() <= 1;
   }
 }

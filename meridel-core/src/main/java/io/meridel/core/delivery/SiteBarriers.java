@@ -4,8 +4,10 @@ import io.meridel.core.stream.StreamTable;
 import io.meridel.wire.BatchHeader;
 import io.meridel.wire.ControlRecord;
 import io.meridel.wire.ControlRecord.SiteBarrierAnswer;
+import java.util.LinkedHashMap;
 import java.util.LinkedHashSet;
 import java.util.List;
+import java.util.Map;
 import java.util.Set;
 
 /**
@@ -17,7 +19,8 @@ import java.util.Set;
 public final class SiteBarriers {
   private final StreamTable streams;
   private final Set<SiteBarrierAnswer> deliveredAnswers = new LinkedHashSet<>();
-  private final Set<SiteBarrierAnswer> awaitedAnswers = new LinkedHashSet<>();
+  private final Map<SiteBarrierAnswer, ControlRecord.SiteBarrier> barriersByAwaitedAnswer =
+      new LinkedHashMap<>();
 
   public SiteBarriers(StreamTable streams) {
     this.streams = streams;
@@ -28,7 +31,7 @@ public final class SiteBarriers {
     if (record instanceof SiteBarrierAnswer answer) {
       deliveredAnswers.add(answer);
       deliveredAnswers.removeIf(this::isObsolete);
-      awaitedAnswers.remove(answer);
+      barriersByAwaitedAnswer.remove(answer);
     }
   }
 
@@ -50,14 +53,17 @@ public final class SiteBarriers {
         : List.of();
   }
 
-  void recordWait(long stream, List<String> sites) {
-    sites.forEach(site -> awaitedAnswers.add(new SiteBarrierAnswer(stream, site)));
+  void recordWait(BatchHeader header, List<String> sites) {
+    ControlRecord.SiteBarrier barrier =
+        (ControlRecord.SiteBarrier) header.controlRecords().getFirst();
+    sites.forEach(
+        site -> barriersByAwaitedAnswer.put(new SiteBarrierAnswer(header.stream(), site), barrier));
   }
 
-  Set<SiteBarrierAnswer> getAwaitedAnswers() {
+  Map<SiteBarrierAnswer, ControlRecord.SiteBarrier> getAwaitedAnswers() {
     // An adopted baseline can cover a barrier and its answers.
-    awaitedAnswers.removeIf(this::isObsolete);
-    return awaitedAnswers;
+    barriersByAwaitedAnswer.keySet().removeIf(this::isObsolete);
+    return barriersByAwaitedAnswer;
   }
 
   String getWriterSite(SiteBarrierAnswer answer) {

@@ -57,6 +57,19 @@ public interface Node {
    */
   Frontier captureFrontier(Collection<Long> subjectHashes);
 
+  /**
+   * Like {@link #captureFrontier}, for a client whose {@code previousServers} gave it no frontier.
+   * The result also follows their deliveries, by a site barrier if they are unreachable. It is null
+   * if this server refuses sends.
+   *
+   * @param onWaiting runs several times a second until {@code callback} does
+   */
+  void captureFrontierAfter(
+      List<Long> previousServers,
+      Collection<Long> subjectHashes,
+      Runnable onWaiting,
+      Consumer<@Nullable Frontier> callback);
+
   /** Returns {@link #captureFrontier}, or null while this server is catching up. */
   @Nullable Frontier findCurrentFrontier(Collection<Long> subjectHashes);
 

@@ -266,6 +266,15 @@ public final class ProtocolNode implements Node {
   }
 
   @Override
+  public void captureFrontierAfter(
+      List<Long> previousServers,
+      Collection<Long> subjectHashes,
+      Runnable onWaiting,
+      Consumer<@Nullable Frontier> callback) {
+    parts.publishing.captureFrontierAfter(previousServers, subjectHashes, onWaiting, callback);
+  }
+
+  @Override
   public @Nullable Frontier findCurrentFrontier(Collection<Long> subjectHashes) {
     return parts.readiness.isReady() && parts.publishing.hasRestoredSubjects()
         ? captureFrontier(subjectHashes)

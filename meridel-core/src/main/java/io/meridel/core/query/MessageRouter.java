@@ -80,7 +80,18 @@ public final class MessageRouter {
     if (direct != null && direct.isLive()) {
       return direct;
     }
-    Peer siteLink = frame.hopCount() == 0 ? links.findSiteLink(frame.target().site()) : null;
+    Peer siteLink = frame.hopCount() == 0 ? selectSiteLink(frame.target().site()) : null;
     return siteLink != null ? siteLink : leaderRoutes.apply(frame.target());
+  }
+
+  /** The site link keeps its peer for some time after that one's crash. */
+  private @Nullable Peer selectSiteLink(String site) {
+    Peer siteLink = links.findSiteLink(site);
+    return siteLink == null || siteLink.isResponsive()
+        ? siteLink
+        : links.getLivePeers().stream()
+            .filter(peer -> peer.isResponsive() && peer.getInfo().site().equals(site))
+            .findFirst()
+            .orElse(siteLink);
   }
 }

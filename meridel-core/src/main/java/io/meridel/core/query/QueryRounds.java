@@ -2,6 +2,7 @@ package io.meridel.core.query;
 
 import io.meridel.core.link.Links;
 import io.meridel.core.link.Peer;
+import io.meridel.core.roster.Roster;
 import io.meridel.core.runtime.Context;
 import io.meridel.core.runtime.Timing;
 import io.meridel.core.view.CurrentView;
@@ -35,6 +36,7 @@ public final class QueryRounds {
     private final Set<Long> answeredServers = new TreeSet<>();
     private final Map<String, List<FrontierAnswer>> answersBySite = new HashMap<>();
     private final Set<String> completeSites = new TreeSet<>();
+    private final Set<String> directSites = new TreeSet<>();
     private final Map<String, Frontier> frontiersBySite = new HashMap<>();
 
     /** The members of the view at the requests. They count for as long as they are reachable. */
@@ -82,6 +84,13 @@ public final class QueryRounds {
       return answers.stream().map(FrontierAnswer::frontier).reduce(Frontier.EMPTY, Frontier::join);
     }
 
+    /**
+     * Asks each server of {@code site} by itself, so that a failed one delays no other's answer.
+     */
+    public void askDirectly(String site) {
+      directSites.add(site);
+    }
+
     /** Returns the servers whose answers the round has. */
     public List<Long> listAnsweredServers() {
       return List.copyOf(answeredServers);
@@ -101,7 +110,7 @@ public final class QueryRounds {
         if (completeSites.contains(site) || !isConnected(site)) {
           continue;
         }
-        if (site.equals(context.getSelf().site()) || answersBySite.containsKey(site)) {
+        if (isOwnSite(site) || directSites.contains(site) || answersBySite.containsKey(site)) {
           listUnanswered(site)
               .forEach(server -> queries.queryAcknowledged(server, answer -> add(site, answer)));
         } else {
@@ -197,6 +206,14 @@ public final class QueryRounds {
       round.requestedMembers.addAll(view.getMembers());
     }
     return round;
+  }
+
+  /** Counts the servers of the roster that the view lacks. */
+  public int countAbsentServers() {
+    Roster roster = links.getRoster();
+    return view.getDigest() == roster.getDigest()
+        ? 0
+        : (int) roster.getMembers().stream().filter(server -> !view.contains(server)).count();
   }
 
   public void onMessage(Endpoint origin, QueryMessage message) {

@@ -94,9 +94,7 @@ final class HistoryChecks {
 
   /** Counts the servers of the roster that the view lacks. */
   int countAbsent() {
-    return view.getDigest() == roster.getDigest()
-        ? 0
-        : countMembers(server -> !view.contains(server));
+    return rounds.countAbsentServers();
   }
 
   void tick() {

@@ -29,6 +29,7 @@ import java.util.List;
 import java.util.Set;
 import java.util.function.Consumer;
 import java.util.stream.IntStream;
+import org.jspecify.annotations.Nullable;
 
 /** The accepting side of a server: its producers' sessions and their route to a sequencer. */
 public final class Publishing {
@@ -153,6 +154,28 @@ public final class Publishing {
     }
     Frontier dependencies = admission.getDependencies();
     return dependencies.join(undeliveredSubjects.findTokens(subjectHashes, dependencies));
+  }
+
+  /**
+   * Passes to {@code callback} a frontier that also follows the deliveries of {@code
+   * previousServers}, or null if this server refuses sends.
+   */
+  public void captureFrontierAfter(
+      List<Long> previousServers,
+      Collection<Long> subjectHashes,
+      Runnable onWaiting,
+      Consumer<@Nullable Frontier> callback) {
+    if (!context.isEnabled(Rule.FOLLOW_PREVIOUS_SITE)) {
+      callback.accept(captureFrontier(subjectHashes));
+      return;
+    }
+    FailoverCheck.start(
+        context,
+        this,
+        previousServers,
+        onWaiting,
+        barrier ->
+            callback.accept(barrier == null ? null : barrier.join(captureFrontier(subjectHashes))));
   }
 
   public NodeStatus.AdmissionStatus createAdmissionStatus() {
@@ -314,6 +337,13 @@ public final class Publishing {
 
   Frontier getCommonPast() {
     return commonPast.getFrontier();
+  }
+
+  /** Returns why this server cannot start a site check, or finish {@code check}. */
+  @Nullable RefusalReason findSiteCheckRefusal(SiteChecks.@Nullable Check check) {
+    return check != null && heldRouter.isAtLimit() && check.needsBarrier()
+        ? RefusalReason.TOO_MANY_SIDE_STREAMS
+        : admission.findRefusal();
   }
 
   SiteChecks getSiteChecks() {

@@ -104,10 +104,7 @@ final class ResendChecker implements Publisher {
   }
 
   private boolean tryFinishSiteCheck(long firstSequence, boolean lacksToken) {
-    RefusalReason refusal =
-        siteCheck != null && publishing.getHeldRouter().isAtLimit() && siteCheck.needsBarrier()
-            ? RefusalReason.TOO_MANY_SIDE_STREAMS
-            : admission.findRefusal();
+    RefusalReason refusal = publishing.findSiteCheckRefusal(siteCheck);
     if (refusal != null) {
       cancelSiteCheck();
       target.refuse(firstSequence, refusal);

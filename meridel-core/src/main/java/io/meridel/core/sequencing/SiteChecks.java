@@ -3,7 +3,6 @@ package io.meridel.core.sequencing;
 import io.meridel.core.link.Links;
 import io.meridel.core.link.Peer;
 import io.meridel.core.query.QueryRounds;
-import io.meridel.core.roster.Roster;
 import io.meridel.core.runtime.Context;
 import io.meridel.core.runtime.Timing;
 import io.meridel.core.stream.StreamState;
@@ -11,13 +10,13 @@ import io.meridel.core.stream.StreamTable;
 import io.meridel.wire.ControlRecord;
 import io.meridel.wire.Frontier;
 import java.util.ArrayList;
-import java.util.Collections;
 import java.util.HashMap;
 import java.util.HashSet;
 import java.util.LinkedHashMap;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.Set;
 import java.util.TreeSet;
 import org.jspecify.annotations.Nullable;
@@ -46,6 +45,10 @@ final class SiteChecks {
       this.remainingSites = new TreeSet<>(sites);
       this.previousServers = previousServers;
       this.wake = wake;
+      previousServers.stream()
+          .map(links.getRoster()::find)
+          .filter(Objects::nonNull)
+          .forEach(server -> round.askDirectly(server.site()));
     }
 
     /** Returns what the runs must follow beyond this server's deliveries, or null until the end. */
@@ -58,7 +61,8 @@ final class SiteChecks {
       return !writingBarrier
           && !remainingSites.isEmpty()
           && (context.getAge(startedAtMicros) > Timing.MAX_MEMBER_LAG_MICROS
-              || (round.isComplete(remainingSites::contains)
+              || (round.isComplete(_ -> true)
+                  && !hasAllAnswers()
                   && remainingSites.stream().allMatch(site -> findFrontier(site) == null)));
     }
 
@@ -66,41 +70,45 @@ final class SiteChecks {
       pendingChecks.remove(this);
     }
 
+    private ControlRecord.SiteBarrier createBarrier() {
+      return new ControlRecord.SiteBarrier(List.copyOf(remainingSites), previousServers);
+    }
+
     private @Nullable Frontier findFrontier(String site) {
-      return frontiersBySite.computeIfAbsent(
-          site,
-          _ ->
-              hasEnoughAnswers(site)
-                  ? round.findSiteFrontier(site, this::isFailedPreviousServer)
-                  : null);
+      return frontiersBySite.computeIfAbsent(site, this::collectFrontier);
     }
 
-    /** An app that stays in this site does not wait for its absent servers. */
-    private boolean hasEnoughAnswers(String site) {
+    /**
+     * An app that stays in this site does not wait for its absent servers. In another site no
+     * server can answer for a silent one, since the second copy of its deliveries can be anywhere.
+     */
+    private @Nullable Frontier collectFrontier(String site) {
       if (site.equals(context.getSelf().site())) {
-        return true;
+        return round.findSiteFrontier(site, this::isFailedPreviousServer);
       }
-      List<Long> members = links.getRoster().getSiteMembers(site);
-      Set<Long> silentServers = new HashSet<>(members);
-      round.listAnsweredServers().forEach(silentServers::remove);
-      return silentServers.size() <= HistoryChecks.MAX_SILENT_SERVERS
-          || (!Collections.disjoint(members, previousServers)
-              && Collections.disjoint(silentServers, previousServers));
+      List<Long> servers = createBarrier().selectServers(links.getRoster().getSiteMembers(site));
+      return Set.copyOf(round.listAnsweredServers()).containsAll(servers)
+          ? round.findSiteFrontier(site, _ -> true)
+          : null;
     }
 
-    /** A second server has synced whatever that one has delivered, and answers in its place. */
     private boolean isFailedPreviousServer(long server) {
       Peer peer = links.find(server);
-      return peer != null && !peer.isResponsive() && previousServers.contains(server);
+      return previousServers.contains(server) && (peer == null || !peer.isResponsive());
     }
 
-    /** This covers a failed site of one server. */
+    /** Returns whether the answers include a holder of each message that is delivered anywhere. */
+    private boolean hasAllAnswers() {
+      Set<Long> silentServers = new HashSet<>(links.getRoster().getMembers());
+      round.listAnsweredServers().forEach(silentServers::remove);
+      return silentServers.size() <= HistoryChecks.MAX_SILENT_SERVERS
+          && (round.isComplete(_ -> true)
+              || silentServers.stream().allMatch(this::isFailedPreviousServer));
+    }
+
     private boolean hasDeliveredAllAnswers() {
-      Roster roster = links.getRoster();
-      return round.isComplete(_ -> true)
-          && round.listAnsweredServers().stream().filter(roster::contains).count()
-              >= roster.getMembers().size() - HistoryChecks.MAX_SILENT_SERVERS
-          && roster.getSites().stream()
+      return hasAllAnswers()
+          && links.getRoster().getSites().stream()
               .map(site -> round.findSiteFrontier(site, _ -> true))
               .allMatch(
                   frontier ->
@@ -146,29 +154,27 @@ final class SiteChecks {
     if (pendingChecks.isEmpty()) {
       return;
     }
-    Map<List<String>, List<Check>> checksBySites = new LinkedHashMap<>();
-    for (Check check : pendingChecks) {
+    Map<ControlRecord.SiteBarrier, List<Check>> checksByBarrier = new LinkedHashMap<>();
+    for (Check check : List.copyOf(pendingChecks)) {
       check.remainingSites.removeIf(check::isDelivered);
       if (check.remainingSites.isEmpty() || check.hasDeliveredAllAnswers()) {
         check.token = Frontier.EMPTY;
       } else if (check.needsBarrier()) {
-        checksBySites
-            .computeIfAbsent(List.copyOf(check.remainingSites), _ -> new ArrayList<>())
-            .add(check);
+        checksByBarrier.computeIfAbsent(check.createBarrier(), _ -> new ArrayList<>()).add(check);
       }
       check.wake.run();
     }
     pendingChecks.removeIf(check -> check.token != null);
     if (canWrite && context.getAge(barrierWrittenAtMicros) >= BARRIER_INTERVAL_MICROS) {
-      checksBySites.forEach(this::writeBarrier);
+      checksByBarrier.forEach(this::writeBarrier);
     }
   }
 
-  private void writeBarrier(List<String> sites, List<Check> checks) {
+  private void writeBarrier(ControlRecord.SiteBarrier barrier, List<Check> checks) {
     barrierWrittenAtMicros = context.getNow();
     checks.forEach(check -> check.writingBarrier = true);
     sideStreams.writeBarrier(
-        new ControlRecord.SiteBarrier(sites),
+        barrier,
         token -> checks.forEach(check -> check.token = token),
         () -> checks.forEach(check -> check.writingBarrier = false));
   }

@@ -1,6 +1,8 @@
 package io.meridel.server.session;
 
 import io.meridel.core.Publisher;
+import io.meridel.core.node.FrontierAnswers;
+import io.meridel.server.loop.NodeLoop;
 import io.meridel.server.net.FrameDecoder;
 import io.meridel.server.net.NettyBuffer;
 import io.meridel.server.security.Permissions;
@@ -20,6 +22,7 @@ import io.netty.channel.ChannelHandlerContext;
 import io.netty.channel.SimpleChannelInboundHandler;
 import io.netty.handler.codec.DecoderException;
 import java.io.IOException;
+import java.util.concurrent.Executor;
 import java.util.concurrent.TimeUnit;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
@@ -224,15 +227,22 @@ public final class NativeConnection extends SimpleChannelInboundHandler<ByteBuf>
   private void answerFrontierQuery(ClientFrame.GetFrontier query) {
     SessionException.checkLimit(
         "pending frontier queries in a connection", ++frontierQueryCount, MAX_FRONTIER_QUERIES);
-    var _ =
-        services
-            .captureFrontier(query.subjectHashes())
-            .thenAcceptAsync(
-                frontier -> {
-                  frontierQueryCount--;
-                  output.send(new ServerFrame.SessionFrontier(query.session(), frontier));
-                },
-                task -> Tasks.post(client.getChannel().eventLoop(), task));
+    Executor executor = client.getChannel().eventLoop();
+    NodeLoop loop = services.getLoop();
+    // The query precedes the node's queued runs, since a publisher waits for it.
+    loop.executeControl(
+        () ->
+            FrontierAnswers.answerQuery(
+                loop.getNode(),
+                query,
+                () -> Tasks.post(executor, () -> output.send(new ServerFrame.PublishWaiting(0))),
+                answer ->
+                    Tasks.post(
+                        executor,
+                        () -> {
+                          frontierQueryCount--;
+                          output.send(answer);
+                        })));
   }
 
   private PublishSession selectSession(Session session, long number) {

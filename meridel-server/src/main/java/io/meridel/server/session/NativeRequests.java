@@ -152,10 +152,15 @@ final class NativeRequests {
               id,
               () -> services.queries.findLastSequence(name.bindToUser(user)),
               sequence -> new ServerFrame.LastSequence(id, sequence));
-      case ClientFrame.GetCurrentFrontier(long id, List<Long> subjectHashes) ->
+      case ClientFrame.GetCurrentFrontier(long id, List<Long> subjectHashes, long firstServer) ->
           runQuery(
               id,
-              () -> services.queries.findCurrentFrontier(subjectHashes),
+              () ->
+                  services.queries.findCurrentFrontier(
+                      subjectHashes,
+                      firstServer == services.getConfig().server().computeId()
+                          ? List.of()
+                          : List.of(firstServer)),
               frontier -> new ServerFrame.CurrentFrontier(id, frontier));
       case ClientFrame.CheckMove(long id, String currentServer, List<Frontier> cursors) ->
           runQuery(

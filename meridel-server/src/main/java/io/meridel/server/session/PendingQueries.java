@@ -81,14 +81,23 @@ final class PendingQueries implements NodeListener {
   }
 
   /** Fails while this server is catching up, so that the client asks another one. */
-  CompletableFuture<Frontier> findCurrentFrontier(List<Long> subjectHashes) {
+  CompletableFuture<Frontier> findCurrentFrontier(
+      List<Long> subjectHashes, List<Long> previousServers) {
     CompletableFuture<Frontier> result = new CompletableFuture<>();
     loop.execute(
-        () ->
-            completeOrFail(
-                result,
-                loop.getNode().findCurrentFrontier(subjectHashes),
-                "this server is catching up"));
+        () -> {
+          Frontier frontier = loop.getNode().findCurrentFrontier(subjectHashes);
+          if (frontier == null || previousServers.isEmpty()) {
+            completeOrFail(result, frontier, "this server is catching up");
+          } else {
+            loop.getNode()
+                .captureFrontierAfter(
+                    previousServers,
+                    subjectHashes,
+                    () -> {},
+                    checked -> completeOrFail(result, checked, "this server refuses sends"));
+          }
+        });
     return result;
   }
 

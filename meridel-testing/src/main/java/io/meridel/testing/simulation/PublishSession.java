@@ -2,7 +2,7 @@ package io.meridel.testing.simulation;
 
 import io.meridel.client.protocol.ProducerState;
 import io.meridel.core.Publisher;
-import io.meridel.wire.Frontier;
+import io.meridel.core.node.FrontierAnswers;
 import io.meridel.wire.ProducerId;
 import io.meridel.wire.RefusalReason;
 import io.meridel.wire.SharedBuffer;
@@ -56,11 +56,12 @@ final class PublishSession implements Publisher.Listener {
 
   void queryFrontier(ClientFrame.GetFrontier query, Consumer<ServerFrame.SessionFrontier> handler) {
     Runnable request =
-        () -> {
-          Frontier frontier = process.getNode().captureFrontier(query.subjectHashes());
-          sendToClient(
-              () -> handler.accept(new ServerFrame.SessionFrontier(query.session(), frontier)));
-        };
+        () ->
+            FrontierAnswers.answerQuery(
+                process.getNode(),
+                query,
+                () -> onWaiting(0),
+                answer -> sendToClient(() -> handler.accept(answer)));
     environment.schedule(DELAY_MICROS, () -> process.executeControl(request));
   }
 

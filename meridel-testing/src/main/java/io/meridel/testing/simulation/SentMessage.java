@@ -39,7 +39,10 @@ public final class SentMessage {
   /** The index of the site of {@link #sendProcess}. */
   int sendSiteIndex;
 
-  /** {@link #deliveredAtSend} while only servers of other sites have got a transmission. */
+  /**
+   * {@link #deliveredAtSend} while only servers of other sites have fixed its past or got a
+   * transmission.
+   */
   Frontier previousSitePast = Frontier.EMPTY;
 
   int checkedCopyCount;

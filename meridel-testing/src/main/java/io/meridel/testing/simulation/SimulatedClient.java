@@ -372,6 +372,11 @@ public final class SimulatedClient {
     if (state.getInFlightRunCount() == 0) {
       progressMicros = environment.getNowMicros();
     }
+    if (answer.followsPreviousServers()) {
+      outbox.subList((int) answeredSequence, outbox.size()).stream()
+          .filter(message -> message.sendSiteIndex == server.getSiteIndex())
+          .forEach(message -> message.previousSitePast = Frontier.EMPTY);
+    }
     state.onFrontier(answer);
     transmitRuns();
   }

@@ -6,6 +6,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import io.meridel.client.ClientOptions;
 import io.meridel.client.MeridelClient;
+import io.meridel.client.OutgoingMessage;
 import io.meridel.client.PublishOutcome;
 import io.meridel.devcluster.LocalCluster;
 import io.meridel.wire.client.ServerFrame;
@@ -22,8 +23,10 @@ import org.junit.jupiter.params.provider.ValueSource;
 class CrossSiteFailoverTest {
   @RegisterExtension final ProcessCluster harness = new ProcessCluster();
 
-  @Test
-  void releaseFollowsTheDeliveriesOfAServerThatNeverAnswered() throws IOException {
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void releaseFollowsTheDeliveriesOfAServerThatNeverAnswered(boolean usesOutbox)
+      throws IOException {
     LocalCluster cluster = startSplitCluster();
     MeridelClient client =
         harness.connectClient(
@@ -34,7 +37,13 @@ class CrossSiteFailoverTest {
 
     publishHold();
     cluster.pauseServers("site1-1");
-    CompletableFuture<PublishOutcome> release = publishToTrack(client, "release");
+    OutgoingMessage message = OutgoingMessage.of("track/17", "release".getBytes(UTF_8));
+    CompletableFuture<PublishOutcome> release =
+        usesOutbox
+            ? client
+                .captureToken(message)
+                .thenCompose(token -> client.publish(message.withFirstToken(token)))
+            : client.publish(message);
     cluster.killServers("site1-1");
     assertStored(release);
     cluster.startServers("site1-1");

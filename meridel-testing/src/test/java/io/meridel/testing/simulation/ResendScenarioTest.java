@@ -148,7 +148,6 @@ class ResendScenarioTest {
   }
 
   @Test
-  @ExpectedFailure(bug = "barrierfix-2", message = "the state after the release")
   void failoverToALaggingSiteRemovesTheHold() {
     checkFailoverToLaggingSite();
 
@@ -219,6 +218,71 @@ class ResendScenarioTest {
     assertThat(sites.hasReceived(sites.getSubscriber(client.getServer()), release)).isFalse();
     holders.getLast().start();
     sites.waitForDelivery(release, sites.simulation.getSite(2), 10 * SECOND);
+  }
+
+  /** The hold's second copy is in another site, since its server's peer is cut off. */
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void serverThatIsCutOffFromTheFailedOneDoesNotAnswerForIt(boolean reachableAtFailover) {
+    Scenario sites = new Scenario(3, 2);
+    SimulatedServer first = sites.getServer("site1-1");
+    SimulatedServer peer = sites.getServer("site1-2");
+    List<SimulatedServer> target = sites.simulation.getSite(3);
+    Runnable heal =
+        sites.isolate(List.of(first, sites.getServer("site2-1"), sites.getServer("site2-2")));
+    Runnable reconnectPeer = reachableAtFailover ? () -> {} : sites.isolate(List.of(peer));
+    sites.runFor(5 * SECOND);
+    sites.publishAndWait(sites.simulation.addClient(first));
+    SimulatedClient client = sites.simulation.addClient(first);
+    first.kill();
+
+    SentMessage release = client.publish();
+    client.moveTo(target.getFirst());
+    sites.runFor(3 * SECOND);
+    reconnectPeer.run();
+    sites.runFor(8 * SECOND);
+
+    assertThat(release.isHeld()).isTrue();
+    assertThat(sites.hasReceived(sites.getSubscriber(target.getFirst()), release)).isFalse();
+    heal.run();
+    sites.waitForDelivery(release, target, 10 * SECOND);
+  }
+
+  @Test
+  void firstServerAnswersABarrierWhileTwoOthersAreAbsent() {
+    Scenario sites = new Scenario(2, 4);
+    List<SimulatedServer> site = sites.simulation.getSite(1);
+    site.subList(2, 4).forEach(SimulatedServer::kill);
+    Runnable heal = sites.isolate(site);
+    sites.runFor(5 * SECOND);
+    SimulatedClient client = sites.simulation.addClient(site.getFirst());
+
+    SentMessage release = client.publish();
+    client.moveTo(sites.getServer("site2-1"));
+    sites.runFor(3 * SECOND);
+
+    assertThat(release.isHeld()).isTrue();
+    heal.run();
+    sites.waitForDelivery(release, sites.simulation.getSite(2), 5 * SECOND);
+  }
+
+  @ParameterizedTest
+  @ValueSource(ints = {0, 1, 2})
+  void failoverToAnotherSiteDoesNotWaitForAViewChange(int failedIndex) {
+    Scenario sites = new Scenario(2, 3);
+    sites.startTraffic(sites.simulation.getSite(2), 50);
+    SimulatedServer failed = sites.simulation.getSite(1).get(failedIndex);
+    SimulatedServer next = sites.getServer("site2-1");
+    SimulatedClient client = sites.simulation.addClient(failed);
+    sites.publishAndWait(client);
+    sites.runFor(SECOND);
+    failed.kill();
+
+    SentMessage message = client.publish();
+    client.moveTo(next);
+
+    sites.waitForDelivery(message, List.of(next), 500 * MILLISECOND);
+    assertThat(message.isHeld()).isFalse();
   }
 
   @Test

@@ -83,17 +83,25 @@ public sealed interface ClientFrame {
    * runs before their first transmission. A session has one such query at a time.
    *
    * @param subjectHashes {@link RetainedBlocks#hashSubject} of the runs' retained messages
+   * @param previousServers the ids of the other servers at which the app published those runs
    */
   @Tag(62)
-  record GetFrontier(long session, List<Long> subjectHashes) implements ClientFrame {
+  record GetFrontier(long session, List<Long> subjectHashes, List<Long> previousServers)
+      implements ClientFrame {
     public GetFrontier {
+      UnknownPast.checkServerCount(previousServers);
       checkSubjectHashes(subjectHashes);
     }
   }
 
-  /** Asks for the same frontier outside a session. {@link ServerFrame.CurrentFrontier} follows. */
+  /**
+   * Asks for the same frontier outside a session. {@link ServerFrame.CurrentFrontier} follows.
+   *
+   * @param firstServer the id of the client's server at the app's call
+   */
   @Tag(63)
-  record GetCurrentFrontier(long id, List<Long> subjectHashes) implements ClientFrame {
+  record GetCurrentFrontier(long id, List<Long> subjectHashes, long firstServer)
+      implements ClientFrame {
     public GetCurrentFrontier {
       checkSubjectHashes(subjectHashes);
     }

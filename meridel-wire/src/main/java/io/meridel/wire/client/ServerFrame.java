@@ -106,9 +106,14 @@ public sealed interface ServerFrame {
   /**
    * What the server had delivered after it received {@link ClientFrame.GetFrontier}, and the
    * acknowledged values that the query's retained messages replace.
+   *
+   * @param followsPreviousServers whether {@code frontier} also follows the deliveries of the
+   *     query's previous servers. Otherwise the session must name them in its {@link
+   *     ClientFrame.DeclareUnknownPast}.
    */
   @Tag(62)
-  record SessionFrontier(long session, Frontier frontier) implements ServerFrame {}
+  record SessionFrontier(long session, Frontier frontier, boolean followsPreviousServers)
+      implements ServerFrame {}
 
   /** Answers {@link ClientFrame.GetCurrentFrontier} in the same way. */
   @Tag(63)

@@ -1,0 +1,14 @@
+# causal-2: A site answered for a failed server whose second copy was elsewhere
+
+**Found by** an independent tester of the core, a model.
+
+**How it showed.** A server was cut off from its site peer, and stored a hold with a server of another site. It then failed, and its client continued on the peer's side, which delivered the release first.
+
+**Cause.** The fix of [barrierfix-3](barrierfix-3-stale-server-answers.md) accepted one silent server in a site, as if the second copy of each delivery were in that site.
+
+**Fix.** The previous server must answer itself, or else every other server of the roster. A barrier now names that server, and its site's leader follows the same rule.
+For a resend without a token the previous server is unknown, so each server of the site counts as one.
+
+**Cost.** An app that leaves its site after its server's crash is held while any second server of the roster is absent, until one of them returns or is retired. An app that stays in its site is not affected.
+
+**Test.** `ResendScenarioTest.serverThatIsCutOffFromTheFailedOneDoesNotAnswerForIt` and `firstServerAnswersABarrierWhileTwoOthersAreAbsent`.

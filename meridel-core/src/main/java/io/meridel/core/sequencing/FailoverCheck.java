@@ -1,0 +1,69 @@
+package io.meridel.core.sequencing;
+
+import io.meridel.core.runtime.Context;
+import io.meridel.core.runtime.Timing;
+import io.meridel.wire.Frontier;
+import java.util.List;
+import java.util.TreeSet;
+import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Delays the frontier for a client whose previous servers gave none, until it follows their
+ * deliveries. No copy of the client's messages exists yet, so that frontier covers no successor.
+ */
+final class FailoverCheck {
+  private final Context context;
+  private final Publishing publishing;
+  private final Runnable onWaiting;
+  private final Consumer<@Nullable Frontier> onEnd;
+  private final SiteChecks.Check siteCheck;
+  private long notifiedAtMicros;
+
+  private FailoverCheck(
+      Context context,
+      Publishing publishing,
+      List<Long> previousServers,
+      Runnable onWaiting,
+      Consumer<@Nullable Frontier> onEnd) {
+    this.context = context;
+    this.publishing = publishing;
+    this.onWaiting = onWaiting;
+    this.onEnd = onEnd;
+    this.notifiedAtMicros = context.getNow();
+    this.siteCheck =
+        publishing
+            .getSiteChecks()
+            .startCheck(
+                new TreeSet<>(publishing.getPreviousSites().selectForServers(previousServers)),
+                previousServers,
+                this::advance);
+  }
+
+  /** {@code onEnd} gets the token of any site barrier, or null if this server refuses sends. */
+  static void start(
+      Context context,
+      Publishing publishing,
+      List<Long> previousServers,
+      Runnable onWaiting,
+      Consumer<@Nullable Frontier> onEnd) {
+    if (publishing.findSiteCheckRefusal(null) != null) {
+      onEnd.accept(null);
+    } else {
+      var _ = new FailoverCheck(context, publishing, previousServers, onWaiting, onEnd);
+    }
+  }
+
+  private void advance() {
+    if (publishing.findSiteCheckRefusal(siteCheck) != null) {
+      siteCheck.cancel();
+      onEnd.accept(null);
+    } else if (siteCheck.findToken() != null) {
+      siteCheck.cancel();
+      onEnd.accept(siteCheck.findToken());
+    } else if (context.getAge(notifiedAtMicros) >= Timing.RETRY_INTERVAL_MICROS) {
+      notifiedAtMicros = context.getNow();
+      onWaiting.run();
+    }
+  }
+}
