@@ -1,15 +1,20 @@
 # orderfix-1: A resent deletion left the resent hold
 
-**Found by** an independent tester of the ordering fixes, a model. It is a regression from the fix of retained-4.
+**Found by** an independent tester of the ordering fixes, a model. It is partly a regression from the fix of retained-4.
 
-**How it showed.** A persistent session resent a retained QoS 1 hold on one connection, and its deletion on the next. The hold stayed.
+**How it showed.** A client resent a retained QoS 1 hold and its deletion, and the hold stayed. That took two connections, or a deletion at QoS 2. In a clean session one resent deletion was enough.
 
-**Cause.** The hold's second copy has a new id, and each connection is a new producer. The deletion's stored token does not cover that copy.
+**Cause.** The hold's second copy has a new id, and each connection is a new producer, so the deletion's token does not cover it. A QoS 2 deletion is not stored again at all.
 
-**Fix.** A QoS 1 resend of a persistent session also replaces the client's own values in the server's retained state (`InboundFlow.computeOwnValuesToken`). A token covers its whole causal past, so it ends before the first value of another client or of an unreleased QoS 2 message. The reproduction on real processes and its control pass, and so does that of retained-4.
+**First attempt.** A resend joined the tokens of the client's own values. A token covers its causal past, so it had to end before the first value of another client, and the hold behind that stayed.
 
-**Cost.** One lookup for each resend. A QoS 1 resend replaces the client's own later QoS 0 value, as in 0.2.0.
+**Fix.** A resend's context has a second frontier, in which it replaces only the values of its client (`ReplacementRule`). That frontier is fixed at the grant, so a late copy replaces nothing of a later connection.
 
-**Open.** The hold stays if the deletion has QoS 2, which the reproduction still shows, as on 0.2.0. By the code it also stays if another client's value precedes the second copy, or if the server's state does not yet have that copy.
+A QoS 1 resend whose receipt precedes an unreleased retained QoS 2 message is stored without its retain marker (`DemotedResends`). It is not dropped, since it could be an equal new message. The client's
+PUBREL shows that, and the message is then stored again with the marker. So it is after 5 s in which the client has neither resent nor released the QoS 2 message.
 
-**Test.** `RetainedResendTest.resendReplacesTheCopyThatAnEarlierConnectionResent` fails without the fix.
+**Cost.** A flag in the batch trailer, which older data lacks. The demoted resends of a connection take up to 128 KiB, and further ones stay retained, as in 0.2.0. An equal new message stays without its marker if
+the connection ends again between its PUBACK and that PUBREL. As in 0.2.0, a resend replaces the client's own later QoS 0 value.
+
+**Test.** In `QosOrderTest`, `resentQos2DeletionDeletesTheResentQos1Hold`, `resentDeletionDeletesTheSecondCopyOfItsHoldBesideAnotherClientsValue` and
+`resentDeletionOfACleanSessionDeletesTheClientsOwnHold` fail without the fix. `RetainedResendTest` has the equal new message.

@@ -2,12 +2,23 @@
 
 **Found by** an independent tester of the ordering fixes, a model. It is a regression from the fix of retained-4.
 
-**How it showed.** After a restart of a Paho app, a retained deletion was lost with its connection and resent. It was acknowledged, and the session's own hold stayed.
+**How it showed.** After a restart of a Paho app, a retained deletion was lost with its connection and resent. It was acknowledged, and the hold stayed.
 
-**Cause.** `RetainedReceipts` keeps no checksums beyond the last 16 receipts. A resend with an older identifier counted as having a first copy, and replaced nothing.
+**Cause.** `RetainedReceipts` kept checksums of the last 16 messages, and a range of up to 32,768 older identifiers for ever. A resend in that range counted as having a first copy, and replaced nothing.
 
-**Fix and cost.** Those of orderfix-1: a QoS 1 resend replaces the client's own values. Both reproductions on real processes and their controls pass.
+**Fix.** Every resend replaces its client's own values; see [orderfix-1](orderfix-1-resent-deletion-leaves-resent-hold.md). A session has short checksums of up to 256 messages. Receipts and ranges expire once
+the client has sent 64 later messages and has kept sending new ones for a minute. A client that does so without getting one PUBACK has its resends taken for new, as in 0.2.0.
 
-**Open.** Such a resend still leaves another client's value, which 0.2.0 replaced. Treating it as new would bring back the loss of retained-4 for a client with over 16 unacknowledged retained messages, so it was not tried. A complete fix needs a checksum for every identifier.
+**Cost.** 3 bytes for each receipt in each write of the session: 0.2 to 0.8 KB, where it was 0.1 KB.
 
-**Test.** `RetainedResendTest.resendWithAReusedPacketIdReplacesTheSessionsOwnValue` fails without the fix.
+**Open.** Another client's value V still stays after a resend that has no first copy, in three cases. In each, the session's state and the packet equal those of a history in which the first copy is
+stored and V follows it. There the resend must leave V, which 0.2.0 lost (retained-4). So one of the two histories goes wrong, and we keep V.
+
+| Case | Why more state does not end it |
+|---|---|
+| The same content under the same identifier as a message that has a receipt | No packet shows whether the client had that message's PUBACK, so the two histories are identical at every server. |
+| A clean session | It has no state by definition. MQTT 5, section 3.2.2.1.1, forbids this resend, which Paho Python makes. Only a search of the whole log, with its trimmed part, could tell. |
+| An identifier in the range of a burst | A checksum for each of 65,535 identifiers would end it, at 128 KiB in each write of each such session. We did not build that. |
+
+**Test.** `QosOrderTest.resentDeletionUnderAReusedPacketIdDeletesAnotherClientsValue` fails without the fix, and `RetainedResendTest.receiptsExpireOnlyWhileTheClientKeepsSending` has the expiry.
+`QosOrderTest.resentDeletionOfACleanSessionDeletesAnotherClientsValue` is expected to fail.

@@ -103,6 +103,9 @@ final class ReplacementRule {
               id.sequence() > context.producerMark()
                   ? input.pasts().get(context.frontierIndex())
                   : null,
+              context.hasClientPredecessors()
+                  ? input.pasts().get(context.frontierIndex() + 1)
+                  : null,
               // No dependency names the messages before a gap in a producer's numbers.
               header.sideStream() && !context.isGapless() ? null : input.batchPast(),
               offset < duplicateCount);
@@ -115,6 +118,7 @@ final class ReplacementRule {
   private void applyCopy(
       RetainedMessage copy,
       @Nullable CausalPast past,
+      @Nullable CausalPast clientPast,
       @Nullable CausalPast batchPast,
       boolean duplicate) {
     List<RetainedMessage> kept = new ArrayList<>(2);
@@ -122,7 +126,7 @@ final class ReplacementRule {
     for (RetainedMessage message : changed != null ? changed : state.getMessages(copy.subject())) {
       if (message.id().equals(copy.id())) {
         kept.add(message.addCopy(copy));
-      } else if (past == null || !isReplaced(message, copy.id(), past, batchPast)) {
+      } else if (past == null || !isReplaced(message, copy.id(), past, clientPast, batchPast)) {
         kept.add(message);
       }
     }
@@ -142,10 +146,14 @@ final class ReplacementRule {
       RetainedMessage message,
       MessageId successor,
       CausalPast past,
+      @Nullable CausalPast clientPast,
       @Nullable CausalPast batchPast) {
     ProducerId producer = successor.producer();
     if (!message.id().producer().getNumberingKey().equals(producer.getNumberingKey())) {
-      return past.containsAnyCopy(message);
+      return past.containsAnyCopy(message)
+          || (clientPast != null
+              && message.id().producer().high() == producer.high()
+              && clientPast.containsAnyCopy(message));
     }
     return message.id().sequence() < successor.sequence()
         && (batchPast == null || !NamedIds.isNamed(producer) || batchPast.containsAnyCopy(message));

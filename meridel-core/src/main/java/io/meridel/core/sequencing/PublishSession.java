@@ -439,7 +439,12 @@ final class PublishSession implements Publisher {
     SharedBuffer envelope =
         RetainedBlocks.createEnvelope(
             entry.block(),
-            new RetainedBlocks.Context(predecessors, mark, received.resent(), !hasProducerGap()));
+            new RetainedBlocks.Context(
+                predecessors,
+                received.clientPredecessors(),
+                mark,
+                received.resent(),
+                !hasProducerGap()));
     entry.block().release();
     return new Entry(entry.run(), entry.runs(), token, List.of(), envelope, entry.acceptedAt(), 0);
   }

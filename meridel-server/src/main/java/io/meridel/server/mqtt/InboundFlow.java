@@ -1,7 +1,5 @@
 package io.meridel.server.mqtt;
 
-import static java.nio.charset.StandardCharsets.UTF_8;
-
 import io.meridel.core.Publisher;
 import io.meridel.server.mqtt.InboundReceipts.Receipt;
 import io.meridel.server.mqtt.InboundRun.Kind;
@@ -20,7 +18,6 @@ import io.meridel.wire.UnknownPast;
 import io.meridel.wire.client.Token;
 import io.meridel.wire.message.MessageId;
 import io.meridel.wire.message.RetainedBlocks;
-import io.meridel.wire.message.RetainedMessage;
 import io.netty.channel.EventLoop;
 import io.netty.handler.codec.mqtt.MqttMessageType;
 import io.netty.handler.codec.mqtt.MqttProperties;
@@ -28,12 +25,12 @@ import io.netty.handler.codec.mqtt.MqttProperties.UserProperty;
 import io.netty.handler.codec.mqtt.MqttPubReplyMessageVariableHeader;
 import io.netty.handler.codec.mqtt.MqttReasonCodes.PubComp;
 import java.util.ArrayDeque;
-import java.util.Comparator;
 import java.util.HashSet;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Objects;
 import java.util.Set;
+import java.util.concurrent.TimeUnit;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
@@ -53,6 +50,9 @@ final class InboundFlow implements PublishSession.Listener {
 
   /** The session's end of the flow. */
   interface Listener {
+    /** Returns whether the connection still handles packets. */
+    boolean isConnected();
+
     /** A run has advanced, which may end backpressure or leave the flow idle. */
     void onPublishProgress();
 
@@ -93,6 +93,8 @@ final class InboundFlow implements PublishSession.Listener {
   private Frontier after = Frontier.EMPTY;
 
   private final InferredMessages inferredMessages = new InferredMessages();
+
+  private final DemotedResends demotedResends = new DemotedResends();
 
   private boolean held;
 
@@ -141,6 +143,10 @@ final class InboundFlow implements PublishSession.Listener {
     long checksum = qos2 || (packet != null && packet.retained()) ? message.computeChecksum() : 0;
     Receipt previous =
         packet != null && qos2 ? receipts.findRetransmitted(packet.packetId(), checksum) : null;
+    if (packet != null && previous != null && previous.restored) {
+      retainedReceipts.markResent(packet.packetId());
+      demotedResends.clear();
+    }
     if (packet != null
         && previous != null
         && !(previous.restored && receipts.isOwnProducer(previous.id.producer()))) {
@@ -149,20 +155,36 @@ final class InboundFlow implements PublishSession.Listener {
     }
     addDependency(message.after());
     Kind kind = previous != null ? Kind.RECORDED : selectKind(message, qos2);
-    MessageId id = previous != null ? previous.id : assignId(kind, message);
     Frontier firstToken =
         packet == null ? null : findFirstToken(packet, previous != null, checksum);
-    if (firstToken != null && kind == Kind.UNNAMED && recorder.isPersistent()) {
-      firstToken = firstToken.join(computeOwnValuesToken(new String(message.subject(), UTF_8)));
+    Integer successorId =
+        packet != null && firstToken != null && kind == Kind.UNNAMED
+            ? retainedReceipts.findQos2Successor(packet.packetId())
+            : null;
+    if (packet != null && successorId != null && demotedResends.tryAdd(message, successorId)) {
+      add(message.withoutRetain(), packet.withoutRetain());
+      var _ =
+          executor.schedule(
+              () -> retainDemoted(successorId),
+              DemotedResends.TIMEOUT_MILLIS,
+              TimeUnit.MILLISECONDS);
+      return;
+    } else if (message.retained()) {
+      demotedResends.removeSubject(message.subject());
     }
+    MessageId id = previous != null ? previous.id : assignId(kind, message);
+    boolean replacesClientValues = firstToken != null && previous == null && successorId == null;
     if (openRun == null && !waitingRuns.isEmpty() && waitingRuns.getLast().canGrow()) {
       openRun = waitingRuns.removeLast();
     }
     if (openRun == null
-        || (message.retained() && !Objects.equals(openRun.firstToken, firstToken))
+        || (message.retained()
+            && (!Objects.equals(openRun.firstToken, firstToken)
+                || openRun.replacesClientValues != replacesClientValues))
         || !openRun.canAdd(id, message, after)) {
       flush();
       openRun = new InboundRun(id, kind, after, firstToken);
+      openRun.replacesClientValues = replacesClientValues;
     }
     openRun.add(message);
     if (packet != null) {
@@ -198,6 +220,7 @@ final class InboundFlow implements PublishSession.Listener {
 
   /** Handles PUBREL. After PUBCOMP the client reuses the identifier, so that waits for a write. */
   void release(int packetId) {
+    retainDemoted(packetId);
     retainedReceipts.release(packetId);
     PubComp code =
         receipts.release(packetId) ? PubComp.SUCCESS : PubComp.PACKET_IDENTIFIER_NOT_FOUND;
@@ -303,6 +326,7 @@ final class InboundFlow implements PublishSession.Listener {
     if (run.equals(recordedRun)) {
       recordedRun = null;
       retainedReceipts.completeRun();
+      retainedReceipts.expireReceipts(System.nanoTime());
     }
     held = stored.held();
     for (PendingAck ack : run.acks) {
@@ -402,6 +426,14 @@ final class InboundFlow implements PublishSession.Listener {
     }
   }
 
+  private void retainDemoted(int successorId) {
+    List<Publication> messages = demotedResends.pollMessages(successorId);
+    if (!messages.isEmpty() && listener.isConnected()) {
+      messages.forEach(message -> add(message, null));
+      flush();
+    }
+  }
+
   /** Returns what a retained resend replaces, and null for any other packet. */
   private @Nullable Frontier findFirstToken(Packet packet, boolean unreleased, long checksum) {
     boolean resent =
@@ -413,22 +445,6 @@ final class InboundFlow implements PublishSession.Listener {
     return resent && packet.retained()
         ? retainedReceipts.findFirstToken(packet.packetId(), checksum)
         : null;
-  }
-
-  /**
-   * Returns a token that covers the session's own values of {@code subject}, which a QoS 1 resend
-   * replaces: the client also resends the QoS 1 values that follow it. A token covers its causal
-   * past, so it ends before the first value of another client, or of an unreleased QoS 2 message,
-   * whose resend is deduplicated.
-   */
-  private Frontier computeOwnValuesToken(String subject) {
-    return services.getLatestRetainedState().getMessages(subject).stream()
-        .sorted(Comparator.comparingLong(RetainedMessage::deliveryRank))
-        .takeWhile(
-            value ->
-                receipts.isOwnProducer(value.id().producer()) && !receipts.isUnreleased(value.id()))
-        .map(RetainedMessage::computeToken)
-        .reduce(Frontier.EMPTY, Frontier::join);
   }
 
   /** The session's earlier messages are all stored, so the token covers them. */
@@ -590,8 +606,10 @@ final class InboundFlow implements PublishSession.Listener {
       long sequence = run.first.sequence();
       Frontier token = acknowledgedToken.join(run.after);
       if (run.firstToken != null && !run.isNamed()) {
-        publishSession.markNextRunResent(run.firstToken);
-        token = token.join(run.firstToken);
+        Frontier clientToken =
+            run.replacesClientValues ? token.join(recorder.getGrantedFrontier()) : Frontier.EMPTY;
+        publishSession.markNextRunResent(run.firstToken, clientToken);
+        token = token.join(run.firstToken).join(clientToken);
       }
       if (run.isNamed()) {
         publishSession.publishNamed(

@@ -63,11 +63,6 @@ final class InboundReceipts {
     return producer.high() == nextId.producer().high();
   }
 
-  /** Returns whether {@code id} names a QoS 2 message whose PUBREL has not arrived. */
-  boolean isUnreleased(MessageId id) {
-    return unreleased.values().stream().anyMatch(receipt -> receipt.id.equals(id));
-  }
-
   boolean hasReceipt(int packetId) {
     return unreleased.containsKey(packetId);
   }

@@ -30,7 +30,11 @@ final class InboundRun {
 
   /** A QoS 1 or 2 packet that awaits its acknowledgement. */
   record Packet(
-      int packetId, int qos, boolean duplicate, boolean retained, boolean tokenRequested) {}
+      int packetId, int qos, boolean duplicate, boolean retained, boolean tokenRequested) {
+    Packet withoutRetain() {
+      return new Packet(packetId, qos, duplicate, false, tokenRequested);
+    }
+  }
 
   record PendingAck(Packet packet, InboundReceipts.Receipt receipt) {}
 
@@ -38,6 +42,12 @@ final class InboundRun {
 
   /** What the run's retained messages replace, or null if its accepting server decides that. */
   @Nullable Frontier firstToken;
+
+  /**
+   * Whether the run is a resend under new ids. It then also replaces its client's earlier values,
+   * which may be second copies of its predecessors. The client resends its successors too.
+   */
+  boolean replacesClientValues;
 
   /** Whether the session must fix and store {@code firstToken}. */
   boolean needsFirstToken;
@@ -105,6 +115,8 @@ final class InboundRun {
     InboundRun head = new InboundRun(first, kind, after, firstToken);
     InboundRun tail =
         new InboundRun(InboundReceipts.advance(first, headCount), kind, after, firstToken);
+    head.replacesClientValues = replacesClientValues;
+    tail.replacesClientValues = replacesClientValues;
     MessageReader reader = MessageBlock.parse(getBlock()).createReader();
     while (reader.advance()) {
       InboundRun half = reader.getIndex() < headCount ? head : tail;

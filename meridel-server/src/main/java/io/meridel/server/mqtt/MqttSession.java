@@ -87,7 +87,7 @@ final class MqttSession
             !request.permissions().publish().isEmpty(),
             request.from() != null);
     receipts = new InboundReceipts(claim.key());
-    retainedReceipts = new RetainedReceipts(receipts::hasReceipt);
+    retainedReceipts = new RetainedReceipts(receipts::hasReceipt, System.nanoTime());
     recorder = new SessionRecorder(server.services.getLoop(), executor, claim, this);
     inbound =
         new InboundFlow(
@@ -283,6 +283,11 @@ final class MqttSession
       expirySeconds = 0;
     }
     fail(MqttException.convert(cause));
+  }
+
+  @Override
+  public boolean isConnected() {
+    return phase == Phase.CONNECTED && failure == null;
   }
 
   @Override

@@ -86,6 +86,28 @@ record Publication(
         inferred);
   }
 
+  Publication copyPayload() {
+    ByteBuffer copy = ByteBuffer.allocate(payload.remaining()).put(payload.duplicate()).flip();
+    return new Publication(
+        subject, encodedHeaders, copy, retained, after, producer, sequence, producerInferred);
+  }
+
+  Publication withoutRetain() {
+    List<Header> headers =
+        Header.decodeAll(ByteBuffer.wrap(encodedHeaders)).stream()
+            .filter(header -> !header.equals(RetainedBlocks.MARKER))
+            .toList();
+    return new Publication(
+        subject,
+        Header.encodeAll(headers),
+        payload,
+        false,
+        after,
+        producer,
+        sequence,
+        producerInferred);
+  }
+
   int computeBlockBytes() {
     return MessageBlock.computeMessageBytes(
         subject.length, encodedHeaders.length, payload.remaining());

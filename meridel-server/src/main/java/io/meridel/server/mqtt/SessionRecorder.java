@@ -51,6 +51,7 @@ final class SessionRecorder {
   private Frontier unconfirmedToken = Frontier.EMPTY;
   private Frontier confirmedFrontier = Frontier.EMPTY;
   private boolean confirming;
+  private volatile Frontier grantedFrontier = Frontier.EMPTY;
 
   /** Once set, no action runs, and only the last write is made. */
   private boolean writeRefused;
@@ -91,6 +92,13 @@ final class SessionRecorder {
 
   boolean isPersistent() {
     return request.persistent();
+  }
+
+  /**
+   * Returns what was delivered at the grant, which has nothing of the client's later connections.
+   */
+  Frontier getGrantedFrontier() {
+    return grantedFrontier;
   }
 
   boolean isWriteRefused() {
@@ -270,6 +278,7 @@ final class SessionRecorder {
   private final class EventForwarder implements SessionLease.Listener {
     @Override
     public void onGranted(SessionLease.@Nullable Restored session) {
+      grantedFrontier = loop.getNode().captureFrontier(List.of());
       Tasks.post(executor, () -> listener.onGranted(session));
     }
 

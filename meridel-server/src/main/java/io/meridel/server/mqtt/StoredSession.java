@@ -127,7 +127,9 @@ record StoredSession(
   /**
    * The state of {@link RetainedReceipts}.
    *
-   * @param pending the packets of the run that may have no copy, which replace {@code pendingToken}
+   * @param stored each has the difference from the previous packet identifier, and a short checksum
+   * @param pending like {@code stored}, for the packets of the run that may have no copy, which
+   *     replace {@code pendingToken}
    */
   record Retained(
       boolean incomplete,

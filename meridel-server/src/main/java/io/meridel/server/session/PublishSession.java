@@ -148,7 +148,14 @@ public final class PublishSession {
 
   /** Limits what the next run replaces. Its token must cover {@code firstToken}. */
   public void markNextRunResent(Frontier firstToken) {
-    nextRetainedContext = RetainedBlocks.Context.createForResend(firstToken);
+    markNextRunResent(firstToken, Frontier.EMPTY);
+  }
+
+  /**
+   * Also lets the run replace its client's values in {@code clientToken}, which its token covers.
+   */
+  public void markNextRunResent(Frontier firstToken, Frontier clientToken) {
+    nextRetainedContext = RetainedBlocks.Context.createForResend(firstToken, clientToken);
   }
 
   /** A run that exceeds the quota passes if it is a duplicate, which only the node can tell. */

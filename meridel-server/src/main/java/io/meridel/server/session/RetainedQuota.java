@@ -2,7 +2,6 @@ package io.meridel.server.session;
 
 import io.meridel.core.retained.RetainedSource;
 import io.meridel.core.retained.RetainedState;
-import io.meridel.wire.NamedIds;
 import io.meridel.wire.ProducerId;
 import io.meridel.wire.RefusalReason;
 import io.meridel.wire.SharedBuffer;
@@ -69,9 +68,9 @@ final class RetainedQuota {
     return () -> removeReservations(growthByKey);
   }
 
+  /** All ids of one name, or of one MQTT client, share their high half. */
   private static boolean isFromProducer(RetainedMessage value, ProducerId producer) {
-    ProducerId numberingKey = value.id().producer().getNumberingKey();
-    return numberingKey.equals(producer) || numberingKey.equals(NamedIds.getNumberingKey(producer));
+    return value.id().producer().high() == producer.high();
   }
 
   /** Leaves in {@code growthByKey} what it adds to the earlier reservations. */

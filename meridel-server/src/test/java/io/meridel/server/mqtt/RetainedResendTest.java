@@ -24,6 +24,8 @@ import io.netty.handler.codec.mqtt.MqttReasonCodes.Disconnect;
 import java.io.IOException;
 import java.util.List;
 import java.util.Random;
+import java.util.concurrent.TimeUnit;
+import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.extension.RegisterExtension;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -37,12 +39,12 @@ class RetainedResendTest {
   @ValueSource(booleans = {false, true})
   void resendDoesNotReplaceASuccessorOfItsFirstCopy(boolean cleanStart) throws IOException {
     RawMqttClient first = connect(false);
-    for (int packetId = 1; packetId <= 40; packetId++) {
+    for (int packetId = 1; packetId <= 300; packetId++) {
       publishRetained(first, 1, packetId, false);
     }
     server.deliver("successor");
     RawMqttClient resumed = connect(cleanStart);
-    for (int packetId = 1; packetId <= 40; packetId++) {
+    for (int packetId = 1; packetId <= 300; packetId++) {
       assertThat(publishRetained(resumed, 1, packetId, true)).isLessThan(packetId);
     }
   }
@@ -93,8 +95,8 @@ class RetainedResendTest {
     publishRetained(first, 1, 1, false);
     publishRetained(first, 1, 2, false);
     publishRetained(connect(false), 1, 1, true);
-    server.changeNode(FakeNode::retainLastRun);
-    assertThat(publishRetained(connect(false), 1, 2, true)).isEqualTo(3);
+    publishRetained(connect(false), 1, 2, true);
+    assertThat(getLastContext().clientPredecessors().get(FakeNode.STREAM)).isEqualTo(3);
   }
 
   @Test
@@ -103,14 +105,34 @@ class RetainedResendTest {
     for (int packetId = 1; packetId <= 20; packetId++) {
       publishRetained(first, 1, packetId, false);
     }
-    server.changeNode(FakeNode::retainLastRun);
-    assertThat(publishRetained(connect(false), 1, 2, true)).isEqualTo(20);
+    publishRetained(connect(false), 1, 2, true);
+    assertThat(getLastContext().clientPredecessors().get(FakeNode.STREAM)).isEqualTo(20);
+  }
+
+  @Test
+  void receiptsExpireOnlyWhileTheClientKeepsSending() {
+    RetainedReceipts receipts = new RetainedReceipts(_ -> false, 0);
+    for (int packetId = 1; packetId <= 1000; packetId++) {
+      InboundRun.Packet packet = new InboundRun.Packet(packetId, 1, false, true, false);
+      MessageId id = new MessageId(new ProducerId(1, 2), packetId);
+      receipts.recordRun(
+          Frontier.EMPTY,
+          List.of(new InboundRun.PendingAck(packet, new InboundReceipts.Receipt(id, packetId))));
+    }
+    receipts.completeRun();
+    for (int seconds : List.of(3600, 3601, 3630, 3659)) {
+      receipts.expireReceipts(TimeUnit.SECONDS.toNanos(seconds));
+    }
+    assertThat(listResendableIds(receipts)).hasSize(1000);
+
+    receipts.expireReceipts(TimeUnit.SECONDS.toNanos(3660));
+    assertThat(listResendableIds(receipts)).hasSize(64).startsWith(937);
   }
 
   @Test
   void qos2ResendWithNoCopyIsNewUnderAReusedPacketId() throws IOException {
     RawMqttClient first = connect(false);
-    for (int packetId = 1; packetId <= 20; packetId++) {
+    for (int packetId = 1; packetId <= 300; packetId++) {
       publishRetained(first, 1, packetId, false);
     }
     server.changeNode(node -> node.refusal = RefusalReason.BUDGET_FULL);
@@ -119,7 +141,7 @@ class RetainedResendTest {
     first.expectDisconnect(Disconnect.QUOTA_EXCEEDED, "budget_full");
     server.changeNode(node -> node.refusal = null);
 
-    assertThat(publishRetained(connect(false), 2, 2, true)).isEqualTo(20);
+    assertThat(publishRetained(connect(false), 2, 2, true)).isEqualTo(300);
   }
 
   @Test
@@ -135,8 +157,29 @@ class RetainedResendTest {
     RawMqttClient first = connect(false);
     publishRetained(first, 1, 1, false);
     publishRetained(first, 2, 2, false);
-    server.changeNode(FakeNode::retainLastRun);
-    assertThat(publishRetained(connect(false), 1, 1, true)).isZero();
+    RawMqttClient resumed = connect(false);
+    resumed.send(createRetained(1, 1, true));
+    resumed.receiveReply(MqttMessageType.PUBACK, 1);
+
+    assertThat(listRetainFlags()).containsExactly(true, true, false);
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void equalNewMessageIsRetainedUnlessTheQos2MessageIsResent(boolean released) throws IOException {
+    RawMqttClient first = connect(false);
+    publishRetained(first, 1, 1, false);
+    publishRetained(first, 2, 2, false);
+    RawMqttClient resumed = connect(false);
+    resumed.send(createRetained(1, 1, true));
+    resumed.receiveReply(MqttMessageType.PUBACK, 1);
+    if (released) {
+      resumed.send(RawMqttClient.createReply(MqttMessageType.PUBREL, 2));
+      resumed.receiveReply(MqttMessageType.PUBCOMP, 2);
+    }
+    server.waitUntil("the message is stored again", () -> listRetainFlags().size() == 4);
+
+    assertThat(listRetainFlags()).containsExactly(true, true, false, true);
   }
 
   @Test
@@ -168,7 +211,7 @@ class RetainedResendTest {
         StoredSession.decode(Codec.derive(StoredSession.Prefix.class).encode(prefix));
     assertThat(migrated.position()).isEqualTo(prefix.position());
     assertThat(StoredSession.decode(migrated.encode())).isEqualTo(migrated);
-    RetainedReceipts receipts = new RetainedReceipts(_ -> false);
+    RetainedReceipts receipts = new RetainedReceipts(_ -> false, 0);
     receipts.restore(migrated.retained());
     assertThat(receipts.findFirstToken(9, 9)).isEqualTo(Frontier.EMPTY);
   }
@@ -201,6 +244,25 @@ class RetainedResendTest {
               ? context.predecessors().get(FakeNode.STREAM)
               : node.runs.size() - 1;
         });
+  }
+
+  private RetainedBlocks.Context getLastContext() {
+    return server.queryNode(node -> RetainedBlocks.decodeContext(node.runs.getLast().block()));
+  }
+
+  private List<Boolean> listRetainFlags() {
+    return server.queryNode(
+        node -> node.runs.stream().map(run -> RetainedBlocks.isEnvelope(run.block())).toList());
+  }
+
+  /** Lists the packets that count as resends at the next connection. */
+  private static List<Integer> listResendableIds(RetainedReceipts receipts) {
+    RetainedReceipts restored = new RetainedReceipts(_ -> false, 0);
+    restored.restore(receipts.capture());
+    return IntStream.rangeClosed(1, 1000)
+        .filter(packetId -> restored.findFirstToken(packetId, packetId) != null)
+        .boxed()
+        .toList();
   }
 
   private static MqttPublishMessage createRetained(int qos, int packetId, boolean duplicate) {

@@ -17,9 +17,12 @@ import io.netty.buffer.ByteBufUtil;
 import io.netty.buffer.Unpooled;
 import io.netty.channel.embedded.EmbeddedChannel;
 import io.netty.handler.codec.mqtt.MqttEncoder;
+import io.netty.handler.codec.mqtt.MqttFixedHeader;
 import io.netty.handler.codec.mqtt.MqttMessage;
 import io.netty.handler.codec.mqtt.MqttMessageBuilders;
 import io.netty.handler.codec.mqtt.MqttMessageType;
+import io.netty.handler.codec.mqtt.MqttPublishMessage;
+import io.netty.handler.codec.mqtt.MqttPublishVariableHeader;
 import io.netty.handler.codec.mqtt.MqttQoS;
 import java.io.ByteArrayOutputStream;
 import java.io.IOException;
@@ -97,6 +100,97 @@ class QosOrderTest {
       }
       assertThat(roundTripCount).as("round trips for 100 messages at QoS 2").isLessThan(75);
     }
+  }
+
+  @Test
+  void resentDeletionUnderAReusedPacketIdDeletesAnotherClientsValue() throws IOException {
+    try (Socket first = connect("site1-1", false)) {
+      for (int packetId = 1; packetId <= 20; packetId++) {
+        publishRetained(first, 1, packetId, false, "old");
+      }
+    }
+    MeridelClient other = harness.connectClient(harness.createClientOptions("site1-1"));
+    other.publish(OutgoingMessage.of("track", new byte[1]).withRetain()).join();
+    try (Socket resumed = connect("site1-1", false)) {
+      publishRetained(resumed, 1, 2, true, "");
+    }
+
+    assertThat(other.getRetainedState("track").messages())
+        .as("values after the deletion")
+        .isEmpty();
+  }
+
+  @Test
+  void resentQos2DeletionDeletesTheResentQos1Hold() throws IOException {
+    for (boolean duplicate : List.of(false, true)) {
+      try (Socket socket = connect("site1-1", false)) {
+        publishRetained(socket, 1, 1, duplicate, "hold");
+        publishRetained(socket, 2, 2, duplicate, "");
+      }
+    }
+    MeridelClient reader = harness.connectClient(harness.createClientOptions("site1-1"));
+
+    assertThat(reader.getRetainedState("track").messages())
+        .as("values after the deletion")
+        .isEmpty();
+  }
+
+  @Test
+  void resentDeletionDeletesTheSecondCopyOfItsHoldBesideAnotherClientsValue() throws IOException {
+    try (Socket first = connect("site1-1", false)) {
+      publishRetained(first, 1, 1, false, "hold");
+      publishRetained(first, 1, 2, false, "");
+    }
+    MeridelClient other = harness.connectClient(harness.createClientOptions("site1-1"));
+    other.publish(OutgoingMessage.of("track", "other".getBytes(UTF_8)).withRetain()).join();
+    try (Socket second = connect("site1-2", false)) {
+      publishRetained(second, 1, 1, true, "hold");
+    }
+    try (Socket third = connect("site1-3", false)) {
+      publishRetained(third, 1, 2, true, "");
+    }
+
+    assertThat(other.getRetainedState("track").messages())
+        .map(message -> new String(message.getPayload(), UTF_8))
+        .containsExactly("other");
+  }
+
+  @Test
+  void resentDeletionOfACleanSessionDeletesTheClientsOwnHold() throws IOException {
+    try (Socket first = connect("site1-1", true)) {
+      publishRetained(first, 1, 1, false, "hold");
+    }
+    try (Socket second = connect("site1-2", true)) {
+      publishRetained(second, 1, 2, true, "");
+    }
+    MeridelClient reader = harness.connectClient(harness.createClientOptions("site1-1"));
+
+    assertThat(reader.getRetainedState("track").messages()).isEmpty();
+  }
+
+  @Test
+  @ExpectedFailure(bug = "orderfix-2", message = "values after the deletion")
+  void resentDeletionOfACleanSessionDeletesAnotherClientsValue() throws IOException {
+    MeridelClient other = harness.connectClient(harness.createClientOptions("site1-1"));
+    other.publish(OutgoingMessage.of("track", new byte[1]).withRetain()).join();
+    try (Socket socket = connect("site1-1", true)) {
+      publishRetained(socket, 1, 1, true, "");
+    }
+
+    assertThat(other.getRetainedState("track").messages())
+        .as("values after the deletion")
+        .isEmpty();
+  }
+
+  private static void publishRetained(
+      Socket socket, int qos, int packetId, boolean duplicate, String payload) throws IOException {
+    send(
+        socket,
+        new MqttPublishMessage(
+            new MqttFixedHeader(MqttMessageType.PUBLISH, duplicate, MqttQoS.valueOf(qos), true, 0),
+            new MqttPublishVariableHeader("track", packetId),
+            Unpooled.copiedBuffer(payload, UTF_8)));
+    assertThat(socket.getInputStream().readNBytes(4)).startsWith(qos == 1 ? PUBACK : PUBREC);
   }
 
   private List<String> moveFromPausedServer(boolean clean) throws IOException {

@@ -8,7 +8,7 @@ import io.meridel.wire.SharedBuffer;
 import java.nio.ByteBuffer;
 import java.nio.ByteOrder;
 import java.util.ArrayList;
-import java.util.LinkedHashMap;
+import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 
@@ -26,6 +26,7 @@ public final class RetainedBlocks {
 
   private static final int ENVELOPE_TAG = 1 << 30;
   private static final long GAPLESS_FLAG = 1L << 62;
+  private static final long CLIENT_FLAG = 1L << 61;
   private static final int SKIPPABLE_FRAME_MAGIC = 0x184D2A50;
   private static final Codec<Context> CONTEXT_CODEC = Codec.derive(Context.class);
   private static final Codec<Trailer> TRAILER_CODEC = Codec.derive(Trailer.class);
@@ -34,31 +35,48 @@ public final class RetainedBlocks {
    * What the retained messages of a run replace.
    *
    * @param predecessors a causally closed frontier
+   * @param clientPredecessors a causally closed frontier, of which only the values of the run's
+   *     client are replaced. The producers of one client share the high half of their ids.
    * @param producerMark the accepting server had delivered the producer's messages up to this
    *     number, so these copies of them replace nothing
    * @param resent whether the client fixed {@code predecessors} for all copies. The server adds
    *     nothing to them, since its frontier can cover successors of another copy of the run.
    * @param gapless whether the run's dependencies cover all earlier messages of its producer
    */
-  public record Context(Frontier predecessors, long producerMark, boolean resent, boolean gapless) {
-    public static final Context EMPTY = new Context(Frontier.EMPTY, 0, false, false);
+  public record Context(
+      Frontier predecessors,
+      Frontier clientPredecessors,
+      long producerMark,
+      boolean resent,
+      boolean gapless) {
+    public static final Context EMPTY =
+        new Context(Frontier.EMPTY, Frontier.EMPTY, 0, false, false);
 
     public static Context createForResend(Frontier firstToken) {
-      return new Context(firstToken, 0, true, false);
+      return createForResend(firstToken, Frontier.EMPTY);
+    }
+
+    public static Context createForResend(Frontier firstToken, Frontier clientToken) {
+      return new Context(firstToken, clientToken, 0, true, false);
     }
   }
 
-  /** The contexts of a batch, ascending by run, with each distinct frontier once. */
+  /** The contexts of a batch, ascending by run. Equal contexts share their frontiers. */
   public record Trailer(List<Frontier> frontiers, List<Run> runs) {}
 
   /**
    * The context of the run at {@code runIndex} of the header.
    *
-   * @param flaggedMark {@link Context#producerMark}, with bit 62 set if the run is gapless
+   * @param flaggedMark {@link Context#producerMark}, with bit 62 set if the run is gapless, and bit
+   *     61 if {@link Context#clientPredecessors} is the frontier after {@code frontierIndex}
    */
   public record Run(int runIndex, int frontierIndex, long flaggedMark) {
     public long producerMark() {
-      return flaggedMark & ~GAPLESS_FLAG;
+      return flaggedMark & ~(GAPLESS_FLAG | CLIENT_FLAG);
+    }
+
+    public boolean hasClientPredecessors() {
+      return (flaggedMark & CLIENT_FLAG) != 0;
     }
 
     public boolean isGapless() {
@@ -151,7 +169,8 @@ public final class RetainedBlocks {
 
   /** The block of a named producer has several of the {@code headerRuns}, with one context. */
   static ByteBuffer encodeTrailer(List<SharedBuffer> blocks, List<ProducerRun> headerRuns) {
-    Map<Frontier, Integer> frontierIndexes = new LinkedHashMap<>();
+    List<Frontier> frontiers = new ArrayList<>();
+    Map<List<Frontier>, Integer> frontierIndexes = new HashMap<>();
     List<Run> runs = new ArrayList<>();
     int runIndex = 0;
     for (SharedBuffer block : blocks) {
@@ -161,19 +180,27 @@ public final class RetainedBlocks {
       }
       if (isEnvelope(block)) {
         Context context = decodeContext(block);
-        int frontierIndex =
-            frontierIndexes.computeIfAbsent(
-                context.predecessors(), absent -> frontierIndexes.size());
+        boolean hasClientPredecessors = !context.clientPredecessors().isEmpty();
+        List<Frontier> own =
+            hasClientPredecessors
+                ? List.of(context.predecessors(), context.clientPredecessors())
+                : List.of(context.predecessors());
+        int frontierIndex = frontierIndexes.computeIfAbsent(own, absent -> frontiers.size());
+        if (frontierIndex == frontiers.size()) {
+          frontiers.addAll(own);
+        }
         for (int index = firstRunIndex; index < runIndex; index++) {
           runs.add(
               new Run(
                   index,
                   frontierIndex,
-                  context.producerMark() | (context.gapless() ? GAPLESS_FLAG : 0)));
+                  context.producerMark()
+                      | (context.gapless() ? GAPLESS_FLAG : 0)
+                      | (hasClientPredecessors ? CLIENT_FLAG : 0)));
         }
       }
     }
-    byte[] encoded = TRAILER_CODEC.encode(new Trailer(List.copyOf(frontierIndexes.keySet()), runs));
+    byte[] encoded = TRAILER_CODEC.encode(new Trailer(frontiers, runs));
     return ByteBuffer.allocate(encoded.length + 3 * Integer.BYTES)
         .order(ByteOrder.LITTLE_ENDIAN)
         .putInt(SKIPPABLE_FRAME_MAGIC)
