@@ -292,7 +292,8 @@ public final class ClientSessions implements SessionStore {
     observeEpoch(state.key(), state.epoch());
     table.apply(state);
     changedKeys.add(state.key());
-    if ((isAttachedHere(state) || mustEndHere(state)) && !leases.isWriting(state.key())) {
+    // A write from before a restart can have overtaken the record that closes its session.
+    if (state.owner() == context.getSelfId() && !leases.isWriting(state.key())) {
       orphanCandidates.add(state.key());
     }
   }

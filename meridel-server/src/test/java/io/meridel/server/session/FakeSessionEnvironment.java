@@ -12,6 +12,7 @@ import io.meridel.wire.RefusalReason;
 import io.meridel.wire.ServerInfo;
 import io.meridel.wire.peer.SessionFrame;
 import java.util.List;
+import java.util.Objects;
 import java.util.Random;
 import java.util.function.Consumer;
 import java.util.function.Predicate;
@@ -26,6 +27,9 @@ final class FakeSessionEnvironment implements SessionEnvironment {
 
   final ClientSessions sessions;
   boolean confirmationsPaused;
+
+  /** If set, it gets the published records, which are then not delivered. */
+  @Nullable Consumer<ControlRecord> recordInterceptor;
 
   @SuppressWarnings("NullAway") // Sessions do not use the log.
   private final Context context =
@@ -47,7 +51,8 @@ final class FakeSessionEnvironment implements SessionEnvironment {
   @Override
   public void publish(ControlRecord.SessionUpdates record, Consumer<Frontier> onStored) {
     onStored.accept(Frontier.EMPTY);
-    sessions.apply(record);
+    Objects.<Consumer<ControlRecord>>requireNonNullElse(recordInterceptor, sessions::apply)
+        .accept(record);
   }
 
   @Override
