@@ -21,6 +21,7 @@ import io.meridel.core.journal.Journal;
 import io.meridel.core.journal.JournalRecord;
 import io.meridel.core.link.Links;
 import io.meridel.core.link.Peer;
+import io.meridel.core.query.FrontierQueries;
 import io.meridel.core.roster.Roster;
 import io.meridel.core.runtime.Context;
 import io.meridel.core.runtime.SyncQueue;
@@ -153,6 +154,8 @@ public final class DurableSubscriptions {
     boolean isInView(long server);
 
     Links links();
+
+    FrontierQueries queries();
   }
 
   private final Context context;
@@ -172,6 +175,7 @@ public final class DurableSubscriptions {
   private final CursorExchange exchange;
   private final CopyCoverage coverage;
   private final CopyRescues rescues;
+  private final DeletionWaits deletionWaits;
   private final Map<String, Attached> attachmentsByName = new HashMap<>();
 
   /**
@@ -190,6 +194,9 @@ public final class DurableSubscriptions {
 
   /** The copies without filters whose subscriptions may have got some. */
   private final Set<String> unfilteredNames = new LinkedHashSet<>();
+
+  /** The copies without an acknowledgement, whose subscriptions may have an earlier cursor. */
+  private final Set<String> unacknowledgedNames = new LinkedHashSet<>();
 
   /** The restored copies that keep nothing until this server has caught up. */
   private final Set<String> suspendedNames = new LinkedHashSet<>();
@@ -219,6 +226,7 @@ public final class DurableSubscriptions {
     this.replicator = new CopyReplicator(context, roster, pins, shared, peers);
     this.placement = new CopyPlacement(context.getSelfId(), roster, shared);
     this.rescues = new CopyRescues(context, placement);
+    this.deletionWaits = new DeletionWaits(context, journal, syncQueue, tombstones, peers);
     this.exchange = new CursorExchange(context, peers.links(), peers::isInView, pins, shared);
     this.coverage = new CopyCoverage(context, streams, pins, shared, placement, peers);
   }
@@ -327,7 +335,7 @@ public final class DurableSubscriptions {
     }
     DurableCopy copy = requireLocalCopy(known);
     DurableCopy advanced =
-        copy.withCursor(compactCursor(copy.cursor().join(cursor)), CursorOrigin.ACKNOWLEDGEMENT);
+        copy.withCursor(compactCursor(copy.cursor().join(cursor)), selectOrigin(copy, cursor));
     if (unloggedNames.remove(name) || !advanced.equals(copy)) {
       journal.append(pins.putCopy(advanced));
       replicator.markAdvanced(name);
@@ -356,7 +364,7 @@ public final class DurableSubscriptions {
   public void deleteGeneration(
       String name, Caller caller, DurableIdentity identity, Runnable onDurable) {
     if (tombstones.findDeletion(name, identity).isPresent()) {
-      syncQueue.runWhenDurable(onDurable);
+      syncQueue.runWhenDurable(() -> deletionWaits.addWait(name, onDurable));
     } else {
       checkIdentity(name, caller, identity);
       delete(name, caller, onDurable);
@@ -389,7 +397,7 @@ public final class DurableSubscriptions {
               nextGeneration));
     }
     deleteCopies(name, ids);
-    syncQueue.runWhenDurable(onDurable);
+    syncQueue.runWhenDurable(() -> deletionWaits.addWait(name, onDurable));
   }
 
   /** Limits the bytes that each copy may keep. {@code limitBytes} is 0 for no limit. */
@@ -607,7 +615,9 @@ public final class DurableSubscriptions {
             query.queryId(),
             name,
             queried.id(),
-            queried.cursor().covers(cursor) ? Frontier.EMPTY : streams.expand(cursor),
+            queried.isAcknowledged() && queried.cursor().covers(cursor)
+                ? Frontier.EMPTY
+                : streams.expand(cursor),
             deleted,
             stores,
             tombstones.findDeletion(name, queried.getIdentity()).stream().toList(),
@@ -635,11 +645,13 @@ public final class DurableSubscriptions {
     suspendRestoredCopies();
     reviveCopies();
     adoptFilters();
+    replaceLaterStarts();
     pins.tick(this::onLimitExceeded);
     queryPinningCursors();
     staleNames.forEach(name -> exchange.fetchCursors(name, () -> {}));
     staleNames.clear();
     exchange.tick();
+    deletionWaits.tick();
     coverage.checkGaps(this::onCompletenessChanged);
     if (!roster.contains(context.getSelfId())) {
       return;
@@ -723,7 +735,14 @@ public final class DurableSubscriptions {
       return;
     }
     confirmedNames.add(local.name());
-    followCursor(local, answer.cursor());
+    if (!answer.cursor().isEmpty()
+        && !local.limitExceeded()
+        && hasLaterStart(local, answer.cursor())) {
+      storeNewCopy(
+          context.generateId(), local.withCursor(answer.cursor(), CursorOrigin.ACKNOWLEDGEMENT));
+    } else {
+      followCursor(local, answer.cursor());
+    }
     answer.limits().stream()
         .filter(
             limit ->
@@ -754,6 +773,9 @@ public final class DurableSubscriptions {
     DurableCopy local = pins.findCopy(copy.name());
     if (local != null && local.filters().isEmpty()) {
       unfilteredNames.add(copy.name());
+    }
+    if (local != null && !local.isAcknowledged()) {
+      unacknowledgedNames.add(copy.name());
     }
   }
 
@@ -926,8 +948,42 @@ public final class DurableSubscriptions {
       unloggedNames.add(local.name());
       pins.putCopy(
           local.withCursor(
-              streams.compact(local.cursor().join(cursor)), CursorOrigin.ACKNOWLEDGEMENT));
+              streams.compact(local.cursor().join(cursor)), selectOrigin(local, cursor)));
     }
+  }
+
+  /**
+   * A start that an acknowledgement does not cover is no acknowledgement, so no copy follows it.
+   */
+  private CursorOrigin selectOrigin(DurableCopy local, Frontier acknowledged) {
+    return hasLaterStart(local, acknowledged) ? local.origin() : CursorOrigin.ACKNOWLEDGEMENT;
+  }
+
+  private boolean hasLaterStart(DurableCopy local, Frontier cursor) {
+    return !local.isAcknowledged() && !streams.implies(cursor, local.cursor());
+  }
+
+  /**
+   * A subscription that was created twice continues after its acknowledgements, or else from its
+   * earlier start. A cursor never moves back, so the copy with the later start is replaced.
+   */
+  private void replaceLaterStarts() {
+    for (String name : unacknowledgedNames) {
+      DurableCopy local = pins.findCopy(name);
+      if (local == null || local.limitExceeded()) {
+        continue;
+      }
+      List<DurableCopy> others =
+          shared.listSameGeneration(local).stream()
+              .filter(copy -> copy.server() != context.getSelfId() && !copy.limitExceeded())
+              .toList();
+      DurableCopy merged = others.isEmpty() ? local : mergeCursors(others);
+      if (hasLaterStart(local, merged.cursor())
+          && (merged.isAcknowledged() || streams.implies(local.cursor(), merged.cursor()))) {
+        inheritCopy(others);
+      }
+    }
+    unacknowledgedNames.clear();
   }
 
   /** Returns this server's copy alone, or else those of other servers. */
@@ -1007,6 +1063,19 @@ public final class DurableSubscriptions {
             Comparator.comparing(DurableCopy::limitExceeded)
                 .thenComparing(copy -> copy.server() != context.getSelfId()));
     List<DurableCopy> copies = others.stream().filter(template::isSameGeneration).toList();
+    DurableCopy merged = mergeCursors(copies);
+    // A restored copy keeps its id, which the later records of its former disk name.
+    long id =
+        copies.stream()
+            .filter(copy -> copy.server() == context.getSelfId())
+            .mapToLong(DurableCopy::id)
+            .findFirst()
+            .orElseGet(context::generateId);
+    return storeNewCopy(id, template.withCursor(merged.cursor(), merged.origin()));
+  }
+
+  /** Returns one of {@code copies} with all their acknowledgements, or else the earliest. */
+  private DurableCopy mergeCursors(List<DurableCopy> copies) {
     DurableCopy earliest =
         copies.stream()
             .reduce(
@@ -1018,13 +1087,12 @@ public final class DurableSubscriptions {
             .filter(DurableCopy::isAcknowledged)
             .map(DurableCopy::cursor)
             .reduce(Frontier::join);
-    // A restored copy keeps its id, which the later records of its former disk name.
-    long id =
-        copies.stream()
-            .filter(copy -> copy.server() == context.getSelfId())
-            .mapToLong(DurableCopy::id)
-            .findFirst()
-            .orElseGet(context::generateId);
+    return acknowledged
+        .map(cursor -> earliest.withCursor(cursor, CursorOrigin.ACKNOWLEDGEMENT))
+        .orElse(earliest);
+  }
+
+  private DurableCopy storeNewCopy(long id, DurableCopy template) {
     return storeChange(
         new DurableCopy(
             id,
@@ -1033,8 +1101,8 @@ public final class DurableSubscriptions {
             template.owner(),
             template.generation(),
             template.filters(),
-            streams.compactFully(acknowledged.orElse(earliest.cursor())),
-            acknowledged.isPresent() ? CursorOrigin.ACKNOWLEDGEMENT : earliest.origin(),
+            streams.compactFully(template.cursor()),
+            template.origin(),
             template.limitBytes(),
             template.limitExceeded()));
   }

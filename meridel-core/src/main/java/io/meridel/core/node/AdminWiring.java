@@ -17,6 +17,7 @@ import io.meridel.core.admin.RetirementRisk;
 import io.meridel.core.admin.RosterChange;
 import io.meridel.core.link.Links;
 import io.meridel.core.membership.Readiness;
+import io.meridel.core.query.FrontierQueries;
 import io.meridel.core.sequencing.Publishing;
 import io.meridel.core.subscription.CursorLocator;
 import io.meridel.core.view.CurrentView;
@@ -24,7 +25,12 @@ import io.meridel.wire.ControlRecord;
 import io.meridel.wire.RefusalReason;
 
 /** Constructs the operator's commands, and connects durable subscriptions to the other servers. */
-record AdminWiring(Readiness readiness, Links links, CurrentView view, Publishing publishing)
+record AdminWiring(
+    Readiness readiness,
+    Links links,
+    CurrentView view,
+    Publishing publishing,
+    FrontierQueries queries)
     implements DurableSubscriptions.Peers {
   static Administration createAdministration(NodeAssembly parts) {
     DurableSubscriptions durableSubscriptions =
@@ -35,7 +41,8 @@ record AdminWiring(Readiness readiness, Links links, CurrentView view, Publishin
             parts.syncQueue,
             parts.retention.pins,
             parts.retention.space,
-            new AdminWiring(parts.readiness, parts.links, parts.view, parts.publishing));
+            new AdminWiring(
+                parts.readiness, parts.links, parts.view, parts.publishing, parts.queries));
     Drain drain =
         new Drain(
             parts.context,

@@ -37,11 +37,21 @@ final class DurableApp {
   private DurableSubscriptions.Resumption resumption;
 
   DurableApp(Simulation simulation, SimulatedServer server, String name, String... filters) {
+    this(simulation, server, name, List.of(filters));
+    attach();
+  }
+
+  private DurableApp(
+      Simulation simulation, SimulatedServer server, String name, List<String> filters) {
     this.simulation = simulation;
     this.server = server;
     this.name = name;
-    this.filters = List.of(filters);
-    attach();
+    this.filters = filters;
+  }
+
+  static DurableApp createDetached(
+      Simulation simulation, SimulatedServer server, String name, String... filters) {
+    return new DurableApp(simulation, server, name, List.of(filters));
   }
 
   static DurableSubscriptions getSubscriptions(SimulatedServer server) {

@@ -13,6 +13,7 @@ import io.meridel.wire.ControlRecord;
 import io.meridel.wire.DurableIdentity;
 import io.meridel.wire.Frontier;
 import java.util.List;
+import java.util.concurrent.atomic.AtomicBoolean;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
@@ -126,6 +127,27 @@ class DurableDeletionScenarioTest {
           .hasMessageContaining("was deleted");
       assertThat(oldApp.resume(cursor)).isNull();
       assertThat(oldApp.error).hasMessageContaining("was deleted");
+    }
+    assertOnlyNewCopy(other);
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void creationAfterACompletedDeletionIsANewSubscription(boolean crashes) {
+    acknowledgeNewMessage();
+    AtomicBoolean deleted = new AtomicBoolean();
+    getSubscriptions(restarted).delete(NAME, CALLER, () -> deleted.set(true));
+    while (!deleted.get()) {
+      scenario.runFor(SECOND / 1000);
+    }
+    if (crashes) {
+      restarted.kill();
+    }
+
+    attachAt(other, new Subscription.Start.After(Frontier.EMPTY));
+
+    if (crashes) {
+      restarted.start();
     }
     assertOnlyNewCopy(other);
   }

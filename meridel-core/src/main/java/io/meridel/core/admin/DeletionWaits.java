@@ -1,0 +1,110 @@
+package io.meridel.core.admin;
+
+import io.meridel.core.durable.Tombstones;
+import io.meridel.core.journal.Journal;
+import io.meridel.core.runtime.Context;
+import io.meridel.core.runtime.SyncQueue;
+import io.meridel.core.runtime.Timing;
+import io.meridel.wire.ControlRecord.DurableDeletion;
+import io.meridel.wire.Frontier;
+import java.util.ArrayList;
+import java.util.LinkedHashSet;
+import java.util.List;
+import java.util.Set;
+import java.util.stream.Collectors;
+
+/**
+ * Completes a deletion once the members of the view have delivered it, so that a later creation at
+ * any of them does not attach to the deleted subscription. A member that takes longer than {@link
+ * Timing#MAX_MEMBER_LAG_MICROS} is leaving the view.
+ */
+final class DeletionWaits {
+  private record Wait(String name, long startedAtMicros, Runnable onDone) {}
+
+  /** Asks for the deletions that this server delivered in one tick. */
+  private final class Round {
+    final long startedAtMicros = context.getNow();
+    final Frontier token = journal.getDurableHead().delivered();
+    final Set<Long> unansweredServers = new LinkedHashSet<>(listOtherMembers());
+    final List<Wait> waits;
+
+    Round(List<Wait> waits) {
+      this.waits = waits;
+      for (long server : List.copyOf(unansweredServers)) {
+        peers.queries().queryDelivered(server, token, _ -> unansweredServers.remove(server));
+      }
+    }
+
+    boolean isDone() {
+      return unansweredServers.stream().noneMatch(peers::isInView) || hasTimedOut(startedAtMicros);
+    }
+  }
+
+  private final Context context;
+  private final Journal journal;
+  private final SyncQueue syncQueue;
+  private final Tombstones tombstones;
+  private final DurableSubscriptions.Peers peers;
+  private final List<Round> rounds = new ArrayList<>();
+  private List<Wait> undeliveredWaits = new ArrayList<>();
+
+  DeletionWaits(
+      Context context,
+      Journal journal,
+      SyncQueue syncQueue,
+      Tombstones tombstones,
+      DurableSubscriptions.Peers peers) {
+    this.context = context;
+    this.journal = journal;
+    this.syncQueue = syncQueue;
+    this.tombstones = tombstones;
+    this.peers = peers;
+  }
+
+  /** The deletion of {@code name} is durable at this server. */
+  void addWait(String name, Runnable onDone) {
+    undeliveredWaits.add(new Wait(name, context.getNow(), onDone));
+  }
+
+  void tick() {
+    if (!undeliveredWaits.isEmpty()) {
+      startRound();
+    }
+    List<Round> finished = rounds.stream().filter(Round::isDone).toList();
+    rounds.removeAll(finished);
+    finished.forEach(round -> round.waits.forEach(wait -> wait.onDone.run()));
+  }
+
+  private void startRound() {
+    Set<String> undeliveredNames =
+        tombstones.listUndelivered().stream()
+            .map(DurableDeletion::name)
+            .collect(Collectors.toSet());
+    boolean alone = listOtherMembers().isEmpty();
+    List<Wait> waits = undeliveredWaits;
+    undeliveredWaits = new ArrayList<>();
+    List<Wait> delivered = new ArrayList<>();
+    for (Wait wait : waits) {
+      if (!undeliveredNames.contains(wait.name)) {
+        delivered.add(wait);
+      } else if (alone || hasTimedOut(wait.startedAtMicros)) {
+        wait.onDone.run();
+      } else {
+        undeliveredWaits.add(wait);
+      }
+    }
+    if (!delivered.isEmpty()) {
+      syncQueue.runWhenDurable(() -> rounds.add(new Round(delivered)));
+    }
+  }
+
+  private List<Long> listOtherMembers() {
+    return peers.links().getRoster().getMembers().stream()
+        .filter(server -> server != context.getSelfId() && peers.isInView(server))
+        .toList();
+  }
+
+  private boolean hasTimedOut(long startedAtMicros) {
+    return context.getAge(startedAtMicros) > Timing.MAX_MEMBER_LAG_MICROS;
+  }
+}

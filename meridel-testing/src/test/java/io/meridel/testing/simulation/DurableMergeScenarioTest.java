@@ -1,0 +1,54 @@
+package io.meridel.testing.simulation;
+
+import static io.meridel.testing.simulation.EventQueue.SECOND;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.meridel.core.Subscription;
+import io.meridel.core.admin.DurableSubscriptions;
+import io.meridel.wire.Frontier;
+import java.util.List;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+
+/** Both sides of a split create a durable subscription under one name. */
+class DurableMergeScenarioTest {
+  private static final String NAME = "board";
+
+  private final Scenario scenario = new Scenario(2, 2);
+  private final Simulation simulation = scenario.simulation;
+  private final SimulatedServer first = scenario.getServer("site1-1");
+  private final SimulatedServer second = scenario.getServer("site2-1");
+
+  @ParameterizedTest
+  @CsvSource({"true, site1-1", "true, site2-1", "true, site2-2", "false, site2-1"})
+  void laterStartSkipsNoMessage(boolean acknowledges, String readerName) {
+    Runnable heal = scenario.isolate(simulation.getSite(1));
+    scenario.runFor(3 * SECOND);
+    DurableApp app = new DurableApp(simulation, first, NAME, DurableApp.SUBJECT);
+    if (acknowledges) {
+      publishMatch(first);
+      app.readAndAcknowledge(Integer.MAX_VALUE);
+      app.received.clear();
+    }
+    SentMessage beforeStart = publishMatch(second);
+    DurableApp late = DurableApp.createDetached(simulation, second, NAME, DurableApp.SUBJECT);
+    late.attach(
+        new DurableSubscriptions.Request(
+            new Subscription.Start.Latest(), List.of(DurableApp.SUBJECT), true));
+    SentMessage afterStart = publishMatch(second);
+    heal.run();
+    scenario.runFor(10 * SECOND);
+
+    app.moveTo(scenario.getServer(readerName)).readAndAcknowledge(Integer.MAX_VALUE);
+
+    assertThat(app.received).isEqualTo(DurableApp.listIds(List.of(beforeStart, afterStart)));
+  }
+
+  private SentMessage publishMatch(SimulatedServer server) {
+    SimulatedClient client = simulation.addClient(server);
+    client.observe(scenario.publishAndWait(simulation.addClient(server)), Frontier.EMPTY);
+    SentMessage message = scenario.publishAndWait(client);
+    scenario.runFor(SECOND);
+    return message;
+  }
+}
