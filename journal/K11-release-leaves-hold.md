@@ -16,9 +16,9 @@ demands that the hold goes. In the other its first copy was stored at site A dur
 outbox are the same in both, and P10 forbids waiting. The hold stays, since an extra one is safer than a missing one. A message behind a
 [site barrier](ordering-8-failover-overtakes-cause.md) has the same pair, with a hold at its old site just before or just after the call of `publish`.
 
-The stable frontier is only in memory, so a server that restarts in the split replaces only the producer's own values again.
+That stable frontier was at first only in memory, so a server that restarted in the split replaced only the producer's own values again. The journal now keeps it.
 
 **Cost.** Such a retained run waits for a query round, and up to 3 s while a server of the view does not answer. While there are retained values and traffic,
-each server starts a round every 0.25 s for each server of the roster.
+each server starts a round every 0.25 s for each server of the roster, and writes a journal record after it.
 
 **Test.** `ResendScenarioTest.possibleResend*` and `releaseRemovesTheHoldAlthoughOnlyItsResendIsStored`. `RetainedStateTest` and `RetainedMessageTest` had asserted the bug, and `RetainedScenarioTest` needed a real first transmission.

@@ -24,7 +24,7 @@ import org.jspecify.annotations.Nullable;
  * frontier names that dependency, so tokens would compare as concurrent without it.
  *
  * <p>The stream's sequencer and custodians publish that message's token when they deliver it, so
- * that all servers compare alike.
+ * that all servers compare alike. The sequencer opens no such stream if it has that message.
  */
 public final class GapPredecessors {
   private final Context context;
@@ -76,25 +76,33 @@ public final class GapPredecessors {
   }
 
   void onBlocked(BatchHeader header) {
-    if (!startsAfterGap(header)
-        || !(header.sequencer() == context.getSelfId()
+    if (startsAfterGap(header)
+        && (header.sequencer() == context.getSelfId()
             || header.custodians().contains(context.getSelfId()))) {
-      return;
+      awaitPredecessor(header.stream(), header.runs().getFirst());
     }
-    ProducerRun run = header.runs().getFirst();
+  }
+
+  /** Publishes the record of {@code stream} when the message before {@code run} is delivered. */
+  public void awaitPredecessor(long stream, ProducerRun run) {
     ProducerId key = run.producer().getNumberingKey();
     if (context.getLog().getProducerMark(key) < run.firstSequence() - 1) {
       awaitedNumbers
           .computeIfAbsent(key.high(), _ -> new LinkedHashMap<>())
-          .put(header.stream(), run.firstSequence() - 1);
+          .put(stream, run.firstSequence() - 1);
     }
   }
 
   void onDelivered(BatchHeader header) {
     if (startsAfterGap(header)) {
-      deliveredAtMicros.values().removeIf(this::hasTimedOut);
+      deliveredAtMicros.entrySet().removeIf(entry -> !isRecordDue(entry));
       deliveredAtMicros.put(header.stream(), context.getNow());
-      removeAwaited(header.runs().getFirst().producer(), header.stream());
+      ProducerId producer = header.runs().getFirst().producer();
+      if (awaitedNumbers.getOrDefault(producer.high(), Map.of()).containsKey(header.stream())) {
+        // The predecessor is declared lost, or came with a baseline.
+        controlPublisher.accept(new ControlRecord.GapPredecessor(header.stream(), Frontier.EMPTY));
+        removeAwaited(producer, header.stream());
+      }
     }
     if (awaitedNumbers.isEmpty()) {
       return;
@@ -137,15 +145,19 @@ public final class GapPredecessors {
                             && Stripes.decodeIndex(stream.getId()) == Stripes.SINGLE_PRODUCER_INDEX
                             && stream.getDeliveryAppended() == 0),
             deliveredAtMicros.entrySet().stream()
-                .filter(entry -> !hasTimedOut(entry.getValue()))
-                .map(entry -> streams.get(entry.getKey()))
-                .filter(stream -> stream.getStable() == 0))
+                .filter(this::isRecordDue)
+                .map(entry -> streams.get(entry.getKey())))
         .map(StreamState::getId)
         .anyMatch(stream -> !tokensByStream.containsKey(stream) && past.get(stream) > 0);
   }
 
-  /** No record comes if its three publishers had the predecessor before the stream, or crashed. */
-  private boolean hasTimedOut(long startMicros) {
-    return context.getAge(startMicros) > Timing.REQUEST_TIMEOUT_MICROS;
+  /**
+   * The publishers can get the predecessor much later than this server. Once they have delivered
+   * the stream, only their crash or an earlier version leaves it without a record.
+   */
+  private boolean isRecordDue(Map.Entry<Long, Long> delivery) {
+    return !tokensByStream.containsKey(delivery.getKey())
+        && (streams.get(delivery.getKey()).getStable() == 0
+            || context.getAge(delivery.getValue()) <= Timing.REQUEST_TIMEOUT_MICROS);
   }
 }

@@ -197,6 +197,10 @@ public record JournalRecord(JournalPosition before, Event event) {
   @Tag(97)
   public record ConfigFetched(ControlRecord.ConfigEntry entry) implements Event {}
 
+  /** A possible resend without a token may replace the retained values of {@code frontier}. */
+  @Tag(72)
+  public record CommonPastAdvanced(Frontier frontier) implements Event {}
+
   /** A value that only this server keeps. */
   @Tag(95)
   public record LocalSettingChanged(String key, String value) implements Event {}

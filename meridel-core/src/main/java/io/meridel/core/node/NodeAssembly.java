@@ -188,7 +188,18 @@ public final class NodeAssembly implements ReplicatedState {
             new PredecessorAvailability(
                 context.getLog(), streams, deliverer, replicator::isOffered));
     sequencer =
-        new Sequencer(context, roster, links, streams, view, budget, custody, replicator, encoder);
+        new Sequencer(
+            context,
+            roster,
+            links,
+            streams,
+            view,
+            budget,
+            custody,
+            replicator,
+            encoder,
+            admission,
+            gaps);
 
     router = new MessageRouter(context, links, control::findNextLeader, this::onRoutedMessage);
     queries =
@@ -205,7 +216,8 @@ public final class NodeAssembly implements ReplicatedState {
             queries,
             control.exchange::isReachable,
             control.reports::getIntervalMicros);
-    publishing = new Publishing(context, links, streams, view, admission, sequencer, queryRounds);
+    publishing =
+        new Publishing(context, links, streams, journal, view, admission, sequencer, queryRounds);
     BarrierWiring component = new BarrierWiring(links, readiness, control.exchange);
     barrier = new ComponentBarrier(context, streams, deliverer, component, queryRounds);
     siteBarrierResponder =
@@ -300,6 +312,7 @@ public final class NodeAssembly implements ReplicatedState {
     localEvents.addAll(administration.listLocalEvents());
     localEvents.addAll(retainedBatches.listLocalEvents());
     localEvents.addAll(initialCatchUp.listLocalEvents());
+    localEvents.addAll(publishing.getCommonPast().listLocalEvents());
     return new NodeSnapshot(
         readiness.isEstablished(),
         journal.getHead(),

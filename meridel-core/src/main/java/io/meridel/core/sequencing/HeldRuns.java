@@ -2,6 +2,7 @@ package io.meridel.core.sequencing;
 
 import io.meridel.wire.Frontier;
 import io.meridel.wire.ProducerId;
+import io.meridel.wire.ProducerRun;
 import java.util.List;
 
 /**
@@ -13,12 +14,16 @@ import java.util.List;
  */
 record HeldRuns(
     List<Submission> submissions, Frontier dependencies, Frontier missing, boolean producerGap) {
+  ProducerRun getFirstRun() {
+    return submissions.getFirst().runs().getFirst();
+  }
+
   ProducerId getProducer() {
-    return submissions.getFirst().runs().getFirst().producer().getNumberingKey();
+    return getFirstRun().producer().getNumberingKey();
   }
 
   long getFirstSequence() {
-    return submissions.getFirst().runs().getFirst().firstSequence();
+    return getFirstRun().firstSequence();
   }
 
   long getLastSequence() {

@@ -6,6 +6,7 @@ import io.meridel.core.NodeStatus;
 import io.meridel.core.Publisher;
 import io.meridel.core.Rule;
 import io.meridel.core.admission.AdmissionControl;
+import io.meridel.core.journal.Journal;
 import io.meridel.core.link.Links;
 import io.meridel.core.link.Peer;
 import io.meridel.core.query.QueryRounds;
@@ -76,6 +77,7 @@ public final class Publishing {
       Context context,
       Links links,
       StreamTable streams,
+      Journal journal,
       CurrentView view,
       Admission admission,
       Sequencer sequencer,
@@ -86,7 +88,8 @@ public final class Publishing {
     this.undeliveredSubjects =
         new UndeliveredSubjects(
             context.getLog(), streams, historyChecks, admission.getAvailability());
-    this.commonPast = new CommonPast(context, links.getRoster(), streams, admission, historyChecks);
+    this.commonPast =
+        new CommonPast(context, links.getRoster(), streams, journal, admission, historyChecks);
     this.heldSubjectScan = new HeldSubjectScan(context, streams, undeliveredSubjects);
     this.localControlWriter = new LocalControlWriter(context.getRandom(), admission, sequencer);
     this.probe = new PredecessorProbe(context, links, streams, admission.getAvailability());
@@ -335,8 +338,8 @@ public final class Publishing {
     context.wakeAt(context.getNow());
   }
 
-  Frontier getCommonPast() {
-    return commonPast.getFrontier();
+  public CommonPast getCommonPast() {
+    return commonPast;
   }
 
   /** Returns why this server cannot start a site check, or finish {@code check}. */

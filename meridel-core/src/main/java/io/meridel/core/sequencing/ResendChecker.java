@@ -190,7 +190,7 @@ final class ResendChecker implements Publisher {
     private final SendHistory history;
     private final Frontier token;
     private final SharedBuffer block;
-    private final Frontier commonPast = publishing.getCommonPast();
+    private final Frontier commonPast = publishing.getCommonPast().getFrontier();
 
     /** What the run replaces if it is new. It is from before the check, so no copy precedes it. */
     private @Nullable Frontier pastIfNew;

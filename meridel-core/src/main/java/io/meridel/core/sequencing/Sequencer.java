@@ -1,6 +1,7 @@
 package io.meridel.core.sequencing;
 
 import io.meridel.core.BatchEncoder;
+import io.meridel.core.delivery.GapPredecessors;
 import io.meridel.core.link.Links;
 import io.meridel.core.link.Peer;
 import io.meridel.core.replication.Replicator;
@@ -52,7 +53,9 @@ public final class Sequencer {
       Budget budget,
       Custody custody,
       Replicator replicator,
-      BatchEncoder encoder) {
+      BatchEncoder encoder,
+      Admission admission,
+      GapPredecessors gaps) {
     this.context = context;
     this.links = links;
     this.streams = streams;
@@ -73,7 +76,8 @@ public final class Sequencer {
                 sideStream,
                 stripeIndex);
     this.sideStreams =
-        new SideStreams(context, streams, index -> writerFactory.createWriter(true, index));
+        new SideStreams(
+            context, streams, admission, gaps, index -> writerFactory.createWriter(true, index));
     for (int index = 0; index < Stripes.MAX_COUNT; index++) {
       sharedWriters.add(writerFactory.createWriter(false, index));
     }

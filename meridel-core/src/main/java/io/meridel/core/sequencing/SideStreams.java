@@ -2,6 +2,7 @@ package io.meridel.core.sequencing;
 
 import static io.meridel.core.runtime.Context.MILLISECOND;
 
+import io.meridel.core.delivery.GapPredecessors;
 import io.meridel.core.runtime.Context;
 import io.meridel.core.stream.StreamChanges;
 import io.meridel.core.stream.StreamState;
@@ -47,12 +48,19 @@ final class SideStreams {
   private static final Comparator<Frontier> BLOCKER_ORDER =
       Comparator.comparingInt(Frontier::size).thenComparingDouble(SideStreams::sumSequences);
 
-  private record Request(HeldRuns runs, InboundHeldRoute route, long arrivedAt) {}
+  /**
+   * @param predecessorJournalEnd the journal's end when the runs' producer gap was found to be
+   *     closed here, or -1
+   */
+  private record Request(
+      HeldRuns runs, InboundHeldRoute route, long arrivedAt, long predecessorJournalEnd) {}
 
   private record Assignment(Request request, HeldRuns runs, Frontier blockers) {}
 
   private final Context context;
   private final StreamTable streams;
+  private final Admission admission;
+  private final GapPredecessors gaps;
   private final IntFunction<StreamWriter> writerFactory;
   private final StreamChanges changes;
   private final HeldProducers producers = new HeldProducers();
@@ -66,9 +74,16 @@ final class SideStreams {
   private long streamBlockedAt;
 
   /** {@code writerFactory} creates the writer of a side stream with a stripe index. */
-  SideStreams(Context context, StreamTable streams, IntFunction<StreamWriter> writerFactory) {
+  SideStreams(
+      Context context,
+      StreamTable streams,
+      Admission admission,
+      GapPredecessors gaps,
+      IntFunction<StreamWriter> writerFactory) {
     this.context = context;
     this.streams = streams;
+    this.admission = admission;
+    this.gaps = gaps;
     this.writerFactory = writerFactory;
     this.changes = streams.openChangeFeed();
   }
@@ -85,7 +100,7 @@ final class SideStreams {
 
   /** Takes over one reference to each block of {@code runs}. */
   void add(HeldRuns runs, InboundHeldRoute route) {
-    newRequests.add(new Request(runs, route, context.getNow()));
+    newRequests.add(new Request(runs, route, context.getNow(), -1));
   }
 
   /** Writes {@code barrier} into a stream of its own. {@code onStored} gets its token. */
@@ -193,7 +208,17 @@ final class SideStreams {
         releaseBlocks(request.runs());
         continue;
       }
-      HeldRuns runs = producers.resolveGap(request.runs());
+      if (request.predecessorJournalEnd() < 0
+          && request.runs().producerGap()
+          && admission.hasPredecessor(request.runs().getFirstRun())) {
+        request =
+            new Request(
+                request.runs(),
+                request.route(),
+                request.arrivedAt(),
+                context.getLog().getJournalEnd());
+      }
+      HeldRuns runs = resolveGap(request);
       Frontier unreceived =
           streams.selectAbove(
               StreamState::getReceived, streams.expandUndelivered(request.runs().dependencies()));
@@ -206,6 +231,24 @@ final class SideStreams {
       }
     }
     return assignments;
+  }
+
+  /**
+   * Replaces a producer gap by a dependency if this server has the previous message. Returns null
+   * while that is not durable.
+   */
+  private @Nullable HeldRuns resolveGap(Request request) {
+    HeldRuns runs = request.runs();
+    if (request.predecessorJournalEnd() < 0) {
+      return producers.resolveGap(runs);
+    }
+    return admission.isJournalDurable(request.predecessorJournalEnd())
+        ? new HeldRuns(
+            runs.submissions(),
+            runs.dependencies().join(admission.getDependencies()),
+            runs.missing(),
+            false)
+        : null;
   }
 
   /**
@@ -250,6 +293,7 @@ final class SideStreams {
       stream =
           new SideStream(
               writerFactory.apply(Stripes.SINGLE_PRODUCER_INDEX), streams, runs.getProducer());
+      gaps.awaitPredecessor(stream.getId(), runs.getFirstRun());
     } else {
       stream = new SideStream(writerFactory.apply(Stripes.MULTI_PRODUCER_INDEX), streams, null);
       multiProducerStreams.add(stream);

@@ -22,6 +22,7 @@ import io.meridel.wire.message.MessageDigests;
 import io.meridel.wire.message.RetainedBlocks;
 import io.meridel.wire.message.SubjectFilter;
 import io.meridel.wire.peer.ReplicationFrame;
+import io.meridel.wire.peer.SequencingFrame;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Objects;
@@ -147,6 +148,79 @@ class NamedProducerScenarioTest {
       assertThat(server.getNode().compareTokens(unrelated, secondHold))
           .isEqualTo(CausalOrder.CONCURRENT);
     }
+  }
+
+  /** The publishers of the gap's record get the hold long after the other site gets the release. */
+  @Test
+  void comparisonWaitsForALateGapRecord() {
+    Runnable heal = splitSites();
+    Frontier hold = publishNew(north, 1, "hold").getToken();
+    Frontier release = publishNew(south, 2, "release").getToken();
+    Runnable forward = dropTransfersOfFirstSite(simulation.getSite(2));
+    heal.run();
+    simulation.waitUntil(
+        "the release is delivered", 20 * SECOND, () -> north.getNode().hasDelivered(release));
+    scenario.runFor(10 * SECOND);
+
+    assertThat(north.getNode().compareTokens(hold, release)).isNull();
+
+    forward.run();
+    simulation.waitUntil(
+        "the tokens compare in order",
+        30 * SECOND,
+        () -> north.getNode().compareTokens(hold, release) == CausalOrder.BEFORE);
+  }
+
+  /** The hold reaches the release's sequencer and custodians before the release does. */
+  @Test
+  void gapThatClosesBeforeItsStreamOpensComparesInCausalOrder() {
+    SimulatedServer accepting =
+        simulation.getSite(2).stream()
+            .filter(server -> !server.getStatus().roles().contains("sequencer"))
+            .findFirst()
+            .orElseThrow();
+    Runnable heal = splitSites();
+    Frontier hold = publishNew(north, 1, "hold").getToken();
+    List<Runnable> delayedFrames = new ArrayList<>();
+    Runnable forward =
+        scenario.network.dropFrames(
+            (receiver, frame) ->
+                frame instanceof SequencingFrame.ForwardHeld
+                    && delayedFrames.add(() -> Scenario.injectFrame(accepting, receiver, frame)));
+    SharedBuffer block = createBlock("release", List.of());
+    Outcome release = new Outcome();
+    Objects.requireNonNull(accepting.getProcess())
+        .execute(
+            () ->
+                accepting
+                    .getNode()
+                    .openPublisher(NAME, release)
+                    .publishNamed(
+                        MessageDigests.computeRuns(NAME, 2, block),
+                        SendHistory.NEVER_SENT,
+                        Frontier.EMPTY,
+                        block));
+    simulation.waitUntil("the release is forwarded", 5 * SECOND, () -> !delayedFrames.isEmpty());
+    heal.run();
+    simulation.waitUntil(
+        "the hold is delivered",
+        5 * SECOND,
+        () ->
+            simulation.getSite(2).stream().allMatch(server -> server.getNode().hasDelivered(hold)));
+    forward.run();
+    delayedFrames.forEach(Runnable::run);
+
+    assertDeliveredCount(2);
+    assertThat(north.getNode().compareTokens(hold, release.getToken()))
+        .isEqualTo(CausalOrder.BEFORE);
+  }
+
+  private Runnable dropTransfersOfFirstSite(List<SimulatedServer> receivers) {
+    return scenario.network.dropFrames(
+        (receiver, frame) ->
+            receivers.contains(receiver)
+                && frame instanceof ReplicationFrame.Transfer transfer
+                && transfer.batch().header().site().equals("site1"));
   }
 
   @Test

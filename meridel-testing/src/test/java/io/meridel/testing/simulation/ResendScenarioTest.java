@@ -4,6 +4,7 @@ import static io.meridel.testing.simulation.EventQueue.MILLISECOND;
 import static io.meridel.testing.simulation.EventQueue.SECOND;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.meridel.core.node.ProtocolNode;
 import io.meridel.testing.ExpectedFailure;
 import io.meridel.wire.CausalOrder;
 import io.meridel.wire.Frontier;
@@ -15,6 +16,7 @@ import java.util.Map;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
 /** Every copy of a message has the causal past from before its first transmission. */
@@ -375,11 +377,24 @@ class ResendScenarioTest {
     assertThat(oracle.readState(north.getFirst())).as("the state after the release").isEmpty();
   }
 
-  @Test
-  void possibleResendInASplitRemovesAHoldFromBeforeTheSplit() {
+  @ParameterizedTest
+  @CsvSource({"false,false", "true,false", "true,true"})
+  void possibleResendInASplitRemovesAHoldFromBeforeTheSplit(
+      boolean restarts, boolean writesCheckpoint) {
     publishHold(addClient("site1-1"));
     scenario.runFor(3 * SECOND);
     splitSites();
+    if (writesCheckpoint) {
+      ((ProtocolNode) north.getFirst().getNode())
+          .getParts()
+          .retention
+          .baselines
+          .requestCheckpoint(true);
+      scenario.runFor(SECOND);
+    }
+    if (restarts) {
+      restartServers(north);
+    }
     publishRelease(addUndeclaredClient("site1-1"));
     scenario.runFor(SECOND);
 
