@@ -6,14 +6,20 @@
 
 **Cause.** Nothing fenced a QoS 1 message, and its resend had another id.
 
-**Fix.** In a persistent session, a QoS 1 run waits until a witness confirms the lease. Stored ids for retained QoS 1 messages were tried and undone: see [mqttfix-1](mqttfix-1-older-value-returned.md).
-
-Open: a run that was already submitted, and any message of a clean session. Closing the old producer by a record cannot work, since servers would deliver the late copy and that record in different orders. A clean session stores nothing that could identify a resend.
+**Fix.** In a persistent session, a QoS 1 run waits until a witness confirms the lease. In a clean session, the first QoS 1 or 2 run after a pause waits for the barrier of a CONNECT (`PauseChecks`).
+That delivers the outcome of a later connection, and the run is then dropped. Stored ids for retained QoS 1 messages were tried and undone: see [mqttfix-1](mqttfix-1-older-value-returned.md).
 
 **Cost.** A round trip to a witness before each QoS 1 run of a persistent session. One publisher with a window of 20 ran at 129 to 363 msg/s against 527 to 799 before, with the other changes to sessions, in one run on an overloaded machine.
+After a pause of 0.4 s, a clean session's next such message waits for as long as its CONNECT would be refused, and at least for a round trip to the farthest site.
 
-**Test.** `QosOrderTest.persistentSessionStoresNoHoldAfterItsRelease`. `QosOrderTest.cleanSessionStoresNoHoldAfterItsRelease` is expected to fail.
+**Test.** `QosOrderTest.persistentSessionStoresNoHoldAfterItsRelease` and `cleanSessionStoresNoHoldAfterItsRelease` fail without the fixes. `cutOffServersStoreNoHoldAfterItsRelease` is expected to fail.
 
-**Why the remainder has no fix.** An isolated pair that has stored the hold must deliver it, and the other side must deliver the resend and the release. Only a
-common id could make the first copy a duplicate at the heal. At QoS 1 the resend has the same bytes as that of an equal new message under the reused identifier,
-which a common id would lose.
+**Open.** A run that was already being stored, and a clean session's message at a server that is cut off or whose clock omits the pause. The late copy is a repeat, which QoS 1 allows, but it can follow the release.
+
+**Why no fix is complete.** Two servers that have stored a message B must deliver it (P2, P10), and the other side must deliver B's resend and its successor C. At the heal the first copy follows C there,
+unless it is a duplicate by its id. Cancelling it by a record fails, since the first side has delivered it before that record (P7). So the resend needs the id of the first copy.
+
+- In a clean session, nothing but the content identifies a resend, and equal content would merge two real messages.
+- A persistent session could store each id first. Let A precede B, with A stored and its PUBACK sent. The client's resend of A has the bytes of an equal new message under the reused identifier, so it must be stored
+  again (P2), and acknowledged before a client that resends one packet at a time shows B. If B's resend then has its old id, the first side delivers A, B, A and drops it. With a hold as A and its release as B, that is
+  the same fault. It is what mqttfix-1 showed.

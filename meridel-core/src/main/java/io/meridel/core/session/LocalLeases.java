@@ -35,6 +35,7 @@ final class LocalLeases {
   private final MergeBarrier mergeBarrier;
   private final ClientPresence presence;
   private final Wills wills;
+  private final PauseChecks pauseChecks;
   private final HolderQueries holderQueries;
   private final Function<SessionKey, @Nullable ReadPosition> positions;
   private final Consumer<SessionKey> onWritingEnded;
@@ -78,6 +79,7 @@ final class LocalLeases {
     this.mergeBarrier = mergeBarrier;
     this.presence = presence;
     this.wills = wills;
+    pauseChecks = new PauseChecks(context, environment, mergeBarrier);
     this.holderQueries = holderQueries;
     this.positions = positions;
     this.onWritingEnded = onWritingEnded;
@@ -139,6 +141,7 @@ final class LocalLeases {
     while (!unannounced.isEmpty() && !environment.hasRecentPause()) {
       unannounced.remove().announce();
     }
+    pauseChecks.tick();
     undecided.removeIf(Lease::tryDecide);
     RefusalReason blockReason = environment.findSendBlockReason();
     if (blockReason != null && context.getAge(checkedAtMicros) >= Timing.REFRESH_INTERVAL_MICROS) {
@@ -172,6 +175,7 @@ final class LocalLeases {
     private final QuorumCheck probe = new QuorumCheck();
 
     private final QuorumCheck claimCheck = new QuorumCheck();
+    private final PauseChecks.Check pauseCheck;
 
     /** Whether the attempt is stored, or need not be. */
     private boolean announced;
@@ -222,6 +226,7 @@ final class LocalLeases {
       this.account = request.mayPublish() ? SessionWriter.PUBLISHER_ACCOUNT : key.user();
       this.epoch = epoch;
       this.listener = listener;
+      pauseCheck = pauseChecks.createCheck(request);
     }
 
     /** A server that cannot store records still serves the connections that need none. */
@@ -348,6 +353,7 @@ final class LocalLeases {
     void revokeIfBelow(long laterEpoch) {
       if (epoch < laterEpoch && !ended) {
         ended = true;
+        pauseCheck.markRevoked();
         listener.onRevoked();
       }
     }
@@ -427,6 +433,23 @@ final class LocalLeases {
     }
 
     @Override
+    public boolean isCurrent(long nowMicros) {
+      return pauseCheck.isCurrent(nowMicros);
+    }
+
+    @Override
+    public void confirmCurrent(Runnable action) {
+      pauseCheck.runWhenCurrent(
+          () -> {
+            if (pauseCheck.wasRevokedAfterPause()) {
+              listener.onSuperseded();
+            } else {
+              action.run();
+            }
+          });
+    }
+
+    @Override
     public void accept() {
       reportOutcome(true);
     }
@@ -473,6 +496,7 @@ final class LocalLeases {
       ended = true;
       fenced = true;
       reportOutcome(false);
+      pauseCheck.close();
       undecided.remove(this);
       if (mergeCheck != null) {
         mergeCheck.close();

@@ -24,6 +24,15 @@ public interface SessionLease {
    */
   void confirmOwnership(Frontier token, Runnable action);
 
+  /** Thread-safe. Returns whether {@link #confirmCurrent} would not wait. */
+  boolean isCurrent(long nowMicros);
+
+  /**
+   * Runs {@code action} unless the client has connected again during a pause of this server. For a
+   * lease that is not persistent. Actions run in order.
+   */
+  void confirmCurrent(Runnable action);
+
   /** Reports that the client has been told of the grant, which ends its earlier connections. */
   void accept();
 

@@ -206,13 +206,8 @@ final class InboundFlow implements PublishSession.Listener {
       waitingRuns.add(run);
       if (run.kind == Kind.RECORDED && !run.needsFirstToken) {
         blockUntilRecorded(run);
-      } else if (run.kind == Kind.UNNAMED
-          && !run.needsFirstToken
-          && !run.acks.isEmpty()
-          && recorder.isPersistent()) {
-        // After a pause, the socket can hold a message that the client has resent elsewhere.
-        run.blocked = true;
-        recorder.runWhenConfirmed(Frontier.EMPTY, () -> unblock(run));
+      } else if (run.kind == Kind.UNNAMED && !run.needsFirstToken && !run.acks.isEmpty()) {
+        blockUntilConfirmed(run);
       }
       publishWaitingRuns();
     }
@@ -503,6 +498,17 @@ final class InboundFlow implements PublishSession.Listener {
     if (recorder.isPersistent()) {
       run.blocked = true;
       recorder.runWhenStored(() -> unblock(run));
+    }
+  }
+
+  /** After a pause, the socket can hold a message that the client has resent elsewhere. */
+  private void blockUntilConfirmed(InboundRun run) {
+    if (recorder.isPersistent()) {
+      run.blocked = true;
+      recorder.runWhenConfirmed(Frontier.EMPTY, () -> unblock(run));
+    } else if (recorder.mayHavePaused()) {
+      run.blocked = true;
+      recorder.runWhenCurrent(() -> unblock(run));
     }
   }
 

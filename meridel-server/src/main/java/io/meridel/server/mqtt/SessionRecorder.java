@@ -59,8 +59,8 @@ final class SessionRecorder {
   private boolean quotaExceeded;
   private boolean lastWriteStarted;
 
-  /** Confined to the node's thread, where the task that sets it runs first. */
-  private @Nullable SessionLease lease;
+  /** Set on the node's thread, by a task that precedes all others of this recorder. */
+  private volatile @Nullable SessionLease lease;
 
   SessionRecorder(
       NodeLoop loop, Executor executor, SessionLease.Request request, Listener listener) {
@@ -144,6 +144,16 @@ final class SessionRecorder {
     }
   }
 
+  /** Returns whether a session that is not persistent must call {@link #runWhenCurrent}. */
+  boolean mayHavePaused() {
+    return !Objects.requireNonNull(lease).isCurrent(loop.getMonotonicMicros());
+  }
+
+  /** Runs {@code action} unless the client has connected again during a pause of this server. */
+  void runWhenCurrent(Runnable action) {
+    callLease(target -> target.confirmCurrent(() -> Tasks.post(executor, action)));
+  }
+
   /** Returns whether an earlier {@link #runWhenConfirmed} is known to have covered a message. */
   boolean isConfirmed(long stream, long sequence) {
     return confirmedFrontier.get(stream) >= sequence;
@@ -157,7 +167,7 @@ final class SessionRecorder {
           callLease(SessionLease::release);
           action.run();
         };
-    if (writeRefused) {
+    if (writeRefused && isPersistent()) {
       write();
     } else {
       runWhenStored(onFinished);
@@ -253,10 +263,10 @@ final class SessionRecorder {
     writeRefused = true;
     waitingActions.clear();
     unconfirmedActions.clear();
-    if (onFinished != null) {
-      write();
-    } else {
+    if (onFinished == null) {
       listener.onLeaseLost(cause);
+    } else if (isPersistent()) {
+      write();
     }
   }
 

@@ -8,6 +8,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import io.meridel.client.MeridelClient;
 import io.meridel.client.OutgoingMessage;
 import io.meridel.devcluster.LocalCluster;
+import io.meridel.devcluster.proxy.NetworkFaults;
 import io.meridel.server.config.Address;
 import io.meridel.testing.ExpectedFailure;
 import io.meridel.testing.process.ProcessCluster;
@@ -30,7 +31,9 @@ import java.io.InputStream;
 import java.net.Socket;
 import java.util.List;
 import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.TestInfo;
 import org.junit.jupiter.api.extension.RegisterExtension;
 
 /** What keeps the lower QoS levels in order, at a paused server and behind QoS 2. */
@@ -40,12 +43,14 @@ class QosOrderTest {
   private static final byte PUBREC = 0x50;
   private static final int QOS_2_PUBLISH = 0x34;
 
+  private static final String TWO_SITES = "two-sites";
+
   @RegisterExtension final ProcessCluster harness = new ProcessCluster();
   private LocalCluster cluster;
 
   @BeforeEach
-  void startCluster() throws IOException {
-    cluster = harness.start(1, 3);
+  void startCluster(TestInfo test) throws IOException {
+    cluster = test.getTags().contains(TWO_SITES) ? harness.start(2, 2) : harness.start(1, 3);
   }
 
   @Test
@@ -54,7 +59,6 @@ class QosOrderTest {
   }
 
   @Test
-  @ExpectedFailure(bug = "K13", message = "the order after the move")
   void cleanSessionStoresNoHoldAfterItsRelease() throws IOException {
     assertThat(moveFromPausedServer(true))
         .as("the order after the move")
@@ -100,6 +104,45 @@ class QosOrderTest {
       }
       assertThat(roundTripCount).as("round trips for 100 messages at QoS 2").isLessThan(75);
     }
+  }
+
+  @Test
+  void cleanSessionThatStaysIsAcknowledgedAfterAPause() throws IOException {
+    try (Socket socket = connect("site1-1", true)) {
+      cluster.pauseServers("site1-1");
+      send(socket, createPublish("hold"));
+      cluster.waitForView("site1-2,site1-3", TIMEOUT);
+      cluster.resumeServers("site1-1");
+
+      assertThat(socket.getInputStream().readNBytes(4)).startsWith(PUBACK);
+    }
+  }
+
+  @Test
+  @Tag(TWO_SITES)
+  @ExpectedFailure(bug = "K13", message = "the order after the heal")
+  void cutOffServersStoreNoHoldAfterItsRelease() throws IOException {
+    List<String> payloads = harness.collectPayloads("site2-1", "track");
+    try (Socket first = connect("site1-1", true)) {
+      cluster.changeNetwork(network -> network.cut("site1", "site2"));
+      // The client does not read this PUBACK.
+      send(first, createPublish("hold"));
+      cluster.waitForView("site2", TIMEOUT);
+      try (Socket moved = connect("site2-1", true)) {
+        for (String payload : List.of("hold", "release")) {
+          send(moved, createPublish(payload));
+          assertThat(moved.getInputStream().readNBytes(4)).startsWith(PUBACK);
+        }
+      }
+    }
+    cluster.changeNetwork(NetworkFaults::healAll);
+    harness
+        .connectClient(harness.createClientOptions("site1-1"))
+        .publish("track", "end".getBytes(UTF_8))
+        .join();
+    waitUntil("the last message is delivered", () -> payloads.contains("end"));
+
+    assertThat(payloads).as("the order after the heal").containsExactly("hold", "release", "end");
   }
 
   @Test
