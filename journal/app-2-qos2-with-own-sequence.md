@@ -8,8 +8,9 @@
 
 **Fix.** The session records the receipt once the message is stored, and a later connection only acknowledges its resend.
 
-**Open.** A crash before the session's next write still repeats the packets that were in flight when the numbering broke.
+That left a crash before the session's next write. So the session also records an inferred QoS 2 packet before it is stored. Its resend then ignores the marker, and takes the way of
+the first transmission to the same id. A packet without such a receipt is new, whatever its content.
 
-**Cost.** That second PUBREC has no `id` or `token`.
+**Cost.** That second PUBREC has no `id` or `token`. An inferred QoS 2 message waits for a session write, like any other at QoS 2.
 
-**Test.** `MqttResumptionTest.qos2ResendIsStoredOnceAfterTheAppsOwnNumberingHasBroken` fails without the fix.
+**Test.** `MqttResumptionTest.qos2ResendIsStoredOnceAfterTheAppsOwnNumberingHasBroken` and `qos2ResendKeepsItsIdIfItsServerFailedAsTheNumberingBroke` fail without the fixes.

@@ -154,7 +154,15 @@ final class InboundFlow implements PublishSession.Listener {
       return;
     }
     addDependency(message.after());
-    Kind kind = previous != null ? Kind.RECORDED : selectKind(message, qos2);
+    boolean inferredResend =
+        packet != null
+            && qos2
+            && message.producerInferred()
+            && receipts.mayHaveInferredCopy(packet.packetId(), checksum);
+    Kind kind =
+        previous != null
+            ? Kind.RECORDED
+            : inferredResend ? Kind.INFERRED : selectKind(message, qos2);
     Frontier firstToken =
         packet == null ? null : findFirstToken(packet, previous != null, checksum);
     Integer successorId =
@@ -185,12 +193,13 @@ final class InboundFlow implements PublishSession.Listener {
       flush();
       openRun = new InboundRun(id, kind, after, firstToken);
       openRun.replacesClientValues = replacesClientValues;
+      openRun.inferredResend = inferredResend;
     }
     openRun.add(message);
     if (packet != null) {
       openRun.needsFirstToken |= packet.retained() && firstToken == null && recorder.isPersistent();
       Receipt receipt = new Receipt(id, checksum);
-      receipt.inferred = kind == Kind.INFERRED;
+      receipt.inferred = inferredResend;
       openRun.acks.add(new PendingAck(packet, receipt));
       if (qos2) {
         receipts.put(packet.packetId(), receipt);
@@ -236,12 +245,15 @@ final class InboundFlow implements PublishSession.Listener {
 
   StoredSession.Names captureNames() {
     return new StoredSession.Names(
-        Stream.ofNullable(requestedName).toList(), inferredMessages.capture());
+        Stream.ofNullable(requestedName).toList(),
+        inferredMessages.capture(),
+        receipts.captureInferred());
   }
 
   void restoreNames(StoredSession.Names names) {
     names.requested().forEach(name -> requestedName = name);
     inferredMessages.restore(names.inferred());
+    receipts.restoreInferred(names.unstored());
   }
 
   /** Returns whether this session sent the message that {@code stream} has under {@code id}. */
@@ -445,7 +457,7 @@ final class InboundFlow implements PublishSession.Listener {
   /** The session's earlier messages are all stored, so the token covers them. */
   private void fixFirstToken(InboundRun run) {
     run.needsFirstToken = false;
-    run.blocked = true;
+    run.blockCount++;
     var _ =
         services
             .captureFrontier(RetainedBlocks.hashRetainedSubjects(run.getBlock()))
@@ -454,6 +466,7 @@ final class InboundFlow implements PublishSession.Listener {
                   run.firstToken = frontier.join(acknowledgedToken).join(run.after);
                   recordedRun = run;
                   retainedReceipts.recordRun(run.firstToken, run.acks);
+                  run.blockCount--;
                   blockUntilRecorded(run);
                 },
                 executor);
@@ -496,7 +509,7 @@ final class InboundFlow implements PublishSession.Listener {
 
   private void blockUntilRecorded(InboundRun run) {
     if (recorder.isPersistent()) {
-      run.blocked = true;
+      run.blockCount++;
       recorder.runWhenStored(() -> unblock(run));
     }
   }
@@ -504,16 +517,16 @@ final class InboundFlow implements PublishSession.Listener {
   /** After a pause, the socket can hold a message that the client has resent elsewhere. */
   private void blockUntilConfirmed(InboundRun run) {
     if (recorder.isPersistent()) {
-      run.blocked = true;
+      run.blockCount++;
       recorder.runWhenConfirmed(Frontier.EMPTY, () -> unblock(run));
     } else if (recorder.mayHavePaused()) {
-      run.blocked = true;
+      run.blockCount++;
       recorder.runWhenCurrent(() -> unblock(run));
     }
   }
 
   private void unblock(InboundRun run) {
-    run.blocked = false;
+    run.blockCount--;
     publishWaitingRuns();
     listener.onPublishProgress();
   }
@@ -523,7 +536,7 @@ final class InboundFlow implements PublishSession.Listener {
    * repeated one could lose a message.
    */
   private void verifyInferred(InboundRun run) {
-    run.blocked = true;
+    run.blockCount++;
     MessageId id = run.first;
     ProducerId marker = createMarker(id.producer()).producer();
     boolean follows = inferredMessages.hasNumber(InboundReceipts.advance(id, -1));
@@ -537,8 +550,9 @@ final class InboundFlow implements PublishSession.Listener {
                         .toList())
             .thenAcceptAsync(
                 lastSequences -> {
-                  run.blocked = false;
-                  boolean marked = lastSequences.getLast() > 0;
+                  run.blockCount--;
+                  // A resend takes the way of its first transmission, which preceded the marker.
+                  boolean marked = lastSequences.getLast() > 0 && !run.inferredResend;
                   if (marked || (!follows && id.sequence() > lastSequences.getFirst() + 1)) {
                     disableInference(run, marked);
                   }
@@ -546,6 +560,25 @@ final class InboundFlow implements PublishSession.Listener {
                   listener.onPublishProgress();
                 },
                 executor);
+  }
+
+  /**
+   * Once a name is marked, only a receipt tells a resend from an equal new message. One write
+   * covers {@code head} and the runs that continue its numbers.
+   */
+  private void recordInferredRuns(InboundRun head) {
+    MessageId expectedId = head.first;
+    for (InboundRun run : waitingRuns) {
+      if (!run.first.equals(expectedId)) {
+        break;
+      }
+      expectedId = run.getNextId();
+      Receipt receipt = run.findUnrecordedReceipt();
+      if (receipt != null) {
+        receipt.inferred = true;
+      }
+    }
+    blockUntilRecorded(head);
   }
 
   /** Returns the id whose delivery tells every server that {@code name} does not count. */
@@ -571,7 +604,9 @@ final class InboundFlow implements PublishSession.Listener {
     }
     MessageId id = receipts.generateFirstId();
     for (InboundRun run : waitingRuns) {
-      if (run.kind != Kind.INFERRED || !run.first.producer().equals(name)) {
+      if (run.kind != Kind.INFERRED
+          || !run.first.producer().equals(name)
+          || (run.inferredResend && !cause.inferredResend)) {
         continue;
       }
       PendingAck own = run.findOwnAck();
@@ -586,7 +621,7 @@ final class InboundFlow implements PublishSession.Listener {
   }
 
   private void publishWaitingRuns() {
-    while (!waitingRuns.isEmpty() && !waitingRuns.getFirst().blocked) {
+    while (!waitingRuns.isEmpty() && waitingRuns.getFirst().blockCount == 0) {
       InboundRun run = waitingRuns.getFirst();
       if (run.needsFirstToken && !run.isNamed()) {
         if (publishedRuns.isEmpty()) {
@@ -606,6 +641,10 @@ final class InboundFlow implements PublishSession.Listener {
           verifyInferred(run);
           return;
         }
+      }
+      if (recorder.isPersistent() && run.findUnrecordedReceipt() != null) {
+        recordInferredRuns(run);
+        return;
       }
       publishedRuns.add(waitingRuns.removeFirst());
       nextInPublishSession = run.getNextId();

@@ -32,7 +32,7 @@ final class InboundReceipts {
     /** Whether an earlier connection received the message, and this one has not published it. */
     boolean restored;
 
-    /** Whether the id is from properties that may prove to be the app's own. */
+    /** Whether the message is published under properties that may prove to be the app's own. */
     boolean inferred;
 
     Publisher.@Nullable Stored stored;
@@ -44,6 +44,9 @@ final class InboundReceipts {
   }
 
   private final Map<Integer, Receipt> unreleased = new LinkedHashMap<>();
+
+  /** The checksums of the packets that an earlier connection may have stored under a name. */
+  private final Map<Integer, Long> inferredChecksums = new LinkedHashMap<>();
 
   /** All unnamed producers of a session share {@code high}. */
   private MessageId nextId;
@@ -94,13 +97,21 @@ final class InboundReceipts {
     return receipt != null && receipt.checksum == checksum ? receipt : null;
   }
 
+  /** Returns whether a packet without a receipt may have a copy under its inferred name. */
+  boolean mayHaveInferredCopy(int packetId, long checksum) {
+    Long stored = inferredChecksums.get(packetId);
+    return stored != null && stored == checksum;
+  }
+
   void put(int packetId, Receipt receipt) {
+    inferredChecksums.remove(packetId);
     unreleased.put(packetId, receipt);
   }
 
   /** Handles PUBREL. Returns false if {@code packetId} is unknown. */
   boolean release(int packetId) {
-    return unreleased.remove(packetId) != null;
+    boolean inferred = inferredChecksums.remove(packetId) != null;
+    return unreleased.remove(packetId) != null || inferred;
   }
 
   void removeIf(Predicate<Receipt> predicate) {
@@ -127,6 +138,24 @@ final class InboundReceipts {
           runs.getLast().receipts().add(new StoredSession.Receipt(packetId, receipt.checksum));
         });
     return new StoredSession.Receipts(nextId, false, runs);
+  }
+
+  /** Lists the packets for which {@link #mayHaveInferredCopy} holds at the next connection. */
+  List<StoredSession.Receipt> captureInferred() {
+    List<StoredSession.Receipt> unstored = new ArrayList<>();
+    inferredChecksums.forEach(
+        (packetId, checksum) -> unstored.add(new StoredSession.Receipt(packetId, checksum)));
+    unreleased.forEach(
+        (packetId, receipt) -> {
+          if (receipt.inferred && receipt.stored == null && !isOwnProducer(receipt.id.producer())) {
+            unstored.add(new StoredSession.Receipt(packetId, receipt.checksum));
+          }
+        });
+    return unstored;
+  }
+
+  void restoreInferred(List<StoredSession.Receipt> unstored) {
+    unstored.forEach(receipt -> inferredChecksums.put(receipt.packetId(), receipt.checksum()));
   }
 
   void restore(StoredSession.Receipts stored) {

@@ -57,11 +57,16 @@ final class InboundRun {
   Kind kind;
   int count;
 
-  /** Whether the run waits for a write of the session, a query or a delay. */
-  boolean blocked;
+  /** For how many writes of the session and queries the run waits. */
+  int blockCount;
 
   /** Whether the run has broken an inferred numbering, and has the id that records that. */
   boolean marker;
+
+  /**
+   * Whether an earlier connection may have stored the run under its inferred name or the marker.
+   */
+  boolean inferredResend;
 
   private @Nullable MessageBlockBuilder builder = new MessageBlockBuilder();
   private @Nullable SharedBuffer block;
@@ -82,6 +87,14 @@ final class InboundRun {
     return !acks.isEmpty() && acks.getFirst().receipt().id.equals(first) ? acks.getFirst() : null;
   }
 
+  /**
+   * Returns the receipt of an inferred QoS 2 message that the session has not recorded, or null.
+   */
+  InboundReceipts.@Nullable Receipt findUnrecordedReceipt() {
+    PendingAck own = kind == Kind.INFERRED ? findOwnAck() : null;
+    return own != null && own.packet().qos() == 2 && !own.receipt().inferred ? own.receipt() : null;
+  }
+
   /** Gives a named run's one message another id. */
   void changeFirstId(MessageId id) {
     PendingAck own = findOwnAck();
@@ -92,7 +105,7 @@ final class InboundRun {
   }
 
   boolean canGrow() {
-    return needsFirstToken && !blocked && !isNamed();
+    return needsFirstToken && blockCount == 0 && !isNamed();
   }
 
   boolean canAdd(MessageId id, Publication message, Frontier dependencies) {

@@ -10,12 +10,15 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import io.meridel.server.session.FakeNode;
 import io.meridel.server.session.SessionFixture;
+import io.meridel.wire.ProducerRun;
+import io.meridel.wire.RefusalReason;
 import io.meridel.wire.client.Token;
 import io.meridel.wire.message.Header;
 import io.netty.handler.codec.mqtt.MqttMessageBuilders;
 import io.netty.handler.codec.mqtt.MqttMessageType;
 import io.netty.handler.codec.mqtt.MqttProperties;
 import io.netty.handler.codec.mqtt.MqttProperties.IntegerProperty;
+import io.netty.handler.codec.mqtt.MqttReasonCodes.Disconnect;
 import io.netty.handler.codec.mqtt.MqttVersion;
 import java.io.IOException;
 import java.util.ArrayList;
@@ -99,6 +102,29 @@ class MqttResumptionTest {
       runCounts.add(server.queryNode(node -> node.runs.size()));
     }
     assertThat(runCounts).containsExactly(2, 2);
+  }
+
+  @Test
+  void qos2ResendKeepsItsIdIfItsServerFailedAsTheNumberingBroke() throws IOException {
+    RawMqttClient first = connect(createConnect("a"));
+    first.send(createPublish("hold", 2, 1, false, "producer", "desk", "sequence", "1"));
+    first.receiveReply(PUBREC, 1);
+    // The message is stored, and the connection never learns of that.
+    server.changeNode(node -> node.refusalAfterStoring = RefusalReason.BUDGET_FULL);
+    first.send(createPublish("release", 2, 2, false, "producer", "desk", "sequence", "3"));
+    first.expectDisconnect(Disconnect.QUOTA_EXCEEDED, "budget_full");
+    server.changeNode(node -> node.refusalAfterStoring = null);
+
+    RawMqttClient resumed = connect(createConnect("a"));
+    resumed.send(createPublish("release", 2, 2, true, "producer", "desk", "sequence", "3"));
+    resumed.receiveReply(PUBREC, 2);
+    resumed.send(createPublish("release", 2, 3, true, "producer", "desk", "sequence", "3"));
+    resumed.receiveReply(PUBREC, 3);
+
+    // Delivery removes a copy with the same id. The equal message under another packet is new.
+    List<ProducerRun> runs =
+        server.queryNode(node -> node.runs.stream().map(FakeNode.StoredRun::run).toList());
+    assertThat(runs.get(2)).isEqualTo(runs.get(1)).isNotEqualTo(runs.get(3));
   }
 
   @Test

@@ -51,6 +51,9 @@ public final class FakeNode {
   /** If set, every run is refused. */
   public @Nullable RefusalReason refusal;
 
+  /** Replaces the outcome of a stored run, which leaves its session as a crash would. */
+  public @Nullable RefusalReason refusalAfterStoring;
+
   public int refusedCount;
 
   /** Whether runs are acknowledged as held. */
@@ -272,6 +275,10 @@ public final class FakeNode {
           () -> {
             long first = append(new ProducerRun(id, firstSequence, count), token, block);
             block.release();
+            if (refusalAfterStoring != null) {
+              outcomes.onRefused(firstSequence, refusalAfterStoring);
+              return;
+            }
             outcomes.onStored(
                 new Stored(
                     List.of(new ProducerRun(id, firstSequence, count)),
