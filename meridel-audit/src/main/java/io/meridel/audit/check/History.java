@@ -303,10 +303,6 @@ final class History {
     return getStatuses(server).stream().anyMatch(Status::trimmed);
   }
 
-  boolean hasAnyTrimmed() {
-    return getEvents(Status.class).stream().anyMatch(Status::trimmed);
-  }
-
   String describeMessage(int message) {
     Burst burst = getBurst(message);
     return "%s/%s#%d (sent at %d ms)"

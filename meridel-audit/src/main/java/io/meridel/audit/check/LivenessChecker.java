@@ -126,17 +126,24 @@ record LivenessChecker(History history, Topology topology, Report report) {
         });
     if (!percentiles.isEmpty()) {
       Collections.sort(percentiles);
-      long pinnedCount = bursts.stream().mapToLong(burst -> burst.sent().count()).sum();
+      long connectedCount = bursts.stream().mapToLong(this::countConnectedDeliveries).sum();
       report.addNote(
           "P6 applied to "
-              + 100 * timedCount / (pinnedCount * history.getServerCount())
-              + "% of the deliveries from publishers that use one server");
+              + 100 * timedCount / Math.max(timedCount, connectedCount)
+              + "% of the deliveries from publishers that use one server, within their component");
       report.addNote(
           "p99 by server and 10 s interval: median "
               + formatLatency(percentiles.get(percentiles.size() / 2))
               + ", worst "
               + formatLatency(percentiles.getLast()));
     }
+  }
+
+  /** Counts the deliveries of {@code burst} at servers that no outage separated from its origin. */
+  private long countConnectedDeliveries(History.Burst burst) {
+    int time = burst.sent().time();
+    return (long) burst.sent().count()
+        * topology.getPossibleGraph(time, time).getComponent(burst.getOrigin()).cardinality();
   }
 
   static String formatLatency(int millis) {

@@ -118,25 +118,18 @@ record SubscriptionChecker(History history, Topology topology, Report report) {
   private boolean hasDocumentedCause(Subscription subscription, Closed closed) {
     Opened opened = subscription.opened;
     int server = opened.server();
+    TrimmingRule trimmingRule = new TrimmingRule(history, topology);
     return switch (closed.reason()) {
       case Closed.CONNACK_MISSING ->
           !topology.isHealthy(
               server, closed.time() - LivenessChecker.TIMEOUT_MILLIS, Math.max(0, closed.time()));
-      case Closed.SESSION_LOST ->
-          opened.kind() == SubscriberKind.MOVING_SESSION
-              ? history.hasAnyTrimmed()
-              : new TrimmingRule(history, topology).isPermitted(subscription, closed.time());
-      case Closed.CURSOR_TRIMMED ->
+      case Closed.SESSION_LOST, Closed.CURSOR_TRIMMED ->
           switch (opened.kind()) {
-            case DURABLE ->
-                history.hasTrimmed(server)
-                    && topology.findLastWipe(server, 0, closed.time()).isPresent();
-            case DETACHED ->
-                history.hasAnyTrimmed()
-                    && !topology.isHealthy(server, subscription.getLastTime(), closed.time());
-            case FAILOVER, ROAMING, MQTT5 -> history.hasAnyTrimmed();
+            case DURABLE, DETACHED -> trimmingRule.isPermittedForDurable(closed.time());
+            case FAILOVER, ROAMING, MQTT5, MOVING_SESSION ->
+                trimmingRule.isPermittedAtAnyServer(subscription, closed.time());
             case REPLAY -> history.hasTrimmed(server);
-            default -> new TrimmingRule(history, topology).isPermitted(subscription, closed.time());
+            case PINNED, VIEWS, MQTT3 -> trimmingRule.isPermitted(subscription, closed.time());
           };
       default -> false;
     };

@@ -3,24 +3,63 @@ package io.meridel.audit.check;
 import io.meridel.audit.record.Event.Result;
 import io.meridel.audit.record.PublisherKind;
 import java.util.HashMap;
+import java.util.List;
 import java.util.Map;
+import java.util.stream.IntStream;
 
-/** Decides whether a server may trim the cursor of a subscriber that uses only that server. */
+/** Decides whether the promises permit that a subscriber's cursor was trimmed. */
 record TrimmingRule(History history, Topology topology) {
   /** Payloads take half of their size in the log, so this leaves space for records and indexes. */
   private static final int MEAN_PAYLOAD_BYTES = 2048;
 
-  /** The history of a wiped server begins at a peer's baseline, whatever the subscriber's lag. */
+  /** The number of servers that keep the messages of a durable subscription. */
+  private static final int DURABLE_COPY_COUNT = 2;
+
+  /** Applies to a subscriber that uses only its own server. */
   boolean isPermitted(Subscription subscription, int time) {
-    int server = subscription.opened.server();
-    int start = subscription.getLastTime() - topology.recoveryMillis;
+    return isPermittedAtServer(
+        subscription.opened.server(),
+        estimateLagBytes(listUnreadMessages(subscription, time)),
+        subscription.getLastTime(),
+        time);
+  }
+
+  /**
+   * Applies to a subscriber that moves. The record does not name its server, which may have been
+   * wiped at any time since the oldest unread message was sent.
+   */
+  boolean isPermittedAtAnyServer(Subscription subscription, int time) {
+    List<Integer> unreadMessages = listUnreadMessages(subscription, time);
+    int cursorTime =
+        unreadMessages.stream()
+            .filter(message -> history.getResult(message) == Result.STORED)
+            .map(message -> history.getBurst(message).sent())
+            .filter(sent -> subscription.opened.kind().matchesChannel(sent.channel()))
+            .mapToInt(sent -> sent.time())
+            .reduce(subscription.getLastTime(), Math::min);
+    long lagBytes = estimateLagBytes(unreadMessages);
+    return IntStream.range(0, history.getServerCount())
+        .anyMatch(server -> isPermittedAtServer(server, lagBytes, cursorTime, time));
+  }
+
+  /** A durable subscription loses messages only with the disks of all its copies. */
+  boolean isPermittedForDurable(int time) {
+    return IntStream.range(0, history.getServerCount())
+            .filter(history::hasTrimmed)
+            .filter(server -> topology.findLastWipe(server, 0, time).isPresent())
+            .count()
+        >= DURABLE_COPY_COUNT;
+  }
+
+  /** The history of a wiped server begins at a peer's baseline, whatever the subscriber's lag. */
+  private boolean isPermittedAtServer(int server, long lagBytes, int cursorTime, int time) {
+    int start = cursorTime - topology.recoveryMillis;
     if (!history.hasTrimmed(server)) {
       return false;
     }
     if (topology.findLastWipe(server, start, time).isPresent()) {
       return true;
     }
-    long lagBytes = estimateLagBytes(subscription, time);
     return history.getStatuses(server).stream()
         .filter(status -> start <= status.time())
         .filter(status -> status.time() <= time + LivenessChecker.TIMEOUT_MILLIS)
@@ -28,30 +67,35 @@ record TrimmingRule(History history, Topology topology) {
   }
 
   /**
-   * Sums what each publisher sent between its last message in the subscription and {@code time}.
+   * Returns what each publisher sent between its last message in the subscription and {@code time}.
    */
-  private long estimateLagBytes(Subscription subscription, int time) {
+  private List<Integer> listUnreadMessages(Subscription subscription, int time) {
     Map<Integer, Integer> lastMessages = new HashMap<>();
     for (int offset = 0; offset < subscription.getCount(); offset++) {
       int message = subscription.getMessage(offset);
       lastMessages.put(history.getBurst(message).getPublisher(), message);
     }
-    long bytes = 0;
-    for (History.Burst burst : history.bursts) {
-      int lastMessage = lastMessages.getOrDefault(burst.getPublisher(), -1);
-      if (burst.sent().time() <= time && burst.getEndMessage() > lastMessage) {
-        bytes +=
-            burst
+    return history.bursts.stream()
+        .filter(burst -> burst.sent().time() <= time)
+        .flatMapToInt(
+            burst ->
+                burst
                     .getMessages()
                     .filter(
-                        message ->
-                            message > lastMessage && history.getResult(message) != Result.REFUSED)
-                    .count()
-                * (PublisherKind.getKind(burst.getPublisher()) == PublisherKind.FLOOD
+                        message -> message > lastMessages.getOrDefault(burst.getPublisher(), -1)))
+        .filter(message -> history.getResult(message) != Result.REFUSED)
+        .boxed()
+        .toList();
+  }
+
+  private long estimateLagBytes(List<Integer> messages) {
+    return messages.stream()
+        .map(message -> PublisherKind.getKind(history.getBurst(message).getPublisher()))
+        .mapToLong(
+            kind ->
+                kind == PublisherKind.FLOOD
                     ? PublisherKind.FLOOD_PAYLOAD_BYTES
-                    : MEAN_PAYLOAD_BYTES);
-      }
-    }
-    return bytes;
+                    : MEAN_PAYLOAD_BYTES)
+        .sum();
   }
 }

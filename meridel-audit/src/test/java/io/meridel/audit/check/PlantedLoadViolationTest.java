@@ -13,6 +13,7 @@ import io.meridel.audit.record.MessageKey;
 import io.meridel.audit.record.PublisherKind;
 import io.meridel.audit.record.SubscriberKind;
 import java.util.List;
+import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
@@ -104,6 +105,42 @@ class PlantedLoadViolationTest {
     run.extraEvents.add(new Closed(30_000, "a/" + SubscriberKind.PINNED, Closed.CURSOR_TRIMMED));
     assertFailedChecks(Check.SESSIONS);
     run.faultLog.add("25 28 wipe a");
+    assertFailedChecks();
+  }
+
+  @ParameterizedTest
+  @CsvSource({
+    "FAILOVER, cursor_trimmed",
+    "ROAMING, cursor_trimmed",
+    "MQTT5, cursor_trimmed",
+    "MOVING_SESSION, session_lost"
+  })
+  void detectsTrimmedMovingSubscriberWithoutLag(SubscriberKind kind, String reason) {
+    List<MessageKey> keys = List.copyOf(run.sends.keySet());
+    int channel =
+        IntStream.range(0, SubscriberKind.CHANNEL_COUNT)
+            .filter(kind::matchesChannel)
+            .findFirst()
+            .orElseThrow();
+    keys.forEach(key -> run.addSend(key, channel, null, null));
+    run.addSubscription(kind, false, keys.toArray(MessageKey[]::new));
+    run.extraEvents.add(SampleRun.createLogStatus(30_000, 1, 80, true));
+    run.extraEvents.add(new Closed(30_000, "a/" + kind, reason));
+    assertFailedChecks(Check.SESSIONS);
+    run.faultLog.add("25 28 wipe b");
+    assertFailedChecks();
+  }
+
+  @ParameterizedTest
+  @CsvSource({"DURABLE", "DETACHED"})
+  void detectsTrimmedDurableSubscriberAfterWipeOfOneCopy(SubscriberKind kind) {
+    run.addSubscription(kind, false);
+    run.extraEvents.add(SampleRun.createLogStatus(30_000, 0, 80, true));
+    run.extraEvents.add(SampleRun.createLogStatus(30_000, 1, 80, true));
+    run.extraEvents.add(new Closed(30_000, "a/" + kind, Closed.CURSOR_TRIMMED));
+    run.faultLog.add("25 28 wipe a");
+    assertFailedChecks(Check.SESSIONS);
+    run.faultLog.add("28 29 wipe b");
     assertFailedChecks();
   }
 
