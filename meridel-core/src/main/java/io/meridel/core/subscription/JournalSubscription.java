@@ -43,6 +43,7 @@ final class JournalSubscription implements Subscription {
   /** A cache that is too small for a search must not make it repeat for ever. */
   private static final int MAX_SEARCH_PREFETCHES = 64;
 
+  private static final long LONG_AGO = Long.MIN_VALUE / 2;
   private static final long LAG_REPORT_VALIDITY = 100 * Context.MILLISECOND;
 
   /** {@code journalIndex} is not above the record that delivered the batch. */
@@ -82,6 +83,9 @@ final class JournalSubscription implements Subscription {
   private long lagReportedAt;
   private long prefetchedIndex = -1;
   private int searchCount;
+  private long roundEndedAtMicros = LONG_AGO;
+  private boolean awaitingRound;
+  private boolean reachedHead;
   private boolean prefetching;
   private boolean ended;
   private boolean protectsHistory = true;
@@ -174,6 +178,16 @@ final class JournalSubscription implements Subscription {
     protectsHistory = false;
   }
 
+  /** Returns whether the subscription has ever read all that was delivered. */
+  boolean hasReachedHead() {
+    return reachedHead;
+  }
+
+  /** Returns the time since the subscription last waited for the end of a flush round. */
+  long getReadableMicros() {
+    return awaitingRound ? 0 : context.getAge(roundEndedAtMicros);
+  }
+
   ReplayPacer getReplayPacer() {
     return replayPacer;
   }
@@ -226,6 +240,7 @@ final class JournalSubscription implements Subscription {
       }
     }
     Event event = events.poll();
+    reachedHead |= index == journal.getDurableEnd();
     if (event != null || isAtHead()) {
       progressAt = context.getNow();
     }
@@ -367,6 +382,7 @@ final class JournalSubscription implements Subscription {
       return;
     }
     index = startIndex;
+    reachedHead = index == journal.getDurableEnd();
     viewId = position.viewId();
     shown =
         resumed != null
@@ -462,9 +478,12 @@ final class JournalSubscription implements Subscription {
       if (record.event() instanceof JournalRecord.Installed
           || record.event() instanceof JournalRecord.Abandoned) {
         roundEnd = scanIndex + 1;
+        roundEndedAtMicros = awaitingRound ? context.getNow() : roundEndedAtMicros;
+        awaitingRound = false;
         return true;
       }
     }
+    awaitingRound = true;
     return false;
   }
 

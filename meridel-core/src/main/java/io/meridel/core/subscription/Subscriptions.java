@@ -96,7 +96,9 @@ public final class Subscriptions implements HistoryReaders {
   /**
    * Returns the longest lag among the subscriptions that have been live since {@code
    * mergeStartedAt} and still read, or {@link #NO_LIVE_SUBSCRIPTION}. One that falls behind during
-   * a merge keeps counting, since it could never catch up with a merge at full speed.
+   * a merge keeps counting, since it could never catch up with a merge at full speed. No slower
+   * merge would remove the lag of a start at an old cursor or of a wait for a flush round, so those
+   * do not count.
    */
   public long measureLiveLag(long mergeStartedAt) {
     recordJournalEnd();
@@ -107,15 +109,18 @@ public final class Subscriptions implements HistoryReaders {
     List<JournalSubscription> unused = new ArrayList<>();
     for (Map.Entry<JournalSubscription, Long> entry : open.getActive().entrySet()) {
       JournalSubscription subscription = entry.getKey();
-      long lag = computeReadLag(subscription.getJournalIndex()) + subscription.getReportedLag();
+      long readLag = computeReadLag(subscription.getJournalIndex());
+      long lag = readLag + subscription.getReportedLag();
       if (lag < MAX_LIVE_LAG) {
         entry.setValue(context.getNow());
       }
       long liveAt = entry.getValue();
-      if (liveAt >= mergeStartedAt
+      if (subscription.hasReachedHead()
+          && liveAt >= mergeStartedAt
           && lag < MAX_MEASURED_LAG
           && context.getAge(Math.max(liveAt, subscription.getProgressAt())) < MAX_ACTIVE_LAG) {
-        maxLag = Math.max(maxLag, lag);
+        long roundWaitLag = Math.max(0, readLag - subscription.getReadableMicros());
+        maxLag = Math.max(maxLag, lag - roundWaitLag);
       }
       if (context.getAge(subscription.getProgressAt()) >= MAX_ACTIVE_LAG
           && (subscription.isAtHead()

@@ -139,6 +139,24 @@ final class SubscriptionsTest {
   }
 
   @Test
+  void waitForFlushRoundIsNotSubscriberLag() {
+    Subscription subscription = subscriptions.open(new Subscription.Start.Latest(), true);
+    appendRecord(new JournalRecord.Flushed(5));
+    appendRecord();
+    assertThat(subscription.poll()).isNull();
+    measureLagAfter(0);
+    measureLagAfter(SECOND);
+    assertThat(measureLagAfter(0)).isZero();
+
+    appendRecord(new JournalRecord.Delivered(List.of(createBatch(1))));
+    appendRecord(new JournalRecord.Abandoned());
+    assertThat(subscription.poll()).isNotNull();
+    measureLagAfter(0);
+    measureLagAfter(300 * MILLISECOND);
+    assertThat(measureLagAfter(0)).isEqualTo(300 * MILLISECOND);
+  }
+
+  @Test
   void subscriptionThatWaitsForItsCursorIsNotLive() {
     subscriptions.open(new Subscription.Start.After(Frontier.EMPTY.advance(7, 1)), false);
 

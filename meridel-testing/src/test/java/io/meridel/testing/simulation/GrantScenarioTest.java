@@ -4,6 +4,7 @@ import static io.meridel.testing.simulation.EventQueue.MILLISECOND;
 import static io.meridel.testing.simulation.EventQueue.SECOND;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.meridel.core.Subscription;
 import java.util.List;
 import org.junit.jupiter.api.Test;
 
@@ -16,6 +17,20 @@ class GrantScenarioTest {
     split.subscriber.setMessagesPerSecond(15);
 
     assertThat(split.measureMergeMillis()).isLessThan(15_000);
+  }
+
+  @Test
+  void subscriberThatResumesBehindTheHeadDoesNotPaceTheMerge() {
+    Split split = new Split(createSettings());
+    split.publishBacklog(4, 50, 2000);
+    split.scenario.startTraffic(split.server, 100, 1, 0);
+    split.scenario.runFor(SECOND / 2);
+    split
+        .simulation
+        .addSubscriber(split.server, new Subscription.Start.Earliest(), false)
+        .setMessagesPerSecond(100);
+
+    assertThat(split.measureMergeMillis()).isLessThan(5000);
   }
 
   @Test
