@@ -26,6 +26,7 @@ import io.meridel.server.security.CertificateReloader;
 import io.meridel.server.security.ReloadingAuthenticator;
 import io.meridel.server.security.SecurityDirectory;
 import io.meridel.server.security.Tls;
+import io.meridel.server.session.ClientChannel;
 import io.meridel.server.session.NativeConnection;
 import io.meridel.server.session.PlaintextRejecter;
 import io.meridel.server.session.SessionConfig;
@@ -221,8 +222,20 @@ public final class MeridelServer implements AutoCloseable {
         tls != null || mqttAddress == null
             ? OriginPolicy.ANY
             : OriginPolicy.createLocal(mqttAddress);
-    listenForClients(
-        mqttAddress, socketLimiter, channel -> mqttServer.initializeChannel(channel, originPolicy));
+    if (mqttAddress != null) {
+      listen(
+          io,
+          mqttAddress,
+          socketLimiter,
+          channel -> {
+            if (tls != null) {
+              channel
+                  .pipeline()
+                  .addLast(tls.createMqttAcceptorHandler(ClientChannel.MAX_UNSENT_BYTES));
+            }
+            mqttServer.initializeChannel(channel, originPolicy);
+          });
+    }
     LOG.info(
         "{} of cluster {} listens on peer {}, client {}, MQTT {}, HTTP {}; TLS and authentication are {}",
         addresses.id(),

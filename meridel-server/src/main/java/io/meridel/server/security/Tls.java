@@ -2,6 +2,7 @@ package io.meridel.server.security;
 
 import io.meridel.server.config.ConfigException;
 import io.netty.buffer.ByteBufAllocator;
+import io.netty.channel.ChannelHandler;
 import io.netty.handler.ssl.ClientAuth;
 import io.netty.handler.ssl.SslContext;
 import io.netty.handler.ssl.SslContextBuilder;
@@ -32,6 +33,7 @@ public final class Tls {
       SslContext peerAcceptor,
       SslContext peerConnector,
       SslContext clientAcceptor,
+      SslContext jdkClientAcceptor,
       Instant expiry) {}
 
   private final SecurityDirectory directory;
@@ -128,7 +130,13 @@ public final class Tls {
               .protocols("TLSv1.3", "TLSv1.2")
               .trustManager(authority)
               .build();
-      return new Contexts(peerAcceptor, peerConnector, clientAcceptor, expiry);
+      SslContext jdkClientAcceptor =
+          SslContextBuilder.forServer(key, chain)
+              .sslProvider(SslProvider.JDK)
+              .protocols("TLSv1.3")
+              .trustManager(authority)
+              .build();
+      return new Contexts(peerAcceptor, peerConnector, clientAcceptor, jdkClientAcceptor, expiry);
     } catch (SSLException e) {
       throw new ConfigException(
           "cannot set up TLS with " + certificateFile + ": " + e.getMessage());
@@ -165,9 +173,16 @@ public final class Tls {
     return contexts.peerConnector().newHandler(allocator);
   }
 
-  /** Returns the handler for a native, MQTT or HTTP client, which authenticates by password. */
+  /** Returns the handler for a native or HTTP client, which authenticates by password. */
   public SslHandler createClientAcceptorHandler(ByteBufAllocator allocator) {
     return contexts.clientAcceptor().newHandler(allocator);
+  }
+
+  /** Returns a handler that an {@link SslHandler} replaces once the client's hello has arrived. */
+  public ChannelHandler createMqttAcceptorHandler(long maxUnsentBytes) {
+    Contexts current = contexts;
+    return new TlsProviderSelector(
+        current.clientAcceptor(), current.jdkClientAcceptor(), maxUnsentBytes);
   }
 
   private static String getCommonName(X509Certificate certificate) {

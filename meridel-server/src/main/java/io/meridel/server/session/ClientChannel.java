@@ -34,7 +34,7 @@ public final class ClientChannel {
   private static final int REQUESTS_PER_NODE_ROUND_TRIP = 256;
 
   /** Deliveries stop at the water mark, so only unread replies add up to this. */
-  private static final long MAX_UNSENT_BYTES = 32 << 20;
+  public static final long MAX_UNSENT_BYTES = 32 << 20;
 
   /** The kernel would otherwise keep megabytes for each client that does not read. */
   private static final long MAX_KERNEL_UNSENT_BYTES = 128 << 10;

@@ -66,7 +66,6 @@ class TlsKeyTest {
 
   /** Past {@code jdk.tls.keyLimits}, the JDK requests a key update for each record in flight. */
   @Test
-  @ExpectedFailure(bug = "K30", message = "the answer after 100 key updates")
   void mqttConnectionSurvivesRepeatedKeyUpdates() throws IOException {
     assertThat(readAfterKeyUpdates(10)).isEqualTo(0x20);
     assertThat(readAfterKeyUpdates(100)).as("the answer after 100 key updates").isEqualTo(0x20);
